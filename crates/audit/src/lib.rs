@@ -1,0 +1,1 @@
+//! The `shardnote-audit` crate.

@@ -1,0 +1,1 @@
+//! The `shardnote-wallet` crate.
