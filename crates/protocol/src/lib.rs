@@ -1,1 +1,3 @@
 //! The `shardnote-protocol` crate.
+
+pub mod poseidon;
