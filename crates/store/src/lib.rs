@@ -1,1 +1,16 @@
-//! The `shardnote-store` crate.
+//! Storage for nodes and gateways.
+//!
+//! [`Store`] is a synchronous key-value interface over a few fixed tables. [`FjallStore`]
+//! implements it on disk, and [`MemoryStore`] in memory for simulations.
+
+mod error;
+mod fjall_store;
+mod key_value;
+mod memory_store;
+
+pub use error::StoreError;
+pub use fjall_store::{FORMAT_VERSION, FjallStore};
+pub use key_value::{
+    Durability, Entry, KeyRange, ScanLimit, Store, StoreReader, Table, WriteBatch,
+};
+pub use memory_store::MemoryStore;

@@ -1,0 +1,59 @@
+//! The error type of the crate.
+
+use std::io::ErrorKind;
+
+/// A failed store operation.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StoreError {
+    /// The file system has no space left. Reopen the store once there is space.
+    #[error("the disk is full")]
+    DiskFull,
+    /// Stored bytes fail a checksum or cannot be decoded.
+    #[error("the store is corrupt: {detail}")]
+    Corrupt { detail: String },
+    /// An earlier write or a background flush failed. The store refuses writes until it is reopened.
+    #[error("the store refuses writes after an earlier write failure and must be reopened")]
+    Poisoned,
+    /// Another process has the store open.
+    #[error("the store is locked by another process")]
+    Locked,
+    /// The store was written in a format that this build does not read.
+    #[error("store format_version={format_version} is not supported_version={supported_version}")]
+    UnsupportedVersion {
+        format_version: u32,
+        supported_version: u32,
+    },
+    /// The keys passed to [`Store::ingest`](crate::Store::ingest) are not strictly ascending.
+    #[error("the ingested key at entry_index={entry_index} is not greater than the previous key")]
+    UnsortedKeys { entry_index: u64 },
+    /// Any other I/O failure.
+    #[error("store I/O failed: {detail}")]
+    Io { detail: String },
+}
+
+impl From<std::io::Error> for StoreError {
+    fn from(error: std::io::Error) -> Self {
+        let detail = error.to_string();
+        match error.kind() {
+            ErrorKind::StorageFull | ErrorKind::QuotaExceeded => Self::DiskFull,
+            ErrorKind::UnexpectedEof | ErrorKind::InvalidData => Self::Corrupt { detail },
+            _ => Self::Io { detail },
+        }
+    }
+}
+
+impl From<fjall::Error> for StoreError {
+    fn from(error: fjall::Error) -> Self {
+        match error {
+            fjall::Error::Io(cause) | fjall::Error::Storage(fjall::LsmError::Io(cause)) => {
+                cause.into()
+            }
+            fjall::Error::Poisoned => Self::Poisoned,
+            fjall::Error::Locked => Self::Locked,
+            // The other variants report a bad checksum, tag, header, trailer or version marker.
+            other => Self::Corrupt {
+                detail: other.to_string(),
+            },
+        }
+    }
+}
