@@ -1,3 +1,41 @@
-//! The `shardnote-protocol` crate.
+//! Keys, notes, transactions, blocks and certificates of the ledger, with their encodings.
+//!
+//! This crate performs no I/O. Rule ids such as `CERT-2` refer to `docs/protocol.md`.
 
+pub mod address;
+pub mod amount;
+pub mod block;
+pub mod builder;
+pub mod certificate;
+pub mod chain;
+pub mod compact;
+pub mod digest;
+pub mod encoding;
+pub mod encryption;
+pub mod field;
+pub mod genesis;
+pub mod header;
+pub mod keys;
+pub mod network;
+pub mod note;
 pub mod poseidon;
+pub mod settlement;
+pub mod signature;
+#[cfg(feature = "test-support")]
+pub mod testing;
+pub mod text;
+pub mod transaction;
+pub mod tree;
+pub mod witness;
+
+/// Implements `Debug` so that it prints the type name and no field (rule PRIV-1).
+#[macro_export]
+macro_rules! impl_redacted_debug {
+    ($($name:ident),+) => {$(
+        impl std::fmt::Debug for $name {
+            fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                formatter.debug_struct(stringify!($name)).finish_non_exhaustive()
+            }
+        }
+    )+};
+}

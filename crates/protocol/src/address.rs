@@ -1,0 +1,141 @@
+//! Addresses, and the Bech32m text form that binds them to a network (rule ADDR-1).
+
+use bech32::{
+    Bech32m, Hrp,
+    primitives::decode::{CheckedHrpstring, CheckedHrpstringError},
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use zeroize::Zeroize;
+
+use crate::{
+    chain::{NetworkId, ShardId},
+    encoding::{DecodeError, decode, encode},
+    field::FieldElement,
+    keys::Diversifier,
+    signature::PublicKey,
+};
+
+/// The leading bytes of the network id, which a text form carries.
+type NetworkPrefix = [u8; 6];
+
+/// Where a private payment goes.
+#[derive(Clone, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Zeroize)]
+pub struct Address {
+    /// The one shard on which the payee can spend.
+    pub shard: ShardId,
+    pub diversifier: Diversifier,
+    pub owner: FieldElement,
+    /// The X25519 public key over the diversifier's base point.
+    pub transmission_key: [u8; 32],
+}
+
+crate::impl_redacted_debug!(Address);
+
+/// Where a clear payment goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ClearAddress {
+    pub shard: ShardId,
+    pub account: PublicKey,
+}
+
+/// Why a text is not the expected kind of address or key.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AddressError {
+    #[error("ADDR-1: the {kind} is mistyped or incomplete: its checksum does not match")]
+    Checksum { kind: &'static str },
+    #[error("ADDR-1: the {kind} is mistyped: {cause}")]
+    Syntax { kind: &'static str, cause: String },
+    #[error(
+        "ADDR-1: expected a {kind}, which starts with \"{expected_prefix}1\", but the text starts with \"{prefix}1\""
+    )]
+    WrongKind {
+        kind: &'static str,
+        expected_prefix: &'static str,
+        prefix: String,
+    },
+    #[error(
+        "ADDR-1: the {kind} belongs to another network: its network id starts with {network_prefix}, and this one's with {expected_network_prefix}"
+    )]
+    WrongNetwork {
+        kind: &'static str,
+        network_prefix: String,
+        expected_network_prefix: String,
+    },
+    #[error("ADDR-1: the {kind} is malformed: {cause}")]
+    Payload {
+        kind: &'static str,
+        cause: DecodeError,
+    },
+}
+
+/// A value that people copy as text.
+pub trait TextForm: BorshSerialize + BorshDeserialize {
+    /// The Bech32m human-readable part.
+    const PREFIX: &'static str;
+    /// What error messages call the value.
+    const KIND: &'static str;
+
+    /// Returns the text form for `network_id`.
+    fn to_text(&self, network_id: &NetworkId) -> String {
+        let payload = encode(&(get_network_prefix(network_id), self));
+        bech32::encode::<Bech32m>(Hrp::parse_unchecked(Self::PREFIX), &payload)
+            .expect("the payload is within the Bech32m length limit")
+    }
+
+    /// Rule ADDR-1: the checksum, the kind and the network must all match.
+    /// White space is ignored, because mail clients wrap long lines.
+    fn from_text(text: &str, network_id: &NetworkId) -> Result<Self, AddressError> {
+        let kind = Self::KIND;
+        let text: String = text.split_whitespace().collect();
+        let checked = CheckedHrpstring::new::<Bech32m>(&text).map_err(|error| match error {
+            CheckedHrpstringError::Parse(error) => AddressError::Syntax {
+                kind,
+                cause: get_root_cause(&error),
+            },
+            _ => AddressError::Checksum { kind },
+        })?;
+        let prefix = checked.hrp().to_lowercase();
+        if prefix != Self::PREFIX {
+            return Err(AddressError::WrongKind {
+                kind,
+                expected_prefix: Self::PREFIX,
+                prefix,
+            });
+        }
+        let payload: Vec<u8> = checked.byte_iter().collect();
+        let (network_prefix, value): (NetworkPrefix, Self) =
+            decode(&payload).map_err(|cause| AddressError::Payload { kind, cause })?;
+        let expected_network_prefix = get_network_prefix(network_id);
+        if network_prefix != expected_network_prefix {
+            return Err(AddressError::WrongNetwork {
+                kind,
+                network_prefix: hex::encode(network_prefix),
+                expected_network_prefix: hex::encode(expected_network_prefix),
+            });
+        }
+        Ok(value)
+    }
+}
+
+impl TextForm for Address {
+    const PREFIX: &'static str = "sn";
+    const KIND: &'static str = "private address";
+}
+
+impl TextForm for ClearAddress {
+    const PREFIX: &'static str = "snclear";
+    const KIND: &'static str = "clear address";
+}
+
+fn get_network_prefix(network_id: &NetworkId) -> NetworkPrefix {
+    *network_id
+        .0
+        .first_chunk()
+        .expect("a network id is longer than its prefix")
+}
+
+fn get_root_cause(error: &dyn std::error::Error) -> String {
+    error
+        .source()
+        .map_or_else(|| error.to_string(), get_root_cause)
+}

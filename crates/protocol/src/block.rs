@@ -1,0 +1,164 @@
+//! Blocks and their bodies.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    certificate::{HeaderProof, Linked},
+    digest::Digest,
+    encryption::CompactOutput,
+    header::{Header, ShardStatus},
+    settlement::Decision,
+    transaction::{Effects, Transaction},
+};
+
+/// Rule BLOCK-3: no encoded block is larger.
+pub const MAX_BLOCK_SIZE: usize = 4 << 20;
+/// Rule BLOCK-3: the most transactions in a shard block.
+pub const MAX_BLOCK_TRANSACTION_COUNT: usize = 2048;
+/// Rule BLOCK-3: the most outputs in a shard block.
+pub const MAX_BATCH_OUTPUT_COUNT: usize = 4096;
+/// Rule BLOCK-3: the most reports in a zone or root block.
+pub const MAX_BLOCK_REPORT_COUNT: usize = 256;
+/// Rule BLOCK-3: the most decisions in a root block.
+pub const MAX_SEAL_DECISION_COUNT: usize = 4096;
+
+/// A block of any tier.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Block {
+    pub header: Header,
+    pub body: Body,
+}
+
+/// The entries of a block.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Body {
+    Shard(ShardBody),
+    Zone(Vec<Arc<ShardReport>>),
+    Root(RootBody),
+}
+
+/// The entries of a shard block.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ShardBody {
+    pub transactions: Vec<Arc<Transaction>>,
+    /// The root block whose receipt tree the shard adopts.
+    pub mint: Option<Arc<HeaderProof>>,
+}
+
+/// A finalized shard block as its zone receives and stores it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ShardReport {
+    pub proof: HeaderProof,
+    /// The outputs of the block's batch; empty if it has none.
+    pub outputs: Vec<CompactOutput>,
+}
+
+/// The entries of a root block.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RootBody {
+    /// Finalized zone blocks.
+    pub reports: Vec<Arc<HeaderProof>>,
+    /// One for each batch of `reports`, in the order of the receipt tree's new leaves.
+    pub decisions: Vec<Decision>,
+    /// The status of every shard, by index.
+    pub shards: Vec<ShardStatus>,
+}
+
+impl ShardBody {
+    /// Returns the compact outputs of the block's batch, in order.
+    pub fn collect_outputs(&self) -> Vec<CompactOutput> {
+        self.transactions
+            .iter()
+            .flat_map(|transaction| &transaction.effects.outputs)
+            .map(|output| output.compact.clone())
+            .collect()
+    }
+
+    /// Commits to what a wallet does not download: proofs, signatures and the mint certificate.
+    pub(crate) fn compute_evidence_digest(&self) -> Digest {
+        let authorizations: Vec<_> = self
+            .transactions
+            .iter()
+            .map(|transaction| &transaction.authorization)
+            .collect();
+        Digest::from_value("shardnote 1 shard evidence", &(authorizations, &self.mint))
+    }
+}
+
+impl RootBody {
+    pub(crate) fn compute_digests(&self) -> RootBodyDigests {
+        RootBodyDigests {
+            reports: Digest::from_value("shardnote 1 zone reports", &self.reports),
+            decisions: compute_decisions_digest(&self.decisions),
+            shards: compute_statuses_digest(&self.shards),
+        }
+    }
+}
+
+/// Commits to each part of a root body, so that a wallet can check one part alone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RootBodyDigests {
+    pub reports: Digest,
+    pub decisions: Digest,
+    pub shards: Digest,
+}
+
+impl RootBodyDigests {
+    pub(crate) fn compute_body_digest(&self) -> Digest {
+        Digest::from_value("shardnote 1 root body", self)
+    }
+}
+
+pub(crate) fn compute_decisions_digest(decisions: &[Decision]) -> Digest {
+    Digest::from_value("shardnote 1 decisions", decisions)
+}
+
+pub(crate) fn compute_statuses_digest(shards: &[ShardStatus]) -> Digest {
+    Digest::from_value("shardnote 1 shard statuses", shards)
+}
+
+pub(crate) fn compute_shard_body_digest<'a>(
+    effects: impl Iterator<Item = &'a Effects>,
+    evidence_digest: Digest,
+) -> Digest {
+    Digest::from_value(
+        "shardnote 1 shard body",
+        &(effects.collect::<Vec<_>>(), evidence_digest),
+    )
+}
+
+impl Body {
+    /// Rule BLOCK-1: the header's `body_digest` commits to every byte of the body.
+    pub fn compute_digest(&self) -> Digest {
+        match self {
+            Self::Shard(body) => compute_shard_body_digest(
+                body.transactions
+                    .iter()
+                    .map(|transaction| &transaction.effects),
+                body.compute_evidence_digest(),
+            ),
+            Self::Zone(reports) => Digest::from_value("shardnote 1 zone body", reports),
+            Self::Root(body) => body.compute_digests().compute_body_digest(),
+        }
+    }
+
+    /// Returns the transactions of a shard block; other tiers have none.
+    pub fn get_transactions(&self) -> &[Arc<Transaction>] {
+        match self {
+            Self::Shard(body) => &body.transactions,
+            Self::Zone(_) | Self::Root(_) => &[],
+        }
+    }
+}
+
+impl Linked for Block {
+    fn get_header(&self) -> &Header {
+        &self.header
+    }
+
+    fn matches_header(&self) -> bool {
+        self.body.compute_digest() == self.header.body_digest
+    }
+}

@@ -1,0 +1,235 @@
+//! Finalization certificates, and the proofs that headers and blocks are final.
+
+use std::ops::Deref;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use commonware_codec::{Write, varint::UInt};
+
+use crate::{
+    chain::ChainId,
+    digest::Digest,
+    genesis::{Genesis, QUORUM_SIZE},
+    header::Header,
+    signature::{Signature, verify_all},
+};
+
+/// The finalize votes of a quorum for one block.
+///
+/// Nodes can hold different signer sets for one block, so its bytes identify nothing.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Certificate {
+    pub committee_version: u64,
+    pub view: u64,
+    pub parent_view: u64,
+    /// Signer indexes, strictly increasing, with their signatures.
+    pub signatures: Vec<(u8, Signature)>,
+}
+
+/// Shows that a header is final.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HeaderProof {
+    pub header: Header,
+    /// The following headers up to the certified one; empty if `header` itself is certified.
+    pub descendants: Vec<Header>,
+    pub certificate: Certificate,
+}
+
+/// Consecutive final blocks under one certificate.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Segment<T> {
+    /// At least one block.
+    pub blocks: Vec<T>,
+    /// The headers after the last block up to the certified one.
+    pub descendants: Vec<Header>,
+    pub certificate: Certificate,
+}
+
+/// A header with contents that it commits to.
+pub trait Linked {
+    /// Returns the header.
+    fn get_header(&self) -> &Header;
+    /// Tells whether the header commits to the contents.
+    fn matches_header(&self) -> bool;
+}
+
+/// A value that a verified certificate covers. Only this crate's verification constructs one.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Certified<T>(T);
+
+/// Why something is not shown to be final.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CertificateError {
+    #[error("CERT-1: chain={chain} has no committee with committee_version={committee_version}")]
+    UnknownCommittee {
+        chain: ChainId,
+        committee_version: u64,
+    },
+    #[error("CERT-1: a header belongs to chain={chain}; expected {expected_chain}")]
+    WrongChain {
+        chain: ChainId,
+        expected_chain: ChainId,
+    },
+    #[error("CERT-2: signer_count={signer_count} is less than quorum_size={QUORUM_SIZE}")]
+    InsufficientSigners { signer_count: usize },
+    #[error(
+        "CERT-2: signer_index={signer_index} is repeated, out of order or outside the committee"
+    )]
+    InvalidSigner { signer_index: u8 },
+    #[error("CERT-3: a signature is not a finalize vote for this block, chain and network")]
+    InvalidSignature,
+    #[error("CERT-4: the header at height={height} does not follow the previous one")]
+    BrokenLink { height: u64 },
+    #[error("CERT-4: the segment is empty or does not start at expected_height={expected_height}")]
+    WrongStart { expected_height: u64 },
+    #[error("BLOCK-1: the contents at height={height} do not match their header")]
+    ContentsMismatch { height: u64 },
+}
+
+impl Certificate {
+    /// Returns the namespace under which the committee of `chain` signs finalize votes.
+    pub fn get_finalize_namespace(genesis: &Genesis, chain: ChainId) -> Vec<u8> {
+        [
+            genesis.get_signing_namespace(chain).as_slice(),
+            b"_FINALIZE",
+        ]
+        .concat()
+    }
+
+    /// Returns the signed message: the simplex proposal for `block_digest`.
+    pub fn encode_message(&self, block_digest: &Digest) -> Vec<u8> {
+        let mut message = Vec::new();
+        for number in [self.committee_version, self.view, self.parent_view] {
+            UInt(number).write(&mut message);
+        }
+        message.extend(block_digest.0);
+        message
+    }
+
+    /// Rules CERT-1 to CERT-3: 7 distinct members of the committee voted to finalize the block.
+    pub fn verify(
+        &self,
+        genesis: &Genesis,
+        chain: ChainId,
+        block_digest: &Digest,
+    ) -> Result<(), CertificateError> {
+        let committee_version = self.committee_version;
+        let committee = genesis
+            .get_committee(chain)
+            .filter(|committee| committee.version == committee_version)
+            .ok_or(CertificateError::UnknownCommittee {
+                chain,
+                committee_version,
+            })?;
+        if self.signatures.len() < QUORUM_SIZE {
+            return Err(CertificateError::InsufficientSigners {
+                signer_count: self.signatures.len(),
+            });
+        }
+        let mut previous_index = None;
+        let mut signatures = Vec::new();
+        for &(signer_index, signature) in &self.signatures {
+            let member = committee
+                .members
+                .get(usize::from(signer_index))
+                .filter(|_| previous_index < Some(signer_index))
+                .ok_or(CertificateError::InvalidSigner { signer_index })?;
+            signatures.push((*member, signature));
+            previous_index = Some(signer_index);
+        }
+        let namespace = Self::get_finalize_namespace(genesis, chain);
+        if !verify_all(&namespace, &self.encode_message(block_digest), &signatures) {
+            return Err(CertificateError::InvalidSignature);
+        }
+        Ok(())
+    }
+
+    /// Rule CERT-4: `first` and `rest` are a hash chain whose last header this certifies.
+    fn verify_chain<'a>(
+        &self,
+        genesis: &Genesis,
+        expected_chain: ChainId,
+        first: &Header,
+        rest: impl Iterator<Item = &'a Header>,
+    ) -> Result<(), CertificateError> {
+        if first.chain != expected_chain {
+            return Err(CertificateError::WrongChain {
+                chain: first.chain,
+                expected_chain,
+            });
+        }
+        let mut digest = first.compute_digest();
+        for header in rest {
+            if header.parent != digest {
+                return Err(CertificateError::BrokenLink {
+                    height: header.height,
+                });
+            }
+            digest = header.compute_digest();
+        }
+        self.verify(genesis, expected_chain, &digest)
+    }
+}
+
+impl HeaderProof {
+    /// Checks that the header is a final header of `chain`.
+    pub fn verify(
+        &self,
+        genesis: &Genesis,
+        chain: ChainId,
+    ) -> Result<Certified<&Header>, CertificateError> {
+        self.certificate
+            .verify_chain(genesis, chain, &self.header, self.descendants.iter())?;
+        Ok(Certified(&self.header))
+    }
+}
+
+impl<T: Linked> Segment<T> {
+    /// Checks that the blocks are the final blocks of `chain` from `first_height`, unaltered.
+    pub fn verify(
+        self,
+        genesis: &Genesis,
+        chain: ChainId,
+        first_height: u64,
+    ) -> Result<Certified<Self>, CertificateError> {
+        let mut headers = self.blocks.iter().map(T::get_header);
+        let first = headers
+            .next()
+            .filter(|header| header.height == first_height)
+            .ok_or(CertificateError::WrongStart {
+                expected_height: first_height,
+            })?;
+        self.certificate
+            .verify_chain(genesis, chain, first, headers.chain(&self.descendants))?;
+        match self.blocks.iter().find(|block| !block.matches_header()) {
+            Some(block) => Err(CertificateError::ContentsMismatch {
+                height: block.get_header().height,
+            }),
+            None => Ok(Certified(self)),
+        }
+    }
+
+    /// Returns the proof of the header of `self.blocks[block_index]`.
+    pub fn get_header_proof(&self, block_index: usize) -> Option<HeaderProof> {
+        let mut headers = self.blocks.get(block_index..)?.iter().map(T::get_header);
+        Some(HeaderProof {
+            header: headers.next()?.clone(),
+            descendants: headers.chain(&self.descendants).cloned().collect(),
+            certificate: self.certificate.clone(),
+        })
+    }
+}
+
+impl<T> Certified<T> {
+    /// Returns the value.
+    pub fn into_inner(self) -> T {
+        self.0
+    }
+}
+
+impl<T> Deref for Certified<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.0
+    }
+}

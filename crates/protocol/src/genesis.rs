@@ -1,0 +1,341 @@
+//! The parameters that define a network. Their digest is the network id.
+
+use std::{collections::BTreeSet, ops::Deref};
+
+use borsh::BorshSerialize;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    amount::Amount,
+    chain::{ChainId, MAX_SHARD_COUNT, NetworkId, ShardId, ZoneId},
+    digest::Digest,
+    encoding::encode,
+    signature::PublicKey,
+    transaction::Shape,
+};
+
+/// The number of nodes of every chain.
+pub const COMMITTEE_SIZE: usize = 10;
+/// The number of signatures that finalize a block.
+pub const QUORUM_SIZE: usize = 7;
+/// The largest supply, so that a shard's net shielded amount fits an `i64`.
+pub const MAX_SUPPLY: u64 = i64::MAX as u64;
+const MAX_TIMEOUT_MS: u64 = 24 * 60 * 60 * 1000;
+
+/// Who may know the Groth16 trapdoor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum NetworkKind {
+    /// One process generated the keys and discarded the trapdoor.
+    Development,
+    /// The load generator keeps the trapdoor and can create money (rule GEN-2).
+    Benchmark,
+}
+
+/// The durations of the protocol.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Timing {
+    /// The unit of the settlement promise. All timeouts of nodes scale with it.
+    pub epoch_ms: u64,
+    pub refund_timeout_ms: u64,
+    pub anchor_window_ms: u64,
+}
+
+/// The nodes of one chain.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Committee {
+    pub version: u64,
+    /// Sorted; a signer index is a position in this list.
+    pub members: Vec<PublicKey>,
+}
+
+/// An opening clear balance.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GenesisAccount {
+    pub account: PublicKey,
+    pub balance: Amount,
+}
+
+/// One shard at genesis.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ShardGenesis {
+    pub zone: ZoneId,
+    /// The clear account that receives the shard's fees.
+    pub treasury: PublicKey,
+    pub committee: Committee,
+    pub accounts: Vec<GenesisAccount>,
+}
+
+/// The keys of one circuit shape.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CircuitKeys {
+    #[serde(with = "hex")]
+    pub verifying_key: Vec<u8>,
+    /// See [`Digest::from_file_contents`].
+    pub proving_key_digest: Digest,
+}
+
+/// A genesis that has not been validated.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GenesisParameters {
+    pub name: String,
+    pub kind: NetworkKind,
+    /// The timestamp of every chain's block 0.
+    pub timestamp_ms: u64,
+    /// The flat fee of every transaction.
+    pub fee: Amount,
+    pub timing: Timing,
+    /// In the order of [`Shape::ALL`].
+    pub circuits: [CircuitKeys; 3],
+    pub root: Committee,
+    pub zones: Vec<Committee>,
+    pub shards: Vec<ShardGenesis>,
+}
+
+/// Valid [`GenesisParameters`] with their network id.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "GenesisParameters", into = "GenesisParameters")]
+pub struct Genesis {
+    id: NetworkId,
+    supply: u64,
+    parameters: GenesisParameters,
+}
+
+/// Why parameters do not define a network.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum GenesisError {
+    #[error("GEN-1: shard_count={shard_count} is not between 1 and {MAX_SHARD_COUNT}")]
+    ShardCount { shard_count: usize },
+    #[error(
+        "GEN-1: each of the zone_count={zone_count} zones needs a shard, and each shard one of these zones"
+    )]
+    Topology { zone_count: usize },
+    #[error(
+        "GEN-1: the committee of chain={chain} must have {COMMITTEE_SIZE} valid public keys in sorted order"
+    )]
+    Committee { chain: ChainId },
+    #[error("GEN-1: public key {key:?} appears twice on chain={chain} or on another chain")]
+    RepeatedKey { chain: ChainId, key: PublicKey },
+    #[error(
+        "GEN-1: the supply must be more than the fee and at most {}",
+        Amount(MAX_SUPPLY)
+    )]
+    Supply,
+    #[error(
+        "GEN-1: in {timing:?}, both timeouts must be between 4 epochs and one day, and the epoch at least 10 ms"
+    )]
+    Timing { timing: Timing },
+}
+
+impl BorshSerialize for Amount {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        BorshSerialize::serialize(&self.0, writer)
+    }
+}
+
+impl Timing {
+    /// Returns the standard profile, scaled to `epoch_ms`. Production uses 1000.
+    pub fn from_epoch_ms(epoch_ms: u64) -> Self {
+        Self {
+            epoch_ms,
+            refund_timeout_ms: epoch_ms.saturating_mul(10),
+            anchor_window_ms: epoch_ms.saturating_mul(120),
+        }
+    }
+
+    /// Rule ANCHOR-2: tells whether a block at `timestamp_ms` is too late for the anchor.
+    pub fn is_anchor_expired(&self, anchor_timestamp_ms: u64, timestamp_ms: u64) -> bool {
+        timestamp_ms.saturating_sub(anchor_timestamp_ms) > self.anchor_window_ms
+    }
+}
+
+impl Committee {
+    /// Returns the committee of a new chain.
+    pub fn new(mut members: Vec<PublicKey>) -> Self {
+        members.sort();
+        Self {
+            version: 0,
+            members,
+        }
+    }
+}
+
+impl ShardGenesis {
+    /// Returns the sum of the opening balances, saturating.
+    pub fn get_opening_total(&self) -> u64 {
+        self.accounts
+            .iter()
+            .fold(0, |total, account| total.saturating_add(account.balance.0))
+    }
+}
+
+impl TryFrom<GenesisParameters> for Genesis {
+    type Error = GenesisError;
+
+    /// Rule GEN-1.
+    fn try_from(parameters: GenesisParameters) -> Result<Self, GenesisError> {
+        let (shard_count, zone_count) = (parameters.shards.len(), parameters.zones.len());
+        if !(1..=MAX_SHARD_COUNT).contains(&shard_count) {
+            return Err(GenesisError::ShardCount { shard_count });
+        }
+        let used_zones: BTreeSet<_> = parameters
+            .shards
+            .iter()
+            .map(|shard| usize::from(shard.zone.0))
+            .collect();
+        if !used_zones.into_iter().eq(0..zone_count) {
+            return Err(GenesisError::Topology { zone_count });
+        }
+        let timing = parameters.timing;
+        let timeout_range = timing.epoch_ms.saturating_mul(4)..=MAX_TIMEOUT_MS;
+        if timing.epoch_ms < 10
+            || !timeout_range.contains(&timing.refund_timeout_ms)
+            || !timeout_range.contains(&timing.anchor_window_ms)
+        {
+            return Err(GenesisError::Timing { timing });
+        }
+        let supply = parameters
+            .shards
+            .iter()
+            .map(ShardGenesis::get_opening_total)
+            .fold(0, u64::saturating_add);
+        if supply <= parameters.fee.0 || supply > MAX_SUPPLY {
+            return Err(GenesisError::Supply);
+        }
+        let genesis = Self {
+            id: Digest::from_value("shardnote 1 genesis", &parameters),
+            supply,
+            parameters,
+        };
+        genesis.check_keys()?;
+        Ok(genesis)
+    }
+}
+
+impl Genesis {
+    /// Returns the network id.
+    pub fn get_id(&self) -> &NetworkId {
+        &self.id
+    }
+
+    /// Returns the total of all money, which never changes.
+    pub fn get_supply(&self) -> u64 {
+        self.supply
+    }
+
+    /// Returns the keys of `shape`.
+    pub fn get_circuit_keys(&self, shape: Shape) -> &CircuitKeys {
+        &self.circuits[shape as usize]
+    }
+
+    /// Returns `None` if the shard does not exist.
+    pub fn get_shard(&self, shard: ShardId) -> Option<&ShardGenesis> {
+        self.shards.get(usize::from(shard.0))
+    }
+
+    /// Returns all shards in order.
+    pub fn list_shards(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (0..self.shards.len() as u8).map(ShardId)
+    }
+
+    /// Returns the root, then the zones, then the shards.
+    pub fn list_chains(&self) -> impl Iterator<Item = ChainId> + use<> {
+        let zones = (0..self.zones.len() as u8).map(|index| ChainId::Zone(ZoneId(index)));
+        [ChainId::Root]
+            .into_iter()
+            .chain(zones)
+            .chain(self.list_shards().map(ChainId::Shard))
+    }
+
+    /// Returns `None` if the chain does not exist.
+    pub fn get_committee(&self, chain: ChainId) -> Option<&Committee> {
+        match chain {
+            ChainId::Root => Some(&self.root),
+            ChainId::Zone(zone) => self.zones.get(usize::from(zone.0)),
+            ChainId::Shard(shard) => self.get_shard(shard).map(|shard| &shard.committee),
+        }
+    }
+
+    /// Returns the chain that certifies `chain`.
+    pub fn get_parent(&self, chain: ChainId) -> Option<ChainId> {
+        match chain {
+            ChainId::Root => None,
+            ChainId::Zone(_) => self.get_committee(chain).map(|_| ChainId::Root),
+            ChainId::Shard(shard) => self.get_shard(shard).map(|shard| ChainId::Zone(shard.zone)),
+        }
+    }
+
+    /// Returns the chains that `chain` certifies, in order.
+    pub fn list_children(&self, chain: ChainId) -> impl Iterator<Item = ChainId> {
+        self.list_chains()
+            .filter(move |child| self.get_parent(*child) == Some(chain))
+    }
+
+    /// Returns the chain and signer index of the node with `key`.
+    pub fn find_member(&self, key: &PublicKey) -> Option<(ChainId, usize)> {
+        self.list_chains().find_map(|chain| {
+            Some((
+                chain,
+                self.get_committee(chain)?.members.binary_search(key).ok()?,
+            ))
+        })
+    }
+
+    /// Rule CERT-3: votes are signed under a namespace that names the network and the chain.
+    pub fn get_signing_namespace(&self, chain: ChainId) -> Vec<u8> {
+        encode(&("shardnote consensus", self.id, chain))
+    }
+
+    fn check_keys(&self) -> Result<(), GenesisError> {
+        let mut node_keys = BTreeSet::new();
+        for chain in self.list_chains() {
+            let members = &self
+                .get_committee(chain)
+                .expect("the chain is listed")
+                .members;
+            if members.len() != COMMITTEE_SIZE
+                || !members.is_sorted()
+                || !members.iter().all(PublicKey::is_valid)
+            {
+                return Err(GenesisError::Committee { chain });
+            }
+            if let Some(&key) = members.iter().find(|key| !node_keys.insert(**key)) {
+                return Err(GenesisError::RepeatedKey { chain, key });
+            }
+        }
+        for (shard, shard_genesis) in self.list_shards().zip(&self.shards) {
+            let mut accounts = BTreeSet::new();
+            if let Some(entry) = shard_genesis
+                .accounts
+                .iter()
+                .find(|entry| !accounts.insert(entry.account))
+            {
+                return Err(GenesisError::RepeatedKey {
+                    chain: ChainId::Shard(shard),
+                    key: entry.account,
+                });
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Deref for Genesis {
+    type Target = GenesisParameters;
+
+    fn deref(&self) -> &GenesisParameters {
+        &self.parameters
+    }
+}
+
+impl From<Genesis> for GenesisParameters {
+    fn from(genesis: Genesis) -> Self {
+        genesis.parameters
+    }
+}

@@ -1,0 +1,174 @@
+//! Block headers. A block's digest is the digest of its header.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    chain::{ChainId, ShardId},
+    digest::Digest,
+    field::FieldElement,
+    settlement::{AnchorOpening, BatchContents, BatchHeader},
+};
+
+/// What consensus and the proposer's clock contribute to a block.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BlockContext {
+    /// Milliseconds since the Unix epoch.
+    pub timestamp_ms: u64,
+    pub committee_version: u64,
+    /// The consensus view in which the block was proposed.
+    pub view: u64,
+    pub parent_view: u64,
+    /// The proposer's index in the committee.
+    pub leader_index: u8,
+}
+
+/// The header of a block of any tier.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Header {
+    pub chain: ChainId,
+    /// On the root chain, the epoch number.
+    pub height: u64,
+    /// The parent's digest; the network id at height 0.
+    pub parent: Digest,
+    pub context: BlockContext,
+    pub body_digest: Digest,
+    /// Commits to the chain's whole state after this block.
+    pub state_digest: Digest,
+    pub summary: Summary,
+}
+
+/// What other chains and wallets need to know of a block.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Summary {
+    Shard(Box<ShardSummary>),
+    Zone(ZoneSummary),
+    Root(Seal),
+}
+
+/// A shard after one block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ShardSummary {
+    pub local_root: FieldElement,
+    /// The number of leaves of the local tree.
+    pub batch_count: u64,
+    /// This block's batch, if it has outputs.
+    pub batch: Option<BatchContents>,
+    pub minted_epoch: u64,
+    /// The seal of `minted_epoch`.
+    pub minted_seal: Seal,
+    /// The sum of all clear balances.
+    pub clear_total: u64,
+    /// Shielded minus unshielded amounts and private fees. Receipts can make it negative.
+    pub net_shielded: i64,
+}
+
+/// A zone after one block.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ZoneSummary {
+    /// The number of batches that the zone has certified, `batches` included.
+    pub batch_count: u64,
+    /// The batches that this block certifies.
+    pub batches: Vec<BatchHeader>,
+    /// The newest status of each of the zone's shards.
+    pub shards: Vec<ShardStatus>,
+}
+
+/// The receipt tree at the end of an epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Seal {
+    pub receipt_root: FieldElement,
+    /// The number of leaves of the receipt tree.
+    pub leaf_count: u64,
+    /// The root's running time since genesis, which excludes its stalls (rule SEAL-2).
+    pub active_time_ms: u64,
+}
+
+/// The newest block of a shard that a parent chain knows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ShardStatus {
+    pub shard: ShardId,
+    pub height: u64,
+    pub timestamp_ms: u64,
+    pub batch_count: u64,
+    pub minted_epoch: u64,
+    /// The `active_time_ms` of the seal of `minted_epoch`.
+    pub minted_active_time_ms: u64,
+    pub clear_total: u64,
+    pub net_shielded: i64,
+}
+
+impl ShardStatus {
+    /// Returns how far the shard's reported mint is behind the root at `active_time_ms`.
+    pub fn get_mint_lag_ms(&self, active_time_ms: u64) -> u64 {
+        active_time_ms.saturating_sub(self.minted_active_time_ms)
+    }
+}
+
+impl Header {
+    /// Returns the block digest, which certificates sign.
+    pub fn compute_digest(&self) -> Digest {
+        Digest::from_value("shardnote 1 header", self)
+    }
+
+    /// Returns the shard and its summary, or `None` on another tier.
+    pub fn get_shard_summary(&self) -> Option<(ShardId, &ShardSummary)> {
+        match (self.chain, &self.summary) {
+            (ChainId::Shard(shard), Summary::Shard(summary)) => Some((shard, summary)),
+            _ => None,
+        }
+    }
+
+    /// Returns the zone summary, or `None` on another tier.
+    pub fn get_zone_summary(&self) -> Option<&ZoneSummary> {
+        match &self.summary {
+            Summary::Zone(summary) => Some(summary),
+            _ => None,
+        }
+    }
+
+    /// Returns the seal of a root block, or `None` on another tier.
+    pub fn get_seal(&self) -> Option<&Seal> {
+        match &self.summary {
+            Summary::Root(seal) => Some(seal),
+            _ => None,
+        }
+    }
+
+    /// Returns the anchor of a shard block.
+    pub fn get_anchor_opening(&self) -> Option<AnchorOpening> {
+        let (shard, summary) = self.get_shard_summary()?;
+        Some(AnchorOpening {
+            local_root: summary.local_root,
+            receipt_root: summary.minted_seal.receipt_root,
+            shard,
+            height: self.height,
+        })
+    }
+
+    /// Returns the batch of a shard block that has outputs.
+    pub fn get_batch_header(&self) -> Option<BatchHeader> {
+        let (source_shard, summary) = self.get_shard_summary()?;
+        Some(BatchHeader {
+            source_shard,
+            index: summary.batch_count.checked_sub(1)?,
+            height: self.height,
+            timestamp_ms: self.context.timestamp_ms,
+            contents: summary.batch?,
+        })
+    }
+
+    /// Returns the status that a shard block reports.
+    pub fn get_shard_status(&self) -> Option<ShardStatus> {
+        let (shard, summary) = self.get_shard_summary()?;
+        Some(ShardStatus {
+            shard,
+            height: self.height,
+            timestamp_ms: self.context.timestamp_ms,
+            batch_count: summary.batch_count,
+            minted_epoch: summary.minted_epoch,
+            minted_active_time_ms: summary.minted_seal.active_time_ms,
+            clear_total: summary.clear_total,
+            net_shielded: summary.net_shielded,
+        })
+    }
+}

@@ -1,0 +1,161 @@
+//! Batches, accept masks, anchors and the spend rule of two-phase settlement.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use zeroize::Zeroize;
+
+use crate::{
+    chain::{MAX_SHARD_COUNT, ShardId},
+    digest::Digest,
+    encryption::CompactOutput,
+    field::FieldElement,
+    poseidon::Domain,
+};
+
+/// One bit for each shard: set if the batch's receipts for it are minted, clear if refunded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Zeroize)]
+pub struct AcceptMask(pub u128);
+
+/// A leaf of a local tree or of the receipt tree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Zeroize)]
+pub struct Leaf {
+    pub batch_root: FieldElement,
+    pub source_shard: ShardId,
+    pub accept_mask: AcceptMask,
+}
+
+/// Whose key spends a note.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Spender {
+    Owner,
+    RefundOwner,
+}
+
+/// The state of a shard after one block, which a transaction proves membership in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AnchorOpening {
+    pub local_root: FieldElement,
+    pub receipt_root: FieldElement,
+    pub shard: ShardId,
+    pub height: u64,
+}
+
+/// Commits to the outputs of one shard block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BatchContents {
+    /// The root of the batch tree.
+    pub root: FieldElement,
+    /// See [`compute_outputs_digest`].
+    pub outputs_digest: Digest,
+    pub output_count: u32,
+    /// The number of private transactions.
+    pub transfer_count: u32,
+}
+
+/// A batch as its zone certifies it. It names no destination.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BatchHeader {
+    pub source_shard: ShardId,
+    /// Consecutive from 0 on each shard; also the leaf's position in the local tree.
+    pub index: u64,
+    /// The height of the shard block.
+    pub height: u64,
+    /// The timestamp of the shard block.
+    pub timestamp_ms: u64,
+    pub contents: BatchContents,
+}
+
+/// The root's one verdict on a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Decision {
+    pub batch: BatchHeader,
+    pub accept_mask: AcceptMask,
+}
+
+impl AcceptMask {
+    /// The mask of every leaf of a local tree.
+    pub const ALL: Self = Self(u128::MAX);
+    /// Refunds every receipt.
+    pub const NONE: Self = Self(0);
+
+    /// Tells whether the bit of `shard` is set.
+    pub fn accepts(self, shard: ShardId) -> bool {
+        usize::from(shard.0) < MAX_SHARD_COUNT && self.0 >> shard.0 & 1 == 1
+    }
+
+    /// Returns the mask with the bit of `shard`, which must exist, set.
+    pub fn with_shard(self, shard: ShardId) -> Self {
+        Self(self.0 | 1 << shard.0)
+    }
+}
+
+impl Leaf {
+    /// Rule TREE-2: `leaf = H(batch_root, source_shard, accept_mask)`.
+    pub fn compute_hash(&self) -> FieldElement {
+        FieldElement::hash_elements(
+            Domain::Leaf,
+            [
+                self.batch_root,
+                self.source_shard.into(),
+                self.accept_mask.0.into(),
+            ],
+        )
+    }
+
+    /// Rule SPEND-1: returns where and by whom a note for `note_shard` under this leaf is spent.
+    pub fn get_spender(&self, note_shard: ShardId) -> Option<(ShardId, Spender)> {
+        if self.accept_mask.accepts(note_shard) {
+            Some((note_shard, Spender::Owner))
+        } else {
+            (self.source_shard != note_shard).then_some((self.source_shard, Spender::RefundOwner))
+        }
+    }
+}
+
+impl AnchorOpening {
+    /// Rule TREE-3: `anchor = H(local_root, minted_receipt_root, shard, height)`.
+    pub fn compute_anchor(&self) -> FieldElement {
+        FieldElement::hash_elements(
+            Domain::Anchor,
+            [
+                self.local_root,
+                self.receipt_root,
+                self.shard.into(),
+                self.height.into(),
+            ],
+        )
+    }
+}
+
+impl BatchContents {
+    /// Tells whether `outputs` are exactly this batch's outputs, in order.
+    pub fn matches(&self, outputs: &[CompactOutput]) -> bool {
+        compute_outputs_digest(outputs) == self.outputs_digest
+    }
+}
+
+impl BatchHeader {
+    /// Returns the batch's leaf in its shard's local tree.
+    pub fn get_local_leaf(&self) -> Leaf {
+        Decision {
+            batch: *self,
+            accept_mask: AcceptMask::ALL,
+        }
+        .get_leaf()
+    }
+}
+
+impl Decision {
+    /// Returns the batch's leaf in the receipt tree.
+    pub fn get_leaf(&self) -> Leaf {
+        Leaf {
+            batch_root: self.batch.contents.root,
+            source_shard: self.batch.source_shard,
+            accept_mask: self.accept_mask,
+        }
+    }
+}
+
+/// Commits to the commitments, keys, tags and payee ciphertexts of a batch.
+pub fn compute_outputs_digest(outputs: &[CompactOutput]) -> Digest {
+    Digest::from_value("shardnote 1 batch outputs", outputs)
+}

@@ -1,0 +1,163 @@
+//! A seeded network whose committees sign whatever a test asks for.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use crate::{
+    amount::Amount,
+    certificate::{Certificate, HeaderProof, Linked, Segment},
+    chain::{ChainId, ShardId, ZoneId},
+    digest::{Digest, derive_secret},
+    encoding::encode,
+    genesis::{
+        COMMITTEE_SIZE, CircuitKeys, Committee, Genesis, GenesisAccount, GenesisParameters,
+        NetworkKind, QUORUM_SIZE, ShardGenesis, Timing,
+    },
+    header::Header,
+    keys::SpendingKey,
+    signature::SigningKey,
+};
+
+/// The opening balance of each shard's treasury, in minor units.
+pub const TREASURY_BALANCE: u64 = 1_000_000_000_000;
+/// The timestamp of block 0.
+pub const GENESIS_TIMESTAMP_MS: u64 = 1_800_000_000_000;
+
+/// A genesis with the private keys of its nodes and treasuries.
+#[derive(Clone, Debug)]
+pub struct TestNetwork {
+    pub genesis: Arc<Genesis>,
+    seed: u64,
+    /// The Ed25519 seeds of each committee, by signer index.
+    pub node_seeds: BTreeMap<ChainId, Vec<[u8; 32]>>,
+}
+
+impl TestNetwork {
+    /// Creates a network with a 1 s epoch, a fee of 1 and empty circuit keys.
+    pub fn new(seed: u64, shard_count: u8, zone_count: u8) -> Self {
+        Self::with_parameters(seed, shard_count, zone_count, |_| {})
+    }
+
+    /// Like [`Self::new`], but `customize` may set circuit keys, timing and accounts first.
+    pub fn with_parameters(
+        seed: u64,
+        shard_count: u8,
+        zone_count: u8,
+        customize: impl FnOnce(&mut GenesisParameters),
+    ) -> Self {
+        let mut node_seeds = BTreeMap::new();
+        let mut create_committee = |chain: ChainId| {
+            let get_public_key = |seed: &[u8; 32]| SigningKey::from_seed(seed).get_public_key();
+            let mut seeds: Vec<[u8; 32]> = (0..COMMITTEE_SIZE)
+                .map(|index| {
+                    *derive_secret("shardnote test node", &[&encode(&(seed, chain, index))])
+                })
+                .collect();
+            seeds.sort_by_cached_key(get_public_key);
+            let committee = Committee::new(seeds.iter().map(get_public_key).collect());
+            node_seeds.insert(chain, seeds);
+            committee
+        };
+        let mut parameters = GenesisParameters {
+            name: "test".into(),
+            kind: NetworkKind::Development,
+            timestamp_ms: GENESIS_TIMESTAMP_MS,
+            fee: Amount(1),
+            timing: Timing::from_epoch_ms(1000),
+            circuits: std::array::from_fn(|_| CircuitKeys {
+                verifying_key: Vec::new(),
+                proving_key_digest: Digest::default(),
+            }),
+            root: create_committee(ChainId::Root),
+            zones: (0..zone_count)
+                .map(|index| create_committee(ChainId::Zone(ZoneId(index))))
+                .collect(),
+            shards: (0..shard_count)
+                .map(|index| {
+                    let treasury = derive_treasury_key(seed, ShardId(index))
+                        .derive_clear_key()
+                        .get_public_key();
+                    ShardGenesis {
+                        zone: ZoneId(
+                            (usize::from(index) * usize::from(zone_count)
+                                / usize::from(shard_count)) as u8,
+                        ),
+                        treasury,
+                        committee: create_committee(ChainId::Shard(ShardId(index))),
+                        accounts: vec![GenesisAccount {
+                            account: treasury,
+                            balance: Amount(TREASURY_BALANCE),
+                        }],
+                    }
+                })
+                .collect(),
+        };
+        customize(&mut parameters);
+        Self {
+            genesis: Arc::new(parameters.try_into().expect("the test genesis is valid")),
+            seed,
+            node_seeds,
+        }
+    }
+
+    /// Returns the key whose clear account is the treasury of `shard`.
+    pub fn derive_treasury_key(&self, shard: ShardId) -> SpendingKey {
+        derive_treasury_key(self.seed, shard)
+    }
+
+    /// Returns the key of the member with `member_index`.
+    pub fn derive_member_key(&self, member_index: u64) -> SpendingKey {
+        SpendingKey::from_seed(&derive_secret(
+            "shardnote test member",
+            &[&encode(&(self.seed, member_index))],
+        ))
+    }
+
+    /// Signs `header` with the members of its committee at `signer_indexes`.
+    pub fn sign_header(
+        &self,
+        header: &Header,
+        signer_indexes: impl IntoIterator<Item = u8>,
+    ) -> Certificate {
+        let mut certificate = Certificate {
+            committee_version: header.context.committee_version,
+            view: header.context.view,
+            parent_view: header.context.parent_view,
+            signatures: Vec::new(),
+        };
+        let namespace = Certificate::get_finalize_namespace(&self.genesis, header.chain);
+        let message = certificate.encode_message(&header.compute_digest());
+        for index in signer_indexes {
+            let key = SigningKey::from_seed(&self.node_seeds[&header.chain][usize::from(index)]);
+            certificate
+                .signatures
+                .push((index, key.sign(&namespace, &message)));
+        }
+        certificate
+    }
+
+    /// Finalizes `header` with a quorum.
+    pub fn certify_header(&self, header: &Header) -> HeaderProof {
+        HeaderProof {
+            header: header.clone(),
+            descendants: Vec::new(),
+            certificate: self.sign_header(header, 0..QUORUM_SIZE as u8),
+        }
+    }
+
+    /// Finalizes the last of `blocks` with a quorum.
+    pub fn certify_blocks<T: Linked>(&self, blocks: Vec<T>) -> Segment<T> {
+        let last = blocks.last().expect("a segment has a block");
+        Segment {
+            certificate: self.certify_header(last.get_header()).certificate,
+            blocks,
+            descendants: Vec::new(),
+        }
+    }
+}
+
+fn derive_treasury_key(seed: u64, shard: ShardId) -> SpendingKey {
+    SpendingKey::from_seed(&derive_secret(
+        "shardnote test treasury",
+        &[&encode(&(seed, shard))],
+    ))
+}

@@ -1,0 +1,321 @@
+//! Append-only Merkle trees of arity 4 (rule TREE-1).
+//!
+//! A batch tree holds the commitments of one block. A ledger tree, which is a shard's local
+//! tree or the root's receipt tree, holds one leaf for each batch.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::LazyLock,
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use zeroize::Zeroize;
+
+use crate::{field::FieldElement, poseidon::Domain};
+
+/// The number of children of a node.
+pub const ARITY: usize = 4;
+/// The depth of a batch tree.
+pub const BATCH_TREE_DEPTH: usize = 7;
+/// The depth of the local and receipt trees.
+pub const LEDGER_TREE_DEPTH: usize = 19;
+/// A ledger tree leaves its last position empty, so that a frontier always describes it.
+const MAX_LEAF_COUNT: u64 = (1 << (2 * LEDGER_TREE_DEPTH)) - 1;
+
+/// The children of one node.
+pub type Group = [FieldElement; ARITY];
+
+/// Locates a [`Group`] in a ledger tree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct GroupId {
+    /// The level of the children; leaves are at level 0.
+    pub level: u8,
+    /// The index of their parent within its level.
+    pub index: u64,
+}
+
+/// Proves that a leaf is at `position`.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Zeroize)]
+pub struct MerklePath {
+    pub position: u64,
+    /// From the leaf upward, the other children of each ancestor, left to right.
+    pub siblings: Vec<[FieldElement; ARITY - 1]>,
+}
+
+crate::impl_redacted_debug!(MerklePath);
+
+/// The tree has no free position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("TREE-1: the tree is full at leaf_count={MAX_LEAF_COUNT}")]
+pub struct TreeFull;
+
+static EMPTY_BATCH_NODES: LazyLock<Vec<FieldElement>> =
+    LazyLock::new(|| compute_empty_nodes(Domain::BatchNode, BATCH_TREE_DEPTH));
+static EMPTY_LEDGER_NODES: LazyLock<Vec<FieldElement>> =
+    LazyLock::new(|| compute_empty_nodes(Domain::TreeNode, LEDGER_TREE_DEPTH));
+
+fn compute_empty_nodes(domain: Domain, depth: usize) -> Vec<FieldElement> {
+    std::iter::successors(Some(FieldElement::ZERO), |node| {
+        Some(FieldElement::hash_elements(domain, [*node; ARITY]))
+    })
+    .take(depth)
+    .collect()
+}
+
+/// Returns which child of its parent the ancestor of `position` at `level` is.
+fn get_child_index(position: u64, level: usize) -> usize {
+    (position >> (2 * level)) as usize % ARITY
+}
+
+fn pad_group(nodes: &[FieldElement], empty_node: FieldElement) -> Group {
+    std::array::from_fn(|index| nodes.get(index).copied().unwrap_or(empty_node))
+}
+
+impl GroupId {
+    /// Returns the group at `level` on the path of `position`.
+    pub fn from_position(position: u64, level: usize) -> Self {
+        Self {
+            level: level as u8,
+            index: position >> (2 * (level + 1)),
+        }
+    }
+
+    /// Returns the positions of the leaves below the group.
+    pub fn get_positions(&self) -> std::ops::Range<u64> {
+        let shift = 2 * (self.level + 1);
+        self.index << shift..(self.index + 1) << shift
+    }
+}
+
+impl MerklePath {
+    fn from_groups(position: u64, groups: impl IntoIterator<Item = Group>) -> Self {
+        let siblings = groups.into_iter().enumerate().map(|(level, group)| {
+            let child_index = get_child_index(position, level);
+            std::array::from_fn(|index| group[index + usize::from(index >= child_index)])
+        });
+        Self {
+            position,
+            siblings: siblings.collect(),
+        }
+    }
+
+    /// Returns the root above `leaf`. `domain` is `BatchNode` or `TreeNode`.
+    pub fn compute_root(&self, domain: Domain, leaf: FieldElement) -> FieldElement {
+        self.siblings
+            .iter()
+            .enumerate()
+            .fold(leaf, |node, (level, siblings)| {
+                let mut group = pad_group(siblings, node);
+                group[get_child_index(self.position, level)..].rotate_right(1);
+                FieldElement::hash_elements(domain, group)
+            })
+    }
+}
+
+/// All nodes of the tree over one batch's commitments.
+#[derive(Clone, Debug)]
+pub struct BatchTree {
+    levels: Vec<Vec<FieldElement>>,
+}
+
+impl BatchTree {
+    /// Hashes `commitments`.
+    ///
+    /// # Panics
+    /// If there are none or more than 4^7, which rule BLOCK-3 excludes for a certified batch.
+    pub fn new(commitments: Vec<FieldElement>) -> Self {
+        let mut levels = vec![commitments];
+        for (level, empty_node) in EMPTY_BATCH_NODES.iter().enumerate() {
+            let parents = levels[level].chunks(ARITY).map(|nodes| {
+                FieldElement::hash_elements(Domain::BatchNode, pad_group(nodes, *empty_node))
+            });
+            levels.push(parents.collect());
+        }
+        assert_eq!(
+            levels[BATCH_TREE_DEPTH].len(),
+            1,
+            "a batch has 1 to 4^7 commitments"
+        );
+        Self { levels }
+    }
+
+    /// Returns the batch root.
+    pub fn get_root(&self) -> FieldElement {
+        self.levels[BATCH_TREE_DEPTH][0]
+    }
+
+    /// Returns the path of the commitment at `output_index`, which must be in the batch.
+    pub fn get_path(&self, output_index: usize) -> MerklePath {
+        let position = output_index as u64;
+        let groups = EMPTY_BATCH_NODES
+            .iter()
+            .enumerate()
+            .map(|(level, empty_node)| {
+                let first_index = GroupId::from_position(position, level).index as usize * ARITY;
+                pad_group(&self.levels[level][first_index..], *empty_node)
+            });
+        MerklePath::from_groups(position, groups)
+    }
+}
+
+/// The right edge of a ledger tree: enough to append leaves and compute the root.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Frontier {
+    /// At each level, the complete nodes of the incomplete group. Their counts are the base-4
+    /// digits of the leaf count.
+    levels: [Vec<FieldElement>; LEDGER_TREE_DEPTH],
+}
+
+impl Frontier {
+    /// Returns the number of leaves.
+    pub fn get_leaf_count(&self) -> u64 {
+        self.levels
+            .iter()
+            .rev()
+            .fold(0, |count, nodes| count * ARITY as u64 + nodes.len() as u64)
+    }
+
+    /// Tells whether a frontier from an untrusted source is that of the certified tree.
+    pub fn matches(&self, root: FieldElement, leaf_count: u64) -> bool {
+        self.levels.iter().all(|nodes| nodes.len() < ARITY)
+            && self.get_leaf_count() == leaf_count
+            && self.compute_root() == root
+    }
+
+    /// Appends `leaf`, passes each group that it completes to `on_group`, and returns its position.
+    pub fn append(
+        &mut self,
+        leaf: FieldElement,
+        mut on_group: impl FnMut(GroupId, Group),
+    ) -> Result<u64, TreeFull> {
+        let position = self.get_leaf_count();
+        if position >= MAX_LEAF_COUNT {
+            return Err(TreeFull);
+        }
+        let mut node = leaf;
+        for (level, nodes) in self.levels.iter_mut().enumerate() {
+            nodes.push(node);
+            let Ok(group) = Group::try_from(nodes.as_slice()) else {
+                break;
+            };
+            nodes.clear();
+            on_group(GroupId::from_position(position, level), group);
+            node = FieldElement::hash_elements(Domain::TreeNode, group);
+        }
+        Ok(position)
+    }
+
+    /// Returns the root.
+    pub fn compute_root(&self) -> FieldElement {
+        self.compute_edge().1
+    }
+
+    /// Returns the path of the leaf at `position`, reading complete groups from `get_group`.
+    /// Returns `None` if the leaf or one of the groups is missing.
+    pub fn compute_path(
+        &self,
+        position: u64,
+        mut get_group: impl FnMut(GroupId) -> Option<Group>,
+    ) -> Option<MerklePath> {
+        let leaf_count = self.get_leaf_count();
+        if position >= leaf_count {
+            return None;
+        }
+        let groups = self
+            .compute_edge()
+            .0
+            .into_iter()
+            .enumerate()
+            .map(|(level, edge_group)| {
+                let id = GroupId::from_position(position, level);
+                if id == GroupId::from_position(leaf_count, level) {
+                    Some(edge_group)
+                } else {
+                    get_group(id)
+                }
+            });
+        Some(MerklePath::from_groups(
+            position,
+            groups.collect::<Option<Vec<_>>>()?,
+        ))
+    }
+
+    /// Returns the incomplete group of each level, and the root.
+    fn compute_edge(&self) -> (Vec<Group>, FieldElement) {
+        let mut node = FieldElement::ZERO;
+        let groups =
+            self.levels
+                .iter()
+                .zip(EMPTY_LEDGER_NODES.iter())
+                .map(|(nodes, empty_node)| {
+                    let mut group = pad_group(nodes, *empty_node);
+                    group[nodes.len()] = node;
+                    node = FieldElement::hash_elements(Domain::TreeNode, group);
+                    group
+                });
+        (groups.collect(), node)
+    }
+}
+
+/// A frontier that also keeps the paths of marked leaves, in memory.
+#[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct WitnessTree {
+    frontier: Frontier,
+    marked_positions: BTreeSet<u64>,
+    groups: BTreeMap<GroupId, Group>,
+}
+
+crate::impl_redacted_debug!(WitnessTree);
+
+impl WitnessTree {
+    /// Continues the tree that ends in `frontier`.
+    pub fn new(frontier: Frontier) -> Self {
+        Self {
+            frontier,
+            ..Self::default()
+        }
+    }
+
+    /// Returns the frontier.
+    pub fn get_frontier(&self) -> &Frontier {
+        &self.frontier
+    }
+
+    /// Appends `leaf` and returns its position. Its path stays available if `is_marked`.
+    pub fn append(&mut self, leaf: FieldElement, is_marked: bool) -> Result<u64, TreeFull> {
+        if is_marked {
+            self.marked_positions.insert(self.frontier.get_leaf_count());
+        }
+        self.frontier.append(leaf, |id, group| {
+            if self
+                .marked_positions
+                .range(id.get_positions())
+                .next()
+                .is_some()
+            {
+                self.groups.insert(id, group);
+            }
+        })
+    }
+
+    /// Drops the groups that only the path of `position` needs.
+    pub fn unmark(&mut self, position: u64) {
+        self.marked_positions.remove(&position);
+        for id in (0..LEDGER_TREE_DEPTH).map(|level| GroupId::from_position(position, level)) {
+            if self
+                .marked_positions
+                .range(id.get_positions())
+                .next()
+                .is_none()
+            {
+                self.groups.remove(&id);
+            }
+        }
+    }
+
+    /// Returns the path of a marked leaf under the current root.
+    pub fn compute_path(&self, position: u64) -> Option<MerklePath> {
+        self.frontier
+            .compute_path(position, |id| self.groups.get(&id).copied())
+    }
+}
