@@ -2,7 +2,9 @@
 //!
 //! [`Store`] is a synchronous key-value interface over a few fixed tables. [`FjallStore`]
 //! implements it on disk, and [`MemoryStore`] in memory for simulations.
+//! [`archive`] keeps finalized blocks in either.
 
+pub mod archive;
 mod error;
 mod fjall_store;
 mod key_value;
