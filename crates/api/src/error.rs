@@ -28,7 +28,10 @@ pub enum ApiError {
 impl ApiError {
     /// Whether the same request to the same server can succeed later.
     pub fn is_retryable(&self) -> bool {
-        matches!(self, Self::Unreachable { .. } | Self::Overloaded { .. } | Self::NotFound { .. })
+        matches!(
+            self,
+            Self::Unreachable { .. } | Self::Overloaded { .. } | Self::NotFound { .. }
+        )
     }
 }
 
@@ -37,25 +40,35 @@ const MAX_DETAIL_LENGTH: usize = 400;
 
 /// Shortens `text` from a peer and removes control characters, which a terminal would interpret.
 pub(crate) fn sanitize_detail(text: &str) -> String {
-    text.chars().filter(|character| !character.is_control()).take(MAX_DETAIL_LENGTH).collect()
+    text.chars()
+        .filter(|character| !character.is_control())
+        .take(MAX_DETAIL_LENGTH)
+        .collect()
 }
 
 /// Returns the text of the innermost source of `error`, which names the cause.
 pub(crate) fn describe_root_cause(error: &(dyn std::error::Error + 'static)) -> String {
-    error.source().map_or_else(|| error.to_string(), describe_root_cause)
+    error
+        .source()
+        .map_or_else(|| error.to_string(), describe_root_cause)
 }
 
 impl From<Status> for ApiError {
     fn from(status: Status) -> Self {
         // Only a status that the local transport produced has a source.
         if let Some(source) = std::error::Error::source(&status) {
-            return Self::Unreachable { detail: sanitize_detail(&describe_root_cause(source)) };
+            return Self::Unreachable {
+                detail: sanitize_detail(&describe_root_cause(source)),
+            };
         }
         let detail = sanitize_detail(status.message());
         match status.code() {
             Code::ResourceExhausted => Self::Overloaded { detail },
             Code::NotFound => Self::NotFound { detail },
-            Code::InvalidArgument | Code::FailedPrecondition | Code::OutOfRange | Code::Unimplemented => Self::Rejected { detail },
+            Code::InvalidArgument
+            | Code::FailedPrecondition
+            | Code::OutOfRange
+            | Code::Unimplemented => Self::Rejected { detail },
             _ => Self::Unreachable { detail },
         }
     }
@@ -68,7 +81,9 @@ impl From<ApiError> for Status {
             ApiError::Overloaded { detail } => Self::resource_exhausted(detail),
             ApiError::NotFound { detail } => Self::not_found(detail),
             ApiError::Rejected { detail } => Self::invalid_argument(detail),
-            ApiError::InvalidResponse { detail } | ApiError::InvalidConfiguration { detail } => Self::internal(detail),
+            ApiError::InvalidResponse { detail } | ApiError::InvalidConfiguration { detail } => {
+                Self::internal(detail)
+            }
         }
     }
 }

@@ -37,10 +37,14 @@ pub(super) struct ConnectionContext {
 }
 
 impl ConnectionContext {
-    pub(super) async fn handle_request(self: Arc<Self>, request: Request<Incoming>) -> Response<Body> {
+    pub(super) async fn handle_request(
+        self: Arc<Self>,
+        request: Request<Incoming>,
+    ) -> Response<Body> {
         self.activity.notify_one();
         let content_type = request.headers().get(header::CONTENT_TYPE);
-        let is_grpc = content_type.is_some_and(|value| value.as_bytes().starts_with(b"application/grpc"));
+        let is_grpc =
+            content_type.is_some_and(|value| value.as_bytes().starts_with(b"application/grpc"));
         let counters = self.clients.shared.counters.clone();
         match self.admit_request(request).await {
             Ok(response) => {
@@ -51,32 +55,61 @@ impl ConnectionContext {
                 counters.refused_requests.fetch_add(1, Ordering::Relaxed);
                 match error {
                     error if is_grpc => tonic::Status::from(error).into_http(),
-                    ApiError::Overloaded { detail } => (StatusCode::TOO_MANY_REQUESTS, detail).into_response(),
+                    ApiError::Overloaded { detail } => {
+                        (StatusCode::TOO_MANY_REQUESTS, detail).into_response()
+                    }
                     error => (StatusCode::BAD_REQUEST, error.to_string()).into_response(),
                 }
             }
         }
     }
 
-    async fn admit_request(self: Arc<Self>, request: Request<Incoming>) -> Result<Response<Body>, ApiError> {
-        let forwarded_address = self.is_behind_proxy.then(|| parse_forwarded_address(request.headers())).flatten();
-        let quota = self.clients.get_quota(forwarded_address.unwrap_or(self.peer_address));
+    async fn admit_request(
+        self: Arc<Self>,
+        request: Request<Incoming>,
+    ) -> Result<Response<Body>, ApiError> {
+        let forwarded_address = self
+            .is_behind_proxy
+            .then(|| parse_forwarded_address(request.headers()))
+            .flatten();
+        let quota = self
+            .clients
+            .get_quota(forwarded_address.unwrap_or(self.peer_address));
         let limits = &quota.shared.limits;
         if quota.request_rate.take_tokens(1) == 0 {
-            return Err(build_limit_error("client_requests_per_second", limits.client_requests_per_second));
+            return Err(build_limit_error(
+                "client_requests_per_second",
+                limits.client_requests_per_second,
+            ));
         }
-        let request_permit = acquire_permits(&quota.requests, 1, "client_max_requests", limits.client_max_requests)?;
+        let request_permit = acquire_permits(
+            &quota.requests,
+            1,
+            "client_max_requests",
+            limits.client_max_requests,
+        )?;
         let (mut parts, body) = request.into_parts();
-        let (body, _byte_permit) = tokio::time::timeout(REQUEST_BODY_TIMEOUT, read_body(body, &quota))
-            .await
-            .map_err(|_| ApiError::Unreachable { detail: format!("the request body took longer than timeout={REQUEST_BODY_TIMEOUT:?}") })??;
+        let (body, _byte_permit) =
+            tokio::time::timeout(REQUEST_BODY_TIMEOUT, read_body(body, &quota))
+                .await
+                .map_err(|_| ApiError::Unreachable {
+                    detail: format!(
+                        "the request body took longer than timeout={REQUEST_BODY_TIMEOUT:?}"
+                    ),
+                })??;
         parts.extensions.insert(quota.clone());
-        let Ok(response) = self.router.clone().oneshot(Request::from_parts(parts, Body::from(body))).await;
+        let Ok(response) = self
+            .router
+            .clone()
+            .oneshot(Request::from_parts(parts, Body::from(body)))
+            .await;
         Ok(response.map(|body| {
             Body::new(body.map_frame(move |frame| {
                 // The request counts against `client_max_requests` until its response body is dropped.
                 let _ = &request_permit;
-                frame.map_data(|data| Bytes::from_owner(UnsentFrame::new(data, quota.clone(), &self)))
+                frame.map_data(|data| {
+                    Bytes::from_owner(UnsentFrame::new(data, quota.clone(), &self))
+                })
             }))
         }))
     }
@@ -89,19 +122,38 @@ fn parse_forwarded_address(headers: &HeaderMap) -> Option<IpAddr> {
 }
 
 /// Reads a whole request body, and reserves each byte from the server's budget as it arrives.
-async fn read_body(mut body: Incoming, quota: &ClientQuota) -> Result<(Bytes, OwnedSemaphorePermit), ApiError> {
+async fn read_body(
+    mut body: Incoming,
+    quota: &ClientQuota,
+) -> Result<(Bytes, OwnedSemaphorePermit), ApiError> {
     let limits = &quota.shared.limits;
-    let reserve_bytes = |count| acquire_permits(&quota.shared.request_bytes, count, "max_buffered_bytes", limits.max_buffered_bytes);
+    let reserve_bytes = |count| {
+        acquire_permits(
+            &quota.shared.request_bytes,
+            count,
+            "max_buffered_bytes",
+            limits.max_buffered_bytes,
+        )
+    };
     let mut permit = reserve_bytes(0)?;
     let mut buffer = BytesMut::new();
     while let Some(frame) = body.frame().await {
-        let frame = frame.map_err(|error| ApiError::Unreachable { detail: error.to_string() })?;
-        let Ok(data) = frame.into_data() else { continue };
+        let frame = frame.map_err(|error| ApiError::Unreachable {
+            detail: error.to_string(),
+        })?;
+        let Ok(data) = frame.into_data() else {
+            continue;
+        };
         if buffer.len() + data.len() > MAX_REQUEST_BYTES {
-            return Err(ApiError::Rejected { detail: format!("the request is larger than max_request_bytes={MAX_REQUEST_BYTES}") });
+            return Err(ApiError::Rejected {
+                detail: format!("the request is larger than max_request_bytes={MAX_REQUEST_BYTES}"),
+            });
         }
         if quota.request_byte_rate.take_tokens(data.len()) < data.len() {
-            return Err(build_limit_error("client_bytes_per_second", limits.client_bytes_per_second));
+            return Err(build_limit_error(
+                "client_bytes_per_second",
+                limits.client_bytes_per_second,
+            ));
         }
         permit.merge(reserve_bytes(data.len() as u32)?);
         buffer.extend_from_slice(&data);

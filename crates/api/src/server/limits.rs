@@ -78,13 +78,17 @@ pub(super) struct TokenBucket {
 impl TokenBucket {
     fn new(rate: u32) -> Self {
         let rate = f64::from(rate.max(1));
-        Self { rate, state: Mutex::new((rate * BURST_SECONDS, Instant::now())) }
+        Self {
+            rate,
+            state: Mutex::new((rate * BURST_SECONDS, Instant::now())),
+        }
     }
 
     fn update_tokens<T>(&self, update: impl FnOnce(&mut f64) -> T) -> T {
         let (tokens, updated_at) = &mut *self.state.lock().expect("updates do not panic");
         let now = Instant::now();
-        *tokens = (*tokens + (now - *updated_at).as_secs_f64() * self.rate).min(self.rate * BURST_SECONDS);
+        *tokens = (*tokens + (now - *updated_at).as_secs_f64() * self.rate)
+            .min(self.rate * BURST_SECONDS);
         *updated_at = now;
         update(tokens)
     }
@@ -178,10 +182,15 @@ impl ClientQuota {
             tokio::time::sleep(delay).await;
         }
         let mut unsent_bytes = self.unsent_bytes.subscribe();
-        drop(unsent_bytes.wait_for(|&count| count < MAX_UNSENT_BYTES_PER_CLIENT).await);
+        drop(
+            unsent_bytes
+                .wait_for(|&count| count < MAX_UNSENT_BYTES_PER_CLIENT)
+                .await,
+        );
         let permit = self.shared.reads.clone().acquire_owned().await;
         let max_buffered_bytes = self.shared.limits.max_buffered_bytes;
-        if self.shared.counters.unsent_bytes.load(Ordering::Relaxed) >= max_buffered_bytes as usize {
+        if self.shared.counters.unsent_bytes.load(Ordering::Relaxed) >= max_buffered_bytes as usize
+        {
             return Err(build_limit_error("max_buffered_bytes", max_buffered_bytes));
         }
         // The closure owns the permit, because a cancelled request does not stop a blocking task.
@@ -189,34 +198,57 @@ impl ClientQuota {
             let _permit = permit;
             read()
         });
-        task.await.map_err(|error| ApiError::Unreachable { detail: format!("the read failed: {error}") })?
+        task.await.map_err(|error| ApiError::Unreachable {
+            detail: format!("the read failed: {error}"),
+        })?
     }
 
     pub(super) fn add_unsent_bytes(&self, byte_count: usize) {
         self.response_byte_rate.charge_tokens(byte_count);
         self.unsent_bytes.send_modify(|count| *count += byte_count);
-        self.shared.counters.unsent_bytes.fetch_add(byte_count, Ordering::Relaxed);
+        self.shared
+            .counters
+            .unsent_bytes
+            .fetch_add(byte_count, Ordering::Relaxed);
     }
 
     pub(super) fn remove_unsent_bytes(&self, byte_count: usize) {
         self.unsent_bytes.send_modify(|count| *count -= byte_count);
-        self.shared.counters.unsent_bytes.fetch_sub(byte_count, Ordering::Relaxed);
+        self.shared
+            .counters
+            .unsent_bytes
+            .fetch_sub(byte_count, Ordering::Relaxed);
     }
 
     /// Whether a new quota would be equivalent to this one.
     fn is_idle(self: &Arc<Self>) -> bool {
-        let buckets = [&self.request_rate, &self.request_byte_rate, &self.transaction_rate, &self.response_byte_rate];
+        let buckets = [
+            &self.request_rate,
+            &self.request_byte_rate,
+            &self.transaction_rate,
+            &self.response_byte_rate,
+        ];
         Arc::strong_count(self) == 1 && buckets.into_iter().all(TokenBucket::is_full)
     }
 }
 
 pub(super) fn build_limit_error(name: &str, value: u32) -> ApiError {
-    ApiError::Overloaded { detail: format!("the limit {name}={value} is reached") }
+    ApiError::Overloaded {
+        detail: format!("the limit {name}={value} is reached"),
+    }
 }
 
 /// Takes `count` permits without waiting, or fails with the `name` and `value` of the limit.
-pub(super) fn acquire_permits(semaphore: &Arc<Semaphore>, count: u32, name: &str, value: u32) -> Result<OwnedSemaphorePermit, ApiError> {
-    semaphore.clone().try_acquire_many_owned(count).map_err(|_| build_limit_error(name, value))
+pub(super) fn acquire_permits(
+    semaphore: &Arc<Semaphore>,
+    count: u32,
+    name: &str,
+    value: u32,
+) -> Result<OwnedSemaphorePermit, ApiError> {
+    semaphore
+        .clone()
+        .try_acquire_many_owned(count)
+        .map_err(|_| build_limit_error(name, value))
 }
 
 /// The quotas of the recent clients. Addresses exist only here, in memory.
@@ -235,7 +267,11 @@ impl ClientTable {
             limits,
             counters,
         });
-        Self { overflow_quota: Arc::new(ClientQuota::new(shared.clone())), quotas: Mutex::default(), shared }
+        Self {
+            overflow_quota: Arc::new(ClientQuota::new(shared.clone())),
+            quotas: Mutex::default(),
+            shared,
+        }
     }
 
     pub(super) fn get_quota(&self, address: IpAddr) -> Arc<ClientQuota> {
@@ -247,10 +283,16 @@ impl ClientTable {
         if quotas.len() >= MAX_TRACKED_CLIENT_COUNT && !quotas.contains_key(&key) {
             return self.overflow_quota.clone();
         }
-        quotas.entry(key).or_insert_with(|| Arc::new(ClientQuota::new(self.shared.clone()))).clone()
+        quotas
+            .entry(key)
+            .or_insert_with(|| Arc::new(ClientQuota::new(self.shared.clone())))
+            .clone()
     }
 
     pub(super) fn remove_idle_clients(&self) {
-        self.quotas.lock().expect("table updates do not panic").retain(|_, quota| !quota.is_idle());
+        self.quotas
+            .lock()
+            .expect("table updates do not panic")
+            .retain(|_, quota| !quota.is_idle());
     }
 }

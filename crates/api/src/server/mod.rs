@@ -28,8 +28,8 @@ use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::{ServerConfig, crypto};
 
 use admission::ConnectionContext;
-pub use limits::{ClientQuota, Limits, ServerCounters};
 use limits::ClientTable;
+pub use limits::{ClientQuota, Limits, ServerCounters};
 
 use crate::{CONNECTION_WINDOW_BYTES, KEEPALIVE_INTERVAL, KEEPALIVE_TIMEOUT, MAX_REQUEST_BYTES};
 
@@ -60,7 +60,10 @@ pub struct TlsError {
 
 impl TlsError {
     fn new(path: &Path, cause: impl ToString) -> Self {
-        Self { path: path.into(), detail: cause.to_string() }
+        Self {
+            path: path.into(),
+            detail: cause.to_string(),
+        }
     }
 }
 
@@ -70,11 +73,17 @@ impl TlsFiles {
         let certificates = CertificateDer::pem_file_iter(&self.certificate_file)
             .and_then(Iterator::collect)
             .map_err(|error| TlsError::new(&self.certificate_file, error))?;
-        let key = PrivateKeyDer::from_pem_file(&self.key_file).map_err(|error| TlsError::new(&self.key_file, error))?;
-        let mut config = ServerConfig::builder_with_provider(Arc::new(crypto::aws_lc_rs::default_provider()))
-            .with_protocol_versions(&[&tokio_rustls::rustls::version::TLS13])
-            .and_then(|builder| builder.with_no_client_auth().with_single_cert(certificates, key))
-            .map_err(|error| TlsError::new(&self.certificate_file, error))?;
+        let key = PrivateKeyDer::from_pem_file(&self.key_file)
+            .map_err(|error| TlsError::new(&self.key_file, error))?;
+        let mut config =
+            ServerConfig::builder_with_provider(Arc::new(crypto::aws_lc_rs::default_provider()))
+                .with_protocol_versions(&[&tokio_rustls::rustls::version::TLS13])
+                .and_then(|builder| {
+                    builder
+                        .with_no_client_auth()
+                        .with_single_cert(certificates, key)
+                })
+                .map_err(|error| TlsError::new(&self.certificate_file, error))?;
         config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
         Ok(Arc::new(config).into())
     }
@@ -94,9 +103,16 @@ pub struct ServerOptions {
 }
 
 /// Serves `router` over HTTP/1.1 and HTTP/2. Dropping the future closes all connections.
-pub async fn serve_router(listener: TcpListener, router: Router, options: ServerOptions) -> Infallible {
+pub async fn serve_router(
+    listener: TcpListener,
+    router: Router,
+    options: ServerOptions,
+) -> Infallible {
     let connection_permits = Arc::new(Semaphore::new(options.limits.max_connections as usize));
-    let clients = Arc::new(ClientTable::new(options.limits.clone(), options.counters.clone()));
+    let clients = Arc::new(ClientTable::new(
+        options.limits.clone(),
+        options.counters.clone(),
+    ));
     let mut connections = JoinSet::new();
     let mut cleanup_interval = tokio::time::interval(CLIENT_CLEANUP_INTERVAL);
     loop {
@@ -114,8 +130,16 @@ pub async fn serve_router(listener: TcpListener, router: Router, options: Server
             continue;
         };
         let peer_address = peer_address.ip();
-        let Some(permits) = admit_connection(&connection_permits, &clients, peer_address, options.is_behind_proxy) else {
-            options.counters.refused_connections.fetch_add(1, Ordering::Relaxed);
+        let Some(permits) = admit_connection(
+            &connection_permits,
+            &clients,
+            peer_address,
+            options.is_behind_proxy,
+        ) else {
+            options
+                .counters
+                .refused_connections
+                .fetch_add(1, Ordering::Relaxed);
             continue;
         };
         let context = Arc::new(ConnectionContext {
@@ -126,7 +150,9 @@ pub async fn serve_router(listener: TcpListener, router: Router, options: Server
             activity: Notify::new(),
             send_timeout: Notify::new(),
         });
-        connections.spawn(serve_socket(socket, options.tls_acceptor.clone(), context).map(|()| drop(permits)));
+        connections.spawn(
+            serve_socket(socket, options.tls_acceptor.clone(), context).map(|()| drop(permits)),
+        );
     }
 }
 
@@ -136,18 +162,33 @@ struct ConnectionPermits {
     _client_permit: Option<(OwnedSemaphorePermit, Arc<ClientQuota>)>,
 }
 
-fn admit_connection(server_permits: &Arc<Semaphore>, clients: &ClientTable, peer_address: IpAddr, is_behind_proxy: bool) -> Option<ConnectionPermits> {
+fn admit_connection(
+    server_permits: &Arc<Semaphore>,
+    clients: &ClientTable,
+    peer_address: IpAddr,
+    is_behind_proxy: bool,
+) -> Option<ConnectionPermits> {
     let _server_permit = server_permits.clone().try_acquire_owned().ok()?;
     if is_behind_proxy {
-        return Some(ConnectionPermits { _server_permit, _client_permit: None });
+        return Some(ConnectionPermits {
+            _server_permit,
+            _client_permit: None,
+        });
     }
     let quota = clients.get_quota(peer_address);
     // A connection costs one request, which bounds the rate of TLS handshakes.
     let permit = quota.connections.clone().try_acquire_owned().ok()?;
-    (quota.request_rate.take_tokens(1) == 1).then_some(ConnectionPermits { _server_permit, _client_permit: Some((permit, quota)) })
+    (quota.request_rate.take_tokens(1) == 1).then_some(ConnectionPermits {
+        _server_permit,
+        _client_permit: Some((permit, quota)),
+    })
 }
 
-async fn serve_socket(socket: TcpStream, tls_acceptor: Option<TlsAcceptor>, context: Arc<ConnectionContext>) {
+async fn serve_socket(
+    socket: TcpStream,
+    tls_acceptor: Option<TlsAcceptor>,
+    context: Arc<ConnectionContext>,
+) {
     if socket.set_nodelay(true).is_err() {
         return;
     }
@@ -161,9 +202,15 @@ async fn serve_socket(socket: TcpStream, tls_acceptor: Option<TlsAcceptor>, cont
     }
 }
 
-async fn serve_connection(stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static, context: Arc<ConnectionContext>) {
+async fn serve_connection(
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    context: Arc<ConnectionContext>,
+) {
     let mut builder = auto::Builder::new(TokioExecutor::new());
-    builder.http1().timer(TokioTimer::new()).max_buf_size(2 * MAX_HEADER_BYTES as usize);
+    builder
+        .http1()
+        .timer(TokioTimer::new())
+        .max_buf_size(2 * MAX_HEADER_BYTES as usize);
     builder
         .http2()
         .timer(TokioTimer::new())
@@ -173,9 +220,17 @@ async fn serve_connection(stream: impl AsyncRead + AsyncWrite + Unpin + Send + '
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION)
         .max_header_list_size(MAX_HEADER_BYTES);
-    let service = hyper::service::service_fn(|request| context.clone().handle_request(request).map(Ok::<_, Infallible>));
+    let service = hyper::service::service_fn(|request| {
+        context
+            .clone()
+            .handle_request(request)
+            .map(Ok::<_, Infallible>)
+    });
     let wait_for_timeout = async {
-        if timeout(HANDSHAKE_TIMEOUT, context.activity.notified()).await.is_ok() {
+        if timeout(HANDSHAKE_TIMEOUT, context.activity.notified())
+            .await
+            .is_ok()
+        {
             context.send_timeout.notified().await;
         }
     };

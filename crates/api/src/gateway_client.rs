@@ -1,0 +1,275 @@
+//! The client of a gateway.
+
+use std::time::Duration;
+
+use borsh::BorshDeserialize;
+use shardnote_protocol::block::Block;
+use shardnote_protocol::certificate::Segment;
+use shardnote_protocol::chain::{ChainId, NetworkId, ShardId};
+use shardnote_protocol::compact::{Checkpoint, CompactBlock, CompactEpoch, NetworkStatus};
+use shardnote_protocol::digest::Digest;
+use shardnote_protocol::genesis::Genesis;
+use shardnote_protocol::network::Network;
+use shardnote_protocol::transaction::{Shape, Transaction};
+
+use crate::error::sanitize_detail;
+use crate::proto::{
+    self, CheckpointRequest, Empty, ProvingKeyRequest, SegmentKind, SegmentRequest,
+};
+use crate::transport::{
+    Connection, await_response, create_connection, decode_response, decode_segments,
+    submit_in_chunks,
+};
+use crate::{
+    ApiError, ChainTip, ClientOptions, MAX_RESPONSE_BYTES, MAX_WAIT, SegmentStream, SubmitResult,
+};
+
+/// The largest proving key that a client downloads.
+const MAX_PROVING_KEY_BYTES: u64 = 512 << 20;
+
+/// A client of one gateway. Clones share a connection. No method retries.
+///
+/// The gateway is untrusted: call `verify` on segments, checkpoints and network statuses.
+/// The `get_*` methods for segments return the blocks from `start_height`, which is at least 1,
+/// as soon as there is one, and `None` if there is none after `wait` (at most [`MAX_WAIT`]).
+#[derive(Clone)]
+pub struct GatewayClient {
+    client: proto::gateway_client::GatewayClient<Connection>,
+    network_id: NetworkId,
+    timeout: Duration,
+}
+
+impl GatewayClient {
+    /// Creates a client that connects on first use. It must be called inside a Tokio runtime.
+    pub fn new(
+        url: &str,
+        network_id: &NetworkId,
+        options: &ClientOptions,
+    ) -> Result<Self, ApiError> {
+        let client =
+            proto::gateway_client::GatewayClient::new(create_connection(url, network_id, options)?);
+        Ok(Self {
+            client: client.max_decoding_message_size(MAX_RESPONSE_BYTES),
+            network_id: *network_id,
+            timeout: options.request_timeout,
+        })
+    }
+
+    /// Submits `transactions`, which may belong to different shards, and returns a result for each.
+    pub async fn submit_transactions(
+        &self,
+        transactions: &[Transaction],
+    ) -> Result<Vec<SubmitResult>, ApiError> {
+        submit_in_chunks(transactions, self.timeout, |payload| async move {
+            self.client.clone().submit(payload).await
+        })
+        .await
+    }
+
+    /// Returns full blocks of `chain`.
+    pub async fn get_blocks(
+        &self,
+        chain: ChainId,
+        start_height: u64,
+        wait: Duration,
+    ) -> Result<Option<Segment<Block>>, ApiError> {
+        self.get_segment(SegmentKind::Blocks, chain, start_height, wait)
+            .await
+    }
+
+    /// Returns compact blocks of `shard`.
+    pub async fn get_compact_blocks(
+        &self,
+        shard: ShardId,
+        start_height: u64,
+        wait: Duration,
+    ) -> Result<Option<Segment<CompactBlock>>, ApiError> {
+        self.get_segment(
+            SegmentKind::CompactBlocks,
+            ChainId::Shard(shard),
+            start_height,
+            wait,
+        )
+        .await
+    }
+
+    /// Returns root blocks with the outputs of every batch that they decide.
+    pub async fn get_compact_epochs(
+        &self,
+        start_height: u64,
+        wait: Duration,
+    ) -> Result<Option<Segment<CompactEpoch>>, ApiError> {
+        self.get_segment(
+            SegmentKind::CompactEpochs,
+            ChainId::Root,
+            start_height,
+            wait,
+        )
+        .await
+    }
+
+    /// Streams what [`Self::get_blocks`] returns.
+    pub async fn stream_blocks(
+        &self,
+        chain: ChainId,
+        start_height: u64,
+    ) -> Result<SegmentStream<Block>, ApiError> {
+        self.stream_segments(SegmentKind::Blocks, chain, start_height)
+            .await
+    }
+
+    /// Streams what [`Self::get_compact_blocks`] returns.
+    pub async fn stream_compact_blocks(
+        &self,
+        shard: ShardId,
+        start_height: u64,
+    ) -> Result<SegmentStream<CompactBlock>, ApiError> {
+        self.stream_segments(
+            SegmentKind::CompactBlocks,
+            ChainId::Shard(shard),
+            start_height,
+        )
+        .await
+    }
+
+    /// Streams what [`Self::get_compact_epochs`] returns.
+    pub async fn stream_compact_epochs(
+        &self,
+        start_height: u64,
+    ) -> Result<SegmentStream<CompactEpoch>, ApiError> {
+        self.stream_segments(SegmentKind::CompactEpochs, ChainId::Root, start_height)
+            .await
+    }
+
+    /// Returns a checkpoint at a recent block of `shard`.
+    pub async fn get_checkpoint(&self, shard: ShardId) -> Result<Checkpoint, ApiError> {
+        let request = CheckpointRequest {
+            shard: shard.0.into(),
+        };
+        decode_response(
+            await_response(self.timeout, self.client.clone().get_checkpoint(request)).await?,
+        )
+    }
+
+    /// Returns the newest root block with the status of all shards.
+    pub async fn get_network_status(&self) -> Result<NetworkStatus, ApiError> {
+        decode_response(
+            await_response(
+                self.timeout,
+                self.client.clone().get_network_status(Empty {}),
+            )
+            .await?,
+        )
+    }
+
+    /// Returns the gateway's claim of its newest block of each chain, root first.
+    pub async fn list_chain_tips(&self) -> Result<Vec<ChainTip>, ApiError> {
+        decode_response(
+            await_response(self.timeout, self.client.clone().list_chain_tips(Empty {})).await?,
+        )
+    }
+
+    /// Returns the gateway's network file. Its genesis is checked against the network id, but
+    /// nothing authenticates its endpoints.
+    pub async fn get_network(&self) -> Result<Network, ApiError> {
+        let text: String = decode_response(
+            await_response(self.timeout, self.client.clone().get_network_file(Empty {})).await?,
+        )?;
+        let network = Network::from_toml(&text).map_err(|error| ApiError::InvalidResponse {
+            detail: sanitize_detail(&error.to_string()),
+        })?;
+        let (network_id, expected_id) = (network.genesis.get_id(), &self.network_id);
+        if network_id != expected_id {
+            return Err(ApiError::InvalidResponse {
+                detail: format!(
+                    "the network file has network_id={network_id}; expected {expected_id}"
+                ),
+            });
+        }
+        Ok(network)
+    }
+
+    /// Downloads the proving key file of `shape` and checks it against the digest in `genesis`.
+    ///
+    /// `report_progress` receives the downloaded and the total byte count after each chunk.
+    pub async fn download_proving_key(
+        &self,
+        genesis: &Genesis,
+        shape: Shape,
+        mut report_progress: impl FnMut(u64, u64),
+    ) -> Result<Vec<u8>, ApiError> {
+        let mut contents = Vec::new();
+        loop {
+            let request = ProvingKeyRequest {
+                shape: shape as u32,
+                offset: contents.len() as u64,
+            };
+            let chunk =
+                await_response(self.timeout, self.client.clone().get_proving_key(request)).await?;
+            if chunk.file_size > MAX_PROVING_KEY_BYTES {
+                let detail = format!(
+                    "the {shape} proving key has file_size={}; the limit is {MAX_PROVING_KEY_BYTES}",
+                    chunk.file_size
+                );
+                return Err(ApiError::InvalidResponse { detail });
+            }
+            contents.extend_from_slice(&chunk.data);
+            report_progress(contents.len() as u64, chunk.file_size);
+            if chunk.data.is_empty() || contents.len() as u64 >= chunk.file_size {
+                break;
+            }
+        }
+        if Digest::from_file_contents(&contents)
+            != genesis.get_circuit_keys(shape).proving_key_digest
+        {
+            return Err(ApiError::InvalidResponse {
+                detail: format!("the {shape} proving key does not match its digest in the genesis"),
+            });
+        }
+        Ok(contents)
+    }
+
+    async fn get_segment<T: BorshDeserialize>(
+        &self,
+        kind: SegmentKind,
+        chain: ChainId,
+        start_height: u64,
+        wait: Duration,
+    ) -> Result<Option<Segment<T>>, ApiError> {
+        let wait = wait.min(MAX_WAIT);
+        let request = build_segment_request(kind, chain, start_height, wait);
+        decode_response(
+            await_response(
+                self.timeout + wait,
+                self.client.clone().get_segment(request),
+            )
+            .await?,
+        )
+    }
+
+    async fn stream_segments<T: BorshDeserialize + Send + 'static>(
+        &self,
+        kind: SegmentKind,
+        chain: ChainId,
+        start_height: u64,
+    ) -> Result<SegmentStream<T>, ApiError> {
+        let request = build_segment_request(kind, chain, start_height, Duration::ZERO);
+        Ok(decode_segments(
+            await_response(self.timeout, self.client.clone().stream_segments(request)).await?,
+        ))
+    }
+}
+
+fn build_segment_request(
+    kind: SegmentKind,
+    chain: ChainId,
+    start_height: u64,
+    wait: Duration,
+) -> SegmentRequest {
+    SegmentRequest {
+        kind: kind.into(),
+        chain: chain.to_string(),
+        start_height,
+        wait_ms: wait.as_millis() as u32,
+    }
+}

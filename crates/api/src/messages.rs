@@ -1,0 +1,106 @@
+//! The payloads that the API defines beside those of the protocol.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use shardnote_protocol::chain::ChainId;
+use shardnote_protocol::encoding::encode;
+
+use crate::proto::Payload;
+
+/// `Ok` means that a mempool holds the transaction, not that it is saved. Resubmission is safe.
+pub type SubmitResult = Result<(), SubmitError>;
+
+/// Why a transaction did not enter a mempool.
+///
+/// This is the claim of an untrusted server, which may have forwarded the transaction anyway.
+/// Only a certified block past the anchor window proves that a transaction failed.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+#[error("{detail}")]
+pub struct SubmitError {
+    pub code: SubmitErrorCode,
+    /// The cause, with the id of the violated rule if there is one.
+    pub detail: String,
+}
+
+/// The class of a [`SubmitError`].
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub enum SubmitErrorCode {
+    /// A queue is full or a rate limit is reached. Retryable.
+    Overloaded,
+    /// No node was reached, or the node is catching up or has a full disk. Retryable.
+    Unavailable,
+    /// The node has not yet seen the block of the anchor. Retryable.
+    UnknownAnchor,
+    /// A nullifier or nonce is already used, possibly by an earlier submission of this transaction.
+    Conflict,
+    /// The anchor is older than the anchor window.
+    Expired,
+    /// The transaction violates any other rule.
+    Invalid,
+}
+
+impl SubmitError {
+    /// Creates an error whose `detail` is the text of `cause`.
+    pub fn new(code: SubmitErrorCode, cause: impl ToString) -> Self {
+        Self {
+            code,
+            detail: cause.to_string(),
+        }
+    }
+
+    /// Whether the same transaction can be accepted later.
+    pub fn is_retryable(&self) -> bool {
+        use SubmitErrorCode::{Overloaded, Unavailable, UnknownAnchor};
+        matches!(self.code, Overloaded | Unavailable | UnknownAnchor)
+    }
+}
+
+/// Whether a node takes part in consensus.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeMode {
+    Voting,
+    CatchingUp,
+    DiskFull,
+}
+
+/// What a node says about itself.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct NodeStatus {
+    pub chain: ChainId,
+    /// The height of the newest finalized block that the node has applied.
+    pub height: u64,
+    /// The timestamp of that block.
+    pub timestamp_ms: u64,
+    /// The current consensus view.
+    pub view: u64,
+    /// The committee index of the leader of `view`.
+    pub leader_index: u8,
+    pub mode: NodeMode,
+}
+
+/// The newest block of a chain that a gateway holds.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct ChainTip {
+    pub chain: ChainId,
+    /// 0 until the first block arrives.
+    pub height: u64,
+    pub timestamp_ms: u64,
+}
+
+impl Payload {
+    /// Encodes `value`.
+    pub fn from_value<T: BorshSerialize + ?Sized>(value: &T) -> Self {
+        Self {
+            data: encode(value).into(),
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! The client of a node.
+
+use std::time::Duration;
+
+use shardnote_protocol::block::Block;
+use shardnote_protocol::chain::NetworkId;
+use shardnote_protocol::transaction::Transaction;
+
+use crate::proto::{self, Empty, StreamBlocksRequest};
+use crate::transport::{
+    Connection, await_response, create_connection, decode_response, decode_segments,
+    submit_in_chunks,
+};
+use crate::{ApiError, ClientOptions, MAX_RESPONSE_BYTES, NodeStatus, SegmentStream, SubmitResult};
+
+/// A client of one node. Clones share a connection. No method retries.
+#[derive(Clone)]
+pub struct NodeClient {
+    client: proto::node_client::NodeClient<Connection>,
+    timeout: Duration,
+}
+
+impl NodeClient {
+    /// Creates a client that connects on first use. It must be called inside a Tokio runtime.
+    pub fn new(
+        url: &str,
+        network_id: &NetworkId,
+        options: &ClientOptions,
+    ) -> Result<Self, ApiError> {
+        let client =
+            proto::node_client::NodeClient::new(create_connection(url, network_id, options)?);
+        Ok(Self {
+            client: client.max_decoding_message_size(MAX_RESPONSE_BYTES),
+            timeout: options.request_timeout,
+        })
+    }
+
+    /// Offers `transactions` to the node's mempool and returns a result for each.
+    pub async fn submit_transactions(
+        &self,
+        transactions: &[Transaction],
+    ) -> Result<Vec<SubmitResult>, ApiError> {
+        submit_in_chunks(transactions, self.timeout, |payload| async move {
+            self.client.clone().submit(payload).await
+        })
+        .await
+    }
+
+    /// Streams the finalized blocks of the node's chain from `start_height`, which is at least 1.
+    pub async fn stream_blocks(&self, start_height: u64) -> Result<SegmentStream<Block>, ApiError> {
+        let request = StreamBlocksRequest { start_height };
+        Ok(decode_segments(
+            await_response(self.timeout, self.client.clone().stream_blocks(request)).await?,
+        ))
+    }
+
+    /// Returns what the node says about itself.
+    pub async fn get_status(&self) -> Result<NodeStatus, ApiError> {
+        decode_response(
+            await_response(self.timeout, self.client.clone().get_status(Empty {})).await?,
+        )
+    }
+}

@@ -1,0 +1,98 @@
+//! The server side of the node service.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use shardnote_protocol::block::Block;
+use shardnote_protocol::certificate::Segment;
+use shardnote_protocol::chain::NetworkId;
+use shardnote_protocol::transaction::Transaction;
+use tokio::net::TcpListener;
+use tonic::service::Routes;
+use tonic::{Request, Response, Status};
+
+use crate::proto::node_server::{Node, NodeServer};
+use crate::proto::{Empty, Payload, StreamBlocksRequest};
+use crate::server::{ServerOptions, serve_router};
+use crate::service::{
+    EncodedSegment, PayloadStream, get_client_quota, handle_submission, require_network_id,
+    stream_segments,
+};
+use crate::{ApiError, Limits, NodeStatus, SubmitResult};
+
+/// What a node provides to its API.
+pub trait NodeHandler: Send + Sync + 'static {
+    /// Offers `transactions` to the mempool and returns one result for each, in order.
+    /// A transaction that the mempool already holds is `Ok`.
+    fn submit_transactions(
+        &self,
+        transactions: Vec<Transaction>,
+    ) -> impl Future<Output = Vec<SubmitResult>> + Send;
+
+    /// Returns the node's status without blocking.
+    fn get_status(&self) -> NodeStatus;
+
+    /// Returns once a certificate covers the block at `height` and [`Self::read_segment`] sees it.
+    fn wait_for_height(&self, height: u64) -> impl Future<Output = ()> + Send;
+
+    /// Returns a bounded segment from `start_height`, or [`ApiError::NotFound`]. It may block.
+    fn read_segment(&self, start_height: u64) -> Result<Segment<Block>, ApiError>;
+}
+
+/// Serves the node service in plaintext under [`Limits::for_bulk_clients`], and beside it
+/// `http_routes`, such as metrics. Dropping the future closes all connections.
+pub async fn serve_node(
+    listener: TcpListener,
+    network_id: NetworkId,
+    handler: Arc<impl NodeHandler>,
+    http_routes: axum::Router,
+) -> Infallible {
+    let service =
+        NodeServer::with_interceptor(NodeService(handler), require_network_id(&network_id));
+    let router = Routes::from(http_routes)
+        .add_service(service)
+        .into_axum_router();
+    serve_router(
+        listener,
+        router,
+        ServerOptions {
+            limits: Limits::for_bulk_clients(),
+            ..ServerOptions::default()
+        },
+    )
+    .await
+}
+
+struct NodeService<H>(Arc<H>);
+
+#[tonic::async_trait]
+impl<H: NodeHandler> Node for NodeService<H> {
+    type StreamBlocksStream = PayloadStream;
+
+    async fn submit(&self, request: Request<Payload>) -> Result<Response<Payload>, Status> {
+        handle_submission(request, |transactions| {
+            self.0.submit_transactions(transactions)
+        })
+        .await
+    }
+
+    async fn stream_blocks(
+        &self,
+        request: Request<StreamBlocksRequest>,
+    ) -> Result<Response<PayloadStream>, Status> {
+        let (handler, quota) = (self.0.clone(), get_client_quota(&request)?);
+        stream_segments(request.get_ref().start_height, move |height| {
+            let (handler, quota) = (handler.clone(), quota.clone());
+            async move {
+                handler.wait_for_height(height).await;
+                quota
+                    .run_read(move || Ok(EncodedSegment::new(&handler.read_segment(height)?)))
+                    .await
+            }
+        })
+    }
+
+    async fn get_status(&self, _: Request<Empty>) -> Result<Response<Payload>, Status> {
+        Ok(Response::new(Payload::from_value(&self.0.get_status())))
+    }
+}

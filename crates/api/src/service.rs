@@ -1,0 +1,134 @@
+//! Request handling that the node service and the gateway service share.
+
+use std::sync::Arc;
+
+use borsh::BorshSerialize;
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use shardnote_protocol::certificate::Segment;
+use shardnote_protocol::chain::NetworkId;
+use shardnote_protocol::encoding::{decode, get_encoded_size};
+use shardnote_protocol::transaction::{MAX_TRANSACTION_SIZE, Transaction};
+use tonic::service::Interceptor;
+use tonic::{Request, Response, Status};
+
+use crate::proto::Payload;
+use crate::server::ClientQuota;
+use crate::{
+    ApiError, MAX_SUBMIT_COUNT, NETWORK_ID_HEADER, SubmitError, SubmitErrorCode, SubmitResult,
+};
+
+/// The response of a streaming method.
+pub type PayloadStream = BoxStream<'static, Result<Payload, Status>>;
+
+/// A segment that is ready to send.
+#[derive(Clone)]
+pub struct EncodedSegment {
+    pub payload: Payload,
+    pub block_count: u64,
+}
+
+impl EncodedSegment {
+    /// Encodes `segment`.
+    pub fn new<T: BorshSerialize>(segment: &Segment<T>) -> Self {
+        Self {
+            payload: Payload::from_value(segment),
+            block_count: segment.blocks.len() as u64,
+        }
+    }
+}
+
+/// Returns an interceptor that rejects a request for another network before it is decoded.
+pub fn require_network_id(network_id: &NetworkId) -> impl Interceptor + Clone + use<> {
+    let expected_id = network_id.to_string();
+    move |request: Request<()>| match request.metadata().get(NETWORK_ID_HEADER) {
+        Some(value) if value == expected_id.as_str() => Ok(request),
+        _ => Err(Status::failed_precondition(format!(
+            "the {NETWORK_ID_HEADER} header is missing or names another network; this server has network_id={expected_id}"
+        ))),
+    }
+}
+
+/// Returns the quota of the client that sent `request` to [`serve_router`](crate::server::serve_router).
+pub fn get_client_quota<T>(request: &Request<T>) -> Result<Arc<ClientQuota>, Status> {
+    request
+        .extensions()
+        .get()
+        .cloned()
+        .ok_or_else(|| Status::internal("the request has no client quota"))
+}
+
+/// Rejects height 0: every chain's block 0 derives from the genesis and has no certificate.
+pub fn check_start_height(start_height: u64) -> Result<(), ApiError> {
+    if start_height == 0 {
+        return Err(ApiError::Rejected {
+            detail: "start_height=0 is less than 1".into(),
+        });
+    }
+    Ok(())
+}
+
+/// Decodes a submission, applies the limits and passes the admitted transactions to `submit`.
+pub async fn handle_submission<F>(
+    request: Request<Payload>,
+    submit: impl FnOnce(Vec<Transaction>) -> F,
+) -> Result<Response<Payload>, Status>
+where
+    F: Future<Output = Vec<SubmitResult>>,
+{
+    let quota = get_client_quota(&request)?;
+    let mut transactions = decode_transactions(&request.into_inner().data)?;
+    let transaction_count = transactions.len();
+    transactions.truncate(quota.admit_transactions(transaction_count));
+    let mut results = submit(transactions).await;
+    let refusal = SubmitError::new(
+        SubmitErrorCode::Overloaded,
+        "the limit client_transactions_per_second is reached",
+    );
+    results.resize(transaction_count, Err(refusal));
+    Ok(Response::new(Payload::from_value(&results)))
+}
+
+fn decode_transactions(bytes: &[u8]) -> Result<Vec<Transaction>, ApiError> {
+    let transactions: Vec<Transaction> = decode(bytes).map_err(|error| ApiError::Rejected {
+        detail: error.to_string(),
+    })?;
+    if transactions.len() > MAX_SUBMIT_COUNT {
+        let detail = format!(
+            "transaction_count={} is more than {MAX_SUBMIT_COUNT}",
+            transactions.len()
+        );
+        return Err(ApiError::Rejected { detail });
+    }
+    if let Some(size) = transactions
+        .iter()
+        .map(get_encoded_size)
+        .find(|&size| size > MAX_TRANSACTION_SIZE)
+    {
+        return Err(ApiError::Rejected {
+            detail: format!(
+                "a transaction has size={size}; the limit is {MAX_TRANSACTION_SIZE} bytes"
+            ),
+        });
+    }
+    Ok(transactions)
+}
+
+/// Streams consecutive segments. `read_segment` waits for the block at the height that it is given.
+pub fn stream_segments<F>(
+    start_height: u64,
+    read_segment: impl Fn(u64) -> F + Send + 'static,
+) -> Result<Response<PayloadStream>, Status>
+where
+    F: Future<Output = Result<EncodedSegment, ApiError>> + Send + 'static,
+{
+    check_start_height(start_height)?;
+    let stream = futures::stream::try_unfold(start_height, move |height| {
+        let segment = read_segment(height);
+        async move {
+            let segment = segment.await?;
+            Ok(Some((segment.payload, height + segment.block_count)))
+        }
+    });
+    Ok(Response::new(stream.boxed()))
+}
