@@ -1,1 +1,3 @@
-//! The `shardnote-bench` crate.
+//! Benchmarks and fault tests. Nothing in this crate is linked into `shardnote`.
+
+pub mod report;
