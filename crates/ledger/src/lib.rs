@@ -1,1 +1,24 @@
-//! The `shardnote-ledger` crate.
+//! The state machines of shards, zones and the root. No I/O and no clock.
+//!
+//! A leader fills a [`BlockBuilder`]; everyone else calls [`execute_block`], which rebuilds the
+//! block from its entries and compares. Both check certificates and every stateful rule of
+//! `docs/protocol.md`. Proofs and clear signatures are stateless, and the caller verifies them.
+
+mod builder;
+mod entries;
+mod error;
+mod root;
+mod shard;
+mod state;
+#[cfg(feature = "test-support")]
+pub mod testing;
+mod zone;
+
+pub use builder::{BlockBuilder, ExecutedBlock, create_genesis_block, execute_block};
+pub use entries::{
+    Account, EntriesHash, MemoryState, ReadError, StateReader, StateWrites, is_spent, read_account,
+};
+pub use error::LedgerError;
+pub use root::{EARLY_SEAL_TRANSFER_COUNT, compute_accept_mask, is_seal_due};
+pub use shard::check_transaction;
+pub use state::{ChainState, ChildProgress};

@@ -1,0 +1,299 @@
+//! Builds and executes blocks of any tier.
+
+use std::sync::Arc;
+
+use shardnote_protocol::{
+    block::{Block, Body, MAX_BLOCK_SIZE, ShardReport},
+    certificate::HeaderProof,
+    chain::ChainId,
+    digest::Digest,
+    encoding::get_encoded_size,
+    genesis::Genesis,
+    header::{BlockContext, Header, ShardStatus, Summary},
+    transaction::Transaction,
+};
+
+use crate::{
+    entries::{MemoryState, StateReader, StateWrites},
+    error::LedgerError,
+    root::RootBuilder,
+    shard::ShardBuilder,
+    state::{ChainState, ChildProgress, StateData},
+    zone::ZoneBuilder,
+};
+
+/// The rest of a block holds the header, and on the root the decisions and statuses.
+const MAX_ENTRIES_SIZE: usize = MAX_BLOCK_SIZE - (1 << 20);
+
+/// A block with its effect on the state.
+#[derive(Clone, Debug)]
+pub struct ExecutedBlock {
+    pub block: Block,
+    pub state: ChainState,
+    pub writes: StateWrites,
+}
+
+/// The position of the block that is being built.
+#[derive(Clone, Copy)]
+pub(crate) struct Slot<'a> {
+    pub genesis: &'a Genesis,
+    pub chain: ChainId,
+    pub height: u64,
+    pub parent: Digest,
+    pub context: BlockContext,
+}
+
+enum TierBuilder<'a> {
+    Shard(Box<ShardBuilder<'a>>),
+    Zone(Box<ZoneBuilder<'a>>),
+    Root(Box<RootBuilder<'a>>),
+}
+
+/// Collects the entries of one block.
+///
+/// A rejected entry changes nothing, so the caller may go on with the next one. After
+/// [`LedgerError::Read`] the builder must be dropped.
+pub struct BlockBuilder<'a> {
+    chain: ChainId,
+    tier: TierBuilder<'a>,
+    entries_size: usize,
+}
+
+impl Slot<'_> {
+    pub fn assemble_block(
+        self,
+        summary: Summary,
+        body: Body,
+        data: StateData,
+        writes: StateWrites,
+    ) -> ExecutedBlock {
+        let header = Header {
+            chain: self.chain,
+            height: self.height,
+            parent: self.parent,
+            context: self.context,
+            body_digest: body.compute_digest(),
+            state_digest: data.compute_digest(),
+            summary,
+        };
+        ExecutedBlock {
+            block: Block {
+                header: header.clone(),
+                body,
+            },
+            state: ChainState { header, data },
+            writes,
+        }
+    }
+}
+
+impl<'a> BlockBuilder<'a> {
+    /// Starts the child of `parent`. `reader` holds the entries after `parent`.
+    ///
+    /// Rule BLOCK-2: timestamps strictly increase, so an expired anchor stays expired.
+    pub fn new(
+        genesis: &'a Genesis,
+        parent: &ChainState,
+        reader: &'a dyn StateReader,
+        context: BlockContext,
+    ) -> Result<Self, LedgerError> {
+        let ChainState { header, data } = parent;
+        let (timestamp_ms, parent_timestamp_ms) =
+            (context.timestamp_ms, header.context.timestamp_ms);
+        if timestamp_ms <= parent_timestamp_ms {
+            return Err(LedgerError::TimestampNotIncreasing {
+                timestamp_ms,
+                parent_timestamp_ms,
+            });
+        }
+        let chain = header.chain;
+        let slot = Slot {
+            genesis,
+            chain,
+            height: header.height + 1,
+            parent: header.compute_digest(),
+            context,
+        };
+        let data = data.clone();
+        let tier =
+            match (chain, &header.summary) {
+                (ChainId::Shard(shard), Summary::Shard(summary)) => TierBuilder::Shard(Box::new(
+                    ShardBuilder::new(slot, shard, **summary, data, reader),
+                )),
+                (ChainId::Zone(_), Summary::Zone(_)) => {
+                    TierBuilder::Zone(Box::new(ZoneBuilder::new(slot, data)))
+                }
+                (ChainId::Root, Summary::Root(seal)) => TierBuilder::Root(Box::new(
+                    RootBuilder::new(slot, *seal, timestamp_ms - parent_timestamp_ms, data),
+                )),
+                _ => return Err(LedgerError::WrongTier { chain }),
+            };
+        Ok(Self {
+            chain,
+            tier,
+            entries_size: 0,
+        })
+    }
+
+    /// Adds a transaction, whose proof and signature the caller has verified, to a shard block.
+    pub fn add_transaction(&mut self, transaction: &Arc<Transaction>) -> Result<(), LedgerError> {
+        self.add_entry(get_encoded_size(transaction), |tier| match tier {
+            TierBuilder::Shard(builder) => Some(builder.add_transaction(transaction)),
+            _ => None,
+        })
+    }
+
+    /// Makes a shard block adopt the receipt tree of a root block.
+    pub fn set_mint(&mut self, proof: &Arc<HeaderProof>) -> Result<(), LedgerError> {
+        self.add_entry(get_encoded_size(proof), |tier| match tier {
+            TierBuilder::Shard(builder) => Some(builder.set_mint(proof)),
+            _ => None,
+        })
+    }
+
+    /// Adds a shard's block to a zone block.
+    pub fn add_shard_report(&mut self, report: &Arc<ShardReport>) -> Result<(), LedgerError> {
+        self.add_entry(get_encoded_size(report), |tier| match tier {
+            TierBuilder::Zone(builder) => Some(builder.add_report(report)),
+            _ => None,
+        })
+    }
+
+    /// Adds a zone's block to a root block.
+    pub fn add_zone_report(&mut self, proof: &Arc<HeaderProof>) -> Result<(), LedgerError> {
+        self.add_entry(get_encoded_size(proof), |tier| match tier {
+            TierBuilder::Root(builder) => Some(builder.add_report(proof)),
+            _ => None,
+        })
+    }
+
+    /// Completes the block. On the root it fails unless [`crate::is_seal_due`].
+    pub fn finish(self) -> Result<ExecutedBlock, LedgerError> {
+        match self.tier {
+            TierBuilder::Shard(builder) => builder.finish(),
+            TierBuilder::Zone(builder) => Ok(builder.finish()),
+            TierBuilder::Root(builder) => builder.finish(),
+        }
+    }
+
+    /// `add` returns `None` if the entry belongs to another tier.
+    fn add_entry(
+        &mut self,
+        size: usize,
+        add: impl FnOnce(&mut TierBuilder<'a>) -> Option<Result<(), LedgerError>>,
+    ) -> Result<(), LedgerError> {
+        check_limit(
+            self.entries_size + size,
+            MAX_ENTRIES_SIZE,
+            "bytes of entries",
+        )?;
+        add(&mut self.tier).ok_or(LedgerError::WrongTier { chain: self.chain })??;
+        self.entries_size += size;
+        Ok(())
+    }
+}
+
+/// Rule BLOCK-3.
+pub(crate) fn check_limit(
+    count: usize,
+    limit: usize,
+    unit: &'static str,
+) -> Result<(), LedgerError> {
+    if count > limit {
+        return Err(LedgerError::BlockFull { limit, unit });
+    }
+    Ok(())
+}
+
+/// Rule BLOCK-1: `block` must equal the block that its entries and context build on `parent`.
+pub fn execute_block(
+    genesis: &Genesis,
+    parent: &ChainState,
+    reader: &dyn StateReader,
+    block: &Block,
+) -> Result<ExecutedBlock, LedgerError> {
+    let mut builder = BlockBuilder::new(genesis, parent, reader, block.header.context)?;
+    match &block.body {
+        Body::Shard(body) => {
+            body.mint
+                .iter()
+                .try_for_each(|proof| builder.set_mint(proof))?;
+            body.transactions
+                .iter()
+                .try_for_each(|transaction| builder.add_transaction(transaction))?;
+        }
+        Body::Zone(reports) => reports
+            .iter()
+            .try_for_each(|report| builder.add_shard_report(report))?,
+        Body::Root(body) => body
+            .reports
+            .iter()
+            .try_for_each(|proof| builder.add_zone_report(proof))?,
+    }
+    let executed = builder.finish()?;
+    if executed.block != *block {
+        return Err(LedgerError::BlockMismatch {
+            height: block.header.height,
+        });
+    }
+    Ok(executed)
+}
+
+/// Returns block 0 of `chain`. Its `writes` are the opening entries.
+///
+/// # Panics
+/// If `chain` is not in `genesis`.
+pub fn create_genesis_block(genesis: &Genesis, chain: ChainId) -> ExecutedBlock {
+    let committee = genesis
+        .get_committee(chain)
+        .expect("the chain is in the genesis");
+    let context = BlockContext {
+        timestamp_ms: genesis.timestamp_ms,
+        committee_version: committee.version,
+        ..BlockContext::default()
+    };
+    let slot = Slot {
+        genesis,
+        chain,
+        height: 0,
+        parent: *genesis.get_id(),
+        context,
+    };
+    let is_below =
+        |shard| chain == ChainId::Root || genesis.get_parent(ChainId::Shard(shard)) == Some(chain);
+    let shards = genesis
+        .list_shards()
+        .zip(&genesis.shards)
+        .filter(|(shard, _)| is_below(*shard));
+    let data = StateData {
+        children: genesis
+            .list_children(chain)
+            .map(|chain| ChildProgress {
+                chain,
+                height: 0,
+                batch_count: 0,
+            })
+            .collect(),
+        shards: shards
+            .map(|(shard, shard_genesis)| ShardStatus {
+                shard,
+                height: 0,
+                timestamp_ms: genesis.timestamp_ms,
+                batch_count: 0,
+                minted_epoch: 0,
+                minted_active_time_ms: 0,
+                clear_total: shard_genesis.get_opening_total(),
+                net_shielded: 0,
+            })
+            .collect(),
+        ..StateData::default()
+    };
+    match chain {
+        ChainId::Shard(shard) => {
+            ShardBuilder::build_genesis(slot, shard, data, &MemoryState::default())
+        }
+        ChainId::Zone(_) => Ok(ZoneBuilder::new(slot, data).finish()),
+        ChainId::Root => RootBuilder::build_genesis(slot, data),
+    }
+    .expect("a valid genesis breaks no rule")
+}

@@ -1,0 +1,222 @@
+//! The root: seals epochs, gives each batch one accept mask and checks the supply.
+
+use std::sync::Arc;
+
+use shardnote_protocol::{
+    block::{Body, MAX_BLOCK_REPORT_COUNT, MAX_SEAL_DECISION_COUNT, RootBody},
+    certificate::HeaderProof,
+    chain::ChainId,
+    genesis::Timing,
+    header::{Seal, ShardStatus, Summary, ZoneSummary},
+    settlement::{AcceptMask, BatchHeader, Decision},
+    tree::Frontier,
+};
+
+use crate::{
+    builder::{ExecutedBlock, Slot, check_limit},
+    entries::StateWrites,
+    error::LedgerError,
+    state::{ChildProgress, StateData},
+    zone::check_shard_supply,
+};
+
+/// A seal that mixes this many transfers need not wait for the end of the epoch.
+pub const EARLY_SEAL_TRANSFER_COUNT: u64 = 2048;
+/// A longer gap between two seals counts as a stall of the root.
+const MAX_ACTIVE_EPOCH_COUNT: u64 = 2;
+
+pub(crate) struct RootBuilder<'a> {
+    slot: Slot<'a>,
+    parent_seal: Seal,
+    /// Since the parent block.
+    elapsed_ms: u64,
+    data: StateData,
+    reports: Vec<Arc<HeaderProof>>,
+    batches: Vec<BatchHeader>,
+}
+
+/// Rule SEAL-1: a seal comes one epoch after the last, or earlier if it mixes enough transfers.
+pub fn is_seal_due(timing: &Timing, elapsed_ms: u64, transfer_count: u64) -> bool {
+    elapsed_ms >= timing.epoch_ms || transfer_count >= EARLY_SEAL_TRANSFER_COUNT
+}
+
+/// Rules MASK-1 to MASK-3: returns the mask of `batch` in a seal at `timestamp_ms`.
+pub fn compute_accept_mask(
+    timing: &Timing,
+    shards: &[ShardStatus],
+    active_time_ms: u64,
+    timestamp_ms: u64,
+    batch: &BatchHeader,
+) -> AcceptMask {
+    let is_on_time = timestamp_ms.saturating_sub(batch.timestamp_ms) <= timing.refund_timeout_ms;
+    shards
+        .iter()
+        .filter(|status| {
+            is_on_time && status.get_mint_lag_ms(active_time_ms) <= timing.refund_timeout_ms
+        })
+        .fold(AcceptMask::NONE, |mask, status| {
+            mask.with_shard(status.shard)
+        })
+        // Rule MASK-3: the batch's same-shard notes are already spendable through the local tree.
+        .with_shard(batch.source_shard)
+}
+
+pub(crate) fn create_genesis_seal() -> Seal {
+    Seal {
+        receipt_root: Frontier::default().compute_root(),
+        leaf_count: 0,
+        active_time_ms: 0,
+    }
+}
+
+impl<'a> RootBuilder<'a> {
+    pub fn new(slot: Slot<'a>, parent_seal: Seal, elapsed_ms: u64, data: StateData) -> Self {
+        Self {
+            slot,
+            parent_seal,
+            elapsed_ms,
+            data,
+            reports: Vec::new(),
+            batches: Vec::new(),
+        }
+    }
+
+    pub fn build_genesis(slot: Slot<'a>, data: StateData) -> Result<ExecutedBlock, LedgerError> {
+        Self::new(slot, create_genesis_seal(), 0, data).seal_batches()
+    }
+
+    /// Rules REPORT-1, REPORT-2, SUPPLY-2 and SUPPLY-3.
+    pub fn add_report(&mut self, proof: &Arc<HeaderProof>) -> Result<(), LedgerError> {
+        let Slot { genesis, chain, .. } = self.slot;
+        let zone = proof.header.chain;
+        let summary = proof
+            .header
+            .get_zone_summary()
+            .ok_or(LedgerError::NotAChild { child: zone, chain })?;
+        let progress = ChildProgress {
+            chain: zone,
+            height: proof.header.height,
+            batch_count: summary.batch_count,
+        };
+        let child_index = self
+            .data
+            .check_progress(chain, &progress, summary.batches.len())?;
+        check_limit(self.reports.len() + 1, MAX_BLOCK_REPORT_COUNT, "reports")?;
+        check_limit(
+            self.batches.len() + summary.batches.len(),
+            MAX_SEAL_DECISION_COUNT,
+            "decisions",
+        )?;
+        proof.verify(genesis, zone)?;
+        let shards = self.merge_statuses(zone, summary)?;
+        // Rule SUPPLY-3: more money cannot leave the private pool than has entered it.
+        let pool: i128 = shards
+            .iter()
+            .map(|status| i128::from(status.net_shielded))
+            .sum();
+        if pool < 0 {
+            return Err(LedgerError::NegativePool { pool });
+        }
+
+        self.data.children[child_index] = progress;
+        self.data.shards = shards;
+        self.batches.extend(&summary.batches);
+        self.reports.push(Arc::clone(proof));
+        Ok(())
+    }
+
+    pub fn finish(self) -> Result<ExecutedBlock, LedgerError> {
+        let elapsed_ms = self.elapsed_ms;
+        let transfer_count = self
+            .batches
+            .iter()
+            .map(|batch| u64::from(batch.contents.transfer_count))
+            .sum();
+        if !is_seal_due(&self.slot.genesis.timing, elapsed_ms, transfer_count) {
+            return Err(LedgerError::SealNotDue {
+                elapsed_ms,
+                transfer_count,
+            });
+        }
+        self.seal_batches()
+    }
+
+    /// Returns all statuses after the report of `zone`.
+    ///
+    /// The batch order of each shard is checked again here, so that even a faulty zone cannot
+    /// have a batch decided twice.
+    fn merge_statuses(
+        &self,
+        zone: ChainId,
+        summary: &ZoneSummary,
+    ) -> Result<Vec<ShardStatus>, LedgerError> {
+        let genesis = self.slot.genesis;
+        let find_index = |shard| {
+            let child = ChainId::Shard(shard);
+            (genesis.get_parent(child) == Some(zone))
+                .then_some(usize::from(shard.0))
+                .ok_or(LedgerError::NotAChild { child, chain: zone })
+        };
+        let check_index = |status: &ShardStatus, index: u64| {
+            if index != status.batch_count {
+                return Err(LedgerError::BatchOutOfOrder {
+                    child: ChainId::Shard(status.shard),
+                    expected_index: status.batch_count,
+                });
+            }
+            Ok(())
+        };
+        let mut shards = self.data.shards.clone();
+        for batch in &summary.batches {
+            let status = &mut shards[find_index(batch.source_shard)?];
+            check_index(status, batch.index)?;
+            status.batch_count += 1;
+        }
+        for reported in &summary.shards {
+            let status = &mut shards[find_index(reported.shard)?];
+            check_index(status, reported.batch_count)?;
+            check_shard_supply(genesis, reported)?;
+            *status = *reported;
+        }
+        Ok(shards)
+    }
+
+    /// Rules SEAL-2 and SEAL-3: advances the active time, and appends one leaf for each batch.
+    fn seal_batches(mut self) -> Result<ExecutedBlock, LedgerError> {
+        let timing = &self.slot.genesis.timing;
+        let mut seal = self.parent_seal;
+        seal.active_time_ms += self
+            .elapsed_ms
+            .min(MAX_ACTIVE_EPOCH_COUNT * timing.epoch_ms);
+        let mut decisions = Vec::with_capacity(self.batches.len());
+        for batch in self.batches {
+            let accept_mask = compute_accept_mask(
+                timing,
+                &self.data.shards,
+                seal.active_time_ms,
+                self.slot.context.timestamp_ms,
+                &batch,
+            );
+            let decision = Decision { batch, accept_mask };
+            self.data
+                .tree
+                .append(decision.get_leaf().compute_hash(), |_, _| {})?;
+            decisions.push(decision);
+        }
+        if !decisions.is_empty() {
+            seal.receipt_root = self.data.tree.compute_root();
+            seal.leaf_count = self.data.tree.get_leaf_count();
+        }
+        let body = RootBody {
+            reports: self.reports,
+            decisions,
+            shards: self.data.shards.clone(),
+        };
+        Ok(self.slot.assemble_block(
+            Summary::Root(seal),
+            Body::Root(body),
+            self.data,
+            StateWrites::new(),
+        ))
+    }
+}

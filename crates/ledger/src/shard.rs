@@ -1,0 +1,345 @@
+//! A shard: burns notes, moves clear balances and mints epochs.
+
+use std::sync::Arc;
+
+use shardnote_protocol::{
+    block::{Body, MAX_BATCH_OUTPUT_COUNT, MAX_BLOCK_TRANSACTION_COUNT, ShardBody},
+    certificate::HeaderProof,
+    chain::{ChainId, ShardId},
+    genesis::{Genesis, ShardGenesis},
+    header::{ShardSummary, Summary},
+    settlement::{AcceptMask, AnchorOpening, BatchContents, Leaf, compute_outputs_digest},
+    signature::PublicKey,
+    transaction::{Effects, Transaction},
+    tree::BatchTree,
+};
+
+use crate::{
+    builder::{ExecutedBlock, Slot, check_limit},
+    entries::{AnchorRecord, PendingEntries, StateReader, is_spent, read_account, read_anchor},
+    error::LedgerError,
+    root::create_genesis_seal,
+    state::{ChainState, StateData},
+};
+
+pub(crate) struct ShardBuilder<'a> {
+    slot: Slot<'a>,
+    shard: ShardId,
+    summary: ShardSummary,
+    data: StateData,
+    entries: PendingEntries<'a>,
+    body: ShardBody,
+    output_count: usize,
+    /// Credited to the treasury when the block is finished.
+    fee_total: u64,
+}
+
+/// Checks every rule but the proof and the signature, for a block on top of `state` at
+/// `timestamp_ms`. The clear debit is checked last.
+pub fn check_transaction(
+    genesis: &Genesis,
+    state: &ChainState,
+    reader: &dyn StateReader,
+    timestamp_ms: u64,
+    transaction: &Transaction,
+) -> Result<(), LedgerError> {
+    check_rules(
+        genesis,
+        state.header.chain,
+        state.header.height,
+        reader,
+        timestamp_ms,
+        transaction,
+    )
+}
+
+fn check_rules(
+    genesis: &Genesis,
+    chain: ChainId,
+    parent_height: u64,
+    reader: &dyn StateReader,
+    timestamp_ms: u64,
+    transaction: &Transaction,
+) -> Result<(), LedgerError> {
+    transaction.check_structure(genesis)?;
+    let effects = &transaction.effects;
+    if ChainId::Shard(effects.shard) != chain {
+        return Err(LedgerError::WrongShard {
+            shard: effects.shard,
+            chain,
+        });
+    }
+    check_anchor(genesis, parent_height, reader, timestamp_ms, effects)?;
+    check_nullifiers(reader, effects)?;
+    check_debit(reader, effects)
+}
+
+/// Rules ANCHOR-1 and ANCHOR-2: the anchor is that of an ancestor within the anchor window.
+fn check_anchor(
+    genesis: &Genesis,
+    height: u64,
+    reader: &dyn StateReader,
+    timestamp_ms: u64,
+    effects: &Effects,
+) -> Result<(), LedgerError> {
+    let anchor_height = effects.anchor_height;
+    if anchor_height > height {
+        return Err(LedgerError::FutureAnchor {
+            anchor_height,
+            height,
+        });
+    }
+    let record = read_anchor(reader, anchor_height)?
+        .filter(|record| {
+            !genesis
+                .timing
+                .is_anchor_expired(record.timestamp_ms, timestamp_ms)
+        })
+        .ok_or(LedgerError::ExpiredAnchor { anchor_height })?;
+    if record.anchor != effects.anchor {
+        return Err(LedgerError::WrongAnchor { anchor_height });
+    }
+    Ok(())
+}
+
+/// Rule NULL-2: no nullifier is in this block already, in an ancestor or in the store.
+fn check_nullifiers(reader: &dyn StateReader, effects: &Effects) -> Result<(), LedgerError> {
+    for &nullifier in &effects.nullifiers {
+        if is_spent(reader, &nullifier)? {
+            return Err(LedgerError::SpentNullifier { nullifier });
+        }
+    }
+    Ok(())
+}
+
+/// Rules CLEAR-1 and CLEAR-2: a debit has the account's next nonce and fits its balance.
+fn check_debit(reader: &dyn StateReader, effects: &Effects) -> Result<(), LedgerError> {
+    let Some(debit) = &effects.debit else {
+        return Ok(());
+    };
+    let account = read_account(reader, &debit.account)?;
+    if debit.nonce != account.nonce {
+        return Err(LedgerError::WrongNonce {
+            nonce: debit.nonce,
+            expected_nonce: account.nonce,
+        });
+    }
+    if debit.amount > account.balance {
+        return Err(LedgerError::InsufficientBalance {
+            amount: debit.amount,
+            balance: account.balance,
+        });
+    }
+    Ok(())
+}
+
+impl<'a> ShardBuilder<'a> {
+    pub fn new(
+        slot: Slot<'a>,
+        shard: ShardId,
+        parent_summary: ShardSummary,
+        data: StateData,
+        reader: &'a dyn StateReader,
+    ) -> Self {
+        Self {
+            slot,
+            shard,
+            summary: ShardSummary {
+                batch: None,
+                ..parent_summary
+            },
+            data,
+            entries: PendingEntries::new(reader),
+            body: ShardBody::default(),
+            output_count: 0,
+            fee_total: 0,
+        }
+    }
+
+    pub fn build_genesis(
+        slot: Slot<'a>,
+        shard: ShardId,
+        data: StateData,
+        reader: &'a dyn StateReader,
+    ) -> Result<ExecutedBlock, LedgerError> {
+        let summary = ShardSummary {
+            local_root: data.tree.compute_root(),
+            batch_count: 0,
+            batch: None,
+            minted_epoch: 0,
+            minted_seal: create_genesis_seal(),
+            clear_total: 0,
+            net_shielded: 0,
+        };
+        let mut builder = Self::new(slot, shard, summary, data, reader);
+        for entry in &builder.get_shard_genesis().accounts {
+            builder.credit_account(&entry.account, entry.balance.0)?;
+        }
+        builder.finish()
+    }
+
+    pub fn add_transaction(&mut self, transaction: &Arc<Transaction>) -> Result<(), LedgerError> {
+        let Slot {
+            genesis,
+            chain,
+            height,
+            context,
+            ..
+        } = self.slot;
+        let effects = &transaction.effects;
+        check_rules(
+            genesis,
+            chain,
+            height - 1,
+            &self.entries,
+            context.timestamp_ms,
+            transaction,
+        )?;
+        check_limit(
+            self.body.transactions.len() + 1,
+            MAX_BLOCK_TRANSACTION_COUNT,
+            "transactions",
+        )?;
+        check_limit(
+            self.output_count + effects.outputs.len(),
+            MAX_BATCH_OUTPUT_COUNT,
+            "outputs",
+        )?;
+        let shielded_amount = i128::from(effects.get_debit_amount())
+            - i128::from(effects.get_credit_amount())
+            - i128::from(genesis.fee.0);
+        // Rule SUPPLY-1. It also keeps every balance and total below `i64::MAX`.
+        if i128::from(self.summary.clear_total + self.fee_total) - shielded_amount
+            > genesis.get_supply().into()
+        {
+            return Err(LedgerError::ClearTotalExceedsSupply { shard: self.shard });
+        }
+
+        for nullifier in &effects.nullifiers {
+            self.entries.insert_nullifier(nullifier);
+        }
+        if let Some(debit) = &effects.debit {
+            let mut account = read_account(&self.entries, &debit.account)?;
+            account.balance -= debit.amount;
+            account.nonce += 1;
+            self.entries.write_account(&debit.account, &account)?;
+            self.summary.clear_total -= debit.amount;
+        }
+        if let Some(credit) = &effects.credit {
+            self.credit_account(&credit.account, credit.amount)?;
+        }
+        self.summary.net_shielded +=
+            i64::try_from(shielded_amount).expect("SUPPLY-1 bounds the amount");
+        self.fee_total += genesis.fee.0;
+        self.output_count += effects.outputs.len();
+        self.body.transactions.push(Arc::clone(transaction));
+        Ok(())
+    }
+
+    /// Rule MINT-1: the minted epoch strictly increases, so a replayed certificate is rejected.
+    pub fn set_mint(&mut self, proof: &Arc<HeaderProof>) -> Result<(), LedgerError> {
+        let (epoch, minted_epoch) = (proof.header.height, self.summary.minted_epoch);
+        if epoch <= minted_epoch {
+            return Err(LedgerError::EpochAlreadyMinted {
+                epoch,
+                minted_epoch,
+            });
+        }
+        let header = proof.verify(self.slot.genesis, ChainId::Root)?;
+        self.summary.minted_seal = *header.get_seal().ok_or(LedgerError::WrongTier {
+            chain: header.chain,
+        })?;
+        self.summary.minted_epoch = epoch;
+        self.body.mint = Some(Arc::clone(proof));
+        Ok(())
+    }
+
+    pub fn finish(mut self) -> Result<ExecutedBlock, LedgerError> {
+        if self.fee_total > 0 {
+            self.credit_account(&self.get_shard_genesis().treasury, self.fee_total)?;
+        }
+        if self.output_count > 0 {
+            self.append_batch()?;
+        }
+        self.rotate_anchors()?;
+        let writes = self.entries.finish(&mut self.data.entries_hash);
+        Ok(self.slot.assemble_block(
+            Summary::Shard(Box::new(self.summary)),
+            Body::Shard(self.body),
+            self.data,
+            writes,
+        ))
+    }
+
+    fn get_shard_genesis(&self) -> &'a ShardGenesis {
+        self.slot
+            .genesis
+            .get_shard(self.shard)
+            .expect("the state belongs to this genesis")
+    }
+
+    fn credit_account(&mut self, key: &PublicKey, amount: u64) -> Result<(), LedgerError> {
+        let mut account = read_account(&self.entries, key)?;
+        account.balance += amount;
+        self.summary.clear_total += amount;
+        Ok(self.entries.write_account(key, &account)?)
+    }
+
+    /// Rule BURN-1: the block's outputs become the next batch, under a leaf that accepts all.
+    fn append_batch(&mut self) -> Result<(), LedgerError> {
+        let outputs = self.body.collect_outputs();
+        let batch_root =
+            BatchTree::new(outputs.iter().map(|output| output.commitment).collect()).get_root();
+        let leaf = Leaf {
+            batch_root,
+            source_shard: self.shard,
+            accept_mask: AcceptMask::ALL,
+        };
+        self.data.tree.append(leaf.compute_hash(), |_, _| {})?;
+        let transfers = self
+            .body
+            .transactions
+            .iter()
+            .filter(|transaction| !transaction.effects.outputs.is_empty());
+        self.summary.batch = Some(BatchContents {
+            root: batch_root,
+            outputs_digest: compute_outputs_digest(&outputs),
+            output_count: outputs.len() as u32,
+            transfer_count: transfers.count() as u32,
+        });
+        self.summary.local_root = self.data.tree.compute_root();
+        self.summary.batch_count = self.data.tree.get_leaf_count();
+        Ok(())
+    }
+
+    /// Records this block's anchor and deletes those that no later block can accept.
+    fn rotate_anchors(&mut self) -> Result<(), LedgerError> {
+        let Slot {
+            genesis,
+            height,
+            context,
+            ..
+        } = self.slot;
+        let opening = AnchorOpening {
+            local_root: self.summary.local_root,
+            receipt_root: self.summary.minted_seal.receipt_root,
+            shard: self.shard,
+            height,
+        };
+        let record = AnchorRecord {
+            anchor: opening.compute_anchor(),
+            timestamp_ms: context.timestamp_ms,
+        };
+        self.entries.write_anchor(height, Some(&record))?;
+        while read_anchor(&self.entries, self.data.oldest_anchor_height)?.is_some_and(|record| {
+            genesis
+                .timing
+                .is_anchor_expired(record.timestamp_ms, context.timestamp_ms)
+        }) {
+            self.entries
+                .write_anchor(self.data.oldest_anchor_height, None)?;
+            self.data.oldest_anchor_height += 1;
+        }
+        Ok(())
+    }
+}

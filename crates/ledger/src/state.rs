@@ -1,0 +1,108 @@
+//! The small part of a chain's state, which is copied for each block.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use shardnote_protocol::{
+    chain::ChainId,
+    digest::Digest,
+    header::{Header, ShardStatus},
+    tree::Frontier,
+};
+
+use crate::{entries::EntriesHash, error::LedgerError};
+
+/// A chain after one block, without the entries that a [`crate::StateReader`] holds.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ChainState {
+    pub header: Header,
+    pub(crate) data: StateData,
+}
+
+/// How much of a child chain its parent has recorded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ChildProgress {
+    pub chain: ChainId,
+    /// The height of the newest reported block.
+    pub height: u64,
+    /// The number of batches up to that block.
+    pub batch_count: u64,
+}
+
+/// What `Header::state_digest` commits to. A field that a tier does not use stays empty.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct StateData {
+    /// The local tree of a shard, or the receipt tree of the root.
+    pub tree: Frontier,
+    pub entries_hash: EntriesHash,
+    /// A shard has deleted the anchors below this height.
+    pub oldest_anchor_height: u64,
+    pub children: Vec<ChildProgress>,
+    /// The shards below a zone or the root, in order.
+    pub shards: Vec<ShardStatus>,
+}
+
+impl ChainState {
+    /// Rule BLOCK-4: tells whether the header commits to the rest of this state.
+    ///
+    /// A snapshot is valid if its header is certified, this holds, and its entries hash to
+    /// [`Self::get_entries_hash`].
+    pub fn matches_header(&self) -> bool {
+        self.data.compute_digest() == self.header.state_digest
+    }
+
+    /// Returns the hash of all entries.
+    pub fn get_entries_hash(&self) -> &EntriesHash {
+        &self.data.entries_hash
+    }
+
+    /// Returns the frontier of a shard's local tree or of the root's receipt tree.
+    pub fn get_frontier(&self) -> &Frontier {
+        &self.data.tree
+    }
+
+    /// Returns the progress of each child of a zone or the root.
+    pub fn get_children(&self) -> &[ChildProgress] {
+        &self.data.children
+    }
+
+    /// Returns the newest status of each shard below a zone or the root.
+    pub fn get_shard_statuses(&self) -> &[ShardStatus] {
+        &self.data.shards
+    }
+}
+
+impl StateData {
+    pub fn compute_digest(&self) -> Digest {
+        Digest::from_value("shardnote 1 state", self)
+    }
+
+    /// Rules REPORT-1 and REPORT-2: a report is newer than the last one, and skips or repeats no
+    /// batch. Returns the child's index in `self.children`.
+    pub fn check_progress(
+        &self,
+        chain: ChainId,
+        reported: &ChildProgress,
+        new_batch_count: usize,
+    ) -> Result<usize, LedgerError> {
+        let child = reported.chain;
+        let child_index = self
+            .children
+            .iter()
+            .position(|progress| progress.chain == child)
+            .ok_or(LedgerError::NotAChild { child, chain })?;
+        let recorded = &self.children[child_index];
+        if reported.height <= recorded.height {
+            return Err(LedgerError::StaleReport {
+                child,
+                height: reported.height,
+                reported_height: recorded.height,
+            });
+        }
+        if reported.batch_count != recorded.batch_count + new_batch_count as u64 {
+            return Err(LedgerError::BatchOutOfOrder {
+                child,
+                expected_index: recorded.batch_count,
+            });
+        }
+        Ok(child_index)
+    }
+}

@@ -1,0 +1,167 @@
+//! All chains of a network in memory. A test advances each chain by hand.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use shardnote_protocol::{
+    block::{Block, Body, ShardReport},
+    certificate::HeaderProof,
+    chain::{ChainId, ShardId},
+    header::BlockContext,
+    testing::TestNetwork,
+    transaction::Transaction,
+};
+
+use crate::{
+    BlockBuilder, ChainState, ExecutedBlock, LedgerError, MemoryState, create_genesis_block,
+};
+
+/// One finalized chain.
+#[derive(Clone, Debug)]
+pub struct TestChain {
+    /// By height, from block 0.
+    pub blocks: Vec<Block>,
+    pub state: ChainState,
+    pub entries: MemoryState,
+}
+
+/// The chains of a [`TestNetwork`] and a clock. It verifies no proof and no clear signature.
+#[derive(Clone, Debug)]
+pub struct TestLedger {
+    pub network: TestNetwork,
+    pub chains: BTreeMap<ChainId, TestChain>,
+    /// The timestamp of the next block of any chain, unless its parent's is as late.
+    pub now_ms: u64,
+}
+
+impl TestLedger {
+    /// Creates block 0 of every chain.
+    pub fn new(network: TestNetwork) -> Self {
+        let chains = network.genesis.list_chains().map(|chain| {
+            let ExecutedBlock {
+                block,
+                state,
+                writes,
+            } = create_genesis_block(&network.genesis, chain);
+            let mut entries = MemoryState::default();
+            entries.apply_writes(&writes);
+            (
+                chain,
+                TestChain {
+                    blocks: vec![block],
+                    state,
+                    entries,
+                },
+            )
+        });
+        Self {
+            chains: chains.collect(),
+            now_ms: network.genesis.timestamp_ms,
+            network,
+        }
+    }
+
+    /// Builds the next block of `chain` from the entries that `fill` adds, without finalizing it.
+    pub fn build_block(
+        &self,
+        chain: ChainId,
+        fill: impl FnOnce(&mut BlockBuilder<'_>) -> Result<(), LedgerError>,
+    ) -> Result<ExecutedBlock, LedgerError> {
+        let TestChain { state, entries, .. } = &self.chains[&chain];
+        let parent = state.header.context;
+        let context = BlockContext {
+            timestamp_ms: self.now_ms.max(parent.timestamp_ms + 1),
+            view: parent.view + 1,
+            parent_view: parent.view,
+            ..parent
+        };
+        let mut builder = BlockBuilder::new(&self.network.genesis, state, entries, context)?;
+        fill(&mut builder)?;
+        builder.finish()
+    }
+
+    /// Appends a block from [`Self::build_block`] to its chain.
+    pub fn finalize_block(&mut self, executed: ExecutedBlock) {
+        let chain = self
+            .chains
+            .get_mut(&executed.block.header.chain)
+            .expect("the chain exists");
+        chain.entries.apply_writes(&executed.writes);
+        chain.state = executed.state;
+        chain.blocks.push(executed.block);
+    }
+
+    /// Finalizes a block of `shard` that holds `transactions` and no mint.
+    pub fn save_transactions(
+        &mut self,
+        shard: ShardId,
+        transactions: &[Arc<Transaction>],
+    ) -> Result<(), LedgerError> {
+        let executed = self.build_block(ChainId::Shard(shard), |builder| {
+            transactions
+                .iter()
+                .try_for_each(|transaction| builder.add_transaction(transaction))
+        })?;
+        self.finalize_block(executed);
+        Ok(())
+    }
+
+    /// Lets one epoch pass: zones certify, the root seals and shards mint.
+    /// The chains in `cut_off_chains` neither report nor mint.
+    pub fn advance_epoch(&mut self, cut_off_chains: &[ChainId]) {
+        let genesis = Arc::clone(&self.network.genesis);
+        self.now_ms += genesis.timing.epoch_ms;
+        let is_connected = |chain: &ChainId| !cut_off_chains.contains(chain);
+        let parents = genesis.list_children(ChainId::Root).chain([ChainId::Root]);
+        for chain in parents.filter(is_connected) {
+            let children = self.chains[&chain]
+                .state
+                .get_children()
+                .iter()
+                .filter(|child| is_connected(&child.chain));
+            let mut blocks = children
+                .flat_map(|child| &self.chains[&child.chain].blocks[child.height as usize + 1..]);
+            let executed = self.build_block(chain, |builder| {
+                blocks.try_for_each(|block| match chain {
+                    ChainId::Root => builder.add_zone_report(&self.certify_block(block)),
+                    _ => builder.add_shard_report(&self.create_shard_report(block)),
+                })
+            });
+            self.finalize_block(executed.expect("the reports are valid"));
+        }
+        let root_block = self.chains[&ChainId::Root]
+            .blocks
+            .last()
+            .expect("block 0 exists");
+        let mint = self.certify_block(root_block);
+        for chain in genesis.list_shards().map(ChainId::Shard) {
+            let is_reachable = [Some(chain), genesis.get_parent(chain), Some(ChainId::Root)]
+                .iter()
+                .flatten()
+                .all(is_connected);
+            let executed = self.build_block(chain, |builder| {
+                if is_reachable {
+                    builder.set_mint(&mint)
+                } else {
+                    Ok(())
+                }
+            });
+            self.finalize_block(executed.expect("the mint is new"));
+        }
+    }
+
+    /// Signs `block` with a quorum.
+    pub fn certify_block(&self, block: &Block) -> Arc<HeaderProof> {
+        Arc::new(self.network.certify_header(&block.header))
+    }
+
+    /// Returns the report of a shard block.
+    pub fn create_shard_report(&self, block: &Block) -> Arc<ShardReport> {
+        let Body::Shard(body) = &block.body else {
+            panic!("chain={} is not a shard", block.header.chain)
+        };
+        Arc::new(ShardReport {
+            proof: self.network.certify_header(&block.header),
+            outputs: body.collect_outputs(),
+        })
+    }
+}
