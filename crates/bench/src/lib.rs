@@ -1,3 +1,4 @@
 //! Benchmarks and fault tests. Nothing in this crate is linked into `shardnote`.
 
 pub mod report;
+pub mod simulator;

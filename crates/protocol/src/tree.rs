@@ -101,14 +101,16 @@ impl MerklePath {
 
     /// Returns the root above `leaf`. `domain` is `BatchNode` or `TreeNode`.
     pub fn compute_root(&self, domain: Domain, leaf: FieldElement) -> FieldElement {
-        self.siblings
-            .iter()
-            .enumerate()
-            .fold(leaf, |node, (level, siblings)| {
-                let mut group = pad_group(siblings, node);
-                group[get_child_index(self.position, level)..].rotate_right(1);
-                FieldElement::hash_elements(domain, group)
-            })
+        (0..self.siblings.len()).fold(leaf, |node, level| {
+            FieldElement::hash_elements(domain, self.get_group(level, node))
+        })
+    }
+
+    /// Returns the siblings at `level` with the path's own `node` among them.
+    pub fn get_group(&self, level: usize, node: FieldElement) -> Group {
+        let mut group = pad_group(&self.siblings[level], node);
+        group[get_child_index(self.position, level)..].rotate_right(1);
+        group
     }
 }
 

@@ -1,0 +1,156 @@
+//! Polynomials over a multiplicative subgroup whose size is a power of 2.
+
+use blstrs::Scalar;
+use ff::{BatchInvert, Field, PrimeField};
+use rayon::prelude::*;
+use zeroize::Zeroizing;
+
+/// Transforms of at most this many elements run on one thread.
+const SEQUENTIAL_SIZE: usize = 1024;
+
+/// The points `root^i`; constraint `i` holds at point `i`.
+pub(crate) struct EvaluationDomain {
+    pub(crate) size: usize,
+    root: Scalar,
+}
+
+impl EvaluationDomain {
+    pub(crate) fn new(constraint_count: usize) -> Self {
+        let size = constraint_count.next_power_of_two();
+        let root = Scalar::ROOT_OF_UNITY.pow_vartime([1 << (Scalar::S - size.ilog2())]);
+        Self { size, root }
+    }
+
+    /// Evaluates `x^size - 1`, which is 0 exactly on the domain.
+    pub(crate) fn evaluate_vanishing_polynomial(&self, point: Scalar) -> Scalar {
+        point.pow_vartime([self.size as u64]) - Scalar::ONE
+    }
+
+    /// Evaluates every Lagrange polynomial at `point`, which must be outside the domain.
+    pub(crate) fn evaluate_lagrange_basis(&self, point: Scalar) -> Zeroizing<Vec<Scalar>> {
+        let scale = self.evaluate_vanishing_polynomial(point) * self.get_size_inverse();
+        let roots = compute_powers(Scalar::ONE, self.root, self.size);
+        let mut basis = Zeroizing::new(roots.iter().map(|root| point - root).collect::<Vec<_>>());
+        basis.iter_mut().batch_invert();
+        for (value, root) in basis.iter_mut().zip(roots) {
+            *value *= root * scale;
+        }
+        basis
+    }
+
+    /// Returns the `size - 1` coefficients of `h = (a * b - c) / (x^size - 1)`, given the values
+    /// of `a`, `b` and `c` on the domain.
+    ///
+    /// On the coset with offset `g`, `x^size` is the constant `g^size`, so interpolating `a * b`
+    /// there gives `c + h * (g^size - 1)`. That needs 6 transforms, because `c` skips the coset.
+    pub(crate) fn compute_quotient(&self, columns: &[Vec<Scalar>; 3]) -> Zeroizing<Vec<Scalar>> {
+        let size = self.size;
+        let offset = Scalar::MULTIPLICATIVE_GENERATOR;
+        let size_inverse = self.get_size_inverse();
+        let scale = size_inverse * invert_nonzero(self.evaluate_vanishing_polynomial(offset));
+        let forward_twiddles = compute_powers(Scalar::ONE, self.root, size / 2);
+        let inverse_twiddles = compute_powers(Scalar::ONE, invert_nonzero(self.root), size / 2);
+        let offset_powers = compute_powers(size_inverse, offset, size);
+        let reverse_bits = |index: usize| index.reverse_bits() >> (usize::BITS - size.ilog2());
+
+        let interpolate = |column: &[Scalar]| {
+            let mut values = Zeroizing::new(vec![Scalar::ZERO; size]);
+            values[..column.len()].copy_from_slice(column);
+            transform_to_bit_reversed(&mut values, &inverse_twiddles);
+            values
+        };
+        let evaluate_on_coset = |column: &[Scalar]| {
+            let mut values = interpolate(column);
+            (values.par_iter_mut().enumerate())
+                .for_each(|(index, value)| *value *= offset_powers[reverse_bits(index)]);
+            transform_from_bit_reversed(&mut values, &forward_twiddles);
+            values
+        };
+        let [a, b, c] = columns;
+        let ((mut product, b), c) = rayon::join(
+            || rayon::join(|| evaluate_on_coset(a), || evaluate_on_coset(b)),
+            || interpolate(c),
+        );
+        (product.par_iter_mut().zip(b.as_slice())).for_each(|(a, b)| *a *= b);
+        transform_to_bit_reversed(&mut product, &inverse_twiddles);
+
+        let mut quotient = Zeroizing::new(compute_powers(scale, invert_nonzero(offset), size - 1));
+        (quotient.par_iter_mut().enumerate()).for_each(|(index, coefficient)| {
+            let index = reverse_bits(index);
+            *coefficient = *coefficient * product[index] - c[index] * scale;
+        });
+        quotient
+    }
+
+    fn get_size_inverse(&self) -> Scalar {
+        invert_nonzero(Scalar::from(self.size as u64))
+    }
+}
+
+/// Returns `first * ratio^i` for each `i` below `count`.
+pub(crate) fn compute_powers(first: Scalar, ratio: Scalar, count: usize) -> Vec<Scalar> {
+    let mut powers = vec![Scalar::ZERO; count];
+    (powers.par_chunks_mut(SEQUENTIAL_SIZE).enumerate()).for_each(|(chunk_index, chunk)| {
+        let mut power = first * ratio.pow_vartime([(chunk_index * SEQUENTIAL_SIZE) as u64]);
+        for element in chunk {
+            *element = power;
+            power *= ratio;
+        }
+    });
+    powers
+}
+
+pub(crate) fn invert_nonzero(element: Scalar) -> Scalar {
+    element.invert().expect("the element is not 0")
+}
+
+/// The decimation-in-frequency FFT. `twiddles` are the powers of the whole transform's root.
+fn transform_to_bit_reversed(values: &mut [Scalar], twiddles: &[Scalar]) {
+    apply_butterflies(values, twiddles, |low, high, twiddle| {
+        let mut difference = *low;
+        difference -= &*high;
+        *low += &*high;
+        difference *= twiddle;
+        *high = difference;
+    });
+    recurse_on_halves(values, |half| transform_to_bit_reversed(half, twiddles));
+}
+
+/// The decimation-in-time FFT.
+fn transform_from_bit_reversed(values: &mut [Scalar], twiddles: &[Scalar]) {
+    recurse_on_halves(values, |half| transform_from_bit_reversed(half, twiddles));
+    apply_butterflies(values, twiddles, |low, high, twiddle| {
+        let mut product = *high;
+        product *= twiddle;
+        *high = *low;
+        *high -= &product;
+        *low += &product;
+    });
+}
+
+fn apply_butterflies(
+    values: &mut [Scalar],
+    twiddles: &[Scalar],
+    butterfly: impl Fn(&mut Scalar, &mut Scalar, &Scalar) + Sync,
+) {
+    let (lows, highs) = values.split_at_mut(values.len() / 2);
+    let stride = twiddles.len() / lows.len();
+    let is_sequential = lows.len() <= SEQUENTIAL_SIZE;
+    let apply = |(index, (low, high))| butterfly(low, high, &twiddles[index * stride]);
+    if is_sequential {
+        lows.iter_mut().zip(highs).enumerate().for_each(apply);
+    } else {
+        let pairs = lows.par_iter_mut().zip(highs).enumerate();
+        pairs.with_min_len(SEQUENTIAL_SIZE).for_each(apply);
+    }
+}
+
+fn recurse_on_halves(values: &mut [Scalar], transform: impl Fn(&mut [Scalar]) + Sync) {
+    let (low, high) = values.split_at_mut(values.len() / 2);
+    if low.len() >= SEQUENTIAL_SIZE {
+        rayon::join(|| transform(low), || transform(high));
+    } else if low.len() > 1 {
+        transform(low);
+        transform(high);
+    }
+}

@@ -1,0 +1,133 @@
+//! Single-party Groth16 setup. Whoever keeps its secrets can prove false statements.
+
+use blstrs::{G1Affine, G2Affine, Scalar};
+use ff::Field;
+use rand::CryptoRng;
+use rayon::prelude::*;
+use shardnote_protocol::transaction::Shape;
+use zeroize::{ZeroizeOnDrop, Zeroizing};
+
+use crate::{
+    circuit::ConstraintSystem,
+    curve::FixedBaseTable,
+    domain::{EvaluationDomain, compute_powers, invert_nonzero},
+    keys::{ProvingKey, VerifyingKey},
+};
+
+/// The part of the setup secrets with which the zero-knowledge simulator forges proofs.
+#[derive(Clone, ZeroizeOnDrop)]
+pub struct Trapdoor {
+    /// `alpha * beta`.
+    pub alpha_beta: Scalar,
+    /// `1 / delta`.
+    pub delta_inverse: Scalar,
+    /// `beta * u_i + alpha * v_i + w_i` at `tau`, for the constant 1 and each public input.
+    pub input_coefficients: Vec<Scalar>,
+}
+
+#[derive(ZeroizeOnDrop)]
+pub(crate) struct Secrets {
+    pub(crate) alpha: Scalar,
+    pub(crate) beta: Scalar,
+    pub(crate) gamma: Scalar,
+    pub(crate) delta: Scalar,
+    pub(crate) tau: Scalar,
+}
+
+pub(crate) struct GeneratorTables {
+    g1: FixedBaseTable<G1Affine>,
+    g2: FixedBaseTable<G2Affine>,
+}
+
+/// Generates the keys of all shapes, in the order of [`Shape::ALL`], and zeroizes the secrets.
+pub fn generate_keys(rng: &mut impl CryptoRng) -> [ProvingKey; 3] {
+    generate_keys_with_trapdoor(rng).0
+}
+
+/// Like [`generate_keys`], but also returns the trapdoors. Only benchmark networks may use it.
+pub fn generate_keys_with_trapdoor(rng: &mut impl CryptoRng) -> ([ProvingKey; 3], [Trapdoor; 3]) {
+    let secrets = Shape::ALL.map(|_| Secrets::generate(rng));
+    let tables = GeneratorTables::generate();
+    let (keys, trapdoors): (Vec<_>, Vec<_>) = (Shape::ALL.par_iter().zip(&secrets))
+        .map(|(shape, secrets)| derive_key(*shape, secrets, &tables))
+        .unzip();
+    let (Ok(keys), Ok(trapdoors)) = (keys.try_into(), trapdoors.try_into()) else {
+        unreachable!("there is one key for each shape");
+    };
+    (keys, trapdoors)
+}
+
+impl Secrets {
+    /// A secret of 0, or a `tau` in the domain, has probability below 2^-230.
+    pub(crate) fn generate(rng: &mut impl CryptoRng) -> Self {
+        Self {
+            alpha: Scalar::random(rng),
+            beta: Scalar::random(rng),
+            gamma: Scalar::random(rng),
+            delta: Scalar::random(rng),
+            tau: Scalar::random(rng),
+        }
+    }
+}
+
+impl GeneratorTables {
+    pub(crate) fn generate() -> Self {
+        let (g1, g2) = rayon::join(FixedBaseTable::generate, FixedBaseTable::generate);
+        Self { g1, g2 }
+    }
+}
+
+pub(crate) fn derive_key(
+    shape: Shape,
+    secrets: &Secrets,
+    GeneratorTables { g1, g2 }: &GeneratorTables,
+) -> (ProvingKey, Trapdoor) {
+    let system = ConstraintSystem::new(shape);
+    let domain = EvaluationDomain::new(system.constraints.len());
+    let lagrange_basis = domain.evaluate_lagrange_basis(secrets.tau);
+    let [u, v, w] = [0, 1, 2].map(|side| {
+        let mut values = Zeroizing::new(vec![Scalar::ZERO; system.variable_count]);
+        for (constraint, lagrange) in system.constraints.iter().zip(lagrange_basis.iter()) {
+            for (variable, coefficient) in &constraint.terms[side] {
+                values[*variable as usize] += coefficient * lagrange;
+            }
+        }
+        values
+    });
+    let combine = |index: usize| secrets.beta * u[index] + secrets.alpha * v[index] + w[index];
+    let trapdoor = Trapdoor {
+        alpha_beta: secrets.alpha * secrets.beta,
+        delta_inverse: invert_nonzero(secrets.delta),
+        input_coefficients: (0..system.public_count).map(combine).collect(),
+    };
+
+    let gamma_inverse = invert_nonzero(secrets.gamma);
+    let verifying_key = VerifyingKey {
+        shape,
+        alpha: g1.multiply(&secrets.alpha).into(),
+        beta: g2.multiply(&secrets.beta).into(),
+        gamma: g2.multiply(&secrets.gamma).into(),
+        delta: g2.multiply(&secrets.delta).into(),
+        input_query: (trapdoor.input_coefficients.iter())
+            .map(|coefficient| g1.multiply(&(coefficient * gamma_inverse)).into())
+            .collect(),
+    };
+    let quotient_scalars = Zeroizing::new(compute_powers(
+        domain.evaluate_vanishing_polynomial(secrets.tau) * trapdoor.delta_inverse,
+        secrets.tau,
+        domain.size - 1,
+    ));
+    let c_scalars: Zeroizing<Vec<_>> = Zeroizing::new(
+        (system.public_count..system.variable_count)
+            .map(|index| combine(index) * trapdoor.delta_inverse)
+            .chain(quotient_scalars.iter().copied())
+            .collect(),
+    );
+    let key = ProvingKey {
+        verifying_key,
+        a_query: g1.multiply_batch(&u),
+        b_query: g2.multiply_batch(&v),
+        c_query: g1.multiply_batch(&c_scalars),
+    };
+    (key, trapdoor)
+}
