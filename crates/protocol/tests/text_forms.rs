@@ -1,0 +1,249 @@
+//! Everything that people type: amounts, addresses, mnemonics, memos and the network file.
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+use shardnote_protocol::{
+    address::{Address, AddressError, ClearAddress, TextForm},
+    amount::{Amount, AmountError},
+    chain::{ChainId, ShardId, ZoneId},
+    genesis::{Genesis, GenesisParameters, NetworkKind},
+    keys::{Mnemonic, MnemonicError, SpendingKey},
+    network::{NETWORK_FILE_VERSION, Network, NetworkError, NodeEndpoint},
+    testing::TestNetwork,
+    text::{Memo, TextError},
+};
+
+fn create_address(network: &TestNetwork, address_index: u64) -> Address {
+    let key = network.derive_member_key(0);
+    let viewing_key = key.get_viewing_key();
+    viewing_key.derive_address(ShardId(1), viewing_key.derive_diversifier(address_index))
+}
+
+fn create_network_file(network: &TestNetwork) -> Network {
+    let genesis = network.genesis.clone();
+    let keys = genesis
+        .list_chains()
+        .flat_map(|chain| genesis.get_committee(chain).unwrap().members.clone());
+    let nodes = keys.map(|public_key| NodeEndpoint {
+        public_key,
+        peer_address: "127.0.0.1:1".into(),
+        api_url: "http://127.0.0.1:2".into(),
+    });
+    Network {
+        format_version: NETWORK_FILE_VERSION,
+        gateways: Vec::new(),
+        nodes: nodes.collect(),
+        genesis,
+    }
+}
+
+#[test]
+fn parses_amounts_exactly() {
+    for (text, value) in [
+        ("0", 0),
+        ("1", 100),
+        ("1.5", 150),
+        (" 0.07 ", 7),
+        ("184467440737095516.15", u64::MAX),
+    ] {
+        assert_eq!(text.parse(), Ok(Amount(value)), "{text}");
+        assert_eq!(Amount(value).to_string().parse(), Ok(Amount(value)));
+    }
+    assert_eq!(Amount(150).to_string(), "1.50");
+    type CreateError = fn(String) -> AmountError;
+    let rows: [(&str, CreateError); 8] = [
+        ("-1", AmountError::Negative),
+        ("1.005", AmountError::TooPrecise),
+        ("184467440737095516.16", AmountError::TooLarge),
+        ("", AmountError::Malformed),
+        ("1,50", AmountError::Malformed),
+        ("1e3", AmountError::Malformed),
+        ("+1", AmountError::Malformed),
+        ("1.2.3", AmountError::Malformed),
+    ];
+    for (text, create_error) in rows {
+        assert_eq!(text.parse::<Amount>(), Err(create_error(text.into())));
+    }
+}
+
+/// ADDR-1.
+#[test]
+fn rejects_every_single_character_typo_in_an_address() {
+    let network = TestNetwork::new(1, 2, 1);
+    let network_id = network.genesis.get_id();
+    let address = create_address(&network, 0);
+    let text = address.to_text(network_id);
+    let wrapped = format!(" {}\r\n{}\n", &text[..70], &text[70..]);
+    for form in [&text, &text.to_uppercase(), &wrapped] {
+        assert_eq!(Address::from_text(form, network_id), Ok(address.clone()));
+    }
+    for index in 0..text.len() {
+        let mut typo = text.clone();
+        typo.replace_range(
+            index..=index,
+            if &text[index..=index] == "q" {
+                "p"
+            } else {
+                "q"
+            },
+        );
+        assert!(
+            Address::from_text(&typo, network_id).is_err(),
+            "index={index}"
+        );
+    }
+}
+
+/// ADDR-1.
+#[test]
+fn rejects_an_address_of_another_network_or_kind() {
+    let (network, other) = (TestNetwork::new(1, 2, 1), TestNetwork::new(2, 2, 1));
+    let text = create_address(&network, 0).to_text(network.genesis.get_id());
+    assert!(matches!(
+        Address::from_text(&text, other.genesis.get_id()),
+        Err(AddressError::WrongNetwork { .. })
+    ));
+    assert!(matches!(
+        ClearAddress::from_text(&text, network.genesis.get_id()),
+        Err(AddressError::WrongKind { .. })
+    ));
+}
+
+#[test]
+fn addresses_of_one_key_share_only_the_shard() {
+    let network = TestNetwork::new(1, 2, 1);
+    let (first, second) = (create_address(&network, 0), create_address(&network, 1));
+    assert_ne!(first.diversifier, second.diversifier);
+    assert_ne!(first.owner, second.owner);
+    assert_ne!(first.transmission_key, second.transmission_key);
+}
+
+/// KEY-1 and PRIV-1.
+#[test]
+fn restores_the_same_keys_from_a_retyped_mnemonic() {
+    let mnemonic = Mnemonic::generate(&mut ChaCha20Rng::seed_from_u64(1));
+    let phrase = mnemonic.to_phrase();
+    let retyped = Mnemonic::parse(&format!(
+        " {}\r\n",
+        phrase.to_uppercase().replace(' ', "\t ")
+    ))
+    .unwrap();
+    let key = SpendingKey::from_seed(&mnemonic.to_seed());
+    assert_eq!(
+        SpendingKey::from_seed(&retyped.to_seed()).get_viewing_key(),
+        key.get_viewing_key()
+    );
+    assert_eq!(
+        format!("{mnemonic:?} {key:?} {:?}", key.get_viewing_key()),
+        "Mnemonic { .. } SpendingKey { .. } ViewingKey { .. }"
+    );
+
+    let mut words: Vec<_> = phrase.split(' ').collect();
+    assert_eq!(
+        Mnemonic::parse(&words[1..].join(" ")).unwrap_err(),
+        MnemonicError::WordCount { word_count: 23 }
+    );
+    words.swap(0, 1);
+    assert_eq!(
+        Mnemonic::parse(&words.join(" ")).unwrap_err(),
+        MnemonicError::Checksum
+    );
+    words[4] = "shardnote";
+    assert_eq!(
+        Mnemonic::parse(&words.join(" ")).unwrap_err(),
+        MnemonicError::UnknownWord { word_number: 5 }
+    );
+}
+
+#[test]
+fn limits_memos_and_prints_no_control_character() {
+    assert_eq!("一月工资".parse::<Memo>().unwrap().to_string(), "一月工资");
+    assert_eq!(
+        "x".repeat(65).parse::<Memo>(),
+        Err(TextError::TooLong {
+            byte_count: 65,
+            max_byte_count: 64
+        })
+    );
+    assert_eq!(
+        "\u{1b}[2J".parse::<Memo>(),
+        Err(TextError::ControlCharacter)
+    );
+    let hostile: Memo = borsh::from_slice(&[0x1b; 64]).unwrap();
+    assert_eq!(hostile.to_string(), "\u{fffd}".repeat(64));
+}
+
+#[test]
+fn parses_chain_names() {
+    for chain in [
+        ChainId::Root,
+        ChainId::Zone(ZoneId(7)),
+        ChainId::Shard(ShardId(63)),
+    ] {
+        assert_eq!(chain.to_string().parse(), Ok(chain));
+    }
+    assert!("shard-256".parse::<ChainId>().is_err());
+}
+
+/// GEN-1 and GEN-2.
+#[test]
+fn validates_the_network_file() {
+    let mut file = create_network_file(&TestNetwork::with_parameters(1, 4, 2, |parameters| {
+        parameters.kind = NetworkKind::Benchmark
+    }));
+    assert_eq!(Network::from_toml(&file.to_toml()).unwrap(), file);
+    assert!(matches!(
+        file.check_kind(false),
+        Err(NetworkError::BenchmarkNetwork)
+    ));
+    assert!(file.check_kind(true).is_ok());
+    assert!(matches!(
+        Network::from_toml("format_version = 2"),
+        Err(NetworkError::UnsupportedVersion { .. })
+    ));
+    assert!(matches!(
+        Network::from_toml(&format!("typo = 1\n{}", file.to_toml())),
+        Err(NetworkError::Syntax(_))
+    ));
+    file.nodes.pop();
+    assert!(matches!(
+        Network::from_toml(&file.to_toml()),
+        Err(NetworkError::EndpointCount { .. })
+    ));
+}
+
+/// GEN-1.
+#[test]
+fn rejects_invalid_genesis_parameters() {
+    type Change = fn(&mut GenesisParameters);
+    let rows: [(Change, &str); 7] = [
+        (|parameters| parameters.shards.clear(), "shard_count=0"),
+        (
+            |parameters| parameters.shards[0].zone = ZoneId(9),
+            "zone_count=2",
+        ),
+        (
+            |parameters| parameters.root.members.truncate(9),
+            "chain=root",
+        ),
+        (|parameters| parameters.root.members.reverse(), "chain=root"),
+        (
+            |parameters| parameters.zones[0] = parameters.root.clone(),
+            "appears twice",
+        ),
+        (
+            |parameters| parameters.shards[0].accounts[0].balance = Amount(u64::MAX),
+            "supply",
+        ),
+        (
+            |parameters| parameters.timing.refund_timeout_ms = 1,
+            "timeouts",
+        ),
+    ];
+    for (change, expected) in rows {
+        let mut parameters = GenesisParameters::clone(&TestNetwork::new(1, 4, 2).genesis);
+        change(&mut parameters);
+        let message = Genesis::try_from(parameters).unwrap_err().to_string();
+        assert!(message.contains(expected), "{message}");
+    }
+}
