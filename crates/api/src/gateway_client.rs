@@ -238,13 +238,14 @@ impl GatewayClient {
     ) -> Result<Option<Segment<T>>, ApiError> {
         let wait = wait.min(MAX_WAIT);
         let request = build_segment_request(kind, chain, start_height, wait);
-        decode_response(
-            await_response(
-                self.timeout + wait,
-                self.client.clone().get_segment(request),
-            )
-            .await?,
+        let payload = await_response(
+            self.timeout + wait,
+            self.client.clone().get_segment(request),
         )
+        .await?;
+        (!payload.data.is_empty())
+            .then(|| decode_response(payload))
+            .transpose()
     }
 
     async fn stream_segments<T: BorshDeserialize + Send + 'static>(

@@ -1,1 +1,149 @@
-//! The `shardnote-gateway` crate.
+//! The gateway: an untrusted follower of every chain that serves wallets and forwards submissions.
+//!
+//! ```text
+//! nodes -> follower (one per chain) -> archive -> reads -> service -> clients
+//! nodes <- forwarder (one per shard) <--------------------- service <- clients
+//! ```
+//!
+//! `docs/gateway.md` describes its configuration and behaviour.
+
+mod archive;
+mod committee;
+mod config;
+mod error;
+mod follower;
+mod forwarder;
+mod monitoring;
+mod reads;
+mod service;
+mod verdict;
+
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use shardnote_api::proto::Payload;
+use shardnote_api::proto::gateway_server::GatewayServer;
+use shardnote_api::server::{ServerOptions, serve_router};
+use shardnote_api::service::require_network_id;
+use shardnote_protocol::chain::ChainId;
+use shardnote_protocol::network::Network;
+use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::task::JoinSet;
+use tonic::service::Routes;
+
+use crate::archive::Archive;
+use crate::committee::Committees;
+pub use crate::config::GatewayConfig;
+pub use crate::error::GatewayError;
+use crate::follower::Follower;
+use crate::forwarder::Forwarder;
+use crate::monitoring::Monitor;
+use crate::reads::SegmentReader;
+use crate::service::GatewayService;
+
+/// Runs a gateway until SIGTERM, SIGINT or a storage failure.
+pub fn run(config: GatewayConfig) -> Result<(), GatewayError> {
+    let runtime = tokio::runtime::Runtime::new().map_err(GatewayError::Runtime)?;
+    runtime.block_on(async {
+        let mut terminate = signal(SignalKind::terminate()).map_err(GatewayError::Runtime)?;
+        let gateway = Gateway::open(config).await?;
+        tokio::select! {
+            Err(error) = gateway.serve() => Err(error),
+            _ = terminate.recv() => Ok(()),
+            result = tokio::signal::ctrl_c() => result.map_err(GatewayError::Runtime),
+        }
+    })
+}
+
+/// A gateway that has opened its archive and its port, for use inside another program.
+pub struct Gateway {
+    config: GatewayConfig,
+    network: Network,
+    archive: Arc<Archive>,
+    listener: TcpListener,
+    server_options: ServerOptions,
+}
+
+impl Gateway {
+    /// Checks `config`, opens the archive and binds the port. No node needs to be running.
+    pub async fn open(config: GatewayConfig) -> Result<Self, GatewayError> {
+        let server_options = config.build_server_options()?;
+        let network = config.load_network()?;
+        let address = config.listen_address;
+        let listener = TcpListener::bind(address)
+            .await
+            .map_err(|source| GatewayError::Listen { address, source })?;
+        let archive = Arc::new(Archive::open(
+            &config.data_directory,
+            network.genesis.clone(),
+        )?);
+        Ok(Self {
+            config,
+            network,
+            archive,
+            listener,
+            server_options,
+        })
+    }
+
+    /// Returns the bound address, which differs from `listen_address` if that has port 0.
+    pub fn get_local_address(&self) -> std::io::Result<SocketAddr> {
+        self.listener.local_addr()
+    }
+
+    /// Follows the chains and serves clients until the archive fails or the future is dropped.
+    pub async fn serve(self) -> Result<Infallible, GatewayError> {
+        let Self {
+            config,
+            network,
+            archive,
+            listener,
+            server_options,
+        } = self;
+        let genesis = network.genesis.clone();
+        let committees = Arc::new(Committees::new(&network)?);
+        let monitor = Arc::new(Monitor::new(
+            archive.clone(),
+            committees.clone(),
+            server_options.counters.clone(),
+        ));
+        let mut tasks = JoinSet::new();
+        for chain in genesis.list_chains() {
+            tasks.spawn(
+                Follower::new(
+                    committees.get_committee(chain),
+                    archive.clone(),
+                    monitor.clone(),
+                )
+                .follow_chain(),
+            );
+        }
+        let mut forwarders = Vec::new();
+        for shard in genesis.list_shards() {
+            let committee = committees.get_committee(ChainId::Shard(shard));
+            let (forwarder, task) = Forwarder::new(committee, &genesis, config.forward_node_count);
+            forwarders.push(forwarder);
+            tasks.spawn(async { Ok(task.await) });
+        }
+        let service = GatewayService {
+            reader: Arc::new(SegmentReader::new(archive.clone())),
+            archive,
+            forwarders,
+            monitor: monitor.clone(),
+            network_payload: Payload::from_value(&network.to_toml()),
+            network_file: config.network_file,
+        };
+        let service =
+            GatewayServer::with_interceptor(service, require_network_id(genesis.get_id()));
+        let router = Routes::from(monitor.build_router())
+            .add_service(service)
+            .into_axum_router();
+        tracing::info!(network_id = %genesis.get_id(), listen_address = %config.listen_address, "the gateway is serving");
+        tokio::select! {
+            never = serve_router(listener, router, server_options) => Ok(never),
+            Some(result) = tasks.join_next() => result?,
+        }
+    }
+}

@@ -1,0 +1,228 @@
+//! The gateway's copy of all chains, and what it derives from them.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use shardnote_api::ChainTip;
+use shardnote_protocol::block::{Block, Body};
+use shardnote_protocol::certificate::{Certified, Segment};
+use shardnote_protocol::chain::{ChainId, NetworkId};
+use shardnote_protocol::encoding::encode;
+use shardnote_protocol::genesis::Genesis;
+use shardnote_protocol::header::Header;
+use shardnote_protocol::settlement::Leaf;
+use shardnote_protocol::tree::Frontier;
+use shardnote_store::archive::{ArchiveReader, decode_value, put_segment};
+use shardnote_store::{Durability, FjallStore, Store, StoreError, StoreReader, Table, WriteBatch};
+use tokio::sync::watch;
+
+use crate::GatewayError;
+
+/// The keys of the gateway's own records in [`Table::Metadata`].
+#[derive(BorshSerialize)]
+enum MetadataKey {
+    NetworkId,
+    ChainState(ChainId),
+    /// The receipt tree at the end of an epoch, which a checkpoint needs.
+    ReceiptFrontier {
+        leaf_count: u64,
+    },
+}
+
+/// One chain after its newest archived block.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct ChainState {
+    /// `None` until block 1 arrives.
+    pub header: Option<Header>,
+    /// The local tree of a shard, or the receipt tree of the root.
+    pub frontier: Frontier,
+    /// The number of transactions of a shard.
+    pub transaction_count: u64,
+    /// The number of batches in which the root refunded the receipts of at least one shard.
+    pub refunded_batch_count: u64,
+}
+
+impl ChainState {
+    pub fn get_height(&self) -> u64 {
+        self.header.as_ref().map_or(0, |header| header.height)
+    }
+
+    fn append_leaf(&mut self, leaf: Leaf) {
+        self.frontier
+            .append(leaf.compute_hash(), |_, _| {})
+            .expect("a committee finalizes no leaf that overflows its tree");
+    }
+}
+
+/// Verified blocks without gaps from height 1, for every chain.
+pub struct Archive {
+    pub genesis: Arc<Genesis>,
+    store: FjallStore,
+    states: BTreeMap<ChainId, watch::Sender<Arc<ChainState>>>,
+}
+
+impl Archive {
+    /// Opens the archive. A corrupt one is renamed, and the gateway then downloads all blocks again.
+    pub fn open(data_directory: &Path, genesis: Arc<Genesis>) -> Result<Self, GatewayError> {
+        let directory = data_directory.join("archive");
+        let result = Self::load_archive(&directory, genesis.clone());
+        let Err(GatewayError::Store(StoreError::Corrupt { detail })) = result else {
+            return result;
+        };
+        let path = data_directory.join("archive.corrupt");
+        tracing::error!(
+            detail,
+            ?path,
+            "the archive is corrupt; moving it to path and starting from height 1"
+        );
+        let removal = if path.exists() {
+            std::fs::remove_dir_all(&path)
+        } else {
+            Ok(())
+        };
+        removal
+            .and_then(|()| std::fs::rename(&directory, &path))
+            .map_err(|source| GatewayError::File { path, source })?;
+        Self::load_archive(&directory, genesis)
+    }
+
+    fn load_archive(directory: &Path, genesis: Arc<Genesis>) -> Result<Self, GatewayError> {
+        let store = FjallStore::open(directory)?;
+        let network_id = *genesis.get_id();
+        match read_metadata::<NetworkId>(&store, MetadataKey::NetworkId)? {
+            Some(stored_id) if stored_id != network_id => {
+                return Err(GatewayError::WrongNetwork {
+                    stored_id,
+                    network_id,
+                });
+            }
+            Some(_) => {}
+            None => {
+                let mut batch = WriteBatch::new();
+                put_metadata(&mut batch, MetadataKey::NetworkId, &network_id);
+                put_metadata(
+                    &mut batch,
+                    MetadataKey::ReceiptFrontier { leaf_count: 0 },
+                    &Frontier::default(),
+                );
+                store.write(batch, Durability::Synced)?;
+            }
+        }
+        let mut states = BTreeMap::new();
+        for chain in genesis.list_chains() {
+            let state = read_metadata(&store, MetadataKey::ChainState(chain))?.unwrap_or_default();
+            states.insert(chain, watch::Sender::new(Arc::new(state)));
+        }
+        Ok(Self {
+            genesis,
+            store,
+            states,
+        })
+    }
+
+    /// Returns the reader of the blocks of `chain`.
+    pub fn get_reader(&self, chain: ChainId) -> ArchiveReader<'_> {
+        ArchiveReader::new(&self.store, chain)
+    }
+
+    /// Returns the state of `chain`, which must exist.
+    pub fn get_state(&self, chain: ChainId) -> Arc<ChainState> {
+        self.states[&chain].borrow().clone()
+    }
+
+    /// Returns the newest block of `chain`, which must exist.
+    pub fn get_tip(&self, chain: ChainId) -> ChainTip {
+        let state = self.get_state(chain);
+        let timestamp_ms = state
+            .header
+            .as_ref()
+            .map_or(self.genesis.timestamp_ms, |header| {
+                header.context.timestamp_ms
+            });
+        ChainTip {
+            chain,
+            height: state.get_height(),
+            timestamp_ms,
+        }
+    }
+
+    /// Returns once the archive holds the block at `height` of `chain`, which must exist.
+    pub async fn wait_for_height(&self, chain: ChainId, height: u64) {
+        // The wait cannot fail, because `self` owns the sender.
+        drop(
+            self.states[&chain]
+                .subscribe()
+                .wait_for(|state| state.get_height() >= height)
+                .await,
+        );
+    }
+
+    /// Returns the receipt tree of an archived epoch whose seal has `leaf_count`.
+    pub fn read_receipt_frontier(&self, leaf_count: u64) -> Result<Option<Frontier>, StoreError> {
+        read_metadata(&self.store, MetadataKey::ReceiptFrontier { leaf_count })
+    }
+
+    /// Appends the segment that follows the newest block of `chain`. Each chain has one writer.
+    ///
+    /// The write is not synced: after a power loss the gateway downloads the lost suffix again.
+    pub fn append_segment(
+        &self,
+        chain: ChainId,
+        segment: &Certified<Segment<Block>>,
+    ) -> Result<(), StoreError> {
+        let mut state = ChainState::clone(&self.get_state(chain));
+        let mut batch = WriteBatch::new();
+        put_segment(&mut batch, segment);
+        for block in &segment.blocks {
+            self.apply_block(&mut state, block, &mut batch);
+        }
+        put_metadata(&mut batch, MetadataKey::ChainState(chain), &state);
+        self.store.write(batch, Durability::Buffered)?;
+        self.states[&chain].send_replace(Arc::new(state));
+        Ok(())
+    }
+
+    /// Costs about 2 Poseidon hashes for each batch, and none for an output.
+    fn apply_block(&self, state: &mut ChainState, block: &Block, batch: &mut WriteBatch) {
+        state.header = Some(block.header.clone());
+        state.transaction_count += block.body.get_transactions().len() as u64;
+        if let Some(batch_header) = block.header.get_batch_header() {
+            state.append_leaf(batch_header.get_local_leaf());
+        }
+        if let Body::Root(body) = &block.body
+            && !body.decisions.is_empty()
+        {
+            for decision in &body.decisions {
+                state.append_leaf(decision.get_leaf());
+                let is_accepted = self
+                    .genesis
+                    .list_shards()
+                    .all(|shard| decision.accept_mask.accepts(shard));
+                state.refunded_batch_count += u64::from(!is_accepted);
+            }
+            let leaf_count = state.frontier.get_leaf_count();
+            put_metadata(
+                batch,
+                MetadataKey::ReceiptFrontier { leaf_count },
+                &state.frontier,
+            );
+        }
+    }
+}
+
+fn read_metadata<T: BorshDeserialize>(
+    store: &FjallStore,
+    key: MetadataKey,
+) -> Result<Option<T>, StoreError> {
+    store
+        .get(Table::Metadata, &encode(&key))?
+        .as_deref()
+        .map(decode_value)
+        .transpose()
+}
+
+fn put_metadata(batch: &mut WriteBatch, key: MetadataKey, value: &impl BorshSerialize) {
+    batch.put(Table::Metadata, encode(&key), encode(value));
+}

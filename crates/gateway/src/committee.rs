@@ -1,0 +1,64 @@
+//! The connections to the nodes of each chain.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardnote_api::{ClientOptions, NodeClient};
+use shardnote_protocol::chain::ChainId;
+use shardnote_protocol::genesis::{COMMITTEE_SIZE, QUORUM_SIZE};
+use shardnote_protocol::network::Network;
+
+use crate::GatewayError;
+
+/// The smallest number of nodes that includes a correct one.
+pub const SAMPLE_SIZE: usize = COMMITTEE_SIZE - QUORUM_SIZE + 1;
+
+/// The clients of one chain's nodes.
+pub struct Committee {
+    pub chain: ChainId,
+    /// By signer index.
+    pub clients: Vec<NodeClient>,
+    /// The unit of all timeouts.
+    pub epoch: Duration,
+}
+
+/// The committees of all chains.
+pub struct Committees(BTreeMap<ChainId, Arc<Committee>>);
+
+impl Committees {
+    /// Creates clients that connect on first use.
+    pub fn new(network: &Network) -> Result<Self, GatewayError> {
+        let epoch = Duration::from_millis(network.genesis.timing.epoch_ms);
+        let options = ClientOptions {
+            connect_timeout: epoch * 2,
+            request_timeout: epoch * 5,
+            ..ClientOptions::default()
+        };
+        let mut committees = BTreeMap::new();
+        for chain in network.genesis.list_chains() {
+            let clients = network
+                .list_endpoints(chain)
+                .iter()
+                .map(|endpoint| {
+                    NodeClient::new(&endpoint.api_url, network.genesis.get_id(), &options)
+                })
+                .collect::<Result<_, _>>()
+                .map_err(GatewayError::NodeEndpoint)?;
+            committees.insert(
+                chain,
+                Arc::new(Committee {
+                    chain,
+                    clients,
+                    epoch,
+                }),
+            );
+        }
+        Ok(Self(committees))
+    }
+
+    /// Returns the committee of `chain`, which must exist.
+    pub fn get_committee(&self, chain: ChainId) -> Arc<Committee> {
+        self.0[&chain].clone()
+    }
+}

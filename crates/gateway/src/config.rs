@@ -1,0 +1,90 @@
+//! The configuration file of a gateway.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+use shardnote_api::server::ServerOptions;
+use shardnote_api::{Limits, TlsFiles};
+use shardnote_protocol::genesis::COMMITTEE_SIZE;
+use shardnote_protocol::network::Network;
+
+use crate::GatewayError;
+
+/// The settings of a gateway. Unknown keys are an error.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GatewayConfig {
+    /// The network file. The proving keys are in `parameters/` beside it.
+    pub network_file: PathBuf,
+    /// Holds the archive, which the gateway rebuilds from the nodes if it is lost.
+    pub data_directory: PathBuf,
+    /// Serves gRPC, the status page, metrics and health checks.
+    pub listen_address: SocketAddr,
+    /// Rule GEN-2: accepts a network whose load generator can create money.
+    #[serde(default)]
+    pub allow_benchmark_network: bool,
+    /// Allows plaintext off loopback and identifies clients by `X-Forwarded-For`. Only the proxy
+    /// may be able to reach `listen_address`, because any other client could forge that header.
+    #[serde(default)]
+    pub behind_tls_proxy: bool,
+    /// The number of nodes that receive each submission at once.
+    #[serde(default = "get_default_forward_node_count")]
+    pub forward_node_count: usize,
+    /// Serves TLS with this identity.
+    pub tls: Option<TlsFiles>,
+    /// Rate and size limits.
+    #[serde(default)]
+    pub limits: Limits,
+}
+
+/// One accepting node may fail before it has relayed the transactions to its committee.
+fn get_default_forward_node_count() -> usize {
+    2
+}
+
+impl GatewayConfig {
+    /// Returns a configuration with the default of every optional setting.
+    pub fn new(network_file: PathBuf, data_directory: PathBuf, listen_address: SocketAddr) -> Self {
+        Self {
+            network_file,
+            data_directory,
+            listen_address,
+            allow_benchmark_network: false,
+            behind_tls_proxy: false,
+            forward_node_count: get_default_forward_node_count(),
+            tls: None,
+            limits: Limits::default(),
+        }
+    }
+
+    pub(crate) fn build_server_options(&self) -> Result<ServerOptions, GatewayError> {
+        let address = self.listen_address;
+        if self.tls.is_none()
+            && !self.behind_tls_proxy
+            && !address.ip().to_canonical().is_loopback()
+        {
+            return Err(GatewayError::PlaintextOffLoopback { address });
+        }
+        if !(1..=COMMITTEE_SIZE).contains(&self.forward_node_count) {
+            return Err(GatewayError::ForwardNodeCount {
+                forward_node_count: self.forward_node_count,
+            });
+        }
+        Ok(ServerOptions {
+            limits: self.limits.clone(),
+            tls_acceptor: self.tls.as_ref().map(TlsFiles::load_acceptor).transpose()?,
+            is_behind_proxy: self.behind_tls_proxy,
+            counters: Default::default(),
+        })
+    }
+
+    pub(crate) fn load_network(&self) -> Result<Network, GatewayError> {
+        let path = self.network_file.clone();
+        let text =
+            std::fs::read_to_string(&path).map_err(|source| GatewayError::File { path, source })?;
+        let network = Network::from_toml(&text)?;
+        network.check_kind(self.allow_benchmark_network)?;
+        Ok(network)
+    }
+}

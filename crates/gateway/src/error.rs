@@ -1,0 +1,47 @@
+//! The errors that stop a gateway.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use shardnote_api::ApiError;
+use shardnote_api::server::TlsError;
+use shardnote_protocol::chain::NetworkId;
+use shardnote_protocol::genesis::COMMITTEE_SIZE;
+use shardnote_protocol::network::NetworkError;
+use shardnote_store::StoreError;
+
+/// Why a gateway cannot start or continue.
+#[derive(Debug, thiserror::Error)]
+pub enum GatewayError {
+    #[error("cannot access {path:?}")]
+    File { path: PathBuf, source: io::Error },
+    #[error(transparent)]
+    Network(#[from] NetworkError),
+    #[error("a node endpoint of the network file is unusable")]
+    NodeEndpoint(#[source] ApiError),
+    #[error(
+        "listen_address={address} is not a loopback address: set [tls], or set behind_tls_proxy if a proxy terminates TLS"
+    )]
+    PlaintextOffLoopback { address: SocketAddr },
+    #[error("forward_node_count={forward_node_count} is not between 1 and {COMMITTEE_SIZE}")]
+    ForwardNodeCount { forward_node_count: usize },
+    #[error(transparent)]
+    Tls(#[from] TlsError),
+    #[error("cannot listen on listen_address={address}")]
+    Listen {
+        address: SocketAddr,
+        source: io::Error,
+    },
+    #[error("data_directory holds network_id={stored_id}, but the network file has {network_id}")]
+    WrongNetwork {
+        stored_id: NetworkId,
+        network_id: NetworkId,
+    },
+    #[error("the archive in data_directory failed")]
+    Store(#[from] StoreError),
+    #[error("cannot set up the runtime")]
+    Runtime(#[source] io::Error),
+    #[error("a task of the gateway failed")]
+    Task(#[from] tokio::task::JoinError),
+}

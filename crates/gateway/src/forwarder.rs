@@ -1,0 +1,269 @@
+//! Forwards the submissions for one shard to its nodes, in micro-batches.
+//!
+//! A batch goes to `forward_node_count` nodes at once. Its undecided transactions go to further
+//! nodes when one fails, refuses them or is silent for a quarter of an epoch.
+
+use std::convert::Infallible;
+use std::sync::{Arc, Mutex};
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use shardnote_api::{MAX_SUBMIT_COUNT, SubmitError, SubmitErrorCode, SubmitResult};
+use shardnote_protocol::encoding::get_encoded_size;
+use shardnote_protocol::genesis::Genesis;
+use shardnote_protocol::transaction::Transaction;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::committee::Committee;
+use crate::verdict::Verdict;
+
+/// The encoded size of the transactions in progress for all shards. Each has an equal share.
+const MAX_PENDING_BYTES: usize = 256 << 20;
+const MAX_PENDING_BYTES_PER_SHARD: usize = 16 << 20;
+/// What a transaction costs in memory beyond its encoding.
+const SUBMISSION_OVERHEAD_BYTES: usize = 512;
+const BATCHES_PER_EPOCH: u32 = 100;
+const HEDGES_PER_EPOCH: u32 = 4;
+const BATCH_TIMEOUT_EPOCHS: u32 = 5;
+/// How long a node that failed is tried last, in epochs.
+const FAILURE_PENALTY_EPOCHS: u32 = 3;
+
+struct Submission {
+    transaction: Transaction,
+    reply: oneshot::Sender<SubmitResult>,
+    permit: OwnedSemaphorePermit,
+}
+
+/// The queue of one shard.
+pub struct Forwarder {
+    /// Bounded by `capacity`.
+    queue: mpsc::UnboundedSender<Submission>,
+    capacity: Arc<Semaphore>,
+}
+
+impl Forwarder {
+    /// Returns the queue and the task that drains it.
+    pub fn new(
+        committee: Arc<Committee>,
+        genesis: &Genesis,
+        forward_node_count: usize,
+    ) -> (Self, impl Future<Output = Infallible> + use<>) {
+        let (queue, receiver) = mpsc::unbounded_channel();
+        let capacity = (MAX_PENDING_BYTES / genesis.shards.len()).min(MAX_PENDING_BYTES_PER_SHARD);
+        let penalty_ends = Mutex::new(vec![Instant::now(); committee.clients.len()]);
+        let dispatcher = Arc::new(Dispatcher {
+            committee,
+            forward_node_count,
+            penalty_ends,
+        });
+        (
+            Self {
+                queue,
+                capacity: Arc::new(Semaphore::new(capacity)),
+            },
+            dispatcher.drain_queue(receiver),
+        )
+    }
+
+    /// Queues `transaction` and returns the receiver of its result, or refuses it at once.
+    pub fn queue_transaction(
+        &self,
+        transaction: Transaction,
+    ) -> Result<oneshot::Receiver<SubmitResult>, SubmitError> {
+        let size = get_encoded_size(&transaction) + SUBMISSION_OVERHEAD_BYTES;
+        let shard = transaction.effects.shard;
+        let permit = self
+            .capacity
+            .clone()
+            .try_acquire_many_owned(size as u32)
+            .map_err(|_| {
+                SubmitError::new(
+                    SubmitErrorCode::Overloaded,
+                    format!("the gateway's queue for shard={shard} is full"),
+                )
+            })?;
+        let (reply, receiver) = oneshot::channel();
+        // A failed send drops `reply`, which the receiver reports.
+        drop(self.queue.send(Submission {
+            transaction,
+            reply,
+            permit,
+        }));
+        Ok(receiver)
+    }
+}
+
+struct Dispatcher {
+    committee: Arc<Committee>,
+    forward_node_count: usize,
+    /// By node index, the time until which the node is tried last.
+    penalty_ends: Mutex<Vec<Instant>>,
+}
+
+/// A transaction whose client waits for its verdict.
+struct OpenSubmission {
+    verdict: Verdict,
+    reply: oneshot::Sender<SubmitResult>,
+}
+
+impl OpenSubmission {
+    fn send_reply(self) {
+        // The client may have disconnected.
+        drop(self.reply.send(self.verdict.into_result()));
+    }
+}
+
+impl Dispatcher {
+    /// A submission to an idle queue leaves at once. Later ones wait for the next batch interval.
+    async fn drain_queue(
+        self: Arc<Self>,
+        mut receiver: mpsc::UnboundedReceiver<Submission>,
+    ) -> Infallible {
+        let mut batches = JoinSet::new();
+        let mut first_node_index = 0;
+        loop {
+            let mut submissions = Vec::new();
+            let count = receiver.recv_many(&mut submissions, MAX_SUBMIT_COUNT).await;
+            while batches.try_join_next().is_some() {}
+            if count > 0 {
+                batches.spawn(self.clone().forward_batch(submissions, first_node_index));
+                first_node_index = (first_node_index + 1) % self.committee.clients.len();
+            }
+            if count < MAX_SUBMIT_COUNT {
+                sleep(self.committee.epoch / BATCHES_PER_EPOCH).await;
+            }
+        }
+    }
+
+    /// Returns all node indexes in turn from `first_node_index`, those that failed recently last.
+    fn order_nodes(&self, first_node_index: usize) -> Vec<usize> {
+        let penalty_ends = self.penalty_ends.lock().expect("no update panics");
+        let mut node_indexes: Vec<_> = (0..penalty_ends.len()).collect();
+        node_indexes.rotate_left(first_node_index);
+        let now = Instant::now();
+        node_indexes.sort_by_key(|&index| penalty_ends[index] > now);
+        node_indexes
+    }
+
+    fn penalize_node(&self, node_index: usize) {
+        self.penalty_ends.lock().expect("no update panics")[node_index] =
+            Instant::now() + self.committee.epoch * FAILURE_PENALTY_EPOCHS;
+    }
+
+    /// Returns the node's answers, each with the index of its transaction.
+    async fn ask_node(
+        &self,
+        node_index: usize,
+        transactions: &[Transaction],
+        indexes: Vec<usize>,
+    ) -> (usize, Vec<(usize, SubmitResult)>) {
+        let selected: Vec<_> = indexes
+            .iter()
+            .map(|&index| transactions[index].clone())
+            .collect();
+        let answers = self.committee.clients[node_index].submit_transactions(&selected).await.unwrap_or_else(|error| {
+            tracing::debug!(chain = %self.committee.chain, node_index, %error, "a submission failed");
+            Vec::new()
+        });
+        if answers.iter().all(|answer| {
+            answer
+                .as_ref()
+                .is_err_and(|error| error.code == SubmitErrorCode::Unavailable)
+        }) {
+            self.penalize_node(node_index);
+        }
+        (node_index, indexes.into_iter().zip(answers).collect())
+    }
+
+    async fn forward_batch(self: Arc<Self>, submissions: Vec<Submission>, first_node_index: usize) {
+        let (transactions, mut open, _permits): (Vec<_>, Vec<_>, Vec<_>) = submissions
+            .into_iter()
+            .map(
+                |Submission {
+                     transaction,
+                     reply,
+                     permit,
+                 }| {
+                    (
+                        transaction,
+                        Some(OpenSubmission {
+                            verdict: Verdict::default(),
+                            reply,
+                        }),
+                        permit,
+                    )
+                },
+            )
+            .collect();
+        let hedge_delay = self.committee.epoch / HEDGES_PER_EPOCH;
+        let deadline = Instant::now() + self.committee.epoch * BATCH_TIMEOUT_EPOCHS;
+        let mut unused_nodes = self.order_nodes(first_node_index).into_iter();
+        let mut requests = FuturesUnordered::new();
+        // The nodes whose request is open and not yet overdue.
+        let mut awaited_nodes = Vec::new();
+        let mut hedge_time = deadline;
+        let mut expected_request_count = self.forward_node_count;
+        loop {
+            let open_indexes: Vec<_> = (0..open.len())
+                .filter(|&index| open[index].is_some())
+                .collect();
+            if !open_indexes.is_empty() {
+                for node_index in unused_nodes
+                    .by_ref()
+                    .take(expected_request_count.saturating_sub(awaited_nodes.len()))
+                {
+                    requests.push(self.ask_node(node_index, &transactions, open_indexes.clone()));
+                    awaited_nodes.push(node_index);
+                    hedge_time = deadline.min(Instant::now() + hedge_delay);
+                }
+            }
+            match timeout_at(hedge_time, requests.next()).await {
+                Ok(None) => break,
+                Ok(Some((node_index, answers))) => {
+                    awaited_nodes.retain(|&index| index != node_index);
+                    expected_request_count =
+                        apply_answers(&mut open, answers).unwrap_or(self.forward_node_count);
+                }
+                Err(_) => {
+                    awaited_nodes
+                        .drain(..)
+                        .for_each(|node_index| self.penalize_node(node_index));
+                    if open_indexes.is_empty() || hedge_time == deadline {
+                        break;
+                    }
+                    // A slow shard may be overloaded, so only one more node is asked at a time.
+                    expected_request_count = 1;
+                    hedge_time = deadline;
+                }
+            }
+            if open.iter().all(Option::is_none) && awaited_nodes.is_empty() {
+                break;
+            }
+        }
+        open.into_iter()
+            .flatten()
+            .for_each(OpenSubmission::send_reply);
+    }
+}
+
+/// Replies to each submission whose verdict is final. If a refusal still lacks confirmation,
+/// returns the number of further answers that it needs.
+fn apply_answers(
+    open: &mut [Option<OpenSubmission>],
+    answers: Vec<(usize, SubmitResult)>,
+) -> Option<usize> {
+    for (index, answer) in answers {
+        let decided = open[index].take_if(|submission| {
+            submission.verdict.add_answer(answer);
+            submission.verdict.count_missing_answers() == 0
+        });
+        decided.into_iter().for_each(OpenSubmission::send_reply);
+    }
+    let verdicts = open.iter().flatten().map(|submission| &submission.verdict);
+    verdicts
+        .filter(|verdict| verdict.is_disputed())
+        .map(Verdict::count_missing_answers)
+        .max()
+}

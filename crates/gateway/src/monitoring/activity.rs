@@ -1,0 +1,132 @@
+//! Throughput and settlement latency over a sliding window of block timestamps.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use serde::Serialize;
+use shardnote_protocol::block::{Block, Body};
+use shardnote_protocol::chain::ChainId;
+use shardnote_protocol::settlement::Decision;
+
+/// The length of the window in epochs.
+pub const WINDOW_EPOCHS: u64 = 60;
+const MAX_BLOCKS_PER_CHAIN: usize = 4096;
+/// The resolution of latencies is an epoch divided by this.
+const BUCKETS_PER_EPOCH: u64 = 100;
+
+/// What the window keeps of a block.
+#[derive(Clone)]
+struct BlockRecord {
+    height: u64,
+    timestamp_ms: u64,
+    transaction_count: u64,
+    minted_epoch: u64,
+    decisions: Vec<Decision>,
+}
+
+/// The time from a batch's block to the mint on each other shard that accepts it, by block
+/// timestamps. Destinations are hidden, so every such shard counts, weighted by transfers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct SettlementLatency {
+    pub p50_ms: u64,
+    pub p99_ms: u64,
+}
+
+/// The recent blocks of all chains.
+#[derive(Clone)]
+pub struct RecentActivity {
+    epoch_ms: u64,
+    blocks: BTreeMap<ChainId, VecDeque<BlockRecord>>,
+}
+
+impl RecentActivity {
+    pub fn new(epoch_ms: u64) -> Self {
+        Self {
+            epoch_ms,
+            blocks: BTreeMap::new(),
+        }
+    }
+
+    pub fn add_block(&mut self, block: &Block) {
+        let Block { header, body } = block;
+        let timestamp_ms = header.context.timestamp_ms;
+        let records = self.blocks.entry(header.chain).or_default();
+        records.push_back(BlockRecord {
+            height: header.height,
+            timestamp_ms,
+            transaction_count: body.get_transactions().len() as u64,
+            minted_epoch: header
+                .get_shard_summary()
+                .map_or(0, |(_, summary)| summary.minted_epoch),
+            decisions: if let Body::Root(body) = body {
+                body.decisions.clone()
+            } else {
+                Vec::new()
+            },
+        });
+        let window_start_ms = timestamp_ms.saturating_sub(WINDOW_EPOCHS * self.epoch_ms);
+        while records.len() > MAX_BLOCKS_PER_CHAIN || records[0].timestamp_ms < window_start_ms {
+            records.pop_front();
+        }
+    }
+
+    /// Returns the transactions per second of `chain` from the window's first block until now,
+    /// which is `age_ms` after its last block.
+    pub fn compute_throughput(&self, chain: ChainId, age_ms: u64) -> f64 {
+        let Some(records) = self.blocks.get(&chain) else {
+            return 0.0;
+        };
+        let now_ms = records[records.len() - 1].timestamp_ms + age_ms;
+        let start_ms = records[0]
+            .timestamp_ms
+            .max(now_ms.saturating_sub(WINDOW_EPOCHS * self.epoch_ms));
+        let count: u64 = records
+            .iter()
+            .filter(|record| record.timestamp_ms > start_ms)
+            .map(|record| record.transaction_count)
+            .sum();
+        count as f64 * 1000.0 / now_ms.saturating_sub(start_ms).max(1) as f64
+    }
+
+    /// Returns `None` if no batch was decided and minted within the window.
+    pub fn compute_settlement_latency(&self) -> Option<SettlementLatency> {
+        let bucket_ms = self.epoch_ms.div_ceil(BUCKETS_PER_EPOCH);
+        let mut weights = vec![0u64; (WINDOW_EPOCHS * BUCKETS_PER_EPOCH) as usize];
+        let last_bucket = weights.len() - 1;
+        for epoch in self.blocks.get(&ChainId::Root)? {
+            for (chain, records) in &self.blocks {
+                let ChainId::Shard(shard) = *chain else {
+                    continue;
+                };
+                // At index 0 the mint may have preceded the window.
+                let mint_index =
+                    records.partition_point(|record| record.minted_epoch < epoch.height);
+                let Some(mint) = records.get(mint_index).filter(|_| mint_index > 0) else {
+                    continue;
+                };
+                for Decision { batch, accept_mask } in &epoch.decisions {
+                    if batch.source_shard != shard && accept_mask.accepts(shard) {
+                        let bucket = mint
+                            .timestamp_ms
+                            .saturating_sub(batch.timestamp_ms)
+                            .div_ceil(bucket_ms);
+                        weights[(bucket as usize).min(last_bucket)] +=
+                            u64::from(batch.contents.transfer_count);
+                    }
+                }
+            }
+        }
+        let total_weight: u64 = weights.iter().sum();
+        let find_percentile = |percent: u64| {
+            let mut cumulative_weight = 0;
+            let bucket = weights.iter().position(|weight| {
+                cumulative_weight += weight;
+                cumulative_weight > 0 && cumulative_weight * 100 >= total_weight * percent
+            });
+            bucket.map(|bucket| bucket as u64 * bucket_ms)
+        };
+        Some(SettlementLatency {
+            p50_ms: find_percentile(50)?,
+            p99_ms: find_percentile(99)?,
+        })
+    }
+}

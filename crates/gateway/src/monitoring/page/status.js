@@ -1,0 +1,115 @@
+// Renders status.json, and polls it for as long as the page is open.
+
+const POLL_INTERVAL_MS = 1000;
+const REQUEST_TIMEOUT_MS = 15000;
+
+const formatCount = (count) => count.toLocaleString("en-US");
+const formatRate = (rate) => rate.toLocaleString("en-US", { maximumFractionDigits: rate < 100 ? 1 : 0 });
+const formatSeconds = (milliseconds) => `${(milliseconds / 1000).toFixed(2)} s`;
+// Amounts are decimal strings that can exceed the precision of a number.
+const formatAmount = (amount) => amount.replace(/\B(?=(\d{3})+\.)/g, ",");
+
+function createElement(tagName, className, ...children) {
+  const element = document.createElement(tagName);
+  element.className = className;
+  element.append(...children);
+  return element;
+}
+
+function setText(id, text) {
+  const element = document.getElementById(id);
+  // An unchanged live region must not be announced again.
+  if (element.textContent !== text) element.textContent = text;
+  return element;
+}
+
+function setFigure(id, value, detail) {
+  setText(`${id}-detail`, detail);
+  return setText(id, value);
+}
+
+function createChainCard(chain) {
+  const nodes = chain.nodes.map((state, index) => {
+    const node = createElement("i", `node ${state}`);
+    node.role = "img";
+    node.title = `node ${index}: ${state.replace("_", " ")}`;
+    return node;
+  });
+  const details = [`height ${formatCount(chain.height)}`, `${formatSeconds(chain.block_age_ms)} old`];
+  if (chain.chain.startsWith("shard")) details.push(`${formatRate(chain.transactions_per_second)}/s`);
+  const health = createElement("span", chain.health, `${chain.health}, ${chain.voting_count}/${nodes.length} voting`);
+  const card = createElement(
+    "article",
+    "chain",
+    createElement("div", "title", createElement("h3", "", chain.chain), health),
+    createElement("div", "nodes", ...nodes),
+    createElement("p", "detail", details.join(" · ")),
+  );
+  card.id = chain.chain;
+  return card;
+}
+
+function createSubtree(chain, chains) {
+  const children = chains.filter((child) => child.parent === chain.chain).map((child) => createSubtree(child, chains));
+  const subtree = createElement("div", "", createChainCard(chain));
+  if (children.length > 0) subtree.append(createElement("div", "children", ...children));
+  return subtree;
+}
+
+function renderSummary({ chains, supply }) {
+  const countChains = (health) => chains.filter((chain) => chain.health === health).length;
+  const health = ["stalled", "degraded"].find(countChains) ?? "healthy";
+  const [text, className] =
+    supply?.is_conserved === false
+      ? ["The supply check failed", "stalled"]
+      : [`${countChains(health)} of ${chains.length} chains ${health}`, health];
+  setText("summary", text).className = className;
+}
+
+function renderFigures({ chains, batches, supply, settlement_latency: latency, transactions_per_second, window_ms }) {
+  const period = `last ${window_ms / 1000} s`;
+  const transactionCount = chains.reduce((count, chain) => count + chain.transaction_count, 0);
+  setFigure("throughput", `${formatRate(transactions_per_second)}/s`, `transactions, ${period}\n${formatCount(transactionCount)} since genesis`);
+  setFigure(
+    "latency",
+    latency ? formatSeconds(latency.p99_ms) : "no data",
+    latency ? `p99 from burn to mint, ${period}\nmedian ${formatSeconds(latency.p50_ms)}` : `no batch was minted in the ${period}`,
+  );
+  const stages = ["certification", "decision", "mint"].map((stage) => [stage, batches[`awaiting_${stage}`]]);
+  setFigure(
+    "batches",
+    formatCount(stages.reduce((total, [, count]) => total + count, 0)),
+    stages.map(([stage, count]) => `${formatCount(count)} awaiting ${stage}`).join("\n"),
+  );
+  setFigure("refunds", formatCount(batches.refunded_total), `of ${formatCount(batches.decided_total)} decided since genesis`);
+  if (!supply) {
+    setFigure("supply", "no data", "no root block yet").className = "value";
+    return;
+  }
+  const amounts = `${formatAmount(supply.clear_total)} clear\n${formatAmount(supply.private_total)} private\n${formatAmount(supply.genesis_supply)} at genesis`;
+  setFigure("supply", supply.is_conserved ? "conserved" : "violated", amounts).className = `value ${supply.is_conserved ? "healthy" : "stalled"}`;
+}
+
+function renderReport(report) {
+  setText("network-name", report.network_name);
+  setText("network", `${report.network_kind} network ${report.network_id} · epoch ${formatSeconds(report.epoch_ms)}`);
+  renderSummary(report);
+  renderFigures(report);
+  const root = report.chains.find((chain) => chain.parent === null);
+  document.getElementById("hierarchy").replaceChildren(createSubtree(root, report.chains));
+}
+
+async function pollReport() {
+  try {
+    const response = await fetch("status.json", { cache: "no-store", signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+    if (!response.ok) throw new Error(`HTTP status ${response.status}`);
+    renderReport(await response.json());
+    document.body.className = "";
+  } catch (error) {
+    setText("summary", `The gateway does not answer: ${error.message}`).className = "stalled";
+    document.body.className = "outdated";
+  }
+  setTimeout(pollReport, POLL_INTERVAL_MS);
+}
+
+pollReport();

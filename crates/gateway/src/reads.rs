@@ -1,0 +1,305 @@
+//! Builds segments, checkpoints and network statuses from the archive.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+use futures::future::OptionFuture;
+use shardnote_api::ApiError;
+use shardnote_api::server::ClientQuota;
+use shardnote_api::service::EncodedSegment;
+use shardnote_protocol::block::{Block, Body, RootBody};
+use shardnote_protocol::certificate::{HeaderProof, Segment};
+use shardnote_protocol::chain::{ChainId, ShardId};
+use shardnote_protocol::compact::{Checkpoint, CompactBlock, CompactEpoch, NetworkStatus};
+use shardnote_protocol::encoding::get_encoded_size;
+use shardnote_protocol::encryption::CompactOutput;
+use shardnote_store::archive::SEGMENT_LIMIT;
+use shardnote_store::{ScanLimit, StoreError};
+use tokio::time::{Instant, sleep_until};
+
+use crate::archive::Archive;
+
+/// Root blocks are small beside the outputs that they decide, so fewer bytes of them fill a segment.
+const ROOT_SEGMENT_LIMIT: ScanLimit = ScanLimit {
+    max_bytes: SEGMENT_LIMIT.max_bytes / 4,
+    ..SEGMENT_LIMIT
+};
+
+/// A sequence that clients read by height. Its chain exists.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Feed {
+    Blocks(ChainId),
+    CompactBlocks(ShardId),
+    CompactEpochs,
+}
+
+impl Feed {
+    fn get_chain(self) -> ChainId {
+        match self {
+            Self::Blocks(chain) => chain,
+            Self::CompactBlocks(shard) => ChainId::Shard(shard),
+            Self::CompactEpochs => ChainId::Root,
+        }
+    }
+}
+
+/// The shard block and the zone block that hold a batch's outputs. The archive has neither yet.
+struct MissingOutputs([(ChainId, u64); 2]);
+
+/// Reads feeds. All clients that are up to date ask for the same segment, so it is built once.
+pub struct SegmentReader {
+    archive: Arc<Archive>,
+    /// For each feed, its newest block as a segment, with that block's height.
+    newest_segments: BTreeMap<Feed, Mutex<Option<(u64, EncodedSegment)>>>,
+}
+
+impl SegmentReader {
+    pub fn new(archive: Arc<Archive>) -> Self {
+        let genesis = &archive.genesis;
+        let feeds = genesis
+            .list_chains()
+            .map(Feed::Blocks)
+            .chain(genesis.list_shards().map(Feed::CompactBlocks))
+            .chain([Feed::CompactEpochs]);
+        Self {
+            newest_segments: feeds.map(|feed| (feed, Mutex::default())).collect(),
+            archive,
+        }
+    }
+
+    /// Returns the segment from `start_height`, or `None` if its blocks do not arrive by `deadline`.
+    pub async fn read_segment(
+        self: Arc<Self>,
+        feed: Feed,
+        start_height: u64,
+        quota: Arc<ClientQuota>,
+        deadline: Option<Instant>,
+    ) -> Result<Option<EncodedSegment>, ApiError> {
+        // The read can proceed once the archive has either of these blocks.
+        let mut awaited_blocks = [(feed.get_chain(), start_height); 2];
+        loop {
+            let [first, second] =
+                awaited_blocks.map(|(chain, height)| self.archive.wait_for_height(chain, height));
+            tokio::select! {
+                biased;
+                () = first => {}
+                () = second => {}
+                Some(()) = OptionFuture::from(deadline.map(sleep_until)) => return Ok(None),
+            }
+            let reader = self.clone();
+            match quota
+                .run_read(move || reader.read_through_cache(feed, start_height))
+                .await?
+            {
+                Ok(segment) => return Ok(Some(segment)),
+                Err(MissingOutputs(blocks)) => awaited_blocks = blocks,
+            }
+        }
+    }
+
+    fn read_through_cache(
+        &self,
+        feed: Feed,
+        start_height: u64,
+    ) -> Result<Result<EncodedSegment, MissingOutputs>, ApiError> {
+        if start_height < self.archive.get_state(feed.get_chain()).get_height() {
+            return self.build_segment(feed, start_height);
+        }
+        let mut cached = self.newest_segments[&feed].lock().expect("no read panics");
+        if let Some((height, segment)) = &*cached
+            && *height == start_height
+        {
+            return Ok(Ok(segment.clone()));
+        }
+        Ok(self
+            .build_segment(feed, start_height)?
+            .inspect(|segment| *cached = Some((start_height, segment.clone()))))
+    }
+
+    fn build_segment(
+        &self,
+        feed: Feed,
+        start_height: u64,
+    ) -> Result<Result<EncodedSegment, MissingOutputs>, ApiError> {
+        let limit = if feed == Feed::CompactEpochs {
+            ROOT_SEGMENT_LIMIT
+        } else {
+            SEGMENT_LIMIT
+        };
+        let segment = require_record(
+            self.archive
+                .get_reader(feed.get_chain())
+                .read_segment(start_height, limit),
+        )?;
+        match feed {
+            Feed::Blocks(_) => Ok(Ok(EncodedSegment::new(&segment))),
+            Feed::CompactBlocks(_) => {
+                let Segment {
+                    blocks,
+                    descendants,
+                    certificate,
+                } = segment;
+                let blocks = blocks.iter().filter_map(CompactBlock::from_block).collect();
+                Ok(Ok(EncodedSegment::new(&Segment {
+                    blocks,
+                    descendants,
+                    certificate,
+                })))
+            }
+            Feed::CompactEpochs => self.build_epochs(segment),
+        }
+    }
+
+    /// Converts as many root blocks as fit and have their outputs. The others become descendants.
+    fn build_epochs(
+        &self,
+        segment: Segment<Block>,
+    ) -> Result<Result<EncodedSegment, MissingOutputs>, ApiError> {
+        let mut epochs = Vec::new();
+        let mut byte_count = 0;
+        for block in &segment.blocks {
+            let body = get_root_body(block)?;
+            let outputs = match self.collect_outputs(body)? {
+                Ok(outputs) => outputs,
+                Err(missing) if epochs.is_empty() => return Ok(Err(missing)),
+                Err(_) => break,
+            };
+            byte_count += get_encoded_size(&outputs);
+            epochs.push(CompactEpoch::new(block.header.clone(), body, outputs));
+            if byte_count >= SEGMENT_LIMIT.max_bytes {
+                break;
+            }
+        }
+        let remaining_headers = segment
+            .blocks
+            .into_iter()
+            .skip(epochs.len())
+            .map(|block| block.header);
+        let descendants = remaining_headers.chain(segment.descendants).collect();
+        Ok(Ok(EncodedSegment::new(&Segment {
+            blocks: epochs,
+            descendants,
+            certificate: segment.certificate,
+        })))
+    }
+
+    /// Returns the outputs of each decision: the zone's copy, which is smaller to read, or else the shard's.
+    fn collect_outputs(
+        &self,
+        body: &RootBody,
+    ) -> Result<Result<Vec<Vec<CompactOutput>>, MissingOutputs>, ApiError> {
+        let mut outputs = BTreeMap::new();
+        for zone_header in body.reports.iter().map(|report| &report.header) {
+            let batches = zone_header
+                .get_zone_summary()
+                .map_or(&[][..], |summary| &summary.batches);
+            if batches.is_empty() {
+                continue;
+            }
+            if let Some(Body::Zone(reports)) =
+                self.read_body(zone_header.chain, zone_header.height)?
+            {
+                for report in reports.into_iter().map(Arc::unwrap_or_clone) {
+                    outputs.insert(
+                        (report.proof.header.chain, report.proof.header.height),
+                        report.outputs,
+                    );
+                }
+                continue;
+            }
+            for batch in batches {
+                let source = (ChainId::Shard(batch.source_shard), batch.height);
+                let Some(Body::Shard(shard_body)) = self.read_body(source.0, source.1)? else {
+                    return Ok(Err(MissingOutputs([
+                        source,
+                        (zone_header.chain, zone_header.height),
+                    ])));
+                };
+                outputs.insert(source, shard_body.collect_outputs());
+            }
+        }
+        let batches = body.decisions.iter().map(|decision| &decision.batch);
+        let outputs = batches
+            .map(|batch| outputs.remove(&(ChainId::Shard(batch.source_shard), batch.height)))
+            .collect();
+        require_record(Ok(outputs)).map(Ok)
+    }
+
+    /// Returns `None` if the follower of `chain` has not reached `height`.
+    fn read_body(&self, chain: ChainId, height: u64) -> Result<Option<Body>, ApiError> {
+        if self.archive.get_state(chain).get_height() < height {
+            return Ok(None);
+        }
+        Ok(Some(
+            require_record(self.archive.get_reader(chain).get_block(height))?.body,
+        ))
+    }
+}
+
+/// Returns a checkpoint at the newest block of `shard`, once the archive has its minted epoch.
+pub async fn read_checkpoint(
+    archive: Arc<Archive>,
+    shard: ShardId,
+    quota: &ClientQuota,
+) -> Result<Checkpoint, ApiError> {
+    let chain = ChainId::Shard(shard);
+    archive.wait_for_height(chain, 1).await;
+    let state = archive.get_state(chain);
+    let summary = require_record(Ok(state
+        .header
+        .as_ref()
+        .and_then(|header| Some(*header.get_shard_summary()?.1))))?;
+    archive
+        .wait_for_height(ChainId::Root, summary.minted_epoch)
+        .await;
+    let read = move || {
+        Ok(Checkpoint {
+            proof: read_header_proof(&archive, chain, state.get_height())?,
+            local_frontier: state.frontier.clone(),
+            receipt_frontier: require_record(
+                archive.read_receipt_frontier(summary.minted_seal.leaf_count),
+            )?,
+        })
+    };
+    quota.run_read(read).await
+}
+
+/// Returns the shard statuses of the newest root block, which must exist. It may block.
+pub fn read_network_status(archive: &Archive) -> Result<NetworkStatus, ApiError> {
+    let height = archive.get_state(ChainId::Root).get_height();
+    let block = require_record(archive.get_reader(ChainId::Root).get_block(height))?;
+    Ok(NetworkStatus::new(
+        read_header_proof(archive, ChainId::Root, height)?,
+        get_root_body(&block)?,
+    ))
+}
+
+fn read_header_proof(
+    archive: &Archive,
+    chain: ChainId,
+    height: u64,
+) -> Result<HeaderProof, ApiError> {
+    require_record(archive.get_reader(chain).get_header_proof(height))
+}
+
+fn get_root_body(block: &Block) -> Result<&RootBody, ApiError> {
+    require_record(Ok(match &block.body {
+        Body::Root(body) => Some(body),
+        Body::Shard(_) | Body::Zone(_) => None,
+    }))
+}
+
+/// Unwraps a record that the archive must hold. A failure sends the client to another gateway.
+fn require_record<T>(record: Result<Option<T>, StoreError>) -> Result<T, ApiError> {
+    let record = record.and_then(|record| {
+        record.ok_or(StoreError::Corrupt {
+            detail: "a record below the newest height is missing".into(),
+        })
+    });
+    record.map_err(|error| {
+        tracing::error!(%error, "an archive read failed");
+        ApiError::NotFound {
+            detail: "the gateway cannot read its archive".into(),
+        }
+    })
+}

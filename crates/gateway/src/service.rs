@@ -1,0 +1,260 @@
+//! The gRPC service: checks each request and passes it to a reader or a forwarder.
+
+use std::fs::File;
+use std::io::{self, Read, Seek, SeekFrom};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardnote_api::proto::gateway_server::Gateway;
+use shardnote_api::proto::{
+    CheckpointRequest, Empty, FileChunk, Payload, ProvingKeyRequest, SegmentKind, SegmentRequest,
+};
+use shardnote_api::service::{
+    PayloadStream, check_start_height, get_client_quota, handle_submission, stream_segments,
+};
+use shardnote_api::{ApiError, MAX_WAIT, SubmitError, SubmitErrorCode, SubmitResult};
+use shardnote_protocol::chain::{ChainId, ShardId};
+use shardnote_protocol::network::get_proving_key_path;
+use shardnote_protocol::transaction::{Shape, Transaction};
+use tokio::sync::oneshot;
+use tokio::time::timeout;
+use tonic::{Request, Response, Status};
+
+use crate::archive::Archive;
+use crate::forwarder::Forwarder;
+use crate::monitoring::Monitor;
+use crate::reads::{Feed, SegmentReader, read_checkpoint, read_network_status};
+
+const FILE_CHUNK_BYTES: u64 = 1 << 20;
+/// How long a request that is not a long poll waits for blocks that it depends on, in epochs.
+const DEPENDENCY_TIMEOUT_EPOCHS: u64 = 3;
+
+pub struct GatewayService {
+    pub archive: Arc<Archive>,
+    pub reader: Arc<SegmentReader>,
+    /// By shard index.
+    pub forwarders: Vec<Forwarder>,
+    pub monitor: Arc<Monitor>,
+    /// The encoded text of the network file.
+    pub network_payload: Payload,
+    pub network_file: PathBuf,
+}
+
+impl GatewayService {
+    fn queue_transaction(
+        &self,
+        transaction: Transaction,
+    ) -> Result<oneshot::Receiver<SubmitResult>, SubmitError> {
+        let shard = transaction.effects.shard;
+        let forwarder = self.forwarders.get(usize::from(shard.0));
+        let forwarder = forwarder.ok_or_else(|| {
+            SubmitError::new(
+                SubmitErrorCode::Invalid,
+                format!("shard={shard} does not exist"),
+            )
+        })?;
+        transaction
+            .check_structure(&self.archive.genesis)
+            .map_err(|error| SubmitError::new(SubmitErrorCode::Invalid, error))?;
+        forwarder.queue_transaction(transaction)
+    }
+
+    async fn forward_transactions(&self, transactions: Vec<Transaction>) -> Vec<SubmitResult> {
+        let receivers: Vec<_> = transactions
+            .into_iter()
+            .map(|transaction| self.queue_transaction(transaction))
+            .collect();
+        let mut results = Vec::new();
+        for receiver in receivers {
+            results.push(match receiver {
+                Ok(receiver) => receiver.await.unwrap_or_else(|_| {
+                    Err(SubmitError::new(
+                        SubmitErrorCode::Unavailable,
+                        "the gateway is stopping",
+                    ))
+                }),
+                Err(error) => Err(error),
+            });
+        }
+        self.monitor.record_submissions(&results);
+        results
+    }
+
+    fn parse_feed(&self, request: &SegmentRequest) -> Result<Feed, Status> {
+        check_start_height(request.start_height)?;
+        let chain = request.chain.parse().map_err(|_| {
+            Status::invalid_argument("chain is not \"root\", \"zone-N\" or \"shard-N\"")
+        })?;
+        if self.archive.genesis.get_committee(chain).is_none() {
+            return Err(Status::invalid_argument(format!(
+                "chain={chain} does not exist"
+            )));
+        }
+        match (request.kind(), chain) {
+            (SegmentKind::Blocks, chain) => Ok(Feed::Blocks(chain)),
+            (SegmentKind::CompactBlocks, ChainId::Shard(shard)) => Ok(Feed::CompactBlocks(shard)),
+            (SegmentKind::CompactEpochs, ChainId::Root) => Ok(Feed::CompactEpochs),
+            (kind, chain) => Err(Status::invalid_argument(format!(
+                "chain={chain} has no segments of kind={kind:?}"
+            ))),
+        }
+    }
+
+    fn get_dependency_timeout(&self) -> Duration {
+        Duration::from_millis(self.archive.genesis.timing.epoch_ms * DEPENDENCY_TIMEOUT_EPOCHS)
+    }
+}
+
+#[tonic::async_trait]
+impl Gateway for GatewayService {
+    type StreamSegmentsStream = PayloadStream;
+
+    async fn submit(&self, request: Request<Payload>) -> Result<Response<Payload>, Status> {
+        handle_submission(request, |transactions| {
+            self.forward_transactions(transactions)
+        })
+        .await
+    }
+
+    async fn get_segment(
+        &self,
+        request: Request<SegmentRequest>,
+    ) -> Result<Response<Payload>, Status> {
+        let (feed, quota) = (
+            self.parse_feed(request.get_ref())?,
+            get_client_quota(&request)?,
+        );
+        let SegmentRequest {
+            start_height,
+            wait_ms,
+            ..
+        } = request.into_inner();
+        let deadline =
+            tokio::time::Instant::now() + Duration::from_millis(wait_ms.into()).min(MAX_WAIT);
+        let segment = self
+            .reader
+            .clone()
+            .read_segment(feed, start_height, quota, Some(deadline))
+            .await?;
+        Ok(Response::new(
+            segment.map(|segment| segment.payload).unwrap_or_default(),
+        ))
+    }
+
+    async fn stream_segments(
+        &self,
+        request: Request<SegmentRequest>,
+    ) -> Result<Response<PayloadStream>, Status> {
+        let (feed, quota) = (
+            self.parse_feed(request.get_ref())?,
+            get_client_quota(&request)?,
+        );
+        let reader = self.reader.clone();
+        stream_segments(request.get_ref().start_height, move |height| {
+            let segment = reader
+                .clone()
+                .read_segment(feed, height, quota.clone(), None);
+            async {
+                Ok(segment
+                    .await?
+                    .expect("a read without a deadline returns a segment"))
+            }
+        })
+    }
+
+    async fn get_checkpoint(
+        &self,
+        request: Request<CheckpointRequest>,
+    ) -> Result<Response<Payload>, Status> {
+        let index = request.get_ref().shard;
+        let shard = u8::try_from(index)
+            .map(ShardId)
+            .ok()
+            .filter(|&shard| self.archive.genesis.get_shard(shard).is_some());
+        let shard = shard
+            .ok_or_else(|| Status::invalid_argument(format!("shard={index} does not exist")))?;
+        let quota = get_client_quota(&request)?;
+        let checkpoint = timeout(
+            self.get_dependency_timeout(),
+            read_checkpoint(self.archive.clone(), shard, &quota),
+        )
+        .await
+        .map_err(|_| {
+            Status::not_found(format!(
+                "the gateway has no block of shard={shard}, or not the epoch that it minted"
+            ))
+        })??;
+        Ok(Response::new(Payload::from_value(&checkpoint)))
+    }
+
+    async fn get_network_status(
+        &self,
+        request: Request<Empty>,
+    ) -> Result<Response<Payload>, Status> {
+        let archive = self.archive.clone();
+        timeout(
+            self.get_dependency_timeout(),
+            archive.wait_for_height(ChainId::Root, 1),
+        )
+        .await
+        .map_err(|_| Status::not_found("the gateway has no root block"))?;
+        let status = get_client_quota(&request)?
+            .run_read(move || read_network_status(&archive))
+            .await?;
+        Ok(Response::new(Payload::from_value(&status)))
+    }
+
+    async fn list_chain_tips(&self, _: Request<Empty>) -> Result<Response<Payload>, Status> {
+        let tips: Vec<_> = self
+            .archive
+            .genesis
+            .list_chains()
+            .map(|chain| self.archive.get_tip(chain))
+            .collect();
+        Ok(Response::new(Payload::from_value(&tips)))
+    }
+
+    async fn get_proving_key(
+        &self,
+        request: Request<ProvingKeyRequest>,
+    ) -> Result<Response<FileChunk>, Status> {
+        let ProvingKeyRequest { shape, offset } = *request.get_ref();
+        let shape = *Shape::ALL
+            .get(shape as usize)
+            .ok_or_else(|| Status::invalid_argument(format!("shape={shape} is not 0, 1 or 2")))?;
+        let path = self
+            .network_file
+            .with_file_name(get_proving_key_path(shape));
+        let read = move || {
+            read_file_chunk(&path, offset).map_err(|error| ApiError::NotFound {
+                detail: format!(
+                    "the gateway cannot read the {shape} proving key: {}",
+                    error.kind()
+                ),
+            })
+        };
+        Ok(Response::new(
+            get_client_quota(&request)?.run_read(read).await?,
+        ))
+    }
+
+    async fn get_network_file(&self, request: Request<Empty>) -> Result<Response<Payload>, Status> {
+        let payload = self.network_payload.clone();
+        Ok(Response::new(
+            get_client_quota(&request)?.run_read(|| Ok(payload)).await?,
+        ))
+    }
+}
+
+fn read_file_chunk(path: &Path, offset: u64) -> io::Result<FileChunk> {
+    let mut file = File::open(path)?;
+    let file_size = file.metadata()?.len();
+    file.seek(SeekFrom::Start(offset.min(file_size)))?;
+    let mut data = Vec::new();
+    file.take(FILE_CHUNK_BYTES).read_to_end(&mut data)?;
+    Ok(FileChunk {
+        file_size,
+        data: data.into(),
+    })
+}
