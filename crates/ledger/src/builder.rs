@@ -239,7 +239,8 @@ pub fn execute_block(
     Ok(executed)
 }
 
-/// Returns block 0 of `chain`. Its `writes` are the opening entries.
+/// Returns block 0 of `chain`. The opening entries are its `writes` and
+/// [`crate::list_checkpoint_entries`].
 ///
 /// # Panics
 /// If `chain` is not in `genesis`.

@@ -3,18 +3,19 @@
 use std::{collections::BTreeMap, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use commonware_codec::{Copying, DecodeExt, Encode, FixedSize};
+use commonware_codec::{Copying, DecodeExt, Encode};
 use commonware_cryptography::lthash::LtHash;
 use shardnote_protocol::{
     encoding::{decode, encode},
     field::FieldElement,
+    genesis::MULTISET_HASH_SIZE,
     note::Nullifier,
     signature::PublicKey,
 };
 
-const ACCOUNT_PREFIX: u8 = b'a';
+pub(crate) const ACCOUNT_PREFIX: u8 = b'a';
 const ANCHOR_PREFIX: u8 = b'h';
-const NULLIFIER_PREFIX: u8 = b'n';
+pub(crate) const NULLIFIER_PREFIX: u8 = b'n';
 
 /// The local store failed or holds a corrupt value.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -50,7 +51,10 @@ pub(crate) struct AnchorRecord {
 
 /// An order-independent hash of all entries (LtHash), with which a snapshot is verified.
 #[derive(Clone, Debug, Default)]
-pub struct EntriesHash(LtHash);
+pub struct EntriesHash {
+    hash: LtHash,
+    entry_count: u64,
+}
 
 impl StateReader for MemoryState {
     fn read_entry(&self, key: &[u8]) -> Result<Option<Vec<u8>>, ReadError> {
@@ -73,22 +77,40 @@ impl MemoryState {
 impl EntriesHash {
     /// Adds an entry.
     pub fn add_entry(&mut self, key: &[u8], value: &[u8]) {
-        self.0.add(&encode(&(key, value)));
+        self.hash.add(&encode(&(key, value)));
+        self.entry_count += 1;
     }
 
     /// Adds all entries of `other`, so that parts of a snapshot can be hashed in parallel.
     pub fn add_all(&mut self, other: &Self) {
-        self.0.combine(&other.0);
+        self.hash.combine(&other.hash);
+        self.entry_count += other.entry_count;
+    }
+
+    /// Returns the number of entries, which bounds the length of a snapshot.
+    pub fn get_entry_count(&self) -> u64 {
+        self.entry_count
+    }
+
+    pub(crate) fn from_parts(hash: &[u8], entry_count: u64) -> Self {
+        let hash =
+            LtHash::decode(Copying(hash)).expect("every MULTISET_HASH_SIZE bytes are an LtHash");
+        Self { hash, entry_count }
+    }
+
+    pub(crate) fn encode_hash(&self) -> Vec<u8> {
+        self.hash.encode().into()
     }
 
     fn remove_entry(&mut self, key: &[u8], value: &[u8]) {
-        self.0.subtract(&encode(&(key, value)));
+        self.hash.subtract(&encode(&(key, value)));
+        self.entry_count -= 1;
     }
 }
 
 impl PartialEq for EntriesHash {
     fn eq(&self, other: &Self) -> bool {
-        self.0.encode() == other.0.encode()
+        self.entry_count == other.entry_count && self.encode_hash() == other.encode_hash()
     }
 }
 
@@ -96,16 +118,15 @@ impl Eq for EntriesHash {}
 
 impl BorshSerialize for EntriesHash {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        writer.write_all(&self.0.encode())
+        writer.write_all(&self.encode_hash())?;
+        self.entry_count.serialize(writer)
     }
 }
 
 impl BorshDeserialize for EntriesHash {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let bytes = <[u8; LtHash::SIZE]>::deserialize_reader(reader)?;
-        LtHash::decode(Copying(&bytes))
-            .map(Self)
-            .map_err(io::Error::other)
+        let (hash, entry_count) = <([u8; MULTISET_HASH_SIZE], u64)>::deserialize_reader(reader)?;
+        Ok(Self::from_parts(&hash, entry_count))
     }
 }
 

@@ -5,6 +5,7 @@
 //! `docs/protocol.md`. Proofs and clear signatures are stateless, and the caller verifies them.
 
 mod builder;
+mod checkpoint;
 mod entries;
 mod error;
 mod root;
@@ -15,6 +16,7 @@ pub mod testing;
 mod zone;
 
 pub use builder::{BlockBuilder, ExecutedBlock, create_genesis_block, execute_block};
+pub use checkpoint::{create_checkpoint, list_checkpoint_entries};
 pub use entries::{
     Account, EntriesHash, MemoryState, ReadError, StateReader, StateWrites, is_spent, read_account,
 };

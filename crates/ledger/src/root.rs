@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use shardnote_protocol::{
-    block::{Body, MAX_BLOCK_REPORT_COUNT, MAX_SEAL_DECISION_COUNT, RootBody},
+    block::{
+        Body, MAX_BLOCK_REPORT_COUNT, MAX_SEAL_DECISION_COUNT, MAX_SEAL_OUTPUT_COUNT, RootBody,
+    },
     certificate::HeaderProof,
     chain::ChainId,
     genesis::Timing,
@@ -107,6 +109,11 @@ impl<'a> RootBuilder<'a> {
             MAX_SEAL_DECISION_COUNT,
             "decisions",
         )?;
+        let batches = self.batches.iter().chain(&summary.batches);
+        let output_count = batches
+            .map(|batch| batch.contents.output_count as usize)
+            .sum();
+        check_limit(output_count, MAX_SEAL_OUTPUT_COUNT, "decided outputs")?;
         proof.verify(genesis, zone)?;
         let shards = self.merge_statuses(zone, summary)?;
         // Rule SUPPLY-3: more money cannot leave the private pool than has entered it.

@@ -16,6 +16,7 @@ use shardnote_protocol::{
 
 use crate::{
     builder::{ExecutedBlock, Slot, check_limit},
+    checkpoint::get_checkpoint_hash,
     entries::{AnchorRecord, PendingEntries, StateReader, is_spent, read_account, read_anchor},
     error::LedgerError,
     root::create_genesis_seal,
@@ -172,7 +173,12 @@ impl<'a> ShardBuilder<'a> {
             net_shielded: 0,
         };
         let mut builder = Self::new(slot, shard, summary, data, reader);
-        for entry in &builder.get_shard_genesis().accounts {
+        let shard_genesis = builder.get_shard_genesis();
+        if let Some(checkpoint) = &shard_genesis.checkpoint {
+            builder.data.entries_hash = get_checkpoint_hash(checkpoint);
+            builder.summary.clear_total = shard_genesis.get_checkpoint_total();
+        }
+        for entry in &shard_genesis.accounts {
             builder.credit_account(&entry.account, entry.balance.0)?;
         }
         builder.finish()

@@ -42,7 +42,8 @@ impl TestLedger {
                 state,
                 writes,
             } = create_genesis_block(&network.genesis, chain);
-            let mut entries = MemoryState::default();
+            let mut entries =
+                MemoryState(crate::list_checkpoint_entries(&network.genesis, chain).collect());
             entries.apply_writes(&writes);
             (
                 chain,

@@ -23,6 +23,8 @@ pub const MAX_BATCH_OUTPUT_COUNT: usize = 4096;
 pub const MAX_BLOCK_REPORT_COUNT: usize = 256;
 /// Rule BLOCK-3: the most decisions in a root block.
 pub const MAX_SEAL_DECISION_COUNT: usize = 4096;
+/// Rule BLOCK-3: the most outputs that one root block decides, which a wallet reads at once.
+pub const MAX_SEAL_OUTPUT_COUNT: usize = 65_536;
 
 /// A block of any tier.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -20,6 +20,8 @@ pub const COMMITTEE_SIZE: usize = 10;
 pub const QUORUM_SIZE: usize = 7;
 /// The largest supply, so that a shard's net shielded amount fits an `i64`.
 pub const MAX_SUPPLY: u64 = i64::MAX as u64;
+/// The size of the LtHash of a shard's entries in bytes.
+pub const MULTISET_HASH_SIZE: usize = 2048;
 const MAX_TIMEOUT_MS: u64 = 24 * 60 * 60 * 1000;
 
 /// Who may know the Groth16 trapdoor.
@@ -68,6 +70,19 @@ pub struct ShardGenesis {
     pub treasury: PublicKey,
     pub committee: Committee,
     pub accounts: Vec<GenesisAccount>,
+    pub checkpoint: Option<GenesisCheckpoint>,
+}
+
+/// Pseudorandom nullifiers and accounts that a shard of a benchmark network opens with.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GenesisCheckpoint {
+    pub nullifier_count: u32,
+    /// Each account holds one minor unit.
+    pub account_count: u32,
+    /// The multiset hash of these entries: [`MULTISET_HASH_SIZE`] bytes.
+    #[serde(with = "hex")]
+    pub entries_hash: Vec<u8>,
 }
 
 /// The keys of one circuit shape.
@@ -131,6 +146,10 @@ pub enum GenesisError {
         "GEN-1: in {timing:?}, both timeouts must be between 4 epochs and one day, and the epoch at least 10 ms"
     )]
     Timing { timing: Timing },
+    #[error(
+        "GEN-3: a checkpoint needs a benchmark network and an entries_hash of {MULTISET_HASH_SIZE} bytes"
+    )]
+    Checkpoint,
 }
 
 impl BorshSerialize for Amount {
@@ -167,11 +186,20 @@ impl Committee {
 }
 
 impl ShardGenesis {
+    /// Returns the sum of the balances in the checkpoint.
+    pub fn get_checkpoint_total(&self) -> u64 {
+        self.checkpoint
+            .as_ref()
+            .map_or(0, |checkpoint| checkpoint.account_count.into())
+    }
+
     /// Returns the sum of the opening balances, saturating.
     pub fn get_opening_total(&self) -> u64 {
         self.accounts
             .iter()
-            .fold(0, |total, account| total.saturating_add(account.balance.0))
+            .fold(self.get_checkpoint_total(), |total, account| {
+                total.saturating_add(account.balance.0)
+            })
     }
 }
 
@@ -199,6 +227,13 @@ impl TryFrom<GenesisParameters> for Genesis {
             || !timeout_range.contains(&timing.anchor_window_ms)
         {
             return Err(GenesisError::Timing { timing });
+        }
+        let mut checkpoints = parameters.shards.iter().flat_map(|shard| &shard.checkpoint);
+        if checkpoints.any(|checkpoint| {
+            parameters.kind != NetworkKind::Benchmark
+                || checkpoint.entries_hash.len() != MULTISET_HASH_SIZE
+        }) {
+            return Err(GenesisError::Checkpoint);
         }
         let supply = parameters
             .shards

@@ -87,6 +87,7 @@ impl TestNetwork {
                             account: treasury,
                             balance: Amount(TREASURY_BALANCE),
                         }],
+                        checkpoint: None,
                     }
                 })
                 .collect(),

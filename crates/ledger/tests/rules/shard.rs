@@ -180,6 +180,39 @@ fn execution_rejects_a_block_that_differs_from_its_entries() {
     assert_breaks_rule(execute(block), "BLOCK-2");
 }
 
+/// GEN-3.
+#[test]
+fn a_checkpoint_opens_a_shard_with_spent_nullifiers() {
+    let network = TestNetwork::with_parameters(1, 1, 1, |parameters| {
+        parameters.kind = shardnote_protocol::genesis::NetworkKind::Benchmark;
+        parameters.shards[0].checkpoint =
+            Some(shardnote_ledger::create_checkpoint(SHARD, 1000, 30));
+    });
+    let entries: Vec<_> =
+        shardnote_ledger::list_checkpoint_entries(&network.genesis, SHARD_CHAIN).collect();
+    assert_eq!(entries.len(), 1030);
+    assert!(entries.is_sorted_by(|left, right| left.0 < right.0));
+    assert_eq!(network.genesis.get_supply(), TREASURY_BALANCE + 30);
+
+    let mut ledger = TestLedger::new(network);
+    save_shield(&mut ledger, SHARD, 1);
+    ledger.advance_epoch(&[]);
+    let chain = &ledger.chains[&SHARD_CHAIN];
+    let mut hash = EntriesHash::default();
+    chain
+        .entries
+        .0
+        .iter()
+        .for_each(|(key, value)| hash.add_entry(key, value));
+    assert_eq!(&hash, chain.state.get_entries_hash());
+    let mut transaction = build_payment(&ledger, SHARD, 2);
+    transaction.effects.nullifiers[0] = borsh::from_slice(&entries[500].0[1..]).unwrap();
+    assert_breaks_rule(
+        ledger.save_transactions(SHARD, &[Arc::new(transaction)]),
+        "NULL-2",
+    );
+}
+
 /// BLOCK-4.
 #[test]
 fn the_header_commits_to_every_entry() {
