@@ -9,6 +9,7 @@ use shardnote_protocol::chain::{ChainId, NetworkId, ShardId};
 use shardnote_protocol::compact::{Checkpoint, CompactBlock, CompactEpoch, NetworkStatus};
 use shardnote_protocol::digest::Digest;
 use shardnote_protocol::genesis::Genesis;
+use shardnote_protocol::header::Header;
 use shardnote_protocol::network::Network;
 use shardnote_protocol::transaction::{Shape, Transaction};
 
@@ -138,6 +139,16 @@ impl GatewayClient {
         start_height: u64,
     ) -> Result<SegmentStream<CompactEpoch>, ApiError> {
         self.stream_segments(SegmentKind::CompactEpochs, ChainId::Root, start_height)
+            .await
+    }
+
+    /// Streams the headers of `chain`.
+    pub async fn stream_headers(
+        &self,
+        chain: ChainId,
+        start_height: u64,
+    ) -> Result<SegmentStream<Header>, ApiError> {
+        self.stream_segments(SegmentKind::Headers, chain, start_height)
             .await
     }
 

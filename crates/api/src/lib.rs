@@ -20,7 +20,7 @@ pub use error::ApiError;
 pub use gateway_client::GatewayClient;
 pub use messages::{ChainTip, NodeMode, NodeStatus, SubmitError, SubmitErrorCode, SubmitResult};
 pub use node_client::NodeClient;
-pub use node_service::{NodeHandler, serve_node};
+pub use node_service::{NodeHandler, SubmitOrigin, serve_node};
 pub use server::{Limits, TlsFiles};
 pub use transport::{ClientOptions, SegmentStream};
 
@@ -31,6 +31,8 @@ pub mod proto {
 
 /// The request header that holds the hexadecimal network id.
 pub const NETWORK_ID_HEADER: &str = "shardnote-network-id";
+/// The request header that marks a submission to a node as a backup copy.
+const BACKUP_HEADER: &str = "shardnote-backup";
 /// The most transactions in one request. The clients split longer lists.
 pub const MAX_SUBMIT_COUNT: usize = 256;
 /// The largest request body.

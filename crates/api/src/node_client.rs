@@ -11,7 +11,10 @@ use crate::transport::{
     Connection, await_response, create_connection, decode_response, decode_segments,
     submit_in_chunks,
 };
-use crate::{ApiError, ClientOptions, MAX_RESPONSE_BYTES, NodeStatus, SegmentStream, SubmitResult};
+use crate::{
+    ApiError, BACKUP_HEADER, ClientOptions, MAX_RESPONSE_BYTES, NodeStatus, SegmentStream,
+    SubmitResult,
+};
 
 /// A client of one node. Clones share a connection. No method retries.
 #[derive(Clone)]
@@ -40,8 +43,22 @@ impl NodeClient {
         &self,
         transactions: &[Transaction],
     ) -> Result<Vec<SubmitResult>, ApiError> {
+        self.submit_copy(transactions, false).await
+    }
+
+    /// Like [`Self::submit_transactions`]. With `is_backup`, another node has the same transactions,
+    /// and this one relays them to the committee only if the other one does not.
+    pub async fn submit_copy(
+        &self,
+        transactions: &[Transaction],
+        is_backup: bool,
+    ) -> Result<Vec<SubmitResult>, ApiError> {
         submit_in_chunks(transactions, self.timeout, |payload| async move {
-            self.client.clone().submit(payload).await
+            let mut request = tonic::Request::new(payload);
+            if is_backup {
+                request.metadata_mut().insert(BACKUP_HEADER, 1.into());
+            }
+            self.client.clone().submit(request).await
         })
         .await
     }

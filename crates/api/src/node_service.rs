@@ -13,12 +13,21 @@ use tonic::{Request, Response, Status};
 
 use crate::proto::node_server::{Node, NodeServer};
 use crate::proto::{Empty, Payload, StreamBlocksRequest};
-use crate::server::{ServerOptions, serve_router};
+use crate::server::{ConnectionId, ServerOptions, serve_router};
 use crate::service::{
     EncodedSegment, PayloadStream, get_client_quota, handle_submission, require_network_id,
     stream_segments,
 };
-use crate::{ApiError, Limits, NodeStatus, SubmitResult};
+use crate::{ApiError, BACKUP_HEADER, Limits, NodeStatus, SubmitResult};
+
+/// Where a submission comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SubmitOrigin {
+    /// Distinguishes the connections to the server, so that a mempool can treat them fairly.
+    pub connection_id: u64,
+    /// The client sent the same transactions to another node, which is expected to relay them.
+    pub is_backup: bool,
+}
 
 /// What a node provides to its API.
 pub trait NodeHandler: Send + Sync + 'static {
@@ -26,6 +35,7 @@ pub trait NodeHandler: Send + Sync + 'static {
     /// A transaction that the mempool already holds is `Ok`.
     fn submit_transactions(
         &self,
+        origin: SubmitOrigin,
         transactions: Vec<Transaction>,
     ) -> impl Future<Output = Vec<SubmitResult>> + Send;
 
@@ -70,8 +80,16 @@ impl<H: NodeHandler> Node for NodeService<H> {
     type StreamBlocksStream = PayloadStream;
 
     async fn submit(&self, request: Request<Payload>) -> Result<Response<Payload>, Status> {
-        handle_submission(request, |transactions| {
-            self.0.submit_transactions(transactions)
+        let origin = SubmitOrigin {
+            connection_id: request
+                .extensions()
+                .get::<ConnectionId>()
+                .map_or(0, |id| id.0),
+            is_backup: request.metadata().contains_key(BACKUP_HEADER),
+        };
+        let handler = self.0.clone();
+        handle_submission(request, |transactions| async move {
+            handler.submit_transactions(origin, transactions).await
         })
         .await
     }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use borsh::BorshSerialize;
-use futures::StreamExt;
 use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt};
 use shardnote_protocol::certificate::Segment;
 use shardnote_protocol::chain::NetworkId;
 use shardnote_protocol::encoding::{decode, get_encoded_size};
@@ -74,19 +74,32 @@ pub async fn handle_submission<F>(
     submit: impl FnOnce(Vec<Transaction>) -> F,
 ) -> Result<Response<Payload>, Status>
 where
-    F: Future<Output = Vec<SubmitResult>>,
+    F: Future<Output = Vec<SubmitResult>> + Send + 'static,
 {
     let quota = get_client_quota(&request)?;
     let mut transactions = decode_transactions(&request.into_inner().data)?;
     let transaction_count = transactions.len();
     transactions.truncate(quota.admit_transactions(transaction_count));
-    let mut results = submit(transactions).await;
+    // A task of its own, so that a client cannot avoid the charge by cancelling its request.
+    let submission = submit(transactions)
+        .inspect(move |results| quota.charge_invalid_transactions(count_invalid_results(results)));
+    let mut results = tokio::spawn(submission)
+        .await
+        .map_err(|_| Status::internal("the submission failed"))?;
     let refusal = SubmitError::new(
         SubmitErrorCode::Overloaded,
         "the limit client_transactions_per_second is reached",
     );
     results.resize(transaction_count, Err(refusal));
     Ok(Response::new(Payload::from_value(&results)))
+}
+
+/// Returns the number of `results` with [`SubmitErrorCode::Invalid`].
+pub fn count_invalid_results(results: &[SubmitResult]) -> usize {
+    let errors = results.iter().filter_map(|result| result.as_ref().err());
+    errors
+        .filter(|error| error.code == SubmitErrorCode::Invalid)
+        .count()
 }
 
 fn decode_transactions(bytes: &[u8]) -> Result<Vec<Transaction>, ApiError> {

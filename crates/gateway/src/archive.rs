@@ -56,7 +56,7 @@ impl ChainState {
     }
 }
 
-/// Verified blocks without gaps from height 1, for every chain.
+/// Verified blocks without gaps from height 1, for every followed chain.
 pub struct Archive {
     pub genesis: Arc<Genesis>,
     store: FjallStore,
@@ -65,9 +65,13 @@ pub struct Archive {
 
 impl Archive {
     /// Opens the archive. A corrupt one is renamed, and the gateway then downloads all blocks again.
-    pub fn open(data_directory: &Path, genesis: Arc<Genesis>) -> Result<Self, GatewayError> {
+    pub fn open(
+        data_directory: &Path,
+        genesis: Arc<Genesis>,
+        chains: &[ChainId],
+    ) -> Result<Self, GatewayError> {
         let directory = data_directory.join("archive");
-        let result = Self::load_archive(&directory, genesis.clone());
+        let result = Self::load_archive(&directory, genesis.clone(), chains);
         let Err(GatewayError::Store(StoreError::Corrupt { detail })) = result else {
             return result;
         };
@@ -85,10 +89,14 @@ impl Archive {
         removal
             .and_then(|()| std::fs::rename(&directory, &path))
             .map_err(|source| GatewayError::File { path, source })?;
-        Self::load_archive(&directory, genesis)
+        Self::load_archive(&directory, genesis, chains)
     }
 
-    fn load_archive(directory: &Path, genesis: Arc<Genesis>) -> Result<Self, GatewayError> {
+    fn load_archive(
+        directory: &Path,
+        genesis: Arc<Genesis>,
+        chains: &[ChainId],
+    ) -> Result<Self, GatewayError> {
         let store = FjallStore::open(directory)?;
         let network_id = *genesis.get_id();
         match read_metadata::<NetworkId>(&store, MetadataKey::NetworkId)? {
@@ -111,7 +119,7 @@ impl Archive {
             }
         }
         let mut states = BTreeMap::new();
-        for chain in genesis.list_chains() {
+        for &chain in chains {
             let state = read_metadata(&store, MetadataKey::ChainState(chain))?.unwrap_or_default();
             states.insert(chain, watch::Sender::new(Arc::new(state)));
         }
@@ -122,17 +130,26 @@ impl Archive {
         })
     }
 
+    /// Returns the followed chains: the root, then zones, then shards.
+    pub fn list_chains(&self) -> impl Iterator<Item = ChainId> {
+        self.states.keys().copied()
+    }
+
+    pub fn is_followed(&self, chain: ChainId) -> bool {
+        self.states.contains_key(&chain)
+    }
+
     /// Returns the reader of the blocks of `chain`.
     pub fn get_reader(&self, chain: ChainId) -> ArchiveReader<'_> {
         ArchiveReader::new(&self.store, chain)
     }
 
-    /// Returns the state of `chain`, which must exist.
+    /// Returns the state of `chain`, which must be followed.
     pub fn get_state(&self, chain: ChainId) -> Arc<ChainState> {
         self.states[&chain].borrow().clone()
     }
 
-    /// Returns the newest block of `chain`, which must exist.
+    /// Returns the newest block of `chain`, which must be followed.
     pub fn get_tip(&self, chain: ChainId) -> ChainTip {
         let state = self.get_state(chain);
         let timestamp_ms = state
@@ -148,7 +165,7 @@ impl Archive {
         }
     }
 
-    /// Returns once the archive holds the block at `height` of `chain`, which must exist.
+    /// Returns once the archive holds the block at `height` of `chain`, which must be followed.
     pub async fn wait_for_height(&self, chain: ChainId, height: u64) {
         // The wait cannot fail, because `self` owns the sender.
         drop(

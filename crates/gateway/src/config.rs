@@ -6,7 +6,8 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 use shardnote_api::server::ServerOptions;
 use shardnote_api::{Limits, TlsFiles};
-use shardnote_protocol::genesis::COMMITTEE_SIZE;
+use shardnote_protocol::chain::{ChainId, ShardId};
+use shardnote_protocol::genesis::{COMMITTEE_SIZE, Genesis};
 use shardnote_protocol::network::Network;
 
 use crate::GatewayError;
@@ -31,6 +32,9 @@ pub struct GatewayConfig {
     /// The number of nodes that receive each submission at once.
     #[serde(default = "get_default_forward_node_count")]
     pub forward_node_count: usize,
+    /// Follows only the root and these shards, so that several gateways can share the traffic of a
+    /// load generator. Scan wallets cannot use such a gateway. The default is every chain.
+    pub followed_shards: Option<Vec<ShardId>>,
     /// Serves TLS with this identity.
     pub tls: Option<TlsFiles>,
     /// Rate and size limits.
@@ -53,6 +57,7 @@ impl GatewayConfig {
             allow_benchmark_network: false,
             behind_tls_proxy: false,
             forward_node_count: get_default_forward_node_count(),
+            followed_shards: None,
             tls: None,
             limits: Limits::default(),
         }
@@ -77,6 +82,26 @@ impl GatewayConfig {
             is_behind_proxy: self.behind_tls_proxy,
             counters: Default::default(),
         })
+    }
+
+    pub(crate) fn list_followed_chains(
+        &self,
+        genesis: &Genesis,
+    ) -> Result<Vec<ChainId>, GatewayError> {
+        let Some(shards) = &self.followed_shards else {
+            return Ok(genesis.list_chains().collect());
+        };
+        if let Some(&shard) = shards
+            .iter()
+            .find(|&&shard| genesis.get_shard(shard).is_none())
+        {
+            return Err(GatewayError::UnknownShard { shard });
+        }
+        let followed_shards = genesis.list_shards().filter(|shard| shards.contains(shard));
+        Ok([ChainId::Root]
+            .into_iter()
+            .chain(followed_shards.map(ChainId::Shard))
+            .collect())
     }
 
     pub(crate) fn load_network(&self) -> Result<Network, GatewayError> {

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use shardnote_api::ApiError;
 use shardnote_api::server::TlsError;
-use shardnote_protocol::chain::NetworkId;
+use shardnote_protocol::chain::{NetworkId, ShardId};
 use shardnote_protocol::genesis::COMMITTEE_SIZE;
 use shardnote_protocol::network::NetworkError;
 use shardnote_store::StoreError;
@@ -26,6 +26,8 @@ pub enum GatewayError {
     PlaintextOffLoopback { address: SocketAddr },
     #[error("forward_node_count={forward_node_count} is not between 1 and {COMMITTEE_SIZE}")]
     ForwardNodeCount { forward_node_count: usize },
+    #[error("followed_shards names shard={shard}, which does not exist")]
+    UnknownShard { shard: ShardId },
     #[error(transparent)]
     Tls(#[from] TlsError),
     #[error("cannot listen on listen_address={address}")]

@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use shardnote_api::service::count_invalid_results;
 use shardnote_api::{MAX_SUBMIT_COUNT, SubmitError, SubmitErrorCode, SubmitResult};
 use shardnote_protocol::encoding::get_encoded_size;
 use shardnote_protocol::genesis::Genesis;
@@ -17,6 +18,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::committee::Committee;
+use crate::screening::ProofScreen;
 use crate::verdict::Verdict;
 
 /// The encoded size of the transactions in progress for all shards. Each has an equal share.
@@ -48,12 +50,14 @@ impl Forwarder {
     pub fn new(
         committee: Arc<Committee>,
         genesis: &Genesis,
+        screen: ProofScreen,
         forward_node_count: usize,
     ) -> (Self, impl Future<Output = Infallible> + use<>) {
         let (queue, receiver) = mpsc::unbounded_channel();
         let capacity = (MAX_PENDING_BYTES / genesis.shards.len()).min(MAX_PENDING_BYTES_PER_SHARD);
         let penalty_ends = Mutex::new(vec![Instant::now(); committee.clients.len()]);
         let dispatcher = Arc::new(Dispatcher {
+            screen,
             committee,
             forward_node_count,
             penalty_ends,
@@ -96,6 +100,7 @@ impl Forwarder {
 }
 
 struct Dispatcher {
+    screen: ProofScreen,
     committee: Arc<Committee>,
     forward_node_count: usize,
     /// By node index, the time until which the node is tried last.
@@ -158,12 +163,13 @@ impl Dispatcher {
         node_index: usize,
         transactions: &[Transaction],
         indexes: Vec<usize>,
+        is_backup: bool,
     ) -> (usize, Vec<(usize, SubmitResult)>) {
         let selected: Vec<_> = indexes
             .iter()
             .map(|&index| transactions[index].clone())
             .collect();
-        let answers = self.committee.clients[node_index].submit_transactions(&selected).await.unwrap_or_else(|error| {
+        let answers = self.committee.clients[node_index].submit_copy(&selected, is_backup).await.unwrap_or_else(|error| {
             tracing::debug!(chain = %self.committee.chain, node_index, %error, "a submission failed");
             Vec::new()
         });
@@ -174,6 +180,8 @@ impl Dispatcher {
         }) {
             self.penalize_node(node_index);
         }
+        self.screen
+            .record_invalid_answers(count_invalid_results(&answers));
         (node_index, indexes.into_iter().zip(answers).collect())
     }
 
@@ -197,6 +205,12 @@ impl Dispatcher {
                 },
             )
             .collect();
+        let (transactions, results) = self.screen.check_transactions(transactions).await;
+        for (submission, result) in open.iter_mut().zip(results) {
+            if let Some(submission) = submission.take_if(|_| result.is_err()) {
+                drop(submission.reply.send(result));
+            }
+        }
         let hedge_delay = self.committee.epoch / HEDGES_PER_EPOCH;
         let deadline = Instant::now() + self.committee.epoch * BATCH_TIMEOUT_EPOCHS;
         let mut unused_nodes = self.order_nodes(first_node_index).into_iter();
@@ -214,7 +228,12 @@ impl Dispatcher {
                     .by_ref()
                     .take(expected_request_count.saturating_sub(awaited_nodes.len()))
                 {
-                    requests.push(self.ask_node(node_index, &transactions, open_indexes.clone()));
+                    requests.push(self.ask_node(
+                        node_index,
+                        &transactions,
+                        open_indexes.clone(),
+                        !awaited_nodes.is_empty(),
+                    ));
                     awaited_nodes.push(node_index);
                     hedge_time = deadline.min(Instant::now() + hedge_delay);
                 }

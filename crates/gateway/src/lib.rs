@@ -15,6 +15,7 @@ mod follower;
 mod forwarder;
 mod monitoring;
 mod reads;
+mod screening;
 mod service;
 mod verdict;
 
@@ -41,6 +42,7 @@ use crate::follower::Follower;
 use crate::forwarder::Forwarder;
 use crate::monitoring::Monitor;
 use crate::reads::SegmentReader;
+use crate::screening::ProofScreen;
 use crate::service::GatewayService;
 
 /// Runs a gateway until SIGTERM, SIGINT or a storage failure.
@@ -75,9 +77,11 @@ impl Gateway {
         let listener = TcpListener::bind(address)
             .await
             .map_err(|source| GatewayError::Listen { address, source })?;
+        let chains = config.list_followed_chains(&network.genesis)?;
         let archive = Arc::new(Archive::open(
             &config.data_directory,
             network.genesis.clone(),
+            &chains,
         )?);
         Ok(Self {
             config,
@@ -110,7 +114,7 @@ impl Gateway {
             server_options.counters.clone(),
         ));
         let mut tasks = JoinSet::new();
-        for chain in genesis.list_chains() {
+        for chain in archive.list_chains() {
             tasks.spawn(
                 Follower::new(
                     committees.get_committee(chain),
@@ -120,10 +124,16 @@ impl Gateway {
                 .follow_chain(),
             );
         }
+        let screen = ProofScreen::new(&genesis);
         let mut forwarders = Vec::new();
         for shard in genesis.list_shards() {
             let committee = committees.get_committee(ChainId::Shard(shard));
-            let (forwarder, task) = Forwarder::new(committee, &genesis, config.forward_node_count);
+            let (forwarder, task) = Forwarder::new(
+                committee,
+                &genesis,
+                screen.clone_for_shard(),
+                config.forward_node_count,
+            );
             forwarders.push(forwarder);
             tasks.spawn(async { Ok(task.await) });
         }

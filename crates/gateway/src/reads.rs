@@ -29,6 +29,7 @@ const ROOT_SEGMENT_LIMIT: ScanLimit = ScanLimit {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Feed {
     Blocks(ChainId),
+    Headers(ChainId),
     CompactBlocks(ShardId),
     CompactEpochs,
 }
@@ -36,7 +37,7 @@ pub enum Feed {
 impl Feed {
     fn get_chain(self) -> ChainId {
         match self {
-            Self::Blocks(chain) => chain,
+            Self::Blocks(chain) | Self::Headers(chain) => chain,
             Self::CompactBlocks(shard) => ChainId::Shard(shard),
             Self::CompactEpochs => ChainId::Root,
         }
@@ -58,7 +59,7 @@ impl SegmentReader {
         let genesis = &archive.genesis;
         let feeds = genesis
             .list_chains()
-            .map(Feed::Blocks)
+            .flat_map(|chain| [Feed::Blocks(chain), Feed::Headers(chain)])
             .chain(genesis.list_shards().map(Feed::CompactBlocks))
             .chain([Feed::CompactEpochs]);
         Self {
@@ -121,33 +122,28 @@ impl SegmentReader {
         feed: Feed,
         start_height: u64,
     ) -> Result<Result<EncodedSegment, MissingOutputs>, ApiError> {
-        let limit = if feed == Feed::CompactEpochs {
-            ROOT_SEGMENT_LIMIT
-        } else {
-            SEGMENT_LIMIT
-        };
-        let segment = require_record(
-            self.archive
-                .get_reader(feed.get_chain())
-                .read_segment(start_height, limit),
-        )?;
-        match feed {
-            Feed::Blocks(_) => Ok(Ok(EncodedSegment::new(&segment))),
+        let reader = self.archive.get_reader(feed.get_chain());
+        let read_blocks = |limit| require_record(reader.read_segment(start_height, limit));
+        Ok(Ok(match feed {
+            Feed::Blocks(_) => EncodedSegment::new(&read_blocks(SEGMENT_LIMIT)?),
+            Feed::Headers(_) => EncodedSegment::new(&require_record(
+                reader.read_headers(start_height, SEGMENT_LIMIT),
+            )?),
             Feed::CompactBlocks(_) => {
                 let Segment {
                     blocks,
                     descendants,
                     certificate,
-                } = segment;
+                } = read_blocks(SEGMENT_LIMIT)?;
                 let blocks = blocks.iter().filter_map(CompactBlock::from_block).collect();
-                Ok(Ok(EncodedSegment::new(&Segment {
+                EncodedSegment::new(&Segment {
                     blocks,
                     descendants,
                     certificate,
-                })))
+                })
             }
-            Feed::CompactEpochs => self.build_epochs(segment),
-        }
+            Feed::CompactEpochs => return self.build_epochs(read_blocks(ROOT_SEGMENT_LIMIT)?),
+        }))
     }
 
     /// Converts as many root blocks as fit and have their outputs. The others become descendants.

@@ -60,25 +60,46 @@ impl GatewayService {
         forwarder.queue_transaction(transaction)
     }
 
-    async fn forward_transactions(&self, transactions: Vec<Transaction>) -> Vec<SubmitResult> {
+    fn forward_transactions(
+        &self,
+        transactions: Vec<Transaction>,
+    ) -> impl Future<Output = Vec<SubmitResult>> + use<> {
         let receivers: Vec<_> = transactions
             .into_iter()
             .map(|transaction| self.queue_transaction(transaction))
             .collect();
-        let mut results = Vec::new();
-        for receiver in receivers {
-            results.push(match receiver {
-                Ok(receiver) => receiver.await.unwrap_or_else(|_| {
+        let monitor = self.monitor.clone();
+        async move {
+            let mut results = Vec::new();
+            for receiver in receivers {
+                let stopped = |_| {
                     Err(SubmitError::new(
                         SubmitErrorCode::Unavailable,
                         "the gateway is stopping",
                     ))
-                }),
-                Err(error) => Err(error),
-            });
+                };
+                results.push(match receiver {
+                    Ok(receiver) => receiver.await.unwrap_or_else(stopped),
+                    Err(error) => Err(error),
+                });
+            }
+            monitor.record_submissions(&results);
+            results
         }
-        self.monitor.record_submissions(&results);
-        results
+    }
+
+    fn check_followed(&self, chain: ChainId) -> Result<(), Status> {
+        if self.archive.is_followed(chain) {
+            Ok(())
+        } else if self.archive.genesis.get_committee(chain).is_some() {
+            Err(Status::not_found(format!(
+                "this gateway does not follow chain={chain}"
+            )))
+        } else {
+            Err(Status::invalid_argument(format!(
+                "chain={chain} does not exist"
+            )))
+        }
     }
 
     fn parse_feed(&self, request: &SegmentRequest) -> Result<Feed, Status> {
@@ -86,13 +107,16 @@ impl GatewayService {
         let chain = request.chain.parse().map_err(|_| {
             Status::invalid_argument("chain is not \"root\", \"zone-N\" or \"shard-N\"")
         })?;
-        if self.archive.genesis.get_committee(chain).is_none() {
-            return Err(Status::invalid_argument(format!(
-                "chain={chain} does not exist"
-            )));
+        self.check_followed(chain)?;
+        if request.kind() == SegmentKind::CompactEpochs {
+            self.archive
+                .genesis
+                .list_chains()
+                .try_for_each(|chain| self.check_followed(chain))?;
         }
         match (request.kind(), chain) {
             (SegmentKind::Blocks, chain) => Ok(Feed::Blocks(chain)),
+            (SegmentKind::Headers, chain) => Ok(Feed::Headers(chain)),
             (SegmentKind::CompactBlocks, ChainId::Shard(shard)) => Ok(Feed::CompactBlocks(shard)),
             (SegmentKind::CompactEpochs, ChainId::Root) => Ok(Feed::CompactEpochs),
             (kind, chain) => Err(Status::invalid_argument(format!(
@@ -170,10 +194,8 @@ impl Gateway for GatewayService {
         let index = request.get_ref().shard;
         let shard = u8::try_from(index)
             .map(ShardId)
-            .ok()
-            .filter(|&shard| self.archive.genesis.get_shard(shard).is_some());
-        let shard = shard
-            .ok_or_else(|| Status::invalid_argument(format!("shard={index} does not exist")))?;
+            .map_err(|_| Status::invalid_argument(format!("shard={index} does not exist")))?;
+        self.check_followed(ChainId::Shard(shard))?;
         let quota = get_client_quota(&request)?;
         let checkpoint = timeout(
             self.get_dependency_timeout(),
@@ -208,7 +230,6 @@ impl Gateway for GatewayService {
     async fn list_chain_tips(&self, _: Request<Empty>) -> Result<Response<Payload>, Status> {
         let tips: Vec<_> = self
             .archive
-            .genesis
             .list_chains()
             .map(|chain| self.archive.get_tip(chain))
             .collect();

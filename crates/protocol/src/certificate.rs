@@ -183,6 +183,16 @@ impl HeaderProof {
     }
 }
 
+impl Linked for Header {
+    fn get_header(&self) -> &Header {
+        self
+    }
+
+    fn matches_header(&self) -> bool {
+        true
+    }
+}
+
 impl<T: Linked> Segment<T> {
     /// Checks that the blocks are the final blocks of `chain` from `first_height`, unaltered.
     pub fn verify(

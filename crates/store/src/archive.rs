@@ -8,7 +8,7 @@ use std::ops::Bound::{Excluded, Included};
 
 use borsh::BorshDeserialize;
 use shardnote_protocol::block::Block;
-use shardnote_protocol::certificate::{Certificate, HeaderProof, Segment};
+use shardnote_protocol::certificate::{Certificate, HeaderProof, Linked, Segment};
 use shardnote_protocol::chain::ChainId;
 use shardnote_protocol::encoding::{decode, encode};
 use shardnote_protocol::header::Header;
@@ -181,9 +181,26 @@ impl<'a> ArchiveReader<'a> {
         start_height: u64,
         limit: ScanLimit,
     ) -> Result<Option<Segment<Block>>, StoreError> {
-        let mut blocks: Vec<Block> =
-            self.scan_consecutive(Record::Block, start_height, u64::MAX, limit)?;
-        let Some(last_height) = blocks.last().map(|block| block.header.height) else {
+        self.read_records(Record::Block, start_height, limit)
+    }
+
+    /// Like [`Self::read_segment`], without reading any body.
+    pub fn read_headers(
+        &self,
+        start_height: u64,
+        limit: ScanLimit,
+    ) -> Result<Option<Segment<Header>>, StoreError> {
+        self.read_records(Record::Header, start_height, limit)
+    }
+
+    fn read_records<T: BorshDeserialize + Linked>(
+        &self,
+        record: Record,
+        start_height: u64,
+        limit: ScanLimit,
+    ) -> Result<Option<Segment<T>>, StoreError> {
+        let mut blocks: Vec<T> = self.scan_consecutive(record, start_height, u64::MAX, limit)?;
+        let Some(last_height) = blocks.last().map(|block| block.get_header().height) else {
             return Ok(None);
         };
         if let Some((height, certificate)) =

@@ -24,8 +24,13 @@ const REQUEST_BODY_TIMEOUT: Duration = Duration::from_secs(20);
 const SEND_TIMEOUT: Duration = Duration::from_secs(120);
 const LARGE_FRAME_BYTES: usize = 16 << 10;
 
+/// The sequence number of a connection, in the extensions of each of its requests.
+#[derive(Clone, Copy)]
+pub(crate) struct ConnectionId(pub(crate) u64);
+
 /// What the requests of one connection share.
 pub(super) struct ConnectionContext {
+    pub(super) id: ConnectionId,
     pub(super) router: Router,
     pub(super) clients: Arc<ClientTable>,
     pub(super) peer_address: IpAddr,
@@ -98,6 +103,7 @@ impl ConnectionContext {
                     ),
                 })??;
         parts.extensions.insert(quota.clone());
+        parts.extensions.insert(self.id);
         let Ok(response) = self
             .router
             .clone()

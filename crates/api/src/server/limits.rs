@@ -14,6 +14,8 @@ use crate::ApiError;
 
 /// A client may use this many seconds' worth of each rate at once.
 const BURST_SECONDS: f64 = 5.0;
+/// An invalid proof spoils a verification batch, so it counts as this many more transactions.
+const INVALID_TRANSACTION_COST: usize = 20;
 const MAX_TRACKED_CLIENT_COUNT: usize = 100_000;
 const CONCURRENT_READS_PER_CLIENT: usize = 4;
 const CONCURRENT_READS: usize = 16;
@@ -168,6 +170,12 @@ impl ClientQuota {
     /// Returns how many of `transaction_count` transactions the client may submit now.
     pub(crate) fn admit_transactions(&self, transaction_count: usize) -> usize {
         self.transaction_rate.take_tokens(transaction_count)
+    }
+
+    /// Lowers the client's transaction rate after it has submitted `invalid_count` invalid ones.
+    pub(crate) fn charge_invalid_transactions(&self, invalid_count: usize) {
+        self.transaction_rate
+            .charge_tokens(invalid_count * INVALID_TRANSACTION_COST);
     }
 
     /// Runs `read`, which may block and produces a large response, once the client has received

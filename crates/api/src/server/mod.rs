@@ -28,6 +28,7 @@ use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::{ServerConfig, crypto};
 
 use admission::ConnectionContext;
+pub(crate) use admission::ConnectionId;
 use limits::ClientTable;
 pub use limits::{ClientQuota, Limits, ServerCounters};
 
@@ -114,6 +115,7 @@ pub async fn serve_router(
         options.counters.clone(),
     ));
     let mut connections = JoinSet::new();
+    let mut connection_count = 0;
     let mut cleanup_interval = tokio::time::interval(CLIENT_CLEANUP_INTERVAL);
     loop {
         let accepted = tokio::select! {
@@ -142,7 +144,9 @@ pub async fn serve_router(
                 .fetch_add(1, Ordering::Relaxed);
             continue;
         };
+        connection_count += 1;
         let context = Arc::new(ConnectionContext {
+            id: ConnectionId(connection_count),
             router: router.clone(),
             clients: clients.clone(),
             peer_address,

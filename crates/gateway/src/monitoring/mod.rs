@@ -140,7 +140,6 @@ async fn serve_metrics(State(monitor): State<Arc<Monitor>>) -> impl IntoResponse
 async fn serve_readiness(State(monitor): State<Arc<Monitor>>) -> impl IntoResponse {
     let tips: Vec<_> = monitor
         .archive
-        .genesis
         .list_chains()
         .map(|chain| monitor.archive.get_tip(chain))
         .collect();

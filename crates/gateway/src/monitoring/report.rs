@@ -34,6 +34,7 @@ pub struct StatusReport {
 #[derive(Serialize)]
 pub struct ChainReport {
     pub chain: ChainId,
+    /// The nearest followed ancestor.
     pub parent: Option<ChainId>,
     pub health: Health,
     pub height: u64,
@@ -92,14 +93,16 @@ pub struct SupplyReport {
 impl StatusReport {
     pub(super) async fn collect(monitor: &Monitor) -> Self {
         let genesis = &monitor.archive.genesis;
-        let committees: Vec<_> = genesis
+        let committees: Vec<_> = monitor
+            .archive
             .list_chains()
             .map(|chain| monitor.committees.get_committee(chain))
             .collect();
         let node_statuses =
             join_all(committees.iter().map(|committee| query_nodes(committee))).await;
         let activity = monitor.activity.lock().expect("no update panics").clone();
-        let chains: Vec<_> = genesis
+        let chains: Vec<_> = monitor
+            .archive
             .list_chains()
             .zip(node_statuses)
             .map(|(chain, statuses)| ChainReport::new(monitor, &activity, chain, &statuses))
@@ -185,7 +188,13 @@ impl ChainReport {
         let block_age_ms = get_age_ms(tip.timestamp_ms);
         Self {
             chain,
-            parent: monitor.archive.genesis.get_parent(chain),
+            parent: monitor.archive.genesis.get_parent(chain).map(|parent| {
+                if monitor.archive.is_followed(parent) {
+                    parent
+                } else {
+                    ChainId::Root
+                }
+            }),
             health,
             height: tip.height,
             block_age_ms,
@@ -201,7 +210,7 @@ impl BatchReport {
     fn new(archive: &Archive) -> Self {
         let (mut burned_count, mut certified_count, mut minted_count) = (0u64, 0u64, u64::MAX);
         let root = archive.get_state(ChainId::Root);
-        for chain in archive.genesis.list_chains() {
+        for chain in archive.list_chains() {
             match (
                 chain,
                 archive
