@@ -9,6 +9,7 @@ mod key_files;
 mod keys;
 mod proof;
 mod prover;
+pub mod sample;
 pub mod setup;
 #[cfg(feature = "test-support")]
 pub mod testing;

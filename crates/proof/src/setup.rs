@@ -131,3 +131,78 @@ pub(crate) fn derive_key(
     };
     (key, trapdoor)
 }
+
+#[cfg(test)]
+mod tests {
+    use bellman::{Circuit, LinearCombination, SynthesisError};
+    use blstrs::{Bls12, G1Projective, G2Projective};
+    use group::Group;
+    use rand::SeedableRng;
+    use rand_chacha::ChaCha20Rng;
+
+    use super::*;
+    use crate::{circuit::Rule, curve::Point};
+
+    /// Replays the constraints into `bellman`, which adds the constant 1 and `Rule::PublicInput`.
+    impl Circuit<Scalar> for ConstraintSystem {
+        fn synthesize<Target: bellman::ConstraintSystem<Scalar>>(
+            self,
+            target: &mut Target,
+        ) -> Result<(), SynthesisError> {
+            let mut variables = vec![Target::one()];
+            for index in 1..self.variable_count {
+                variables.push(match index < self.public_count {
+                    true => target.alloc_input(|| "", || Ok(Scalar::ZERO))?,
+                    false => target.alloc(|| "", || Ok(Scalar::ZERO))?,
+                });
+            }
+            for row in (self.constraints.iter()).filter(|row| row.rule != Rule::PublicInput) {
+                let [left, right, product] = row.terms.each_ref().map(|terms| {
+                    let sum = LinearCombination::zero();
+                    terms.iter().fold(sum, |sum, (index, coefficient)| {
+                        sum + (*coefficient, variables[*index as usize])
+                    })
+                });
+                target.enforce(|| "", |_| left, |_| right, |_| product);
+            }
+            Ok(())
+        }
+    }
+
+    fn remove_identities<P: Point>(points: &[P]) -> Vec<P> {
+        (points
+            .iter()
+            .copied()
+            .filter(|point| *point != P::identity()))
+        .collect()
+    }
+
+    #[test]
+    fn key_equals_that_of_groth16_crate() {
+        let secrets = Secrets::generate(&mut ChaCha20Rng::seed_from_u64(1));
+        let (key, _) = derive_key(Shape::Pay, &secrets, &GeneratorTables::generate());
+        let expected = groth16::generate_parameters::<Bls12, _>(
+            ConstraintSystem::new(Shape::Pay),
+            G1Projective::generator(),
+            G2Projective::generator(),
+            secrets.alpha,
+            secrets.beta,
+            secrets.gamma,
+            secrets.delta,
+            secrets.tau,
+        )
+        .unwrap();
+        let expected_verifying_key = VerifyingKey {
+            shape: Shape::Pay,
+            alpha: expected.vk.alpha_g1,
+            beta: expected.vk.beta_g2,
+            gamma: expected.vk.gamma_g2,
+            delta: expected.vk.delta_g2,
+            input_query: expected.vk.ic,
+        };
+        assert_eq!(key.verifying_key, expected_verifying_key);
+        assert!(remove_identities(&key.a_query) == *expected.a);
+        assert!(remove_identities(&key.b_query) == *expected.b_g2);
+        assert!(key.c_query == [expected.l.as_slice(), &expected.h].concat());
+    }
+}

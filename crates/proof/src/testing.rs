@@ -6,29 +6,21 @@ use std::sync::OnceLock;
 
 use blstrs::Scalar;
 use ff::Field;
-use rand::{CryptoRng, RngExt, SeedableRng};
+use rand::{CryptoRng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use shardnote_protocol::{
-    builder::{PlannedOutput, TransactionPlan, UnprovenTransaction},
-    chain::ShardId,
+    builder::UnprovenTransaction,
     digest::Digest,
-    encryption::OutputRole,
-    field::FieldElement,
     genesis::CircuitKeys,
-    keys::Diversifier,
-    note::Note,
-    settlement::{AcceptMask, AnchorOpening, Leaf},
     testing::TestNetwork,
-    text::PaymentId,
     transaction::{Shape, Transaction},
-    tree::{BatchTree, Frontier, WitnessTree},
-    witness::{InputWitness, Membership, TreeKind},
 };
 
 use crate::{
     ProvingKey,
     circuit::{Advice, evaluate_advice},
     get_key_path,
+    sample::SpendScenario,
     setup::generate_keys,
     write_key_files,
 };
@@ -94,68 +86,13 @@ impl TestKeys {
     }
 }
 
-/// Returns a payment on shard 0 that satisfies the circuit and fills `shape` without dummies.
-/// Its inputs are under a made-up anchor, so no ledger accepts it.
+/// Returns a valid payment on shard 0 that fills `shape`; see [`SpendScenario`].
 pub fn generate_transaction(
     network: &TestNetwork,
     shape: Shape,
     rng: &mut impl CryptoRng,
 ) -> UnprovenTransaction {
-    let shard = ShardId(0);
-    let key = network.derive_member_key(0);
-    let address = (key.get_viewing_key()).derive_address(shard, Diversifier(rng.random()));
-    let notes: Vec<_> = (0..shape.get_input_count())
-        .map(|_| Note {
-            value: rng.random_range(1_000_000..2_000_000),
-            shard,
-            owner: address.owner,
-            refund_owner: FieldElement::generate(rng),
-            rho: FieldElement::generate(rng),
-            blinding: FieldElement::generate(rng),
-        })
-        .collect();
-    let batch = BatchTree::new(notes.iter().map(Note::compute_commitment).collect());
-    let leaf = Leaf {
-        batch_root: batch.get_root(),
-        source_shard: shard,
-        accept_mask: AcceptMask::ALL,
-    };
-    let mut tree = WitnessTree::new(Frontier::default());
-    let position = tree.append(leaf.compute_hash(), true);
-    let tree_path = tree.compute_path(position.expect("the tree is empty"));
-    let inputs = notes
-        .into_iter()
-        .enumerate()
-        .map(|(index, note)| InputWitness {
-            note,
-            diversifier: address.diversifier,
-            membership: Some(Membership {
-                batch_path: batch.get_path(index),
-                leaf,
-                tree: TreeKind::Local,
-                tree_path: tree_path.clone().expect("the leaf is marked"),
-            }),
-        });
-    let payee_key = network.derive_member_key(1);
-    let payee = (payee_key.get_viewing_key()).derive_address(shard, Diversifier(rng.random()));
-    let plan = TransactionPlan {
-        anchor_opening: AnchorOpening {
-            local_root: tree.get_frontier().compute_root(),
-            receipt_root: FieldElement::generate(rng),
-            shard,
-            height: 1,
-        },
-        payment_id: PaymentId::default(),
-        inputs: inputs.collect(),
-        outputs: vec![
-            PlannedOutput::new(payee, 1000, OutputRole::Payment);
-            shape.get_output_count() - 1
-        ],
-        change_address: address,
-        change_tag: None,
-        clear_leg: None,
-    };
-    (plan.build(&network.genesis, &key, rng)).expect("the inputs cover the outputs and the fee")
+    SpendScenario::new(shape).build(&network.genesis, rng)
 }
 
 /// Changes with the circuit, because it hashes every constraint's value at a random point, and

@@ -3,6 +3,8 @@
 mod advice;
 mod gadgets;
 mod r1cs;
+#[cfg(test)]
+mod tests;
 
 use blstrs::Scalar;
 use ff::Field;
@@ -20,23 +22,23 @@ const FIXED_INPUT_COUNT: usize = 5;
 /// The purpose of a constraint. `docs/circuit.md` gives the equations.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Rule {
-    /// The proof binds every public input.
+    /// TX-5: the proof binds every public input.
     PublicInput,
     /// A Poseidon S-box.
     Hash,
     /// TREE-3: the anchor opens to both roots and the public shard.
     Anchor,
-    /// Inputs and the clear input equal outputs and the clear output.
+    /// VALUE-1: inputs and the clear input equal outputs and the clear output.
     Balance,
-    /// An input's value has 64 bits.
+    /// NOTE-1: an input's value has 64 bits.
     InputValueRange,
-    /// An input's shard has 7 bits.
+    /// NOTE-1: an input's shard has 7 bits.
     InputShardRange,
     /// NOTE-3: the public nullifier belongs to the input.
     Nullifier,
     /// TREE-1: each node of a path is a child of the next.
     MerklePath,
-    /// The path ends in a root of the anchor, unless the value is 0.
+    /// INPUT-1: the path ends in a root of the anchor, unless the value is 0.
     Membership,
     /// TREE-2: the accept mask has 128 bits.
     MaskRange,
@@ -52,9 +54,9 @@ pub enum Rule {
     RefundKey,
     /// SPEND-1: a same-shard note is never refunded.
     RefundCrossShard,
-    /// An output's value has 64 bits.
+    /// NOTE-1: an output's value has 64 bits.
     OutputValueRange,
-    /// An output's shard has 7 bits.
+    /// NOTE-1: an output's shard has 7 bits.
     OutputShardRange,
     /// NOTE-1 and NOTE-2: the public commitment opens to the value, shard and derived `rho`.
     OutputCommitment,
@@ -119,15 +121,15 @@ impl ConstraintSystem {
 }
 
 fn synthesize_transaction(builder: &mut Builder, advice: &Advice) {
-    let [anchor, shard, clear_input, clear_output, _digest] = advice
-        .fixed_inputs
-        .map(|value| builder.allocate_public(value));
+    let [anchor, shard, clear_input, clear_output, _digest] =
+        advice.fixed_inputs.map(|value| builder.allocate(value));
     let nullifiers: Vec<_> = (advice.inputs.iter())
-        .map(|input| builder.allocate_public(input.nullifier))
+        .map(|input| builder.allocate(input.nullifier))
         .collect();
     let commitments: Vec<_> = (advice.outputs.iter())
-        .map(|output| builder.allocate_public(output.commitment))
+        .map(|output| builder.allocate(output.commitment))
         .collect();
+    let public_count = builder.evaluation.assignment.len();
 
     let [local_root, receipt_root, height] =
         [advice.local_root, advice.receipt_root, advice.height]
@@ -159,6 +161,7 @@ fn synthesize_transaction(builder: &mut Builder, advice: &Advice) {
         output_total = output_total + &synthesize_output(builder, output, &rho, commitment);
     }
     builder.enforce_equal(Rule::Balance, &input_total, &output_total);
+    builder.bind_public_variables(public_count);
 }
 
 /// Returns the value of the input.

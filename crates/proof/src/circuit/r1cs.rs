@@ -116,26 +116,30 @@ impl Builder {
             evaluation: Evaluation::default(),
             constraints: records_constraints.then(Vec::new),
         };
-        builder.allocate_public(Scalar::ONE);
+        builder.allocate(Scalar::ONE);
         builder
     }
 
-    /// Allocates a variable that the prover chooses freely.
+    /// Allocates an unconstrained variable.
     pub(super) fn allocate(&mut self, value: Scalar) -> Expression {
-        let index = self.evaluation.assignment.len() as u32;
         self.evaluation.assignment.push(value);
-        Expression {
-            value,
-            terms: vec![(index, Scalar::ONE)],
+        self.get_variable(self.evaluation.assignment.len() - 1)
+    }
+
+    /// Adds `x * 0 = 0` for each of the first `public_count` variables. That gives each an
+    /// independent polynomial, so a proof binds it even if no other constraint uses it.
+    pub(super) fn bind_public_variables(&mut self, public_count: usize) {
+        for index in 0..public_count {
+            let variable = self.get_variable(index);
+            self.enforce_zero_product(Rule::PublicInput, &variable, &Expression::zero());
         }
     }
 
-    /// Allocates a public variable; these must precede all others. The constraint `x * 0 = 0`
-    /// gives it an independent polynomial, so the proof binds it even if nothing else uses it.
-    pub(super) fn allocate_public(&mut self, value: Scalar) -> Expression {
-        let variable = self.allocate(value);
-        self.enforce_zero_product(Rule::PublicInput, &variable, &Expression::zero());
-        variable
+    fn get_variable(&self, index: usize) -> Expression {
+        Expression {
+            value: self.evaluation.assignment[index],
+            terms: vec![(index as u32, Scalar::ONE)],
+        }
     }
 
     /// Enforces `left * right = product`.
