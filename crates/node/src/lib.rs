@@ -1,1 +1,36 @@
-//! The `shardnote-node` crate.
+//! A node of any tier: consensus, mempool, delivery between chains and recovery.
+//!
+//! [`run`] is the production process. [`start_node`] starts the same node on any [`Runtime`], network
+//! and store, which is how simulations run it.
+
+mod branch;
+mod chain;
+mod config;
+mod consensus;
+mod error;
+mod idle;
+mod membership;
+mod node;
+mod process;
+mod recovery;
+mod runtime;
+mod source;
+#[cfg(feature = "test-support")]
+pub mod testing;
+mod timing;
+mod transport;
+mod watch;
+
+pub use chain::{FinalizedChain, Head, Phase};
+pub use config::NodeConfig;
+pub use error::NodeError;
+pub use membership::{Membership, PeerId};
+pub use node::{NodeInputs, NodeTask, RunningNode, ServiceInputs, start_node};
+pub use process::{initialize, run};
+pub use recovery::MarkStorage;
+pub use runtime::Runtime;
+pub use source::{Backlog, EntrySource, Parent};
+pub use transport::{
+    Channel, ChannelId, ChannelReceiver, ChannelSender, MAX_MESSAGE_SIZE, RawChannel, SendFunction,
+    Transport,
+};

@@ -1,0 +1,79 @@
+//! The configuration file of a node, and the files that it names.
+
+use crate::{NodeError, membership::Membership};
+use serde::{Deserialize, Serialize};
+use shardnote_protocol::network::Network;
+use std::{
+    fs,
+    net::SocketAddr,
+    num::NonZeroUsize,
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+};
+use zeroize::Zeroizing;
+
+/// The settings of one node process. Its chain and committee index follow from its key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    pub network_file: PathBuf,
+    /// Holds the 32-byte Ed25519 seed in hexadecimal, with mode 600. The vote mark is
+    /// `<key_file>.votes`, so this directory must be writable.
+    pub key_file: PathBuf,
+    /// May be lost, restored from a backup or damaged at any time.
+    pub data_directory: PathBuf,
+    /// Accepts the authenticated connections of other nodes.
+    pub peer_listen_address: SocketAddr,
+    /// Accepts the gRPC requests of gateways and operators.
+    pub api_listen_address: SocketAddr,
+    /// The number of threads for networking and consensus, and of parallel verification jobs.
+    #[serde(default = "get_default_worker_thread_count")]
+    pub worker_thread_count: usize,
+    /// Rule GEN-2: a benchmark network is refused unless this is set.
+    #[serde(default)]
+    pub allow_benchmark_network: bool,
+}
+
+fn get_default_worker_thread_count() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZeroUsize::get)
+}
+
+impl NodeConfig {
+    /// Reads a configuration file. Relative paths in it start at the file's directory.
+    pub fn load(path: &Path) -> Result<Self, NodeError> {
+        let mut config: Self = toml::from_str(&read_text(path)?)?;
+        let directory = path.parent().unwrap_or(Path::new(""));
+        for path in [
+            &mut config.network_file,
+            &mut config.key_file,
+            &mut config.data_directory,
+        ] {
+            *path = directory.join(&*path);
+        }
+        Ok(config)
+    }
+
+    pub(crate) fn load_network(&self) -> Result<Network, NodeError> {
+        let network = Network::from_toml(&read_text(&self.network_file)?)?;
+        network.check_kind(self.allow_benchmark_network)?;
+        Ok(network)
+    }
+
+    pub(crate) fn load_membership(&self, network: &Network) -> Result<Membership, NodeError> {
+        let path = self.key_file.clone();
+        let metadata = fs::metadata(&path).map_err(NodeError::from_file_error(&path))?;
+        let mode = metadata.permissions().mode() & 0o777;
+        if mode & 0o077 != 0 {
+            return Err(NodeError::ExposedKey { path, mode });
+        }
+        let text = Zeroizing::new(read_text(&path)?);
+        let mut seed = Zeroizing::new([0; 32]);
+        hex::decode_to_slice(text.trim(), &mut *seed)
+            .map_err(|_| NodeError::MalformedKey { path })?;
+        Membership::new(network.genesis.clone(), &seed)
+    }
+}
+
+fn read_text(path: &Path) -> Result<String, NodeError> {
+    fs::read_to_string(path).map_err(NodeError::from_file_error(path))
+}

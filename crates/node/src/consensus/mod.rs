@@ -1,0 +1,254 @@
+//! The adapter between the ledger and Commonware's simplex and marshal.
+//!
+//! Simplex orders block digests. Marshal distributes the blocks, and with `Deferred` a node votes to
+//! finalize only a block that it has verified and synced. The finalizer writes each finalized block,
+//! its certificate and the state after it in one batch.
+
+mod application;
+mod archive;
+mod block;
+mod finalizer;
+mod journal;
+mod pacing;
+mod pending;
+mod timestamp;
+
+pub(crate) use journal::Partitions;
+
+use crate::{
+    FinalizedChain, NodeError,
+    node::Replica,
+    runtime::Runtime,
+    transport::{CommitteeChannel, PeerBlocker},
+};
+use application::LedgerApplication;
+use archive::MarshalArchive;
+use block::{ConsensusBlock, convert_digest, convert_to_finalization};
+use commonware_actor::Feedback;
+use commonware_broadcast::buffered;
+use commonware_consensus::{
+    Reporter, Reporters, Viewable,
+    marshal::{
+        self,
+        standard::{Deferred, Standard},
+    },
+    simplex::{
+        self, Floor, ForwardPolicy, SkipBudget, SkipPolicy, elector::RoundRobin, types::Activity,
+    },
+    types::{Epoch, FixedEpocher, ViewDelta},
+};
+use commonware_cryptography::{Blake3, Signer, certificate::ConstantProvider, ed25519::PublicKey};
+use commonware_macros::select;
+use commonware_p2p::utils::StaticProvider;
+use commonware_parallel::Sequential;
+use commonware_runtime::Handle;
+use commonware_utils::{NZU64, NZUsize, NonZeroDuration};
+use journal::{BUFFER_SIZE, create_page_cache, remove_partition};
+use pending::PendingBlocks;
+use std::{num::NonZeroUsize, sync::Arc};
+use timestamp::TimestampCheck;
+
+pub(crate) type Scheme = simplex::scheme::ed25519::Scheme;
+pub(crate) type Digest = commonware_cryptography::blake3::Digest;
+pub(crate) type Vote = simplex::types::Vote<Scheme, Digest>;
+type Finalization = simplex::types::Finalization<Scheme, Digest>;
+type ViewContext = simplex::types::Context<Digest, PublicKey>;
+type MarshalMailbox = marshal::core::Mailbox<Scheme, Standard<ConsensusBlock>>;
+
+const MAILBOX_SIZE: NonZeroUsize = NZUsize!(256);
+/// How many views below the finalized one the journal and marshal's cache keep.
+const VIEW_RETENTION: ViewDelta = ViewDelta::new(16);
+/// A committee keeps its version for all heights.
+const EPOCHER: FixedEpocher = FixedEpocher::new(NZU64!(u64::MAX));
+
+/// The channels inside the committee. They outlive each run of consensus.
+pub(crate) struct ConsensusNetwork {
+    pub votes: CommitteeChannel,
+    pub certificates: CommitteeChannel,
+    pub certificate_requests: CommitteeChannel,
+    pub blocks: CommitteeChannel,
+    pub block_requests: CommitteeChannel,
+    pub blocker: PeerBlocker,
+}
+
+impl ConsensusNetwork {
+    /// Drops all inbound consensus messages. Never returns.
+    pub async fn discard_messages<T>(&self) -> T {
+        let channels = [
+            &self.votes,
+            &self.certificates,
+            &self.certificate_requests,
+            &self.blocks,
+            &self.block_requests,
+        ];
+        futures::future::join_all(channels.map(|channel| channel.clone().discard_messages())).await;
+        std::future::pending().await
+    }
+}
+
+/// Publishes the current view.
+#[derive(Clone)]
+struct ViewReporter(FinalizedChain);
+
+impl Reporter for ViewReporter {
+    type Activity = Activity<Scheme, Digest>;
+
+    fn report(&mut self, activity: Self::Activity) -> Feedback {
+        if let Activity::Certification(_) | Activity::Nullification(_) = activity {
+            self.0.raise_view(activity.view().get() + 1);
+        }
+        Feedback::Ok
+    }
+}
+
+/// Votes on the chain from its current head until a component fails. Ending the task of `context`
+/// stops all components.
+pub(crate) async fn run_consensus<E: Runtime>(
+    context: E,
+    replica: Arc<Replica>,
+    network: Arc<ConsensusNetwork>,
+) -> Result<std::convert::Infallible, NodeError> {
+    let (membership, timeouts) = (&replica.membership, replica.timeouts);
+    let head = replica.chain.get_head();
+    let head_digest = convert_digest(head.digest);
+    let floor = (head.certificate.as_ref()).map(|c| convert_to_finalization(c, head_digest));
+    let archive = MarshalArchive::new(
+        replica.chain.clone(),
+        &head,
+        membership.committee_keys.clone(),
+    )?;
+    drop(head);
+
+    let pending = Arc::new(PendingBlocks::default());
+    let (reporter, finalizer) = finalizer::create_finalizer(&replica, &archive, &pending);
+    let (marshal, mut tasks) =
+        start_marshal(&context, &replica, &network, archive, &floor, reporter).await?;
+    let application = LedgerApplication::new(replica.clone(), pending);
+    let deferred = Deferred::new(
+        context.child("application"),
+        application,
+        marshal.clone(),
+        EPOCHER,
+    );
+    let config = simplex::Config {
+        scheme: membership.create_scheme(),
+        elector: RoundRobin::<Blake3>::default(),
+        blocker: network.blocker.clone(),
+        automaton: TimestampCheck {
+            context: Arc::new(context.child("automaton")),
+            automaton: deferred.clone(),
+            marshal,
+            timeouts,
+        },
+        relay: deferred.clone(),
+        reporter: Reporters::from((deferred, ViewReporter(replica.chain.clone()))),
+        track_historical_votes: false,
+        strategy: Sequential,
+        partition: replica.partitions.get_journal_name(),
+        mailbox_size: MAILBOX_SIZE,
+        epoch: Epoch::new(membership.committee_version),
+        floor: floor.map_or(Floor::Genesis(head_digest), Floor::Finalized),
+        replay_buffer: BUFFER_SIZE,
+        write_buffer: NZUsize!(8 << 10),
+        page_cache: create_page_cache(),
+        leader_timeout: timeouts.leader,
+        certification_timeout: timeouts.certification,
+        timeout_retry: timeouts.nullify_retry,
+        view_retention: VIEW_RETENTION,
+        skip: SkipPolicy::Enabled {
+            timeout: timeouts.skip,
+            // Idle leaders nullify several views per epoch, and each counts against the budget.
+            budget: SkipBudget::Fixed(NZU64!(64)),
+        },
+        fetch_timeout: NonZeroDuration::new_panic(timeouts.fetch),
+        fetch_retry_delay: timeouts.fetch_retry,
+        forward: ForwardPolicy::Disabled,
+    };
+    tasks.push(
+        simplex::Engine::new(context.child("simplex"), config).start(
+            network.votes.split_channel(),
+            network.certificates.split_channel(),
+            network.certificate_requests.split_channel(),
+        ),
+    );
+    select! {
+        result = finalizer.run(&context) => result,
+        _ = Handle::select(tasks) => Err(NodeError::TaskStopped { task: "consensus" }),
+    }
+}
+
+async fn start_marshal<E: Runtime>(
+    context: &E,
+    replica: &Replica,
+    network: &ConsensusNetwork,
+    archive: MarshalArchive,
+    floor: &Option<Finalization>,
+    reporter: finalizer::AcknowledgementQueue,
+) -> Result<(MarshalMailbox, Vec<Handle<()>>), NodeError> {
+    let membership = &replica.membership;
+    let committee = &membership.committee_keys;
+    let public_key = membership.private_key.public_key();
+    let peer_provider = StaticProvider::new(0, (**committee).clone());
+    let (broadcast, buffer) = buffered::Engine::new(
+        context.child("broadcast"),
+        buffered::Config {
+            public_key: public_key.clone(),
+            mailbox_size: MAILBOX_SIZE,
+            deque_size: 2,
+            priority: false,
+            codec_config: committee.clone(),
+            peer_provider: peer_provider.clone(),
+            strategy: Sequential,
+        },
+    );
+    let resolver = marshal::resolver::p2p::init(
+        context.child("backfill"),
+        marshal::resolver::p2p::Config {
+            public_key,
+            peer_provider,
+            blocker: network.blocker.clone(),
+            mailbox_size: MAILBOX_SIZE,
+            fetch_timeout: NonZeroDuration::new_panic(replica.timeouts.fetch),
+            fetch_retry_delay: replica.timeouts.fetch_retry,
+            priority_requests: true,
+            priority_responses: false,
+        },
+        network.block_requests.split_channel(),
+    );
+
+    // The store alone says what has been processed: it may have caught up or been replaced since
+    // marshal last ran.
+    remove_partition(context, &replica.partitions.get_progress_name()).await?;
+    let start = match floor {
+        Some(finalization) => marshal::Start::Floor(finalization.clone()),
+        None => {
+            let block = ConsensusBlock::new(replica.chain.get_genesis_block(), committee);
+            marshal::Start::Genesis(block.into_digested())
+        }
+    };
+    let config = marshal::Config {
+        provider: ConstantProvider::new(membership.create_scheme()),
+        epocher: EPOCHER,
+        start,
+        partition_prefix: replica.partitions.get_marshal_prefix(),
+        mailbox_size: MAILBOX_SIZE,
+        view_retention: VIEW_RETENTION,
+        prunable_items_per_section: NZU64!(64),
+        page_cache: create_page_cache(),
+        replay_buffer: BUFFER_SIZE,
+        key_write_buffer: BUFFER_SIZE,
+        value_write_buffer: BUFFER_SIZE,
+        block_codec_config: committee.clone(),
+        max_repair: NZUsize!(16),
+        max_pending_acks: NZUsize!(32),
+        strategy: Sequential,
+    };
+    let (actor, mailbox, _) =
+        marshal::core::Actor::init(context.child("marshal"), archive.clone(), archive, config)
+            .await;
+    let tasks = vec![
+        broadcast.start(network.blocks.split_channel()),
+        actor.start(reporter, buffer, resolver),
+    ];
+    Ok((mailbox, tasks))
+}

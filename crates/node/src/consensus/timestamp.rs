@@ -1,0 +1,95 @@
+//! Withholds the notarize vote from a block whose timestamp disagrees with the local clock.
+//!
+//! `Deferred` runs the application's checks during certification, where all honest nodes must agree,
+//! however late they are. A clock comparison therefore belongs before the notarize vote. A notarized
+//! block has passed it on at least four honest nodes.
+
+use super::{Digest, MarshalMailbox, ViewContext};
+use crate::{
+    runtime::{Runtime, get_time_ms},
+    timing::Timeouts,
+};
+use commonware_consensus::{
+    Automaton, CertifiableAutomaton, marshal::core::DigestFallback, types::Round,
+};
+use commonware_macros::select;
+use commonware_utils::channel::oneshot;
+use std::{sync::Arc, time::Duration};
+
+pub(super) struct TimestampCheck<E, A> {
+    pub context: Arc<E>,
+    pub automaton: A,
+    pub marshal: MarshalMailbox,
+    pub timeouts: Timeouts,
+}
+
+impl<E, A: Clone> Clone for TimestampCheck<E, A> {
+    fn clone(&self) -> Self {
+        Self {
+            context: self.context.clone(),
+            automaton: self.automaton.clone(),
+            marshal: self.marshal.clone(),
+            timeouts: self.timeouts,
+        }
+    }
+}
+
+/// Rule BLOCK-2: a voter accepts a timestamp only near its own clock.
+fn is_timestamp_current(timestamp_ms: u64, now_ms: u64, timeouts: &Timeouts) -> bool {
+    let bound = match timestamp_ms > now_ms {
+        true => timeouts.max_timestamp_lead,
+        false => timeouts.max_timestamp_lag,
+    };
+    Duration::from_millis(timestamp_ms.abs_diff(now_ms)) <= bound
+}
+
+#[allow(clippy::async_yields_async)]
+impl<E: Runtime, A: Automaton<Context = ViewContext, Digest = Digest>> Automaton
+    for TimestampCheck<E, A>
+{
+    type Context = ViewContext;
+    type Digest = Digest;
+
+    async fn propose(&mut self, view: ViewContext) -> oneshot::Receiver<Digest> {
+        self.automaton.propose(view).await
+    }
+
+    async fn verify(&mut self, view: ViewContext, digest: Digest) -> oneshot::Receiver<bool> {
+        let block = (self.marshal).subscribe_by_digest(digest, DigestFallback::Wait);
+        let verdict = self.automaton.verify(view, digest).await;
+        let (mut sender, receiver) = oneshot::channel();
+        let timeouts = self.timeouts;
+        let context = self.context.child("timestamp_check");
+        context.spawn(move |context| async move {
+            let results = select! {
+                _ = sender.closed() => return,
+                results = futures::future::join(block, verdict) => results,
+            };
+            let (Ok(block), Ok(is_valid)) = results else {
+                return;
+            };
+            let proposed = block.inner().block.header.context;
+            let now_ms = get_time_ms(&context);
+            let is_current = is_timestamp_current(proposed.timestamp_ms, now_ms, &timeouts);
+            if !is_current {
+                tracing::warn!(
+                    proposed.timestamp_ms,
+                    proposed.leader_index,
+                    now_ms,
+                    "BLOCK-2: the proposed timestamp is too far from the local clock"
+                );
+            }
+            sender.send(is_valid && is_current).ok();
+        });
+        receiver
+    }
+}
+
+#[allow(clippy::async_yields_async)]
+impl<E: Runtime, A: CertifiableAutomaton<Context = ViewContext, Digest = Digest>>
+    CertifiableAutomaton for TimestampCheck<E, A>
+{
+    async fn certify(&mut self, round: Round, digest: Digest) -> oneshot::Receiver<bool> {
+        self.automaton.certify(round, digest).await
+    }
+}

@@ -1,0 +1,178 @@
+//! Assembles a node from its parts, on any runtime, network and store.
+
+use crate::{
+    EntrySource, FinalizedChain, NodeError,
+    branch::Branch,
+    chain::StoredBlock,
+    consensus::{ConsensusNetwork, Partitions},
+    membership::{Membership, PeerId},
+    recovery::{MarkStorage, VoteRecorder, run_replica},
+    runtime::Runtime,
+    timing::Timeouts,
+    transport::{Channel, ChannelId, CommitteeChannel, Transport},
+};
+use commonware_runtime::Handle;
+use shardnote_ledger::ExecutedBlock;
+use shardnote_protocol::{digest::Digest, genesis::Genesis};
+use shardnote_store::{Store, StoreError};
+use std::{convert::Infallible, fmt::Display, sync::Arc};
+
+/// Everything that a node takes from its environment, besides the runtime.
+pub struct NodeInputs {
+    pub membership: Arc<Membership>,
+    pub store: Arc<dyn Store>,
+    pub mark_storage: Arc<dyn MarkStorage>,
+    pub transport: Transport,
+    /// Names the node's partitions in the runtime's storage.
+    pub partition_prefix: String,
+    /// How many verification jobs may run in parallel.
+    pub worker_count: usize,
+    /// The node signs only while this returns true.
+    pub has_free_space: Arc<dyn Fn() -> bool + Send + Sync>,
+    /// Set after repeated failures. The node then deletes its vote journal and block cache if the
+    /// committee moves past its last vote without it.
+    pub distrusts_consensus_files: bool,
+}
+
+/// What the mempool and the delivery between chains get from the node.
+pub struct ServiceInputs {
+    pub genesis: Arc<Genesis>,
+    pub local_peer: PeerId,
+    pub chain: FinalizedChain,
+    /// How many verification jobs may run in parallel.
+    pub worker_count: usize,
+    /// Reaches the own committee.
+    pub gossip: Channel,
+    /// Reaches the own, the parent and the child committees.
+    pub delivery: Channel,
+}
+
+/// A started node. It stops when the task that owns its context ends.
+pub struct RunningNode<S> {
+    pub chain: FinalizedChain,
+    /// What `start_services` returned beside the entry source.
+    pub services: S,
+    pub task: NodeTask,
+}
+
+/// The task that runs recovery and consensus.
+pub struct NodeTask(Handle<Result<Infallible, NodeError>>);
+
+impl NodeTask {
+    /// Returns why the node has stopped.
+    pub async fn wait_for_failure(self) -> NodeError {
+        match self.0.await {
+            Ok(Err(error)) => error,
+            Err(_) => NodeError::TaskStopped { task: "replica" },
+        }
+    }
+}
+
+/// The parts that recovery and consensus share.
+pub(crate) struct Replica {
+    pub membership: Arc<Membership>,
+    pub timeouts: Timeouts,
+    pub chain: FinalizedChain,
+    pub source: Arc<dyn EntrySource>,
+    pub votes: Arc<VoteRecorder>,
+    pub partitions: Partitions,
+    pub has_free_space: Arc<dyn Fn() -> bool + Send + Sync>,
+    pub distrusts_consensus_files: bool,
+}
+
+/// Starts a node of any tier. `start_services` supplies the contents of its blocks.
+pub fn start_node<E: Runtime, S, F: Display>(
+    context: E,
+    inputs: NodeInputs,
+    start_services: impl FnOnce(E, ServiceInputs) -> Result<(Arc<dyn EntrySource>, S), F>,
+) -> Result<RunningNode<S>, NodeError> {
+    let (membership, mut transport) = (inputs.membership, inputs.transport);
+    let (genesis, local_peer) = (&membership.genesis, membership.local_peer);
+    let chain = FinalizedChain::open(genesis, local_peer.chain, inputs.store)?;
+    let votes = Arc::new(VoteRecorder::new(inputs.mark_storage).map_err(NodeError::VoteMark)?);
+
+    let committee = &membership.committee;
+    let mut open_channel = |id, peers| Channel::new(transport.take_channel(id), peers);
+    let recovery_channel = open_channel(ChannelId::Recovery, committee);
+    let service_inputs = ServiceInputs {
+        genesis: genesis.clone(),
+        local_peer,
+        chain: chain.clone(),
+        worker_count: inputs.worker_count,
+        gossip: open_channel(ChannelId::Gossip, committee),
+        delivery: open_channel(ChannelId::Delivery, &membership.neighbors),
+    };
+    let blocker = transport.blocker.clone();
+    let mut open_channel =
+        |id, tap| CommitteeChannel::new(transport.take_channel(id), committee, tap);
+    let network = ConsensusNetwork {
+        votes: open_channel(ChannelId::Votes, Some(votes.clone() as _)),
+        certificates: open_channel(ChannelId::Certificates, None),
+        certificate_requests: open_channel(ChannelId::CertificateRequests, None),
+        blocks: open_channel(ChannelId::Blocks, None),
+        block_requests: open_channel(ChannelId::BlockRequests, None),
+        blocker,
+    };
+
+    let (source, services) =
+        start_services(context.child("services"), service_inputs).map_err(|error| {
+            let cause = error.to_string();
+            NodeError::Services { cause }
+        })?;
+    let replica = Arc::new(Replica {
+        timeouts: Timeouts::new(genesis.timing.epoch_ms),
+        chain: chain.clone(),
+        source,
+        votes,
+        partitions: Partitions::new(inputs.partition_prefix),
+        has_free_space: inputs.has_free_space,
+        distrusts_consensus_files: inputs.distrusts_consensus_files,
+        membership,
+    });
+    let task = (context.child("replica"))
+        .spawn(move |context| run_replica(context, replica, network, recovery_channel));
+    Ok(RunningNode {
+        chain,
+        services,
+        task: NodeTask(task),
+    })
+}
+
+impl Replica {
+    /// Executes and stores consecutive finalized blocks, of which the last has a certificate, and
+    /// returns the new height. `find_execution` may supply the result of an earlier execution.
+    ///
+    /// Proofs are not verified again: at least four honest signers have verified them.
+    pub fn append_blocks(
+        &self,
+        mut blocks: Vec<StoredBlock>,
+        find_execution: impl Fn(&Digest) -> Option<Arc<ExecutedBlock>>,
+    ) -> Result<u64, NodeError> {
+        self.chain.write_chain(|writer| {
+            let mut branch = Branch::new(self.chain.get_head());
+            // The last write of a stopped consensus run can overlap the catch-up that follows it.
+            blocks.retain(|(block, _)| block.header.height > branch.head.get_height());
+            for (block, _) in &blocks {
+                let executed = match find_execution(&block.header.compute_digest()) {
+                    Some(executed) => executed,
+                    None => (branch.execute_child(&self.membership.genesis, block))
+                        .map_err(|error| describe_divergence(block.header.height, &error))?,
+                };
+                branch.blocks.push(executed);
+            }
+            let certificates = blocks.iter().map(|(_, certificate)| certificate.as_ref());
+            writer.append_blocks(branch.blocks.iter().map(Arc::as_ref).zip(certificates))?;
+            for executed in &branch.blocks {
+                (self.source).observe_finalized(&executed.block, &executed.state);
+            }
+            Ok(branch.get_state().header.height)
+        })
+    }
+}
+
+/// Describes the failed execution of a block that a quorum has accepted.
+pub(crate) fn describe_divergence(height: u64, cause: &impl Display) -> StoreError {
+    StoreError::Corrupt {
+        detail: format!("the local state cannot execute the block at height={height}: {cause}"),
+    }
+}

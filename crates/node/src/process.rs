@@ -1,0 +1,153 @@
+//! A node as an operating system process: real threads, sockets and disks.
+//!
+//! The node is crash-only. It has no shutdown procedure, and after any failure it discards all of its
+//! memory and starts again from disk.
+
+use crate::{
+    NodeConfig, NodeError, NodeInputs,
+    membership::Membership,
+    recovery::{MarkFile, MarkStorage, VoteMark},
+    start_node,
+    transport::{CONNECTION_TIMEOUT, start_network},
+};
+use commonware_macros::select;
+use commonware_runtime::{Runner, Supervisor, tokio as runtime};
+use shardnote_protocol::network::Network;
+use shardnote_store::{Durability, FjallStore, StoreError};
+use std::{
+    convert::Infallible,
+    fs, io,
+    net::{SocketAddr, TcpListener},
+    panic::{AssertUnwindSafe, catch_unwind},
+    path::Path,
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
+
+const STORE_DIRECTORY: &str = "store";
+/// Keeps the last corrupt store for the operator.
+const CORRUPT_STORE_DIRECTORY: &str = "store.corrupt";
+const CONSENSUS_DIRECTORY: &str = "consensus";
+/// The node stops signing below this much free space, before any write fails.
+const MIN_FREE_BYTES: u64 = 32 << 20;
+const RESTART_DELAY: Duration = Duration::from_millis(500);
+/// A failure this soon after a start counts as a repeat of the previous one.
+const REPEATED_FAILURE_WINDOW: Duration = Duration::from_secs(60);
+
+/// Declares that the node's key has never voted, so that it can vote from the first block.
+///
+/// Call it once for each node of a new network. A node that was not initialized assumes that it has
+/// lost its disk, and waits for the other nodes to make progress first.
+pub fn initialize(config: &NodeConfig) -> Result<(), NodeError> {
+    config.load_membership(&config.load_network()?)?;
+    let file = MarkFile::new(&config.key_file);
+    if file.read_record().map_err(NodeError::VoteMark)?.is_some() {
+        let path = file.get_path().to_owned();
+        return Err(NodeError::AlreadyInitialized { path });
+    }
+    (VoteMark::new(0).save(&file, Durability::Synced)).map_err(NodeError::VoteMark)
+}
+
+/// Runs the node until the process is killed. Returns only an error that needs the operator.
+pub fn run(config: NodeConfig) -> Result<(), NodeError> {
+    let network = config.load_network()?;
+    let membership = Arc::new(config.load_membership(&network)?);
+    tracing::info!(node = %membership.local_peer, "starting");
+    let mut failure_count = 0;
+    loop {
+        let start_time = Instant::now();
+        let attempt = || run_until_failure(&config, &network, &membership, failure_count >= 2);
+        let Err(error) = catch_unwind(AssertUnwindSafe(attempt))
+            .unwrap_or(Err(NodeError::TaskStopped { task: "runtime" }));
+        if !error.is_recoverable() {
+            return Err(error);
+        }
+        tracing::error!(%error, "the node failed: not signing until it has restarted");
+        thread::sleep(RESTART_DELAY);
+        if !has_free_space(&config.data_directory) {
+            tracing::error!("the disk is full: not signing until there is free space");
+            while !has_free_space(&config.data_directory) {
+                thread::sleep(RESTART_DELAY);
+            }
+        } else if matches!(error, NodeError::Store(StoreError::Corrupt { .. })) {
+            quarantine_store(&config.data_directory)?;
+        } else if start_time.elapsed() < REPEATED_FAILURE_WINDOW {
+            failure_count += 1;
+        } else {
+            failure_count = 1;
+        }
+    }
+}
+
+fn run_until_failure(
+    config: &NodeConfig,
+    network: &Network,
+    membership: &Arc<Membership>,
+    distrusts_consensus_files: bool,
+) -> Result<Infallible, NodeError> {
+    let directory = config.data_directory.clone();
+    fs::create_dir_all(&directory).map_err(NodeError::from_file_error(&directory))?;
+    let store = Arc::new(FjallStore::open(&directory.join(STORE_DIRECTORY))?);
+    // Commonware panics if it cannot bind, which would look like a recoverable failure.
+    drop(bind_listener(config.peer_listen_address)?);
+    let api_listener = bind_listener(config.api_listen_address)?;
+    let runtime_config = runtime::Config::new()
+        .with_worker_threads(config.worker_thread_count.max(1))
+        .with_max_blocking_threads(64)
+        .with_tcp_nodelay(Some(true))
+        .with_read_write_timeout(CONNECTION_TIMEOUT)
+        .with_storage_directory(directory.join(CONSENSUS_DIRECTORY));
+    runtime::Runner::new(runtime_config).start(|context| async move {
+        let (transport, network_task) = start_network(
+            context.child("network"),
+            network,
+            membership,
+            config.peer_listen_address,
+        )?;
+        let inputs = NodeInputs {
+            membership: membership.clone(),
+            store,
+            mark_storage: Arc::new(MarkFile::new(&config.key_file)),
+            transport,
+            partition_prefix: "v1".to_owned(),
+            worker_count: config.worker_thread_count.max(1),
+            has_free_space: Arc::new(move || has_free_space(&directory)),
+            distrusts_consensus_files,
+        };
+        let node = start_node(context.child("node"), inputs, crate::idle::start_services)?;
+        let api_listener = tokio::net::TcpListener::from_std(api_listener).map_err(|cause| {
+            let address = config.api_listen_address;
+            NodeError::Listen { address, cause }
+        })?;
+        select! {
+            error = node.task.wait_for_failure() => Err(error),
+            _ = network_task => Err(NodeError::TaskStopped { task: "network" }),
+            _ = async { loop { api_listener.accept().await.ok(); } } => Err(NodeError::TaskStopped { task: "api" }),
+        }
+    })
+}
+
+fn bind_listener(address: SocketAddr) -> Result<TcpListener, NodeError> {
+    TcpListener::bind(address)
+        .and_then(|listener| listener.set_nonblocking(true).map(|()| listener))
+        .map_err(|cause| NodeError::Listen { address, cause })
+}
+
+/// A directory that cannot be inspected counts as free, so that a write reports the real cause.
+fn has_free_space(directory: &Path) -> bool {
+    nix::sys::statvfs::statvfs(directory).map_or(true, |volume| {
+        volume.blocks_available() * volume.fragment_size() >= MIN_FREE_BYTES
+    })
+}
+
+/// Moves the store aside, so that the next start downloads the chain from peers.
+fn quarantine_store(data_directory: &Path) -> Result<(), NodeError> {
+    let destination = data_directory.join(CORRUPT_STORE_DIRECTORY);
+    tracing::error!(?destination, "moving the corrupt store aside");
+    match fs::remove_dir_all(&destination) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+        _ => fs::rename(data_directory.join(STORE_DIRECTORY), &destination),
+    }
+    .map_err(NodeError::from_file_error(destination))
+}

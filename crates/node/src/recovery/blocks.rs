@@ -1,0 +1,142 @@
+//! Downloads finalized blocks in height order, to catch up and to fill gaps in the history.
+
+use super::{
+    Recovery,
+    message::{Request, Response},
+};
+use crate::{
+    NodeError,
+    chain::StoredBlock,
+    membership::PeerId,
+    runtime::{Runtime, run_blocking},
+};
+use shardnote_protocol::{
+    block::Block,
+    certificate::{Certificate, Certified, Segment},
+};
+use std::{collections::BTreeMap, convert::Infallible, sync::Arc};
+
+/// Verified blocks that wait for the certificate of a descendant, without which they are not stored.
+struct BlockRun {
+    next_height: u64,
+    blocks: Vec<Arc<Block>>,
+    certificates: BTreeMap<u64, Certificate>,
+}
+
+impl BlockRun {
+    fn new(first_height: u64) -> Self {
+        Self {
+            next_height: first_height,
+            blocks: Vec::new(),
+            certificates: BTreeMap::new(),
+        }
+    }
+
+    fn add_segment(&mut self, segment: Certified<Segment<Block>>) {
+        let segment = segment.into_inner();
+        self.next_height += segment.blocks.len() as u64;
+        self.blocks.extend(segment.blocks.into_iter().map(Arc::new));
+        let certified_height = self.next_height - 1 + segment.descendants.len() as u64;
+        (self.certificates).insert(certified_height, segment.certificate);
+    }
+
+    /// Removes the blocks up to and including `last_height`.
+    fn take_blocks(&mut self, last_height: u64) -> Vec<StoredBlock> {
+        let count = (self.blocks).partition_point(|block| block.header.height <= last_height);
+        let blocks = self.blocks.drain(..count).map(|block| {
+            let certificate = self.certificates.remove(&block.header.height);
+            (block, certificate)
+        });
+        blocks.collect()
+    }
+
+    /// Removes the blocks up to the last one that has its own certificate.
+    fn take_certified_blocks(&mut self) -> Vec<StoredBlock> {
+        match self.certificates.range(..self.next_height).next_back() {
+            Some((&height, _)) => self.take_blocks(height),
+            None => Vec::new(),
+        }
+    }
+}
+
+impl<E: Runtime> Recovery<E> {
+    /// Extends `run` with one response of `peer`, and returns whether it had a valid block.
+    async fn fetch_blocks(&self, peer: PeerId, run: &mut BlockRun) -> bool {
+        let first_height = run.next_height;
+        let request = Request::Blocks { first_height };
+        let Some(Response::Blocks(segments)) = self.client.send_request(peer, request).await else {
+            return false;
+        };
+        let genesis = self.replica.membership.genesis.clone();
+        let verified = run_blocking(&self.context, move || {
+            let mut height = first_height;
+            let verify_segment = |segment: Segment<Block>| {
+                let segment = segment.verify(&genesis, peer.chain, height)?;
+                height += segment.blocks.len() as u64;
+                Ok(segment)
+            };
+            segments.into_iter().map(verify_segment).collect()
+        });
+        match verified.await {
+            Ok::<Vec<_>, shardnote_protocol::certificate::CertificateError>(segments) => {
+                segments.into_iter().for_each(|s| run.add_segment(s));
+            }
+            Err(error) => tracing::warn!(%peer, %error, "a peer sent blocks that are not final"),
+        }
+        run.next_height > first_height
+    }
+
+    /// Executes the blocks up to at least `target_height`, and returns whether `sources` had them.
+    ///
+    /// The sources take turns, so that a slow one delays only its share.
+    pub(super) async fn replay_blocks(
+        &self,
+        mut sources: Vec<PeerId>,
+        target_height: u64,
+    ) -> Result<bool, NodeError> {
+        let mut height = self.replica.chain.get_head().get_height();
+        let mut run = BlockRun::new(height + 1);
+        while height < target_height {
+            let Some(&source) = sources.first() else {
+                return Ok(false);
+            };
+            if !self.fetch_blocks(source, &mut run).await {
+                sources.remove(0);
+                continue;
+            }
+            sources.rotate_left(1);
+            let (replica, blocks) = (self.replica.clone(), run.take_certified_blocks());
+            let append = move || replica.append_blocks(blocks, |_| None);
+            height = run_blocking(&self.context, append).await?;
+        }
+        Ok(true)
+    }
+
+    /// Downloads the blocks that installed snapshots skipped, which gateways and audits read.
+    pub(super) async fn backfill_history(&self) -> Result<Infallible, NodeError> {
+        let timeouts = self.replica.timeouts;
+        let mut sources = self.client.peers.clone();
+        loop {
+            let gap = self.replica.chain.wait_for_history_gap().await;
+            let mut run = BlockRun::new(gap.start);
+            while run.next_height < gap.end {
+                let start_time = self.context.current();
+                if !self.fetch_blocks(sources[0], &mut run).await {
+                    sources.rotate_left(1);
+                    self.context.sleep(timeouts.fetch).await;
+                    continue;
+                }
+                // The block at `gap.end` is stored with its certificate, which covers the rest.
+                let blocks = match run.next_height >= gap.end {
+                    true => run.take_blocks(gap.end - 1),
+                    false => run.take_certified_blocks(),
+                };
+                let chain = self.replica.chain.clone();
+                run_blocking(&self.context, move || chain.insert_history(&blocks)).await?;
+                // Backfill takes at most half of one core and of the source's attention.
+                let elapsed = self.context.current().duration_since(start_time);
+                self.context.sleep(elapsed.unwrap_or_default()).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,48 @@
+//! The messages of the recovery channel, between members of one committee.
+
+use crate::chain::HeadRecord;
+use borsh::{BorshDeserialize, BorshSerialize};
+use shardnote_protocol::{block::Block, certificate::Segment};
+use shardnote_store::Entry;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) enum Message {
+    Request { id: u64, request: Request },
+    Response { id: u64, response: Response },
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(super) enum Request {
+    Status,
+    Blocks {
+        first_height: u64,
+    },
+    /// Asks the peer to retain its current state for this node.
+    SnapshotHead,
+    /// Asks for the entries after `previous_key` of the retained state at `height`.
+    SnapshotChunk {
+        height: u64,
+        previous_key: Vec<u8>,
+    },
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) enum Response {
+    Status(PeerStatus),
+    /// One segment for each consecutive block.
+    Blocks(Vec<Segment<Block>>),
+    SnapshotHead(Box<HeadRecord>, Box<Block>),
+    /// Empty at the end of the state.
+    SnapshotChunk(Vec<Entry>),
+    Unavailable,
+}
+
+/// What a peer claims about itself and the requester.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(super) struct PeerStatus {
+    pub height: u64,
+    /// From the peer's vote mark, if it has one.
+    pub reserved_view: Option<u64>,
+    /// The last vote that the peer received from the requester.
+    pub held_vote: Option<Vec<u8>>,
+}

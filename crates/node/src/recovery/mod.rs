@@ -1,0 +1,276 @@
+//! Brings a node to the point where it may vote, and takes it back there when it falls behind.
+//!
+//! Every start takes one path: catch up with a quorum of the committee, establish that no earlier
+//! vote can be contradicted, then run consensus.
+
+mod blocks;
+mod client;
+mod message;
+mod rejoin;
+mod server;
+mod snapshot;
+mod vote_mark;
+mod vote_recorder;
+
+pub(crate) use rejoin::JournalSummary;
+pub use vote_mark::MarkStorage;
+pub(crate) use vote_mark::{MarkFile, VoteId, VoteMark};
+pub(crate) use vote_recorder::VoteRecorder;
+
+use crate::{
+    NodeError, Phase,
+    consensus::{ConsensusNetwork, Digest, Vote, run_consensus},
+    membership::PeerId,
+    node::Replica,
+    runtime::{Runtime, get_time_ms},
+    transport::Channel,
+};
+use client::{QUORUM_PEER_COUNT, RecoveryClient};
+use commonware_codec::{Copying, DecodeExt};
+use commonware_consensus::simplex::types::Attributable;
+use commonware_macros::select;
+use commonware_parallel::Sequential;
+use message::PeerStatus;
+use rejoin::{PeerEvidence, VoteHistory, assess_vote_history};
+use shardnote_protocol::genesis::{COMMITTEE_SIZE, QUORUM_SIZE};
+use std::{convert::Infallible, sync::Arc};
+
+/// A node this many blocks behind counts as caught up. Marshal fetches the rest.
+const CAUGHT_UP_BLOCK_COUNT: u64 = 8;
+/// A voting node this many blocks behind stops and catches up, which bounds marshal's memory.
+const MAX_LAG_BLOCK_COUNT: u64 = 32;
+/// A voting node that is behind and finalizes nothing for this many epochs does the same.
+const MAX_STALLED_EPOCH_COUNT: u32 = 3;
+/// A node whose mark is unusable votes once it sees a block proposed this many epochs after its
+/// start, whatever its peers claim. The margin covers the error of its clock.
+const FRESH_BLOCK_EPOCH_COUNT: u64 = 60;
+/// How long a node that distrusts its consensus files waits for the chance to delete them.
+const DISTRUST_EPOCH_COUNT: u64 = 20;
+
+type Statuses = Vec<(PeerId, PeerStatus)>;
+
+struct Recovery<E> {
+    context: E,
+    replica: Arc<Replica>,
+    client: RecoveryClient<E>,
+    start_time_ms: u64,
+}
+
+/// Runs the node until it fails.
+pub(crate) async fn run_replica<E: Runtime>(
+    context: E,
+    replica: Arc<Replica>,
+    network: ConsensusNetwork,
+    channel: Channel,
+) -> Result<Infallible, NodeError> {
+    let recovery = Recovery {
+        client: RecoveryClient::new(context.child("client"), channel.sender.clone(), &replica),
+        start_time_ms: get_time_ms(&context),
+        context,
+        replica,
+    };
+    let Recovery {
+        context,
+        replica,
+        client,
+        ..
+    } = &recovery;
+    select! {
+        error = replica.chain.wait_for_failure() => Err(error.into()),
+        result = server::run_server(context, replica, client, channel) => result,
+        result = recovery.run_phases(Arc::new(network)) => result,
+        result = recovery.backfill_history() => result,
+    }
+}
+
+/// Returns the greatest height that at least one honest peer has reached.
+fn get_honest_height(statuses: &Statuses) -> u64 {
+    let mut heights: Vec<_> = statuses.iter().map(|(_, status)| status.height).collect();
+    heights.sort_unstable_by(|a, b| b.cmp(a));
+    heights[COMMITTEE_SIZE - QUORUM_SIZE]
+}
+
+impl<E: Runtime> Recovery<E> {
+    async fn run_phases(&self, network: Arc<ConsensusNetwork>) -> Result<Infallible, NodeError> {
+        loop {
+            self.replica.chain.set_phase(Phase::CatchingUp);
+            select! {
+                _ = self.wait_for_free_space(false) => {},
+                result = self.participate(&network) => {
+                    result?;
+                    continue;
+                },
+            }
+            self.replica.chain.set_phase(Phase::DiskFull);
+            tracing::error!("the disk is full: not signing until there is free space");
+            select! {
+                _ = self.wait_for_free_space(true) => {},
+                result = network.discard_messages() => return result,
+            }
+        }
+    }
+
+    async fn wait_for_free_space(&self, expected: bool) {
+        while (self.replica.has_free_space)() != expected {
+            self.context.sleep(self.replica.timeouts.fetch).await;
+        }
+    }
+
+    /// Catches up, votes, and returns once the node has fallen behind.
+    async fn participate(&self, network: &Arc<ConsensusNetwork>) -> Result<(), NodeError> {
+        select! {
+            result = self.prepare_to_vote() => result?,
+            result = network.discard_messages() => return result,
+        }
+        self.replica.chain.set_phase(Phase::Voting);
+        let (replica, network) = (self.replica.clone(), network.clone());
+        let consensus = (self.context.child("consensus"))
+            .spawn(move |context| run_consensus(context, replica, network));
+        select! {
+            result = commonware_runtime::Handle::select([consensus]) => match result {
+                Ok(Err(error)) => Err(error),
+                Err(_) => Err(NodeError::TaskStopped { task: "consensus" }),
+            },
+            _ = self.wait_until_behind() => Ok(()),
+        }
+    }
+
+    async fn wait_until_behind(&self) {
+        let (mut previous_height, mut stalled_epoch_count) = (0, 0);
+        loop {
+            self.context.sleep(self.replica.timeouts.epoch).await;
+            let peer_height = get_honest_height(&self.client.poll_statuses().await);
+            let height = self.replica.chain.get_head().get_height();
+            let is_stalled = height == previous_height && height < peer_height;
+            stalled_epoch_count = if is_stalled {
+                stalled_epoch_count + 1
+            } else {
+                0
+            };
+            previous_height = height;
+            if peer_height > height + MAX_LAG_BLOCK_COUNT
+                || stalled_epoch_count == MAX_STALLED_EPOCH_COUNT
+            {
+                tracing::warn!(height, peer_height, "fell behind the committee");
+                return;
+            }
+        }
+    }
+
+    /// Follows the chain until a quorum's statuses show it close to the tip, and returns those.
+    async fn catch_up(&self) -> Result<Statuses, NodeError> {
+        let chain = &self.replica.chain;
+        for attempt in 0.. {
+            let statuses = self.client.poll_statuses().await;
+            let target_height = get_honest_height(&statuses);
+            let head = chain.get_head();
+            let lag = target_height.saturating_sub(head.get_height());
+            let prefers_snapshot =
+                !chain.has_state() || snapshot::is_faster_than_replay(&head, lag);
+            drop(head);
+            let ahead = (statuses.iter()).filter(|(_, status)| status.height >= target_height);
+            let mut sources: Vec<_> = ahead.map(|(peer, _)| *peer).collect();
+            sources.sort();
+            let snapshot_source = sources[attempt % sources.len()];
+            if !prefers_snapshot && self.replay_blocks(sources, target_height).await? {
+                if lag <= CAUGHT_UP_BLOCK_COUNT {
+                    return Ok(statuses);
+                }
+            } else if !(prefers_snapshot || lag > MAX_LAG_BLOCK_COUNT)
+                || !self
+                    .install_snapshot(snapshot_source, target_height)
+                    .await?
+            {
+                self.context.sleep(self.replica.timeouts.fetch).await;
+            }
+        }
+        unreachable!("the attempts are unbounded")
+    }
+
+    /// Follows the chain until the engine can start without contradicting an earlier vote.
+    async fn prepare_to_vote(&self) -> Result<(), NodeError> {
+        let replica = &self.replica;
+        let epoch_ms = replica.membership.genesis.timing.epoch_ms;
+        let mut first_evidence = None;
+        loop {
+            let statuses = self.catch_up().await?;
+            // The peers' reserved views keep rising, so only their first complete report is a bound
+            // that the chain will pass.
+            let mut evidence = self.collect_evidence(&statuses);
+            first_evidence = first_evidence.or(evidence.reserved_view);
+            evidence.reserved_view = first_evidence;
+            let mark = replica.votes.get_mark();
+            let journal = self.read_journal().await;
+            let history = assess_vote_history(mark.as_ref(), journal.as_ref(), &evidence);
+
+            let head = replica.chain.get_head().state.header.context;
+            let is_final = |view: u64| view <= head.view;
+            let can_start_afresh = match history {
+                VoteHistory::Intact { last_view } | VoteHistory::Lost { last_view } => {
+                    is_final(last_view)
+                }
+                VoteHistory::Unknown { last_view } => {
+                    last_view.is_some_and(is_final)
+                        || head.timestamp_ms
+                            > self.start_time_ms + FRESH_BLOCK_EPOCH_COUNT * epoch_ms
+                }
+            };
+            if can_start_afresh {
+                replica.partitions.remove_all(&self.context).await?;
+                return (replica.votes.reset_mark(head.view)).map_err(NodeError::VoteMark);
+            }
+            let is_distrusted = replica.distrusts_consensus_files
+                && get_time_ms(&self.context)
+                    < self.start_time_ms + DISTRUST_EPOCH_COUNT * epoch_ms;
+            if matches!(history, VoteHistory::Intact { .. }) && !is_distrusted {
+                return Ok(());
+            }
+            if replica.chain.get_phase() != Phase::Rejoining {
+                tracing::warn!(
+                    ?history,
+                    finalized_view = head.view,
+                    "not voting until the chain has passed every view with an earlier vote"
+                );
+                replica.chain.set_phase(Phase::Rejoining);
+            }
+            self.context.sleep(replica.timeouts.fetch).await;
+        }
+    }
+
+    async fn read_journal(&self) -> Option<JournalSummary> {
+        let scheme = self.replica.membership.create_scheme();
+        let partitions = &self.replica.partitions;
+        let result = partitions.read_journal(&self.context, &scheme).await;
+        result.unwrap_or_else(|error| {
+            tracing::warn!(%error, "cannot read the vote journal");
+            None
+        })
+    }
+
+    fn collect_evidence(&self, statuses: &Statuses) -> PeerEvidence {
+        let membership = &self.replica.membership;
+        let scheme = membership.create_scheme();
+        let mut rng = self.context.child("verifier");
+        let verify_own_vote = |bytes: &Vec<u8>| {
+            let vote = Vote::decode(Copying(bytes)).ok()?;
+            let (signer, is_valid) = match &vote {
+                Vote::Notarize(v) => (v.signer(), v.verify(&mut rng, &scheme, &Sequential)),
+                Vote::Nullify(v) => (
+                    v.signer(),
+                    v.verify::<_, Digest>(&mut rng, &scheme, &Sequential),
+                ),
+                Vote::Finalize(v) => (v.signer(), v.verify(&mut rng, &scheme, &Sequential)),
+            };
+            let is_own = signer.get() == u32::from(membership.local_peer.index);
+            (is_valid && is_own).then(|| VoteId::from(&vote))
+        };
+        let statuses = || statuses.iter().map(|(_, status)| status);
+        let held_votes = statuses().filter_map(|status| status.held_vote.as_ref());
+        let reserved_views: Vec<_> = statuses().filter_map(|s| s.reserved_view).collect();
+        PeerEvidence {
+            held_votes: held_votes.filter_map(verify_own_vote).collect(),
+            reserved_view: (reserved_views.iter().max().copied())
+                .filter(|_| reserved_views.len() >= QUORUM_PEER_COUNT),
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! Decides when a starting node can vote without contradicting a vote that it sent earlier.
+
+use super::vote_mark::{VoteId, VoteMark};
+use std::collections::BTreeSet;
+
+/// What the vote journal on disk holds.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct JournalSummary {
+    /// The view of its highest finalization. The engine signs nothing at or below it.
+    pub finalized_view: u64,
+    pub votes: BTreeSet<VoteId>,
+}
+
+/// What a quorum of the committee reported after this node started.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct PeerEvidence {
+    /// This node's votes that peers hold, with verified signatures.
+    pub held_votes: Vec<VoteId>,
+    /// The highest reserved view in the peers' marks, if a quorum has one.
+    pub reserved_view: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum VoteHistory {
+    /// The journal holds every vote that matters. The node has not voted above `last_view`.
+    Intact { last_view: u64 },
+    /// Votes are missing from the journal, but none above `last_view`.
+    Lost { last_view: u64 },
+    /// Neither the journal nor the mark is current. The peers' marks give `last_view`, which a
+    /// Byzantine peer can inflate.
+    Unknown { last_view: Option<u64> },
+}
+
+/// `journal` is `None` if the journal is empty or corrupt.
+pub(crate) fn assess_vote_history(
+    mark: Option<&VoteMark>,
+    journal: Option<&JournalSummary>,
+    evidence: &PeerEvidence,
+) -> VoteHistory {
+    let held_votes = || evidence.held_votes.iter().copied();
+    if let Some(mark) = mark {
+        let last_view = mark.reserved_view;
+        let is_journal_current = journal.is_some_and(|journal| {
+            let recent_votes = mark.recent_votes.iter().copied();
+            (recent_votes.chain(held_votes()))
+                .all(|vote| vote.view <= journal.finalized_view || journal.votes.contains(&vote))
+                && journal.get_last_view() >= mark.evicted_view
+        });
+        // A mark that is behind a current journal was restored by itself, and bounds nothing.
+        let last_journal_view = journal.map_or(0, JournalSummary::get_last_vote_view);
+        if is_journal_current {
+            let last_view = last_view.max(last_journal_view);
+            return VoteHistory::Intact { last_view };
+        }
+        if last_journal_view <= last_view && held_votes().all(|vote| mark.covers_vote(vote)) {
+            return VoteHistory::Lost { last_view };
+        }
+    }
+    // A vote in view v needs a certificate of view v - 1. Its signers and the peers that answered
+    // share an honest member, whose mark covers v - 1.
+    let last_held_view = held_votes().map(|vote| vote.view).max().unwrap_or(0);
+    VoteHistory::Unknown {
+        last_view: (evidence.reserved_view).map(|view| view.saturating_add(1).max(last_held_view)),
+    }
+}
+
+impl JournalSummary {
+    fn get_last_vote_view(&self) -> u64 {
+        self.votes.last().map_or(0, |vote| vote.view)
+    }
+
+    fn get_last_view(&self) -> u64 {
+        self.get_last_vote_view().max(self.finalized_view)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{VoteHistory::*, *};
+    use crate::recovery::vote_mark::VoteKind::{Finalize, Notarize};
+
+    #[test]
+    fn classifies_each_combination_of_journal_mark_and_peers() {
+        let votes = [(9, Notarize), (9, Finalize), (10, Notarize), (10, Finalize)]
+            .map(|(view, kind)| VoteId { view, kind });
+        // Each row gives how many of `votes` the mark, the journal and the peers have seen.
+        let unknown = Unknown {
+            last_view: Some(31),
+        };
+        let rows = [
+            ("restart", Some(4), Some(4), 4, Intact { last_view: 25 }),
+            ("power loss", Some(1), Some(4), 4, Intact { last_view: 25 }),
+            ("empty disk", Some(4), None, 4, Lost { last_view: 25 }),
+            ("old disk", Some(4), Some(3), 0, Lost { last_view: 25 }),
+            ("old disk and mark", Some(3), Some(3), 4, unknown),
+            ("empty disk, old mark", Some(3), None, 4, unknown),
+            ("no mark", None, Some(4), 4, unknown),
+            ("new node", Some(0), None, 0, Lost { last_view: 0 }),
+        ];
+        for (name, mark_count, journal_count, held_count, expected) in rows {
+            let mark = mark_count.map(|count| {
+                let mut mark = VoteMark::new(0);
+                for vote in &votes[..count] {
+                    mark.add_vote(*vote);
+                }
+                mark
+            });
+            let journal = journal_count.map(|count| JournalSummary {
+                finalized_view: 8,
+                votes: votes[..count].iter().copied().collect(),
+            });
+            let evidence = PeerEvidence {
+                held_votes: votes[..held_count].last().copied().into_iter().collect(),
+                reserved_view: Some(30),
+            };
+            let history = assess_vote_history(mark.as_ref(), journal.as_ref(), &evidence);
+            assert_eq!(history, expected, "{name}");
+        }
+    }
+}

@@ -1,0 +1,234 @@
+//! Replaces the local state with a peer's, verified against a certified header.
+//!
+//! The entries stream in key order. Each part is hashed and merged into the state table while the
+//! next one downloads, so memory does not depend on the size of the state. The table counts as
+//! invalid until the hash of all entries matches, and another attempt simply merges over it.
+
+use super::{
+    Recovery,
+    message::{Request, Response},
+};
+use crate::{
+    NodeError,
+    chain::{Head, HeadRecord, get_lower_bound},
+    membership::PeerId,
+    runtime::{Runtime, run_blocking},
+};
+use futures::future::join_all;
+use shardnote_ledger::EntriesHash;
+use shardnote_protocol::{block::Block, certificate::Linked};
+use shardnote_store::{Durability, Entry, ScanLimit, Store, StoreError, Table, WriteBatch};
+use std::{ops::Bound, sync::Arc};
+
+/// Replay is preferred for this many blocks, and for one more per `ENTRIES_PER_REPLAYED_BLOCK`.
+const MIN_SNAPSHOT_LAG: u64 = 256;
+const ENTRIES_PER_REPLAYED_BLOCK: u64 = 1000;
+/// The entries that are merged at once. Two parts are in memory.
+const PART_ENTRY_COUNT: usize = 256 << 10;
+const HASH_TASK_ENTRY_COUNT: usize = PART_ENTRY_COUNT / 4;
+/// Every chunk but the last has at least this many entries.
+pub(super) const MIN_CHUNK_ENTRY_COUNT: usize = 8 << 10;
+/// No entry of the ledger has more bytes of key and value.
+pub(super) const MAX_ENTRY_SIZE: usize = 128;
+const LOCAL_SCAN_LIMIT: ScanLimit = ScanLimit {
+    max_count: 16 << 10,
+    max_bytes: 4 << 20,
+};
+
+pub(super) fn is_faster_than_replay(head: &Head, lag: u64) -> bool {
+    let entry_count = head.state.get_entries_hash().get_entry_count();
+    lag > MIN_SNAPSHOT_LAG + entry_count / ENTRIES_PER_REPLAYED_BLOCK
+}
+
+/// The position of a download.
+struct Cursor {
+    source: PeerId,
+    height: u64,
+    previous_key: Vec<u8>,
+    /// From the certified state, so a peer cannot fill the disk.
+    remaining_count: u64,
+}
+
+/// Consecutive entries of a snapshot.
+struct Part {
+    /// The last key of the previous part; empty for the first.
+    previous_key: Vec<u8>,
+    entries: Vec<Entry>,
+    is_last: bool,
+}
+
+impl<E: Runtime> Recovery<E> {
+    /// Installs the state of `source`, and returns whether it was valid and at `min_height` or above.
+    pub(super) async fn install_snapshot(
+        &self,
+        source: PeerId,
+        min_height: u64,
+    ) -> Result<bool, NodeError> {
+        let Some((record, block)) = self.fetch_snapshot_head(source, min_height).await else {
+            return Ok(false);
+        };
+        let expected_hash = record.state.get_entries_hash();
+        let (height, entry_count) = (block.header.height, expected_hash.get_entry_count());
+        tracing::info!(%source, height, entry_count, "downloading a snapshot");
+        let cursor = Cursor {
+            source,
+            height,
+            previous_key: Vec::new(),
+            remaining_count: entry_count,
+        };
+        if self.download_entries(cursor).await?.as_ref() != Some(expected_hash) {
+            tracing::warn!(%source, height, "BLOCK-4: the snapshot is incomplete or invalid");
+            return Ok(false);
+        }
+        let replica = self.replica.clone();
+        run_blocking(&self.context, move || {
+            replica.chain.write_chain(|writer| {
+                let state = record.state.clone();
+                writer.finish_snapshot(record, &block)?;
+                replica.source.observe_finalized(&block, &state);
+                Ok::<_, StoreError>(())
+            })
+        })
+        .await?;
+        tracing::info!(height, entry_count, "installed the snapshot");
+        Ok(true)
+    }
+
+    /// Rule BLOCK-4: returns a state that a certified header commits to, with that header's block.
+    async fn fetch_snapshot_head(
+        &self,
+        source: PeerId,
+        min_height: u64,
+    ) -> Option<(HeadRecord, Block)> {
+        let response = self.client.send_request(source, Request::SnapshotHead);
+        let Response::SnapshotHead(record, block) = response.await? else {
+            return None;
+        };
+        let (header, genesis) = (&record.state.header, &self.replica.membership.genesis);
+        let certificate = record.certificate.as_ref()?;
+        let is_valid = header.height >= min_height.max(self.replica.chain.get_head().get_height())
+            && block.header == *header
+            && block.matches_header()
+            && record.state.matches_header()
+            && (certificate.verify(genesis, source.chain, &header.compute_digest())).is_ok();
+        is_valid.then_some((*record, *block))
+    }
+
+    /// Makes the state table equal to the source's, and returns the hash of what it received.
+    async fn download_entries(&self, mut cursor: Cursor) -> Result<Option<EntriesHash>, NodeError> {
+        let mut hash = EntriesHash::default();
+        let mut next_part = self.download_part(&mut cursor).await;
+        while let Some(part) = next_part {
+            let is_last = part.is_last;
+            let part_hash;
+            (part_hash, next_part) =
+                futures::join!(self.merge_part(part), self.download_part(&mut cursor));
+            hash.add_all(&part_hash?);
+            if is_last {
+                return Ok(Some(hash));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns `None` if the source fails, or sends entries that no valid state has.
+    async fn download_part(&self, cursor: &mut Cursor) -> Option<Part> {
+        let previous_key = cursor.previous_key.clone();
+        let mut entries = Vec::new();
+        while cursor.remaining_count > 0 && entries.len() < PART_ENTRY_COUNT {
+            let chunk = self.fetch_chunk(cursor).await?;
+            cursor.remaining_count = cursor.remaining_count.checked_sub(chunk.len() as u64)?;
+            let is_valid = (chunk.len() >= MIN_CHUNK_ENTRY_COUNT || cursor.remaining_count == 0)
+                && chunk.first()?.0 > cursor.previous_key
+                && chunk.is_sorted_by(|(a, _), (b, _)| a < b)
+                && (chunk.iter()).all(|(key, value)| key.len() + value.len() <= MAX_ENTRY_SIZE);
+            cursor.previous_key.clone_from(&chunk.last()?.0);
+            entries.extend(is_valid.then_some(chunk)?);
+        }
+        Some(Part {
+            previous_key,
+            entries,
+            is_last: cursor.remaining_count == 0,
+        })
+    }
+
+    async fn fetch_chunk(&self, cursor: &Cursor) -> Option<Vec<Entry>> {
+        let request = Request::SnapshotChunk {
+            height: cursor.height,
+            previous_key: cursor.previous_key.clone(),
+        };
+        // One lost message must not restart a long download.
+        for _ in 0..3 {
+            match self
+                .client
+                .send_request(cursor.source, request.clone())
+                .await
+            {
+                Some(Response::SnapshotChunk(entries)) => return Some(entries),
+                Some(_) => return None,
+                None => {}
+            }
+        }
+        None
+    }
+
+    /// Writes `part` to the state table and returns its hash.
+    async fn merge_part(&self, part: Part) -> Result<EntriesHash, StoreError> {
+        let part = Arc::new(part);
+        let starts = (0..part.entries.len()).step_by(HASH_TASK_ENTRY_COUNT);
+        let hash_tasks = starts.map(|start| {
+            let part = part.clone();
+            run_blocking(&self.context, move || {
+                let mut hash = EntriesHash::default();
+                for (key, value) in part.entries[start..].iter().take(HASH_TASK_ENTRY_COUNT) {
+                    hash.add_entry(key, value);
+                }
+                hash
+            })
+        });
+        let (chain, written_part) = (self.replica.chain.clone(), part.clone());
+        let write_task = run_blocking(&self.context, move || {
+            chain.write_chain(|writer| write_part(writer.modify_entries()?, &written_part))
+        });
+        let (hashes, written) = futures::join!(join_all(hash_tasks), write_task);
+        let mut total = EntriesHash::default();
+        hashes.iter().for_each(|hash| total.add_all(hash));
+        written.map(|()| total)
+    }
+}
+
+/// Deletes the local keys in the range of `part` that it lacks, and loads the entries that differ.
+fn write_part(store: &dyn Store, part: &Part) -> Result<(), StoreError> {
+    let upper_bound = match part.entries.last() {
+        Some((key, _)) if !part.is_last => Bound::Included(&key[..]),
+        _ => Bound::Unbounded,
+    };
+    let mut is_stored = vec![false; part.entries.len()];
+    let mut previous_key = part.previous_key.clone();
+    loop {
+        let range = (get_lower_bound(&previous_key), upper_bound);
+        let local_entries = store.scan(Table::State, range, LOCAL_SCAN_LIMIT)?;
+        let Some((last_key, _)) = local_entries.last() else {
+            break;
+        };
+        previous_key.clone_from(last_key);
+        let mut deletions = WriteBatch::new();
+        for (key, value) in local_entries {
+            match part.entries.binary_search_by(|(other, _)| other.cmp(&key)) {
+                Ok(index) => is_stored[index] = part.entries[index].1 == value,
+                Err(_) => deletions.delete(Table::State, key),
+            }
+        }
+        if !deletions.is_empty() {
+            store.write(deletions, Durability::Buffered)?;
+        }
+    }
+    let mut changed = (part.entries.iter().zip(is_stored))
+        .filter(|(_, is_stored)| !is_stored)
+        .map(|(entry, _)| entry.clone())
+        .peekable();
+    match changed.peek() {
+        Some(_) => store.ingest(Table::State, &mut changed),
+        None => Ok(()),
+    }
+}

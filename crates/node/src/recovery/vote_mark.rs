@@ -1,0 +1,221 @@
+//! The vote high-water mark, which is stored beside the key and outlives the data directory.
+
+use crate::consensus::Vote;
+use borsh::{BorshDeserialize, BorshSerialize};
+use commonware_consensus::Viewable;
+use commonware_utils::sync::Mutex;
+use shardnote_store::Durability;
+use std::{
+    collections::VecDeque,
+    fs::{self, File},
+    io,
+    os::unix::fs::{FileExt, OpenOptionsExt},
+    path::{Path, PathBuf},
+};
+
+/// How many views one synced write of the mark covers. A node that lost its journal stays silent for
+/// at most this many views more than it must.
+const RESERVED_VIEW_COUNT: u64 = 16;
+const MAX_RECENT_VOTE_COUNT: usize = 48;
+/// One disk sector, so that an overwrite is atomic.
+const RECORD_SIZE: usize = 512;
+const CHECKSUM_SIZE: usize = blake3::OUT_LEN;
+const FORMAT_VERSION: u8 = 1;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) enum VoteKind {
+    Notarize,
+    Nullify,
+    Finalize,
+}
+
+/// Identifies one of a node's votes: an honest node signs each at most once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) struct VoteId {
+    pub view: u64,
+    pub kind: VoteKind,
+}
+
+impl From<&Vote> for VoteId {
+    fn from(vote: &Vote) -> Self {
+        let kind = match vote {
+            Vote::Notarize(_) => VoteKind::Notarize,
+            Vote::Nullify(_) => VoteKind::Nullify,
+            Vote::Finalize(_) => VoteKind::Finalize,
+        };
+        let view = vote.view().get();
+        Self { view, kind }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct VoteMark {
+    /// No vote above this view has left the node.
+    pub reserved_view: u64,
+    /// Every vote above this view that has left the node is in `recent_votes`.
+    pub evicted_view: u64,
+    /// The newest votes, oldest first. A power loss drops those since the last reservation.
+    pub recent_votes: VecDeque<VoteId>,
+}
+
+impl VoteMark {
+    /// Returns the mark of a node that has not voted above `view`.
+    pub fn new(view: u64) -> Self {
+        Self {
+            reserved_view: view,
+            evicted_view: view,
+            recent_votes: VecDeque::new(),
+        }
+    }
+
+    /// Whether this mark was written after `vote` was sent.
+    pub fn covers_vote(&self, vote: VoteId) -> bool {
+        vote.view <= self.evicted_view || self.recent_votes.contains(&vote)
+    }
+
+    /// Adds `vote`, and returns how the mark must be written before the vote is sent, if it changed.
+    pub fn add_vote(&mut self, vote: VoteId) -> Option<Durability> {
+        if self.recent_votes.contains(&vote) {
+            return None;
+        }
+        if self.recent_votes.len() == MAX_RECENT_VOTE_COUNT
+            && let Some(evicted) = self.recent_votes.pop_front()
+        {
+            self.evicted_view = self.evicted_view.max(evicted.view);
+        }
+        self.recent_votes.push_back(vote);
+        if vote.view <= self.reserved_view {
+            return Some(Durability::Buffered);
+        }
+        self.reserved_view = vote.view + RESERVED_VIEW_COUNT;
+        Some(Durability::Synced)
+    }
+
+    /// Returns `None` if there is no record or if it is damaged.
+    pub fn load(storage: &dyn MarkStorage) -> io::Result<Option<Self>> {
+        Ok(storage.read_record()?.and_then(|record| {
+            let (checksum, payload) = record.split_at_checked(CHECKSUM_SIZE)?;
+            let (&version, mut fields) = payload.split_first()?;
+            if blake3::hash(payload).as_bytes() != checksum || version != FORMAT_VERSION {
+                return None;
+            }
+            Self::deserialize(&mut fields).ok()
+        }))
+    }
+
+    pub fn save(&self, storage: &dyn MarkStorage, durability: Durability) -> io::Result<()> {
+        let mut record = [0; RECORD_SIZE];
+        let (checksum, payload) = record.split_at_mut(CHECKSUM_SIZE);
+        borsh::to_writer(&mut *payload, &(FORMAT_VERSION, self))?;
+        checksum.copy_from_slice(blake3::hash(payload).as_bytes());
+        storage.write_record(&record, durability)
+    }
+}
+
+/// Holds the one record of a vote mark.
+pub trait MarkStorage: Send + Sync {
+    /// Returns the record, or `None` if none was ever written.
+    fn read_record(&self) -> io::Result<Option<Vec<u8>>>;
+    /// Replaces the record. Its size never changes.
+    fn write_record(&self, record: &[u8], durability: Durability) -> io::Result<()>;
+}
+
+/// The file `<key_file>.votes`. It is overwritten in place, which also works on a full disk.
+pub(crate) struct MarkFile {
+    path: PathBuf,
+    file: Mutex<Option<File>>,
+}
+
+impl MarkFile {
+    pub fn new(key_file: &Path) -> Self {
+        Self {
+            path: key_file.with_added_extension("votes"),
+            file: Mutex::new(None),
+        }
+    }
+
+    pub fn get_path(&self) -> &Path {
+        &self.path
+    }
+
+    fn open_file(&self) -> io::Result<File> {
+        let mut options = File::options();
+        let file = options.create(true).write(true).mode(0o600);
+        let file = file.open(&self.path)?;
+        file.set_len(RECORD_SIZE as u64)?;
+        let path = std::path::absolute(&self.path)?;
+        File::open(path.parent().unwrap_or(&path))?.sync_all()?;
+        Ok(file)
+    }
+}
+
+impl MarkStorage for MarkFile {
+    fn read_record(&self) -> io::Result<Option<Vec<u8>>> {
+        match fs::read(&self.path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    fn write_record(&self, record: &[u8], durability: Durability) -> io::Result<()> {
+        let mut slot = self.file.lock();
+        let file = match &mut *slot {
+            Some(file) => file,
+            None => slot.insert(self.open_file()?),
+        };
+        file.write_all_at(record, 0)?;
+        match durability {
+            Durability::Buffered => Ok(()),
+            Durability::Synced => file.sync_data(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_vote(view: u64) -> VoteId {
+        let kind = VoteKind::Nullify;
+        VoteId { view, kind }
+    }
+
+    #[test]
+    fn syncs_only_when_a_vote_passes_the_reservation() {
+        let mut mark = VoteMark::new(0);
+        let rows = [
+            (1, Some(Durability::Synced)),
+            (1, None),
+            (17, Some(Durability::Buffered)),
+            (18, Some(Durability::Synced)),
+            (900, Some(Durability::Synced)),
+        ];
+        for (view, expected) in rows {
+            assert_eq!(mark.add_vote(create_vote(view)), expected, "view={view}");
+            assert!(mark.reserved_view >= view);
+        }
+    }
+
+    #[test]
+    fn full_mark_round_trips_and_any_damaged_byte_is_detected() {
+        let directory = tempfile::tempdir().unwrap();
+        let file = MarkFile::new(&directory.path().join("node.key"));
+        assert_eq!(VoteMark::load(&file).unwrap(), None);
+        let mut mark = VoteMark::new(0);
+        for view in 1..200 {
+            mark.add_vote(create_vote(view));
+        }
+        assert!((1..200).all(|view| mark.covers_vote(create_vote(view))));
+        assert!(!mark.covers_vote(create_vote(200)));
+        mark.save(&file, Durability::Synced).unwrap();
+        assert_eq!(VoteMark::load(&file).unwrap(), Some(mark));
+
+        let record = fs::read(file.get_path()).unwrap();
+        for index in 0..record.len() {
+            let mut damaged = record.clone();
+            damaged[index] ^= 1;
+            fs::write(file.get_path(), damaged).unwrap();
+            assert_eq!(VoteMark::load(&file).unwrap(), None, "index={index}");
+        }
+    }
+}

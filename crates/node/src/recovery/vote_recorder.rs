@@ -1,0 +1,71 @@
+//! Records the votes that pass the vote channel: the node's own in its mark, and each peer's latest.
+
+use super::vote_mark::{MarkStorage, VoteId, VoteMark};
+use crate::{consensus::Vote, membership::PeerId, transport::Tap};
+use bytes::Bytes;
+use commonware_codec::DecodeExt;
+use commonware_utils::sync::Mutex;
+use shardnote_store::Durability;
+use std::{collections::BTreeMap, io, sync::Arc};
+
+/// An encoded vote has at most 132 bytes.
+const MAX_VOTE_SIZE: usize = 256;
+
+pub(crate) struct VoteRecorder {
+    storage: Arc<dyn MarkStorage>,
+    mark: Mutex<Option<VoteMark>>,
+    latest_peer_votes: Mutex<BTreeMap<PeerId, Vec<u8>>>,
+}
+
+impl VoteRecorder {
+    pub fn new(storage: Arc<dyn MarkStorage>) -> io::Result<Self> {
+        Ok(Self {
+            mark: Mutex::new(VoteMark::load(&*storage)?),
+            storage,
+            latest_peer_votes: Mutex::default(),
+        })
+    }
+
+    pub fn get_mark(&self) -> Option<VoteMark> {
+        self.mark.lock().clone()
+    }
+
+    /// Records that the node has not voted above `view`.
+    pub fn reset_mark(&self, view: u64) -> io::Result<()> {
+        let mark = VoteMark::new(view);
+        mark.save(&*self.storage, Durability::Synced)?;
+        *self.mark.lock() = Some(mark);
+        Ok(())
+    }
+
+    /// Returns the last vote received from `peer`, still encoded and unverified.
+    pub fn get_latest_vote(&self, peer: PeerId) -> Option<Vec<u8>> {
+        self.latest_peer_votes.lock().get(&peer).cloned()
+    }
+}
+
+impl Tap for VoteRecorder {
+    /// Blocks the voter until the mark covers the vote. The voter is also the only task that sends
+    /// certificates, so the vote cannot leave inside one either.
+    ///
+    /// # Panics
+    ///
+    /// If the mark cannot be written. The voter does the same when its journal fails.
+    fn observe_outbound(&self, message: &Bytes) {
+        let vote = Vote::decode(message.clone()).expect("the voter sends only valid votes");
+        let mut slot = self.mark.lock();
+        let mark = slot.as_mut().expect("a node votes only with a mark");
+        if let Some(durability) = mark.add_vote(VoteId::from(&vote))
+            && let Err(error) = mark.save(&*self.storage, durability)
+        {
+            panic!("cannot write the vote mark: {error}");
+        }
+    }
+
+    fn observe_inbound(&self, sender: PeerId, message: &Bytes) {
+        if message.len() <= MAX_VOTE_SIZE {
+            let mut votes = self.latest_peer_votes.lock();
+            votes.insert(sender, message.to_vec());
+        }
+    }
+}

@@ -1,0 +1,50 @@
+//! The interface through which consensus obtains the contents of blocks.
+
+use futures::future::BoxFuture;
+use shardnote_ledger::{BlockBuilder, ChainState};
+use shardnote_protocol::block::Block;
+use std::sync::Arc;
+use tokio::sync::Notify;
+
+/// How soon the entries of an [`EntrySource`] need a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Backlog {
+    /// Nothing can be added on top of the parent.
+    Empty,
+    /// Only the status of a child chain is new, or the root has too few transfers for an early seal.
+    Status,
+    /// Transactions, a mint, a zone's batches or an early seal are waiting.
+    Entries,
+}
+
+/// The block on which a leader builds.
+#[derive(Clone)]
+pub struct Parent {
+    /// The state after the parent block.
+    pub state: Arc<ChainState>,
+    /// The parent and its ancestors that [`EntrySource::observe_finalized`] has not seen yet,
+    /// oldest first.
+    pub unfinalized_blocks: Vec<Arc<Block>>,
+}
+
+/// The mempool and newest root header of a shard, or the child reports of a zone or the root.
+///
+/// Consensus decides when to propose. The source only says what is waiting.
+pub trait EntrySource: Send + Sync + 'static {
+    /// Returns the signal on which the source calls `notify_waiters` whenever it gains an entry.
+    fn get_change_signal(&self) -> &Notify;
+
+    /// Returns what [`Self::fill_block`] could add on top of `parent`. It must be cheap.
+    fn get_backlog(&self, parent: &Parent) -> Backlog;
+
+    /// Adds entries to a block on top of `parent`. Runs on a thread that may block.
+    fn fill_block(&self, parent: &Parent, builder: &mut BlockBuilder<'_>);
+
+    /// Returns whether the stateless part (proofs, clear signatures) of a proposed block is valid.
+    /// Every honest node must return the same verdict, so it may wait but never give up.
+    fn verify_block(&self, block: Arc<Block>) -> BoxFuture<'_, bool>;
+
+    /// Receives each finalized block with the state after it, in height order, once
+    /// [`crate::FinalizedChain`] shows it. Heights are skipped when a snapshot is installed.
+    fn observe_finalized(&self, block: &Block, state: &ChainState);
+}

@@ -1,0 +1,233 @@
+//! Production nodes on Commonware's deterministic runtime and simulated network.
+//!
+//! The same seed replays the same run. A failure of a node panics.
+
+mod disk;
+mod votes;
+
+pub use disk::{ConsensusFile, DataImage, Disk, MemoryMark};
+pub use votes::VoteLog;
+
+use crate::{
+    ChannelId, EntrySource, FinalizedChain, MAX_MESSAGE_SIZE, Membership, NodeInputs, PeerId,
+    RawChannel, ServiceInputs, Transport, membership::convert_key, start_node,
+};
+use commonware_cryptography::ed25519::PublicKey;
+use commonware_p2p::simulated::{self, Link, Oracle};
+use commonware_runtime::{
+    Clock, Handle, Spawner, Supervisor,
+    deterministic::{self, Context},
+};
+use commonware_utils::{NZUsize, channel::oneshot, probability};
+use shardnote_protocol::{
+    chain::ChainId,
+    genesis::COMMITTEE_SIZE,
+    testing::{GENESIS_TIMESTAMP_MS, TestNetwork},
+};
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    num::NonZeroUsize,
+    sync::{Arc, atomic::Ordering},
+    time::{Duration, UNIX_EPOCH},
+};
+
+/// The link with which a cluster connects all neighbors.
+pub const DEFAULT_LINK: Link = Link {
+    latency: Duration::from_millis(5),
+    jitter: Duration::from_millis(1),
+    success_rate: probability!(1.0),
+};
+
+/// Returns a runtime whose clock starts at the genesis of a [`TestNetwork`].
+pub fn create_runner(seed: u64) -> deterministic::Runner {
+    let start_time = UNIX_EPOCH + Duration::from_millis(GENESIS_TIMESTAMP_MS);
+    let config = deterministic::Config::new().with_seed(seed);
+    deterministic::Runner::new(config.with_start_time(start_time))
+}
+
+/// Returns the members of the committee of `chain`.
+pub fn list_peers(chain: ChainId) -> impl Iterator<Item = PeerId> + Clone {
+    (0..COMMITTEE_SIZE as u8).map(move |index| PeerId { chain, index })
+}
+
+/// Starts the services of a node: [`crate::start_services`], or a test's replacement.
+pub type ServiceFactory<S> =
+    Arc<dyn Fn(Context, ServiceInputs) -> (Arc<dyn EntrySource>, S) + Send + Sync>;
+
+/// A node that has been started and has not crashed.
+pub struct LiveNode<S> {
+    pub chain: FinalizedChain,
+    pub services: S,
+    task: Handle<()>,
+}
+
+/// The nodes of a network. None runs until it is started.
+pub struct Cluster<S> {
+    pub context: Context,
+    pub network: TestNetwork,
+    pub disks: BTreeMap<PeerId, Disk>,
+    pub nodes: BTreeMap<PeerId, LiveNode<S>>,
+    pub votes: VoteLog,
+    oracle: Oracle<PublicKey, Context>,
+    memberships: BTreeMap<PeerId, Arc<Membership>>,
+    start_services: ServiceFactory<S>,
+}
+
+impl<S: Send + 'static> Cluster<S> {
+    /// Initializes every node of `network` and connects it to its neighbors.
+    pub async fn new(
+        context: Context,
+        network: TestNetwork,
+        start_services: ServiceFactory<S>,
+    ) -> Self {
+        let seeds = network.node_seeds.values().flatten();
+        let memberships: BTreeMap<_, _> = seeds
+            .map(|seed| Membership::new(network.genesis.clone(), seed).unwrap())
+            .map(|membership| (membership.local_peer, Arc::new(membership)))
+            .collect();
+        let config = simulated::Config {
+            max_size: MAX_MESSAGE_SIZE as u32,
+            max_peers_per_set: NonZeroUsize::new(memberships.len()).unwrap(),
+            disconnect_on_block: true,
+            tracked_peer_sets: NZUsize!(1),
+        };
+        let keys = memberships.keys().map(|peer| get_key(&network, *peer));
+        let (simulated_network, oracle) =
+            simulated::Network::new_with_peers(context.child("network"), config, keys).await;
+        simulated_network.start();
+        let cluster = Self {
+            context,
+            network,
+            disks: (memberships.keys())
+                .map(|peer| (*peer, Disk::new(peer.to_string())))
+                .collect(),
+            nodes: BTreeMap::new(),
+            votes: VoteLog::default(),
+            oracle,
+            memberships,
+            start_services,
+        };
+        for &sender in cluster.memberships.keys() {
+            for receiver in cluster.list_neighbors(sender) {
+                cluster.set_link(sender, receiver, Some(DEFAULT_LINK)).await;
+            }
+        }
+        cluster
+    }
+
+    /// Returns the peers that `peer` is connected to.
+    pub fn list_neighbors(&self, peer: PeerId) -> Vec<PeerId> {
+        self.memberships[&peer].neighbors.list_peers().collect()
+    }
+
+    /// Replaces the link from `sender` to `receiver`. `None` cuts it.
+    pub async fn set_link(&self, sender: PeerId, receiver: PeerId, link: Option<Link>) {
+        let [sender, receiver] = [sender, receiver].map(|peer| get_key(&self.network, peer));
+        let removal = self.oracle.remove_link(sender.clone(), receiver.clone());
+        removal.await.ok();
+        if let Some(link) = link {
+            self.oracle.add_link(sender, receiver, link).await.unwrap();
+        }
+    }
+
+    /// Replaces all links of `peer`, in both directions. `None` cuts them.
+    pub async fn set_all_links(&self, peer: PeerId, link: Option<Link>) {
+        for neighbor in self.list_neighbors(peer) {
+            self.set_link(peer, neighbor, link.clone()).await;
+            self.set_link(neighbor, peer, link.clone()).await;
+        }
+    }
+
+    /// Starts a stopped node on its disk.
+    pub async fn start_node(&mut self, peer: PeerId) {
+        self.start_modified_node(peer, |_| {}).await;
+    }
+
+    /// Starts a stopped node after `modify` has changed its inputs, for example wrapped its channels.
+    pub async fn start_modified_node(
+        &mut self,
+        peer: PeerId,
+        modify: impl FnOnce(&mut NodeInputs),
+    ) {
+        assert!(!self.nodes.contains_key(&peer), "node={peer} is running");
+        let disk = &self.disks[&peer];
+        let has_free_space = disk.has_free_space.clone();
+        let mut inputs = NodeInputs {
+            membership: self.memberships[&peer].clone(),
+            store: disk.store.clone(),
+            mark_storage: disk.mark.clone(),
+            transport: self.register_transport(peer).await,
+            partition_prefix: disk.partition_prefix.clone(),
+            worker_count: 1,
+            has_free_space: Arc::new(move || has_free_space.load(Ordering::Relaxed)),
+            distrusts_consensus_files: false,
+        };
+        modify(&mut inputs);
+        let start_services = self.start_services.clone();
+        let (sender, receiver) = oneshot::channel();
+        let context = self.context.child("node").with_attribute("peer", peer);
+        let task = context.spawn(move |context| async move {
+            let start_services = |c, inputs| Ok::<_, Infallible>(start_services(c, inputs));
+            let node = start_node(context.child("parts"), inputs, start_services).unwrap();
+            sender.send((node.chain, node.services)).ok();
+            panic!("node={peer} failed: {}", node.task.wait_for_failure().await);
+        });
+        let (chain, services) = receiver.await.unwrap();
+        let node = LiveNode {
+            chain,
+            services,
+            task,
+        };
+        self.nodes.insert(peer, node);
+    }
+
+    async fn register_transport(&self, peer: PeerId) -> Transport {
+        let control = self.oracle.control(get_key(&self.network, peer));
+        let mut channels = BTreeMap::new();
+        for id in ChannelId::ALL {
+            let registration = control.register(id as u64, id.get_quota()).await;
+            let mut channel = RawChannel::new(registration.unwrap());
+            if id == ChannelId::Votes {
+                channel.send = self.votes.wrap_sender(peer, channel.send);
+            }
+            channels.insert(id, channel);
+        }
+        Transport::new(channels, control)
+    }
+
+    /// Cuts the power of a running node: it stops at once and loses its unsynced writes.
+    pub async fn crash_node(&mut self, peer: PeerId) {
+        let task = self.nodes.remove(&peer).expect("the node is running").task;
+        task.abort();
+        task.await.ok();
+        // The aborted descendants of the task close their files on their next poll.
+        self.context.sleep(Duration::from_millis(2)).await;
+        let disk = &self.disks[&peer];
+        disk.store.drop_unsynced_writes();
+        disk.mark.drop_unsynced_writes();
+    }
+
+    /// Replaces the data directory of a stopped node. `DataImage::default()` wipes it.
+    pub async fn restore_data(&mut self, peer: PeerId, image: DataImage) {
+        let disk = self.disks.get_mut(&peer).expect("the node exists");
+        disk.restore_data(&self.context, image).await;
+    }
+
+    /// Returns each pair of a node and a peer that it has blocked for an invalid message.
+    pub async fn list_blocked_peers(&self) -> Vec<(PeerId, PeerId)> {
+        let find_peer = |key| {
+            let mut peers = self.memberships.keys().copied();
+            peers.find(|peer| get_key(&self.network, *peer) == key)
+        };
+        let pairs = self.oracle.blocked().await.unwrap().into_iter();
+        pairs
+            .filter_map(|(blocker, blocked)| find_peer(blocker).zip(find_peer(blocked)))
+            .collect()
+    }
+}
+
+fn get_key(network: &TestNetwork, peer: PeerId) -> PublicKey {
+    let committee = network.genesis.get_committee(peer.chain).unwrap();
+    convert_key(&committee.members[usize::from(peer.index)])
+}

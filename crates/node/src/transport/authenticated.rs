@@ -1,0 +1,106 @@
+//! The production network: Commonware's authenticated and encrypted TCP connections.
+
+use super::{ChannelId, MAX_MESSAGE_SIZE, RawChannel, Transport};
+use crate::{
+    NodeError,
+    membership::{Membership, convert_key},
+};
+use commonware_cryptography::ChaCha20Poly1305;
+use commonware_p2p::{Address, AddressableManager, Ingress, authenticated::lookup};
+use commonware_runtime::{Handle, Quota, tokio::Context};
+use commonware_stream::{
+    cups::{self, Cups},
+    sake::{self, Sake},
+};
+use commonware_utils::{Hostname, NZU32, NZUsize, ordered::Map};
+use shardnote_protocol::{encoding::encode, network::Network};
+use std::{
+    net::{Ipv4Addr, SocketAddr},
+    num::NonZeroUsize,
+    time::Duration,
+};
+
+/// Handshakes carry a timestamp. Their replay gains nothing, so this tolerates a wrong clock.
+const HANDSHAKE_CLOCK_TOLERANCE: Duration = Duration::from_secs(600);
+const PING_INTERVAL: Duration = Duration::from_secs(1);
+/// A connection that is silent this long is closed and dialed again.
+pub(crate) const CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Listens on `listen_address` and keeps a connection to every neighbor of the node.
+pub(crate) fn start_network(
+    context: Context,
+    network: &Network,
+    membership: &Membership,
+    listen_address: SocketAddr,
+) -> Result<(Transport, Handle<()>), NodeError> {
+    let mut addresses = Vec::new();
+    for node in &network.nodes {
+        if node.public_key.is_valid() {
+            let key = convert_key(&node.public_key);
+            if membership.neighbors.find_peer(&key).is_some() {
+                addresses.push((key, parse_address(&node.peer_address)?));
+            }
+        }
+    }
+    let handshake = Sake {
+        signer: membership.private_key.clone(),
+        synchrony_bound: HANDSHAKE_CLOCK_TOLERANCE,
+        max_handshake_age: HANDSHAKE_CLOCK_TOLERANCE,
+        version: sake::Version::V1,
+    };
+    let epoch = Duration::from_millis(network.genesis.timing.epoch_ms);
+    let config = lookup::Config {
+        handshake: Cups::<_, ChaCha20Poly1305>::new(handshake, cups::Version::V1),
+        namespace: encode(&("shardnote peers", network.genesis.get_id())),
+        listen: listen_address,
+        allow_private_ips: true,
+        allow_dns: true,
+        // Peers are identified by key. Their source address differs behind NAT or a proxy.
+        bypass_ip_check: true,
+        max_message_size: MAX_MESSAGE_SIZE as u32,
+        max_peers_per_set: NonZeroUsize::MIN.saturating_add(addresses.len()),
+        mailbox_size: NZUsize!(256),
+        send_batch_size: NZUsize!(16),
+        handshake_timeout: CONNECTION_TIMEOUT,
+        dial_timeout: CONNECTION_TIMEOUT,
+        peer_connection_cooldown: epoch / 4,
+        max_concurrent_handshakes: NZU32!(256),
+        // All nodes of a devnet share one address.
+        allowed_handshake_rate_per_ip: Quota::per_second(NZU32!(256)),
+        allowed_handshake_rate_per_subnet: Quota::per_second(NZU32!(512)),
+        ping_frequency: PING_INTERVAL,
+        dial_frequency: epoch / 100,
+        tracked_peer_sets: NZUsize!(1),
+        block_duration: epoch * 30,
+    };
+    let (mut peer_network, mut oracle) = lookup::Network::new(context, config);
+    oracle.track(0, Map::from_iter_dedup(addresses));
+    let channels = ChannelId::ALL.map(|id| {
+        let channel = peer_network.register(id as u64, id.get_quota());
+        (id, RawChannel::new(channel))
+    });
+    Ok((
+        Transport::new(channels.into(), oracle),
+        peer_network.start(),
+    ))
+}
+
+fn parse_address(text: &str) -> Result<Address, NodeError> {
+    if let Ok(address) = text.parse() {
+        return Ok(Address::Symmetric(address));
+    }
+    let parse_name = || {
+        let (host, port) = text.rsplit_once(':')?;
+        Some(Address::Asymmetric {
+            ingress: Ingress::Dns {
+                host: Hostname::new(host).ok()?,
+                port: port.parse().ok()?,
+            },
+            // Unused with `bypass_ip_check`.
+            egress: (Ipv4Addr::UNSPECIFIED, 0).into(),
+        })
+    };
+    parse_name().ok_or_else(|| NodeError::InvalidPeerAddress {
+        peer_address: text.to_owned(),
+    })
+}

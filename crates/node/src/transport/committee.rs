@@ -1,0 +1,162 @@
+//! Commonware's p2p traits over a channel that is restricted to the own committee.
+//!
+//! Commonware's actors consume their channel and send to "all peers". These handles can be given to
+//! one engine after another, and "all" means the committee.
+
+use super::{RawChannel, SendFunction};
+use crate::membership::{PeerDirectory, PeerId};
+use bytes::{Buf, Bytes};
+use commonware_actor::{Feedback, Unreliable};
+use commonware_cryptography::ed25519::PublicKey;
+use commonware_p2p::{
+    BlockedSubscription, Blocker, CheckedSender, LimitedSender, Message, Receiver, Recipients,
+};
+use commonware_runtime::IoBufs;
+use commonware_utils::sync::Mutex;
+use futures::stream::{BoxStream, StreamExt};
+use std::{fmt, io, num::NonZeroUsize, sync::Arc, time::SystemTime};
+
+/// Observes the traffic of a [`CommitteeChannel`].
+pub(crate) trait Tap: Send + Sync {
+    /// Runs on the sender's task before `message` is queued.
+    fn observe_outbound(&self, message: &Bytes);
+    fn observe_inbound(&self, sender: PeerId, message: &Bytes);
+}
+
+/// The sender and the receiver of one consensus channel.
+#[derive(Clone)]
+pub(crate) struct CommitteeChannel {
+    send: SendFunction,
+    messages: Arc<tokio::sync::Mutex<BoxStream<'static, (PublicKey, Bytes)>>>,
+    capacity: NonZeroUsize,
+    committee: Arc<PeerDirectory>,
+    tap: Option<Arc<dyn Tap>>,
+}
+
+impl CommitteeChannel {
+    pub fn new(
+        channel: RawChannel,
+        committee: &Arc<PeerDirectory>,
+        tap: Option<Arc<dyn Tap>>,
+    ) -> Self {
+        Self {
+            send: channel.send,
+            messages: Arc::new(tokio::sync::Mutex::new(channel.messages)),
+            capacity: channel.capacity,
+            committee: committee.clone(),
+            tap,
+        }
+    }
+
+    /// Returns a (sender, receiver) pair.
+    pub fn split_channel(&self) -> (Self, Self) {
+        (self.clone(), self.clone())
+    }
+
+    /// Drops inbound messages until the network stops, so that none pile up while no engine runs.
+    pub async fn discard_messages(mut self) {
+        while self.recv().await.is_ok() {}
+    }
+}
+
+impl fmt::Debug for CommitteeChannel {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("CommitteeChannel")
+    }
+}
+
+impl Receiver for CommitteeChannel {
+    type Error = io::Error;
+    type PublicKey = PublicKey;
+
+    async fn recv(&mut self) -> Result<Message<PublicKey>, io::Error> {
+        let mut messages = self.messages.lock().await;
+        while let Some((key, message)) = messages.next().await {
+            let Some(sender) = self.committee.find_peer(&key) else {
+                continue;
+            };
+            if let Some(tap) = &self.tap {
+                tap.observe_inbound(sender, &message);
+            }
+            return Ok((key, message.into()));
+        }
+        Err(io::ErrorKind::BrokenPipe.into())
+    }
+
+    fn capacity(&self) -> NonZeroUsize {
+        self.capacity
+    }
+}
+
+impl LimitedSender for CommitteeChannel {
+    type PublicKey = PublicKey;
+    type Checked<'a> = AddressedSender<'a>;
+
+    fn check(
+        &mut self,
+        recipients: Recipients<PublicKey>,
+    ) -> Result<AddressedSender<'_>, SystemTime> {
+        let recipients = match recipients {
+            Recipients::All => self.committee.list_keys().cloned().collect(),
+            Recipients::Some(keys) => keys,
+            Recipients::One(key) => vec![key],
+        };
+        Ok(AddressedSender {
+            channel: self,
+            recipients,
+        })
+    }
+}
+
+pub(crate) struct AddressedSender<'a> {
+    channel: &'a CommitteeChannel,
+    recipients: Vec<PublicKey>,
+}
+
+impl CheckedSender for AddressedSender<'_> {
+    type PublicKey = PublicKey;
+
+    fn recipients(&self) -> Vec<PublicKey> {
+        self.recipients.clone()
+    }
+
+    fn send(self, message: impl Into<IoBufs> + Send, is_priority: bool) -> Unreliable<Feedback> {
+        let mut buffers: IoBufs = message.into();
+        let message = buffers.copy_to_bytes(buffers.remaining());
+        if let Some(tap) = &self.channel.tap {
+            tap.observe_outbound(&message);
+        }
+        (self.channel.send)(self.recipients, message, is_priority);
+        Unreliable::new(Feedback::Ok)
+    }
+}
+
+/// A [`Blocker`] of any network.
+#[derive(Clone)]
+pub(crate) struct PeerBlocker {
+    block: Arc<dyn Fn(PublicKey) -> Feedback + Send + Sync>,
+    subscribe: Arc<dyn Fn() -> BlockedSubscription<PublicKey> + Send + Sync>,
+}
+
+impl PeerBlocker {
+    pub fn new(blocker: impl Blocker<PublicKey = PublicKey>) -> Self {
+        let subscriber = Mutex::new(blocker.clone());
+        let blocker = Mutex::new(blocker);
+        Self {
+            block: Arc::new(move |peer| blocker.lock().block(peer)),
+            subscribe: Arc::new(move || subscriber.lock().blocked()),
+        }
+    }
+}
+
+impl Blocker for PeerBlocker {
+    type PublicKey = PublicKey;
+
+    fn block(&mut self, peer: PublicKey) -> Feedback {
+        (self.block)(peer)
+    }
+
+    fn blocked(&mut self) -> BlockedSubscription<PublicKey> {
+        (self.subscribe)()
+    }
+}
