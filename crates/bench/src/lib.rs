@@ -1,4 +1,5 @@
 //! Benchmarks and fault tests. Nothing in this crate is linked into `shardnote`.
 
+pub mod crypto;
 pub mod report;
 pub mod simulator;

@@ -18,13 +18,17 @@ struct Arguments {
 }
 
 #[derive(Subcommand)]
-enum Command {}
-
-fn run_command(command: Command) -> anyhow::Result<Report> {
-    match command {}
+enum Command {
+    /// Compare proving, verification and scanning with Orchard on one core.
+    Crypto,
 }
 
-#[allow(unreachable_code, unused_variables)] // `Command` has no variant yet.
+fn run_command(command: Command) -> anyhow::Result<Report> {
+    match command {
+        Command::Crypto => Report::new(&shardnote_bench::crypto::run()?),
+    }
+}
+
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let filter = EnvFilter::try_from_default_env()
