@@ -7,7 +7,8 @@ use crate::{
     NodeConfig, NodeError, NodeInputs,
     membership::Membership,
     recovery::{MarkFile, MarkStorage, VoteMark},
-    start_node,
+    server::serve_api,
+    start_node, start_services,
     transport::{CONNECTION_TIMEOUT, start_network},
 };
 use commonware_macros::select;
@@ -115,15 +116,20 @@ fn run_until_failure(
             has_free_space: Arc::new(move || has_free_space(&directory)),
             distrusts_consensus_files,
         };
-        let node = start_node(context.child("node"), inputs, crate::idle::start_services)?;
+        let node = start_node(context.child("node"), inputs, start_services)?;
         let api_listener = tokio::net::TcpListener::from_std(api_listener).map_err(|cause| {
             let address = config.api_listen_address;
             NodeError::Listen { address, cause }
         })?;
+        let api = serve_api(
+            api_listener,
+            *network.genesis.get_id(),
+            Arc::new(node.services),
+        );
         select! {
             error = node.task.wait_for_failure() => Err(error),
             _ = network_task => Err(NodeError::TaskStopped { task: "network" }),
-            _ = async { loop { api_listener.accept().await.ok(); } } => Err(NodeError::TaskStopped { task: "api" }),
+            _ = api => Err(NodeError::TaskStopped { task: "api" }),
         }
     })
 }

@@ -1,0 +1,180 @@
+//! The verified reports that a zone or the root has not finalized yet.
+
+use super::message::{Cursor, Report, count_batches};
+use crate::{Backlog, EntrySource, Parent};
+use commonware_utils::sync::Mutex;
+use futures::future::{BoxFuture, FutureExt, ready};
+use shardnote_ledger::{BlockBuilder, ChainState, EARLY_SEAL_TRANSFER_COUNT, LedgerError};
+use shardnote_protocol::{
+    block::{Block, MAX_BLOCK_REPORT_COUNT},
+    chain::ChainId,
+    encoding::get_encoded_size,
+};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+use tokio::sync::Notify;
+
+const MAX_CHILD_BYTE_COUNT: usize = 8 << 20;
+pub(super) const MAX_CHILD_REPORT_COUNT: usize = 1024;
+
+/// The [`EntrySource`] of a zone or the root.
+pub(super) struct ReportBuffer {
+    children: Mutex<BTreeMap<ChainId, ChildReports>>,
+    change_signal: Notify,
+}
+
+/// Reports that continue the finalized position without a gap. Only the last may lack batches.
+#[derive(Default)]
+struct ChildReports {
+    /// The position after `reports`.
+    cursor: Cursor,
+    reports: VecDeque<Arc<Report>>,
+    byte_count: usize,
+}
+
+impl ChildReports {
+    fn has_capacity(&self) -> bool {
+        self.byte_count < MAX_CHILD_BYTE_COUNT && self.reports.len() < MAX_CHILD_REPORT_COUNT
+    }
+
+    fn list_after(&self, height: u64) -> impl Iterator<Item = &Arc<Report>> {
+        let reports = &self.reports;
+        reports.range(reports.partition_point(|report| report.proof.header.height <= height)..)
+    }
+}
+
+impl ReportBuffer {
+    /// Starts at the positions that `state` has recorded.
+    pub fn new(state: &ChainState) -> Self {
+        let buffer = Self {
+            children: Mutex::default(),
+            change_signal: Notify::new(),
+        };
+        buffer.remove_finalized(state);
+        buffer
+    }
+
+    /// Returns the position from which `child` must continue, or `None` while its buffer is full.
+    pub fn get_open_cursor(&self, child: ChainId) -> Option<Cursor> {
+        let children = self.children.lock();
+        let buffer = children.get(&child)?;
+        buffer.has_capacity().then_some(buffer.cursor)
+    }
+
+    /// Appends a verified report if it continues its chain's buffer, and tells whether it did.
+    pub fn append_report(&self, report: Arc<Report>) -> bool {
+        let header = &report.proof.header;
+        let mut children = self.children.lock();
+        let Some(buffer) = children.get_mut(&header.chain) else {
+            return false;
+        };
+        if !buffer.has_capacity() || !buffer.cursor.is_continued_by(header) {
+            return false;
+        }
+        let is_status = |last: &mut Arc<Report>| count_batches(&last.proof.header) == 0;
+        if let Some(superseded) = buffer.reports.pop_back_if(is_status) {
+            buffer.byte_count -= get_encoded_size(&superseded);
+        }
+        buffer.cursor = Cursor::from_header(header);
+        buffer.byte_count += get_encoded_size(&report);
+        buffer.reports.push_back(report);
+        self.change_signal.notify_waiters();
+        true
+    }
+
+    fn remove_finalized(&self, state: &ChainState) {
+        let mut children = self.children.lock();
+        for progress in state.get_children() {
+            let buffer = children.entry(progress.chain).or_default();
+            let is_final = |first: &mut Arc<Report>| first.proof.header.height <= progress.height;
+            while let Some(report) = buffer.reports.pop_front_if(is_final) {
+                buffer.byte_count -= get_encoded_size(&report);
+            }
+            if progress.height > buffer.cursor.height {
+                buffer.cursor = Cursor {
+                    height: progress.height,
+                    batch_count: progress.batch_count,
+                };
+            }
+        }
+    }
+
+    /// Returns the reports for a block on top of `state`. Children alternate, so that the backlog
+    /// of one does not delay the others.
+    fn select_reports(&self, state: &ChainState) -> Vec<Arc<Report>> {
+        let children = self.children.lock();
+        let mut iterators: VecDeque<_> = (state.get_children().iter())
+            .map(|progress| children[&progress.chain].list_after(progress.height))
+            .collect();
+        iterators.rotate_left(state.header.height as usize % iterators.len());
+        let mut reports = Vec::new();
+        while reports.len() < MAX_BLOCK_REPORT_COUNT
+            && let Some(mut iterator) = iterators.pop_front()
+        {
+            if let Some(report) = iterator.next() {
+                reports.push(report.clone());
+                iterators.push_back(iterator);
+            }
+        }
+        reports
+    }
+}
+
+impl EntrySource for ReportBuffer {
+    fn get_change_signal(&self) -> &Notify {
+        &self.change_signal
+    }
+
+    /// Batches make the root propose only if they allow an early seal (rule SEAL-1).
+    fn get_backlog(&self, parent: &Parent) -> Backlog {
+        let reports = self.select_reports(&parent.state);
+        let mut headers = reports.iter().map(|report| &report.proof.header);
+        let needs_block = if parent.state.header.chain == ChainId::Root {
+            let summaries = headers.filter_map(|header| header.get_zone_summary());
+            let transfer_counts = (summaries.flat_map(|summary| &summary.batches))
+                .map(|batch| u64::from(batch.contents.transfer_count));
+            transfer_counts.sum::<u64>() >= EARLY_SEAL_TRANSFER_COUNT
+        } else {
+            headers.any(|header| count_batches(header) > 0)
+        };
+        match (needs_block, reports.is_empty()) {
+            (true, _) => Backlog::Entries,
+            (false, false) => Backlog::Status,
+            (false, true) => Backlog::Empty,
+        }
+    }
+
+    fn fill_block(&self, parent: &Parent, builder: &mut BlockBuilder<'_>) {
+        let mut blocked_children = Vec::new();
+        for report in self.select_reports(&parent.state) {
+            let child = report.proof.header.chain;
+            if blocked_children.contains(&child) {
+                continue;
+            }
+            let result = match child {
+                ChainId::Shard(_) => builder.add_shard_report(&report),
+                _ => builder.add_zone_report(&Arc::new(report.proof.clone())),
+            };
+            let Err(error) = result else { continue };
+            blocked_children.push(child);
+            // The order error means that a newer block than `parent` is already final.
+            if !matches!(
+                error,
+                LedgerError::BlockFull { .. } | LedgerError::BatchOutOfOrder { .. }
+            ) {
+                tracing::error!(%child, %error, "a certified report breaks a rule");
+            }
+        }
+    }
+
+    /// The ledger checks every rule of a zone or root block.
+    fn verify_block(&self, _block: Arc<Block>) -> BoxFuture<'_, bool> {
+        ready(true).boxed()
+    }
+
+    fn observe_finalized(&self, _block: &Block, state: &ChainState) {
+        self.remove_finalized(state);
+    }
+}

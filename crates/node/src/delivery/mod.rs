@@ -1,0 +1,134 @@
+//! Carries finalized blocks between the tiers: reports upward and root headers downward.
+//!
+//! Nothing here is stored. Senders read their finalized chain, and a receiver's position is part of
+//! its replicated state, so any node can restart at any time.
+//!
+//! Node `i` of a committee serves nodes `i` to `i + 3` of an adjacent one. Each receiver therefore
+//! has 4 senders, of which at least one is correct.
+//!
+//! - **A child finalizes a block.** Each of its nodes pushes the report to its subscribers and
+//!   announces the height to its other recipients.
+//! - **An announced report does not arrive in time.** The receiver pulls it from the announcer.
+//! - **A sender delivers a new report.** The receiver subscribes to it, and unsubscribes from the
+//!   previous one when that next pushes a duplicate.
+//! - **The root finalizes a block.** Its nodes push the header to all their recipients in every
+//!   zone, which relay it to the shards without waiting for a zone block.
+
+mod buffer;
+mod message;
+mod reporter;
+mod router;
+mod seals;
+mod subscription;
+
+pub(crate) use seals::NewestSeal;
+
+use crate::{
+    Channel, EntrySource, FinalizedChain, PeerId, metrics::DeliveryMetrics, runtime::Runtime,
+    watch::Watch,
+};
+use buffer::ReportBuffer;
+use message::list_recipients;
+use reporter::{Demand, Reporter};
+use router::Router;
+use shardnote_protocol::{chain::ChainId, genesis::Genesis};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use subscription::Subscription;
+
+#[derive(Clone, Copy, Debug)]
+struct DeliveryTimeouts {
+    /// How long a receiver waits for a push before it pulls, for each rank of the announcer.
+    pull_step: Duration,
+    /// The timeout of one pull.
+    request: Duration,
+    /// How often a sender repeats its newest height or root header while there is no newer one.
+    resend: Duration,
+    /// How long the sender of an invalid message is ignored.
+    ban: Duration,
+}
+
+impl DeliveryTimeouts {
+    fn new(epoch_ms: u64) -> Self {
+        let epoch = Duration::from_millis(epoch_ms);
+        Self {
+            pull_step: epoch / 25,
+            request: epoch / 5,
+            resend: epoch * 3 / 4,
+            ban: epoch * 5,
+        }
+    }
+
+    /// Ranks have different delays, so that a missed push usually causes one pull, not three.
+    fn get_pull_delay(&self, rank: u8) -> Duration {
+        self.pull_step * rank.max(1).into()
+    }
+}
+
+/// Starts delivery for one node. Returns the newest root header, which a shard mints, and the
+/// source of child reports, from which a zone or the root builds blocks.
+pub(crate) fn start_delivery(
+    context: impl Runtime,
+    genesis: &Arc<Genesis>,
+    local_peer: PeerId,
+    chain: &FinalizedChain,
+    Channel { sender, receiver }: Channel,
+) -> (Arc<NewestSeal>, Arc<dyn EntrySource>) {
+    let timeouts = DeliveryTimeouts::new(genesis.timing.epoch_ms);
+    let children: Vec<_> = genesis.list_children(local_peer.chain).collect();
+    let list_served_peers = |chain| list_recipients(local_peer.index, chain);
+
+    let mut demands = BTreeMap::new();
+    let parent = genesis.get_parent(local_peer.chain);
+    for recipient in parent.into_iter().flat_map(list_served_peers) {
+        let demand = Arc::new(Watch::new(Demand {
+            is_subscribed: recipient.index == local_peer.index,
+            request: None,
+        }));
+        demands.insert(recipient, demand.clone());
+        let reporter = Reporter {
+            chain: chain.clone(),
+            sender: sender.clone(),
+            recipient,
+            demand,
+            timeouts,
+        };
+        (context.child("reporter")).spawn(|context| reporter.run(context));
+    }
+
+    let seal = Arc::new(NewestSeal::default());
+    if local_peer.chain == ChainId::Root {
+        let (seal, chain) = (seal.clone(), chain.clone());
+        (context.child("seal_follower")).spawn(|_| async move { seal.follow_chain(chain).await });
+    }
+    if !children.is_empty() {
+        let (seal, sender) = (seal.clone(), sender.clone());
+        let recipients = children
+            .iter()
+            .copied()
+            .flat_map(list_served_peers)
+            .collect();
+        context
+            .child("seal_relay")
+            .spawn(move |context| async move {
+                (seal.relay_seals(context, sender, recipients, timeouts.resend)).await;
+            });
+    }
+
+    let buffer = Arc::new(ReportBuffer::new(&chain.get_head().state));
+    let create_subscription = |child| (child, Subscription::new(local_peer.index, timeouts));
+    let router = Router {
+        genesis: genesis.clone(),
+        local_peer,
+        chain: chain.clone(),
+        sender,
+        timeouts,
+        metrics: DeliveryMetrics::register(&context),
+        seal: seal.clone(),
+        buffer: buffer.clone(),
+        demands,
+        subscriptions: children.into_iter().map(create_subscription).collect(),
+        ban_deadlines: BTreeMap::new(),
+    };
+    (context.child("router")).spawn(|context| router.run(context, receiver));
+    (seal, buffer)
+}

@@ -1,0 +1,218 @@
+//! Receives the messages of adjacent chains, verifies them and sends the pulls that are due.
+
+use super::{
+    DeliveryTimeouts, NewestSeal,
+    buffer::ReportBuffer,
+    message::{
+        Cursor, MAX_MESSAGE_REPORT_COUNT, MAX_REPORT_SIZE, Message, Report, TARGET_MESSAGE_SIZE,
+        get_rank,
+    },
+    reporter::Demand,
+    subscription::{Outcome, Subscription},
+};
+use crate::{
+    FinalizedChain, PeerId, Phase,
+    metrics::DeliveryMetrics,
+    runtime::{Runtime, run_blocking},
+    transport::{ChannelReceiver, ChannelSender},
+    watch::Watch,
+};
+use commonware_macros::select;
+use shardnote_protocol::{
+    certificate::{CertificateError, HeaderProof},
+    chain::ChainId,
+    encoding::{DecodeError, decode, get_encoded_size},
+    genesis::Genesis,
+};
+use std::{collections::BTreeMap, sync::Arc, time::SystemTime};
+
+/// Something that no correct node sends.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub(super) enum InvalidMessage {
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+    #[error(transparent)]
+    Certificate(#[from] CertificateError),
+    #[error("a message, a report or a header proof exceeds its size limit")]
+    Oversized,
+    #[error("REPORT-3: the outputs are not those of the block at height={height}")]
+    OutputsMismatch { height: u64 },
+    #[error("the sender has no link on which it may send this kind of message")]
+    WrongLink,
+}
+
+pub(super) struct Router {
+    pub genesis: Arc<Genesis>,
+    pub local_peer: PeerId,
+    pub chain: FinalizedChain,
+    pub sender: ChannelSender,
+    pub timeouts: DeliveryTimeouts,
+    pub metrics: DeliveryMetrics,
+    pub seal: Arc<NewestSeal>,
+    pub buffer: Arc<ReportBuffer>,
+    /// By parent node.
+    pub demands: BTreeMap<PeerId, Arc<Watch<Demand>>>,
+    /// By child chain.
+    pub subscriptions: BTreeMap<ChainId, Subscription>,
+    /// When each sender of an invalid message is heard again.
+    pub ban_deadlines: BTreeMap<PeerId, SystemTime>,
+}
+
+impl Router {
+    pub async fn run(mut self, context: impl Runtime, mut receiver: ChannelReceiver) {
+        loop {
+            self.send_due_requests(context.current());
+            let deadlines = self.subscriptions.values().map(Subscription::get_deadline);
+            let timer = deadlines
+                .flatten()
+                .min()
+                .map(|time| context.sleep_until(time));
+            let wait_for_timer = async {
+                match timer {
+                    Some(timer) => timer.await,
+                    None => std::future::pending().await,
+                }
+            };
+            let (peer, bytes) = select! {
+                received = receiver.receive() => match received {
+                    Some(received) => received,
+                    None => return,
+                },
+                _ = wait_for_timer => continue,
+            };
+            if self.ban_deadlines.get(&peer) > Some(&context.current()) {
+                continue;
+            }
+            if let Err(error) = self.handle_message(&context, peer, &bytes).await {
+                tracing::warn!(%peer, %error, "ignoring a peer that sent an invalid delivery message");
+                self.metrics.invalid_messages.inc();
+                (self.ban_deadlines).insert(peer, context.current() + self.timeouts.ban);
+            }
+        }
+    }
+
+    async fn handle_message(
+        &mut self,
+        context: &impl Runtime,
+        peer: PeerId,
+        bytes: &[u8],
+    ) -> Result<(), InvalidMessage> {
+        if bytes.len() > 2 * TARGET_MESSAGE_SIZE + MAX_REPORT_SIZE {
+            return Err(InvalidMessage::Oversized);
+        }
+        let get_demand = || self.demands.get(&peer).ok_or(InvalidMessage::WrongLink);
+        match decode(bytes)? {
+            Message::Reports {
+                head_height,
+                reports,
+            } => (self.handle_reports(context, peer, head_height, reports)).await?,
+            Message::Request(cursor) => {
+                get_demand()?.update(|demand| demand.request = Some(cursor))
+            }
+            Message::Subscription(is_subscribed) => {
+                get_demand()?.update(|demand| demand.is_subscribed = is_subscribed);
+            }
+            Message::Seal(proof) => self.handle_seal(peer, proof)?,
+        }
+        Ok(())
+    }
+
+    fn handle_seal(&self, peer: PeerId, proof: Arc<HeaderProof>) -> Result<(), InvalidMessage> {
+        if self.genesis.get_parent(self.local_peer.chain) != Some(peer.chain) {
+            return Err(InvalidMessage::WrongLink);
+        }
+        // A head has its own certificate. Padding with descendants could overfill a shard block.
+        if !proof.descendants.is_empty() {
+            return Err(InvalidMessage::Oversized);
+        }
+        if proof.header.height > self.seal.get_epoch() {
+            proof.verify(&self.genesis, ChainId::Root)?;
+            self.seal.replace_seal(proof);
+        }
+        Ok(())
+    }
+
+    async fn handle_reports(
+        &mut self,
+        context: &impl Runtime,
+        peer: PeerId,
+        head_height: u64,
+        reports: Vec<Arc<Report>>,
+    ) -> Result<(), InvalidMessage> {
+        let (Some(subscription), Some(rank)) = (
+            self.subscriptions.get_mut(&peer.chain),
+            get_rank(peer.index, self.local_peer.index),
+        ) else {
+            return Err(InvalidMessage::WrongLink);
+        };
+        let received_count = reports.len();
+        let mut outcome = Outcome::Announced;
+        if received_count > 0 {
+            let (genesis, buffer) = (self.genesis.clone(), self.buffer.clone());
+            let append = move || append_reports(&genesis, &buffer, peer.chain, reports);
+            let new_count = run_blocking(context, append).await?;
+            self.metrics.received_reports.inc_by(received_count as u64);
+            self.metrics.new_reports.inc_by(new_count);
+            outcome = match new_count {
+                0 => Outcome::Unused,
+                _ => Outcome::Advanced,
+            };
+        }
+        if let Some(message) = subscription.update_provider(peer.index, outcome) {
+            message.send(&self.sender, &[peer]);
+        }
+        subscription.record_claim((peer.index, rank), head_height, outcome, context.current());
+        Ok(())
+    }
+
+    fn send_due_requests(&mut self, now: SystemTime) {
+        // The reports that a lagging node lacks are already in blocks that it will download.
+        let is_current = self.chain.get_phase() != Phase::CatchingUp;
+        for (&chain, subscription) in &mut self.subscriptions {
+            let cursor: Option<Cursor> = self.buffer.get_open_cursor(chain).filter(|_| is_current);
+            for index in subscription.take_due_senders(cursor, now) {
+                let message = Message::Request(cursor.expect("no sender is due without a cursor"));
+                message.send(&self.sender, &[PeerId { chain, index }]);
+                self.metrics.requests.inc();
+            }
+        }
+    }
+}
+
+/// Verifies and buffers the reports that continue the buffer of `child`. Returns their number.
+pub(super) fn append_reports(
+    genesis: &Genesis,
+    buffer: &ReportBuffer,
+    child: ChainId,
+    reports: Vec<Arc<Report>>,
+) -> Result<u64, InvalidMessage> {
+    if reports.len() > MAX_MESSAGE_REPORT_COUNT {
+        return Err(InvalidMessage::Oversized);
+    }
+    let mut new_count = 0;
+    for report in reports {
+        let cursor = buffer.get_open_cursor(child);
+        if cursor.is_some_and(|cursor| cursor.is_continued_by(&report.proof.header)) {
+            verify_report(genesis, child, &report)?;
+            new_count += u64::from(buffer.append_report(report));
+        }
+    }
+    Ok(new_count)
+}
+
+/// Rules CERT-1 to CERT-4 and REPORT-3.
+fn verify_report(genesis: &Genesis, child: ChainId, report: &Report) -> Result<(), InvalidMessage> {
+    if get_encoded_size(report) > MAX_REPORT_SIZE {
+        return Err(InvalidMessage::Oversized);
+    }
+    let header = report.proof.verify(genesis, child)?;
+    let has_expected_outputs = match header.get_batch_header() {
+        Some(batch) => batch.contents.matches(&report.outputs),
+        None => report.outputs.is_empty(),
+    };
+    if !has_expected_outputs {
+        let height = header.height;
+        return Err(InvalidMessage::OutputsMismatch { height });
+    }
+    Ok(())
+}

@@ -1,0 +1,152 @@
+//! What clients can do with a running node, independent of the transport.
+
+use crate::{
+    EntrySource, FinalizedChain, Phase, ServiceInputs,
+    delivery::start_delivery,
+    mempool::{Mempool, start_mempool},
+    runtime::Runtime,
+};
+use commonware_runtime::telemetry::metrics::MetricsExt;
+use shardnote_api::{
+    ApiError, NodeHandler, NodeMode, NodeStatus, SubmitError, SubmitErrorCode, SubmitOrigin,
+    SubmitResult,
+};
+use shardnote_proof::KeyError;
+use shardnote_protocol::{
+    block::Block, certificate::Segment, chain::ChainId, transaction::Transaction,
+};
+use std::sync::Arc;
+
+const MAX_SEGMENT_BLOCK_COUNT: usize = 256;
+const MAX_SEGMENT_BYTE_COUNT: usize = 4 << 20;
+
+/// The client interface of a node. Its operations are those of [`NodeHandler`].
+pub struct NodeHandle {
+    chain: FinalizedChain,
+    /// Only a shard node has one.
+    mempool: Option<Arc<Mempool>>,
+    encode_metrics: Box<dyn Fn(&NodeStatus) -> String + Send + Sync>,
+}
+
+/// Starts the delivery between chains and, on a shard, the mempool. Pass it to
+/// [`start_node`](crate::start_node).
+pub fn start_services<E: Runtime>(
+    context: E,
+    inputs: ServiceInputs,
+) -> Result<(Arc<dyn EntrySource>, NodeHandle), KeyError> {
+    let ServiceInputs {
+        genesis,
+        local_peer,
+        chain,
+        worker_count,
+        gossip,
+        delivery,
+    } = inputs;
+    let (seal, mut source) = start_delivery(
+        context.child("delivery"),
+        &genesis,
+        local_peer,
+        &chain,
+        delivery,
+    );
+    let mut mempool = None;
+    if let ChainId::Shard(_) = local_peer.chain {
+        let context = context.child("mempool");
+        let started = start_mempool(context, &genesis, &chain, seal, gossip, worker_count)?;
+        (mempool, source) = (Some(started.0), started.1);
+    }
+    let height = context.gauge("height", "The height of the newest finalized block");
+    let is_voting = context.gauge("is_voting", "1 once the node has caught up and signs votes");
+    let encode_metrics = Box::new(move |status: &NodeStatus| {
+        height.set(status.height as i64);
+        is_voting.set((status.mode == NodeMode::Voting).into());
+        context.encode()
+    });
+    let handle = NodeHandle {
+        chain,
+        mempool,
+        encode_metrics,
+    };
+    Ok((source, handle))
+}
+
+impl NodeHandle {
+    /// Returns all metrics of the runtime in the OpenMetrics text format.
+    pub fn encode_metrics(&self) -> String {
+        self.mempool
+            .iter()
+            .for_each(|mempool| mempool.update_gauges());
+        (self.encode_metrics)(&self.get_status())
+    }
+
+    /// Fails with the reason while the node must not answer clients.
+    pub fn check_readiness(&self) -> Result<(), String> {
+        if self.chain.is_caught_up() {
+            return Ok(());
+        }
+        let phase = self.chain.get_phase();
+        Err(format!("the node does not answer in phase={phase:?}"))
+    }
+}
+
+impl NodeHandler for NodeHandle {
+    async fn submit_transactions(
+        &self,
+        origin: SubmitOrigin,
+        transactions: Vec<Transaction>,
+    ) -> Vec<SubmitResult> {
+        let error = match (&self.mempool, self.check_readiness()) {
+            (Some(mempool), Ok(())) => {
+                return mempool.submit_transactions(origin, transactions).await;
+            }
+            (Some(_), Err(reason)) => SubmitError::new(SubmitErrorCode::Unavailable, reason),
+            (None, _) => {
+                let chain = self.get_status().chain;
+                let detail =
+                    format!("TX-6: chain={chain} is not a shard and takes no transactions");
+                SubmitError::new(SubmitErrorCode::Invalid, detail)
+            }
+        };
+        vec![Err(error); transactions.len()]
+    }
+
+    fn get_status(&self) -> NodeStatus {
+        let head = self.chain.get_head();
+        let header = &head.state.header;
+        let (view, leader_index) = self.chain.get_view();
+        NodeStatus {
+            chain: header.chain,
+            height: header.height,
+            timestamp_ms: header.context.timestamp_ms,
+            view,
+            leader_index,
+            mode: match self.chain.get_phase() {
+                Phase::Voting => NodeMode::Voting,
+                Phase::CatchingUp | Phase::Rejoining => NodeMode::CatchingUp,
+                Phase::DiskFull => NodeMode::DiskFull,
+            },
+        }
+    }
+
+    /// Also returns if the node is not ready, so that the read fails and the client moves on.
+    async fn wait_for_height(&self, height: u64) {
+        if self.chain.is_caught_up() {
+            self.chain.wait_for_height(height).await;
+        }
+    }
+
+    fn read_segment(&self, start_height: u64) -> Result<Segment<Block>, ApiError> {
+        let fail = |detail| ApiError::Unreachable { detail };
+        self.check_readiness().map_err(fail)?;
+        (self.chain)
+            .read_segment(
+                start_height,
+                MAX_SEGMENT_BLOCK_COUNT,
+                MAX_SEGMENT_BYTE_COUNT,
+            )
+            .map_err(|error| fail(error.to_string()))?
+            .ok_or_else(|| ApiError::NotFound {
+                detail: format!("this node does not hold the block at height={start_height}"),
+            })
+    }
+}

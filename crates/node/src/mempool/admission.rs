@@ -1,0 +1,293 @@
+//! The checks between a submission and the pool, from the cheapest to the proof.
+
+use super::{
+    Mempool,
+    gossip::RelayState,
+    pool::{Entry, MAX_POOL_SIZE, Pool, PoolRefusal},
+    queue::{QueueRefusal, Source},
+};
+use crate::{
+    Head,
+    runtime::{Runtime, run_blocking},
+};
+use commonware_macros::select;
+use shardnote_api::{SubmitError, SubmitErrorCode, SubmitResult};
+use shardnote_ledger::{LedgerError, check_transaction, read_account};
+use shardnote_protocol::transaction::{Transaction, TransactionId};
+use std::{sync::Arc, time::SystemTime};
+use tokio::sync::oneshot;
+
+/// A batch of this size is efficient, and starts without delay.
+const FULL_BATCH_SIZE: usize = 64;
+/// Clients are refused first, so that the pool can still take what other nodes have acknowledged.
+const MAX_POOL_SIZE_FOR_CLIENTS: usize = MAX_POOL_SIZE / 2;
+/// How far a debit's nonce may be ahead of its account's.
+const MAX_NONCE_LEAD: u64 = 1024;
+/// Gossip whose anchor is at most this many blocks ahead waits for that block.
+const MAX_DEFERRED_HEIGHT_LEAD: u64 = 64;
+const MAX_DEFERRED_COUNT: usize = 2048;
+
+/// A transaction that has not been admitted yet.
+pub(super) struct Candidate {
+    pub id: TransactionId,
+    pub transaction: Arc<Transaction>,
+    /// `None` for gossip.
+    pub client: Option<Client>,
+}
+
+pub(super) struct Client {
+    /// Whether another node got the same transaction and is expected to gossip it.
+    pub is_backup: bool,
+    pub reply: oneshot::Sender<SubmitResult>,
+}
+
+impl Candidate {
+    fn send_result(self, result: SubmitResult) {
+        if let Some(client) = self.client {
+            // The client may have disconnected.
+            let _ = client.reply.send(result);
+        }
+    }
+}
+
+impl Mempool {
+    /// Queues each candidate that passes the checks that need no disk, and answers the others.
+    pub(super) fn enqueue_candidates(&self, source: Source, candidates: Vec<Candidate>) {
+        let now_ms = (self.get_time_ms)();
+        let candidates: Vec<_> = (candidates.into_iter())
+            .filter_map(|candidate| match self.check_in_memory(&candidate, now_ms) {
+                Some(result) => {
+                    candidate.send_result(result);
+                    None
+                }
+                None => Some(candidate),
+            })
+            .collect();
+        if candidates.is_empty() {
+            return;
+        }
+        self.queue.update(|queue| {
+            for candidate in candidates {
+                match queue.check_vacancy(source, now_ms) {
+                    Ok(()) => queue.push_item(source, candidate),
+                    Err(refusal) => candidate.send_result(Err(refusal.into())),
+                }
+            }
+        });
+    }
+
+    /// Verifies batches. A batch that is not full starts one `batch_interval` after the previous
+    /// one, so an idle node adds no delay and a busy one shares the fixed cost of a batch.
+    pub(super) async fn run_worker(self: Arc<Self>, context: impl Runtime) {
+        let wait_for_length = |length| {
+            (self.queue).wait_for(move |queue| (queue.get_length() >= length).then_some(()))
+        };
+        let mut earliest_start = SystemTime::UNIX_EPOCH;
+        loop {
+            wait_for_length(1).await;
+            if context.current() < earliest_start {
+                select! {
+                    _ = wait_for_length(FULL_BATCH_SIZE) => {},
+                    _ = context.sleep_until(earliest_start) => {},
+                }
+            }
+            let batch = self.queue.update(|queue| queue.take_batch());
+            if !batch.is_empty() {
+                earliest_start = context.current() + self.batch_interval;
+                let mempool = self.clone();
+                run_blocking(&context, move || mempool.admit_batch(batch)).await;
+            }
+        }
+    }
+
+    /// Queues the gossip that was waiting for the block at `height`.
+    pub(super) fn release_deferred(&self, height: u64) {
+        let is_due = |(_, candidate): &mut (Source, Candidate)| {
+            candidate.transaction.effects.anchor_height <= height
+        };
+        let released: Vec<_> = self.deferred.lock().extract_if(.., is_due).collect();
+        for (source, candidate) in released {
+            self.enqueue_candidates(source, vec![candidate]);
+        }
+    }
+
+    /// Checks every rule but the proof and the signature against `head`. A debit may wait for the
+    /// debits before it.
+    pub(super) fn check_state(
+        &self,
+        head: &Head,
+        transaction: &Transaction,
+    ) -> Result<(), LedgerError> {
+        let timestamp_ms = head.state.header.context.timestamp_ms;
+        let result = check_transaction(&self.genesis, &head.state, head, timestamp_ms, transaction);
+        let (Err(LedgerError::WrongNonce { expected_nonce, .. }), Some(debit)) =
+            (&result, &transaction.effects.debit)
+        else {
+            return result;
+        };
+        if !(*expected_nonce..=expected_nonce + MAX_NONCE_LEAD).contains(&debit.nonce) {
+            return result;
+        }
+        let (amount, balance) = (debit.amount, read_account(head, &debit.account)?.balance);
+        if amount > balance {
+            return Err(LedgerError::InsufficientBalance { amount, balance });
+        }
+        Ok(())
+    }
+
+    /// Returns the result if the transaction is malformed, known or in conflict with the pool.
+    fn check_in_memory(&self, candidate: &Candidate, now_ms: u64) -> Option<SubmitResult> {
+        if let Err(error) = candidate.transaction.check_structure(&self.genesis) {
+            return Some(Err(convert_ledger_error(error.into())));
+        }
+        let mut pool = self.pool.lock();
+        if acknowledge_known(&mut pool, candidate, now_ms) {
+            return Some(Ok(()));
+        }
+        let limit = match candidate.client {
+            Some(_) => MAX_POOL_SIZE_FOR_CLIENTS,
+            None => MAX_POOL_SIZE,
+        };
+        let refusal = pool.check_vacancy(&candidate.transaction, limit).err()?;
+        Some(Err(refusal.into()))
+    }
+
+    /// Runs on a thread that may block.
+    fn admit_batch(&self, batch: Vec<(Source, Candidate)>) {
+        let batch = self.remove_inadmissible(batch);
+        let transactions: Vec<_> = (batch.iter().map(|(_, item)| &*item.transaction)).collect();
+        let verdicts = self.verifier.verify_transactions(&transactions).results;
+
+        let now_ms = (self.get_time_ms)();
+        self.queue.update(|queue| {
+            for ((source, _), verdict) in batch.iter().zip(&verdicts) {
+                for dropped in queue.record_verdict(*source, verdict.is_ok(), now_ms) {
+                    dropped.send_result(Err(QueueRefusal::BudgetExceeded.into()));
+                }
+            }
+        });
+        let mut relayed = Vec::new();
+        let results: Vec<_> = (batch.iter().zip(verdicts))
+            .map(|((_, candidate), verdict)| {
+                verdict.map_err(|error| SubmitError::new(SubmitErrorCode::Invalid, error))?;
+                self.insert_verified(candidate, now_ms, &mut relayed)
+            })
+            .collect();
+        // Gossip precedes the acknowledgement, so that an acknowledged transaction outlives this node.
+        self.gossip_transactions(&relayed);
+        if results.iter().any(Result::is_ok) {
+            self.change_signal.notify_waiters();
+        }
+        for ((_, candidate), result) in batch.into_iter().zip(results) {
+            candidate.send_result(result);
+        }
+    }
+
+    /// Answers or defers the candidates that need no verification, and returns the others.
+    fn remove_inadmissible(&self, batch: Vec<(Source, Candidate)>) -> Vec<(Source, Candidate)> {
+        let (head, now_ms) = (self.chain.get_head(), (self.get_time_ms)());
+        let mut admissible = Vec::with_capacity(batch.len());
+        for (source, candidate) in batch {
+            if let Some(result) = self.check_in_memory(&candidate, now_ms) {
+                candidate.send_result(result);
+                continue;
+            }
+            match self.check_state(&head, &candidate.transaction) {
+                Ok(()) => admissible.push((source, candidate)),
+                Err(LedgerError::FutureAnchor {
+                    anchor_height,
+                    height,
+                }) if candidate.client.is_none() => {
+                    let mut deferred = self.deferred.lock();
+                    if anchor_height - height <= MAX_DEFERRED_HEIGHT_LEAD
+                        && deferred.len() < MAX_DEFERRED_COUNT
+                    {
+                        deferred.push((source, candidate));
+                    }
+                }
+                Err(error) => candidate.send_result(Err(convert_ledger_error(error))),
+            }
+        }
+        admissible
+    }
+
+    /// Adds the transaction to the pool, and to `relayed` if this node must gossip it now.
+    fn insert_verified(
+        &self,
+        candidate: &Candidate,
+        now_ms: u64,
+        relayed: &mut Vec<Arc<Transaction>>,
+    ) -> SubmitResult {
+        let mut pool = self.pool.lock();
+        if acknowledge_known(&mut pool, candidate, now_ms) {
+            return Ok(());
+        }
+        // The nonce is read under the lock, so that the pool sees every later debit of the account.
+        let next_nonce = match &candidate.transaction.effects.debit {
+            Some(debit) => {
+                read_account(&*self.chain.get_head(), &debit.account)
+                    .map_err(|error| convert_ledger_error(error.into()))?
+                    .nonce
+            }
+            None => 0,
+        };
+        let is_backup = candidate.client.as_ref().map(|client| client.is_backup);
+        let entry = Entry {
+            id: candidate.id,
+            transaction: candidate.transaction.clone(),
+            relay: RelayState {
+                is_gossiped: is_backup != Some(true),
+                timer_start_ms: is_backup.map(|_| now_ms),
+            },
+        };
+        pool.insert_entry(entry, next_nonce)?;
+        relayed.extend((is_backup == Some(false)).then(|| candidate.transaction.clone()));
+        Ok(())
+    }
+}
+
+/// Tells whether the transaction is pooled or recently finalized, and notes who has sent it.
+fn acknowledge_known(pool: &mut Pool, candidate: &Candidate, now_ms: u64) -> bool {
+    let Some(relay) = pool.get_relay_state_mut(&candidate.id) else {
+        return pool.is_finalized(&candidate.id);
+    };
+    match candidate.client {
+        Some(_) => relay.timer_start_ms = relay.timer_start_ms.or(Some(now_ms)),
+        None => relay.is_gossiped = true,
+    }
+    true
+}
+
+fn convert_ledger_error(error: LedgerError) -> SubmitError {
+    let code = match error {
+        LedgerError::Read(_) => SubmitErrorCode::Unavailable,
+        LedgerError::FutureAnchor { .. } => SubmitErrorCode::UnknownAnchor,
+        LedgerError::ExpiredAnchor { .. } => SubmitErrorCode::Expired,
+        LedgerError::SpentNullifier { .. } => SubmitErrorCode::Conflict,
+        LedgerError::WrongNonce {
+            nonce,
+            expected_nonce,
+        } => match nonce < expected_nonce {
+            true => SubmitErrorCode::Conflict,
+            false => SubmitErrorCode::Overloaded,
+        },
+        _ => SubmitErrorCode::Invalid,
+    };
+    SubmitError::new(code, error)
+}
+
+impl From<QueueRefusal> for SubmitError {
+    fn from(refusal: QueueRefusal) -> Self {
+        Self::new(SubmitErrorCode::Overloaded, refusal)
+    }
+}
+
+impl From<PoolRefusal> for SubmitError {
+    fn from(refusal: PoolRefusal) -> Self {
+        let code = match refusal {
+            PoolRefusal::Full { .. } => SubmitErrorCode::Overloaded,
+            PoolRefusal::Conflict => SubmitErrorCode::Conflict,
+        };
+        Self::new(code, refusal)
+    }
+}

@@ -1,0 +1,99 @@
+//! Spreads admitted transactions to the committee. A message is a list of transactions.
+//!
+//! Only a node that got a transaction from a client sends it, so each member usually gets one copy.
+
+use super::{
+    Mempool,
+    admission::Candidate,
+    queue::{MAX_BATCH_SIZE, Source},
+};
+use crate::{ChannelReceiver, runtime::Runtime};
+use shardnote_protocol::{
+    encoding::{decode, encode},
+    transaction::{MAX_TRANSACTION_SIZE, Transaction},
+};
+use std::{sync::Arc, time::Duration};
+
+const MAX_GOSSIP_SIZE: usize = (MAX_BATCH_SIZE + 1) * MAX_TRANSACTION_SIZE;
+/// In a larger pool, transactions wait because the shard is busy, not because gossip was lost.
+const MAX_POOL_SIZE_FOR_REPEATS: usize = 256;
+
+/// When a pooled transaction must be gossiped.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct RelayState {
+    /// Whether this node or a peer has sent it to the committee.
+    pub is_gossiped: bool,
+    /// `None` unless a client has submitted it to this node.
+    pub timer_start_ms: Option<u64>,
+}
+
+impl RelayState {
+    /// Tells whether to gossip now, and if so restarts the timer. A backup waits a tenth of an epoch
+    /// for the other node's gossip. A transaction that is not final after half an epoch is repeated,
+    /// and then every two epochs.
+    pub fn poll_timer(&mut self, now_ms: u64, epoch_ms: u64, allows_repeat: bool) -> bool {
+        let (delay_ms, backoff_ms) = match self.is_gossiped {
+            false => (epoch_ms / 10, 0),
+            true if allows_repeat => (epoch_ms / 2, epoch_ms * 3 / 2),
+            true => return false,
+        };
+        let is_due = (self.timer_start_ms).is_some_and(|start_ms| start_ms + delay_ms <= now_ms);
+        if is_due {
+            (self.is_gossiped, self.timer_start_ms) = (true, Some(now_ms + backoff_ms));
+        }
+        is_due
+    }
+}
+
+impl Mempool {
+    pub(super) fn gossip_transactions(&self, transactions: &[Arc<Transaction>]) {
+        for chunk in transactions.chunks(MAX_BATCH_SIZE) {
+            self.sender.send(&self.committee, encode(chunk).into());
+            (self.metrics.gossiped_transactions).inc_by(chunk.len() as u64);
+        }
+    }
+
+    pub(super) async fn receive_gossip(self: Arc<Self>, mut receiver: ChannelReceiver) {
+        while let Some((peer, bytes)) = receiver.receive().await {
+            let source = Source::Peer(peer.index);
+            let now_ms = (self.get_time_ms)();
+            if (self.queue.read(|queue| queue.check_vacancy(source, now_ms))).is_err() {
+                continue;
+            }
+            let transactions = (bytes.len() <= MAX_GOSSIP_SIZE)
+                .then(|| decode::<Vec<Arc<Transaction>>>(&bytes).ok())
+                .flatten();
+            let Some(transactions) = transactions else {
+                tracing::debug!(%peer, "dropped malformed or oversized gossip");
+                (self.queue).update(|queue| queue.record_verdict(source, false, now_ms));
+                continue;
+            };
+            let candidates = transactions.into_iter().map(|transaction| Candidate {
+                id: transaction.effects.compute_id(self.genesis.get_id()),
+                transaction,
+                client: None,
+            });
+            self.enqueue_candidates(source, candidates.collect());
+        }
+    }
+
+    /// Polls the timers of the pooled transactions while there are any.
+    pub(super) async fn relay_transactions(self: Arc<Self>, context: impl Runtime) {
+        let epoch_ms = self.genesis.timing.epoch_ms;
+        loop {
+            let changed = self.change_signal.notified();
+            if self.pool.lock().get_size() == 0 {
+                changed.await;
+                continue;
+            }
+            context.sleep(Duration::from_millis(epoch_ms) / 20).await;
+            let now_ms = (self.get_time_ms)();
+            let due = {
+                let mut pool = self.pool.lock();
+                let allows_repeat = pool.get_size() <= MAX_POOL_SIZE_FOR_REPEATS;
+                pool.select_relays(|relay| relay.poll_timer(now_ms, epoch_ms, allows_repeat))
+            };
+            self.gossip_transactions(&due);
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! The contents of a shard's blocks: pooled transactions and the newest root header.
+
+use super::{Mempool, pool::Pool, queue::MAX_BATCH_SIZE};
+use crate::{
+    Backlog, EntrySource, Parent,
+    delivery::NewestSeal,
+    runtime::{Runtime, run_blocking},
+};
+use futures::{
+    future::{BoxFuture, FutureExt},
+    stream::{self, StreamExt},
+};
+use shardnote_ledger::{BlockBuilder, ChainState, LedgerError};
+use shardnote_protocol::{
+    block::{Block, MAX_BLOCK_TRANSACTION_COUNT},
+    certificate::HeaderProof,
+};
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering},
+};
+use tokio::sync::Notify;
+
+pub(super) struct ShardSource<E> {
+    pub context: E,
+    pub mempool: Arc<Mempool>,
+    pub seal: Arc<NewestSeal>,
+    pub worker_count: usize,
+    pub observed_height: AtomicU64,
+}
+
+impl<E> ShardSource<E> {
+    fn find_mint(&self, parent: &Parent) -> Option<Arc<HeaderProof>> {
+        let (_, summary) = parent.state.header.get_shard_summary()?;
+        self.seal.get_after(summary.minted_epoch)
+    }
+}
+
+impl<E: Runtime> EntrySource for ShardSource<E> {
+    fn get_change_signal(&self) -> &Notify {
+        &self.mempool.change_signal
+    }
+
+    fn get_backlog(&self, parent: &Parent) -> Backlog {
+        let pool = self.mempool.pool.lock();
+        let mut ready = pool.list_ready(&parent.unfinalized_blocks);
+        match self.find_mint(parent).is_some() || ready.next().is_some() {
+            true => Backlog::Entries,
+            false => Backlog::Empty,
+        }
+    }
+
+    fn fill_block(&self, parent: &Parent, builder: &mut BlockBuilder<'_>) {
+        if let Some(Err(error)) = self.find_mint(parent).map(|mint| builder.set_mint(&mint)) {
+            tracing::error!(%error, "a certified root header cannot be minted");
+        }
+        let mempool = &self.mempool;
+        let selected: Vec<_> = (mempool.pool.lock().list_ready(&parent.unfinalized_blocks))
+            .take(MAX_BLOCK_TRANSACTION_COUNT)
+            .map(|entry| (entry.id, entry.transaction.clone()))
+            .collect();
+        for (id, transaction) in selected {
+            match builder.add_transaction(&transaction) {
+                Ok(()) => {}
+                Err(LedgerError::BlockFull { .. } | LedgerError::Read(_)) => break,
+                // The parent may be abandoned, so only the finalized state can evict.
+                Err(_) => {
+                    if (mempool.check_state(&mempool.chain.get_head(), &transaction)).is_err() {
+                        mempool.pool.lock().remove_entry(&id);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Rules TX-4 and TX-5: a voter has verified every proof and signature of the block.
+    fn verify_block(&self, block: Arc<Block>) -> BoxFuture<'_, bool> {
+        let transaction_count = block.body.get_transactions().len();
+        if transaction_count > MAX_BLOCK_TRANSACTION_COUNT {
+            return futures::future::ready(false).boxed();
+        }
+        let verify_chunk = move |start_index: usize| {
+            let (mempool, block) = (self.mempool.clone(), block.clone());
+            run_blocking(&self.context, move || {
+                let transactions = block.body.get_transactions()[start_index..].iter();
+                let chunk: Vec<_> = transactions.take(MAX_BATCH_SIZE).map(Arc::as_ref).collect();
+                let verdicts = mempool.verifier.verify_transactions(&chunk);
+                (mempool.metrics.late_verified_transactions).inc_by(verdicts.miss_count);
+                verdicts.results.iter().all(Result::is_ok)
+            })
+        };
+        stream::iter((0..transaction_count).step_by(MAX_BATCH_SIZE))
+            .map(verify_chunk)
+            .buffered(self.worker_count)
+            .all(futures::future::ready)
+            .boxed()
+    }
+
+    fn observe_finalized(&self, block: &Block, _state: &ChainState) {
+        let (mempool, height) = (&self.mempool, block.header.height);
+        let transactions = block.body.get_transactions();
+        let ids: Vec<_> = (transactions.iter())
+            .map(|transaction| transaction.effects.compute_id(mempool.genesis.get_id()))
+            .collect();
+        let mut pool = mempool.pool.lock();
+        // After a snapshot the pool cannot tell which of its entries the skipped blocks held.
+        if self.observed_height.swap(height, Ordering::Relaxed) + 1 != height {
+            *pool = Pool::new();
+        }
+        for (id, transaction) in ids.into_iter().zip(transactions) {
+            pool.remove_finalized(id, transaction);
+        }
+        let head = mempool.chain.get_head();
+        while let Some(entry) = pool.get_oldest_anchored()
+            && let Err(LedgerError::ExpiredAnchor { .. }) =
+                mempool.check_state(&head, &entry.transaction)
+        {
+            let id = entry.id;
+            pool.remove_entry(&id);
+        }
+        drop(pool);
+        mempool.release_deferred(height);
+    }
+}

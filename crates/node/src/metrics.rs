@@ -1,0 +1,58 @@
+//! The Prometheus metrics of the mempool and of delivery. None depends on a private value.
+
+use commonware_runtime::{
+    Metrics,
+    telemetry::metrics::{Counter, Gauge, MetricsExt},
+};
+
+pub(crate) struct MempoolMetrics {
+    pub pooled_transactions: Gauge,
+    pub queued_transactions: Gauge,
+    pub accepted_submissions: Counter,
+    pub refused_submissions: Counter,
+    pub rejected_submissions: Counter,
+    pub gossiped_transactions: Counter,
+    pub verified_transactions: Counter,
+    pub verified_batches: Counter,
+    pub late_verified_transactions: Counter,
+    pub invalid_transactions: Counter,
+}
+
+pub(crate) struct DeliveryMetrics {
+    pub received_reports: Counter,
+    pub new_reports: Counter,
+    pub requests: Counter,
+    pub invalid_messages: Counter,
+}
+
+impl MempoolMetrics {
+    pub fn register(context: &impl Metrics) -> Self {
+        let counter = |name, help| context.counter(name, help);
+        Self {
+            pooled_transactions: context.gauge("pooled_transactions", "Verified and not final"),
+            queued_transactions: context.gauge("queued_transactions", "Waiting for verification"),
+            accepted_submissions: counter("accepted_submissions", "Acknowledged to a client"),
+            refused_submissions: counter("refused_submissions", "Failed with a retryable error"),
+            rejected_submissions: counter("rejected_submissions", "Failed with a final error"),
+            gossiped_transactions: counter("gossiped_transactions", "Sent to the committee"),
+            verified_transactions: counter("verified_transactions", "Passed to the verifier"),
+            verified_batches: counter("verified_batches", "Calls of the verifier"),
+            late_verified_transactions: counter(
+                "late_verified_transactions",
+                "First seen in a proposed block, and so verified before the vote",
+            ),
+            invalid_transactions: counter("invalid_transactions", "Rejected by the verifier"),
+        }
+    }
+}
+
+impl DeliveryMetrics {
+    pub fn register(context: &impl Metrics) -> Self {
+        Self {
+            received_reports: context.counter("received_reports", "Received from child chains"),
+            new_reports: context.counter("new_reports", "Verified and buffered"),
+            requests: context.counter("requests", "Pulls sent to child chains"),
+            invalid_messages: context.counter("invalid_messages", "Caused a ban of their sender"),
+        }
+    }
+}
