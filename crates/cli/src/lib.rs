@@ -1,11 +1,20 @@
 //! The commands of the `shardnote` binary.
 
+pub mod audit;
+pub mod devnet;
+pub mod files;
 mod logging;
 pub mod output;
+mod servers;
+mod status;
 
-use anyhow::Result;
+use std::{num::NonZeroUsize, time::SystemTime};
+
+use anyhow::{Result, bail};
 use clap::Parser;
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use serde_json::json;
+use tokio::signal::unix::{SignalKind, signal};
 
 use crate::output::Report;
 
@@ -13,6 +22,17 @@ use crate::output::Report;
 #[derive(Parser)]
 #[command(name = "shardnote", version)]
 pub enum Command {
+    /// Run a network on this machine
+    #[command(subcommand)]
+    Devnet(devnet::DevnetCommand),
+    /// Show the progress of every chain
+    Status(status::StatusCommand),
+    /// Re-verify every certificate, proof, nullifier, tree, mask and the supply, without keys
+    Audit(audit::AuditCommand),
+    /// Run a node of a shard, a zone or the root
+    Node(servers::NodeCommand),
+    /// Run a gateway
+    Gateway(servers::GatewayCommand),
     /// Print the completion script of a shell
     Completions { shell: clap_complete::Shell },
 }
@@ -20,7 +40,13 @@ pub enum Command {
 impl Command {
     /// Runs the command.
     pub fn run(self) -> Result<Report> {
+        raise_open_file_limit();
         match self {
+            Self::Devnet(command) => command.run(),
+            Self::Status(command) => command.run(),
+            Self::Audit(command) => command.run(),
+            Self::Node(command) => command.run(),
+            Self::Gateway(command) => command.run(),
             Self::Completions { shell } => generate_completions(shell),
         }
     }
@@ -41,4 +67,36 @@ pub fn block_on<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
     // A cancelled command must not wait for its blocking tasks, such as a proof.
     runtime.shutdown_background();
     result
+}
+
+/// Runs `future` until it ends or SIGINT or SIGTERM arrives, so that its guards are dropped.
+pub async fn cancel_on_signal<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    tokio::select! {
+        result = future => result,
+        _ = interrupt.recv() => bail!("interrupted by SIGINT"),
+        _ = terminate.recv() => bail!("interrupted by SIGTERM"),
+    }
+}
+
+/// Raises the soft limit of open files, often 1,024, as far as the system allows.
+pub fn raise_open_file_limit() {
+    const MAX_OPEN_FILE_COUNT: u64 = 1 << 20;
+    if let Ok((_, hard_limit)) = getrlimit(Resource::RLIMIT_NOFILE) {
+        let soft_limit = hard_limit.min(MAX_OPEN_FILE_COUNT);
+        let _ = setrlimit(Resource::RLIMIT_NOFILE, soft_limit, hard_limit);
+    }
+}
+
+/// Returns the number of cores that this process may use.
+pub fn get_core_count() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZeroUsize::get)
+}
+
+/// Returns the milliseconds since the Unix epoch.
+pub fn get_unix_time_ms() -> u64 {
+    SystemTime::UNIX_EPOCH
+        .elapsed()
+        .map_or(0, |elapsed| elapsed.as_millis() as u64)
 }

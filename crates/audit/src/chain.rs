@@ -1,0 +1,211 @@
+//! The audit of one chain.
+
+use std::collections::BTreeMap;
+
+use rayon::prelude::*;
+use shardnote_ledger::{
+    ChainState, LedgerError, create_checkpoint, create_genesis_block, execute_block,
+    list_checkpoint_entries,
+};
+use shardnote_protocol::{
+    block::{Block, Body},
+    chain::ChainId,
+    header::Header,
+    transaction::Transaction,
+};
+
+use crate::{AuditError, ChainReport, Context, StaleChain, Violation, source::Downloader};
+
+/// The number of proofs that one thread verifies together.
+const PROOF_BATCH_SIZE: usize = 128;
+
+pub(crate) struct ChainAudit<'a> {
+    context: &'a Context<'a>,
+    downloader: Downloader<'a>,
+    pub chain: ChainId,
+    /// The state after the last valid block.
+    pub state: ChainState,
+    /// The greatest height of each other chain that an executed block cites.
+    pub cited_heights: BTreeMap<ChainId, u64>,
+    transaction_count: u64,
+    failure: Option<Failure>,
+}
+
+/// Why a chain is not extended further.
+enum Failure {
+    Invalid(Violation),
+    Stale { cause: String },
+}
+
+impl<'a> ChainAudit<'a> {
+    pub fn new(
+        context: &'a Context<'a>,
+        chain: ChainId,
+        downloader: Downloader<'a>,
+    ) -> Result<Self, AuditError> {
+        let failure = load_checkpoint(context, chain)?.map(Failure::Invalid);
+        let executed = create_genesis_block(context.genesis, chain);
+        context.workspace.save_block(&executed, &[])?;
+        Ok(Self {
+            context,
+            downloader,
+            chain,
+            state: executed.state,
+            cited_heights: BTreeMap::new(),
+            transaction_count: 0,
+            failure,
+        })
+    }
+
+    /// Verifies blocks up to the first one that is at `min_height` or above and not older than
+    /// the audit.
+    pub fn extend_to(&mut self, min_height: u64) -> Result<(), AuditError> {
+        let options = self.context.options;
+        let is_last = |header: &Header| {
+            header.height >= min_height && header.context.timestamp_ms >= options.start_timestamp_ms
+        };
+        while self.failure.is_none() && !is_last(&self.state.header) {
+            let start_height = self.state.header.height + 1;
+            match (self.downloader).download_blocks(start_height, options.stall_timeout) {
+                Ok(mut blocks) => {
+                    if let Some(index) = blocks.iter().position(|block| is_last(&block.header)) {
+                        blocks.truncate(index + 1);
+                    }
+                    self.verify_blocks(&blocks)?;
+                }
+                Err(cause) => self.failure = Some(Failure::Stale { cause }),
+            }
+        }
+        Ok(())
+    }
+
+    pub fn get_violation(&self) -> Option<&Violation> {
+        match &self.failure {
+            Some(Failure::Invalid(violation)) => Some(violation),
+            _ => None,
+        }
+    }
+
+    pub fn get_staleness(&self) -> Option<StaleChain> {
+        let Some(Failure::Stale { cause }) = &self.failure else {
+            return None;
+        };
+        let header = &self.state.header;
+        let start_timestamp_ms = self.context.options.start_timestamp_ms;
+        Some(StaleChain {
+            chain: self.chain,
+            height: header.height,
+            age_ms: start_timestamp_ms.saturating_sub(header.context.timestamp_ms),
+            cause: cause.clone(),
+        })
+    }
+
+    pub fn build_report(&self) -> ChainReport {
+        ChainReport {
+            chain: self.chain,
+            height: self.state.header.height,
+            timestamp_ms: self.state.header.context.timestamp_ms,
+            transaction_count: self.transaction_count,
+        }
+    }
+
+    fn verify_blocks(&mut self, blocks: &[Block]) -> Result<(), AuditError> {
+        let previous = self.build_report();
+        let invalid_transaction = self.find_invalid_transaction(blocks);
+        let valid_count = invalid_transaction
+            .as_ref()
+            .map_or(blocks.len(), |(index, _)| *index);
+        let violation = self.execute_blocks(&blocks[..valid_count])?;
+        self.failure = violation
+            .or(invalid_transaction.map(|(_, violation)| violation))
+            .map(Failure::Invalid);
+        (self.context.options.report_progress)(
+            self.state.header.height - previous.height,
+            self.transaction_count - previous.transaction_count,
+        );
+        Ok(())
+    }
+
+    /// Rules TX-1 to TX-5. Returns the first invalid transaction with the index of its block.
+    fn find_invalid_transaction(&self, blocks: &[Block]) -> Option<(usize, Violation)> {
+        let Context {
+            genesis, verifier, ..
+        } = self.context;
+        let chain = self.chain;
+        let transactions: Vec<(usize, &Transaction)> = (blocks.iter().enumerate())
+            .flat_map(|(index, block)| {
+                let transactions = block.body.get_transactions().iter();
+                transactions.map(move |transaction| (index, transaction.as_ref()))
+            })
+            .collect();
+        transactions
+            .par_chunks(PROOF_BATCH_SIZE)
+            .find_map_first(|chunk| {
+                let batch: Vec<_> = chunk.iter().map(|&(_, transaction)| transaction).collect();
+                let mut results = chunk.iter().zip(verifier.verify_transactions(&batch));
+                results.find_map(|(&(block_index, transaction), result)| {
+                    let cause = result.err()?;
+                    let violation = Violation::InvalidTransaction {
+                        chain,
+                        height: blocks[block_index].header.height,
+                        id: transaction.effects.compute_id(genesis.get_id()),
+                        cause,
+                    };
+                    Some((block_index, violation))
+                })
+            })
+    }
+
+    /// Applies `blocks` up to the first one that breaks a stateful rule.
+    fn execute_blocks(&mut self, blocks: &[Block]) -> Result<Option<Violation>, AuditError> {
+        let Context {
+            genesis, workspace, ..
+        } = self.context;
+        let entries = workspace.get_entries(self.chain);
+        for block in blocks {
+            let executed = match execute_block(genesis, &self.state, &entries, block) {
+                Ok(executed) => executed,
+                Err(LedgerError::Read(error)) => return Err(error.into()),
+                Err(cause) => {
+                    return Ok(Some(Violation::InvalidBlock {
+                        chain: self.chain,
+                        height: block.header.height,
+                        cause,
+                    }));
+                }
+            };
+            let cited_headers = list_cited_headers(&block.body);
+            workspace.save_block(&executed, &cited_headers)?;
+            // Rules REPORT-1 and MINT-1: the cited heights of each chain increase.
+            (self.cited_heights).extend(
+                cited_headers
+                    .iter()
+                    .map(|cited| (cited.chain, cited.height)),
+            );
+            self.transaction_count += block.body.get_transactions().len() as u64;
+            self.state = executed.state;
+        }
+        Ok(None)
+    }
+}
+
+/// Rule GEN-3: loads the opening entries of a benchmark shard and checks their pinned hash.
+fn load_checkpoint(context: &Context<'_>, chain: ChainId) -> Result<Option<Violation>, AuditError> {
+    let ChainId::Shard(shard) = chain else {
+        return Ok(None);
+    };
+    let Some(pinned) = &context.genesis.shards[usize::from(shard.0)].checkpoint else {
+        return Ok(None);
+    };
+    (context.workspace).load_entries(chain, list_checkpoint_entries(context.genesis, chain))?;
+    let expected = create_checkpoint(shard, pinned.nullifier_count, pinned.account_count);
+    Ok((expected != *pinned).then_some(Violation::Checkpoint { chain }))
+}
+
+fn list_cited_headers(body: &Body) -> Vec<&Header> {
+    match body {
+        Body::Shard(body) => body.mint.iter().map(|proof| &proof.header).collect(),
+        Body::Zone(reports) => reports.iter().map(|report| &report.proof.header).collect(),
+        Body::Root(body) => body.reports.iter().map(|proof| &proof.header).collect(),
+    }
+}

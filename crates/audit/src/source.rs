@@ -1,0 +1,133 @@
+//! Downloads certified blocks from untrusted sources.
+
+use std::time::{Duration, Instant};
+
+use shardnote_api::{ApiError, ClientOptions, GatewayClient};
+use shardnote_protocol::{block::Block, certificate::Segment, chain::ChainId, genesis::Genesis};
+use tokio::runtime::Handle;
+
+/// How long one request waits for a new block, and the least time for a round of failed requests.
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// An untrusted copy of the chains.
+pub trait BlockSource: Sync {
+    /// Returns the name that error messages use.
+    fn get_name(&self) -> &str;
+
+    /// Returns blocks from `start_height`, or `None` if there is none after `wait`.
+    fn fetch_blocks(
+        &self,
+        chain: ChainId,
+        start_height: u64,
+        wait: Duration,
+    ) -> Result<Option<Segment<Block>>, ApiError>;
+}
+
+/// A gateway as a [`BlockSource`].
+pub struct GatewaySource {
+    url: String,
+    client: GatewayClient,
+    runtime: Handle,
+}
+
+impl GatewaySource {
+    /// Creates a source whose requests run on the multi-threaded `runtime`.
+    pub fn new(
+        url: &str,
+        genesis: &Genesis,
+        options: &ClientOptions,
+        runtime: &Handle,
+    ) -> Result<Self, ApiError> {
+        let _runtime_context = runtime.enter();
+        Ok(Self {
+            url: url.to_owned(),
+            client: GatewayClient::new(url, genesis.get_id(), options)?,
+            runtime: runtime.clone(),
+        })
+    }
+}
+
+impl BlockSource for GatewaySource {
+    fn get_name(&self) -> &str {
+        &self.url
+    }
+
+    fn fetch_blocks(
+        &self,
+        chain: ChainId,
+        start_height: u64,
+        wait: Duration,
+    ) -> Result<Option<Segment<Block>>, ApiError> {
+        (self.runtime).block_on(self.client.get_blocks(chain, start_height, wait))
+    }
+}
+
+/// Downloads one chain, and moves to the next source whenever one fails or has no new block.
+pub(crate) struct Downloader<'a> {
+    genesis: &'a Genesis,
+    chain: ChainId,
+    sources: &'a [&'a dyn BlockSource],
+    source_index: usize,
+}
+
+impl<'a> Downloader<'a> {
+    /// `chain_index` spreads the chains over the sources.
+    pub fn new(
+        genesis: &'a Genesis,
+        chain: ChainId,
+        sources: &'a [&'a dyn BlockSource],
+        chain_index: usize,
+    ) -> Self {
+        Self {
+            genesis,
+            chain,
+            sources,
+            source_index: chain_index % sources.len(),
+        }
+    }
+
+    /// Returns certified blocks from `start_height`, or the answers of all sources after `timeout`.
+    pub fn download_blocks(
+        &mut self,
+        start_height: u64,
+        timeout: Duration,
+    ) -> Result<Vec<Block>, String> {
+        let start_time = Instant::now();
+        loop {
+            let round_start_time = Instant::now();
+            let mut failures = Vec::new();
+            for _ in self.sources {
+                let source = self.sources[self.source_index];
+                match self.request_blocks(source, start_height, POLL_INTERVAL.min(timeout)) {
+                    Ok(blocks) => return Ok(blocks),
+                    Err(cause) => failures.push(format!("{}: {cause}", source.get_name())),
+                }
+                self.source_index = (self.source_index + 1) % self.sources.len();
+            }
+            if start_time.elapsed() >= timeout {
+                return Err(failures.join("; "));
+            }
+            std::thread::sleep(POLL_INTERVAL.saturating_sub(round_start_time.elapsed()));
+        }
+    }
+
+    /// Rules CERT-1 to CERT-4. A forged segment is the source's fault, not the chain's.
+    fn request_blocks(
+        &self,
+        source: &dyn BlockSource,
+        start_height: u64,
+        wait: Duration,
+    ) -> Result<Vec<Block>, String> {
+        let segment = (source.fetch_blocks(self.chain, start_height, wait))
+            .map_err(|error| error.to_string())?
+            .ok_or("no later block")?;
+        match segment.verify(self.genesis, self.chain, start_height) {
+            Ok(segment) => Ok(segment.into_inner().blocks),
+            Err(error) => {
+                let (gateway, chain) = (source.get_name(), self.chain);
+                tracing::warn!(gateway, %chain, start_height, %error, "a gateway sent uncertified blocks");
+                Err(error.to_string())
+            }
+        }
+    }
+}
