@@ -1,5 +1,7 @@
 //! Benchmarks and fault tests. Nothing in this crate is linked into `shardnote`.
 
+pub mod checker;
 pub mod crypto;
 pub mod report;
 pub mod simulator;
+pub mod workload;

@@ -1,0 +1,271 @@
+//! The default traffic: skewed payers, Zipf payees, and probes that the ledger must reject.
+
+use std::collections::BTreeMap;
+
+use rand::{RngExt, SeedableRng, distr::weighted::WeightedIndex};
+use rand_chacha::ChaCha20Rng;
+use rand_distr::Zipf;
+use shardnote_protocol::{
+    chain::ShardId, field::FieldElement, genesis::Genesis, keys::Diversifier, note::Note,
+    transaction::Shape,
+};
+
+use super::{
+    Members,
+    holdings::{HeldNote, Holdings},
+    job::{Job, Payment, Purpose},
+};
+
+/// The rate of the busiest shard relative to the mean. Rates fall linearly with the shard index.
+const BUSIEST_SHARD_FACTOR: f64 = 1.25;
+const OPENING_NOTE_VALUE: u64 = 100_000_000;
+const MIN_AMOUNT: u64 = 100;
+const MAX_AMOUNT: u64 = 10_000;
+/// Opening notes last for the proving delay and this many epochs in which nothing is saved.
+const STALL_EPOCH_COUNT: u64 = 4;
+const MIN_OPENING_NOTE_COUNT: usize = 12;
+
+/// Random transfers at a constant rate.
+#[derive(Clone, Copy, Debug)]
+pub struct SyntheticTraffic {
+    /// Of the whole network. A workload makes the share of its owned shards.
+    pub transfers_per_second: f64,
+    pub duration_ms: u64,
+    /// At least the shard count.
+    pub member_count: u64,
+    pub cross_shard_share: f64,
+    /// Double spends and forged proofs, of the whole network.
+    pub probes_per_second: f64,
+}
+
+/// A job, or the route of a transfer whose payer had no note.
+pub(super) enum Arrival {
+    Job(Job),
+    Unfunded(ShardId, ShardId),
+}
+
+struct PayerPool {
+    /// One entry for each note that arrived, so that members who receive more also pay more.
+    payers: Vec<u64>,
+    opening_note_count: usize,
+}
+
+pub(super) struct SyntheticSource {
+    traffic: SyntheticTraffic,
+    members: Members,
+    fee: u64,
+    epoch_ms: u64,
+    shard_count: usize,
+    rng: ChaCha20Rng,
+    pools: BTreeMap<ShardId, PayerPool>,
+    owned_shards: Vec<ShardId>,
+    source_index: WeightedIndex<f64>,
+    payee_rank: Zipf<f64>,
+    /// The part of the network's traffic that starts on the owned shards.
+    share: f64,
+    transfer_count: u64,
+    probe_count: u64,
+}
+
+impl SyntheticTraffic {
+    /// Returns the default traffic: 40 million members and 40% cross-shard transfers.
+    pub fn new(transfers_per_second: f64, duration_ms: u64) -> Self {
+        Self {
+            transfers_per_second,
+            duration_ms,
+            member_count: 40_000_000,
+            cross_shard_share: 0.4,
+            probes_per_second: 4.0,
+        }
+    }
+}
+
+/// Returns the part of all transfers whose payer is on `shard`.
+fn compute_shard_share(shard: ShardId, shard_count: usize) -> f64 {
+    let position = match shard_count {
+        1 => 0.5,
+        _ => f64::from(shard.0) / (shard_count - 1) as f64,
+    };
+    (1.0 + (BUSIEST_SHARD_FACTOR - 1.0) * (1.0 - 2.0 * position)) / shard_count as f64
+}
+
+impl SyntheticSource {
+    pub fn new(
+        traffic: SyntheticTraffic,
+        genesis: &Genesis,
+        members: Members,
+        owned_shards: Vec<ShardId>,
+        proving_delay_ms: u64,
+        seed: [u8; 32],
+    ) -> Self {
+        let shard_count = genesis.shards.len();
+        let get_share = |shard: &ShardId| compute_shard_share(*shard, shard_count);
+        let epoch_ms = genesis.timing.epoch_ms;
+        let busy_seconds = (proving_delay_ms + STALL_EPOCH_COUNT * epoch_ms) as f64 / 1000.0;
+        let pools = owned_shards.iter().map(|shard| {
+            let rate =
+                (traffic.transfers_per_second + traffic.probes_per_second) * get_share(shard);
+            let pool = PayerPool {
+                payers: Vec::new(),
+                opening_note_count: MIN_OPENING_NOTE_COUNT + (rate * busy_seconds) as usize,
+            };
+            (*shard, pool)
+        });
+        Self {
+            traffic,
+            members,
+            fee: genesis.fee.0,
+            epoch_ms,
+            shard_count,
+            rng: ChaCha20Rng::from_seed(seed),
+            pools: pools.collect(),
+            source_index: WeightedIndex::new(owned_shards.iter().map(get_share))
+                .expect("a workload owns a shard"),
+            payee_rank: Zipf::new(traffic.member_count as f64, 1.0).expect("there is a member"),
+            share: owned_shards.iter().map(get_share).sum(),
+            owned_shards,
+            transfer_count: 0,
+            probe_count: 0,
+        }
+    }
+
+    /// Draws the members who get an opening note.
+    pub fn list_opening_payments(&mut self, shard: ShardId) -> Vec<Payment> {
+        let rank_count = self.traffic.member_count / self.shard_count as u64;
+        let payments = (0..self.pools[&shard].opening_note_count).map(|_| {
+            let rank = self.rng.random_range(0..rank_count);
+            Payment::to_member(self.members.get_member(shard, rank), OPENING_NOTE_VALUE)
+        });
+        payments.collect()
+    }
+
+    /// Draws a payroll with uniformly chosen payees.
+    pub fn list_wages(&mut self, row_count: usize) -> Vec<Payment> {
+        let payments = (0..row_count).map(|_| {
+            let member = self.rng.random_range(0..self.traffic.member_count);
+            Payment::to_member(member, self.rng.random_range(MAX_AMOUNT..100 * MAX_AMOUNT))
+        });
+        payments.collect()
+    }
+
+    /// Returns whether `member` will spend a new note. Once a shard has enough payers, only the
+    /// change of opening notes is taken, and the other notes stay unspent.
+    pub fn admit_note(&mut self, member: u64, value: u64) -> bool {
+        let pool = (self.pools.get_mut(&self.members.get_shard(member)))
+            .expect("the member is on an owned shard");
+        let is_admitted = value >= MIN_AMOUNT + self.fee
+            && (pool.payers.len() < 2 * pool.opening_note_count || value > OPENING_NOTE_VALUE / 16);
+        if is_admitted {
+            pool.payers.push(member);
+        }
+        is_admitted
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.get_transfer_offset_ms().is_none()
+    }
+
+    /// Returns what is due by `elapsed_ms`, each with its offset from the start.
+    pub fn take_arrivals(
+        &mut self,
+        elapsed_ms: u64,
+        holdings: &mut Holdings,
+    ) -> Vec<(u64, Arrival)> {
+        let mut arrivals = Vec::new();
+        let is_due = |offset_ms: &u64| *offset_ms <= elapsed_ms;
+        while let Some(offset_ms) = self.get_transfer_offset_ms().filter(is_due) {
+            self.transfer_count += 1;
+            arrivals.push((offset_ms, self.draw_transfer(holdings, Purpose::Retail)));
+        }
+        while let Some(offset_ms) = self
+            .get_offset_ms(self.probe_count, self.traffic.probes_per_second)
+            .filter(is_due)
+        {
+            self.probe_count += 1;
+            let jobs = self.draw_probe(holdings).into_iter();
+            arrivals.extend(jobs.map(|(delay_ms, job)| (offset_ms + delay_ms, Arrival::Job(job))));
+        }
+        arrivals
+    }
+
+    fn get_transfer_offset_ms(&self) -> Option<u64> {
+        self.get_offset_ms(self.transfer_count, self.traffic.transfers_per_second)
+    }
+
+    /// Arrivals are evenly spaced, and each goes to a random shard.
+    fn get_offset_ms(&self, index: u64, network_rate: f64) -> Option<u64> {
+        let offset_ms = (index as f64 + 0.5) * 1000.0 / (network_rate * self.share);
+        (offset_ms < self.traffic.duration_ms as f64).then_some(offset_ms as u64)
+    }
+
+    fn draw_source(&mut self) -> ShardId {
+        self.owned_shards[self.rng.sample(&self.source_index)]
+    }
+
+    fn draw_payee(&mut self, source: ShardId) -> u64 {
+        let is_cross_shard =
+            self.shard_count > 1 && self.rng.random_bool(self.traffic.cross_shard_share);
+        loop {
+            let member = self.rng.sample(self.payee_rank) as u64 - 1;
+            if (self.members.get_shard(member) != source) == is_cross_shard {
+                return member;
+            }
+        }
+    }
+
+    fn draw_transfer(&mut self, holdings: &mut Holdings, purpose: Purpose) -> Arrival {
+        let source = self.draw_source();
+        let payee = self.draw_payee(source);
+        let payers = &mut self.pools.get_mut(&source).expect("it is owned").payers;
+        while !payers.is_empty() {
+            let payer = payers.swap_remove(self.rng.random_range(0..payers.len()));
+            let inputs = holdings.take_largest(payer, Shape::Pay.get_input_count());
+            // A transfer with two inputs leaves one entry of `payers` without a note.
+            if inputs.is_empty() {
+                continue;
+            }
+            let value: u64 = inputs.iter().map(|held| held.note.value).sum();
+            let amount = (self.rng).random_range(MIN_AMOUNT..=MAX_AMOUNT.min(value - self.fee));
+            let payments = vec![Payment::to_member(payee, amount)];
+            return Arrival::Job(Job::new(payer, inputs, payments, purpose));
+        }
+        Arrival::Unfunded(source, self.members.get_shard(payee))
+    }
+
+    /// Returns the jobs of the next probe, each with a delay. In turn, a second spend of a note
+    /// races the first in the mempool, meets it in an unfinalized block, and follows it after it
+    /// is saved; then comes a forged proof.
+    fn draw_probe(&mut self, holdings: &mut Holdings) -> Vec<(u64, Job)> {
+        let delays_ms = [0, self.epoch_ms / 10, 2 * self.epoch_ms];
+        let Some(&delay_ms) = delays_ms.get(self.probe_count as usize % (delays_ms.len() + 1))
+        else {
+            return vec![(0, self.draw_forgery())];
+        };
+        match self.draw_transfer(holdings, Purpose::DoubleSpend) {
+            Arrival::Job(job) => vec![(0, job.clone()), (delay_ms, job)],
+            Arrival::Unfunded(..) => Vec::new(),
+        }
+    }
+
+    fn draw_forgery(&mut self) -> Job {
+        let shard = self.draw_source();
+        let [owner, rho, blinding] = [(); 3].map(|()| FieldElement::generate(&mut self.rng));
+        let note = Note {
+            value: MAX_AMOUNT + self.fee,
+            shard,
+            owner,
+            refund_owner: owner,
+            rho,
+            blinding,
+        };
+        let input = HeldNote {
+            commitment: note.compute_commitment(),
+            note,
+            diversifier: Diversifier(self.rng.random()),
+            location: None,
+            is_received: false,
+        };
+        let payer = self.members.get_member(shard, 0);
+        Job::new(payer, vec![input], Vec::new(), Purpose::Forgery)
+    }
+}
