@@ -23,6 +23,7 @@ use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use shardnote_api::proto::Payload;
 use shardnote_api::proto::gateway_server::GatewayServer;
 use shardnote_api::server::{ServerOptions, serve_router};
@@ -47,6 +48,10 @@ use crate::service::GatewayService;
 
 /// Runs a gateway until SIGTERM, SIGINT or a storage failure.
 pub fn run(config: GatewayConfig) -> Result<(), GatewayError> {
+    // A connection to every node and up to `max_connections` clients exceed the usual soft limit.
+    getrlimit(Resource::RLIMIT_NOFILE)
+        .and_then(|(_, hard_limit)| setrlimit(Resource::RLIMIT_NOFILE, hard_limit, hard_limit))
+        .unwrap_or_else(|error| tracing::warn!(%error, "cannot raise the limit of open files"));
     let runtime = tokio::runtime::Runtime::new().map_err(GatewayError::Runtime)?;
     runtime.block_on(async {
         let mut terminate = signal(SignalKind::terminate()).map_err(GatewayError::Runtime)?;

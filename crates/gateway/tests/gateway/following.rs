@@ -1,0 +1,163 @@
+//! The follower under node faults and restarts.
+
+use std::time::Duration;
+
+use shardnote_api::ApiError;
+use shardnote_gateway::GatewayError;
+use shardnote_protocol::chain::ChainId;
+
+use crate::harness::*;
+use crate::mock_node::Behavior;
+
+#[tokio::test]
+async fn starts_before_the_nodes_and_one_dead_chain_blocks_no_other() {
+    let mut network = MockNetwork::start();
+    for chain in network.genesis.list_chains() {
+        network.set_chain_behavior(chain, Behavior::Dead);
+    }
+    let gateway = network.start_gateway().await;
+    network.run_epochs(3);
+    assert_eq!(
+        gateway
+            .client
+            .get_blocks(SHARD_CHAIN, 1, Duration::from_millis(EPOCH_MS))
+            .await,
+        Ok(None)
+    );
+    network.set_chain_behavior(SHARD_CHAIN, Behavior::Correct);
+    network.assert_follows(&gateway, SHARD_CHAIN).await;
+    for chain in network.genesis.list_chains() {
+        network.set_behavior(chain, [9], Behavior::Correct);
+    }
+    network.assert_follows_all(&gateway).await;
+}
+
+#[tokio::test]
+async fn moves_on_when_its_source_dies_or_falls_silent() {
+    for fault in [Behavior::Dead, Behavior::Silent] {
+        let mut network = MockNetwork::start();
+        let gateway = network.start_gateway().await;
+        // Each round disables the only node that could serve the previous one.
+        for node_index in [0, 2, 1, 5] {
+            network.set_chain_behavior(SHARD_CHAIN, fault);
+            tokio::task::yield_now().await;
+            network.set_behavior(SHARD_CHAIN, [node_index], Behavior::Correct);
+            network.run_epochs(1);
+            network.assert_follows(&gateway, SHARD_CHAIN).await;
+        }
+    }
+}
+
+/// Rules CERT-2 and BLOCK-1.
+#[tokio::test]
+async fn archives_no_forged_block() {
+    for fault in [Behavior::ShortCertificate, Behavior::AlteredBody] {
+        let mut network = MockNetwork::start();
+        network.set_behavior(SHARD_CHAIN, 0..9, fault);
+        network.set_behavior(SHARD_CHAIN, [9], Behavior::Dead);
+        network.run_epochs(2);
+        let gateway = network.start_gateway().await;
+        let metric = "invalid_responses_total{chain=\"shard-0\"}";
+        wait_until(async || {
+            gateway
+                .get_metric(metric)
+                .await
+                .filter(|&count| count >= 9.0)
+        })
+        .await;
+        assert_eq!(
+            gateway
+                .client
+                .get_blocks(SHARD_CHAIN, 1, Duration::ZERO)
+                .await,
+            Ok(None)
+        );
+        network.set_behavior(SHARD_CHAIN, [9], Behavior::Correct);
+        network.assert_follows(&gateway, SHARD_CHAIN).await;
+    }
+}
+
+#[tokio::test]
+async fn resumes_from_its_own_disk() {
+    let mut network = MockNetwork::start();
+    network.run_epochs(3);
+    network
+        .assert_follows_all(&network.start_gateway().await)
+        .await;
+    for chain in network.genesis.list_chains() {
+        network.set_chain_behavior(chain, Behavior::Dead);
+    }
+    let gateway = network.start_gateway().await;
+    network.assert_follows_all(&gateway).await;
+    for chain in network.genesis.list_chains() {
+        network.set_chain_behavior(chain, Behavior::Correct);
+    }
+    network.run_epochs(2);
+    network.assert_follows_all(&gateway).await;
+    // The checkpoint verifies only if both frontiers survived the restart.
+    let checkpoint = gateway.client.get_checkpoint(SHARD).await.unwrap();
+    assert_eq!(checkpoint.verify(&network.genesis, SHARD), Ok(()));
+}
+
+#[tokio::test]
+async fn rebuilds_a_corrupt_archive_and_refuses_that_of_another_network() {
+    let mut network = MockNetwork::start();
+    network.run_epochs(2);
+    let config = network.build_config();
+    drop(open_gateway(config.clone()).await.unwrap());
+    std::fs::write(config.data_directory.join("archive/version"), "garbage").unwrap();
+    network
+        .assert_follows_all(&network.start_gateway().await)
+        .await;
+    assert!(config.data_directory.join("archive.corrupt").exists());
+
+    let other_network = MockNetwork::start_with(1, 1, |_| {});
+    let mut other_config = other_network.build_config();
+    other_config.data_directory = config.data_directory;
+    assert!(matches!(
+        open_gateway(other_config).await,
+        Err(GatewayError::WrongNetwork { .. })
+    ));
+}
+
+#[tokio::test]
+async fn follows_only_the_configured_shards() {
+    let mut network = MockNetwork::start();
+    network.run_epochs(2);
+    let gateway = network
+        .start_gateway_with(|config| config.followed_shards = Some(vec![SHARD]))
+        .await;
+    network.assert_follows(&gateway, SHARD_CHAIN).await;
+    let client = &gateway.client;
+    assert_eq!(
+        client
+            .get_checkpoint(SHARD)
+            .await
+            .unwrap()
+            .verify(&network.genesis, SHARD),
+        Ok(())
+    );
+    let chains: Vec<_> = client
+        .list_chain_tips()
+        .await
+        .unwrap()
+        .iter()
+        .map(|tip| tip.chain)
+        .collect();
+    assert_eq!(chains, [ChainId::Root, SHARD_CHAIN]);
+    assert!(matches!(
+        client.get_checkpoint(OTHER_SHARD).await,
+        Err(ApiError::NotFound { .. })
+    ));
+    assert!(matches!(
+        client.get_compact_epochs(1, TIMEOUT).await,
+        Err(ApiError::NotFound { .. })
+    ));
+    assert_eq!(gateway.get_page("/status.json").await.0, 200);
+    assert_eq!(
+        client
+            .submit_transactions(&network.generate_payments(OTHER_SHARD, 1))
+            .await,
+        Ok(vec![Ok(())])
+    );
+}

@@ -1,0 +1,181 @@
+//! Submissions under node faults and floods of invalid proofs.
+
+use futures::future::join_all;
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+use shardnote_api::SubmitErrorCode::{self, *};
+use shardnote_api::{Limits, SubmitOrigin};
+use shardnote_proof::testing::{TestKeys, generate_transaction};
+use shardnote_protocol::chain::{ChainId, ShardId};
+use shardnote_protocol::genesis::Timing;
+use shardnote_protocol::transaction::{Shape, Transaction};
+
+use crate::harness::*;
+use crate::mock_node::Behavior::{self, Correct, Dead, Refusing, Silent};
+
+/// Removes and returns the requests that the nodes of `shard` have answered.
+fn take_requests(network: &MockNetwork, shard: ShardId) -> Vec<(SubmitOrigin, Vec<Transaction>)> {
+    let nodes = &network.nodes[&ChainId::Shard(shard)];
+    nodes
+        .iter()
+        .flat_map(|node| std::mem::take(&mut *node.submissions.lock().unwrap()))
+        .collect()
+}
+
+/// Returns `None` for each accepted transaction.
+async fn submit(
+    gateway: &RunningGateway,
+    transactions: &[Transaction],
+) -> Vec<Option<SubmitErrorCode>> {
+    let results = gateway
+        .client
+        .submit_transactions(transactions)
+        .await
+        .unwrap();
+    results
+        .into_iter()
+        .map(|result| result.err().map(|error| error.code))
+        .collect()
+}
+
+#[tokio::test]
+async fn routes_each_transaction_to_two_nodes_of_its_shard() {
+    // No hedge timer fires within an epoch this long.
+    let mut network = MockNetwork::start_with(2, 1, |parameters| {
+        parameters.timing = Timing::from_epoch_ms(100_000)
+    });
+    let gateway = network.start_gateway().await;
+    let mut transactions =
+        [SHARD, OTHER_SHARD, SHARD, SHARD].map(|shard| network.generate_payment(shard));
+    transactions[2].effects.shard = ShardId(9);
+    transactions[3].effects.nullifiers.pop();
+    assert_eq!(
+        submit(&gateway, &transactions).await,
+        [None, None, Some(Invalid), Some(Invalid)]
+    );
+    for (shard, expected) in [SHARD, OTHER_SHARD].into_iter().zip(transactions) {
+        let mut requests = Vec::new();
+        wait_until(async || {
+            requests.extend(take_requests(&network, shard));
+            (requests.len() >= 2).then_some(())
+        })
+        .await;
+        let mut copies: Vec<_> = requests
+            .into_iter()
+            .map(|(origin, copy)| (origin.is_backup, copy))
+            .collect();
+        copies.sort_by_key(|(is_backup, _)| *is_backup);
+        assert_eq!(
+            copies,
+            [(false, vec![expected.clone()]), (true, vec![expected])]
+        );
+    }
+}
+
+#[tokio::test]
+async fn combines_concurrent_submissions_into_batches() {
+    let mut network = MockNetwork::start_with(1, 1, |parameters| {
+        parameters.timing = Timing::from_epoch_ms(100_000)
+    });
+    let gateway = network
+        .start_gateway_with(|config| config.forward_node_count = 1)
+        .await;
+    let transactions = network.generate_payments(SHARD, 100);
+    let results = join_all(transactions.chunks(1).map(|chunk| submit(&gateway, chunk))).await;
+    assert_eq!(results, vec![[None]; 100]);
+    let requests = take_requests(&network, SHARD);
+    assert_eq!(
+        requests.iter().map(|(_, batch)| batch.len()).sum::<usize>(),
+        100
+    );
+    assert!(requests.len() < 50, "request_count={}", requests.len());
+}
+
+#[tokio::test]
+async fn faulty_nodes_can_neither_block_nor_reject_a_transaction() {
+    // The first batch goes to nodes 0 and 1, and then to the others in order.
+    let rows: [(&[Behavior], Behavior, _); 9] = [
+        (&[Dead; 9], Correct, None),
+        (&[Silent; 3], Correct, None),
+        (&[Refusing(Unavailable); 9], Correct, None),
+        (&[Refusing(Invalid); 3], Correct, None),
+        (&[Refusing(Invalid), Silent, Dead], Correct, None),
+        (&[Refusing(Invalid); 3], Dead, Some(Unavailable)),
+        (
+            &[Refusing(Invalid); 3],
+            Refusing(Overloaded),
+            Some(Overloaded),
+        ),
+        (&[Dead; 3], Refusing(Conflict), Some(Conflict)),
+        (&[], Silent, Some(Unavailable)),
+    ];
+    let checks = rows.map(async |(first_nodes, other_nodes, expected)| {
+        let mut network = MockNetwork::start_with(1, 1, |parameters| {
+            parameters.timing = Timing::from_epoch_ms(1500)
+        });
+        for node_index in 0..10 {
+            network.set_behavior(
+                SHARD_CHAIN,
+                [node_index],
+                *first_nodes.get(node_index).unwrap_or(&other_nodes),
+            );
+        }
+        let gateway = network.start_gateway().await;
+        let results = submit(&gateway, &network.generate_payments(SHARD, 1)).await;
+        assert_eq!(
+            results,
+            [expected],
+            "first_nodes={first_nodes:?}, other_nodes={other_nodes:?}"
+        );
+    });
+    join_all(checks).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn full_queue_refuses_only_its_own_shard() {
+    let mut network = MockNetwork::start_with(2, 1, |parameters| {
+        parameters.timing = Timing::from_epoch_ms(10_000)
+    });
+    network.set_chain_behavior(SHARD_CHAIN, Silent);
+    let gateway = network
+        .start_gateway_with(|config| config.limits = Limits::for_bulk_clients())
+        .await;
+    let batch = vec![network.generate_payment(SHARD); 256];
+    // 50 batches exceed the 16 MiB of one shard, and only refusals can come back.
+    let flood = futures::future::select_all((0..50).map(|_| Box::pin(submit(&gateway, &batch))));
+    let (results, _, _pending) = flood.await;
+    assert_eq!(results, [Some(Overloaded); 256]);
+    assert_eq!(
+        submit(&gateway, &network.generate_payments(OTHER_SHARD, 1)).await,
+        [None]
+    );
+}
+
+#[tokio::test]
+async fn keeps_a_flood_of_invalid_proofs_away_from_the_nodes() {
+    let keys = TestKeys::load(env!("CARGO_TARGET_TMPDIR"));
+    let mut network = MockNetwork::start_with(1, 1, |parameters| {
+        parameters.circuits = keys.circuits.clone();
+        parameters.timing = Timing::from_epoch_ms(10_000);
+    });
+    let rng = &mut ChaCha20Rng::seed_from_u64(1);
+    let valid = keys.prove(
+        generate_transaction(&network.ledger.network, Shape::Pay, rng),
+        rng,
+    );
+    let mut invalid = network.generate_payment(SHARD);
+    invalid.authorization = valid.authorization.clone();
+    let gateway = network.start_gateway().await;
+
+    network.set_chain_behavior(SHARD_CHAIN, Refusing(Invalid));
+    assert_eq!(
+        submit(&gateway, &vec![invalid.clone(); 20]).await,
+        [Some(Invalid); 20]
+    );
+    network.set_chain_behavior(SHARD_CHAIN, Correct);
+    // The mock nodes would now accept the invalid proof.
+    assert_eq!(
+        submit(&gateway, &[invalid, valid]).await,
+        [Some(Invalid), None]
+    );
+}

@@ -1,0 +1,380 @@
+//! A network of mock nodes, and gateways on top of it.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+use shardnote_api::{ClientOptions, GatewayClient};
+use shardnote_gateway::{Gateway, GatewayConfig, GatewayError};
+use shardnote_ledger::read_account;
+use shardnote_ledger::testing::TestLedger;
+use shardnote_protocol::certificate::{Linked, Segment};
+use shardnote_protocol::chain::{ChainId, ShardId, ZoneId};
+use shardnote_protocol::encryption::{CompactOutput, Output};
+use shardnote_protocol::field::FieldElement;
+use shardnote_protocol::genesis::{COMMITTEE_SIZE, Genesis, GenesisParameters, Timing};
+use shardnote_protocol::network::{NETWORK_FILE_VERSION, Network, NodeEndpoint};
+use shardnote_protocol::note::Nullifier;
+use shardnote_protocol::testing::TestNetwork;
+use shardnote_protocol::transaction::{
+    Authorization, ClearDebit, Effects, ProofBytes, Transaction,
+};
+use shardnote_store::archive::put_block;
+use shardnote_store::{Durability, MemoryStore, Store, StoreError, WriteBatch};
+use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::sync::watch;
+use tokio::task::{JoinHandle, JoinSet};
+
+use crate::mock_node::{Behavior, MockNode};
+
+pub const EPOCH_MS: u64 = 400;
+/// How long a test waits for something that must happen.
+pub const TIMEOUT: Duration = Duration::from_secs(30);
+pub const SHARD: ShardId = ShardId(0);
+pub const SHARD_CHAIN: ChainId = ChainId::Shard(SHARD);
+pub const OTHER_SHARD: ShardId = ShardId(1);
+pub const ZONE_CHAIN: ChainId = ChainId::Zone(ZoneId(0));
+
+pub struct MockNetwork {
+    pub ledger: TestLedger,
+    pub genesis: Arc<Genesis>,
+    pub directory: TempDir,
+    pub nodes: BTreeMap<ChainId, Vec<Arc<MockNode>>>,
+    /// The height up to which the nodes of each chain deliver blocks.
+    pub heights: BTreeMap<ChainId, watch::Sender<u64>>,
+    store: Arc<MemoryStore>,
+    rng: ChaCha20Rng,
+    tasks: JoinSet<()>,
+}
+
+pub struct RunningGateway {
+    pub address: SocketAddr,
+    pub client: GatewayClient,
+    task: JoinHandle<()>,
+}
+
+impl MockNetwork {
+    /// Starts 2 shards, a zone and the root, with no block after genesis.
+    pub fn start() -> Self {
+        Self::start_with(2, 1, |_| {})
+    }
+
+    pub fn start_with(
+        shard_count: u8,
+        zone_count: u8,
+        customize: impl FnOnce(&mut GenesisParameters),
+    ) -> Self {
+        let test_network = TestNetwork::with_parameters(1, shard_count, zone_count, |parameters| {
+            parameters.timing = Timing::from_epoch_ms(EPOCH_MS);
+            parameters.timestamp_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+            customize(parameters);
+        });
+        let genesis = test_network.genesis.clone();
+        let store = Arc::new(MemoryStore::new());
+        let (mut nodes, mut heights, mut endpoints, mut tasks) =
+            (BTreeMap::new(), BTreeMap::new(), Vec::new(), JoinSet::new());
+        for chain in genesis.list_chains() {
+            let height = watch::Sender::new(0);
+            let mut committee = Vec::new();
+            for &public_key in &genesis.get_committee(chain).unwrap().members {
+                let node = Arc::new(MockNode::new(
+                    chain,
+                    *genesis.get_id(),
+                    store.clone(),
+                    height.subscribe(),
+                ));
+                node.set_behavior(Behavior::Correct, &mut tasks);
+                endpoints.push(NodeEndpoint {
+                    public_key,
+                    peer_address: String::new(),
+                    api_url: node.get_url(),
+                });
+                committee.push(node);
+            }
+            nodes.insert(chain, committee);
+            heights.insert(chain, height);
+        }
+        let directory = tempfile::tempdir().unwrap();
+        let network = Network {
+            format_version: NETWORK_FILE_VERSION,
+            gateways: Vec::new(),
+            nodes: endpoints,
+            genesis: genesis.clone(),
+        };
+        std::fs::write(directory.path().join("network.toml"), network.to_toml()).unwrap();
+        Self {
+            ledger: TestLedger::new(test_network),
+            genesis,
+            directory,
+            nodes,
+            heights,
+            store,
+            rng: ChaCha20Rng::seed_from_u64(1),
+            tasks,
+        }
+    }
+
+    pub fn set_behavior(
+        &mut self,
+        chain: ChainId,
+        node_indexes: impl IntoIterator<Item = usize>,
+        behavior: Behavior,
+    ) {
+        for node_index in node_indexes {
+            self.nodes[&chain][node_index].set_behavior(behavior, &mut self.tasks);
+        }
+    }
+
+    pub fn set_chain_behavior(&mut self, chain: ChainId, behavior: Behavior) {
+        self.set_behavior(chain, 0..COMMITTEE_SIZE, behavior);
+    }
+
+    /// Returns a payment with random contents, which the ledger accepts. Its proof is invalid.
+    pub fn generate_payment(&mut self, shard: ShardId) -> Transaction {
+        let opening = self.ledger.chains[&ChainId::Shard(shard)]
+            .state
+            .header
+            .get_anchor_opening()
+            .unwrap();
+        let rng = &mut self.rng;
+        let nullifiers = (0..2)
+            .map(|_| Nullifier(FieldElement::generate(rng)))
+            .collect();
+        let generate_output = |_| Output {
+            compact: CompactOutput {
+                commitment: FieldElement::generate(rng),
+                ephemeral_key: rng.random(),
+                tag: rng.random(),
+                payee_ciphertext: rng.random(),
+            },
+            payer_ciphertext: rng.random(),
+        };
+        let outputs = (0..2).map(generate_output).collect();
+        Transaction {
+            effects: Effects {
+                shard,
+                anchor_height: opening.height,
+                anchor: opening.compute_anchor(),
+                nullifiers,
+                outputs,
+                debit: None,
+                credit: None,
+            },
+            authorization: Authorization {
+                proof: Some(ProofBytes(rng.random())),
+                signature: None,
+            },
+        }
+    }
+
+    pub fn generate_payments(&mut self, shard: ShardId, count: usize) -> Vec<Transaction> {
+        (0..count).map(|_| self.generate_payment(shard)).collect()
+    }
+
+    /// Finalizes a shard block with `payment_count` payments, without publishing it. A shield comes
+    /// first, because the fees must not make the private pool negative.
+    pub fn save_payments(&mut self, shard: ShardId, payment_count: usize) {
+        let mut payments = self.generate_payments(shard, payment_count);
+        let clear_key = self
+            .ledger
+            .network
+            .derive_treasury_key(shard)
+            .derive_clear_key();
+        let account = clear_key.get_public_key();
+        let nonce = read_account(
+            &self.ledger.chains[&ChainId::Shard(shard)].entries,
+            &account,
+        )
+        .unwrap()
+        .nonce;
+        payments[0].effects.debit = Some(ClearDebit {
+            account,
+            nonce,
+            amount: 100_000,
+        });
+        payments[0].authorization.signature =
+            Some(payments[0].effects.sign(self.genesis.get_id(), &clear_key));
+        let payments: Vec<_> = payments.into_iter().map(Arc::new).collect();
+        self.ledger.save_transactions(shard, &payments).unwrap();
+    }
+
+    /// Runs `epoch_count` epochs with a block of 3 payments on each shard, and publishes them.
+    pub fn run_epochs(&mut self, epoch_count: u64) {
+        for _ in 0..epoch_count {
+            for shard in self.genesis.list_shards() {
+                self.save_payments(shard, 3);
+            }
+            self.ledger.advance_epoch(&[]);
+        }
+        self.publish_blocks();
+    }
+
+    /// Gives the nodes all new blocks. Only the newest one of each chain gets a certificate.
+    pub fn publish_blocks(&mut self) {
+        for (chain, height) in &self.heights {
+            self.store_blocks(*chain, *height.borrow() + 1, self.get_height(*chain));
+            height.send_replace(self.get_height(*chain));
+        }
+    }
+
+    /// Adds blocks to the nodes' store, with a certificate for the one at `last_height`.
+    pub fn store_blocks(&self, chain: ChainId, first_height: u64, last_height: u64) {
+        let mut batch = WriteBatch::new();
+        for height in first_height..=last_height {
+            let block = &self.ledger.chains[&chain].blocks[height as usize];
+            let proof = (height == last_height).then(|| self.ledger.certify_block(block));
+            put_block(
+                &mut batch,
+                block,
+                proof.as_ref().map(|proof| &proof.certificate),
+            );
+        }
+        self.store.write(batch, Durability::Synced).unwrap();
+    }
+
+    pub fn get_height(&self, chain: ChainId) -> u64 {
+        self.ledger.chains[&chain].state.header.height
+    }
+
+    pub fn build_config(&self) -> GatewayConfig {
+        let directory = self.directory.path();
+        GatewayConfig::new(
+            directory.join("network.toml"),
+            directory.join("data"),
+            ([127, 0, 0, 1], 0).into(),
+        )
+    }
+
+    pub fn create_client(&self, url: &str, options: &ClientOptions) -> GatewayClient {
+        GatewayClient::new(url, self.genesis.get_id(), options).unwrap()
+    }
+
+    pub async fn start_gateway(&self) -> RunningGateway {
+        self.start_gateway_with(|_| {}).await
+    }
+
+    pub async fn start_gateway_with(
+        &self,
+        customize: impl FnOnce(&mut GatewayConfig),
+    ) -> RunningGateway {
+        let mut config = self.build_config();
+        customize(&mut config);
+        let gateway = open_gateway(config).await.unwrap();
+        let address = gateway.get_local_address().unwrap();
+        let client = self.create_client(&format!("http://{address}"), &ClientOptions::default());
+        let task =
+            tokio::spawn(async { panic!("the gateway stopped: {:?}", gateway.serve().await) });
+        RunningGateway {
+            address,
+            client,
+            task,
+        }
+    }
+
+    /// Asserts that `gateway` serves exactly the ledger's blocks of `chain`, with valid certificates.
+    pub async fn assert_follows(&self, gateway: &RunningGateway, chain: ChainId) {
+        let mut blocks = Vec::new();
+        while (blocks.len() as u64) < self.get_height(chain) {
+            let height = blocks.len() as u64 + 1;
+            let segment = gateway
+                .client
+                .get_blocks(chain, height, TIMEOUT)
+                .await
+                .unwrap();
+            blocks.extend(self.verify_segment(
+                segment.expect("the gateway follows the chain"),
+                chain,
+                height,
+            ));
+        }
+        assert!(
+            blocks == self.ledger.chains[&chain].blocks[1..],
+            "chain={chain} differs"
+        );
+    }
+
+    pub async fn assert_follows_all(&self, gateway: &RunningGateway) {
+        for chain in self.genesis.list_chains() {
+            self.assert_follows(gateway, chain).await;
+        }
+    }
+
+    pub fn verify_segment<T: Linked>(
+        &self,
+        segment: Segment<T>,
+        chain: ChainId,
+        height: u64,
+    ) -> Vec<T> {
+        segment
+            .verify(&self.genesis, chain, height)
+            .unwrap()
+            .into_inner()
+            .blocks
+    }
+}
+
+/// Opens a gateway once the tasks of a dropped one have released the data directory.
+pub async fn open_gateway(config: GatewayConfig) -> Result<Gateway, GatewayError> {
+    wait_until(async || match Gateway::open(config.clone()).await {
+        Err(GatewayError::Store(StoreError::Locked)) => None,
+        result => Some(result),
+    })
+    .await
+}
+
+/// Polls `check` until it returns a value.
+pub async fn wait_until<T>(mut check: impl AsyncFnMut() -> Option<T>) -> T {
+    let poll = async {
+        loop {
+            match check().await {
+                Some(value) => return value,
+                None => tokio::time::sleep(Duration::from_millis(20)).await,
+            }
+        }
+    };
+    tokio::time::timeout(TIMEOUT, poll)
+        .await
+        .expect("the condition holds within TIMEOUT")
+}
+
+impl RunningGateway {
+    /// Returns the status code and body of an HTTP/1.0 request. `headers` are whole lines.
+    pub async fn get_page_with(&self, path: &str, headers: &str) -> (u16, String) {
+        let mut stream = TcpStream::connect(self.address).await.unwrap();
+        stream
+            .write_all(format!("GET {path} HTTP/1.0\r\n{headers}\r\n").as_bytes())
+            .await
+            .unwrap();
+        let mut response = String::new();
+        stream.read_to_string(&mut response).await.unwrap();
+        (
+            response[9..12].parse().unwrap(),
+            response.split_once("\r\n\r\n").unwrap().1.into(),
+        )
+    }
+
+    pub async fn get_page(&self, path: &str) -> (u16, String) {
+        self.get_page_with(path, "").await
+    }
+
+    /// Returns the value of the metric with `name`, which includes its labels.
+    pub async fn get_metric(&self, name: &str) -> Option<f64> {
+        let (prefix, text) = (
+            format!("shardnote_gateway_{name} "),
+            self.get_page("/metrics").await.1,
+        );
+        text.lines()
+            .find_map(|line| line.strip_prefix(&prefix)?.parse().ok())
+    }
+}
+
+impl Drop for RunningGateway {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}

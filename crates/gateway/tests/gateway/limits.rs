@@ -1,0 +1,252 @@
+//! Rate and size limits, and malformed requests.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+use shardnote_api::proto::{self, Payload};
+use shardnote_api::{
+    ApiError, Limits, MAX_REQUEST_BYTES, MAX_SUBMIT_COUNT, NETWORK_ID_HEADER, SubmitErrorCode,
+};
+use shardnote_protocol::encoding::encode;
+use tokio::io::AsyncReadExt;
+use tokio::net::TcpStream;
+
+use crate::harness::*;
+
+async fn start_limited_gateway(
+    network: &MockNetwork,
+    customize: impl FnOnce(&mut Limits),
+) -> RunningGateway {
+    network
+        .start_gateway_with(|config| customize(&mut config.limits))
+        .await
+}
+
+#[track_caller]
+fn assert_overloaded<T>(result: Result<T, ApiError>, limit: &str) {
+    let error = result.err();
+    assert!(
+        matches!(&error, Some(ApiError::Overloaded { detail }) if detail.contains(limit)),
+        "{error:?}"
+    );
+}
+
+#[tokio::test]
+async fn refuses_a_retry_storm_and_recovers() {
+    let network = MockNetwork::start();
+    let gateway =
+        start_limited_gateway(&network, |limits| limits.client_requests_per_second = 2).await;
+    let results =
+        futures::future::join_all((0..200).map(|_| gateway.client.list_chain_tips())).await;
+    let (admitted, refused): (Vec<_>, Vec<_>) = results.into_iter().partition(Result::is_ok);
+    assert!(
+        !admitted.is_empty() && refused.len() > 100,
+        "admitted_count={}",
+        admitted.len()
+    );
+    refused
+        .into_iter()
+        .for_each(|result| assert_overloaded(result, "client_requests_per_second=2"));
+    wait_until(async || gateway.client.list_chain_tips().await.ok()).await;
+}
+
+#[tokio::test]
+async fn admits_a_prefix_of_a_submission_over_the_transaction_rate() {
+    let mut network = MockNetwork::start();
+    let gateway =
+        start_limited_gateway(&network, |limits| limits.client_transactions_per_second = 1).await;
+    let results = gateway
+        .client
+        .submit_transactions(&network.generate_payments(SHARD, 7))
+        .await
+        .unwrap();
+    let codes: Vec<_> = results
+        .into_iter()
+        .map(|result| result.err().map(|error| error.code))
+        .collect();
+    assert_eq!(codes[..5], [None; 5]);
+    assert_eq!(codes[5..], [Some(SubmitErrorCode::Overloaded); 2]);
+}
+
+#[tokio::test]
+async fn invalid_transactions_use_up_their_senders_rate() {
+    let mut network = MockNetwork::start();
+    let gateway =
+        start_limited_gateway(&network, |limits| limits.client_transactions_per_second = 1).await;
+    let mut transactions = network.generate_payments(SHARD, 4);
+    transactions[..3]
+        .iter_mut()
+        .for_each(|transaction| transaction.authorization.proof = None);
+    gateway
+        .client
+        .submit_transactions(&transactions[..3])
+        .await
+        .unwrap();
+    let results = gateway
+        .client
+        .submit_transactions(&transactions[3..])
+        .await
+        .unwrap();
+    assert_eq!(
+        results[0].as_ref().unwrap_err().code,
+        SubmitErrorCode::Overloaded
+    );
+}
+
+#[tokio::test]
+async fn counts_open_streams_and_connections() {
+    let network = MockNetwork::start();
+    let gateway = start_limited_gateway(&network, |limits| {
+        (limits.client_max_requests, limits.client_max_connections) = (1, 1)
+    })
+    .await;
+    let stream = gateway.client.stream_blocks(SHARD_CHAIN, 1).await.unwrap();
+    assert_overloaded(
+        gateway.client.list_chain_tips().await,
+        "client_max_requests=1",
+    );
+    drop(stream);
+    wait_until(async || gateway.client.list_chain_tips().await.ok()).await;
+    let mut second_connection = TcpStream::connect(gateway.address).await.unwrap();
+    let read = tokio::time::timeout(Duration::from_secs(9), second_connection.read(&mut [0])).await;
+    assert!(
+        matches!(read, Ok(Ok(0))),
+        "the gateway must close it before the 10 s handshake timeout"
+    );
+}
+
+#[tokio::test]
+async fn trusts_only_the_address_that_the_proxy_appended() {
+    let network = MockNetwork::start();
+    let gateway = network
+        .start_gateway_with(|config| {
+            (
+                config.behind_tls_proxy,
+                config.limits.client_requests_per_second,
+            ) = (true, 1)
+        })
+        .await;
+    let get_code = async |addresses: &str| {
+        gateway
+            .get_page_with("/health", &format!("X-Forwarded-For: {addresses}\r\n"))
+            .await
+            .0
+    };
+    // The addresses share a /64 prefix, and the client varies the entry that it controls.
+    let requests =
+        (1..=100).map(async |index| get_code(&format!("192.0.2.{index}, 2001:db8::{index}")).await);
+    assert!(futures::future::join_all(requests).await.contains(&429));
+    assert_eq!(get_code("2001:db8::1, 2001:db8:1::1").await, 200);
+}
+
+#[tokio::test]
+async fn rejects_oversized_and_malformed_submissions() {
+    let mut network = MockNetwork::start();
+    let gateway =
+        start_limited_gateway(&network, |limits| *limits = Limits::for_bulk_clients()).await;
+    let client =
+        proto::gateway_client::GatewayClient::connect(format!("http://{}", gateway.address))
+            .await
+            .unwrap();
+    let network_id = network.genesis.get_id().to_string();
+    let submit_bytes = async |bytes: Vec<u8>| {
+        let mut request = tonic::Request::new(Payload { data: bytes.into() });
+        request
+            .metadata_mut()
+            .insert(NETWORK_ID_HEADER, network_id.parse().unwrap());
+        client.clone().submit(request).await.map_err(ApiError::from)
+    };
+    let payment = network.generate_payment(SHARD);
+    let mut large_payment = payment.clone();
+    large_payment.effects.outputs = vec![payment.effects.outputs[0].clone(); 100];
+    let rows = [
+        (vec![0; MAX_REQUEST_BYTES + 1], "max_request_bytes"),
+        (
+            encode(&vec![&payment; MAX_SUBMIT_COUNT + 1]),
+            "transaction_count=257",
+        ),
+        (encode(&vec![large_payment]), "the limit is 8192 bytes"),
+        (encode(&u32::MAX), "ENC-2"),
+        (vec![9], "format_version=9"),
+        (Vec::new(), "ENC-2"),
+    ];
+    for (bytes, expected) in rows {
+        let error = submit_bytes(bytes).await.err();
+        assert!(
+            matches!(&error, Some(ApiError::Rejected { detail }) if detail.contains(expected)),
+            "{error:?}"
+        );
+    }
+    let rng = &mut ChaCha20Rng::seed_from_u64(1);
+    for _ in 0..300 {
+        let mut bytes = encode(&vec![&payment]);
+        // The first 120 bytes hold the version, the counts and field elements.
+        bytes[rng.random_range(0..120)] = rng.random();
+        bytes.truncate(rng.random_range(0..2 * bytes.len()));
+        let result = submit_bytes(bytes).await;
+        assert!(
+            matches!(result, Ok(_) | Err(ApiError::Rejected { .. })),
+            "{result:?}"
+        );
+    }
+    assert_eq!(
+        gateway.client.submit_transactions(&[payment]).await,
+        Ok(vec![Ok(())])
+    );
+}
+
+#[tokio::test]
+async fn refuses_request_bytes_beyond_the_budget_and_releases_them() {
+    let mut network = MockNetwork::start();
+    let gateway =
+        start_limited_gateway(&network, |limits| limits.max_buffered_bytes = 20_000).await;
+    let payments = network.generate_payments(SHARD, 20);
+    assert_overloaded(
+        gateway.client.submit_transactions(&payments).await,
+        "max_buffered_bytes=20000",
+    );
+    for chunk in payments.chunks(10) {
+        assert_eq!(
+            gateway.client.submit_transactions(chunk).await,
+            Ok(vec![Ok(()); 10])
+        );
+    }
+}
+
+#[tokio::test]
+async fn stops_reading_for_a_client_that_does_not_receive() {
+    const MIB: f64 = 1_048_576.0;
+    let mut network = MockNetwork::start();
+    network.save_payments(SHARD, 2048);
+    network.save_payments(SHARD, 2048);
+    network.publish_blocks();
+    let gateway =
+        start_limited_gateway(&network, |limits| *limits = Limits::for_bulk_clients()).await;
+    network.assert_follows(&gateway, SHARD_CHAIN).await;
+    // Without flow control, the 40 streams would buffer 200 MiB.
+    let streams =
+        futures::future::join_all((0..40).map(|_| gateway.client.stream_blocks(SHARD_CHAIN, 1)))
+            .await;
+    wait_until(async || {
+        gateway
+            .get_metric("unsent_bytes")
+            .await
+            .filter(|&bytes| bytes >= 16.0 * MIB)
+    })
+    .await;
+    for _ in 0..10 {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        let unsent_bytes = gateway.get_metric("unsent_bytes").await.unwrap();
+        assert!(unsent_bytes < 40.0 * MIB, "unsent_bytes={unsent_bytes}");
+    }
+    let reads = streams.into_iter().map(|stream| {
+        stream
+            .unwrap()
+            .take(2)
+            .filter(|segment| std::future::ready(segment.is_ok()))
+            .count()
+    });
+    assert_eq!(futures::future::join_all(reads).await, [2; 40]);
+}

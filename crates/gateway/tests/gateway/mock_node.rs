@@ -1,0 +1,160 @@
+//! A node whose blocks and faults a test controls.
+
+use std::sync::{Arc, Mutex};
+
+use shardnote_api::*;
+use shardnote_protocol::block::{Block, Body};
+use shardnote_protocol::certificate::Segment;
+use shardnote_protocol::chain::{ChainId, NetworkId};
+use shardnote_protocol::transaction::Transaction;
+use shardnote_store::MemoryStore;
+use shardnote_store::archive::{ArchiveReader, SEGMENT_LIMIT};
+use tokio::net::TcpSocket;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Behavior {
+    Correct,
+    /// Refuses connections.
+    Dead,
+    /// Keeps its connections open, but delivers no block and answers no submission.
+    Silent,
+    /// Refuses every submission with this code.
+    Refusing(SubmitErrorCode),
+    /// Removes a signature from each certificate.
+    ShortCertificate,
+    /// Empties the body of the first block of each segment.
+    AlteredBody,
+}
+
+pub struct MockNode {
+    chain: ChainId,
+    network_id: NetworkId,
+    store: Arc<MemoryStore>,
+    height: watch::Receiver<u64>,
+    behavior: watch::Sender<Behavior>,
+    /// Bound but not listening, so that no other process takes the port of a dead node.
+    reserved_socket: TcpSocket,
+    pub submissions: Mutex<Vec<(SubmitOrigin, Vec<Transaction>)>>,
+}
+
+impl MockNode {
+    /// Creates a dead node that serves `store` up to `height` once it is alive.
+    pub fn new(
+        chain: ChainId,
+        network_id: NetworkId,
+        store: Arc<MemoryStore>,
+        height: watch::Receiver<u64>,
+    ) -> Self {
+        Self {
+            chain,
+            network_id,
+            store,
+            height,
+            behavior: watch::Sender::new(Behavior::Dead),
+            reserved_socket: reserve_port(),
+            submissions: Mutex::default(),
+        }
+    }
+
+    pub fn get_url(&self) -> String {
+        format!("http://{}", self.reserved_socket.local_addr().unwrap())
+    }
+
+    pub fn set_behavior(self: &Arc<Self>, behavior: Behavior, tasks: &mut JoinSet<()>) {
+        if self.behavior.send_replace(behavior) != Behavior::Dead || behavior == Behavior::Dead {
+            return;
+        }
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_reuseport(true).unwrap();
+        socket
+            .bind(self.reserved_socket.local_addr().unwrap())
+            .unwrap();
+        let server = serve_node(
+            socket.listen(64).unwrap(),
+            self.network_id,
+            self.clone(),
+            Default::default(),
+        );
+        let mut behavior = self.behavior.subscribe();
+        tasks.spawn(async move {
+            tokio::select! {
+                _ = server => {}
+                _ = behavior.wait_for(|&behavior| behavior == Behavior::Dead) => {}
+            }
+        });
+    }
+
+    async fn wait_while_silent(&self) -> Behavior {
+        *self
+            .behavior
+            .subscribe()
+            .wait_for(|&behavior| behavior != Behavior::Silent)
+            .await
+            .unwrap()
+    }
+}
+
+/// Binds a free loopback port without listening on it.
+pub fn reserve_port() -> TcpSocket {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    // Set after the bind, so that the kernel does not choose a port that another test shares.
+    socket.set_reuseport(true).unwrap();
+    socket
+}
+
+impl NodeHandler for MockNode {
+    async fn submit_transactions(
+        &self,
+        origin: SubmitOrigin,
+        transactions: Vec<Transaction>,
+    ) -> Vec<SubmitResult> {
+        let result = match self.wait_while_silent().await {
+            Behavior::Refusing(code) => Err(SubmitError::new(code, "mock refusal")),
+            _ => Ok(()),
+        };
+        let results = vec![result; transactions.len()];
+        self.submissions
+            .lock()
+            .unwrap()
+            .push((origin, transactions));
+        results
+    }
+
+    fn get_status(&self) -> NodeStatus {
+        let height = *self.height.borrow();
+        let header = ArchiveReader::new(&*self.store, self.chain)
+            .get_header(height)
+            .unwrap();
+        let timestamp_ms = header.map_or(0, |header| header.context.timestamp_ms);
+        NodeStatus {
+            chain: self.chain,
+            height,
+            timestamp_ms,
+            view: height,
+            leader_index: 0,
+            mode: NodeMode::Voting,
+        }
+    }
+
+    async fn wait_for_height(&self, height: u64) {
+        drop(self.height.clone().wait_for(|&tip| tip >= height).await);
+        self.wait_while_silent().await;
+    }
+
+    fn read_segment(&self, start_height: u64) -> Result<Segment<Block>, ApiError> {
+        let segment =
+            ArchiveReader::new(&*self.store, self.chain).read_segment(start_height, SEGMENT_LIMIT);
+        let mut segment = segment.unwrap().ok_or(ApiError::NotFound {
+            detail: "the test has ended".into(),
+        })?;
+        match *self.behavior.borrow() {
+            Behavior::ShortCertificate => drop(segment.certificate.signatures.pop()),
+            Behavior::AlteredBody => segment.blocks[0].body = Body::Shard(Default::default()),
+            _ => {}
+        }
+        Ok(segment)
+    }
+}

@@ -1,0 +1,123 @@
+//! Readiness, the status report and the metrics.
+
+use serde_json::{Value, json};
+use shardnote_protocol::chain::ChainId;
+use shardnote_protocol::genesis::Timing;
+
+use crate::harness::*;
+use crate::mock_node::Behavior;
+
+async fn get_report(gateway: &RunningGateway) -> Value {
+    serde_json::from_str(&gateway.get_page("/status.json").await.1).unwrap()
+}
+
+/// Starts a network whose blocks lie in the future, so that none ages while the test runs.
+fn start_fresh_network() -> MockNetwork {
+    MockNetwork::start_with(2, 1, |parameters| {
+        parameters.timestamp_ms += 3_600_000;
+        parameters.timing = Timing::from_epoch_ms(10_000);
+    })
+}
+
+#[tokio::test]
+async fn is_ready_only_with_recent_blocks() {
+    let mut network =
+        MockNetwork::start_with(2, 1, |parameters| parameters.timestamp_ms -= 3_600_000);
+    let gateway = network.start_gateway().await;
+    assert_eq!(gateway.get_page("/health").await.0, 200);
+    assert_eq!(
+        gateway.get_page("/ready").await,
+        (503, "no block of chain=root yet\n".into())
+    );
+    network.run_epochs(1);
+    network.assert_follows_all(&gateway).await;
+    assert_eq!(
+        gateway.get_page("/ready").await,
+        (503, "4 of 4 chains have no recent block\n".into())
+    );
+    network.ledger.now_ms += 7_200_000;
+    network.ledger.advance_epoch(&[ChainId::Root]);
+    network.publish_blocks();
+    network.assert_follows_all(&gateway).await;
+    assert_eq!(gateway.get_page("/ready").await.0, 200);
+}
+
+#[tokio::test]
+async fn reports_health_throughput_latency_and_supply() {
+    let mut network = start_fresh_network();
+    network.set_behavior(SHARD_CHAIN, 0..3, Behavior::Dead);
+    network.set_behavior(ZONE_CHAIN, 0..4, Behavior::Dead);
+    network.run_epochs(5);
+    let gateway = network.start_gateway().await;
+    network.assert_follows_all(&gateway).await;
+    let report = get_report(&gateway).await;
+    let chains = report["chains"].as_array().unwrap();
+    let healths: Vec<_> = chains
+        .iter()
+        .map(|chain| {
+            json!([
+                chain["chain"],
+                chain["parent"],
+                chain["health"],
+                chain["voting_count"]
+            ])
+        })
+        .collect();
+    let expected = json!([
+        ["root", null, "healthy", 10],
+        ["zone-0", "root", "stalled", 6],
+        ["shard-0", "zone-0", "degraded", 7],
+        ["shard-1", "zone-0", "healthy", 10]
+    ]);
+    assert_eq!(json!(healths), expected);
+    // After its first block, each shard saves 12 payments in 50 s. Each mint is one epoch after its burn.
+    assert!(
+        (report["transactions_per_second"].as_f64().unwrap() - 0.48).abs() < 0.001,
+        "{report}"
+    );
+    assert_eq!(
+        report["settlement_latency"],
+        json!({"p50_ms": 10_000, "p99_ms": 10_000})
+    );
+    // 10 shields of 1000.00, less 30 fees of 0.01.
+    assert_eq!(
+        (
+            &report["supply"]["is_conserved"],
+            &report["supply"]["private_total"]
+        ),
+        (&json!(true), &json!("9999.70"))
+    );
+    assert_eq!(
+        gateway
+            .get_metric("transactions_total{chain=\"shard-1\"}")
+            .await,
+        Some(15.0)
+    );
+    assert_eq!(
+        gateway.get_metric("voting_nodes{chain=\"shard-0\"}").await,
+        Some(7.0)
+    );
+    assert_eq!(gateway.get_metric("supply_conserved").await, Some(1.0));
+}
+
+#[tokio::test]
+async fn reports_batches_in_flight_and_refunds() {
+    let mut network = start_fresh_network();
+    for _ in 0..12 {
+        network.ledger.advance_epoch(&[SHARD_CHAIN]);
+    }
+    // One batch is decided while shard 0 is past the refund timeout, 2 are certified and 3 only saved.
+    for (batch_count, cut_off_chains) in [
+        (1, &[SHARD_CHAIN][..]),
+        (2, &[ChainId::Root]),
+        (3, &[ChainId::Root, ZONE_CHAIN]),
+    ] {
+        (0..batch_count).for_each(|_| network.save_payments(OTHER_SHARD, 1));
+        network.ledger.advance_epoch(cut_off_chains);
+    }
+    network.publish_blocks();
+    let gateway = network.start_gateway().await;
+    network.assert_follows_all(&gateway).await;
+    let expected = json!({"awaiting_certification": 3, "awaiting_decision": 2, "awaiting_mint": 1, "decided_total": 1, "refunded_total": 1});
+    assert_eq!(get_report(&gateway).await["batches"], expected);
+}

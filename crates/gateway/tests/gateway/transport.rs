@@ -1,0 +1,172 @@
+//! TLS, the SOCKS5 proxy and the configuration checks.
+
+use std::net::SocketAddr;
+
+use shardnote_api::{ApiError, ClientOptions, GatewayClient, TlsFiles};
+use shardnote_gateway::{GatewayConfig, GatewayError};
+use shardnote_protocol::genesis::NetworkKind;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+
+use crate::harness::*;
+use crate::mock_node::reserve_port;
+
+/// A reserved name that never resolves, so only the proxy can connect to it.
+const PROXIED_HOST: &str = "gateway.invalid";
+
+/// Starts a gateway with a new self-signed certificate, and returns options that trust it.
+async fn start_tls_gateway(network: &MockNetwork) -> (RunningGateway, ClientOptions) {
+    let identity =
+        rcgen::generate_simple_self_signed(["127.0.0.1".into(), PROXIED_HOST.into()]).unwrap();
+    let directory = network.directory.path();
+    let files = TlsFiles {
+        certificate_file: directory.join("certificate.pem"),
+        key_file: directory.join("key.pem"),
+    };
+    std::fs::write(&files.certificate_file, identity.cert.pem()).unwrap();
+    std::fs::write(&files.key_file, identity.signing_key.serialize_pem()).unwrap();
+    let gateway = network
+        .start_gateway_with(|config| config.tls = Some(files))
+        .await;
+    (
+        gateway,
+        ClientOptions {
+            ca_certificate_pem: Some(identity.cert.pem()),
+            ..ClientOptions::default()
+        },
+    )
+}
+
+/// Serves one SOCKS5 connection to [`PROXIED_HOST`] by relaying it to `target`.
+async fn relay_socks5_connection(listener: TcpListener, target: SocketAddr) {
+    let (mut client, _) = listener.accept().await.unwrap();
+    let mut greeting = [0; 3];
+    client.read_exact(&mut greeting).await.unwrap();
+    client.write_all(&[5, 0]).await.unwrap();
+    let expected = [
+        &[5, 1, 0, 3, PROXIED_HOST.len() as u8],
+        PROXIED_HOST.as_bytes(),
+        &443u16.to_be_bytes(),
+    ]
+    .concat();
+    let mut request = vec![0; expected.len()];
+    client.read_exact(&mut request).await.unwrap();
+    assert_eq!(request, expected);
+    client
+        .write_all(&[5, 0, 0, 1, 0, 0, 0, 0, 0, 0])
+        .await
+        .unwrap();
+    drop(
+        tokio::io::copy_bidirectional(&mut client, &mut TcpStream::connect(target).await.unwrap())
+            .await,
+    );
+}
+
+async fn assert_unreachable(client: &GatewayClient, expected: &str) {
+    let error = client.list_chain_tips().await.err();
+    assert!(
+        matches!(&error, Some(ApiError::Unreachable { detail }) if detail.contains(expected)),
+        "{error:?}"
+    );
+}
+
+#[tokio::test]
+async fn serves_tls_only_to_clients_that_trust_its_certificate() {
+    let network = MockNetwork::start();
+    let (gateway, options) = start_tls_gateway(&network).await;
+    let url = format!("https://{}", gateway.address);
+    assert_eq!(
+        network
+            .create_client(&url, &options)
+            .list_chain_tips()
+            .await
+            .unwrap()
+            .len(),
+        4
+    );
+    let other_authority = rcgen::generate_simple_self_signed(["127.0.0.1".into()])
+        .unwrap()
+        .cert
+        .pem();
+    let other_options = ClientOptions {
+        ca_certificate_pem: Some(other_authority),
+        ..options
+    };
+    assert_unreachable(&network.create_client(&url, &other_options), "certificate").await;
+    assert_unreachable(&gateway.client, "").await;
+}
+
+#[tokio::test]
+async fn connects_only_through_the_socks5_proxy() {
+    let network = MockNetwork::start();
+    let (gateway, mut options) = start_tls_gateway(&network).await;
+    let proxy_socket = reserve_port();
+    options.socks5_proxy = Some(proxy_socket.local_addr().unwrap().to_string());
+    assert_unreachable(
+        &network.create_client(&format!("https://{}", gateway.address), &options),
+        "socks5_proxy=",
+    )
+    .await;
+    tokio::spawn(relay_socks5_connection(
+        proxy_socket.listen(1).unwrap(),
+        gateway.address,
+    ));
+    let client = network.create_client(&format!("https://{PROXIED_HOST}"), &options);
+    assert_eq!(client.list_chain_tips().await.unwrap().len(), 4);
+}
+
+#[tokio::test]
+async fn client_names_a_refused_connection_a_timeout_and_a_bad_url() {
+    let network = MockNetwork::start();
+    let socket = reserve_port();
+    let url = format!("http://{}", socket.local_addr().unwrap());
+    assert_unreachable(
+        &network.create_client(&url, &ClientOptions::default()),
+        "refused",
+    )
+    .await;
+    let _silent_listener = socket.listen(1).unwrap();
+    let options = ClientOptions {
+        request_timeout: std::time::Duration::from_millis(100),
+        ..ClientOptions::default()
+    };
+    assert_unreachable(&network.create_client(&url, &options), "timeout=100ms").await;
+    let result = GatewayClient::new("127.0.0.1:1", network.genesis.get_id(), &options);
+    assert!(matches!(result, Err(ApiError::InvalidConfiguration { .. })));
+}
+
+#[tokio::test]
+async fn refuses_unsafe_configurations() {
+    let network =
+        MockNetwork::start_with(1, 1, |parameters| parameters.kind = NetworkKind::Benchmark);
+    type Customize = fn(&mut GatewayConfig);
+    let rows: [(Customize, &str); 4] = [
+        (
+            |config| config.listen_address = ([0, 0, 0, 0], 0).into(),
+            "is not a loopback address",
+        ),
+        (
+            |config| config.forward_node_count = 0,
+            "forward_node_count=0",
+        ),
+        (
+            |config| {
+                config.tls = Some(TlsFiles {
+                    certificate_file: config.network_file.clone(),
+                    key_file: config.network_file.clone(),
+                })
+            },
+            "cannot use the TLS file",
+        ),
+        (|_| {}, "GEN-2"),
+    ];
+    for (customize, expected) in rows {
+        let mut config = network.build_config();
+        customize(&mut config);
+        let error: GatewayError = open_gateway(config).await.err().unwrap();
+        assert!(error.to_string().contains(expected), "{error}");
+    }
+    let text = toml::to_string(&network.build_config()).unwrap();
+    assert_eq!(toml::from_str(&text), Ok(network.build_config()));
+    assert!(toml::from_str::<GatewayConfig>(&format!("{text}misspelled_limit = 1")).is_err());
+}
