@@ -1,0 +1,246 @@
+//! Brings the store up to the newest certified block that any gateway holds.
+//!
+//! One round asks several gateways for their chain tips and for the status of all shards, then
+//! downloads from the one that claims the most. A claim that its gateway cannot back with
+//! certified blocks moves the download to the next. No request depends on what the wallet finds
+//! (rule PRIV-3).
+
+mod apply;
+mod download;
+mod scan;
+
+use std::{
+    cmp::Reverse,
+    sync::Arc,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use shardnote_protocol::{chain::ChainId, genesis::Genesis};
+use tokio::time::{Instant, timeout_at};
+
+use self::download::DownloadError;
+use crate::{
+    Wallet,
+    error::{Result, WalletError},
+    gateways::{FaultLog, Gateway, GatewayFault, await_with_timeout},
+    store::{Cursor, ShardStatuses},
+};
+
+/// The most gateways that a round asks while their answers are fresh.
+const PROBED_GATEWAY_COUNT: usize = 4;
+/// How long a gateway may take to report its tips.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Rule WALLET-3: a chain that lags by more epochs is behind.
+pub(crate) const MAX_LAG_EPOCH_COUNT: u64 = 3;
+
+/// The progress of a download, in blocks of the home shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SyncProgress {
+    pub start_height: u64,
+    pub height: u64,
+    pub target_height: u64,
+}
+
+/// The newest scanned block of the home shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SyncState {
+    pub height: u64,
+    pub timestamp_ms: u64,
+    /// How old the block is by this machine's clock.
+    pub age_ms: u64,
+    /// Whether that is more than `refund_timeout`: the shard or all gateways are stalled, and
+    /// the balance may lack newer payments.
+    pub is_stale: bool,
+}
+
+/// Lets one task of a process download at a time. It holds the end of the last poll.
+pub(crate) type SyncLock = tokio::sync::Mutex<Option<Instant>>;
+
+/// A gateway's claimed height of the home shard, and its verified statuses.
+type Probe = (u64, Option<ShardStatuses>);
+
+impl SyncState {
+    pub(crate) fn new(genesis: &Genesis, cursor: &Cursor) -> Self {
+        let now = SystemTime::now()
+            .duration_since(UNIX_EPOCH)
+            .unwrap_or_default();
+        let timestamp_ms = cursor.get_timestamp_ms().max(genesis.timestamp_ms);
+        let age_ms = (now.as_millis() as u64).saturating_sub(timestamp_ms);
+        Self {
+            height: cursor.get_height(),
+            timestamp_ms,
+            age_ms,
+            is_stale: age_ms > genesis.timing.refund_timeout_ms,
+        }
+    }
+}
+
+impl Wallet {
+    /// Scans up to the newest block, updates the status of payments and resubmits pending ones.
+    /// Progress is committed as it is made, so the future may be dropped at any point.
+    pub async fn sync(&self) -> Result<SyncState> {
+        let _guard = self.0.sync_lock.lock().await;
+        self.run_sync().await
+    }
+
+    /// Like [`Self::sync`], but first waits up to half an epoch for a new block. Call it in a
+    /// loop to follow the chain; tasks that do so at once share their requests.
+    pub async fn poll_chain(&self) -> Result<SyncState> {
+        let called_at = Instant::now();
+        let mut last_poll_end = self.0.sync_lock.lock().await;
+        if last_poll_end.is_some_and(|end| end > called_at) {
+            return self.read_sync_state().await;
+        }
+        let wait = self.get_epoch_duration(1) / 2;
+        let gateway = &self.0.gateways.list_by_preference()[0];
+        match self.download_next_blocks(gateway, wait).await {
+            Ok(true) => {}
+            Err(DownloadError::Wallet(error)) => return Err(error),
+            outcome => {
+                if outcome.is_err() {
+                    gateway.mark_failed();
+                }
+                // A gateway that answers at once must not cause a busy loop.
+                tokio::time::sleep_until(called_at + wait).await;
+            }
+        }
+        let state = self.run_sync().await?;
+        *last_poll_end = Some(Instant::now());
+        Ok(state)
+    }
+
+    /// Tells whether `gateway` served new blocks within `wait`.
+    async fn download_next_blocks(
+        &self,
+        gateway: &Gateway,
+        wait: Duration,
+    ) -> std::result::Result<bool, DownloadError> {
+        let cursor = self.read_cursor().await?;
+        let request =
+            (gateway.client).get_compact_blocks(self.get_shard(), cursor.get_height() + 1, wait);
+        let timeout = wait + self.get_epoch_duration(1);
+        let Some(segment) = await_with_timeout(timeout, request).await? else {
+            return Ok(false);
+        };
+        self.apply_segment(gateway, &cursor, segment, &|_| {})
+            .await?;
+        Ok(true)
+    }
+
+    async fn run_sync(&self) -> Result<SyncState> {
+        let gateways = self.0.gateways.list_by_preference();
+        let healthy_count = gateways
+            .iter()
+            .filter(|gateway| gateway.is_healthy())
+            .count();
+        let preferred = &gateways[..healthy_count.clamp(1, PROBED_GATEWAY_COUNT)];
+        let max_age_ms = MAX_LAG_EPOCH_COUNT * self.get_genesis().timing.epoch_ms;
+        let state = match self
+            .run_round(preferred, self.get_epoch_duration(1) / 4)
+            .await
+        {
+            Ok(state) if state.age_ms <= max_age_ms => state,
+            // The fastest gateways may be stale, or the download took long: wait for all of them.
+            Ok(_) => self.run_round(&gateways, PROBE_TIMEOUT).await?,
+            Err(WalletError::GatewaysFailed { .. }) if gateways.len() > 1 => {
+                self.run_round(&gateways, PROBE_TIMEOUT).await?
+            }
+            Err(error) => return Err(error),
+        };
+        self.resubmit_transactions().await?;
+        Ok(state)
+    }
+
+    /// Succeeds if the wallet reaches the claimed height of one of `gateways`, and no higher
+    /// claim is true. `grace_period` is how long after the first answer others still count.
+    async fn run_round(
+        &self,
+        gateways: &[Arc<Gateway>],
+        grace_period: Duration,
+    ) -> Result<SyncState> {
+        let mut faults = FaultLog::default();
+        let mut claims = Vec::new();
+        let mut all_statuses = Vec::new();
+        for (gateway, probe) in gateways
+            .iter()
+            .zip(self.probe_gateways(gateways, grace_period).await)
+        {
+            match probe {
+                Ok((height, statuses)) => {
+                    claims.push((gateway, height));
+                    all_statuses.extend(statuses);
+                }
+                Err(fault) => faults.record_fault(gateway, &fault),
+            }
+        }
+        if let Some(statuses) = all_statuses
+            .into_iter()
+            .max_by_key(|statuses| statuses.epoch)
+        {
+            self.write_store(move |store| {
+                store.write_shard_statuses(&statuses)?;
+                store.settle_payments()
+            })
+            .await?;
+        }
+        claims.sort_by_key(|&(_, height)| Reverse(height));
+        for (gateway, height) in claims {
+            match self.download_blocks(gateway, height).await {
+                Ok(()) => return self.read_sync_state().await,
+                Err(DownloadError::Gateway(fault)) => faults.record_fault(gateway, &fault),
+                Err(DownloadError::Wallet(error)) => return Err(error),
+            }
+        }
+        Err(faults.into_error())
+    }
+
+    /// Returns one result for each of `gateways`.
+    async fn probe_gateways(
+        &self,
+        gateways: &[Arc<Gateway>],
+        grace_period: Duration,
+    ) -> Vec<std::result::Result<Probe, GatewayFault>> {
+        let mut results = Vec::new();
+        let mut probes = FuturesUnordered::new();
+        for (index, gateway) in gateways.iter().enumerate() {
+            results.push(Err(GatewayFault::Timeout(PROBE_TIMEOUT)));
+            probes.push(async move { (index, self.probe_gateway(gateway).await) });
+        }
+        let mut deadline = Instant::now() + PROBE_TIMEOUT;
+        while let Ok(Some((index, result))) = timeout_at(deadline, probes.next()).await {
+            if result.is_ok() {
+                deadline = deadline.min(Instant::now() + grace_period);
+            }
+            results[index] = result;
+        }
+        results
+    }
+
+    async fn probe_gateway(&self, gateway: &Gateway) -> std::result::Result<Probe, GatewayFault> {
+        let client = &gateway.client;
+        let (tips, status) = tokio::join!(client.list_chain_tips(), client.get_network_status());
+        let home_chain = ChainId::Shard(self.get_shard());
+        let home_tip = tips?.into_iter().find(|tip| tip.chain == home_chain);
+        // Without the root, a gateway still serves same-shard payments.
+        let status = status.ok();
+        if let Some(status) = &status {
+            status.verify(self.get_genesis())?;
+        }
+        Ok((
+            home_tip.map_or(0, |tip| tip.height),
+            status.map(ShardStatuses::new),
+        ))
+    }
+
+    async fn read_cursor(&self) -> Result<Cursor> {
+        self.read_store(|store| store.read_cursor()).await
+    }
+
+    async fn read_sync_state(&self) -> Result<SyncState> {
+        Ok(SyncState::new(
+            self.get_genesis(),
+            &self.read_cursor().await?,
+        ))
+    }
+}
