@@ -1,0 +1,422 @@
+//! The audit of chains whose committees certify whatever the test builds.
+
+use std::{sync::Arc, time::Duration};
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+use shardnote_api::ApiError;
+use shardnote_audit::{
+    AuditError, AuditOptions, AuditReport, BlockSource, Violation, audit_network,
+};
+use shardnote_ledger::{LedgerError, create_checkpoint, testing::TestLedger};
+use shardnote_proof::testing::TestKeys;
+use shardnote_protocol::{
+    block::{Block, Body},
+    builder::{ClearLeg, TransactionPlan, build_clear_transfer},
+    certificate::Segment,
+    chain::{ChainId, ShardId, ZoneId},
+    genesis::NetworkKind,
+    header::{ShardSummary, Summary},
+    keys::Diversifier,
+    settlement::{AcceptMask, AnchorOpening},
+    testing::TestNetwork,
+    text::PaymentId,
+    transaction::Transaction,
+};
+use shardnote_store::MemoryStore;
+
+const SHARD: ShardId = ShardId(0);
+const CHAIN: ChainId = ChainId::Shard(SHARD);
+const ZONE: ChainId = ChainId::Zone(ZoneId(0));
+const SHIELDED_AMOUNT: u64 = 5000;
+
+/// Serves a ledger in segments of two blocks, each signed by `signer_count` nodes.
+struct LedgerSource {
+    ledger: TestLedger,
+    signer_count: u8,
+}
+
+impl BlockSource for LedgerSource {
+    fn get_name(&self) -> &str {
+        "test"
+    }
+
+    fn fetch_blocks(
+        &self,
+        chain: ChainId,
+        start_height: u64,
+        _: Duration,
+    ) -> Result<Option<Segment<Block>>, ApiError> {
+        let blocks = self.ledger.chains[&chain].blocks.iter();
+        let blocks: Vec<_> = blocks
+            .skip(start_height as usize)
+            .take(2)
+            .cloned()
+            .collect();
+        let sign =
+            |block: &Block| (self.ledger.network).sign_header(&block.header, 0..self.signer_count);
+        Ok(blocks.last().map(sign).map(|certificate| Segment {
+            blocks,
+            descendants: Vec::new(),
+            certificate,
+        }))
+    }
+}
+
+fn load_keys() -> &'static TestKeys {
+    TestKeys::load(env!("CARGO_TARGET_TMPDIR"))
+}
+
+/// Returns 2 shards in 2 zones after one epoch.
+fn create_ledger() -> TestLedger {
+    let mut ledger = TestLedger::new(load_keys().create_network(1, 2, 2));
+    ledger.advance_epoch(&[]);
+    ledger
+}
+
+fn get_anchor(ledger: &TestLedger) -> AnchorOpening {
+    let header = &ledger.chains[&CHAIN].state.header;
+    header.get_anchor_opening().unwrap()
+}
+
+/// Returns a shield with a real proof. Its dummy nullifiers are the same for every `nonce`.
+fn build_shield(ledger: &TestLedger, nonce: u64) -> Transaction {
+    let key = ledger.network.derive_treasury_key(SHARD);
+    let plan = TransactionPlan {
+        anchor_opening: get_anchor(ledger),
+        payment_id: PaymentId::default(),
+        inputs: Vec::new(),
+        outputs: Vec::new(),
+        change_address: (key.get_viewing_key()).derive_address(SHARD, Diversifier([1; 16])),
+        change_tag: None,
+        clear_leg: Some(ClearLeg::Shield {
+            nonce,
+            debit_amount: SHIELDED_AMOUNT + ledger.network.genesis.fee.0,
+        }),
+    };
+    let mut rng = ChaCha20Rng::seed_from_u64(7);
+    let unproven = plan.build(&ledger.network.genesis, &key, &mut rng).unwrap();
+    load_keys().prove(unproven, &mut rng)
+}
+
+fn build_transfer(ledger: &TestLedger, nonce: u64, amount: u64) -> Transaction {
+    let network = &ledger.network;
+    let key = network.derive_treasury_key(SHARD).derive_clear_key();
+    let payee = network
+        .derive_member_key(0)
+        .derive_clear_key()
+        .get_public_key();
+    build_clear_transfer(
+        &network.genesis,
+        &get_anchor(ledger),
+        &key,
+        nonce,
+        payee,
+        amount,
+    )
+    .unwrap()
+}
+
+fn save_transaction(ledger: &mut TestLedger, transaction: Transaction) {
+    ledger
+        .save_transactions(SHARD, &[Arc::new(transaction)])
+        .unwrap();
+}
+
+/// Returns a ledger in which a shield and a clear transfer are settled.
+fn create_settled_ledger() -> TestLedger {
+    let mut ledger = create_ledger();
+    let shield = build_shield(&ledger, 0);
+    save_transaction(&mut ledger, shield);
+    let transfer = build_transfer(&ledger, 1, 70);
+    save_transaction(&mut ledger, transfer);
+    ledger.advance_epoch(&[]);
+    ledger
+}
+
+fn create_source(ledger: &TestLedger) -> LedgerSource {
+    LedgerSource {
+        ledger: ledger.clone(),
+        signer_count: 7,
+    }
+}
+
+fn audit_sources(
+    sources: &[&LedgerSource],
+    start_timestamp_ms: u64,
+    shards: &[ShardId],
+) -> Result<AuditReport, AuditError> {
+    let options = AuditOptions {
+        shards,
+        start_timestamp_ms,
+        stall_timeout: Duration::ZERO,
+        report_progress: &|_, _| {},
+    };
+    let genesis = &sources[0].ledger.network.genesis;
+    let sources: Vec<_> = sources
+        .iter()
+        .map(|&source| source as &dyn BlockSource)
+        .collect();
+    audit_network(genesis, &sources, &MemoryStore::default(), &options)
+}
+
+fn audit_ledger(ledger: &TestLedger) -> AuditReport {
+    audit_sources(&[&create_source(ledger)], ledger.now_ms, &[]).unwrap()
+}
+
+/// Asserts that the only violation is on `chain` and cites `rule`.
+fn assert_violation(report: &AuditReport, chain: ChainId, rule: &str) {
+    let messages: Vec<_> = report.violations.iter().map(ToString::to_string).collect();
+    assert!(
+        matches!(&messages[..], [message] if message.starts_with(&format!("chain={chain} ")) && message.contains(rule)),
+        "expected {rule} on {chain}: {messages:?}"
+    );
+    assert!(!report.is_ok());
+}
+
+fn get_shard_summary(block: &mut Block) -> &mut ShardSummary {
+    match &mut block.header.summary {
+        Summary::Shard(summary) => summary,
+        _ => panic!("the block is not a shard's"),
+    }
+}
+
+#[test]
+fn passes_a_valid_network_and_recomputes_its_totals() {
+    let ledger = create_settled_ledger();
+    let report = audit_ledger(&ledger);
+    let supply = ledger.network.genesis.get_supply();
+    assert!(report.is_ok() && report.covers_all_shards, "{report:?}");
+    assert_eq!(report.supply.0, supply);
+    assert_eq!(report.clear_total.0, supply - SHIELDED_AMOUNT);
+    assert_eq!(report.transaction_count, 2);
+    for chain in report.chains {
+        assert_eq!(
+            chain.height,
+            ledger.chains[&chain.chain].state.header.height
+        );
+    }
+}
+
+#[test]
+fn finds_a_proof_of_another_statement() {
+    let mut ledger = create_ledger();
+    let mut shield = build_shield(&ledger, 0);
+    shield.authorization.proof = build_shield(&ledger, 1).authorization.proof;
+    save_transaction(&mut ledger, shield);
+    ledger.advance_epoch(&[]);
+    let report = audit_ledger(&ledger);
+    assert_violation(&report, CHAIN, "TX-5");
+    assert_eq!(report.transaction_count, 0);
+}
+
+#[test]
+fn finds_a_signature_of_another_transaction() {
+    let mut ledger = create_ledger();
+    let mut transfer = build_transfer(&ledger, 0, 70);
+    transfer.authorization = build_transfer(&ledger, 0, 1).authorization;
+    save_transaction(&mut ledger, transfer);
+    ledger.advance_epoch(&[]);
+    assert_violation(&audit_ledger(&ledger), CHAIN, "TX-4");
+}
+
+#[test]
+fn finds_a_double_spend() {
+    let mut ledger = create_settled_ledger();
+    let spent = ledger.chains[&CHAIN].blocks[2].body.get_transactions()[0]
+        .effects
+        .nullifiers
+        .clone();
+    let entries = &mut ledger.chains.get_mut(&CHAIN).unwrap().entries;
+    (entries.0).retain(|key, _| {
+        !spent
+            .iter()
+            .any(|nullifier| key.ends_with(&nullifier.0.to_bytes()))
+    });
+    let shield = build_shield(&ledger, 2);
+    save_transaction(&mut ledger, shield);
+    ledger.advance_epoch(&[]);
+    assert_violation(&audit_ledger(&ledger), CHAIN, "NULL-2");
+}
+
+#[test]
+fn finds_each_tampered_field_of_a_certified_block() {
+    type Tamper = fn(&mut Block);
+    let rows: [(ChainId, &str, Tamper); 7] = [
+        (CHAIN, "BLOCK-1", |block| {
+            get_shard_summary(block).clear_total += 1
+        }),
+        (CHAIN, "BLOCK-1", |block| {
+            get_shard_summary(block).local_root = 1u64.into()
+        }),
+        (CHAIN, "BLOCK-1", |block| {
+            block.header.state_digest.0[0] ^= 1
+        }),
+        (CHAIN, "CERT-2", |block| {
+            let Body::Shard(body) = &mut block.body else {
+                unreachable!()
+            };
+            Arc::make_mut(body.mint.as_mut().unwrap())
+                .certificate
+                .signatures
+                .pop();
+        }),
+        (ZONE, "REPORT-3", |block| {
+            let Body::Zone(reports) = &mut block.body else {
+                unreachable!()
+            };
+            Arc::make_mut(&mut reports[1]).outputs.swap(0, 1);
+        }),
+        (ChainId::Root, "BLOCK-1", |block| {
+            let Body::Root(body) = &mut block.body else {
+                unreachable!()
+            };
+            body.decisions[0].accept_mask = AcceptMask(0b10);
+        }),
+        (ChainId::Root, "BLOCK-1", |block| {
+            let Body::Root(body) = &mut block.body else {
+                unreachable!()
+            };
+            body.decisions.push(body.decisions[0]);
+        }),
+    ];
+    let valid_ledger = create_settled_ledger();
+    for (chain, rule, tamper) in rows {
+        let mut ledger = valid_ledger.clone();
+        let block = ledger
+            .chains
+            .get_mut(&chain)
+            .unwrap()
+            .blocks
+            .last_mut()
+            .unwrap();
+        tamper(block);
+        block.header.body_digest = block.body.compute_digest();
+        assert_violation(&audit_ledger(&ledger), chain, rule);
+    }
+}
+
+/// Each chain is valid alone, but one of them is from another branch than the rest.
+#[test]
+fn finds_a_block_that_differs_from_what_another_chain_recorded() {
+    let [recorded, other] = [10, 20].map(|amount| {
+        let mut ledger = create_ledger();
+        let transfer = build_transfer(&ledger, 0, amount);
+        save_transaction(&mut ledger, transfer);
+        ledger.advance_epoch(&[]);
+        ledger
+    });
+    let shard_1 = ChainId::Shard(ShardId(1));
+    for (swapped_chain, chain, citing_chain) in [
+        (CHAIN, CHAIN, ZONE),
+        (ZONE, ZONE, ChainId::Root),
+        (shard_1, ChainId::Root, shard_1),
+    ] {
+        let mut ledger = recorded.clone();
+        (ledger.chains).insert(swapped_chain, other.chains[&swapped_chain].clone());
+        let report = audit_ledger(&ledger);
+        let expected = Violation::Fork {
+            chain,
+            height: 2,
+            citing_chain,
+        };
+        assert!(report.violations.contains(&expected), "{report:?}");
+    }
+}
+
+#[test]
+fn fails_on_a_stale_or_forging_gateway_unless_another_is_current() {
+    let ledger = create_settled_ledger();
+    let stale = create_source(&create_ledger());
+    let forging = LedgerSource {
+        signer_count: 6,
+        ..create_source(&ledger)
+    };
+    for (source, cause) in [(&stale, "no later block"), (&forging, "CERT-2")] {
+        let report = audit_sources(&[source], ledger.now_ms, &[]).unwrap();
+        assert!(
+            !report.is_ok() && report.violations.is_empty(),
+            "{report:?}"
+        );
+        assert_eq!(report.stale_chains.len(), 5);
+        assert!(report.stale_chains[0].cause.contains(cause), "{report:?}");
+    }
+    let sources = [&stale, &forging, &create_source(&ledger)];
+    let report = audit_sources(&sources, ledger.now_ms, &[]).unwrap();
+    assert!(report.is_ok(), "{report:?}");
+    assert_eq!(report.transaction_count, 2);
+}
+
+/// The zone's first block after the start cites shard blocks after the shard's own first one.
+#[test]
+fn follows_citations_beyond_the_start_time() {
+    let mut ledger = create_ledger();
+    ledger.now_ms += 10;
+    let start_timestamp_ms = ledger.now_ms;
+    for nonce in 0..3 {
+        let transfer = build_transfer(&ledger, nonce, 70);
+        save_transaction(&mut ledger, transfer);
+    }
+    ledger.advance_epoch(&[]);
+    let mut source = create_source(&ledger);
+    let report = audit_sources(&[&source], start_timestamp_ms, &[]).unwrap();
+    assert!(report.is_ok(), "{report:?}");
+    assert_eq!(report.transaction_count, 3);
+
+    source
+        .ledger
+        .chains
+        .get_mut(&CHAIN)
+        .unwrap()
+        .blocks
+        .truncate(3);
+    let report = audit_sources(&[&source], start_timestamp_ms, &[]).unwrap();
+    assert_eq!(report.stale_chains[0].chain, CHAIN);
+}
+
+#[test]
+fn audits_only_the_selected_shards() {
+    let mut ledger = create_settled_ledger();
+    let block = ledger
+        .chains
+        .get_mut(&CHAIN)
+        .unwrap()
+        .blocks
+        .last_mut()
+        .unwrap();
+    get_shard_summary(block).clear_total += 1;
+    let source = create_source(&ledger);
+    let audit_shard = |index| audit_sources(&[&source], ledger.now_ms, &[ShardId(index)]);
+
+    let report = audit_shard(1).unwrap();
+    assert!(report.is_ok() && !report.covers_all_shards, "{report:?}");
+    assert_eq!(report.chains.len(), 3);
+    assert_eq!(report.supply.0, ledger.network.genesis.get_supply());
+    assert!(matches!(
+        audit_shard(0).unwrap().violations[..],
+        [Violation::InvalidBlock {
+            cause: LedgerError::BlockMismatch { .. },
+            ..
+        }]
+    ));
+    assert!(matches!(
+        audit_shard(2),
+        Err(AuditError::UnknownShard { .. })
+    ));
+}
+
+#[test]
+fn checks_the_pinned_hash_of_a_checkpoint() {
+    for (hashed_shard, expected) in [
+        (SHARD, vec![]),
+        (ShardId(1), vec![Violation::Checkpoint { chain: CHAIN }]),
+    ] {
+        let mut ledger = TestLedger::new(TestNetwork::with_parameters(1, 2, 1, |parameters| {
+            parameters.kind = NetworkKind::Benchmark;
+            parameters.circuits = load_keys().circuits.clone();
+            parameters.shards[0].checkpoint = Some(create_checkpoint(hashed_shard, 100, 10));
+        }));
+        ledger.advance_epoch(&[]);
+        assert_eq!(audit_ledger(&ledger).violations, expected);
+    }
+}
