@@ -3,6 +3,7 @@
 use std::fmt;
 
 use blstrs::{G1Affine, G2Affine};
+use shardnote_pairing::FixedBases;
 use shardnote_protocol::{digest::Digest, genesis::CircuitKeys, transaction::Shape};
 
 use crate::{circuit::get_public_input_count, curve::Point, proof::read_compressed_point};
@@ -14,12 +15,13 @@ const KEY_FORMAT_VERSION: u8 = 1;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct VerifyingKey {
     pub(crate) shape: Shape,
-    pub(crate) alpha: G1Affine,
+    /// One point.
+    pub(crate) alpha: FixedBases,
     pub(crate) beta: G2Affine,
     pub(crate) gamma: G2Affine,
     pub(crate) delta: G2Affine,
     /// `(beta * u_i + alpha * v_i + w_i) / gamma` for the constant 1 and each public input.
-    pub(crate) input_query: Vec<G1Affine>,
+    pub(crate) input_query: FixedBases,
 }
 
 /// The public parameters that prove witnesses of one shape.
@@ -61,7 +63,7 @@ impl VerifyingKey {
     /// Encodes the version, the shape and the compressed points.
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut bytes = vec![KEY_FORMAT_VERSION, self.shape as u8];
-        bytes.extend(self.alpha.to_compressed());
+        bytes.extend(self.alpha[0].to_compressed());
         for point in [self.beta, self.gamma, self.delta] {
             bytes.extend(point.to_compressed());
         }
@@ -79,7 +81,7 @@ impl VerifyingKey {
             bytes.split_off_first().filter(|tag| **tag == shape as u8)?;
             Some(Self {
                 shape,
-                alpha: read_compressed_point(bytes)?,
+                alpha: FixedBases::from_iter([read_compressed_point(bytes)?]),
                 beta: read_compressed_point(bytes)?,
                 gamma: read_compressed_point(bytes)?,
                 delta: read_compressed_point(bytes)?,

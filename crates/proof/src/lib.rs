@@ -2,6 +2,7 @@
 //!
 //! `docs/circuit.md` lists the constraints. Rule ids refer to `docs/protocol.md`.
 
+mod batch;
 pub mod circuit;
 pub mod curve;
 mod domain;
@@ -15,6 +16,7 @@ pub mod setup;
 pub mod testing;
 mod verifier;
 
+pub use batch::{Claim, verify_claims, verify_claims_with};
 pub use circuit::{WitnessError, check_witness};
 pub use key_files::{
     KEY_DIRECTORY_NAME, KeyFileError, get_key_path, read_key_file, write_key_files,
@@ -22,4 +24,4 @@ pub use key_files::{
 pub use keys::{KeyError, ProvingKey, VerifyingKey};
 pub use proof::Proof;
 pub use prover::ProveError;
-pub use verifier::{Claim, Verifier, VerifyError, verify_claims};
+pub use verifier::{Verifier, VerifyError};

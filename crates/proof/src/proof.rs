@@ -1,5 +1,7 @@
 //! A Groth16 proof and its encoding.
 
+use std::array::from_fn;
+
 use blstrs::{G1Affine, G2Affine};
 use group::{CurveAffine, GroupEncoding};
 use shardnote_protocol::transaction::ProofBytes;
@@ -31,6 +33,15 @@ impl Proof {
         bytes[144..].copy_from_slice(&self.c.to_compressed());
         ProofBytes(bytes)
     }
+}
+
+/// Returns the encodings of `a`, `b` and `c`.
+pub(crate) fn split_encoding(ProofBytes(bytes): &ProofBytes) -> ([u8; 48], [u8; 96], [u8; 48]) {
+    (
+        from_fn(|index| bytes[index]),
+        from_fn(|index| bytes[48 + index]),
+        from_fn(|index| bytes[144 + index]),
+    )
 }
 
 /// Consumes a canonical compressed point of the prime-order subgroup, other than the identity.

@@ -10,12 +10,12 @@ use shardnote_protocol::{
 use zeroize::Zeroizing;
 
 use crate::{
+    batch::{Claim, verify_claims},
     circuit::{WitnessError, evaluate_witness},
     curve::compute_msm,
     domain::{EvaluationDomain, invert_nonzero},
     keys::ProvingKey,
     proof::Proof,
-    verifier::{Claim, verify_claims},
 };
 
 /// Why no proof was made.
@@ -64,7 +64,7 @@ impl ProvingKey {
             },
             || {
                 rayon::join(
-                    || compute_msm(&self.a_query, assignment) + key.alpha,
+                    || compute_msm(&self.a_query, assignment) + key.alpha[0],
                     || compute_msm(&self.b_query, assignment) + key.beta,
                 )
             },

@@ -4,6 +4,7 @@ use blstrs::{G1Affine, G2Affine, Scalar};
 use ff::Field;
 use rand::CryptoRng;
 use rayon::prelude::*;
+use shardnote_pairing::FixedBases;
 use shardnote_protocol::transaction::Shape;
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
@@ -104,7 +105,7 @@ pub(crate) fn derive_key(
     let gamma_inverse = invert_nonzero(secrets.gamma);
     let verifying_key = VerifyingKey {
         shape,
-        alpha: g1.multiply(&secrets.alpha).into(),
+        alpha: FixedBases::from_iter([g1.multiply(&secrets.alpha).into()]),
         beta: g2.multiply(&secrets.beta).into(),
         gamma: g2.multiply(&secrets.gamma).into(),
         delta: g2.multiply(&secrets.delta).into(),
@@ -194,11 +195,11 @@ mod tests {
         .unwrap();
         let expected_verifying_key = VerifyingKey {
             shape: Shape::Pay,
-            alpha: expected.vk.alpha_g1,
+            alpha: FixedBases::from_iter([expected.vk.alpha_g1]),
             beta: expected.vk.beta_g2,
             gamma: expected.vk.gamma_g2,
             delta: expected.vk.delta_g2,
-            input_query: expected.vk.ic,
+            input_query: FixedBases::from_iter(expected.vk.ic),
         };
         assert_eq!(key.verifying_key, expected_verifying_key);
         assert!(remove_identities(&key.a_query) == *expected.a);
