@@ -5,18 +5,21 @@ use std::iter::successors;
 use blstrs::Scalar;
 use group::{Curve, Group};
 use rayon::prelude::*;
+use zeroize::Zeroizing;
 
 use super::Point;
+use super::digits::{ScalarDigits, get_window_count};
+use super::group_sums::{PointSet, Term};
 
 const WINDOW_BITS: usize = 13;
-/// Covers 255 scalar bits and the carry of the signed recoding.
-const WINDOW_COUNT: usize = 256_usize.div_ceil(WINDOW_BITS);
+const WINDOW_COUNT: usize = get_window_count(WINDOW_BITS);
 const MAX_DIGIT: usize = 1 << (WINDOW_BITS - 1);
-const NORMALIZATION_BATCH_SIZE: usize = 1024;
+/// The number of scalars in one parallel task.
+const TASK_SIZE: usize = 1024;
 
-/// The multiples `digit * 2^(13 * window) * generator`: 8 MB in G1 and 16 MB in G2.
-pub struct FixedBaseTable<P> {
-    windows: Vec<Vec<P>>,
+/// The multiples `digit * 2^(13 * window) * generator`: 81,920 points.
+pub struct FixedBaseTable<P: Point> {
+    multiples: PointSet<P>,
 }
 
 impl<P: Point> FixedBaseTable<P> {
@@ -28,52 +31,48 @@ impl<P: Point> FixedBaseTable<P> {
         })
         .take(WINDOW_COUNT)
         .collect();
-        let windows = bases.par_iter().map(|base| {
+        let multiples = bases.par_iter().flat_map_iter(|base| {
             let multiples = successors(Some(base.to_curve()), |sum| Some(*sum + base));
             P::normalize_batch(&multiples.take(MAX_DIGIT).collect::<Vec<_>>())
         });
         Self {
-            windows: windows.collect(),
+            multiples: PointSet::new(multiples.collect()),
         }
     }
 
     /// Returns `scalar * generator`.
     pub fn multiply(&self, scalar: &Scalar) -> P::Curve {
-        let mut sum = P::Curve::identity();
-        let bytes = scalar.to_bytes_le();
-        for (window, multiples) in self.windows.iter().enumerate() {
-            match get_signed_digit(&bytes, window, WINDOW_BITS) {
-                0 => {}
-                digit @ 1.. => sum += multiples[digit as usize - 1],
-                digit => sum -= multiples[-digit as usize - 1],
-            }
-        }
-        sum
+        let points = list_terms(scalar).map(|term| self.multiples.get_point(term));
+        // Collecting first lets the cache misses overlap.
+        let points: Vec<_> = points.collect();
+        points
+            .iter()
+            .fold(P::Curve::identity(), |sum, point| sum + point)
     }
 
     /// Multiplies the generator by each of `scalars`, on all threads of the current pool.
     pub fn multiply_batch(&self, scalars: &[Scalar]) -> Vec<P> {
-        let chunks = scalars.par_chunks(NORMALIZATION_BATCH_SIZE);
-        let points = chunks.flat_map_iter(|chunk| {
-            let products: Vec<_> = chunk.iter().map(|scalar| self.multiply(scalar)).collect();
-            P::normalize_batch(&products)
+        let points = scalars.par_chunks(TASK_SIZE).flat_map_iter(|scalars| {
+            let mut terms = Zeroizing::new(Vec::with_capacity(scalars.len() * WINDOW_COUNT));
+            let sizes: Vec<_> = (scalars.iter())
+                .map(|scalar| {
+                    let start = terms.len();
+                    terms.extend(list_terms(scalar));
+                    (terms.len() - start) as u32
+                })
+                .collect();
+            self.multiples.sum_groups(&terms, &sizes)
         });
         points.collect()
     }
 }
 
-/// Returns the Booth digit of little-endian `bytes`, at most `2^(window_bits - 1)` in magnitude.
-fn get_signed_digit(bytes: &[u8], window: usize, window_bits: usize) -> i32 {
-    let get_byte = |index: usize| u32::from(bytes.get(index).copied().unwrap_or(0));
-    let get_bits = |start: usize| {
-        (0..4).fold(0, |bits, index| {
-            bits | get_byte(start / 8 + index) << (8 * index)
-        }) >> (start % 8)
-    };
-    // The window with the bit below it, which rounds it up.
-    let bits = match (window * window_bits).checked_sub(1) {
-        Some(start) => get_bits(start),
-        None => get_bits(0) << 1,
-    } & ((2 << window_bits) - 1);
-    ((bits + 1) >> 1) as i32 - (bits >> window_bits << window_bits) as i32
+/// Returns the table entries that sum to `scalar * generator`.
+fn list_terms(scalar: &Scalar) -> impl Iterator<Item = Term> {
+    let digits = ScalarDigits::new(scalar);
+    (0..WINDOW_COUNT).filter_map(move |window| {
+        let digit = digits.get_digit(window, WINDOW_BITS);
+        let offset = (digit.unsigned_abs() as usize).checked_sub(1)?;
+        Some(Term::new(window * MAX_DIGIT + offset, digit < 0))
+    })
 }

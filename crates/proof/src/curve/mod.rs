@@ -1,20 +1,29 @@
 //! Bulk operations on points of G1 and G2. Their running time depends on the scalars.
 
+mod digits;
 mod fixed_base;
+mod group_sums;
+mod msm;
+#[cfg(test)]
+mod tests;
 
 use blst::{MultiPoint, blst_fp, p1_affines, p2_affines};
 use blstrs::{G1Affine, G1Projective, G2Affine, G2Projective, Scalar};
 use ff::{Field, PrimeField};
 use group::{CurveAffine, Group};
-use rayon::prelude::*;
 use zeroize::Zeroizing;
 
 pub use fixed_base::FixedBaseTable;
+pub(crate) use msm::compute_msm;
 
 /// An affine point of G1 or G2.
 pub trait Point: CurveAffine<Scalar = Scalar> {
     /// Returns the base field elements of `x` and then `y`, in Montgomery form.
     fn get_coordinates_mut(&mut self) -> impl Iterator<Item = &mut blst_fp>;
+
+    /// Adds `points[source]` to `points[target]` for each `[target, source]` of `pairs`, whose
+    /// indexes are distinct. Returns `None` if the points of a pair have the same `x`.
+    fn add_pairs(points: &mut [Self], pairs: &[[u32; 2]]) -> Option<()>;
 
     /// Converts `points` with one field inversion.
     fn normalize_batch(points: &[Self::Curve]) -> Vec<Self>;
@@ -29,6 +38,15 @@ macro_rules! impl_point {
             fn get_coordinates_mut(&mut self) -> impl Iterator<Item = &mut blst_fp> {
                 let $raw = self.as_mut();
                 $coordinates
+            }
+
+            fn add_pairs(points: &mut [Self], pairs: &[[u32; 2]]) -> Option<()> {
+                group_sums::add_affine_pairs(
+                    points,
+                    pairs,
+                    |point| (point.x(), point.y()),
+                    |x, y| Self::from_raw_unchecked(x, y, false),
+                )
             }
 
             fn normalize_batch(points: &[$projective]) -> Vec<Self> {
@@ -63,13 +81,3 @@ macro_rules! impl_point {
 
 impl_point!(G1Affine, G1Projective, p1_affines, raw => [&mut raw.x, &mut raw.y].into_iter());
 impl_point!(G2Affine, G2Projective, p2_affines, raw => raw.x.fp.iter_mut().chain(&mut raw.y.fp));
-
-/// Returns the sum of `scalars[i] * points[i]`, using all threads of the current pool.
-pub(crate) fn compute_msm<P: Point>(points: &[P], scalars: &[Scalar]) -> P::Curve {
-    assert_eq!(points.len(), scalars.len());
-    let chunk_size = points.len().div_ceil(rayon::current_num_threads()).max(1);
-    (points.par_chunks(chunk_size))
-        .zip(scalars.par_chunks(chunk_size))
-        .map(|(points, scalars)| P::sum_products(points.iter().zip(scalars)))
-        .sum()
-}
