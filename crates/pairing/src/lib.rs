@@ -1,8 +1,9 @@
-//! The BLS12-381 operations of batch verification, on blst or on an 8-lane AVX-512 IFMA kernel.
+//! The BLS12-381 operations of proving and verification, on blst or on an 8-lane AVX-512 IFMA kernel.
 //!
 //! Both backends return equal results for every input, so nodes on different CPUs agree. Running
 //! time depends on the operands. `journal/verifier-speed.md` has the roofline and measurements.
 
+mod group_sums;
 #[cfg(target_arch = "x86_64")]
 pub mod ifma;
 mod portable;
@@ -11,6 +12,7 @@ mod scalars;
 use blst::blst_fp12;
 use blstrs::{G1Affine, G1Projective, G2Affine, Scalar};
 
+pub use group_sums::{PointSet, Term};
 pub use portable::BlstBackend;
 pub use scalars::{FixedBases, Weight};
 
@@ -39,6 +41,12 @@ pub trait Backend: Sync {
 
     /// Returns the sum of `scalars[i] * bases[i]`. Panics if the lengths differ.
     fn sum_fixed_products(&self, bases: &FixedBases, scalars: &[Scalar]) -> G1Projective;
+
+    /// Converts `points` so that groups of them can be summed.
+    fn prepare_g1_sums(&self, points: &[G1Affine]) -> Box<dyn PointSet<G1Affine>>;
+
+    /// See [`Self::prepare_g1_sums`].
+    fn prepare_g2_sums(&self, points: &[G2Affine]) -> Box<dyn PointSet<G2Affine>>;
 
     /// Returns the product of the pairings of `pairs`. No point is the identity, each first point
     /// is in G1, and each second point is in G2 or comes from this backend's [`Self::decode_g2`].

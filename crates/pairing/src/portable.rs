@@ -5,7 +5,9 @@ use blstrs::{G1Affine, G1Projective, G2Affine, Scalar};
 use ff::PrimeField;
 use group::{CurveAffine, Group};
 
-use crate::{Backend, FixedBases, PairsOutsideSubgroup, Weight};
+use crate::{
+    Backend, FixedBases, PairsOutsideSubgroup, PointSet, Weight, group_sums::PackedPoints,
+};
 
 /// Runs every operation on blst.
 #[derive(Clone, Copy, Debug)]
@@ -39,6 +41,14 @@ impl Backend for BlstBackend {
         assert_eq!(bases.len(), scalars.len());
         let terms = bases.iter().zip(scalars.iter().copied());
         sum_products(terms, Scalar::NUM_BITS as usize)
+    }
+
+    fn prepare_g1_sums(&self, points: &[G1Affine]) -> Box<dyn PointSet<G1Affine>> {
+        PackedPoints::create(Self, points)
+    }
+
+    fn prepare_g2_sums(&self, points: &[G2Affine]) -> Box<dyn PointSet<G2Affine>> {
+        PackedPoints::create(Self, points)
     }
 
     fn compute_pairing_product(

@@ -7,6 +7,7 @@
     reason = "the only requirement of each function is its target feature"
 )]
 
+mod affine;
 mod constants;
 mod convert;
 mod decode;
@@ -21,10 +22,13 @@ mod tests;
 mod vector;
 mod windows;
 
-use blst::blst_fp12;
+use blst::{blst_fp, blst_fp2, blst_fp12};
 use blstrs::{G1Affine, G1Projective, G2Affine, Scalar};
 
-use crate::{Backend, FixedBases, PairsOutsideSubgroup, Weight};
+use crate::{
+    Backend, FixedBases, PairsOutsideSubgroup, PointSet, Term, Weight,
+    group_sums::{PackedPoints, PairAdder},
+};
 
 pub use fp::{Fp, FpSum};
 pub use fp2::{Fp2, Fp2Sum};
@@ -67,6 +71,14 @@ impl Backend for IfmaBackend {
         unsafe { windows::sum_fixed_products(bases, scalars) }
     }
 
+    fn prepare_g1_sums(&self, points: &[G1Affine]) -> Box<dyn PointSet<G1Affine>> {
+        PackedPoints::create(Self(()), points)
+    }
+
+    fn prepare_g2_sums(&self, points: &[G2Affine]) -> Box<dyn PointSet<G2Affine>> {
+        PackedPoints::create(Self(()), points)
+    }
+
     fn compute_pairing_product(
         &self,
         pairs: &[(G1Affine, G2Affine)],
@@ -74,3 +86,34 @@ impl Backend for IfmaBackend {
         unsafe { miller::compute_pairing_product(pairs) }
     }
 }
+
+/// `$degree` is the number of base field elements in a coordinate.
+macro_rules! impl_pair_adder {
+    ($affine:ty, $degree:literal, $split:expr, $join:expr) => {
+        // SAFETY: as above.
+        #[allow(unsafe_code)]
+        impl PairAdder<$affine> for IfmaBackend {
+            type Packed = affine::Coordinates<affine::PackedFp, $degree>;
+
+            fn pack(&self, points: &[$affine]) -> Vec<Self::Packed> {
+                let split = |point: &$affine| [point.as_ref().x, point.as_ref().y].map($split);
+                unsafe { affine::pack_points(points, split) }
+            }
+
+            fn unpack(&self, points: &[Self::Packed]) -> Vec<$affine> {
+                let join = |coordinates: affine::Coordinates<blst_fp, $degree>| {
+                    let [x, y] = coordinates.map($join);
+                    <$affine>::from_raw_unchecked(x.into(), y.into(), false)
+                };
+                unsafe { affine::unpack_points(points, join) }
+            }
+
+            fn add_pairs(&self, points: &mut [Self::Packed], pairs: &[(u32, Term)]) -> Option<()> {
+                unsafe { affine::add_pairs(points, pairs) }
+            }
+        }
+    };
+}
+
+impl_pair_adder!(G1Affine, 1, |element| [element], |[element]| element);
+impl_pair_adder!(G2Affine, 2, |element| element.fp, |fp| blst_fp2 { fp });

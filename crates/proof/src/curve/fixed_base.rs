@@ -1,15 +1,16 @@
 //! Multiplication of a group's generator by table look-ups.
 
 use std::iter::successors;
+use std::sync::OnceLock;
 
 use blstrs::Scalar;
 use group::{Curve, Group};
 use rayon::prelude::*;
+use shardnote_pairing::{PointSet, Term};
 use zeroize::Zeroizing;
 
 use super::Point;
 use super::digits::{ScalarDigits, get_window_count};
-use super::group_sums::{PointSet, Term};
 
 const WINDOW_BITS: usize = 13;
 const WINDOW_COUNT: usize = get_window_count(WINDOW_BITS);
@@ -19,7 +20,9 @@ const TASK_SIZE: usize = 1024;
 
 /// The multiples `digit * 2^(13 * window) * generator`: 81,920 points.
 pub struct FixedBaseTable<P: Point> {
-    multiples: PointSet<P>,
+    multiples: Vec<P>,
+    /// `multiples` as [`Self::multiply_batch`] needs them.
+    point_set: OnceLock<Box<dyn PointSet<P>>>,
 }
 
 impl<P: Point> FixedBaseTable<P> {
@@ -36,13 +39,14 @@ impl<P: Point> FixedBaseTable<P> {
             P::normalize_batch(&multiples.take(MAX_DIGIT).collect::<Vec<_>>())
         });
         Self {
-            multiples: PointSet::new(multiples.collect()),
+            multiples: multiples.collect(),
+            point_set: OnceLock::new(),
         }
     }
 
     /// Returns `scalar * generator`.
     pub fn multiply(&self, scalar: &Scalar) -> P::Curve {
-        let points = list_terms(scalar).map(|term| self.multiples.get_point(term));
+        let points = list_terms(scalar).map(|term| term.resolve(&self.multiples));
         // Collecting first lets the cache misses overlap.
         let points: Vec<_> = points.collect();
         points
@@ -52,6 +56,9 @@ impl<P: Point> FixedBaseTable<P> {
 
     /// Multiplies the generator by each of `scalars`, on all threads of the current pool.
     pub fn multiply_batch(&self, scalars: &[Scalar]) -> Vec<P> {
+        let point_set = self
+            .point_set
+            .get_or_init(|| P::prepare_sums(&self.multiples));
         let points = scalars.par_chunks(TASK_SIZE).flat_map_iter(|scalars| {
             let mut terms = Zeroizing::new(Vec::with_capacity(scalars.len() * WINDOW_COUNT));
             let sizes: Vec<_> = (scalars.iter())
@@ -61,7 +68,7 @@ impl<P: Point> FixedBaseTable<P> {
                     (terms.len() - start) as u32
                 })
                 .collect();
-            self.multiples.sum_groups(&terms, &sizes)
+            point_set.sum_groups(&terms, &sizes)
         });
         points.collect()
     }

@@ -2,7 +2,6 @@
 
 mod digits;
 mod fixed_base;
-mod group_sums;
 mod msm;
 #[cfg(test)]
 mod tests;
@@ -11,6 +10,7 @@ use blst::{MultiPoint, blst_fp, p1_affines, p2_affines};
 use blstrs::{G1Affine, G1Projective, G2Affine, G2Projective, Scalar};
 use ff::{Field, PrimeField};
 use group::{CurveAffine, Group};
+use shardnote_pairing::{PointSet, select_backend};
 use zeroize::Zeroizing;
 
 pub use fixed_base::FixedBaseTable;
@@ -21,9 +21,8 @@ pub trait Point: CurveAffine<Scalar = Scalar> {
     /// Returns the base field elements of `x` and then `y`, in Montgomery form.
     fn get_coordinates_mut(&mut self) -> impl Iterator<Item = &mut blst_fp>;
 
-    /// Adds `points[source]` to `points[target]` for each `[target, source]` of `pairs`, whose
-    /// indexes are distinct. Returns `None` if the points of a pair have the same `x`.
-    fn add_pairs(points: &mut [Self], pairs: &[[u32; 2]]) -> Option<()>;
+    /// Prepares `points` for sums on the fastest backend of this CPU.
+    fn prepare_sums(points: &[Self]) -> Box<dyn PointSet<Self>>;
 
     /// Converts `points` with one field inversion.
     fn normalize_batch(points: &[Self::Curve]) -> Vec<Self>;
@@ -33,20 +32,15 @@ pub trait Point: CurveAffine<Scalar = Scalar> {
 }
 
 macro_rules! impl_point {
-    ($affine:ty, $projective:ty, $blst_affines:ty, $raw:ident => $coordinates:expr) => {
+    ($affine:ty, $projective:ty, $blst_affines:ty, $prepare:ident, $raw:ident => $coordinates:expr) => {
         impl Point for $affine {
             fn get_coordinates_mut(&mut self) -> impl Iterator<Item = &mut blst_fp> {
                 let $raw = self.as_mut();
                 $coordinates
             }
 
-            fn add_pairs(points: &mut [Self], pairs: &[[u32; 2]]) -> Option<()> {
-                group_sums::add_affine_pairs(
-                    points,
-                    pairs,
-                    |point| (point.x(), point.y()),
-                    |x, y| Self::from_raw_unchecked(x, y, false),
-                )
+            fn prepare_sums(points: &[Self]) -> Box<dyn PointSet<Self>> {
+                select_backend().$prepare(points)
             }
 
             fn normalize_batch(points: &[$projective]) -> Vec<Self> {
@@ -79,5 +73,5 @@ macro_rules! impl_point {
     };
 }
 
-impl_point!(G1Affine, G1Projective, p1_affines, raw => [&mut raw.x, &mut raw.y].into_iter());
-impl_point!(G2Affine, G2Projective, p2_affines, raw => raw.x.fp.iter_mut().chain(&mut raw.y.fp));
+impl_point!(G1Affine, G1Projective, p1_affines, prepare_g1_sums, raw => [&mut raw.x, &mut raw.y].into_iter());
+impl_point!(G2Affine, G2Projective, p2_affines, prepare_g2_sums, raw => raw.x.fp.iter_mut().chain(&mut raw.y.fp));

@@ -4,11 +4,11 @@ use blstrs::Scalar;
 use ff::Field;
 use group::Group;
 use rayon::prelude::*;
+use shardnote_pairing::{PointSet, Term};
 use zeroize::Zeroizing;
 
 use super::Point;
 use super::digits::{ScalarDigits, get_window_count};
-use super::group_sums::{PointSet, Term};
 
 /// The cost of one bucket, in additions of a point to its bucket.
 const BUCKET_COST: usize = 3;
@@ -20,14 +20,14 @@ pub(crate) fn compute_msm<P: Point>(points: &[P], scalars: &[Scalar]) -> P::Curv
         .filter(|(point, scalar)| !bool::from(point.is_identity() | scalar.is_zero()))
         .map(|(point, scalar)| (*point, ScalarDigits::new(scalar)))
         .unzip();
-    let (points, digits) = (PointSet::new(points), Zeroizing::new(digits));
+    let (points, digits) = (P::prepare_sums(&points), Zeroizing::new(digits));
     let window_bits = (2..=16)
         .min_by_key(|bits| get_window_count(*bits) * (digits.len() + (BUCKET_COST << (bits - 1))))
         .expect("the range is not empty");
     let window_sums: Vec<_> = (0..get_window_count(window_bits))
         .into_par_iter()
         .with_max_len(1)
-        .map(|window| sum_weighted_buckets(fill_buckets(&points, &digits, window, window_bits)))
+        .map(|window| sum_weighted_buckets(fill_buckets(&*points, &digits, window, window_bits)))
         .collect();
     (window_sums.into_iter().rev()).fold(P::Curve::identity(), |sum, window_sum| {
         shift_left(sum, window_bits as u32) + window_sum
@@ -36,7 +36,7 @@ pub(crate) fn compute_msm<P: Point>(points: &[P], scalars: &[Scalar]) -> P::Curv
 
 /// Bucket `i` is the sum of the points whose digit is `i + 1`, minus those with `-(i + 1)`.
 fn fill_buckets<P: Point>(
-    points: &PointSet<P>,
+    points: &dyn PointSet<P>,
     scalars: &[ScalarDigits],
     window: usize,
     window_bits: usize,
@@ -80,7 +80,7 @@ fn sum_weighted_buckets<P: Point>(buckets: Vec<P>) -> P::Curve {
             (terms.len() - start) as u32
         })
         .collect();
-    let sums = PointSet::new(buckets).sum_groups(&terms, &sizes);
+    let sums = P::prepare_sums(&buckets).sum_groups(&terms, &sizes);
     let (row_sums, column_sums) = sums.split_at(height);
     shift_left(sum_by_rank(&row_sums[1..]), width_bits) + sum_by_rank(column_sums)
 }
