@@ -1,6 +1,7 @@
 //! The commands of the `shardnote` binary.
 
 pub mod audit;
+mod demo;
 pub mod devnet;
 pub mod files;
 mod logging;
@@ -22,6 +23,8 @@ use crate::output::Report;
 #[derive(Parser)]
 #[command(name = "shardnote", version)]
 pub enum Command {
+    /// Show private payments, node failures, a refund and an audit on a temporary network
+    Demo,
     /// Run a network on this machine
     #[command(subcommand)]
     Devnet(devnet::DevnetCommand),
@@ -42,6 +45,7 @@ impl Command {
     pub fn run(self) -> Result<Report> {
         raise_open_file_limit();
         match self {
+            Self::Demo => demo::run_demo(),
             Self::Devnet(command) => command.run(),
             Self::Status(command) => command.run(),
             Self::Audit(command) => command.run(),

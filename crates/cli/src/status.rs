@@ -110,7 +110,8 @@ pub(crate) async fn fetch_node_status(
     client.get_status().await
 }
 
-async fn fetch_network_status(network: &Network, url: &str) -> Result<NetworkStatus> {
+/// Returns the gateway's newest seal, verified.
+pub(crate) async fn fetch_network_status(network: &Network, url: &str) -> Result<NetworkStatus> {
     let status = connect_to_gateway(network, url)?
         .get_network_status()
         .await?;

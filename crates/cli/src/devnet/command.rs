@@ -9,7 +9,11 @@ use serde::Serialize;
 use serde_json::json;
 use shardnote_api::NodeMode;
 use shardnote_proof::setup::generate_keys;
-use shardnote_protocol::amount::Amount;
+use shardnote_protocol::{
+    address::{Address, TextForm},
+    amount::Amount,
+};
+use shardnote_wallet::{PaymentOutcome, WalletError, WalletOptions};
 
 use super::{
     Devnet, Manifest, NetworkPlan, Placement, Process, ProcessStatus,
@@ -17,6 +21,7 @@ use super::{
     generate_network,
     guard::run_guard,
     layout::LOCK_FILE_NAME,
+    pay_address,
 };
 use crate::{
     block_on, cancel_on_signal,
@@ -50,6 +55,17 @@ pub enum DevnetCommand {
         location: Location,
         /// A name from `devnet status`, such as shard-0-3
         name: String,
+    },
+    /// Pay an address privately from the treasury, and wait until the payment is settled
+    Fund {
+        #[command(flatten)]
+        location: Location,
+        /// The payee's private address
+        #[arg(long = "to", value_name = "ADDRESS")]
+        address: String,
+        /// A decimal such as 12.50
+        #[arg(long, allow_hyphen_values = true)]
+        amount: Amount,
     },
     /// Stop every process once standard input is closed
     #[command(hide = true)]
@@ -132,6 +148,11 @@ impl DevnetCommand {
                     format!("{name} is running with pid {pid}."),
                 ))
             }
+            Self::Fund {
+                location,
+                address,
+                amount,
+            } => block_on(fund_address(&location.open_devnet()?, &address, amount)),
             Self::Guard { location, remove } => {
                 run_guard(&location.directory, remove)?;
                 Ok(Report::new(json!({}), ""))
@@ -238,6 +259,17 @@ fn create_if_missing(directory: &Path, plan: &NetworkPlan<'_>) -> Result<std::fs
         generate_network(directory, plan, &generate_keys(&mut rand::rng()))?;
     }
     Ok(lock)
+}
+
+async fn fund_address(devnet: &Devnet, address: &str, amount: Amount) -> Result<Report> {
+    let address = Address::from_text(address, devnet.get_network().genesis.get_id())?;
+    ensure!(amount.0 > 0, WalletError::ZeroAmount);
+    let treasury = devnet.open_treasury(WalletOptions::default()).await?;
+    let PaymentOutcome { id, status } = pay_address(&treasury, address, amount.0).await?;
+    Ok(Report::new(
+        json!({ "id": id.to_string(), "status": status, "amount": amount }),
+        format!("The payment of {amount} is {status}."),
+    ))
 }
 
 async fn report_status(devnet: &Devnet) -> Result<Report> {

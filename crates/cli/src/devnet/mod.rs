@@ -11,6 +11,7 @@ mod pid_file;
 mod ports;
 mod processes;
 mod readiness;
+mod wallets;
 
 pub use command::DevnetCommand;
 pub use generate::{
@@ -21,3 +22,4 @@ pub use layout::{Manifest, Member, NETWORK_FILE_NAME, Process};
 pub use nix::sys::signal::Signal;
 pub use processes::Devnet;
 pub use readiness::ProcessStatus;
+pub use wallets::{PaymentTimeline, WALLET_PASSPHRASE, pay_address, trace_payment};
