@@ -1,0 +1,74 @@
+//! Comma-, semicolon- and tab-separated text.
+
+use chardetng::{EncodingDetector, Iso2022JpDetection, Utf8Detection};
+
+use crate::{
+    MAX_COLUMN_COUNT,
+    error::{PayrollFileError, RowError},
+    table::{Cell, Row, Table},
+};
+
+const DELIMITERS: [char; 3] = [',', ';', '\t'];
+
+pub(crate) fn read_table(contents: &[u8]) -> Result<Table, PayrollFileError> {
+    let mut detector = EncodingDetector::new(Iso2022JpDetection::Deny);
+    detector.feed(contents, true);
+    let text = detector
+        .guess(None, Utf8Detection::Allow)
+        .decode(contents)
+        .0
+        .replace("\r\n", "\n")
+        .replace('\r', "\n");
+
+    let mut reader = csv::ReaderBuilder::new()
+        .delimiter(find_delimiter(&text) as u8)
+        .has_headers(false)
+        .flexible(true)
+        .from_reader(text.as_bytes());
+    let mut table = Table::default();
+    for record in reader.records() {
+        let record = record.expect("flexible parsing of a string cannot fail");
+        let position = record.position().expect("the reader sets the position");
+        // The reader's position is before the empty lines that it skipped.
+        let skipped_line_count = text[position.byte() as usize..]
+            .bytes()
+            .take_while(|byte| *byte == b'\n')
+            .count();
+        let line_number = position.line() + skipped_line_count as u64;
+        let cells: Vec<_> = record
+            .iter()
+            .take(MAX_COLUMN_COUNT + 1)
+            .map(Cell::from_text)
+            .collect();
+        // An unclosed quote makes one cell of the following lines, whose wages would go unpaid.
+        if cells.iter().any(|cell| {
+            cell.text.contains('\n') && cell.text.contains(DELIMITERS) && cell.contains_address()
+        }) {
+            return Err(RowError::MisplacedAddress.at_line(line_number));
+        }
+        table.push_row(Row {
+            line_number,
+            cells,
+            is_hidden: false,
+        })?;
+    }
+    Ok(table)
+}
+
+/// The delimiter is the character that borders the first address, which contains none.
+fn find_delimiter(text: &str) -> char {
+    let mut previous_delimiter = None;
+    for field in
+        text.split_inclusive(|character| character == '\n' || DELIMITERS.contains(&character))
+    {
+        let delimiter = field
+            .chars()
+            .last()
+            .filter(|character| DELIMITERS.contains(character));
+        if Cell::from_text(field).contains_address() {
+            return delimiter.or(previous_delimiter).unwrap_or(DELIMITERS[0]);
+        }
+        previous_delimiter = delimiter;
+    }
+    DELIMITERS[0]
+}
