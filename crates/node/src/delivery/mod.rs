@@ -20,6 +20,8 @@ mod reporter;
 mod router;
 mod seals;
 mod subscription;
+#[cfg(test)]
+mod tests;
 
 pub(crate) use seals::NewestSeal;
 

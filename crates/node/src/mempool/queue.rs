@@ -153,3 +153,78 @@ impl<T> FairQueue<T> {
         self.get_record(source).recovery_time_us > now_ms * 1000 + self.epoch_us
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FLOODER: Source = Source::Connection(1);
+    const CLIENT: Source = Source::Connection(2);
+
+    /// Returns how many items `source` can queue.
+    fn fill_queue(queue: &mut FairQueue<()>, source: Source) -> usize {
+        let start_length = queue.get_length();
+        while queue.check_vacancy(source, 0).is_ok() {
+            queue.push_item(source, ());
+        }
+        queue.get_length() - start_length
+    }
+
+    fn count_items(batch: &[(Source, ())], source: Source) -> usize {
+        batch.iter().filter(|item| item.0 == source).count()
+    }
+
+    #[test]
+    fn full_queue_leaves_a_share_for_each_connection_and_a_capacity_for_each_peer() {
+        let mut queue = FairQueue::new(600, 1000);
+        let sources = [FLOODER, CLIENT, Source::Peer(3), Source::Connection(3)];
+        let counts = sources.map(|source| fill_queue(&mut queue, source));
+        assert_eq!(counts, [600, 300, 600, 150]);
+    }
+
+    #[test]
+    fn batch_share_grows_with_valid_proofs_and_resets_after_an_invalid_one() {
+        let mut queue = FairQueue::new(1000, 1000);
+        fill_queue(&mut queue, CLIENT);
+        let mut sizes = Vec::new();
+        for _ in 0..6 {
+            let batch = queue.take_batch();
+            sizes.push(batch.len());
+            (batch.iter()).for_each(|_| drop(queue.record_verdict(CLIENT, true, 0)));
+        }
+        assert_eq!(sizes, [8, 16, 32, 64, 128, 128]);
+
+        fill_queue(&mut queue, FLOODER);
+        (0..200).for_each(|_| drop(queue.record_verdict(FLOODER, true, 0)));
+        assert_eq!(count_items(&queue.take_batch(), FLOODER), 64);
+        queue.record_verdict(FLOODER, false, 0);
+        assert_eq!(count_items(&queue.take_batch(), FLOODER), MIN_BATCH_SHARE);
+    }
+
+    #[test]
+    fn every_source_is_served_when_there_are_more_than_fit_a_batch() {
+        let mut queue = FairQueue::new(1000, 1000);
+        for connection_id in (0..200).chain(0..200) {
+            queue.push_item(Source::Connection(connection_id), ());
+        }
+        let served = [queue.take_batch(), queue.take_batch()].concat();
+        assert!((0..200).all(|id| count_items(&served, Source::Connection(id)) >= 1));
+    }
+
+    #[test]
+    fn exhausted_budget_drops_the_queue_and_recovers_with_time() {
+        let mut queue = FairQueue::new(100, 1000);
+        fill_queue(&mut queue, FLOODER);
+        for _ in 0..INVALID_PROOF_BUDGET {
+            assert_eq!(queue.record_verdict(FLOODER, false, 0).len(), 0);
+        }
+        assert_eq!(queue.record_verdict(FLOODER, false, 0).len(), 100);
+        assert_eq!(queue.get_length(), 0);
+        assert_eq!(
+            queue.check_vacancy(FLOODER, 19),
+            Err(QueueRefusal::BudgetExceeded)
+        );
+        assert_eq!(queue.check_vacancy(CLIENT, 19), Ok(()));
+        assert_eq!(queue.check_vacancy(FLOODER, 20), Ok(()));
+    }
+}

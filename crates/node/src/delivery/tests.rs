@@ -1,0 +1,264 @@
+use super::{
+    DeliveryTimeouts,
+    buffer::{MAX_CHILD_REPORT_COUNT, ReportBuffer},
+    message::{Cursor, Message, Report},
+    reporter::find_first_height,
+    router::{InvalidMessage, append_reports},
+    subscription::{Outcome, Subscription},
+};
+use crate::{Backlog, EntrySource, Parent};
+use shardnote_ledger::testing::TestLedger;
+use shardnote_protocol::{
+    certificate::CertificateError,
+    chain::{ChainId, ShardId, ZoneId},
+    encryption::CompactOutput,
+    header::Summary,
+    settlement::{BatchContents, compute_outputs_digest},
+    testing::TestNetwork,
+};
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+const SHARD: ChainId = ChainId::Shard(ShardId(0));
+const OTHER_SHARD: ChainId = ChainId::Shard(ShardId(1));
+const ZONE: ChainId = ChainId::Zone(ZoneId(0));
+
+/// A zone of two shards with its buffer.
+struct Zone {
+    ledger: TestLedger,
+    buffer: ReportBuffer,
+}
+
+impl Zone {
+    fn new() -> Self {
+        let ledger = TestLedger::new(TestNetwork::new(1, 2, 1));
+        let buffer = ReportBuffer::new(&ledger.chains[&ZONE].state);
+        Self { ledger, buffer }
+    }
+
+    /// Certifies a block of `chain` that ends at `batch_count`.
+    fn create_report(
+        &self,
+        chain: ChainId,
+        height: u64,
+        batch_count: u64,
+        has_batch: bool,
+    ) -> Report {
+        let output: CompactOutput =
+            borsh::BorshDeserialize::deserialize(&mut &[0; 1024][..]).unwrap();
+        let outputs = vec![output; has_batch.into()];
+        let mut header = self.ledger.chains[&chain].state.header.clone();
+        let Summary::Shard(summary) = &mut header.summary else {
+            panic!("chain={chain} is not a shard");
+        };
+        (header.height, summary.batch_count) = (height, batch_count);
+        summary.batch = has_batch.then(|| BatchContents {
+            root: height.into(),
+            outputs_digest: compute_outputs_digest(&outputs),
+            output_count: 1,
+            transfer_count: 1,
+        });
+        let proof = self.ledger.network.certify_header(&header);
+        Report { proof, outputs }
+    }
+
+    fn append_report(&self, chain: ChainId, report: Report) -> Result<u64, InvalidMessage> {
+        append_reports(
+            &self.ledger.network.genesis,
+            &self.buffer,
+            chain,
+            vec![Arc::new(report)],
+        )
+    }
+
+    fn get_parent(&self) -> Parent {
+        Parent {
+            state: Arc::new(self.ledger.chains[&ZONE].state.clone()),
+            unfinalized_blocks: Vec::new(),
+        }
+    }
+
+    /// Finalizes a block from the buffer and returns the height and batch count of each shard.
+    fn finalize_block(&mut self) -> Vec<(u64, u64)> {
+        let executed = self.ledger.build_block(ZONE, |builder| {
+            self.buffer.fill_block(&self.get_parent(), builder);
+            Ok(())
+        });
+        let executed = executed.unwrap();
+        self.buffer
+            .observe_finalized(&executed.block, &executed.state);
+        self.ledger.finalize_block(executed);
+        let children = self.ledger.chains[&ZONE].state.get_children().iter();
+        children
+            .map(|child| (child.height, child.batch_count))
+            .collect()
+    }
+}
+
+fn get_time(offset_ms: u64) -> SystemTime {
+    SystemTime::UNIX_EPOCH + Duration::from_millis(offset_ms)
+}
+
+fn get_cursor(height: u64) -> Option<Cursor> {
+    let batch_count = 0;
+    Some(Cursor {
+        height,
+        batch_count,
+    })
+}
+
+/// Rules REPORT-1 and REPORT-2.
+#[test]
+fn buffers_only_reports_that_skip_and_repeat_no_batch() {
+    let mut zone = Zone::new();
+    assert_eq!(zone.buffer.get_backlog(&zone.get_parent()), Backlog::Empty);
+    // (height, batch_count, has_batch), the expected number of new reports, and the backlog.
+    let rows = [
+        ((2, 0, false), 1, Backlog::Status),
+        ((1, 0, false), 0, Backlog::Status),
+        ((5, 2, true), 0, Backlog::Status),
+        ((4, 1, false), 0, Backlog::Status),
+        ((3, 1, true), 1, Backlog::Entries),
+        ((3, 1, true), 0, Backlog::Entries),
+        ((5, 2, true), 1, Backlog::Entries),
+        ((9, 2, false), 1, Backlog::Entries),
+    ];
+    for ((height, batch_count, has_batch), expected_count, expected_backlog) in rows {
+        let report = zone.create_report(SHARD, height, batch_count, has_batch);
+        assert_eq!(
+            zone.append_report(SHARD, report),
+            Ok(expected_count),
+            "height={height}"
+        );
+        assert_eq!(
+            zone.buffer.get_backlog(&zone.get_parent()),
+            expected_backlog
+        );
+    }
+    assert_eq!(zone.finalize_block(), [(9, 2), (0, 0)]);
+    assert_eq!(zone.buffer.get_backlog(&zone.get_parent()), Backlog::Empty);
+}
+
+/// Rules CERT-1 to CERT-3 and REPORT-3.
+#[test]
+fn verifies_a_report_before_buffering_it() {
+    let zone = Zone::new();
+    let modify = |change: fn(&mut Report)| {
+        let mut report = zone.create_report(SHARD, 1, 1, true);
+        change(&mut report);
+        report
+    };
+    let wrong_chain = CertificateError::WrongChain {
+        chain: OTHER_SHARD,
+        expected_chain: SHARD,
+    };
+    let rows = [
+        (
+            modify(|r| r.outputs.clear()),
+            InvalidMessage::OutputsMismatch { height: 1 },
+        ),
+        (
+            modify(|r| r.proof.header.height = 7),
+            CertificateError::InvalidSignature.into(),
+        ),
+        (
+            modify(|r| r.proof.certificate.signatures.truncate(6)),
+            CertificateError::InsufficientSigners { signer_count: 6 }.into(),
+        ),
+        (
+            modify(|r| r.proof.descendants = vec![r.proof.header.clone(); 10_000]),
+            InvalidMessage::Oversized,
+        ),
+        (
+            zone.create_report(OTHER_SHARD, 1, 1, true),
+            wrong_chain.into(),
+        ),
+    ];
+    for (report, expected_error) in rows {
+        assert_eq!(zone.append_report(SHARD, report), Err(expected_error));
+    }
+    assert_eq!(zone.buffer.get_backlog(&zone.get_parent()), Backlog::Empty);
+}
+
+#[test]
+fn full_buffer_takes_no_report_and_its_backlog_delays_no_other_child() {
+    let mut zone = Zone::new();
+    for height in 1..=MAX_CHILD_REPORT_COUNT as u64 + 1 {
+        let is_new =
+            (zone.buffer).append_report(zone.create_report(SHARD, height, height, true).into());
+        assert_eq!(is_new, height <= MAX_CHILD_REPORT_COUNT as u64);
+    }
+    assert_eq!(zone.buffer.get_open_cursor(SHARD), None);
+    let report = zone.create_report(OTHER_SHARD, 1, 1, true);
+    assert_eq!(zone.append_report(OTHER_SHARD, report), Ok(1));
+    assert_eq!(zone.finalize_block(), [(255, 255), (1, 1)]);
+    assert!(zone.buffer.get_open_cursor(SHARD).is_some());
+}
+
+#[test]
+fn false_claims_do_not_delay_the_pull_from_the_correct_sender() {
+    let mut subscription = Subscription::new(3, DeliveryTimeouts::new(1000));
+    for sender in [(2, 1), (1, 2)] {
+        subscription.record_claim(sender, u64::MAX, Outcome::Announced, get_time(0));
+    }
+    subscription.record_claim((0, 3), 1, Outcome::Announced, get_time(0));
+    let mut take_senders =
+        |time_ms| subscription.take_due_senders(get_cursor(0), get_time(time_ms));
+    let expected: [&[u8]; 6] = [&[], &[2], &[1], &[0], &[], &[0, 1, 2]];
+    assert_eq!([39, 40, 80, 120, 239, 320].map(&mut take_senders), expected);
+}
+
+#[test]
+fn announcement_during_a_satisfied_timer_is_not_lost() {
+    let mut subscription = Subscription::new(3, DeliveryTimeouts::new(1000));
+    subscription.record_claim((2, 1), 1, Outcome::Announced, get_time(0));
+    subscription.record_claim((2, 1), 2, Outcome::Announced, get_time(30));
+    assert!(
+        subscription
+            .take_due_senders(get_cursor(1), get_time(40))
+            .is_empty()
+    );
+    assert_eq!(
+        subscription.take_due_senders(get_cursor(1), get_time(80)),
+        [2]
+    );
+    assert!(
+        subscription
+            .take_due_senders(get_cursor(2), get_time(90))
+            .is_empty()
+    );
+    assert_eq!(subscription.get_deadline(), None);
+}
+
+#[test]
+fn subscribes_to_the_last_sender_that_delivered() {
+    let mut subscription = Subscription::new(3, DeliveryTimeouts::new(1000));
+    let rows = [
+        (3, Outcome::Advanced, None),
+        (2, Outcome::Announced, None),
+        (2, Outcome::Advanced, Some(true)),
+        (3, Outcome::Unused, Some(false)),
+        (2, Outcome::Unused, None),
+        (2, Outcome::Announced, Some(true)),
+    ];
+    for (sender_index, outcome, expected) in rows {
+        let message = subscription.update_provider(sender_index, outcome);
+        assert_eq!(message, expected.map(Message::Subscription));
+    }
+}
+
+#[test]
+fn finds_the_next_batch_with_few_reads() {
+    let high = 1_000_000;
+    for (expected_height, max_probe_count) in [(8, 1), (9, 3), (20, 8), (500_001, 40), (high, 40)] {
+        let mut probe_count = 0;
+        let height = find_first_height(7, high, |height| {
+            probe_count += 1;
+            Ok(height >= expected_height)
+        });
+        assert_eq!(height.unwrap(), expected_height);
+        assert!(probe_count <= max_probe_count, "probe_count={probe_count}");
+    }
+}

@@ -1,0 +1,250 @@
+use crate::network::{Network, PRIMARY, SHARD, get_shard_peer, run_network};
+use futures::future::join;
+use shardnote_api::{NodeHandler, SubmitErrorCode::*, SubmitOrigin};
+use shardnote_protocol::{field::FieldElement, note::Nullifier, transaction::Transaction};
+
+const BACKUP: SubmitOrigin = SubmitOrigin {
+    is_backup: true,
+    ..PRIMARY
+};
+const FLOODER: SubmitOrigin = SubmitOrigin {
+    connection_id: 2,
+    ..PRIMARY
+};
+
+/// Returns a private payment with new nullifiers and the well-formed proof of `original`.
+fn forge_payment(original: &Transaction, index: u64) -> Transaction {
+    let mut forged = original.clone();
+    (forged.effects.debit, forged.authorization.signature) = (None, None);
+    let nullifiers =
+        [2 * index + 1, 2 * index + 2].map(|value| Nullifier(FieldElement::from(value)));
+    forged.effects.nullifiers = nullifiers.into();
+    forged
+}
+
+fn build_transfers(network: &Network, nonces: impl Iterator<Item = u64>) -> Vec<Transaction> {
+    let anchor = network.get_anchor();
+    (nonces.map(|nonce| network.build_transfer(&anchor, nonce, 5))).collect()
+}
+
+/// Rules TX-3 and TX-5.
+#[test]
+fn invalid_proof_rejects_neither_its_neighbors_nor_the_original() {
+    run_network(&[SHARD], async |network| {
+        let [first, second] = [0, 1].map(|nonce| network.build_shield(nonce));
+        let mut corrupted = second.clone();
+        corrupted.authorization.proof = first.authorization.proof;
+        let forged = forge_payment(&first, 0);
+        let batch = [corrupted.clone(), first.clone(), forged.clone()];
+        let results = network.submit_transactions(0, PRIMARY, &batch).await;
+        assert_eq!(results, [Err(Invalid), Ok(()), Err(Invalid)]);
+
+        let batch = [corrupted, second.clone()];
+        let results = network.submit_transactions(0, PRIMARY, &batch).await;
+        assert_eq!(results, [Err(Invalid), Ok(())]);
+        network.wait_until_saved(&[first, second]).await;
+        assert_eq!(network.count_saved(&forged), 0);
+        // Each node verifies each valid transaction once, and one node the two invalid ones.
+        assert_eq!(
+            network.sum_metric("mempool_verified_transactions_total"),
+            22
+        );
+    });
+}
+
+#[test]
+fn acknowledges_resubmission_before_and_after_finalization() {
+    run_network(&[SHARD], async |network| {
+        let transfers = build_transfers(network, 0..1);
+        for node_index in [0, 0, 1] {
+            let results = network
+                .submit_transactions(node_index, PRIMARY, &transfers)
+                .await;
+            assert_eq!(results, [Ok(())]);
+        }
+        network.wait_until_saved(&transfers).await;
+        network.sleep(100).await;
+        assert_eq!(
+            network.submit_transactions(2, PRIMARY, &transfers).await,
+            [Ok(())]
+        );
+        network.sleep(1000).await;
+        assert_eq!(network.count_saved(&transfers[0]), 1);
+        assert_eq!(network.sum_metric("mempool_pooled_transactions"), 0);
+    });
+}
+
+/// Rules ANCHOR-1, CLEAR-1, CLEAR-2, TX-1 and TX-4.
+#[test]
+fn classifies_each_refusal() {
+    run_network(&[SHARD], async |network| {
+        let saved = build_transfers(network, 0..1);
+        network.submit_transactions(0, PRIMARY, &saved).await;
+        network.wait_until_saved(&saved).await;
+        network.sleep(100).await;
+
+        let anchor = network.get_anchor();
+        let build = |nonce, amount| network.build_transfer(&anchor, nonce, amount);
+        let modify = |change: fn(&mut Transaction)| {
+            let mut transaction = build(1, 5);
+            change(&mut transaction);
+            transaction
+        };
+        let rows = [
+            (modify(|t| t.effects.anchor_height += 9), Err(UnknownAnchor)),
+            (modify(|t| t.effects.anchor = 1u64.into()), Err(Invalid)),
+            (modify(|t| t.effects.anchor_height = 0), Err(Invalid)),
+            (modify(|t| t.effects.shard.0 = 1), Err(Invalid)),
+            (modify(|t| t.effects.credit = None), Err(Invalid)),
+            (
+                modify(|t| t.effects.debit.as_mut().unwrap().nonce = 2),
+                Err(Invalid),
+            ),
+            (build(0, 6), Err(Conflict)),
+            (build(1, 999_999_999_999), Err(Invalid)),
+            (build(2, 999_999_999_999), Err(Invalid)),
+            (build(5000, 5), Err(Overloaded)),
+            (build(3, 5), Ok(())),
+            (build(3, 6), Err(Conflict)),
+        ];
+        for (row_index, (transaction, expected)) in rows.into_iter().enumerate() {
+            let results = network
+                .submit_transactions(0, PRIMARY, &[transaction])
+                .await;
+            assert_eq!(results, [expected], "row_index={row_index}");
+        }
+    });
+}
+
+/// Rule CLEAR-1.
+#[test]
+fn saves_debits_that_arrive_in_reverse_nonce_order() {
+    run_network(&[SHARD], async |network| {
+        let transfers = build_transfers(network, (0..20).rev());
+        for (node_index, transfer) in (0..10).cycle().zip(transfers.chunks(1)) {
+            let results = network
+                .submit_transactions(node_index, PRIMARY, transfer)
+                .await;
+            assert_eq!(results, [Ok(())]);
+        }
+        network.wait_until_saved(&transfers).await;
+    });
+}
+
+/// Rules CLEAR-1, CLEAR-2 and ANCHOR-2.
+#[test]
+fn evicts_conflicts_overdrafts_and_expired_transactions() {
+    run_network(&[SHARD], async |network| {
+        let anchor = network.get_anchor();
+        let build =
+            |nonce, amount: u64| network.build_transfer(&anchor, nonce, 600_000_000_000 + amount);
+        let first_batch = [build(0, 1), build(1, 0), build(7, 0)];
+        let second_batch = [build(0, 2)];
+        let results = join(
+            network.submit_transactions(0, PRIMARY, &first_batch),
+            network.submit_transactions(5, PRIMARY, &second_batch),
+        );
+        assert_eq!(results.await, (vec![Ok(()); 3], vec![Ok(())]));
+        network.sleep(4000).await;
+        let count_saved = |transaction| network.count_saved(transaction);
+        assert_eq!(
+            count_saved(&first_batch[0]) + count_saved(&second_batch[0]),
+            1
+        );
+        // Only the debit after the gap is left, on each node.
+        assert_eq!(network.sum_metric("mempool_pooled_transactions"), 10);
+
+        network.sleep(6000).await;
+        assert_eq!(network.sum_metric("mempool_pooled_transactions"), 0);
+        let results = network
+            .submit_transactions(0, PRIMARY, &first_batch[2..])
+            .await;
+        assert_eq!(results, [Err(Expired)]);
+    });
+}
+
+#[test]
+fn backup_gossips_only_if_the_primary_does_not() {
+    run_network(&[SHARD], async |network| {
+        let transfers = build_transfers(network, 0..10);
+        let (both, backup_only) = transfers.split_at(5);
+        join(
+            network.submit_transactions(0, PRIMARY, both),
+            network.submit_transactions(1, BACKUP, both),
+        )
+        .await;
+        network.wait_until_saved(both).await;
+        assert_eq!(network.sum_metric("mempool_gossiped_transactions_total"), 5);
+
+        // The gap at nonce 5 keeps the backup from proposing them itself.
+        network
+            .submit_transactions(1, BACKUP, &backup_only[1..])
+            .await;
+        network.sleep(200).await;
+        assert_eq!(network.sum_metric("mempool_pooled_transactions"), 40);
+    });
+}
+
+#[test]
+fn acknowledged_transaction_survives_the_crash_of_its_node() {
+    run_network(&[SHARD], async |network| {
+        let transfers = build_transfers(network, 0..1);
+        assert_eq!(
+            network.submit_transactions(0, PRIMARY, &transfers).await,
+            [Ok(())]
+        );
+        network.cluster.crash_node(get_shard_peer(0)).await;
+        network.wait_until_saved(&transfers).await;
+    });
+}
+
+#[test]
+fn flood_of_invalid_proofs_is_refused_and_starves_no_other_connection() {
+    run_network(&[SHARD], async |network| {
+        let shield = [network.build_shield(0)];
+        let flood: Vec<_> = (0..4000)
+            .map(|index| forge_payment(&shield[0], index))
+            .collect();
+        let (flood_results, results) = join(
+            network.submit_transactions(0, FLOODER, &flood),
+            network.submit_transactions(0, PRIMARY, &shield),
+        )
+        .await;
+        assert_eq!(results, [Ok(())]);
+        let count_results = |code| flood_results.iter().filter(|r| **r == Err(code)).count();
+        assert!((50..=80).contains(&count_results(Invalid)));
+        assert_eq!(
+            count_results(Invalid) + count_results(Overloaded),
+            flood.len()
+        );
+        assert_eq!(
+            network.sum_metric("mempool_invalid_transactions_total"),
+            count_results(Invalid) as u64
+        );
+        network.wait_until_saved(&shield).await;
+
+        network.sleep(1000).await;
+        let transfers = build_transfers(network, 1..2);
+        assert_eq!(
+            network.submit_transactions(0, FLOODER, &transfers).await,
+            [Ok(())]
+        );
+    });
+}
+
+#[test]
+fn node_that_has_not_caught_up_does_not_answer() {
+    run_network(&[SHARD], async |network| {
+        network.sleep(1500).await;
+        let (peer, transfers) = (get_shard_peer(0), build_transfers(network, 0..1));
+        network.cluster.crash_node(peer).await;
+        network.cluster.set_all_links(peer, None).await;
+        network.cluster.start_node(peer).await;
+        network.sleep(500).await;
+        let results = network.submit_transactions(0, PRIMARY, &transfers).await;
+        assert_eq!(results, [Err(Unavailable)]);
+        let node = &network.cluster.nodes[&peer];
+        assert!(node.chain.get_head().get_height() >= 1);
+        assert!(node.services.read_segment(1).unwrap_err().is_retryable());
+    });
+}
