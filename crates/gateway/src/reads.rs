@@ -1,6 +1,7 @@
 //! Builds segments, checkpoints and network statuses from the archive.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use futures::future::OptionFuture;
@@ -24,6 +25,8 @@ const ROOT_SEGMENT_LIMIT: ScanLimit = ScanLimit {
     max_bytes: SEGMENT_LIMIT.max_bytes / 4,
     ..SEGMENT_LIMIT
 };
+
+static READ_FAILURE_COUNT: AtomicU64 = AtomicU64::new(0);
 
 /// A sequence that clients read by height. Its chain exists.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -285,17 +288,26 @@ fn get_root_body(block: &Block) -> Result<&RootBody, ApiError> {
     }))
 }
 
+/// Returns the number of reads of this process that found the archive corrupt or unreadable.
+pub fn get_read_failure_count() -> u64 {
+    READ_FAILURE_COUNT.load(Ordering::Relaxed)
+}
+
 /// Unwraps a record that the archive must hold. A failure sends the client to another gateway.
 fn require_record<T>(record: Result<Option<T>, StoreError>) -> Result<T, ApiError> {
-    let record = record.and_then(|record| {
-        record.ok_or(StoreError::Corrupt {
+    let error = match record {
+        Ok(Some(record)) => return Ok(record),
+        Ok(None) => StoreError::Corrupt {
             detail: "a record below the newest height is missing".into(),
-        })
-    });
-    record.map_err(|error| {
-        tracing::error!(%error, "an archive read failed");
-        ApiError::NotFound {
-            detail: "the gateway cannot read its archive".into(),
-        }
+        },
+        Err(error) => error,
+    };
+    let failure_count = READ_FAILURE_COUNT.fetch_add(1, Ordering::Relaxed) + 1;
+    // Clients can repeat the read, so they must not be able to fill the log.
+    if failure_count.is_power_of_two() {
+        tracing::error!(%error, failure_count, "an archive read failed; delete data_directory to rebuild it");
+    }
+    Err(ApiError::NotFound {
+        detail: "the gateway cannot read its archive".into(),
     })
 }

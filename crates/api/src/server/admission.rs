@@ -94,7 +94,7 @@ impl ConnectionContext {
             limits.client_max_requests,
         )?;
         let (mut parts, body) = request.into_parts();
-        let (body, _byte_permit) =
+        let (body, _byte_permits) =
             tokio::time::timeout(REQUEST_BODY_TIMEOUT, read_body(body, &quota))
                 .await
                 .map_err(|_| ApiError::Unreachable {
@@ -127,21 +127,29 @@ fn parse_forwarded_address(headers: &HeaderMap) -> Option<IpAddr> {
     value.to_str().ok()?.rsplit(',').next()?.trim().parse().ok()
 }
 
-/// Reads a whole request body, and reserves each byte from the server's budget as it arrives.
+/// Reads a whole request body, and reserves each byte from both budgets as it arrives.
 async fn read_body(
     mut body: Incoming,
     quota: &ClientQuota,
-) -> Result<(Bytes, OwnedSemaphorePermit), ApiError> {
+) -> Result<(Bytes, [OwnedSemaphorePermit; 2]), ApiError> {
     let limits = &quota.shared.limits;
     let reserve_bytes = |count| {
-        acquire_permits(
-            &quota.shared.request_bytes,
-            count,
-            "max_buffered_bytes",
-            limits.max_buffered_bytes,
-        )
+        Ok::<_, ApiError>([
+            acquire_permits(
+                &quota.request_bytes,
+                count,
+                "client_max_buffered_bytes",
+                limits.client_max_buffered_bytes,
+            )?,
+            acquire_permits(
+                &quota.shared.request_bytes,
+                count,
+                "max_buffered_bytes",
+                limits.max_buffered_bytes,
+            )?,
+        ])
     };
-    let mut permit = reserve_bytes(0)?;
+    let mut permits = reserve_bytes(0)?;
     let mut buffer = BytesMut::new();
     while let Some(frame) = body.frame().await {
         let frame = frame.map_err(|error| ApiError::Unreachable {
@@ -161,10 +169,12 @@ async fn read_body(
                 limits.client_bytes_per_second,
             ));
         }
-        permit.merge(reserve_bytes(data.len() as u32)?);
+        for (permit, addition) in permits.iter_mut().zip(reserve_bytes(data.len() as u32)?) {
+            permit.merge(addition);
+        }
         buffer.extend_from_slice(&data);
     }
-    Ok((buffer.freeze(), permit))
+    Ok((buffer.freeze(), permits))
 }
 
 /// Response bytes that count against their client until the connection has written and dropped them.

@@ -19,7 +19,6 @@ const INVALID_TRANSACTION_COST: usize = 20;
 const MAX_TRACKED_CLIENT_COUNT: usize = 100_000;
 const CONCURRENT_READS_PER_CLIENT: usize = 4;
 const CONCURRENT_READS: usize = 16;
-const MAX_UNSENT_BYTES_PER_CLIENT: usize = 16 << 20;
 
 /// The limits of a server. A client is one IPv4 address or one IPv6 /64 prefix.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +28,8 @@ pub struct Limits {
     pub max_connections: u32,
     /// Bytes of the requests in progress of all clients, and separately of their unsent responses.
     pub max_buffered_bytes: u32,
+    /// One client's share of `max_buffered_bytes`.
+    pub client_max_buffered_bytes: u32,
     /// Open connections of one client.
     pub client_max_connections: u32,
     /// Requests in progress of one client, streams and long polls included.
@@ -46,6 +47,7 @@ impl Default for Limits {
         Self {
             max_connections: 8192,
             max_buffered_bytes: 256 << 20,
+            client_max_buffered_bytes: 8 << 20,
             client_max_connections: 64,
             client_max_requests: 256,
             client_requests_per_second: 200,
@@ -60,6 +62,7 @@ impl Limits {
     /// gateway does towards a node and a load generator towards a gateway. Memory stays bounded.
     pub fn for_bulk_clients() -> Self {
         Self {
+            client_max_buffered_bytes: 64 << 20,
             client_max_connections: 1024,
             client_max_requests: 16_384,
             client_requests_per_second: 100_000,
@@ -143,6 +146,7 @@ pub struct ClientQuota {
     pub(super) shared: Arc<SharedResources>,
     pub(super) connections: Arc<Semaphore>,
     pub(super) requests: Arc<Semaphore>,
+    pub(super) request_bytes: Arc<Semaphore>,
     pub(super) request_rate: TokenBucket,
     pub(super) request_byte_rate: TokenBucket,
     transaction_rate: TokenBucket,
@@ -157,6 +161,7 @@ impl ClientQuota {
         Self {
             connections: Arc::new(Semaphore::new(limits.client_max_connections as usize)),
             requests: Arc::new(Semaphore::new(limits.client_max_requests as usize)),
+            request_bytes: Arc::new(Semaphore::new(limits.client_max_buffered_bytes as usize)),
             request_rate: TokenBucket::new(limits.client_requests_per_second),
             request_byte_rate: TokenBucket::new(limits.client_bytes_per_second),
             transaction_rate: TokenBucket::new(limits.client_transactions_per_second),
@@ -192,7 +197,7 @@ impl ClientQuota {
         let mut unsent_bytes = self.unsent_bytes.subscribe();
         drop(
             unsent_bytes
-                .wait_for(|&count| count < MAX_UNSENT_BYTES_PER_CLIENT)
+                .wait_for(|&count| count < self.shared.limits.client_max_buffered_bytes as usize)
                 .await,
         );
         let permit = self.shared.reads.clone().acquire_owned().await;

@@ -12,6 +12,7 @@ use shardnote_api::{SubmitErrorCode, SubmitResult};
 use shardnote_protocol::chain::ChainId;
 
 use super::report::{ChainReport, StatusReport};
+use crate::reads::get_read_failure_count;
 
 pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -83,6 +84,11 @@ impl Counters {
                 "refused_connections",
                 "Connections that a limit refused",
                 load_counter(&self.server.refused_connections),
+            ),
+            (
+                "read_failures",
+                "Reads that found the archive corrupt or unreadable",
+                get_read_failure_count(),
             ),
             (
                 "decided_batches",

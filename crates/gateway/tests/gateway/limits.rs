@@ -198,20 +198,40 @@ async fn rejects_oversized_and_malformed_submissions() {
 }
 
 #[tokio::test]
-async fn refuses_request_bytes_beyond_the_budget_and_releases_them() {
-    let mut network = MockNetwork::start();
-    let gateway =
-        start_limited_gateway(&network, |limits| limits.max_buffered_bytes = 20_000).await;
-    let payments = network.generate_payments(SHARD, 20);
-    assert_overloaded(
-        gateway.client.submit_transactions(&payments).await,
-        "max_buffered_bytes=20000",
-    );
-    for chunk in payments.chunks(10) {
-        assert_eq!(
-            gateway.client.submit_transactions(chunk).await,
-            Ok(vec![Ok(()); 10])
+async fn refuses_request_bytes_beyond_either_budget_and_releases_them() {
+    let defaults = Limits::default();
+    let rows = [
+        (
+            Limits {
+                max_buffered_bytes: 20_000,
+                ..defaults
+            },
+            " max_buffered_bytes=20000",
+        ),
+        (
+            Limits {
+                client_max_buffered_bytes: 20_000,
+                ..defaults
+            },
+            "client_max_buffered_bytes=20000",
+        ),
+    ];
+    for (limits, expected) in rows {
+        let mut network = MockNetwork::start();
+        let gateway = network
+            .start_gateway_with(|config| config.limits = limits)
+            .await;
+        let payments = network.generate_payments(SHARD, 20);
+        assert_overloaded(
+            gateway.client.submit_transactions(&payments).await,
+            expected,
         );
+        for chunk in payments.chunks(10) {
+            assert_eq!(
+                gateway.client.submit_transactions(chunk).await,
+                Ok(vec![Ok(()); 10])
+            );
+        }
     }
 }
 
@@ -223,7 +243,7 @@ async fn stops_reading_for_a_client_that_does_not_receive() {
     network.save_payments(SHARD, 2048);
     network.publish_blocks();
     let gateway =
-        start_limited_gateway(&network, |limits| *limits = Limits::for_bulk_clients()).await;
+        start_limited_gateway(&network, |limits| limits.client_bytes_per_second = 1 << 30).await;
     network.assert_follows(&gateway, SHARD_CHAIN).await;
     // Without flow control, the 40 streams would buffer 200 MiB.
     let streams =
@@ -233,13 +253,13 @@ async fn stops_reading_for_a_client_that_does_not_receive() {
         gateway
             .get_metric("unsent_bytes")
             .await
-            .filter(|&bytes| bytes >= 16.0 * MIB)
+            .filter(|&bytes| bytes >= 8.0 * MIB)
     })
     .await;
     for _ in 0..10 {
         tokio::time::sleep(Duration::from_millis(50)).await;
         let unsent_bytes = gateway.get_metric("unsent_bytes").await.unwrap();
-        assert!(unsent_bytes < 40.0 * MIB, "unsent_bytes={unsent_bytes}");
+        assert!(unsent_bytes < 32.0 * MIB, "unsent_bytes={unsent_bytes}");
     }
     let reads = streams.into_iter().map(|stream| {
         stream

@@ -3,8 +3,8 @@
 mod following;
 mod forwarding;
 mod harness;
-mod ingest_rate;
 mod limits;
+mod measurements;
 mod mock_node;
 mod monitoring;
 mod transport;
