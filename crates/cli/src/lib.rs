@@ -8,6 +8,7 @@ mod logging;
 pub mod output;
 mod servers;
 mod status;
+mod wallet;
 
 use std::{num::NonZeroUsize, time::SystemTime};
 
@@ -28,6 +29,8 @@ pub enum Command {
     /// Run a network on this machine
     #[command(subcommand)]
     Devnet(devnet::DevnetCommand),
+    /// Hold money and make payments
+    Wallet(Box<wallet::WalletCommand>),
     /// Show the progress of every chain
     Status(status::StatusCommand),
     /// Re-verify every certificate, proof, nullifier, tree, mask and the supply, without keys
@@ -47,6 +50,7 @@ impl Command {
         match self {
             Self::Demo => demo::run_demo(),
             Self::Devnet(command) => command.run(),
+            Self::Wallet(command) => command.run(),
             Self::Status(command) => command.run(),
             Self::Audit(command) => command.run(),
             Self::Node(command) => command.run(),

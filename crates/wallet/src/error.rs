@@ -13,6 +13,7 @@ use shardnote_protocol::{
     builder::BuildError,
     chain::{ChainId, ShardId},
     network::NetworkError,
+    text::PaymentId,
     tree::TreeFull,
 };
 
@@ -105,6 +106,7 @@ pub enum WalletError {
         last_error.as_ref().map(|cause| format!(" (last error: {cause})")).unwrap_or_default()
     )]
     WaitTimeout {
+        id: PaymentId,
         status: PaymentStatus,
         timeout: Duration,
         last_error: Option<String>,

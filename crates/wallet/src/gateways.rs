@@ -12,6 +12,8 @@ use crate::error::{Result, WalletError};
 
 /// For how many epochs a failed gateway is used only after all others.
 const BACKOFF_EPOCH_COUNT: u64 = 10;
+const OVERLOAD_RETRY_COUNT: u32 = 5;
+const FIRST_OVERLOAD_DELAY: Duration = Duration::from_millis(50);
 
 /// Why a gateway's answer is not usable.
 #[derive(Debug, thiserror::Error)]
@@ -111,4 +113,22 @@ pub(crate) async fn await_with_timeout<T>(
 ) -> std::result::Result<T, GatewayFault> {
     let response = tokio::time::timeout(timeout, request).await;
     Ok(response.map_err(|_| GatewayFault::Timeout(timeout))??)
+}
+
+/// Repeats `request` with exponential backoff while the gateway's rate limit refuses it.
+pub(crate) async fn retry_while_overloaded<T, F>(
+    request: impl Fn() -> F,
+) -> std::result::Result<T, ApiError>
+where
+    F: Future<Output = std::result::Result<T, ApiError>>,
+{
+    for retry_index in 0..OVERLOAD_RETRY_COUNT {
+        match request().await {
+            Err(ApiError::Overloaded { .. }) => {
+                tokio::time::sleep(FIRST_OVERLOAD_DELAY * (1 << retry_index)).await;
+            }
+            result => return result,
+        }
+    }
+    request().await
 }

@@ -10,7 +10,6 @@ use shardnote_protocol::{
     text::PaymentId,
     transaction::{Transaction, TransactionId},
 };
-use tokio::time::Instant;
 
 use super::{PaymentEvent, PaymentOptions, ProvenTransaction};
 use crate::{
@@ -34,7 +33,8 @@ struct Submissions {
 
 struct Attempts {
     count: usize,
-    last_started_at: Instant,
+    /// The timestamp of the wallet's newest block at the last attempt.
+    last_timestamp_ms: u64,
 }
 
 impl SubmissionLog {
@@ -48,7 +48,7 @@ impl SubmissionLog {
     }
 
     /// Records an attempt and returns the number of earlier ones.
-    fn record_attempt(&self, id: TransactionId) -> usize {
+    fn record_attempt(&self, id: TransactionId, timestamp_ms: u64) -> usize {
         let mut submissions = self.lock();
         let earlier_count = submissions
             .attempts
@@ -56,7 +56,7 @@ impl SubmissionLog {
             .map_or(0, |attempts| attempts.count);
         let attempts = Attempts {
             count: earlier_count + 1,
-            last_started_at: Instant::now(),
+            last_timestamp_ms: timestamp_ms,
         };
         submissions.attempts.insert(id, attempts);
         earlier_count
@@ -80,33 +80,37 @@ impl Wallet {
         } = proven;
         let transaction_id = transaction.effects.compute_id(self.get_genesis().get_id());
         let stored = Arc::clone(&transaction);
-        self.write_store(move |store| store.insert_transaction(&reservation, &stored))
-            .await?;
-        self.0.submission_log.record_attempt(transaction_id);
+        let timestamp_ms = self.write_store(move |store| {
+            store.insert_transaction(&reservation, &stored)?;
+            Ok(store.read_cursor()?.get_timestamp_ms())
+        });
+        (self.0.submission_log).record_attempt(transaction_id, timestamp_ms.await?);
         options.report_event(PaymentEvent::Submitted(Arc::clone(&transaction)));
         self.send_transactions(std::slice::from_ref(&transaction), 0)
             .await;
         Ok(id)
     }
 
-    /// Submits the pending transactions that this process has not submitted in the last epoch.
-    pub(crate) async fn resubmit_transactions(&self) -> Result<()> {
+    /// Submits the pending transactions that this process has not submitted in the epoch before
+    /// `timestamp_ms`, the time of the newest block.
+    pub(crate) async fn resubmit_transactions(&self, timestamp_ms: u64) -> Result<()> {
         let mut ids = self
             .read_store(|store| store.list_pending_transaction_ids())
             .await?;
         ids.sort();
         {
-            let interval = self.get_epoch_duration(1);
-            let is_recent = |attempts: &Attempts| attempts.last_started_at.elapsed() < interval;
+            let epoch_ms = self.get_genesis().timing.epoch_ms;
+            let is_recent =
+                |attempts: &Attempts| timestamp_ms < attempts.last_timestamp_ms + epoch_ms;
             let attempts = &mut self.0.submission_log.lock().attempts;
             attempts.retain(|id, attempts| is_recent(attempts) || ids.binary_search(id).is_ok());
             ids.retain(|id| !attempts.get(id).is_some_and(is_recent));
-            ids.sort_by_key(|id| attempts.get(id).map(|attempts| attempts.last_started_at));
+            ids.sort_by_key(|id| attempts.get(id).map(|attempts| attempts.last_timestamp_ms));
             ids.truncate(MAX_SUBMIT_COUNT);
         }
         let mut ids_by_attempt = BTreeMap::<_, Vec<_>>::new();
         for id in ids {
-            let attempt_index = self.0.submission_log.record_attempt(id);
+            let attempt_index = self.0.submission_log.record_attempt(id, timestamp_ms);
             ids_by_attempt.entry(attempt_index).or_default().push(id);
         }
         for (attempt_index, ids) in ids_by_attempt {

@@ -100,9 +100,9 @@ impl Wallet {
         let mut saved_at = None;
         let mut sync_error = None;
         loop {
-            let id = id.clone();
+            let owned_id = id.clone();
             let progress = self
-                .read_store(move |store| Progress::read(store, &id))
+                .read_store(move |store| Progress::read(store, &owned_id))
                 .await?;
             for event in progress.list_events() {
                 if reported_events.insert(discriminant(&event)) {
@@ -125,6 +125,7 @@ impl Wallet {
             if is_timed_out {
                 let submit_error = self.0.submission_log.get_last_error();
                 return Err(WalletError::WaitTimeout {
+                    id: id.clone(),
                     status,
                     timeout,
                     last_error: sync_error

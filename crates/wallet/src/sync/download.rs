@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     Wallet, WalletError,
-    gateways::{Gateway, GatewayFault},
+    gateways::{Gateway, GatewayFault, retry_while_overloaded},
     store::Cursor,
     wallet::run_blocking,
 };
@@ -81,9 +81,9 @@ impl Wallet {
         gateway: &Gateway,
         height: u64,
     ) -> Result<Segment<CompactBlock>, GatewayFault> {
-        let request = gateway
-            .client
-            .get_compact_blocks(self.get_shard(), height, Duration::ZERO);
+        let request = retry_while_overloaded(|| {
+            (gateway.client).get_compact_blocks(self.get_shard(), height, Duration::ZERO)
+        });
         request.await?.ok_or(GatewayFault::Withheld {
             kind: "block",
             height,
@@ -135,7 +135,8 @@ impl Wallet {
         last_epoch: u64,
     ) -> Result<Vec<ScannedEpoch>, GatewayFault> {
         let wait = self.get_epoch_duration(EPOCH_WAIT_EPOCH_COUNT);
-        let segment = gateway.client.get_compact_epochs(first_epoch, wait).await?;
+        let segment =
+            retry_while_overloaded(|| gateway.client.get_compact_epochs(first_epoch, wait)).await?;
         let segment = segment.ok_or(GatewayFault::Withheld {
             kind: "epoch",
             height: first_epoch,

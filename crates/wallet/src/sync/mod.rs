@@ -16,6 +16,7 @@ use std::{
 };
 
 use futures::{StreamExt, stream::FuturesUnordered};
+use shardnote_api::ChainTip;
 use shardnote_protocol::{chain::ChainId, genesis::Genesis};
 use tokio::time::{Instant, timeout_at};
 
@@ -23,7 +24,7 @@ use self::download::DownloadError;
 use crate::{
     Wallet,
     error::{Result, WalletError},
-    gateways::{FaultLog, Gateway, GatewayFault, await_with_timeout},
+    gateways::{FaultLog, Gateway, GatewayFault, await_with_timeout, retry_while_overloaded},
     store::{Cursor, ShardStatuses},
 };
 
@@ -57,8 +58,8 @@ pub struct SyncState {
 /// Lets one task of a process download at a time. It holds the end of the last poll.
 pub(crate) type SyncLock = tokio::sync::Mutex<Option<Instant>>;
 
-/// A gateway's claimed height of the home shard, and its verified statuses.
-type Probe = (u64, Option<ShardStatuses>);
+/// A gateway's claimed tip of the home shard, and its verified statuses.
+type Probe = (ChainTip, Option<ShardStatuses>);
 
 impl SyncState {
     pub(crate) fn new(genesis: &Genesis, cursor: &Cursor) -> Self {
@@ -94,18 +95,20 @@ impl Wallet {
         }
         let wait = self.get_epoch_duration(1) / 2;
         let gateway = &self.0.gateways.list_by_preference()[0];
-        match self.download_next_blocks(gateway, wait).await {
-            Ok(true) => {}
+        let has_new_blocks = match self.download_next_blocks(gateway, wait).await {
+            Ok(has_new_blocks) => has_new_blocks,
             Err(DownloadError::Wallet(error)) => return Err(error),
-            outcome => {
-                if outcome.is_err() {
-                    gateway.mark_failed();
-                }
-                // A gateway that answers at once must not cause a busy loop.
-                tokio::time::sleep_until(called_at + wait).await;
+            Err(DownloadError::Gateway(_)) => {
+                gateway.mark_failed();
+                false
             }
+        };
+        let state = self.run_sync().await;
+        // A gateway that answers at once without blocks must not cause a busy loop.
+        if !has_new_blocks && Arc::ptr_eq(gateway, &self.0.gateways.list_by_preference()[0]) {
+            tokio::time::sleep_until(called_at + wait).await;
         }
-        let state = self.run_sync().await?;
+        let state = state?;
         *last_poll_end = Some(Instant::now());
         Ok(state)
     }
@@ -135,12 +138,11 @@ impl Wallet {
             .filter(|gateway| gateway.is_healthy())
             .count();
         let preferred = &gateways[..healthy_count.clamp(1, PROBED_GATEWAY_COUNT)];
-        let max_age_ms = MAX_LAG_EPOCH_COUNT * self.get_genesis().timing.epoch_ms;
         let state = match self
             .run_round(preferred, self.get_epoch_duration(1) / 4)
             .await
         {
-            Ok(state) if state.age_ms <= max_age_ms => state,
+            Ok(state) if state.age_ms <= self.get_max_lag_ms() => state,
             // The fastest gateways may be stale, or the download took long: wait for all of them.
             Ok(_) => self.run_round(&gateways, PROBE_TIMEOUT).await?,
             Err(WalletError::GatewaysFailed { .. }) if gateways.len() > 1 => {
@@ -148,7 +150,7 @@ impl Wallet {
             }
             Err(error) => return Err(error),
         };
-        self.resubmit_transactions().await?;
+        self.resubmit_transactions(state.timestamp_ms).await?;
         Ok(state)
     }
 
@@ -167,8 +169,8 @@ impl Wallet {
             .zip(self.probe_gateways(gateways, grace_period).await)
         {
             match probe {
-                Ok((height, statuses)) => {
-                    claims.push((gateway, height));
+                Ok((tip, statuses)) => {
+                    claims.push((gateway, tip));
                     all_statuses.extend(statuses);
                 }
                 Err(fault) => faults.record_fault(gateway, &fault),
@@ -184,10 +186,20 @@ impl Wallet {
             })
             .await?;
         }
-        claims.sort_by_key(|&(_, height)| Reverse(height));
-        for (gateway, height) in claims {
-            match self.download_blocks(gateway, height).await {
-                Ok(()) => return self.read_sync_state().await,
+        claims.sort_by_key(|(_, tip)| Reverse(tip.height));
+        for (gateway, tip) in &claims {
+            match self.download_blocks(gateway, tip.height).await {
+                Ok(()) => {
+                    let state = self.read_sync_state().await?;
+                    for (gateway, tip) in &claims {
+                        if state.timestamp_ms.saturating_sub(tip.timestamp_ms)
+                            > self.get_max_lag_ms()
+                        {
+                            gateway.mark_failed();
+                        }
+                    }
+                    return Ok(state);
+                }
                 Err(DownloadError::Gateway(fault)) => faults.record_fault(gateway, &fault),
                 Err(DownloadError::Wallet(error)) => return Err(error),
             }
@@ -219,7 +231,10 @@ impl Wallet {
 
     async fn probe_gateway(&self, gateway: &Gateway) -> std::result::Result<Probe, GatewayFault> {
         let client = &gateway.client;
-        let (tips, status) = tokio::join!(client.list_chain_tips(), client.get_network_status());
+        let (tips, status) = tokio::join!(
+            retry_while_overloaded(|| client.list_chain_tips()),
+            retry_while_overloaded(|| client.get_network_status())
+        );
         let home_chain = ChainId::Shard(self.get_shard());
         let home_tip = tips?.into_iter().find(|tip| tip.chain == home_chain);
         // Without the root, a gateway still serves same-shard payments.
@@ -227,10 +242,15 @@ impl Wallet {
         if let Some(status) = &status {
             status.verify(self.get_genesis())?;
         }
-        Ok((
-            home_tip.map_or(0, |tip| tip.height),
-            status.map(ShardStatuses::new),
-        ))
+        let home_tip = home_tip.ok_or(GatewayFault::Withheld {
+            kind: "block",
+            height: 1,
+        })?;
+        Ok((home_tip, status.map(ShardStatuses::new)))
+    }
+
+    fn get_max_lag_ms(&self) -> u64 {
+        MAX_LAG_EPOCH_COUNT * self.get_genesis().timing.epoch_ms
     }
 
     async fn read_cursor(&self) -> Result<Cursor> {

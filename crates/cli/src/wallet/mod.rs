@@ -1,0 +1,166 @@
+//! `shardnote wallet`: arguments in, library calls, reports out. `docs/wallet.md` describes it.
+
+mod account;
+mod payments;
+mod secrets;
+mod setup;
+
+use std::{path::PathBuf, sync::Arc};
+
+use anyhow::Result;
+use clap::{Args, Subcommand};
+use indicatif::{ProgressBar, ProgressDrawTarget, ProgressStyle};
+use shardnote_api::ClientOptions;
+use shardnote_wallet::{Callback, SyncProgress, Wallet, WalletError, WalletOptions};
+
+use crate::{block_on, files::read_text, output::Report};
+
+/// A download of fewer blocks shows no progress bar.
+const MIN_PROGRESS_BLOCK_COUNT: u64 = 100;
+
+/// The arguments of `shardnote wallet`.
+#[derive(Args)]
+pub struct WalletCommand {
+    #[command(flatten)]
+    location: WalletLocation,
+    #[command(subcommand)]
+    action: Action,
+}
+
+/// Where the wallet is and how it reaches the network.
+#[derive(Args)]
+struct WalletLocation {
+    /// The wallet's directory
+    #[arg(long = "dir", env = "SHARDNOTE_WALLET_DIR")]
+    directory: PathBuf,
+    /// Use this gateway instead of those of the network file; may be repeated
+    #[arg(
+        long = "gateway",
+        value_name = "URL",
+        global = true,
+        help_heading = "Connection"
+    )]
+    gateways: Vec<String>,
+    /// Connect through this SOCKS5 proxy, so that gateways do not see your IP address
+    #[arg(
+        long,
+        value_name = "HOST:PORT",
+        env = "SHARDNOTE_PROXY",
+        global = true,
+        help_heading = "Connection"
+    )]
+    proxy: Option<String>,
+    /// Trust only the certificate authorities in this PEM file for https gateways
+    #[arg(
+        long,
+        value_name = "FILE",
+        env = "SHARDNOTE_CA_CERTIFICATE",
+        global = true,
+        help_heading = "Connection"
+    )]
+    ca_certificate: Option<PathBuf>,
+}
+
+#[derive(Subcommand)]
+enum Action {
+    /// Create a wallet with new keys and print its mnemonic
+    Create(setup::SetupArguments),
+    /// Restore a wallet from the mnemonic on stdin
+    Restore(setup::SetupArguments),
+    /// Print an address of the wallet
+    Address(account::AddressArguments),
+    /// Scan the ledger for new payments and resubmit pending ones
+    Sync,
+    /// Sync and print the balances
+    Balance,
+    /// Sync and list all payments, oldest first
+    History,
+    /// Pay a private address on any shard
+    Send(payments::SendArguments),
+    /// Move a public amount from the clear to the private balance
+    Shield(payments::MoveArguments),
+    /// Move a public amount from the private to the clear balance
+    Unshield(payments::MoveArguments),
+    /// Pay a clear address on the wallet's shard; the amount and both accounts are public
+    SendClear(payments::SendClearArguments),
+}
+
+impl WalletCommand {
+    /// Runs the command.
+    pub fn run(self) -> Result<Report> {
+        let location = &self.location;
+        block_on(async {
+            match self.action {
+                Action::Create(arguments) => arguments.create_wallet(location).await,
+                Action::Restore(arguments) => arguments.restore_wallet(location).await,
+                Action::Address(arguments) => {
+                    Ok(arguments.report_address(&location.open_wallet().await?))
+                }
+                Action::Sync => account::report_sync(&location.open_wallet().await?).await,
+                Action::Balance => account::report_balance(&location.open_wallet().await?).await,
+                Action::History => account::report_history(&location.open_wallet().await?).await,
+                Action::Send(arguments) => {
+                    arguments.send_private(&location.open_wallet().await?).await
+                }
+                Action::Shield(arguments) => {
+                    arguments
+                        .shield_amount(&location.open_wallet().await?)
+                        .await
+                }
+                Action::Unshield(arguments) => {
+                    arguments
+                        .unshield_amount(&location.open_wallet().await?)
+                        .await
+                }
+                Action::SendClear(arguments) => {
+                    arguments.send_clear(&location.open_wallet().await?).await
+                }
+            }
+        })
+    }
+}
+
+impl WalletLocation {
+    async fn open_wallet(&self) -> Result<Wallet> {
+        if !Wallet::exists(&self.directory) {
+            let directory = self.directory.clone();
+            return Err(WalletError::NotFound { directory }.into());
+        }
+        let passphrase = secrets::read_passphrase()?;
+        Ok(Wallet::open(&self.directory, &passphrase, self.build_options()?).await?)
+    }
+
+    fn build_options(&self) -> Result<WalletOptions> {
+        Ok(WalletOptions {
+            gateways: self.gateways.clone(),
+            client: ClientOptions {
+                socks5_proxy: self.proxy.clone(),
+                ca_certificate_pem: self.ca_certificate.as_deref().map(read_text).transpose()?,
+                ..ClientOptions::default()
+            },
+            on_sync_progress: Some(create_progress_bar()),
+            ..WalletOptions::default()
+        })
+    }
+}
+
+/// Returns a callback that draws long downloads on stderr, if that is a terminal.
+fn create_progress_bar() -> Callback<SyncProgress> {
+    let style = ProgressStyle::with_template("Scanning {wide_bar} {pos}/{len} blocks, {eta} left");
+    let bar = ProgressBar::with_draw_target(None, ProgressDrawTarget::stderr())
+        .with_style(style.expect("the template is valid"));
+    Arc::new(move |progress| {
+        let block_count = progress.target_height - progress.start_height;
+        if block_count < MIN_PROGRESS_BLOCK_COUNT {
+            return;
+        }
+        if bar.is_finished() {
+            bar.reset();
+        }
+        bar.set_length(block_count);
+        bar.set_position(progress.height - progress.start_height);
+        if progress.height == progress.target_height {
+            bar.finish_and_clear();
+        }
+    })
+}
