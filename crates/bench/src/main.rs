@@ -2,55 +2,41 @@
 
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
-use shardnote_bench::report::Report;
-use tracing_subscriber::EnvFilter;
+use anyhow::Result;
+use clap::Parser;
+use shardnote::output::{Report, run_program};
+use shardnote_bench::{
+    crypto,
+    load::{LoadCommand, MergeCommand},
+    network::NetworkCommand,
+    report::create_report,
+};
 
 /// Load, fault and cryptography benchmarks of shardnote.
 #[derive(Parser)]
-#[command(version)]
-struct Arguments {
-    /// Print the result as one JSON object.
-    #[arg(long, global = true)]
-    json: bool,
-    #[command(subcommand)]
-    command: Command,
-}
-
-#[derive(Subcommand)]
+#[command(name = "shardnote-bench", version)]
 enum Command {
-    /// Compare proving, verification and scanning with Orchard on one core.
+    /// Measure settlement under open-loop load, and check the history
+    Load(Box<LoadCommand>),
+    /// Combine the results of the generators that shared one run
+    Merge(MergeCommand),
+    /// Generate and start a benchmark network on several hosts
+    #[command(subcommand)]
+    Network(NetworkCommand),
+    /// Compare proving, verification and scanning with Orchard on one core
     Crypto,
 }
 
-fn run_command(command: Command) -> anyhow::Result<Report> {
+fn run_command(command: Command) -> Result<Report> {
+    shardnote::raise_open_file_limit();
     match command {
-        Command::Crypto => Report::new(&shardnote_bench::crypto::run()?),
+        Command::Load(command) => create_report(&command.run()?),
+        Command::Merge(command) => create_report(&command.run()?),
+        Command::Network(command) => create_report(&command.run()?),
+        Command::Crypto => create_report(&crypto::run()?),
     }
 }
 
 fn main() -> ExitCode {
-    let arguments = Arguments::parse();
-    let filter = EnvFilter::try_from_default_env()
-        .unwrap_or_else(|_| EnvFilter::new("error,shardnote_bench=info"));
-    tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_target(false)
-        .with_writer(std::io::stderr)
-        .init();
-    match run_command(arguments.command) {
-        Ok(report) => {
-            let text = if arguments.json {
-                report.to_json()
-            } else {
-                report.to_text()
-            };
-            println!("{text}");
-            ExitCode::from(u8::from(report.has_violations()))
-        }
-        Err(error) => {
-            eprintln!("error: {error:#}");
-            ExitCode::from(2)
-        }
-    }
+    run_program(run_command)
 }

@@ -66,18 +66,18 @@ pub fn run() -> Result<CryptoReport> {
 }
 
 fn measure_systems(prove_round_count: usize, short_round_count: usize) -> Result<CryptoReport> {
-    tracing::info!("generating keys");
+    shardnote::output::print_progress("generating keys");
     let (mut shardnote, mut orchard) = (ShardnoteSystem::new()?, OrchardSystem::new()?);
     let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build()?;
     pool.install(|| {
         #[cfg(target_os = "linux")]
         pin_current_thread()?;
         let systems: &mut [&mut dyn System; 2] = &mut [&mut shardnote, &mut orchard];
-        tracing::info!("proving");
+        shardnote::output::print_progress("proving");
         let prove_ms = compare_systems(systems, prove_round_count, 1e3, |system| {
             system.prove_transaction()
         })?;
-        tracing::info!("verifying and scanning");
+        shardnote::output::print_progress("verifying and scanning");
         let scale = 1e6 / VERIFY_BATCH_SIZE as f64;
         let verify_us = compare_systems(systems, short_round_count, scale, |system| {
             ensure!(system.verify_batch(), "a batch of real proofs was rejected");

@@ -180,6 +180,11 @@ impl Workload {
         }
     }
 
+    /// Returns the number of transactions that are being built, proved or saved.
+    pub fn count_unsaved(&self) -> usize {
+        self.building_count + self.queue.active_count
+    }
+
     /// Tells whether all opening notes are spendable.
     pub fn is_funded(&self) -> bool {
         self.missing_opening_note_count == 0

@@ -18,7 +18,8 @@ use crate::files::{read_toml, write_toml};
 
 /// The name of the network file in a network's directory.
 pub const NETWORK_FILE_NAME: &str = "network.toml";
-pub(super) const MANIFEST_FILE_NAME: &str = "devnet.toml";
+/// The name of the manifest in a network's directory.
+pub const MANIFEST_FILE_NAME: &str = "devnet.toml";
 pub(super) const LOCK_FILE_NAME: &str = "devnet.lock";
 pub(super) const TREASURY_MNEMONIC_PATH: &str = "treasury/mnemonic";
 pub(super) const KEY_FILE_NAME: &str = "node.key";

@@ -18,7 +18,7 @@ pub use generate::{
     Customizer, NetworkPlan, Placement, TREASURY_BALANCE, TREASURY_SHARD, generate_network,
 };
 pub use guard::StopGuard;
-pub use layout::{Manifest, Member, NETWORK_FILE_NAME, Process};
+pub use layout::{MANIFEST_FILE_NAME, Manifest, Member, NETWORK_FILE_NAME, Process};
 pub use nix::sys::signal::Signal;
 pub use processes::Devnet;
 pub use readiness::ProcessStatus;

@@ -1,0 +1,134 @@
+//! `shardnote-bench network`.
+
+use std::{
+    fs::{self, File},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use clap::Subcommand;
+use serde_json::{Value, json};
+use shardnote::{
+    block_on,
+    devnet::{Devnet, MANIFEST_FILE_NAME, Manifest, NETWORK_FILE_NAME},
+};
+use shardnote_proof::KEY_DIRECTORY_NAME;
+
+use super::{Hosts, NetworkSettings, generate_benchmark_network, open_devnet};
+
+/// The subcommands of `shardnote-bench network`. None of them contacts another host's shell.
+#[derive(Subcommand)]
+pub enum NetworkCommand {
+    /// Write a network's directory, which every host then needs a copy of
+    Generate {
+        /// The new directory
+        #[arg(long = "dir")]
+        directory: PathBuf,
+        /// Lines of "HOST [node|gateway|shard-gateway]" [default: this machine]
+        #[arg(long = "hosts", value_name = "FILE", conflicts_with = "gateway_count")]
+        hosts_path: Option<PathBuf>,
+        /// The first of the consecutive ports on the hosts, 2 for each process
+        #[arg(long, default_value_t = 7000, requires = "hosts_path")]
+        base_port: u16,
+        #[command(flatten)]
+        settings: NetworkSettings,
+    },
+    /// Start the stopped processes of one host, and return once they answer
+    Start {
+        /// The generated directory, which is only read
+        #[arg(long = "dir")]
+        directory: PathBuf,
+        /// This host's name in the host list
+        #[arg(long)]
+        host: String,
+        /// Receives this host's keys, configurations, logs and data; `shardnote devnet` manages it
+        #[arg(long)]
+        data_directory: PathBuf,
+        /// This host replaces a lost one: its nodes catch up before they vote
+        #[arg(long)]
+        rejoin: bool,
+    },
+}
+
+impl NetworkCommand {
+    /// Runs the command.
+    pub fn run(self) -> Result<Value> {
+        match self {
+            Self::Generate {
+                directory,
+                hosts_path,
+                base_port,
+                settings,
+            } => {
+                let hosts = hosts_path.map(|path| {
+                    let read_hosts = || Hosts::parse(&fs::read_to_string(&path)?, base_port);
+                    read_hosts().with_context(|| format!("cannot use the host list {path:?}"))
+                });
+                generate_benchmark_network(&directory, &settings, hosts.transpose()?.as_ref())?;
+                let devnet = Devnet::open(&directory)?;
+                Ok(json!({
+                    "network_id": devnet.get_network().genesis.get_id(),
+                    "process_count": devnet.list_processes().count(),
+                }))
+            }
+            Self::Start {
+                directory,
+                host,
+                data_directory,
+                rejoin,
+            } => {
+                let template = Devnet::open(&directory)?.with_host(&host)?;
+                if !Manifest::exists_in(&data_directory) {
+                    install_host(&template, &data_directory, rejoin).with_context(|| {
+                        format!("cannot fill data_directory={data_directory:?}")
+                    })?;
+                }
+                let mut devnet = open_devnet(&data_directory)?.with_host(&host)?;
+                ensure!(
+                    devnet.get_network().genesis == template.get_network().genesis,
+                    "data_directory={data_directory:?} belongs to another network; use an empty or new one"
+                );
+                let started = block_on(devnet.start_stopped_processes())?;
+                let names: Vec<_> = started.iter().map(|process| &process.name).collect();
+                Ok(json!({ "started": names }))
+            }
+        }
+    }
+}
+
+/// Copies the files of the host's processes, durably, and the manifest last. A node without its
+/// vote mark does not assume that it has never voted.
+fn install_host(template: &Devnet, data_directory: &Path, is_rejoin: bool) -> Result<()> {
+    let directory = template.get_directory();
+    for process in template.list_processes() {
+        fs::create_dir_all(process.get_data_directory(data_directory))?;
+        let mut subdirectories = vec![process.get_directory(Path::new(""))];
+        subdirectories.extend(process.is_gateway().then(|| KEY_DIRECTORY_NAME.into()));
+        for subdirectory in subdirectories {
+            for entry in fs::read_dir(directory.join(&subdirectory))? {
+                let path = subdirectory.join(entry?.file_name());
+                if !(is_rejoin
+                    && path
+                        .extension()
+                        .is_some_and(|extension| extension == "votes"))
+                {
+                    copy_file(directory, data_directory, &path)?;
+                }
+            }
+        }
+    }
+    copy_file(directory, data_directory, Path::new(NETWORK_FILE_NAME))?;
+    copy_file(directory, data_directory, Path::new(MANIFEST_FILE_NAME))
+}
+
+/// The copy is private to its owner, whatever the transfer to this host did to the mode.
+fn copy_file(source_directory: &Path, directory: &Path, relative_path: &Path) -> Result<()> {
+    use std::os::unix::fs::PermissionsExt;
+    let path = directory.join(relative_path);
+    let parent = path.parent().expect("the path ends in a file name");
+    fs::create_dir_all(parent)?;
+    fs::copy(source_directory.join(relative_path), &path)?;
+    fs::set_permissions(&path, fs::Permissions::from_mode(0o600))?;
+    File::open(&path)?.sync_all()?;
+    Ok(File::open(parent)?.sync_all()?)
+}
