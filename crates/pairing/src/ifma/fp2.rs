@@ -30,11 +30,11 @@ impl Fp2 {
     pub fn multiply(&self, other: &Self) -> Self {
         let ([a0, a1], [b0, b1]) = (&self.0, &other.0);
         let (left_sum, right_sum) = (a0.add_unreduced(a1), b0.add_unreduced(b1));
-        let mut sums = [WideSum::zero(); 3];
-        sums[0].add_product(a0, b0);
-        sums[1].add_product(a1, b1);
-        sums[2].add_product(&left_sum, &right_sum);
-        Self(reduce_karatsuba(&sums))
+        Self(reduce_karatsuba(&[
+            WideSum::from_product(a0, b0),
+            WideSum::from_product(a1, b1),
+            WideSum::from_product(&left_sum, &right_sum),
+        ]))
     }
 
     /// Returns the square.

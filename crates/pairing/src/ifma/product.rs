@@ -21,6 +21,14 @@ impl WideSum {
         Self([Vector::splat(0); 16])
     }
 
+    #[inline(never)]
+    #[target_feature(enable = "avx512ifma")]
+    pub fn from_product(left: &Fp, right: &Fp) -> Self {
+        let mut sum = Self::zero();
+        sum.add_product(left, right);
+        sum
+    }
+
     #[inline(always)]
     pub fn add_product(&mut self, left: &Fp, right: &Fp) {
         for_each_limb!(row => for_each_limb!(column => {

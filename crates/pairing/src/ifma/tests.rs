@@ -3,6 +3,7 @@
 use std::array::from_fn;
 
 use blst::{blst_fp, blst_fp12};
+use blstrs::G2Affine;
 use ff::Field;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -11,7 +12,7 @@ use super::{
     Fp, Fp2, IfmaBackend, LANE_COUNT,
     constants::{LEAST_NEGATIVE, LIMB_BITS, LIMB_MASK, Limbs, MODULUS},
     convert::collect_mask,
-    decode::compute_fp2_roots,
+    decode::{compute_fp2_roots, decompress_g2},
     fp12::{Fp12, Multiplier},
     sum_products,
     vector::Vector,
@@ -98,7 +99,10 @@ kernel_test! {
         let (left, right) = (generate_fp(rng), generate_fp(rng));
         let (a, b) = (evaluate_fp(&left), evaluate_fp(&right));
         let assert_lanes = |actual: Fp, expected: fn(blstrs::Fp, blstrs::Fp) -> blstrs::Fp| {
-            assert_eq!(evaluate_fp(&actual), from_fn(|lane| expected(a[lane], b[lane])));
+            assert_eq!(
+                evaluate_fp(&actual),
+                from_fn(|lane| expected(a[lane], b[lane]))
+            );
         };
         assert_lanes(left.multiply(&right), |a, b| a * b);
         assert_lanes(left.square(), |a, _| a * a);
@@ -109,8 +113,14 @@ kernel_test! {
         let (sum, difference) = (left.add_unreduced(&right), left.subtract_unreduced(&right));
         let [product] = sum_products([[(&sum, &difference); 6]]);
         assert_lanes(product, |a, b| (a * a - b * b).mul3().double());
-        assert_eq!(left.find_zeros(), collect_mask(|lane| a[lane] == blstrs::Fp::ZERO));
-        assert_eq!(left.find_equal(&right), collect_mask(|lane| a[lane] == b[lane]));
+        assert_eq!(
+            left.find_zeros(),
+            collect_mask(|lane| a[lane] == blstrs::Fp::ZERO)
+        );
+        assert_eq!(
+            left.find_equal(&right),
+            collect_mask(|lane| a[lane] == b[lane])
+        );
     }
 }
 
@@ -120,7 +130,8 @@ kernel_test! {
         let expected = evaluate_fp(&value);
         assert_eq!(value.to_blst(), expected.map(blst_fp::from));
         assert_eq!(evaluate_fp(&Fp::from_blst(&value.to_blst())), expected);
-        let is_negative = |lane: usize| expected[lane].to_bytes_be() > (-expected[lane]).to_bytes_be();
+        let is_negative =
+            |lane: usize| expected[lane].to_bytes_be() > (-expected[lane]).to_bytes_be();
         assert_eq!(value.find_negative(), collect_mask(is_negative));
         let least_negative = Fp::from_integers(&Fp::splat(&LEAST_NEGATIVE).to_raw_words());
         assert_eq!(least_negative.find_negative(), 0xff);
@@ -132,7 +143,10 @@ kernel_test! {
     fn fp2_arithmetic_matches_blst(rng) {
         let (left, right) = (generate_fp2(rng), generate_fp2(rng));
         let (a, b) = (evaluate_fp2(&left), evaluate_fp2(&right));
-        assert_eq!(evaluate_fp2(&left.multiply(&right)), from_fn(|lane| a[lane] * b[lane]));
+        assert_eq!(
+            evaluate_fp2(&left.multiply(&right)),
+            from_fn(|lane| a[lane] * b[lane])
+        );
         assert_eq!(evaluate_fp2(&left.square()), a.map(|a| a * a));
         let (root, exists) = compute_fp2_roots(&[left])[0];
         assert_eq!(exists, collect_mask(|lane| a[lane].sqrt().is_some().into()));
@@ -147,11 +161,52 @@ kernel_test! {
         let (a, b) = (left.to_blst(), right.to_blst());
         assert_eq!(left.multiply(&right).to_blst(), a * b);
         assert_eq!(left.compute_final_exponentiation().to_blst(), a.final_exp());
-        let (line, lane) = ([(); 3].map(|()| generate_fp2(rng)), rng.random_range(0..LANE_COUNT));
+        let (line, lane) = (
+            [(); 3].map(|()| generate_fp2(rng)),
+            rng.random_range(0..LANE_COUNT),
+        );
         let mut sparse = blst_fp12::default();
-        [sparse.fp6[0].fp2[0], sparse.fp6[0].fp2[1], sparse.fp6[1].fp2[1]] =
-            line.map(|values| values.to_blst()[lane]);
+        [
+            sparse.fp6[0].fp2[0],
+            sparse.fp6[0].fp2[1],
+            sparse.fp6[1].fp2[1],
+        ] = line.map(|values| values.to_blst()[lane]);
         let multipliers = line.map(|values| Multiplier::new(&values));
-        assert_eq!(left.multiply_by_line(&multipliers, lane).to_blst(), a * sparse);
+        assert_eq!(
+            left.multiply_by_line(&multipliers, lane).to_blst(),
+            a * sparse
+        );
+    }
+}
+
+kernel_test! {
+    fn fp2_product_with_a_negative_multiple_of_the_radix_is_reduced(rng) {
+        // The real component is a multiple of -R, so the reduction adds no multiple of `p` to it.
+        let limb = rng.random_range(1..=LIMB_MASK);
+        let value = Fp2::splat(&[[0; 8], [0, 0, 0, 0, limb, 0, 0, 0]]);
+        assert_eq!(
+            evaluate_fp2(&value.multiply(&value)),
+            evaluate_fp2(&value).map(|a| a * a)
+        );
+    }
+}
+
+kernel_test! {
+    fn g2_sign_matches_blst_when_a_component_of_y_is_zero(rng) {
+        // `x^3 + 4 + 4u` is real if `3 * real^2 * imaginary = imaginary^3 - 4`.
+        let imaginary = blstrs::Fp::random(rng);
+        let real_square =
+            (imaginary.cube() - blstrs::Fp::from(4)) * imaginary.mul3().invert().unwrap();
+        if let Some(real) = real_square.sqrt().into_option() {
+            let encodings = [0x80, 0xa0].map(|flags| {
+                let mut encoding = [0; 96];
+                encoding.copy_from_slice([imaginary, real].map(|x| x.to_bytes_be()).as_flattened());
+                encoding[0] |= flags;
+                encoding
+            });
+            let expected =
+                encodings.map(|bytes| Some(G2Affine::from_compressed_unchecked(&bytes).unwrap()));
+            assert_eq!(decompress_g2(&encodings), expected);
+        }
     }
 }
