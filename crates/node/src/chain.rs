@@ -5,6 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_utils::sync::Mutex;
 use shardnote_ledger::{
     ChainState, ExecutedBlock, ReadError, StateReader, StateWrites, create_genesis_block,
+    list_checkpoint_entries,
 };
 use shardnote_protocol::{
     block::Block,
@@ -179,6 +180,10 @@ impl FinalizedChain {
             Some(stored_owner) if stored_owner == owner => {}
             Some(_) => return Err(NodeError::ForeignStore { chain }),
             None => {
+                let mut entries = list_checkpoint_entries(genesis, chain).peekable();
+                if entries.peek().is_some() {
+                    store.ingest(Table::State, &mut entries)?;
+                }
                 let certificate = None;
                 let mut batch = WriteBatch::new();
                 put_block(&mut batch, &block, None);

@@ -4,7 +4,7 @@
 //! memory and starts again from disk.
 
 use crate::{
-    NodeConfig, NodeError, NodeInputs,
+    FinalizedChain, NodeConfig, NodeError, NodeInputs,
     membership::Membership,
     recovery::{MarkFile, MarkStorage, VoteMark},
     server::serve_api,
@@ -13,6 +13,7 @@ use crate::{
 };
 use commonware_macros::select;
 use commonware_runtime::{Runner, Supervisor, tokio as runtime};
+use shardnote_ledger::list_checkpoint_entries;
 use shardnote_protocol::network::Network;
 use shardnote_store::{Durability, FjallStore, StoreError};
 use std::{
@@ -41,11 +42,16 @@ const REPEATED_FAILURE_WINDOW: Duration = Duration::from_secs(60);
 /// Call it once for each node of a new network. A node that was not initialized assumes that it has
 /// lost its disk, and waits for the other nodes to make progress first.
 pub fn initialize(config: &NodeConfig) -> Result<(), NodeError> {
-    config.load_membership(&config.load_network()?)?;
+    let membership = config.load_membership(&config.load_network()?)?;
     let file = MarkFile::new(&config.key_file);
     if file.read_record().map_err(NodeError::VoteMark)?.is_some() {
         let path = file.get_path().to_owned();
         return Err(NodeError::AlreadyInitialized { path });
+    }
+    // Loading a genesis checkpoint takes long, and would otherwise delay the first start.
+    let (genesis, chain) = (&membership.genesis, membership.local_peer.chain);
+    if list_checkpoint_entries(genesis, chain).next().is_some() {
+        FinalizedChain::open(genesis, chain, open_store(&config.data_directory)?)?;
     }
     (VoteMark::new(0).save(&file, Durability::Synced)).map_err(NodeError::VoteMark)
 }
@@ -88,8 +94,7 @@ fn run_until_failure(
     distrusts_consensus_files: bool,
 ) -> Result<Infallible, NodeError> {
     let directory = config.data_directory.clone();
-    fs::create_dir_all(&directory).map_err(NodeError::from_file_error(&directory))?;
-    let store = Arc::new(FjallStore::open(&directory.join(STORE_DIRECTORY))?);
+    let store = open_store(&directory)?;
     // Commonware panics if it cannot bind, which would look like a recoverable failure.
     drop(bind_listener(config.peer_listen_address)?);
     let api_listener = bind_listener(config.api_listen_address)?;
@@ -132,6 +137,13 @@ fn run_until_failure(
             _ = api => Err(NodeError::TaskStopped { task: "api" }),
         }
     })
+}
+
+fn open_store(data_directory: &Path) -> Result<Arc<FjallStore>, NodeError> {
+    fs::create_dir_all(data_directory).map_err(NodeError::from_file_error(data_directory))?;
+    Ok(Arc::new(FjallStore::open(
+        &data_directory.join(STORE_DIRECTORY),
+    )?))
 }
 
 fn bind_listener(address: SocketAddr) -> Result<TcpListener, NodeError> {

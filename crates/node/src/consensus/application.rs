@@ -15,7 +15,7 @@ use crate::{
 use commonware_consensus::{Application, marshal::ancestry::Ancestry};
 use commonware_cryptography::Digested;
 use commonware_macros::select;
-use futures::StreamExt;
+use futures::{StreamExt, TryFutureExt};
 use shardnote_ledger::{BlockBuilder, ExecutedBlock, LedgerError};
 use shardnote_protocol::{
     block::{Block, Body},
@@ -108,6 +108,27 @@ impl LedgerApplication {
         let executed = branch.execute_child(&self.replica.membership.genesis, block)?;
         self.pending.insert_execution(executed.clone());
         Ok(executed)
+    }
+
+    /// Executes `block` on its `ancestry`. Never returns if the local state cannot decide.
+    async fn check_rules(
+        &self,
+        context: &impl Runtime,
+        block: Arc<Block>,
+        ancestry: impl Ancestry<ConsensusBlock>,
+    ) -> Result<(), LedgerError> {
+        let (height, parent_digest) = (block.header.height, block.header.parent);
+        let Some(branch) = self.build_branch(context, parent_digest, ancestry).await else {
+            return pending().await;
+        };
+        let application = self.clone();
+        match run_blocking(context, move || application.execute_once(&branch, &block)).await {
+            Err(LedgerError::Read(error)) => {
+                (self.replica.chain).report_failure(describe_divergence(height, &error));
+                pending().await
+            }
+            result => result.map(drop),
+        }
     }
 
     /// Builds a block on `branch` once one is due, or returns `None` when the proposal window ends.
@@ -247,21 +268,8 @@ impl<E: Runtime> Application<E> for LedgerApplication {
         };
         let block = block.inner().block.clone();
         let (height, leader_index) = (block.header.height, block.header.context.leader_index);
-        let check_rules = async {
-            let parent_digest = block.header.parent;
-            let Some(branch) = self.build_branch(&context, parent_digest, ancestry).await else {
-                return pending().await;
-            };
-            let (application, block) = (self.clone(), block.clone());
-            match run_blocking(&context, move || application.execute_once(&branch, &block)).await {
-                Ok(_) => Ok(()),
-                Err(LedgerError::Read(error)) => {
-                    (self.replica.chain).report_failure(describe_divergence(height, &error));
-                    pending().await
-                }
-                Err(error) => Err(error.to_string()),
-            }
-        };
+        let check_rules = self.check_rules(&context, block.clone(), ancestry);
+        let check_rules = check_rules.map_err(|error| error.to_string());
         let check_proofs = async {
             let is_valid = self.replica.source.verify_block(block.clone()).await;
             (is_valid.then_some(())).ok_or_else(|| "a proof or signature is invalid".to_owned())
@@ -273,3 +281,6 @@ impl<E: Runtime> Application<E> for LedgerApplication {
         result.is_ok()
     }
 }
+
+#[cfg(test)]
+mod tests;

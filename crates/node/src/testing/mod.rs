@@ -39,10 +39,14 @@ pub const DEFAULT_LINK: Link = Link {
     success_rate: probability!(1.0),
 };
 
+/// A run that takes longer panics, so that a stalled test does not hang.
+const MAX_SIMULATED_TIME: Duration = Duration::from_secs(600);
+
 /// Returns a runtime whose clock starts at the genesis of a [`TestNetwork`].
 pub fn create_runner(seed: u64) -> deterministic::Runner {
     let start_time = UNIX_EPOCH + Duration::from_millis(GENESIS_TIMESTAMP_MS);
     let config = deterministic::Config::new().with_seed(seed);
+    let config = config.with_timeout(Some(MAX_SIMULATED_TIME));
     deterministic::Runner::new(config.with_start_time(start_time))
 }
 

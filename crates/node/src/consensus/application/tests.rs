@@ -1,0 +1,202 @@
+//! A voter's verdict on blocks that no honest leader would build.
+
+use super::*;
+use crate::{
+    EntrySource, FinalizedChain, Membership,
+    consensus::Partitions,
+    recovery::VoteRecorder,
+    testing::{MemoryMark, create_runner},
+    timing::Timeouts,
+};
+use commonware_consensus::{CertifiableBlock, marshal::ancestry::from_iter};
+use commonware_runtime::{Clock, Runner, Supervisor, deterministic::Context};
+use futures::future::BoxFuture;
+use shardnote_ledger::{ChainState, testing::TestLedger};
+use shardnote_proof::testing::generate_transaction;
+use shardnote_protocol::{
+    chain::{ChainId, ShardId},
+    field::FieldElement,
+    note::Nullifier,
+    testing::TestNetwork,
+    transaction::{ProofBytes, Shape, Transaction},
+};
+use shardnote_store::MemoryStore;
+use tokio::sync::Notify;
+
+const SHARD: ChainId = ChainId::Shard(ShardId(0));
+
+/// Accepts every proof, so that only the ledger's rules decide.
+#[derive(Default)]
+struct AcceptingSource(Notify);
+
+impl EntrySource for AcceptingSource {
+    fn get_change_signal(&self) -> &Notify {
+        &self.0
+    }
+    fn get_backlog(&self, _: &Parent) -> Backlog {
+        Backlog::Empty
+    }
+    fn fill_block(&self, _: &Parent, _: &mut BlockBuilder<'_>) {}
+    fn verify_block(&self, _: Arc<Block>) -> BoxFuture<'_, bool> {
+        Box::pin(std::future::ready(true))
+    }
+    fn observe_finalized(&self, _: &Block, _: &ChainState) {}
+}
+
+struct Fixture {
+    context: Context,
+    /// The leader's ledger.
+    ledger: TestLedger,
+    store: Arc<MemoryStore>,
+    /// Two transactions that share `nullifier`.
+    spends: [Arc<Transaction>; 2],
+    nullifier: Nullifier,
+}
+
+impl Fixture {
+    fn new(mut context: Context) -> Self {
+        let ledger = TestLedger::new(TestNetwork::new(0, 2, 1));
+        let opening = ledger.chains[&SHARD].state.header.get_anchor_opening();
+        let nullifier = Nullifier(FieldElement::generate(&mut context));
+        let spends = [0, 1].map(|index| {
+            let unproven = generate_transaction(&ledger.network, Shape::Pay, &mut context);
+            let mut transaction = unproven.finish(ProofBytes([0; 192]));
+            transaction.effects.anchor_height = 0;
+            transaction.effects.anchor = opening.unwrap().compute_anchor();
+            transaction.effects.nullifiers[index] = nullifier;
+            Arc::new(transaction)
+        });
+        Self {
+            context,
+            ledger,
+            store: Arc::default(),
+            spends,
+            nullifier,
+        }
+    }
+
+    /// Returns a voter that has nothing in memory, as after a restart.
+    fn start_voter(&self) -> LedgerApplication {
+        let network = &self.ledger.network;
+        let membership = Membership::new(network.genesis.clone(), &network.node_seeds[&SHARD][1]);
+        let replica = Replica {
+            membership: Arc::new(membership.unwrap()),
+            timeouts: Timeouts::new(1000),
+            chain: FinalizedChain::open(&network.genesis, SHARD, self.store.clone()).unwrap(),
+            source: Arc::new(AcceptingSource::default()),
+            votes: Arc::new(VoteRecorder::new(Arc::new(MemoryMark::default())).unwrap()),
+            partitions: Partitions::new(String::new()),
+            has_free_space: Arc::new(|| true),
+            distrusts_consensus_files: false,
+        };
+        LedgerApplication::new(Arc::new(replica), Arc::default())
+    }
+
+    /// Appends a block to the leader's chain. The leader first forgets all nullifiers, so the block
+    /// is what an implementation without rule NULL-2 would accept.
+    fn build_block(&mut self, transactions: &[Arc<Transaction>]) -> Block {
+        let chain = self.ledger.chains.get_mut(&SHARD).unwrap();
+        chain.entries.0.retain(|_, value| !value.is_empty());
+        (self.ledger.save_transactions(ShardId(0), transactions)).unwrap();
+        self.ledger.chains[&SHARD].blocks.last().unwrap().clone()
+    }
+
+    fn finalize_block(&self, voter: &LedgerApplication, block: &Block) {
+        let certificate = self.ledger.certify_block(block).certificate.clone();
+        let blocks = vec![(Arc::new(block.clone()), Some(certificate))];
+        voter.replica.append_blocks(blocks, |_| None).unwrap();
+    }
+
+    /// Returns the voter's verdict on the first of `blocks`, or `None` if it gives none.
+    async fn verify_blocks(&self, voter: &LedgerApplication, blocks: &[&Block]) -> Option<bool> {
+        let ancestry = wrap_blocks(voter, blocks);
+        let view = ancestry.peek().unwrap().context();
+        let mut voter = voter.clone();
+        select! {
+            verdict = voter.verify((self.context.child("voter"), view), ancestry) => Some(verdict),
+            _ = self.context.sleep(Duration::from_secs(10)) => None,
+        }
+    }
+
+    async fn assert_double_spend(&self, voter: &LedgerApplication, blocks: &[&Block]) {
+        let (block, ancestry) = (blocks[0].clone(), wrap_blocks(voter, &blocks[1..]));
+        let result = voter.check_rules(&self.context, block.into(), ancestry);
+        let nullifier = self.nullifier;
+        assert_eq!(result.await, Err(LedgerError::SpentNullifier { nullifier }));
+        assert_eq!(self.verify_blocks(voter, blocks).await, Some(false));
+    }
+}
+
+fn wrap_blocks(
+    voter: &LedgerApplication,
+    blocks: &[&Block],
+) -> impl Ancestry<ConsensusBlock> + use<> {
+    let committee = &voter.replica.membership.committee_keys;
+    let wrap = |block: &&Block| ConsensusBlock::new(Arc::new((*block).clone()), committee);
+    let blocks: Vec<_> = blocks.iter().map(|b| wrap(b).into_digested()).collect();
+    from_iter(blocks)
+}
+
+fn run_test(test: impl AsyncFnOnce(Fixture)) {
+    create_runner(0).start(|context| test(Fixture::new(context)));
+}
+
+/// Rule NULL-2.
+#[test]
+fn rejects_a_double_spend_within_a_block() {
+    run_test(async |mut fixture| {
+        let (voter, spends) = (fixture.start_voter(), fixture.spends.clone());
+        let mut block = fixture.build_block(&spends[..1]);
+        assert_eq!(fixture.verify_blocks(&voter, &[&block]).await, Some(true));
+        if let Body::Shard(body) = &mut block.body {
+            body.transactions = spends.into();
+        }
+        block.header.body_digest = block.body.compute_digest();
+        fixture.assert_double_spend(&voter, &[&block]).await;
+    });
+}
+
+/// Rule NULL-2, with the overlay in memory, rebuilt after a restart, and in the store.
+#[test]
+fn rejects_a_double_spend_across_unfinalized_blocks_and_after_a_restart() {
+    run_test(async |mut fixture| {
+        let (voter, spends) = (fixture.start_voter(), fixture.spends.clone());
+        let first = fixture.build_block(&spends[..1]);
+        let second = fixture.build_block(&[]);
+        let third = fixture.build_block(&spends[1..]);
+        let blocks = [&third, &second, &first];
+        for start in [2, 1] {
+            let verdict = fixture.verify_blocks(&voter, &blocks[start..]).await;
+            assert_eq!(verdict, Some(true));
+        }
+        fixture.assert_double_spend(&voter, &blocks[..1]).await;
+
+        let voter = fixture.start_voter();
+        fixture.assert_double_spend(&voter, &blocks).await;
+
+        fixture.finalize_block(&voter, &first);
+        fixture.store.drop_unsynced_writes();
+        let voter = fixture.start_voter();
+        fixture.assert_double_spend(&voter, &blocks[..2]).await;
+    });
+}
+
+#[test]
+fn an_abandoned_block_does_not_spend_a_nullifier() {
+    run_test(async |mut fixture| {
+        let (voter, spends) = (fixture.start_voter(), fixture.spends.clone());
+        let genesis_ledger = fixture.ledger.clone();
+        let abandoned = fixture.build_block(&spends[..1]);
+        let abandoned_child = fixture.build_block(&[]);
+        fixture.ledger = genesis_ledger;
+        let sibling = fixture.build_block(&spends[1..]);
+        for block in [&abandoned, &sibling] {
+            assert_eq!(fixture.verify_blocks(&voter, &[block]).await, Some(true));
+        }
+
+        // A late verdict on the losing fork could contradict that of another honest node.
+        fixture.finalize_block(&voter, &sibling);
+        let fork = [&abandoned_child, &abandoned];
+        assert_eq!(fixture.verify_blocks(&voter, &fork).await, None);
+    });
+}

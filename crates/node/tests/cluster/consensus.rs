@@ -1,0 +1,176 @@
+//! Finalization, pacing and failover.
+
+use crate::support::{INVALID_PROOF, SHARD, Shard, run_shard, run_stopped_shard};
+use commonware_runtime::Clock;
+use commonware_utils::SystemTimeExt;
+use shardnote_node::testing::list_peers;
+use shardnote_protocol::{
+    block::Block,
+    chain::{ChainId, ZoneId},
+};
+
+fn list_intervals_ms(blocks: &[Block]) -> Vec<u64> {
+    let timestamps: Vec<_> = (blocks.iter().map(|b| b.header.context.timestamp_ms)).collect();
+    timestamps.windows(2).map(|w| w[1] - w[0]).collect()
+}
+
+/// Submits one transaction and returns the simulated ms until node 0 has stored it.
+async fn measure_save_time(shard: &mut Shard) -> u64 {
+    let transaction = shard.create_transaction();
+    let start_ms = shard.cluster.context.current().epoch_millis();
+    let chain = shard.get_chain(0);
+    let first_height = shard.get_height(0) + 1;
+    shard.source.submit_transaction(transaction.clone());
+    for height in first_height.. {
+        chain.wait_for_height(height).await;
+        let block = chain.read_block(height).unwrap().unwrap();
+        if (block.body.get_transactions().iter()).any(|saved| **saved == transaction) {
+            break;
+        }
+    }
+    shard.cluster.context.current().epoch_millis() - start_ms
+}
+
+/// Rules CERT-2 to CERT-4, on the votes that simplex really signs.
+#[test]
+fn finalizations_convert_to_certificates_that_verify() {
+    run_shard(1, async |shard| {
+        shard.run_load(2000).await;
+        let blocks = shard.assert_chains_agree().await;
+        assert!(blocks.len() > 20, "block_count={}", blocks.len());
+        let genesis = &shard.cluster.network.genesis;
+        for (index, block) in (0..10).cycle().zip(&blocks) {
+            let (chain, header) = (shard.get_chain(index), &block.header);
+            let proof = chain.read_header_proof(header.height).unwrap().unwrap();
+            assert_eq!(*proof.verify(genesis, SHARD).unwrap(), header);
+            let zone = ChainId::Zone(ZoneId(0));
+            let digest = header.compute_digest();
+            assert!(proof.certificate.verify(genesis, zone, &digest).is_err());
+        }
+        let (view, leader_index) = shard.get_chain(0).get_view();
+        let last = blocks.last().unwrap().header.context;
+        let expected_index = (u64::from(last.leader_index) + view - last.view) % 10;
+        assert_eq!(u64::from(leader_index), expected_index);
+    });
+}
+
+#[test]
+fn a_seed_replays_the_same_run() {
+    let run = |seed| {
+        run_shard(seed, async |shard| {
+            shard.run_load(500).await;
+            shard.crash_nodes([4]).await;
+            shard.run_load(500).await;
+            shard.start_nodes([4]).await;
+            shard.wait_for_progress().await;
+            shard.cluster.context.auditor().state()
+        })
+    };
+    assert_eq!(run(2), run(2));
+    assert_ne!(run(2), run(3));
+}
+
+/// Rule SEAL-1, and the pacing of idle chains.
+#[test]
+fn idle_chains_make_only_the_blocks_that_are_due() {
+    run_stopped_shard(4, async |shard| {
+        let rows = [
+            (SHARD, 5..=7, 1100),
+            (ChainId::Zone(ZoneId(0)), 0..=0, 0),
+            (ChainId::Root, 6..=8, 1000),
+        ];
+        for peer in rows.iter().flat_map(|(chain, ..)| list_peers(*chain)) {
+            shard.cluster.start_node(peer).await;
+        }
+        shard.sleep_ms(6500).await;
+        for (chain, expected_heights, interval_ms) in rows {
+            let chain = &shard.cluster.nodes[&list_peers(chain).next().unwrap()].chain;
+            let height = chain.get_head().get_height();
+            assert!(expected_heights.contains(&height), "height={height}");
+            let read_block = |height| chain.read_block(height).unwrap().unwrap();
+            let blocks: Vec<_> = (1..=height).map(read_block).collect();
+            let intervals = list_intervals_ms(&blocks);
+            let expected = interval_ms..interval_ms + 40;
+            assert!(
+                intervals.iter().all(|i| expected.contains(i)),
+                "{intervals:?}"
+            );
+        }
+    });
+}
+
+#[test]
+fn an_idle_shard_saves_a_transaction_without_waiting_for_a_timeout() {
+    run_shard(5, async |shard| {
+        let mut times_ms = Vec::new();
+        shard.wait_for_progress().await;
+        for pause_ms in (100..500).step_by(23) {
+            shard.sleep_ms(pause_ms).await;
+            times_ms.push(measure_save_time(shard).await);
+        }
+        assert!(times_ms.iter().all(|time| *time < 100), "{times_ms:?}");
+    });
+}
+
+#[test]
+fn three_consecutive_dead_leaders_cost_two_leader_timeouts_once() {
+    run_shard(6, async |shard| {
+        shard.run_load(1000).await;
+        let (_, leader) = shard.get_chain(0).get_view();
+        let dead_leaders = [1, 2, 3].map(|offset| (leader + offset) % 10);
+        shard.crash_nodes(dead_leaders).await;
+        shard.run_load(4000).await;
+        let end_ms = shard.cluster.context.current().epoch_millis();
+        let mut blocks = shard.assert_chains_agree().await;
+        blocks.retain(|block| block.header.context.timestamp_ms < end_ms);
+        let mut stalls = list_intervals_ms(&blocks);
+        stalls.retain(|interval_ms| *interval_ms > 150);
+        assert!(matches!(stalls[..], [250..650]), "stalls={stalls:?}");
+    });
+}
+
+#[test]
+fn six_nodes_finalize_nothing_and_the_seventh_resumes_the_chain() {
+    run_shard(7, async |shard| {
+        shard.run_load(500).await;
+        shard.crash_nodes(6..10).await;
+        shard.run_load(500).await;
+        let height = shard.get_height(0);
+        shard.run_load(3000).await;
+        assert_eq!(shard.get_height(0), height);
+        shard.start_nodes([8]).await;
+        shard.wait_for_progress().await;
+        shard.assert_chains_agree().await;
+    });
+}
+
+/// Rule NULL-2: every leader is offered both spends, also after all nodes have lost their memory.
+#[test]
+fn only_one_of_two_conflicting_transactions_is_ever_saved() {
+    run_shard(8, async |shard| {
+        let first = shard.create_transaction();
+        let mut second = shard.create_transaction();
+        second.effects.nullifiers[1] = first.effects.nullifiers[0];
+        shard.source.submit_transaction(first);
+        shard.source.submit_transaction(second.clone());
+        shard.run_load(1000).await;
+        shard.crash_nodes(0..10).await;
+        shard.start_nodes(0..10).await;
+        shard.run_load(2000).await;
+        shard.assert_chains_agree().await;
+        assert_eq!(*shard.source.transactions.lock(), [second.into()]);
+    });
+}
+
+#[test]
+fn a_block_with_an_invalid_proof_is_never_finalized() {
+    run_shard(9, async |shard| {
+        let mut transaction = shard.create_transaction();
+        transaction.authorization.proof = Some(INVALID_PROOF);
+        shard.source.submit_transaction(transaction.clone());
+        shard.run_load(3000).await;
+        let blocks = shard.assert_chains_agree().await;
+        assert!(blocks.len() > 10, "block_count={}", blocks.len());
+        assert_eq!(*shard.source.transactions.lock(), [transaction.into()]);
+    });
+}

@@ -1,0 +1,5 @@
+//! Committees of production nodes on the deterministic runtime. All times are simulated.
+
+mod consensus;
+mod recovery;
+mod support;
