@@ -1,0 +1,169 @@
+//! Rule WALLET-2: a lying, stale or dead gateway costs time, never a wrong balance.
+
+use std::fs;
+
+use shardnote_proof::KEY_DIRECTORY_NAME;
+use shardnote_wallet::{PaymentOptions, Wallet, WalletError, WalletOptions};
+
+use crate::{harness::*, mock_gateway::Fault};
+
+#[tokio::test]
+async fn lying_gateway_is_detected_and_replaced() {
+    let harness = Harness::start().await;
+    let founder = harness.create_founder(1000).await;
+    let (member, mnemonic) = harness.create_wallet("member", 1).await;
+    pay_and_settle(&founder, &build_request("wage", member.get_address(), 300)).await;
+    pay_and_settle(&member, &build_request("rent", founder.get_address(), 100)).await;
+    let history = fetch_history(&member).await;
+    let liar = harness.start_gateway().await;
+    for (fault, expected_cause) in [
+        (Fault::OmitTransactions, "BLOCK-1"),
+        (Fault::OmitReceipts, "BLOCK-1"),
+        (Fault::ReorderBlocks, "CERT-4"),
+        (Fault::SkipBlock, "CERT-4"),
+        (Fault::SignWithSixNodes, "CERT-2"),
+        (Fault::ForgeSignature, "CERT-3"),
+        (Fault::WithholdEpochs, "does not serve the epoch"),
+        (Fault::ClaimFalseTip, "does not serve the block"),
+        (Fault::ForgeStatus, "BLOCK-1"),
+        (Fault::Unavailable, "unreachable"),
+    ] {
+        liar.set_fault(Some(fault));
+        let name = format!("{fault:?}");
+        harness.restore_wallet(&name, 1, &mnemonic).await;
+        let error = harness
+            .open_wallet(&name, &[&liar])
+            .await
+            .sync()
+            .await
+            .unwrap_err();
+        assert!(
+            error.to_string().contains(expected_cause),
+            "{fault:?}: {error}"
+        );
+
+        let wallet = harness.open_wallet(&name, &[&liar, &harness.gateway]).await;
+        assert_eq!(
+            fetch_balances(&wallet).await,
+            [200 - FEE, 0, 0],
+            "{fault:?}"
+        );
+        assert_eq!(fetch_history(&wallet).await, history, "{fault:?}");
+    }
+}
+
+#[tokio::test]
+async fn stale_gateway_hides_and_reverts_nothing() {
+    let harness = Harness::start().await;
+    let founder = harness.create_founder(1000).await;
+    let (payee, _) = harness.create_wallet("payee", 1).await;
+    let stale_gateway = harness.start_stale_gateway().await;
+    pay_and_settle(&founder, &build_request("wage", payee.get_address(), 300)).await;
+
+    let payee = harness
+        .open_wallet("payee", &[&stale_gateway, &harness.gateway])
+        .await;
+    assert_eq!(fetch_private_balance(&payee).await, 300);
+    let founder = harness.open_wallet("founder", &[&stale_gateway]).await;
+    assert_eq!(fetch_private_balance(&founder).await, 700 - FEE);
+    assert_eq!(
+        fetch_history(&founder).await[1],
+        "outgoing private 300 settled"
+    );
+}
+
+#[tokio::test]
+async fn old_state_on_every_gateway_is_reported() {
+    let harness = Harness::start_with(|genesis| genesis.timestamp_ms = 1_000_000_000_000).await;
+    let founder = harness
+        .restore_wallet("founder", 0, &harness.founder_mnemonic)
+        .await;
+    assert!(founder.sync().await.unwrap().is_stale);
+    let request = build_request("rent", founder.get_address(), 1);
+    let error = founder
+        .pay(&request, &PaymentOptions::default())
+        .await
+        .unwrap_err();
+    assert!(matches!(error, WalletError::Stale { .. }), "{error}");
+}
+
+#[tokio::test]
+async fn dropped_or_falsely_rejected_submission_is_paid_once() {
+    let harness = Harness::start().await;
+    harness.create_founder(1000).await;
+    let (payee, _) = harness.create_wallet("payee", 1).await;
+    let liar = harness.start_gateway().await;
+    let founder = harness
+        .open_wallet("founder", &[&liar, &harness.gateway])
+        .await;
+    for fault in [Fault::DropSubmissions, Fault::RejectSubmissions] {
+        liar.set_fault(Some(fault));
+        pay_and_settle(
+            &founder,
+            &build_request(&format!("{fault:?}"), payee.get_address(), 100),
+        )
+        .await;
+        assert!(
+            liar.take_requests()
+                .iter()
+                .any(|request| request.starts_with("submit"))
+        );
+    }
+    assert_eq!(fetch_private_balance(&payee).await, 200);
+    assert_eq!(fetch_private_balance(&founder).await, 800 - 2 * FEE);
+}
+
+#[tokio::test]
+async fn forged_checkpoint_is_refused() {
+    let harness = Harness::start().await;
+    let liar = harness.start_gateway().await;
+    liar.set_fault(Some(Fault::ForgeCheckpoint));
+    let setup = harness.build_setup("member", 0);
+    let options = harness.build_options(&[&liar]);
+    let error = Wallet::create(&setup, PASSPHRASE, options)
+        .await
+        .unwrap_err();
+    assert!(error.to_string().contains("BLOCK-1"), "{error}");
+    assert!(!Wallet::exists(&setup.directory));
+
+    let options = harness.build_options(&[&liar, &harness.gateway]);
+    let (wallet, _) = Wallet::create(&setup, PASSPHRASE, options).await.unwrap();
+    harness.lock_chains().advance_epochs(1);
+    assert_eq!(fetch_balances(&wallet).await, [0; 3]);
+}
+
+#[tokio::test]
+async fn proving_key_is_downloaded_once_and_checked() {
+    let harness = Harness::start().await;
+    let address = harness.create_founder(1000).await.get_address();
+    fs::remove_file(harness.get_path(KEY_DIRECTORY_NAME)).unwrap();
+    let open_wallet = || {
+        Wallet::open(
+            harness.get_path("founder"),
+            PASSPHRASE,
+            WalletOptions::default(),
+        )
+    };
+    harness.gateway.set_fault(Some(Fault::CorruptProvingKey));
+    let request = build_request("first", address.clone(), 1);
+    let result = open_wallet()
+        .await
+        .unwrap()
+        .pay(&request, &PaymentOptions::default())
+        .await;
+    assert!(
+        result
+            .unwrap_err()
+            .to_string()
+            .contains("does not match its digest")
+    );
+
+    harness.gateway.set_fault(None);
+    pay_and_settle(&open_wallet().await.unwrap(), &request).await;
+    harness.gateway.set_fault(Some(Fault::CorruptProvingKey));
+    pay_and_settle(
+        &open_wallet().await.unwrap(),
+        &build_request("second", address, 1),
+    )
+    .await;
+}

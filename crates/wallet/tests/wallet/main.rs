@@ -1,0 +1,10 @@
+//! Wallets with real proofs against an in-memory ledger behind the gateway API.
+
+mod concurrency;
+mod gateway_faults;
+mod harness;
+mod mock_gateway;
+mod payments;
+mod privacy;
+mod recovery;
+mod refusals;

@@ -1,0 +1,60 @@
+//! Rule PRIV-3: requests depend neither on what a wallet owns nor on whom it pays.
+
+use shardnote_wallet::PaymentOptions;
+
+use crate::harness::*;
+
+#[tokio::test]
+async fn paid_and_unpaid_wallets_send_equal_requests() {
+    let harness = Harness::start().await;
+    let founder = harness.create_founder(1000).await;
+    for shard in [0, 1] {
+        let (paid, _) = harness.create_wallet(&format!("paid-{shard}"), shard).await;
+        let (unpaid, _) = harness
+            .create_wallet(&format!("unpaid-{shard}"), shard)
+            .await;
+        pay_and_settle(
+            &founder,
+            &build_request(&format!("{shard}"), paid.get_address(), 10),
+        )
+        .await;
+        harness.lock_chains().advance_epochs(10);
+        harness.gateway.take_requests();
+        assert_eq!(fetch_private_balance(&paid).await, 10);
+        let paid_requests = harness.gateway.take_requests();
+        assert_eq!(fetch_private_balance(&unpaid).await, 0);
+        assert_eq!(harness.gateway.take_requests(), paid_requests);
+        assert!(paid_requests.len() > 4);
+    }
+}
+
+#[tokio::test]
+async fn same_shard_and_cross_shard_payments_send_equal_requests() {
+    let rows = [
+        (PaymentOptions::default(), None),
+        (build_saved_options(), None),
+        // A third shard stops minting while the payment is under way.
+        (PaymentOptions::default(), Some(2)),
+    ];
+    for (options, cut_off_shard) in rows {
+        let mut request_logs = Vec::new();
+        for payee_shard in [0, 1] {
+            let harness = Harness::start().await;
+            let founder = harness.create_founder(1000).await;
+            let (payee, _) = harness.create_wallet("payee", payee_shard).await;
+            cut_off_shard.inspect(|&shard| harness.cut_off_shard(shard));
+            harness.gateway.take_requests();
+            founder
+                .pay(&build_request("wage", payee.get_address(), 10), &options)
+                .await
+                .unwrap();
+            request_logs.push(harness.gateway.take_requests());
+        }
+        assert!(
+            request_logs[0]
+                .iter()
+                .any(|request| request.starts_with("submit"))
+        );
+        assert_eq!(request_logs[0], request_logs[1]);
+    }
+}
