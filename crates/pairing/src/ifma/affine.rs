@@ -11,11 +11,11 @@ use ff::BatchInvert;
 
 use super::{
     constants::Limbs,
-    convert::{collect_mask, fill_lanes},
+    convert::fill_lanes,
     fp::Fp,
     fp2::Fp2,
     product::{square_each, sum_products},
-    vector::{LANE_COUNT, Vector, map_limbs},
+    vector::{LANE_COUNT, LaneMask, Vector, map_limbs, prefetch_cache_line},
 };
 use crate::Term;
 
@@ -29,6 +29,31 @@ pub(super) type Coordinates<T, const DEGREE: usize> = [[T; DEGREE]; 2];
 
 /// The index of a point for each lane of both vectors.
 type LaneIndexes = [[usize; LANE_COUNT]; 2];
+
+/// The pairs of one step, by vector and lane.
+#[derive(Default)]
+struct Step {
+    targets: LaneIndexes,
+    sources: LaneIndexes,
+    negated: [LaneMask; 2],
+}
+
+impl Step {
+    #[inline(always)]
+    fn new<const DEGREE: usize>(pairs: &[(u32, Term)]) -> Self {
+        let mut step = Self::default();
+        for half in 0..2 {
+            for lane in 0..LANE_COUNT {
+                let (target, term) =
+                    pairs[(half / DEGREE * LANE_COUNT + lane).min(pairs.len() - 1)];
+                step.targets[half][lane] = target as usize;
+                step.sources[half][lane] = term.get_index();
+                step.negated[half] |= u8::from(term.is_negated()) << lane;
+            }
+        }
+        step
+    }
+}
 
 const X: usize = 0;
 const Y: usize = 1;
@@ -77,25 +102,18 @@ pub(super) fn unpack_points<P, const DEGREE: usize>(
 
 /// See `PairAdder::add_pairs`. Unused lanes repeat the last pair and store the same sum.
 #[target_feature(enable = "avx512ifma")]
-pub(super) fn add_pairs<const DEGREE: usize>(
+pub(super) fn add_pairs<'a, const DEGREE: usize>(
     points: &mut [Coordinates<PackedFp, DEGREE>],
     pairs: &[(u32, Term)],
+    upcoming: &mut impl Iterator<Item = &'a Coordinates<PackedFp, DEGREE>>,
 ) -> Option<()> {
     let steps = pairs.chunks(2 * LANE_COUNT / DEGREE);
-    let get_pair = |step: &[(u32, Term)], half: usize, lane: usize| {
-        step[(half / DEGREE * LANE_COUNT + lane).min(step.len() - 1)]
-    };
-    let get_indexes = |step| -> [LaneIndexes; 2] {
-        [
-            from_fn(|half| from_fn(|lane| get_pair(step, half, lane).0 as usize)),
-            from_fn(|half| from_fn(|lane| get_pair(step, half, lane).1.get_index())),
-        ]
-    };
-
     // Entry `i` is the product of `x2 - x1` over the steps 0 to `i`.
     let mut products: Vec<Fp2> = Vec::with_capacity(steps.len());
     for step in steps.clone() {
-        let [targets, sources] = get_indexes(step);
+        let Step {
+            targets, sources, ..
+        } = Step::new::<DEGREE>(step);
         let run = (load(points, &sources, X) - load(points, &targets, X)).reduce();
         let product = match products.last() {
             Some(product) => multiply::<DEGREE>(product, &run),
@@ -106,27 +124,48 @@ pub(super) fn add_pairs<const DEGREE: usize>(
     let mut inverse = invert::<DEGREE>(&products.pop()?)?;
 
     for step in steps.rev() {
-        let [targets, sources] = get_indexes(step);
+        let Step {
+            targets,
+            sources,
+            negated,
+        } = Step::new::<DEGREE>(step);
         let (x1, y1) = (load(points, &targets, X), load(points, &targets, Y));
         let (x2, y2) = (load(points, &sources, X), load(points, &sources, Y));
+        prefetch(upcoming, step.len() / 4);
         let mut run_inverse = inverse;
         if let Some(prefix_product) = products.pop() {
             run_inverse = multiply::<DEGREE>(&inverse, &prefix_product);
             inverse = multiply::<DEGREE>(&inverse, &(x2 - x1).reduce());
         }
         // The rise is `y2 - y1`, or `-y2 - y1` in the lanes of negated terms.
-        let rise = Fp2(from_fn(|half| {
-            let negated = collect_mask(|lane| get_pair(step, half, lane).1.is_negated());
-            let (y1, y2, zero) = (y1.0[half], y2.0[half], Fp::zero());
-            (y2.blend(negated, &zero) - zero.blend(negated, &y2) - y1).reduce()
-        }));
+        let rise = Fp2(map_limbs!(half => {
+            let (y2, zero) = (&y2.0[half], &Fp::zero());
+            (y2.blend(negated[half], zero) - zero.blend(negated[half], y2) - y1.0[half]).reduce()
+        }; 0 1));
+        prefetch(upcoming, step.len() / 4);
         let slope = multiply::<DEGREE>(&rise, &run_inverse);
+        prefetch(upcoming, step.len() / 4);
         let x3 = (square::<DEGREE>(&slope) - x1 - x2).reduce();
+        prefetch(upcoming, step.len() / 4);
         let y3 = (multiply::<DEGREE>(&slope, &(x1 - x3).reduce()) - y1).reduce();
         store(points, &targets, X, &x3);
         store(points, &targets, Y, &y3);
     }
     Some(())
+}
+
+/// Starts loading the next `point_count` points of `upcoming` into the L2 cache.
+#[inline]
+#[target_feature(enable = "avx512ifma")]
+fn prefetch<'a, const DEGREE: usize>(
+    upcoming: &mut impl Iterator<Item = &'a Coordinates<PackedFp, DEGREE>>,
+    point_count: usize,
+) {
+    for point in upcoming.take(point_count) {
+        for element in point.as_flattened() {
+            prefetch_cache_line(element);
+        }
+    }
 }
 
 #[inline]

@@ -24,6 +24,7 @@ impl ScalarDigits {
     }
 
     /// Returns the Booth digit of `window`, which is at most `2^(window_bits - 1)` in magnitude.
+    #[inline]
     pub(super) fn get_digit(&self, window: usize, window_bits: usize) -> i32 {
         let (index, shift) = (window * window_bits / 64, window * window_bits % 64);
         let limbs = u128::from(self.0[index + 1]) << 64 | u128::from(self.0[index]);
