@@ -23,7 +23,12 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
 
 /// Replaces a TOML file atomically.
 pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<()> {
-    write_atomically(path, &toml::to_string(value)?, 0o644)
+    write_bytes(path, toml::to_string(value)?.as_bytes())
+}
+
+/// Replaces a public file atomically.
+pub(crate) fn write_bytes(path: &Path, contents: &[u8]) -> Result<()> {
+    write_atomically(path, contents, 0o644)
 }
 
 /// Reads a TOML file, applies `edit` and writes it back.
@@ -54,13 +59,13 @@ pub(crate) fn lock_file(path: &Path) -> Result<File> {
     acquire_lock().with_context(|| format!("cannot lock {path:?}"))
 }
 
-fn write_atomically(path: &Path, text: &str, mode: u32) -> Result<()> {
+fn write_atomically(path: &Path, contents: impl AsRef<[u8]>, mode: u32) -> Result<()> {
     let temporary_path = path.with_added_extension("tmp");
     let write_file = || {
         let mut options = File::options();
         options.create(true).write(true).truncate(true).mode(mode);
         let mut file = options.open(&temporary_path)?;
-        file.write_all(text.as_bytes())?;
+        file.write_all(contents.as_ref())?;
         file.sync_data()?;
         fs::rename(&temporary_path, path)
     };

@@ -1,6 +1,7 @@
 //! The commands of the `shardnote` binary.
 
 pub mod audit;
+pub mod ceremony;
 mod demo;
 pub mod devnet;
 pub mod files;
@@ -39,6 +40,9 @@ pub enum Command {
     Node(servers::NodeCommand),
     /// Run a gateway
     Gateway(servers::GatewayCommand),
+    /// Generate the circuit keys of a production network with several parties
+    #[command(subcommand)]
+    Ceremony(ceremony::CeremonyCommand),
     /// Print the completion script of a shell
     Completions { shell: clap_complete::Shell },
 }
@@ -55,6 +59,7 @@ impl Command {
             Self::Audit(command) => command.run(),
             Self::Node(command) => command.run(),
             Self::Gateway(command) => command.run(),
+            Self::Ceremony(command) => command.run(),
             Self::Completions { shell } => generate_completions(shell),
         }
     }

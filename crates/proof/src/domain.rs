@@ -1,5 +1,7 @@
 //! Polynomials over a multiplicative subgroup whose size is a power of 2.
 
+use std::ops::{AddAssign, MulAssign, SubAssign};
+
 use blstrs::Scalar;
 use ff::{BatchInvert, Field, PrimeField};
 use rayon::prelude::*;
@@ -7,6 +9,27 @@ use zeroize::Zeroizing;
 
 /// Transforms of at most this many elements run on one thread.
 const SEQUENTIAL_SIZE: usize = 1024;
+
+/// What an FFT transforms: scalars, or points that hide scalars.
+pub(crate) trait Element:
+    Copy
+    + Send
+    + Sync
+    + for<'a> AddAssign<&'a Self>
+    + for<'a> SubAssign<&'a Self>
+    + for<'a> MulAssign<&'a Scalar>
+{
+}
+
+impl<T> Element for T where
+    T: Copy
+        + Send
+        + Sync
+        + for<'a> AddAssign<&'a T>
+        + for<'a> SubAssign<&'a T>
+        + for<'a> MulAssign<&'a Scalar>
+{
+}
 
 /// The points `root^i`; constraint `i` holds at point `i`.
 pub(crate) struct EvaluationDomain {
@@ -38,6 +61,20 @@ impl EvaluationDomain {
         basis
     }
 
+    /// The inverse FFT of `size` values. It also maps the powers of a point to the values of the
+    /// Lagrange polynomials at that point.
+    pub(crate) fn interpolate<T: Element>(&self, mut values: Vec<T>) -> Vec<T> {
+        assert_eq!(values.len(), self.size);
+        transform_to_bit_reversed(&mut values, &self.compute_inverse_twiddles());
+        let size_inverse = self.get_size_inverse();
+        let coefficients = (0..self.size).into_par_iter().map(|index| {
+            let mut coefficient = values[self.reverse_bits(index)];
+            coefficient *= &size_inverse;
+            coefficient
+        });
+        coefficients.collect()
+    }
+
     /// Returns the `size - 1` coefficients of `h = (a * b - c) / (x^size - 1)`, given the values
     /// of `a`, `b` and `c` on the domain.
     ///
@@ -49,9 +86,8 @@ impl EvaluationDomain {
         let size_inverse = self.get_size_inverse();
         let scale = size_inverse * invert_nonzero(self.evaluate_vanishing_polynomial(offset));
         let forward_twiddles = compute_powers(Scalar::ONE, self.root, size / 2);
-        let inverse_twiddles = compute_powers(Scalar::ONE, invert_nonzero(self.root), size / 2);
+        let inverse_twiddles = self.compute_inverse_twiddles();
         let offset_powers = compute_powers(size_inverse, offset, size);
-        let reverse_bits = |index: usize| index.reverse_bits() >> (usize::BITS - size.ilog2());
 
         let interpolate = |column: &[Scalar]| {
             let mut values = Zeroizing::new(vec![Scalar::ZERO; size]);
@@ -62,7 +98,7 @@ impl EvaluationDomain {
         let evaluate_on_coset = |column: &[Scalar]| {
             let mut values = interpolate(column);
             (values.par_iter_mut().enumerate())
-                .for_each(|(index, value)| *value *= offset_powers[reverse_bits(index)]);
+                .for_each(|(index, value)| *value *= offset_powers[self.reverse_bits(index)]);
             transform_from_bit_reversed(&mut values, &forward_twiddles);
             values
         };
@@ -76,10 +112,18 @@ impl EvaluationDomain {
 
         let mut quotient = Zeroizing::new(compute_powers(scale, invert_nonzero(offset), size - 1));
         (quotient.par_iter_mut().enumerate()).for_each(|(index, coefficient)| {
-            let index = reverse_bits(index);
+            let index = self.reverse_bits(index);
             *coefficient = *coefficient * product[index] - c[index] * scale;
         });
         quotient
+    }
+
+    fn compute_inverse_twiddles(&self) -> Vec<Scalar> {
+        compute_powers(Scalar::ONE, invert_nonzero(self.root), self.size / 2)
+    }
+
+    fn reverse_bits(&self, index: usize) -> usize {
+        index.reverse_bits() >> (usize::BITS - self.size.ilog2())
     }
 
     fn get_size_inverse(&self) -> Scalar {
@@ -105,12 +149,14 @@ pub(crate) fn invert_nonzero(element: Scalar) -> Scalar {
 }
 
 /// The decimation-in-frequency FFT. `twiddles` are the powers of the whole transform's root.
-fn transform_to_bit_reversed(values: &mut [Scalar], twiddles: &[Scalar]) {
+fn transform_to_bit_reversed<T: Element>(values: &mut [T], twiddles: &[Scalar]) {
     apply_butterflies(values, twiddles, |low, high, twiddle| {
         let mut difference = *low;
         difference -= &*high;
         *low += &*high;
-        difference *= twiddle;
+        if let Some(twiddle) = twiddle {
+            difference *= twiddle;
+        }
         *high = difference;
     });
     recurse_on_halves(values, |half| transform_to_bit_reversed(half, twiddles));
@@ -121,22 +167,26 @@ fn transform_from_bit_reversed(values: &mut [Scalar], twiddles: &[Scalar]) {
     recurse_on_halves(values, |half| transform_from_bit_reversed(half, twiddles));
     apply_butterflies(values, twiddles, |low, high, twiddle| {
         let mut product = *high;
-        product *= twiddle;
+        if let Some(twiddle) = twiddle {
+            product *= twiddle;
+        }
         *high = *low;
         *high -= &product;
         *low += &product;
     });
 }
 
-fn apply_butterflies(
-    values: &mut [Scalar],
+/// `butterfly` receives `None` for the twiddle 1.
+fn apply_butterflies<T: Element>(
+    values: &mut [T],
     twiddles: &[Scalar],
-    butterfly: impl Fn(&mut Scalar, &mut Scalar, &Scalar) + Sync,
+    butterfly: impl Fn(&mut T, &mut T, Option<&Scalar>) + Sync,
 ) {
     let (lows, highs) = values.split_at_mut(values.len() / 2);
     let stride = twiddles.len() / lows.len();
     let is_sequential = lows.len() <= SEQUENTIAL_SIZE;
-    let apply = |(index, (low, high))| butterfly(low, high, &twiddles[index * stride]);
+    let apply =
+        |(index, (low, high))| butterfly(low, high, (index > 0).then(|| &twiddles[index * stride]));
     if is_sequential {
         lows.iter_mut().zip(highs).enumerate().for_each(apply);
     } else {
@@ -145,7 +195,7 @@ fn apply_butterflies(
     }
 }
 
-fn recurse_on_halves(values: &mut [Scalar], transform: impl Fn(&mut [Scalar]) + Sync) {
+fn recurse_on_halves<T: Element>(values: &mut [T], transform: impl Fn(&mut [T]) + Sync) {
     let (low, high) = values.split_at_mut(values.len() / 2);
     if low.len() >= SEQUENTIAL_SIZE {
         rayon::join(|| transform(low), || transform(high));

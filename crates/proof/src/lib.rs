@@ -3,6 +3,7 @@
 //! `docs/circuit.md` lists the constraints. Rule ids refer to `docs/protocol.md`.
 
 mod batch;
+pub mod ceremony;
 pub mod circuit;
 pub mod curve;
 mod domain;

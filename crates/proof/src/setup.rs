@@ -50,7 +50,9 @@ pub fn generate_keys_with_trapdoor(rng: &mut impl CryptoRng) -> ([ProvingKey; 3]
     let secrets = Shape::ALL.map(|_| Secrets::generate(rng));
     let tables = GeneratorTables::generate();
     let (keys, trapdoors): (Vec<_>, Vec<_>) = (Shape::ALL.par_iter().zip(&secrets))
-        .map(|(shape, secrets)| derive_key(*shape, secrets, &tables))
+        .map(|(shape, secrets)| {
+            derive_key(*shape, &ConstraintSystem::new(*shape), secrets, &tables)
+        })
         .unzip();
     let (Ok(keys), Ok(trapdoors)) = (keys.try_into(), trapdoors.try_into()) else {
         unreachable!("there is one key for each shape");
@@ -80,10 +82,10 @@ impl GeneratorTables {
 
 pub(crate) fn derive_key(
     shape: Shape,
+    system: &ConstraintSystem,
     secrets: &Secrets,
     GeneratorTables { g1, g2 }: &GeneratorTables,
 ) -> (ProvingKey, Trapdoor) {
-    let system = ConstraintSystem::new(shape);
     let domain = EvaluationDomain::new(system.constraints.len());
     let lagrange_basis = domain.evaluate_lagrange_basis(secrets.tau);
     let [u, v, w] = [0, 1, 2].map(|side| {
@@ -181,9 +183,10 @@ mod tests {
     #[test]
     fn key_equals_that_of_groth16_crate() {
         let secrets = Secrets::generate(&mut ChaCha20Rng::seed_from_u64(1));
-        let (key, _) = derive_key(Shape::Pay, &secrets, &GeneratorTables::generate());
+        let system = ConstraintSystem::new(Shape::Pay);
+        let (key, _) = derive_key(Shape::Pay, &system, &secrets, &GeneratorTables::generate());
         let expected = groth16::generate_parameters::<Bls12, _>(
-            ConstraintSystem::new(Shape::Pay),
+            system,
             G1Projective::generator(),
             G2Projective::generator(),
             secrets.alpha,

@@ -18,7 +18,9 @@ use shardnote_protocol::{
 
 use crate::{
     ProvingKey,
-    circuit::{Advice, evaluate_advice},
+    circuit::{
+        Advice, Constraint, ConstraintSystem, Rule, evaluate_advice, get_public_input_count,
+    },
     get_key_path,
     sample::SpendScenario,
     setup::generate_keys,
@@ -93,6 +95,29 @@ pub fn generate_transaction(
     rng: &mut impl CryptoRng,
 ) -> UnprovenTransaction {
     SpendScenario::new(shape).build(&network.genesis, rng)
+}
+
+/// Returns random constraints with the public inputs of each shape, for quick ceremonies.
+pub fn create_small_circuits() -> [ConstraintSystem; 3] {
+    let rng = &mut ChaCha20Rng::seed_from_u64(TEST_KEY_SEED);
+    [(Shape::Pay, 7), (Shape::Payout, 8), (Shape::Sweep, 13)].map(|(shape, constraint_count)| {
+        let public_count = 1 + get_public_input_count(shape);
+        let variable_count = public_count + 5;
+        let mut generate_term = |variable| (variable as u32, Scalar::random(rng));
+        // Each variable occurs on two sides, so the queries include identity points.
+        let constraints = (0..constraint_count).map(|_| Constraint {
+            rule: Rule::Hash,
+            terms: [0, 1, 2].map(|side| {
+                let variables = (0..variable_count).filter(|variable| variable % 3 != side);
+                variables.map(&mut generate_term).collect()
+            }),
+        });
+        ConstraintSystem {
+            public_count,
+            variable_count,
+            constraints: constraints.collect(),
+        }
+    })
 }
 
 /// Changes with the circuit, because it hashes every constraint's value at a random point, and

@@ -26,12 +26,14 @@ const MAX_TIMEOUT_MS: u64 = 24 * 60 * 60 * 1000;
 
 /// Who may know the Groth16 trapdoor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
+#[serde(rename_all = "lowercase", deny_unknown_fields)]
 pub enum NetworkKind {
     /// One process generated the keys and discarded the trapdoor.
     Development,
     /// The load generator keeps the trapdoor and can create money (rule GEN-2).
     Benchmark,
+    /// The keys are the result of the ceremony with this digest (rule GEN-4).
+    Production { transcript_digest: Digest },
 }
 
 /// The durations of the protocol.
@@ -155,6 +157,17 @@ pub enum GenesisError {
 impl BorshSerialize for Amount {
     fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
         BorshSerialize::serialize(&self.0, writer)
+    }
+}
+
+impl NetworkKind {
+    /// Returns the name of the variant, as in the network file.
+    pub fn get_name(&self) -> &'static str {
+        match self {
+            Self::Development => "development",
+            Self::Benchmark => "benchmark",
+            Self::Production { .. } => "production",
+        }
     }
 }
 

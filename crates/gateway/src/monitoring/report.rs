@@ -5,7 +5,7 @@ use serde::Serialize;
 use shardnote_api::{NodeMode, NodeStatus};
 use shardnote_protocol::amount::Amount;
 use shardnote_protocol::chain::{ChainId, NetworkId};
-use shardnote_protocol::genesis::{Genesis, NetworkKind, QUORUM_SIZE};
+use shardnote_protocol::genesis::{Genesis, QUORUM_SIZE};
 use shardnote_protocol::header::{ShardStatus, Summary};
 
 use super::activity::{RecentActivity, SettlementLatency, WINDOW_EPOCHS};
@@ -19,7 +19,7 @@ use crate::reads::read_network_status;
 pub struct StatusReport {
     pub network_name: String,
     pub network_id: NetworkId,
-    pub network_kind: NetworkKind,
+    pub network_kind: &'static str,
     pub epoch_ms: u64,
     /// The period that throughput and latency cover.
     pub window_ms: u64,
@@ -124,7 +124,7 @@ impl StatusReport {
         Self {
             network_name: genesis.name.clone(),
             network_id: *genesis.get_id(),
-            network_kind: genesis.kind,
+            network_kind: genesis.kind.get_name(),
             epoch_ms: genesis.timing.epoch_ms,
             window_ms: genesis.timing.epoch_ms * WINDOW_EPOCHS,
             transactions_per_second: chains

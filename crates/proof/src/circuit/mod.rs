@@ -12,9 +12,9 @@ use shardnote_protocol::{poseidon::Domain, transaction::Shape, witness::Witness}
 
 pub(crate) use advice::Advice;
 use advice::{InputAdvice, OutputAdvice};
-pub(crate) use r1cs::Evaluation;
 use r1cs::{Builder, Expression};
 pub use r1cs::{Constraint, ConstraintSystem, Terms};
+pub(crate) use r1cs::{Evaluation, evaluate_terms};
 
 /// The number of public inputs before the nullifiers.
 const FIXED_INPUT_COUNT: usize = 5;

@@ -7,6 +7,8 @@ use std::ops::{Add, Mul, Sub};
 
 use blstrs::Scalar;
 use ff::Field;
+use rayon::prelude::*;
+use shardnote_protocol::digest::Digest;
 use zeroize::ZeroizeOnDrop;
 
 use super::Rule;
@@ -52,6 +54,35 @@ pub(super) struct Builder {
     pub(super) evaluation: Evaluation,
     /// `None` while proving, which needs only the values.
     pub(super) constraints: Option<Vec<Constraint>>,
+}
+
+/// Returns the value of `terms` under `assignment`.
+pub(crate) fn evaluate_terms(terms: &Terms, assignment: &[Scalar]) -> Scalar {
+    (terms.iter())
+        .map(|(variable, coefficient)| assignment[*variable as usize] * coefficient)
+        .sum()
+}
+
+impl ConstraintSystem {
+    /// Hashes everything on which the keys depend.
+    pub(crate) fn compute_digest(&self) -> Digest {
+        let row_digests = self.constraints.par_iter().map(|row| {
+            let terms = row.terms.each_ref().map(|terms| {
+                Vec::from_iter(
+                    terms
+                        .iter()
+                        .map(|(index, term)| (*index, term.to_bytes_le())),
+                )
+            });
+            Digest::from_value("shardnote 1 constraint", &terms)
+        });
+        let contents = (
+            self.public_count,
+            self.variable_count,
+            row_digests.collect::<Vec<_>>(),
+        );
+        Digest::from_value("shardnote 1 constraint system", &contents)
+    }
 }
 
 impl Expression {

@@ -12,10 +12,15 @@ use super::digits::{ScalarDigits, get_window_count};
 
 /// The cost of one bucket, in additions of a point to its bucket.
 const BUCKET_COST: usize = 3;
+/// With fewer points, too few additions share each inversion.
+const MIN_AFFINE_POINT_COUNT: usize = 256;
 
 /// Returns the sum of `scalars[i] * points[i]`, using all threads of the current pool.
 pub(crate) fn compute_msm<P: Point>(points: &[P], scalars: &[Scalar]) -> P::Curve {
     assert_eq!(points.len(), scalars.len());
+    if points.len() < MIN_AFFINE_POINT_COUNT {
+        return P::sum_products(points.iter().zip(scalars));
+    }
     let (points, digits): (Vec<P>, Vec<_>) = (points.par_iter().zip(scalars))
         .filter(|(point, scalar)| !bool::from(point.is_identity() | scalar.is_zero()))
         .map(|(point, scalar)| (*point, ScalarDigits::new(scalar)))

@@ -33,7 +33,7 @@ fn check_fixed_base<P: Point>() {
 fn check_msm<P: Point>() {
     let rng = &mut ChaCha20Rng::seed_from_u64(2);
     let table = FixedBaseTable::<P>::generate();
-    for count in [0, 1, 2, 17, 300, 9000] {
+    for count in [0, 1, 255, 256, 1000, 9000] {
         let distinct: Vec<_> = (0..count).map(|_| Scalar::random(&mut *rng)).collect();
         // Equal, opposite and identity points need the projective fallback.
         for logarithms in [

@@ -91,12 +91,6 @@ fn get_system(advice: &Advice) -> &'static ConstraintSystem {
     &SYSTEMS[shape.unwrap() as usize]
 }
 
-fn evaluate_terms(terms: &Terms, assignment: &[Scalar]) -> Scalar {
-    (terms.iter())
-        .map(|(variable, coefficient)| assignment[*variable as usize] * coefficient)
-        .sum()
-}
-
 fn is_satisfied(constraint: &Constraint, assignment: &[Scalar]) -> bool {
     let [left, right, product] =
         (constraint.terms.each_ref()).map(|terms| evaluate_terms(terms, assignment));
