@@ -5,5 +5,6 @@ pub mod crypto;
 pub mod load;
 pub mod network;
 pub mod report;
+pub mod simulation;
 pub mod simulator;
 pub mod workload;

@@ -10,6 +10,7 @@ use shardnote_bench::{
     load::{LoadCommand, MergeCommand},
     network::NetworkCommand,
     report::create_report,
+    simulation::{Setup, SimulationOptions},
 };
 
 /// Load, fault and cryptography benchmarks of shardnote.
@@ -25,6 +26,8 @@ enum Command {
     Network(NetworkCommand),
     /// Compare proving, verification and scanning with Orchard on one core
     Crypto,
+    /// Run all three tiers in simulated time under faults, once for each seed
+    Simulate(SimulationOptions),
 }
 
 fn run_command(command: Command) -> Result<Report> {
@@ -34,6 +37,7 @@ fn run_command(command: Command) -> Result<Report> {
         Command::Merge(command) => create_report(&command.run()?),
         Command::Network(command) => create_report(&command.run()?),
         Command::Crypto => create_report(&crypto::run()?),
+        Command::Simulate(options) => create_report(&Setup::generate().simulate_seeds(&options)?),
     }
 }
 

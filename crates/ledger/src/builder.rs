@@ -167,6 +167,25 @@ impl<'a> BlockBuilder<'a> {
         })
     }
 
+    /// Adds all entries of `body`, and stops at the first that is rejected.
+    pub fn add_entries(&mut self, body: &Body) -> Result<(), LedgerError> {
+        match body {
+            Body::Shard(body) => {
+                body.mint
+                    .iter()
+                    .try_for_each(|proof| self.set_mint(proof))?;
+                (body.transactions.iter())
+                    .try_for_each(|transaction| self.add_transaction(transaction))
+            }
+            Body::Zone(reports) => {
+                (reports.iter()).try_for_each(|report| self.add_shard_report(report))
+            }
+            Body::Root(body) => {
+                (body.reports.iter()).try_for_each(|proof| self.add_zone_report(proof))
+            }
+        }
+    }
+
     /// Completes the block. On the root it fails unless [`crate::is_seal_due`].
     pub fn finish(self) -> Result<ExecutedBlock, LedgerError> {
         match self.tier {
@@ -213,23 +232,7 @@ pub fn execute_block(
     block: &Block,
 ) -> Result<ExecutedBlock, LedgerError> {
     let mut builder = BlockBuilder::new(genesis, parent, reader, block.header.context)?;
-    match &block.body {
-        Body::Shard(body) => {
-            body.mint
-                .iter()
-                .try_for_each(|proof| builder.set_mint(proof))?;
-            body.transactions
-                .iter()
-                .try_for_each(|transaction| builder.add_transaction(transaction))?;
-        }
-        Body::Zone(reports) => reports
-            .iter()
-            .try_for_each(|report| builder.add_shard_report(report))?,
-        Body::Root(body) => body
-            .reports
-            .iter()
-            .try_for_each(|proof| builder.add_zone_report(proof))?,
-    }
+    builder.add_entries(&block.body)?;
     let executed = builder.finish()?;
     if executed.block != *block {
         return Err(LedgerError::BlockMismatch {

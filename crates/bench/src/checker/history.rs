@@ -129,6 +129,24 @@ impl History {
         violations.to_lines()
     }
 
+    /// Tells whether the committees that carry the transfer were healthy until its deadline.
+    pub fn is_settlement_promised(
+        &self,
+        intervals: &[UnhealthyInterval],
+        record: &TransferRecord,
+    ) -> bool {
+        let submitted_ms = record.scheduled_ms + u64::from(record.submit_delay_ms);
+        let deadline_ms = submitted_ms + SETTLEMENT_EPOCH_COUNT * self.genesis.timing.epoch_ms;
+        let shards = [record.source, record.destination];
+        let is_cross_shard = record.source != record.destination;
+        self.is_healthy(
+            intervals,
+            &shards,
+            is_cross_shard,
+            (submitted_ms, deadline_ms),
+        )
+    }
+
     /// Tells whether the chains that carry a transfer were all healthy in `start_ms..=end_ms`.
     /// With `needs_parents`, those are the zones of `shards` and the root too.
     fn is_healthy(
@@ -170,16 +188,7 @@ impl History {
                 Outcome::Pending | Outcome::Saved => self.end_ms > deadline_ms,
                 Outcome::Refused(_) | Outcome::Expired | Outcome::Refunded => true,
             };
-            let shards = [record.source, record.destination];
-            let is_cross_shard = record.source != record.destination;
-            if is_late
-                && self.is_healthy(
-                    intervals,
-                    &shards,
-                    is_cross_shard,
-                    (submitted_ms, deadline_ms),
-                )
-            {
+            if is_late && self.is_settlement_promised(intervals, record) {
                 let (count, slowest) = late_transfers
                     .entry(format!("{:?}", record.outcome))
                     .or_insert((0, record));

@@ -202,14 +202,21 @@ impl<S: Send + 'static> Cluster<S> {
 
     /// Cuts the power of a running node: it stops at once and loses its unsynced writes.
     pub async fn crash_node(&mut self, peer: PeerId) {
-        let task = self.nodes.remove(&peer).expect("the node is running").task;
-        task.abort();
-        task.await.ok();
-        // The aborted descendants of the task close their files on their next poll.
+        self.crash_nodes(&[peer]).await;
+    }
+
+    /// Cuts the power of several running nodes at one instant.
+    pub async fn crash_nodes(&mut self, peers: &[PeerId]) {
+        let remove_task = |peer| self.nodes.remove(peer).expect("the node is running").task;
+        let tasks: Vec<_> = peers.iter().map(remove_task).collect();
+        tasks.iter().for_each(Handle::abort);
+        futures::future::join_all(tasks).await;
+        // The aborted descendants of a task close their files on their next poll.
         self.context.sleep(Duration::from_millis(2)).await;
-        let disk = &self.disks[&peer];
-        disk.store.drop_unsynced_writes();
-        disk.mark.drop_unsynced_writes();
+        for disk in peers.iter().map(|peer| &self.disks[peer]) {
+            disk.store.drop_unsynced_writes();
+            disk.mark.drop_unsynced_writes();
+        }
     }
 
     /// Replaces the data directory of a stopped node. `DataImage::default()` wipes it.

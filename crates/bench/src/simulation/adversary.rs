@@ -1,0 +1,245 @@
+//! Controls the Byzantine nodes. Each runs the production code, and the adversary rewrites what it
+//! sends and signs further votes with its key.
+
+use super::{
+    forgery::{Attack, Forger},
+    network::{Network, Packet},
+    votes::{Scheme, VoteMonitor, WireVote, create_scheme},
+};
+use bytes::Bytes;
+use commonware_codec::{Decode, DecodeExt, Encode};
+use commonware_consensus::{
+    Viewable,
+    simplex::types::{Finalize, Notarize, Proposal},
+    types::{Epoch, Round, View},
+};
+use commonware_utils::sync::Mutex;
+use rand::{
+    RngExt,
+    seq::{IndexedRandom, SliceRandom},
+};
+use rand_chacha::ChaCha20Rng;
+use shardnote_node::{ChannelId, FinalizedChain, PeerId, testing::list_peers};
+use shardnote_protocol::{
+    block::Block,
+    chain::ChainId,
+    encoding::{decode, encode},
+    genesis::{COMMITTEE_SIZE, Genesis},
+    testing::TestNetwork,
+};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+/// The share of its views in which a Byzantine leader attacks.
+const ATTACK_PROBABILITY: f64 = 0.6;
+/// How many sent packets each Byzantine node keeps for replays.
+const HISTORY_SIZE: usize = 256;
+
+/// What a Byzantine node does to each other packet that it sends.
+#[derive(Clone, Copy, Debug)]
+pub struct Tampering {
+    pub withhold_probability: f64,
+    /// Of changing one byte, and separately of adding an earlier packet.
+    pub corrupt_probability: f64,
+}
+
+pub struct Adversary {
+    genesis: Arc<Genesis>,
+    network: Arc<Network>,
+    monitor: Arc<VoteMonitor>,
+    nodes: BTreeMap<PeerId, (Scheme, Tampering)>,
+    state: Mutex<State>,
+}
+
+struct State {
+    rng: ChaCha20Rng,
+    chains: BTreeMap<PeerId, FinalizedChain>,
+    histories: BTreeMap<PeerId, Vec<Packet>>,
+    /// For each view of a Byzantine leader, whether it attacks.
+    attack_plans: BTreeMap<(ChainId, u64), bool>,
+    attacked_views: BTreeSet<(ChainId, u64)>,
+    attack_counts: BTreeMap<Attack, u64>,
+}
+
+impl Adversary {
+    pub fn new(
+        keys: &TestNetwork,
+        network: Arc<Network>,
+        monitor: Arc<VoteMonitor>,
+        nodes: &BTreeMap<PeerId, Tampering>,
+        rng: ChaCha20Rng,
+    ) -> Self {
+        Self {
+            genesis: keys.genesis.clone(),
+            network,
+            monitor,
+            nodes: (nodes.iter())
+                .map(|(peer, tampering)| (*peer, (create_scheme(keys, *peer), *tampering)))
+                .collect(),
+            state: Mutex::new(State {
+                rng,
+                chains: BTreeMap::new(),
+                histories: BTreeMap::new(),
+                attack_plans: BTreeMap::new(),
+                attacked_views: BTreeSet::new(),
+                attack_counts: BTreeMap::new(),
+            }),
+        }
+    }
+
+    pub fn controls_node(&self, peer: PeerId) -> bool {
+        self.nodes.contains_key(&peer)
+    }
+
+    /// Gives the adversary the chain of a node that has started.
+    pub fn set_chain(&self, peer: PeerId, chain: &FinalizedChain) {
+        self.state.lock().chains.insert(peer, chain.clone());
+    }
+
+    pub fn get_attack_counts(&self) -> BTreeMap<Attack, u64> {
+        self.state.lock().attack_counts.clone()
+    }
+
+    /// Handles one message of a Byzantine node.
+    pub fn rewrite_packets(&self, packets: Vec<Packet>) {
+        let state = &mut *self.state.lock();
+        let Some(first) = packets.first() else { return };
+        let (sender, message) = (first.sender, first.message.clone());
+        match first.channel {
+            // In an attack the adversary alone decides which block each node votes for.
+            ChannelId::Votes => {
+                let vote = WireVote::decode(message).expect("the node sends valid votes");
+                if !matches!(vote, WireVote::Nullify(_))
+                    && self.is_attacked(state, sender.chain, vote.view().get())
+                {
+                    return;
+                }
+            }
+            ChannelId::Blocks => {
+                let encoding = Bytes::decode_cfg(message, &(..).into());
+                let block: Block = decode(&encoding.expect("a block has a length prefix"))
+                    .expect("the node sends valid blocks");
+                let view = block.header.context.view;
+                if self.is_attacked(state, sender.chain, view) {
+                    if state.attacked_views.insert((sender.chain, view)) {
+                        self.attack_view(state, sender, &block);
+                    }
+                    return;
+                }
+            }
+            _ => {}
+        }
+        for packet in packets {
+            self.tamper_with_packet(state, packet);
+        }
+    }
+
+    fn is_attacked(&self, state: &mut State, chain: ChainId, view: u64) -> bool {
+        let index = (view % COMMITTEE_SIZE as u64) as u8;
+        self.controls_node(PeerId { chain, index })
+            && *(state.attack_plans.entry((chain, view)))
+                .or_insert_with(|| state.rng.random_bool(ATTACK_PROBABILITY))
+    }
+
+    fn tamper_with_packet(&self, state: &mut State, mut packet: Packet) {
+        let (tampering, rng) = (self.nodes[&packet.sender].1, &mut state.rng);
+        let history = state.histories.entry(packet.sender).or_default();
+        if rng.random_bool(tampering.corrupt_probability) {
+            self.network.send_packets(history.choose(rng).cloned());
+        }
+        match history.len() < HISTORY_SIZE {
+            true => history.push(packet.clone()),
+            false => history[rng.random_range(0..HISTORY_SIZE)] = packet.clone(),
+        }
+        if rng.random_bool(tampering.corrupt_probability) {
+            // Tags, heights and lengths are at the start of a message.
+            let mut bytes = packet.message.to_vec();
+            let length = bytes
+                .len()
+                .min(*[16, usize::MAX].choose(rng).expect("it has two"));
+            bytes[rng.random_range(0..length)] ^= rng.random_range(1..=u8::MAX);
+            packet.message = bytes.into();
+        }
+        if !rng.random_bool(tampering.withhold_probability) {
+            self.network.send_packets([packet]);
+        }
+    }
+
+    fn attack_view(&self, state: &mut State, leader: PeerId, block: &Block) {
+        let rng = &mut state.rng;
+        let forger = Forger {
+            genesis: &self.genesis,
+            chain: &state.chains[&leader],
+            block,
+        };
+        let attack = *Attack::list_applicable(block)
+            .choose(rng)
+            .expect("it has some");
+        let forged = forger.forge_block(attack, rng);
+        let attack = forged.as_ref().map_or(Attack::WithheldBlock, |_| attack);
+        *state.attack_counts.entry(attack).or_default() += 1;
+
+        let (allies, mut victims): (Vec<_>, Vec<_>) =
+            list_peers(leader.chain).partition(|peer| self.controls_node(*peer));
+        victims.shuffle(rng);
+        // With three allies, the first part is one vote short of a quorum and the second has one.
+        let (first_part, second_part) = victims.split_at(3);
+        match (attack, &forged) {
+            (_, None) => {
+                self.send_block(leader, block, &victims[..rng.random_range(0..=4)]);
+                self.send_votes(&allies, block, &victims);
+            }
+            (Attack::Equivocation, Some(forged)) => {
+                let mut variants = [block, forged];
+                variants.shuffle(rng);
+                for (variant, part) in variants.into_iter().zip([first_part, second_part]) {
+                    self.send_block(leader, variant, part);
+                    self.send_votes(&allies, variant, part);
+                }
+            }
+            (_, Some(forged)) => {
+                (self.monitor).add_invalid_block(forged.header.compute_digest(), attack);
+                self.send_block(leader, forged, &victims);
+                self.send_votes(&allies, forged, &victims);
+            }
+        }
+    }
+
+    fn send_block(&self, leader: PeerId, block: &Block, recipients: &[PeerId]) {
+        let message = Bytes::from(encode(block)).encode();
+        self.send_message(leader, ChannelId::Blocks, message, recipients);
+    }
+
+    /// Sends a notarize and a finalize vote for `block` from each of `signers`.
+    fn send_votes(&self, signers: &[PeerId], block: &Block, recipients: &[PeerId]) {
+        let context = block.header.context;
+        let proposal = Proposal::new(
+            Round::new(
+                Epoch::new(context.committee_version),
+                View::new(context.view),
+            ),
+            View::new(context.parent_view),
+            blake3::Hash::from_bytes(block.header.compute_digest().0).into(),
+        );
+        for signer in signers {
+            let scheme = &self.nodes[signer].0;
+            let notarize = Notarize::sign(scheme, proposal.clone()).map(WireVote::Notarize);
+            let finalize = Finalize::sign(scheme, proposal.clone()).map(WireVote::Finalize);
+            for vote in [notarize, finalize] {
+                let message = vote.expect("the scheme has a private key").encode();
+                self.send_message(*signer, ChannelId::Votes, message, recipients);
+            }
+        }
+    }
+
+    fn send_message(&self, sender: PeerId, channel: ChannelId, message: Bytes, to: &[PeerId]) {
+        self.network.send_packets(to.iter().map(|recipient| Packet {
+            sender,
+            recipient: *recipient,
+            channel,
+            message: message.clone(),
+        }));
+    }
+}

@@ -1,0 +1,48 @@
+//! A quick subset of the deterministic simulation.
+
+use shardnote_bench::simulation::{Setup, SimulationOptions};
+use std::sync::LazyLock;
+
+static SETUP: LazyLock<Setup> = LazyLock::new(Setup::generate);
+
+#[test]
+fn first_seeds_keep_every_promise_under_every_kind_of_fault() {
+    let options = SimulationOptions {
+        first_seed: 0,
+        seed_count: 6,
+        seconds: 20,
+        thread_count: 0,
+        node_logs: false,
+    };
+    let result = SETUP.simulate_seeds(&options).unwrap();
+    assert_eq!(result.violations, Vec::<String>::new());
+    let expected_names = [
+        "deadline_checked_cross_shard_transfers",
+        "crash",
+        "leader_crash",
+        "wiped_disk",
+        "rolled_back_disk",
+        "replaced_machine",
+        "full_disk",
+        "partition",
+        "lossy_links",
+        "equivocation",
+        "withheld_block",
+        "false_timestamp",
+        "invalid_proof",
+        "replayed_transaction",
+        "replayed_mint",
+        "replayed_batch",
+    ];
+    for name in expected_names {
+        assert!(result.counts.get(name) > Some(&0), "no run had name={name}");
+    }
+}
+
+#[test]
+fn seed_replays_the_same_run() {
+    let [first, replay, other] = [0, 0, 1].map(|seed| SETUP.simulate_seed(seed, 4));
+    assert!(first.counts["settled_transfers"] > 0);
+    assert_eq!(first, replay);
+    assert_ne!(first.fingerprint, other.fingerprint);
+}
