@@ -10,6 +10,7 @@ use crate::{
     genesis::Genesis,
     keys::{Diversifier, SpendingKey, ViewingKey},
     note::{Note, derive_rho},
+    request::TagKey,
     settlement::AnchorOpening,
     signature::{PublicKey, Signature, SigningKey},
     text::{Memo, PaymentId},
@@ -28,6 +29,10 @@ pub struct PlannedOutput {
     pub memo: Memo,
     /// `None` draws a random tag.
     pub tag: Option<Tag>,
+    /// That of the payee's request. The wallet derives `tag` from it (rule TAG-2).
+    pub tag_key: Option<TagKey>,
+    /// That of the payee's request. The wallet refuses a later anchor (rule TAG-3).
+    pub expires_at_ms: Option<u64>,
     /// See [`PayerRecord::part_index`].
     pub part_index: u32,
 }
@@ -95,6 +100,8 @@ impl PlannedOutput {
             role,
             memo: Memo::default(),
             tag: None,
+            tag_key: None,
+            expires_at_ms: None,
             part_index: 0,
         }
     }

@@ -19,6 +19,7 @@ pub mod keys;
 pub mod network;
 pub mod note;
 pub mod poseidon;
+pub mod request;
 pub mod settlement;
 pub mod signature;
 #[cfg(feature = "test-support")]
