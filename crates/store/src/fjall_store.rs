@@ -4,8 +4,8 @@ use std::path::Path;
 
 use fjall::config::{CompressionPolicy, PinningPolicy};
 use fjall::{
-    CompressionType, Database, Guard, Keyspace, KeyspaceCreateOptions, KvSeparationOptions,
-    PersistMode, Readable,
+    AbstractTree, CompressionType, Database, Guard, Keyspace, KeyspaceCreateOptions,
+    KvSeparationOptions, PersistMode, Readable,
 };
 
 use crate::key_value::{check_key_order, is_range_empty};
@@ -19,6 +19,7 @@ pub const FORMAT_VERSION: u32 = 1;
 const FORMAT_VERSION_KEY: &[u8] = b"store_format_version";
 const CACHE_BYTES: u64 = 64 << 20;
 const MAX_JOURNAL_BYTES: u64 = 64 << 20;
+/// The size at which [`FjallStore::seal_full_memtables`] seals a memtable.
 const MAX_MEMTABLE_BYTES: u64 = 16 << 20;
 
 /// A [`Store`] in a directory, on the fjall LSM engine.
@@ -74,6 +75,20 @@ impl FjallStore {
         }
     }
 
+    /// Queues each full memtable for its flush. fjall blocks writers while 4 are queued.
+    ///
+    /// Left to itself, fjall sends its worker one rotation request for every write to a full
+    /// memtable. If 1,000 arrive during a flush, the worker blocks on its own full queue for good,
+    /// and the memtable grows without bound.
+    fn seal_full_memtables(&self) -> Result<(), StoreError> {
+        for keyspace in &self.keyspaces {
+            if keyspace.tree.active_memtable().size() > MAX_MEMTABLE_BYTES {
+                keyspace.rotate_memtable()?;
+            }
+        }
+        Ok(())
+    }
+
     fn get_keyspace(&self, table: Table) -> &Keyspace {
         &self.keyspaces[table as usize]
     }
@@ -90,7 +105,8 @@ fn get_keyspace_name(table: Table) -> &'static str {
 
 fn build_keyspace_options(table: Table) -> KeyspaceCreateOptions {
     let options = KeyspaceCreateOptions::default()
-        .max_memtable_size(MAX_MEMTABLE_BYTES)
+        // fjall must never request a rotation itself: see `seal_full_memtables`.
+        .max_memtable_size(u64::MAX)
         .data_block_compression_policy(CompressionPolicy::all(CompressionType::None));
     match table {
         // Ingestion writes unpartitioned filters, which the defaults would read again on every lookup.
@@ -157,7 +173,8 @@ impl Store for FjallStore {
                 None => fjall_batch.remove(self.get_keyspace(table), key),
             }
         }
-        Ok(fjall_batch.commit()?)
+        fjall_batch.commit()?;
+        self.seal_full_memtables()
     }
 
     fn create_snapshot(&self) -> Box<dyn StoreReader> {
@@ -228,5 +245,26 @@ impl StoreReader for FjallSnapshot {
             .next_back()
             .map(read_entry)
             .transpose()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn memtables_stay_bounded_when_writes_outpace_flushes() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = FjallStore::open(directory.path()).unwrap();
+        for index in 0..50_000u32 {
+            let mut batch = WriteBatch::new();
+            batch.put(Table::Blocks, index.to_be_bytes(), vec![1; 4000]);
+            store.write(batch, Durability::Buffered).unwrap();
+            let buffered_bytes = store.database.write_buffer_size();
+            assert!(
+                buffered_bytes < 6 * MAX_MEMTABLE_BYTES,
+                "buffered_bytes={buffered_bytes}"
+            );
+        }
     }
 }
