@@ -20,11 +20,31 @@ pub struct Browser {
 
 impl Browser {
     pub fn start(width: u32, height: u32) -> Self {
-        let mut driver = Command::new("chromedriver").arg("--port=0").stdout(Stdio::piped()).process_group(0).spawn().expect("chromedriver is on the PATH");
+        let mut driver = Command::new("chromedriver")
+            .arg("--port=0")
+            .stdout(Stdio::piped())
+            .process_group(0)
+            .spawn()
+            .expect("chromedriver is on the PATH");
         let mut lines = BufReader::new(driver.stdout.as_mut().unwrap()).lines();
-        let port = lines.find_map(|line| line.ok()?.split_once("successfully on port ")?.1.trim_end_matches('.').parse().ok());
-        let mut browser = Self { driver, port: port.expect("chromedriver prints its port"), session_path: "/session".into(), profile_directory: tempfile::tempdir().unwrap() };
-        let profile_argument = format!("--user-data-dir={}", browser.profile_directory.path().display());
+        let port = lines.find_map(|line| {
+            line.ok()?
+                .split_once("successfully on port ")?
+                .1
+                .trim_end_matches('.')
+                .parse()
+                .ok()
+        });
+        let mut browser = Self {
+            driver,
+            port: port.expect("chromedriver prints its port"),
+            session_path: "/session".into(),
+            profile_directory: tempfile::tempdir().unwrap(),
+        };
+        let profile_argument = format!(
+            "--user-data-dir={}",
+            browser.profile_directory.path().display()
+        );
         let mut arguments = vec![
             "--headless",
             "--disable-gpu",
@@ -39,15 +59,20 @@ impl Browser {
         // Chromium does not start as root with its sandbox.
         arguments.extend(Uid::effective().is_root().then_some("--no-sandbox"));
         let capabilities = json!({"goog:chromeOptions": {"args": arguments}, "goog:loggingPrefs": {"browser": "ALL"}});
-        let session = browser.send_command("", json!({"capabilities": {"alwaysMatch": capabilities}}));
+        let session =
+            browser.send_command("", json!({"capabilities": {"alwaysMatch": capabilities}}));
         browser.session_path = format!("/session/{}", session["sessionId"].as_str().unwrap());
         browser.set_viewport(width, height);
         browser
     }
 
     pub fn set_viewport(&self, width: u32, height: u32) {
-        let metrics = json!({"width": width, "height": height, "deviceScaleFactor": 1, "mobile": false});
-        self.send_command("/goog/cdp/execute", json!({"cmd": "Emulation.setDeviceMetricsOverride", "params": metrics}));
+        let metrics =
+            json!({"width": width, "height": height, "deviceScaleFactor": 1, "mobile": false});
+        self.send_command(
+            "/goog/cdp/execute",
+            json!({"cmd": "Emulation.setDeviceMetricsOverride", "params": metrics}),
+        );
     }
 
     pub fn open_page(&self, url: &str) {
@@ -55,7 +80,10 @@ impl Browser {
     }
 
     pub fn evaluate_expression(&self, expression: &str) -> Value {
-        self.send_command("/execute/sync", json!({"script": format!("return {expression}"), "args": []}))
+        self.send_command(
+            "/execute/sync",
+            json!({"script": format!("return {expression}"), "args": []}),
+        )
     }
 
     /// Returns the console messages since the last call, failed requests included.
@@ -65,17 +93,38 @@ impl Browser {
 
     /// Returns a PNG of the viewport.
     pub fn take_screenshot(&self) -> Vec<u8> {
-        let image = self.send_command("/goog/cdp/execute", json!({"cmd": "Page.captureScreenshot", "params": {}}));
-        BASE64_STANDARD.decode(image["data"].as_str().unwrap()).unwrap()
+        let image = self.send_command(
+            "/goog/cdp/execute",
+            json!({"cmd": "Page.captureScreenshot", "params": {}}),
+        );
+        BASE64_STANDARD
+            .decode(image["data"].as_str().unwrap())
+            .unwrap()
     }
 
     fn send_command(&self, path: &str, body: Value) -> Value {
-        let (mut stream, body) = (TcpStream::connect(("127.0.0.1", self.port)).unwrap(), body.to_string());
-        let request = format!("POST {}{path} HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: {}\r\n\r\n{body}", self.session_path, body.len());
+        let (mut stream, body) = (
+            TcpStream::connect(("127.0.0.1", self.port)).unwrap(),
+            body.to_string(),
+        );
+        let request = format!(
+            "POST {}{path} HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: {}\r\n\r\n{body}",
+            self.session_path,
+            body.len()
+        );
         stream.write_all(request.as_bytes()).unwrap();
         let mut reader = BufReader::new(stream);
-        let head: Vec<_> = reader.by_ref().lines().map(Result::unwrap).take_while(|line| !line.is_empty()).collect();
-        let mut response: Value = serde_json::Deserializer::from_reader(reader).into_iter().next().unwrap().unwrap();
+        let head: Vec<_> = reader
+            .by_ref()
+            .lines()
+            .map(Result::unwrap)
+            .take_while(|line| !line.is_empty())
+            .collect();
+        let mut response: Value = serde_json::Deserializer::from_reader(reader)
+            .into_iter()
+            .next()
+            .unwrap()
+            .unwrap();
         assert!(head[0].contains(" 200 "), "path={path}: {response}");
         response["value"].take()
     }

@@ -23,7 +23,11 @@ fn wait_for_text(browser: &Browser, devnet: &Devnet, selector: &str, pattern: &s
     let deadline = Instant::now() + devnet.get_epoch() * TIMEOUT_EPOCHS;
     let text = format!("document.querySelector('{selector}')?.textContent");
     while browser.evaluate_expression(&format!("/{pattern}/.test({text})")) != true {
-        assert!(Instant::now() < deadline, "{selector} is {}; expected /{pattern}/", browser.evaluate_expression(&text));
+        assert!(
+            Instant::now() < deadline,
+            "{selector} is {}; expected /{pattern}/",
+            browser.evaluate_expression(&text)
+        );
         std::thread::sleep(Duration::from_millis(100));
     }
 }
@@ -32,9 +36,25 @@ fn wait_for_text(browser: &Browser, devnet: &Devnet, selector: &str, pattern: &s
 #[ignore = "needs Chromium and chromedriver"]
 fn status_page_follows_payments_and_faults() {
     let directory = tempfile::tempdir().unwrap();
-    let status = Command::new(EXECUTABLE).args(["devnet", "up", "--shards", "4", "--zones", "2", "--gateways", "1", "--dir"]).arg(directory.path()).status().unwrap();
+    let status = Command::new(EXECUTABLE)
+        .args([
+            "devnet",
+            "up",
+            "--shards",
+            "4",
+            "--zones",
+            "2",
+            "--gateways",
+            "1",
+            "--dir",
+        ])
+        .arg(directory.path())
+        .status()
+        .unwrap();
     assert!(status.success());
-    let devnet = Devnet::open(directory.path()).unwrap().with_executable(EXECUTABLE);
+    let devnet = Devnet::open(directory.path())
+        .unwrap()
+        .with_executable(EXECUTABLE);
     let _guard = devnet.create_stop_guard(false).unwrap();
     let browser = Browser::start(1280, 900);
     let wait_for = |selector, pattern| wait_for_text(&browser, &devnet, selector, pattern);
@@ -43,16 +63,31 @@ fn status_page_follows_payments_and_faults() {
     wait_for("#summary", "^7 of 7 chains healthy$");
     wait_for("#supply", "^conserved$");
     wait_for("#latency", "^no data$");
-    let list_children = |chain| browser.evaluate_expression(&format!("[...document.querySelectorAll('#{chain} + .children > div > .chain')].map((card) => card.id)"));
+    let list_children = |chain| {
+        browser.evaluate_expression(&format!("[...document.querySelectorAll('#{chain} + .children > div > .chain')].map((card) => card.id)"))
+    };
     assert_eq!(list_children("root"), json!(["zone-0", "zone-1"]));
     assert_eq!(list_children("zone-1"), json!(["shard-2", "shard-3"]));
 
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let (treasury, address) = runtime.block_on(async {
-        let payee = devnet.create_wallet("payee", ShardId(2), WalletOptions::default()).await.unwrap();
-        (devnet.open_treasury(WalletOptions::default()).await.unwrap(), payee.get_address())
+        let payee = devnet
+            .create_wallet("payee", ShardId(2), WalletOptions::default())
+            .await
+            .unwrap();
+        (
+            devnet
+                .open_treasury(WalletOptions::default())
+                .await
+                .unwrap(),
+            payee.get_address(),
+        )
     });
-    let pay = || runtime.block_on(pay_address(&treasury, address, 1250)).unwrap();
+    let pay = || {
+        runtime
+            .block_on(pay_address(&treasury, address.clone(), 1250))
+            .unwrap()
+    };
     pay();
     // The treasury's shield is the first transaction.
     wait_for("#throughput-detail", r"\n2 since genesis$");
@@ -61,13 +96,24 @@ fn status_page_follows_payments_and_faults() {
     wait_for("#refunds", "^0$");
 
     let shard_nodes: Vec<_> = devnet.list_nodes(ChainId::Shard(ShardId(3))).collect();
-    devnet.kill_processes(shard_nodes[..2].iter().copied()).unwrap();
+    devnet
+        .kill_processes(shard_nodes[..2].iter().copied())
+        .unwrap();
     wait_for("#shard-3 .title", "degraded, 8.10 voting");
     wait_for("#summary", "^1 of 7 chains degraded$");
-    assert_eq!(browser.evaluate_expression("document.querySelectorAll('#shard-3 .unreachable').length"), 2);
+    assert_eq!(
+        browser.evaluate_expression("document.querySelectorAll('#shard-3 .unreachable').length"),
+        2
+    );
     if let Some(path) = std::env::var_os("SHARDNOTE_SCREENSHOT") {
         (0..10).for_each(|_| drop(pay()));
-        browser.set_viewport(1280, browser.evaluate_expression("document.body.offsetHeight").as_u64().unwrap() as u32);
+        browser.set_viewport(
+            1280,
+            browser
+                .evaluate_expression("document.body.offsetHeight")
+                .as_u64()
+                .unwrap() as u32,
+        );
         std::fs::write(path, browser.take_screenshot()).unwrap();
     }
 
@@ -76,14 +122,20 @@ fn status_page_follows_payments_and_faults() {
     }
     wait_for("#shard-3 .title", "stalled, 6.10 voting");
     // The root refunds receipts for a shard once that shard is past the refund timeout.
-    std::thread::sleep(Duration::from_millis(devnet.get_network().genesis.timing.refund_timeout_ms) + devnet.get_epoch() * 2);
+    std::thread::sleep(
+        Duration::from_millis(devnet.get_network().genesis.timing.refund_timeout_ms)
+            + devnet.get_epoch() * 2,
+    );
     pay();
     wait_for("#refunds", "^1$");
     wait_for("#batches-detail", r"\n[1-9]\d* awaiting mint$");
     wait_for("#supply", "^conserved$");
 
     browser.set_viewport(360, 700);
-    assert_eq!(browser.evaluate_expression("document.documentElement.scrollWidth <= innerWidth"), true);
+    assert_eq!(
+        browser.evaluate_expression("document.documentElement.scrollWidth <= innerWidth"),
+        true
+    );
     assert_eq!(browser.take_console_messages(), json!([]));
 
     let gateway = devnet.find_process("gateway-0").unwrap();

@@ -73,7 +73,7 @@ function renderFigures({ chains, batches, supply, settlement_latency: latency, t
   setFigure(
     "latency",
     latency ? formatSeconds(latency.p99_ms) : "no data",
-    latency ? `p99 from burn to mint, ${period}\nmedian ${formatSeconds(latency.p50_ms)}` : `no batch was minted in the ${period}`,
+    latency ? `p99, ${period}\nmedian ${formatSeconds(latency.p50_ms)}\nfrom burn to mint` : `no batch was minted in the ${period}`,
   );
   const stages = ["certification", "decision", "mint"].map((stage) => [stage, batches[`awaiting_${stage}`]]);
   setFigure(
