@@ -2,6 +2,8 @@
 
 pub mod checker;
 pub mod crypto;
+pub mod faults;
+pub mod latency;
 pub mod load;
 pub mod network;
 pub mod report;

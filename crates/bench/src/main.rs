@@ -7,6 +7,8 @@ use clap::Parser;
 use shardnote::output::{Report, run_program};
 use shardnote_bench::{
     crypto,
+    faults::FaultsCommand,
+    latency::LatencyCommand,
     load::{LoadCommand, MergeCommand},
     network::NetworkCommand,
     report::create_report,
@@ -24,6 +26,10 @@ enum Command {
     /// Generate and start a benchmark network on several hosts
     #[command(subcommand)]
     Network(NetworkCommand),
+    /// Kill, pause, partition and damage real processes under load, and check the history
+    Faults(Box<FaultsCommand>),
+    /// Time payments with real proofs on an idle network
+    Latency(LatencyCommand),
     /// Compare proving, verification and scanning with Orchard on one core
     Crypto,
     /// Run all three tiers in simulated time under faults, once for each seed
@@ -36,6 +42,8 @@ fn run_command(command: Command) -> Result<Report> {
         Command::Load(command) => create_report(&command.run()?),
         Command::Merge(command) => create_report(&command.run()?),
         Command::Network(command) => create_report(&command.run()?),
+        Command::Faults(command) => create_report(&command.run()?),
+        Command::Latency(command) => create_report(&command.run()?),
         Command::Crypto => create_report(&crypto::run()?),
         Command::Simulate(options) => create_report(&Setup::generate().simulate_seeds(&options)?),
     }

@@ -221,6 +221,11 @@ impl Wallet {
         self.0.account.shard
     }
 
+    /// Returns the key that reveals all of the wallet's payments but cannot spend.
+    pub fn get_viewing_key(&self) -> &ViewingKey {
+        &self.0.account.viewing_key
+    }
+
     /// Returns the default address, which is the same after a restore.
     pub fn get_address(&self) -> Address {
         self.0.account.derive_default_address()

@@ -74,6 +74,8 @@ pub struct LoadOptions {
     pub payroll_row_count: usize,
     /// After the traffic, the run ends once no note has become spendable for this many epochs.
     pub drain_timeout_epoch_count: u64,
+    /// The caller's own wallets, whose transactions the checker opens with their viewing keys.
+    pub external_wallets: Vec<shardnote_wallet::Wallet>,
 }
 
 /// What a [`LoadRun`] observed. Times are milliseconds since the Unix epoch.
@@ -138,6 +140,7 @@ impl LoadOptions {
             wallet_count: 2,
             payroll_row_count: 0,
             drain_timeout_epoch_count: 15,
+            external_wallets: Vec::new(),
         }
     }
 
@@ -238,7 +241,11 @@ impl LoadRun {
                 .map(|shard| wait_for_checkpoint(&gateways, shard, epoch_ms));
             origin = Origin::from_checkpoints(futures::future::try_join_all(waits).await?);
         }
-        let checker = Checker::new(Arc::clone(&genesis), origin, owned_shards.clone());
+        let mut checker = Checker::new(Arc::clone(&genesis), origin, owned_shards.clone());
+        for (index, wallet) in options.external_wallets.iter().enumerate() {
+            let name = format!("external-{index}");
+            checker.add_wallet(&name, wallet.get_viewing_key(), &wallet.get_address());
+        }
 
         let clock = Clock(Instant::now(), get_unix_time_ms());
         let (sender, receiver) = channel(CHANNEL_CAPACITY);

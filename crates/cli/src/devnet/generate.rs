@@ -4,6 +4,7 @@ use std::{
     collections::BTreeMap,
     fs,
     net::{Ipv4Addr, SocketAddr},
+    ops::RangeInclusive,
     path::Path,
     sync::Arc,
 };
@@ -44,6 +45,7 @@ pub const TREASURY_SHARD: ShardId = ShardId(0);
 /// The treasury's opening balance: 10,000,000,000.00.
 pub const TREASURY_BALANCE: Amount = Amount(1_000_000_000_000);
 const MAX_GATEWAY_COUNT: usize = 256;
+const EPOCH_RANGE_MS: RangeInclusive<u64> = 100..=600_000;
 const STANDARD_EPOCH_MS: u64 = 1000;
 /// The number of nodes that one core runs at the standard epoch, with headroom for proving.
 const NODES_PER_CORE: usize = 5;
@@ -118,6 +120,11 @@ impl NetworkPlan<'_> {
                 "{name}={count} is not between 1 and {limit}"
             );
         }
+        let epoch_ms = self.get_epoch_ms();
+        ensure!(
+            EPOCH_RANGE_MS.contains(&epoch_ms),
+            "epoch_ms={epoch_ms} is not in {EPOCH_RANGE_MS:?}"
+        );
         let port_count = self.get_process_count() * usize::from(PORTS_PER_PROCESS);
         if let Some(base_port) = self.get_base_port() {
             ensure!(

@@ -24,7 +24,11 @@ const LOG_TAIL_LINE_COUNT: usize = 5;
 #[derive(Clone, Copy, Debug)]
 pub enum ProcessStatus {
     Node(NodeStatus),
-    Gateway { root_height: u64 },
+    Gateway {
+        root_height: u64,
+        /// The oldest among the newest blocks of its chains.
+        oldest_timestamp_ms: u64,
+    },
 }
 
 impl ProcessStatus {
@@ -32,7 +36,7 @@ impl ProcessStatus {
     pub fn get_height(&self) -> u64 {
         match *self {
             Self::Node(status) => status.height,
-            Self::Gateway { root_height } => root_height,
+            Self::Gateway { root_height, .. } => root_height,
         }
     }
 }
@@ -51,6 +55,7 @@ impl Devnet {
         let root_tip = tips.iter().find(|tip| tip.chain == ChainId::Root);
         Ok(ProcessStatus::Gateway {
             root_height: root_tip.map_or(0, |tip| tip.height),
+            oldest_timestamp_ms: tips.iter().map(|tip| tip.timestamp_ms).min().unwrap_or(0),
         })
     }
 
@@ -146,7 +151,8 @@ impl Devnet {
         Ok(lagging_shard.map(|status| format!("shard-{} is not minting", status.shard)))
     }
 
-    fn check_is_running(&self, process: &Process) -> Result<()> {
+    /// Fails with the end of its log if `process` is not running.
+    pub fn check_is_running(&self, process: &Process) -> Result<()> {
         if self.get_pid(process)?.is_some() {
             return Ok(());
         }

@@ -1,6 +1,7 @@
 //! Wallets without a passphrase inside a devnet's directory, and the treasury that funds them.
 
 use std::{
+    path::PathBuf,
     sync::{Arc, Mutex},
     time::{Duration, Instant},
 };
@@ -50,7 +51,7 @@ impl Devnet {
         shard: ShardId,
         options: WalletOptions,
     ) -> Result<Wallet> {
-        let setup = self.build_wallet_setup(&format!("wallets/{name}"), shard);
+        let setup = self.build_wallet_setup(self.get_wallet_directory(name), shard);
         Ok(Wallet::create(&setup, WALLET_PASSPHRASE, options).await?.0)
     }
 
@@ -58,7 +59,8 @@ impl Devnet {
     pub async fn open_treasury(&self, options: WalletOptions) -> Result<Wallet> {
         let lock_path = self.directory.join(TREASURY_LOCK_PATH);
         let _lock = tokio::task::spawn_blocking(move || lock_file(&lock_path)).await??;
-        let setup = self.build_wallet_setup(TREASURY_WALLET_PATH, TREASURY_SHARD);
+        let setup =
+            self.build_wallet_setup(self.directory.join(TREASURY_WALLET_PATH), TREASURY_SHARD);
         let treasury = if Wallet::exists(&setup.directory) {
             Wallet::open(&setup.directory, WALLET_PASSPHRASE, options).await?
         } else {
@@ -87,15 +89,16 @@ impl Devnet {
         Ok(treasury)
     }
 
-    fn build_wallet_setup(&self, relative_path: &str, shard: ShardId) -> WalletSetup {
+    /// Returns the directory of the wallet that [`Self::create_wallet`] created as `name`.
+    pub fn get_wallet_directory(&self, name: &str) -> PathBuf {
+        self.directory.join("wallets").join(name)
+    }
+
+    fn build_wallet_setup(&self, directory: PathBuf, shard: ShardId) -> WalletSetup {
         WalletSetup {
             key_derivation: KeyDerivation::Minimal,
             allow_benchmark_network: true,
-            ..WalletSetup::new(
-                self.directory.join(relative_path),
-                self.get_network_file(),
-                shard,
-            )
+            ..WalletSetup::new(directory, self.get_network_file(), shard)
         }
     }
 }
