@@ -106,7 +106,9 @@ fn status_page_follows_payments_and_faults() {
         2
     );
     if let Some(path) = std::env::var_os("SHARDNOTE_SCREENSHOT") {
-        (0..10).for_each(|_| drop(pay()));
+        for _ in 0..10 {
+            pay();
+        }
         browser.set_viewport(
             1280,
             browser
