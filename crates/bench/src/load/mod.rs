@@ -9,6 +9,8 @@ mod cpu;
 mod gateways;
 mod histogram;
 mod measurement;
+mod replicas;
+mod wallets;
 
 use std::{
     collections::BTreeMap,
@@ -17,9 +19,13 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use futures::{StreamExt, future::join_all};
-use shardnote::{devnet::Devnet, get_unix_time_ms, output::print_progress};
-use shardnote_api::{ClientOptions, MAX_SUBMIT_COUNT, NodeClient, SubmitErrorCode};
+use futures::future::try_join_all;
+use shardnote::{
+    devnet::Devnet,
+    get_unix_time_ms,
+    output::{describe_error, print_progress},
+};
+use shardnote_api::{MAX_SUBMIT_COUNT, SubmitErrorCode};
 use shardnote_protocol::{
     chain::{ChainId, ShardId},
     compact::Checkpoint,
@@ -28,16 +34,20 @@ use shardnote_protocol::{
 use tokio::{
     sync::mpsc::{Receiver, Sender, channel},
     task::JoinSet,
-    time::{sleep, timeout, timeout_at},
+    time::{sleep, timeout_at},
 };
 
 pub use command::{LoadCommand, MergeCommand};
 pub use histogram::{Histogram, LatencySummary};
 pub use measurement::{Measurement, split_into_windows};
+pub use wallets::create_wallet_report;
 
-use self::{calibration::measure_proving_delay_ms, cpu::CpuSample, gateways::Gateways};
+use self::{
+    calibration::measure_proving_delay_ms, cpu::CpuSample, gateways::Gateways,
+    replicas::check_replicas, wallets::RealWallets,
+};
 use crate::{
-    checker::{CheckedSegment, Checker, History, Origin},
+    checker::{CheckedSegment, Checker, History, Origin, Property},
     network::{BenchmarkNetwork, list_interleaved_shards},
     workload::{
         BuiltTransaction, Traffic, TransactionFactory, Workload, WorkloadCounters, WorkloadOptions,
@@ -53,7 +63,6 @@ const CIRCUIT_CHECKS_PER_SECOND: f64 = 4.0;
 const PROGRESS_INTERVAL_MS: u64 = 5000;
 /// How long a network may take to start, or to create another opening note.
 const SETUP_TIMEOUT_EPOCH_COUNT: u64 = 300;
-const REPLICA_TIMEOUT_EPOCH_COUNT: u64 = 5;
 
 /// How a [`LoadRun`] runs.
 pub struct LoadOptions {
@@ -114,6 +123,8 @@ pub struct LoadRun {
     factory: Arc<TransactionFactory>,
     build_pool: rayon::ThreadPool,
     gateways: Arc<Gateways>,
+    /// Until the run starts.
+    wallets: Option<RealWallets>,
     tasks: JoinSet<()>,
     sender: Sender<Message>,
     receiver: Receiver<Message>,
@@ -239,13 +250,16 @@ impl LoadRun {
             print_progress("Waiting until every shard mints");
             let waits = (genesis.list_shards())
                 .map(|shard| wait_for_checkpoint(&gateways, shard, epoch_ms));
-            origin = Origin::from_checkpoints(futures::future::try_join_all(waits).await?);
+            origin = Origin::from_checkpoints(try_join_all(waits).await?);
         }
         let mut checker = Checker::new(Arc::clone(&genesis), origin, owned_shards.clone());
         for (index, wallet) in options.external_wallets.iter().enumerate() {
             let name = format!("external-{index}");
             checker.add_wallet(&name, wallet.get_viewing_key(), &wallet.get_address());
         }
+        let wallets =
+            RealWallets::create(&network, options.wallet_count, &owned_shards, &mut checker)
+                .await?;
 
         let clock = Clock(Instant::now(), get_unix_time_ms());
         let (sender, receiver) = channel(CHANNEL_CAPACITY);
@@ -273,7 +287,7 @@ impl LoadRun {
             circuit_check_period: (rate / part_count as f64 / CIRCUIT_CHECKS_PER_SECOND)
                 .ceil()
                 .max(1.0) as u64,
-            external_payments: Vec::new(),
+            external_payments: wallets.list_opening_payments(),
         };
         let simulator = Arc::clone(&network.simulator);
         let mut run = Self {
@@ -287,6 +301,7 @@ impl LoadRun {
             network,
             clock,
             gateways,
+            wallets: Some(wallets),
             tasks,
             sender,
             receiver,
@@ -324,6 +339,8 @@ impl LoadRun {
         let (start_ms, end_ms) = (self.start_ms, self.start_ms + self.duration_ms);
         let proving_delay_ms = self.proving_delay_ms;
         self.workload.start_traffic(start_ms - proving_delay_ms);
+        let wallets = self.wallets.take().expect("a run starts once");
+        let wallet_task = tokio::spawn(wallets.run(self.clock, start_ms, end_ms));
         self.run_until(start_ms).await;
         let first_sample = CpuSample::take(devnet);
         self.run_until(start_ms + self.duration_ms / 4).await;
@@ -333,6 +350,13 @@ impl LoadRun {
             .await;
         let cpu_cores = CpuSample::take(devnet).compute_core_counts(&first_sample);
         self.run_until(end_ms).await;
+        while !wallet_task.is_finished() {
+            self.run_tick().await;
+        }
+        let wallet_results = wallet_task.await?;
+        // The checker must see every block that a wallet has seen.
+        let min_finish_ms = self.clock.get_time_ms() + self.network.network.genesis.timing.epoch_ms;
+        self.run_until(min_finish_ms).await;
         while !self.workload.is_drained()
             && self.clock.get_time_ms() < self.progress.1.max(end_ms) + self.drain_timeout_ms
         {
@@ -340,7 +364,16 @@ impl LoadRun {
         }
         let finish_ms = self.clock.get_time_ms();
         self.tasks.abort_all();
-        self.count_replicas().await?;
+        check_replicas(&self.network.network, &mut self.workload, finish_ms).await;
+        let checker = self.workload.get_checker_mut();
+        for report in wallet_results.reports {
+            match report {
+                Ok(report) => checker.record_wallet_report(report),
+                Err(error) => {
+                    checker.record_violation(Property::WalletView, describe_error(&error))
+                }
+            }
+        }
         Ok(LoadResult {
             start_ms,
             duration_ms: self.duration_ms,
@@ -348,7 +381,7 @@ impl LoadRun {
             owned_shards: self.workload.get_checker().list_owned_shards(),
             counters: self.workload.get_counters().clone(),
             funds_waits_ms: self.workload.get_funds_waits_ms().to_vec(),
-            wallet_latencies_ms: Vec::new(),
+            wallet_latencies_ms: wallet_results.latencies_ms,
             cpu_cores,
             history: self.workload.finish(finish_ms),
         })
@@ -455,47 +488,5 @@ impl LoadRun {
                 });
             }
         }
-    }
-
-    /// Reads the last observed block of the root and of each owned shard from every node.
-    async fn count_replicas(&mut self) -> Result<()> {
-        let network = &self.network.network;
-        let genesis = &network.genesis;
-        let read_timeout =
-            Duration::from_millis(REPLICA_TIMEOUT_EPOCH_COUNT * genesis.timing.epoch_ms);
-        let checker = self.workload.get_checker();
-        let shards = checker.list_owned_shards().into_iter().map(ChainId::Shard);
-        let reads = shards.chain([ChainId::Root]).map(|chain| {
-            let height = (checker.get_next_height(chain) - 1).max(1);
-            let reads = network
-                .list_endpoints(chain)
-                .into_iter()
-                .map(move |endpoint| {
-                    timeout(read_timeout, async move {
-                        let options = ClientOptions::default();
-                        let client = NodeClient::new(&endpoint.api_url, genesis.get_id(), &options);
-                        client
-                            .ok()?
-                            .stream_blocks(height)
-                            .await
-                            .ok()?
-                            .next()
-                            .await?
-                            .ok()
-                    })
-                });
-            async move { (chain, height, join_all(reads).await) }
-        });
-        let checker_inputs = join_all(reads).await;
-        for (chain, height, results) in checker_inputs {
-            let segments: Vec<_> = results.into_iter().flatten().flatten().collect();
-            (self.workload.get_checker_mut()).record_replica_count(chain, height, segments.len());
-            for segment in segments {
-                let segment = CheckedSegment::from_blocks(genesis, segment);
-                self.workload
-                    .observe_segment(self.clock.get_time_ms(), segment);
-            }
-        }
-        Ok(())
     }
 }

@@ -1,0 +1,5 @@
+//! The checker and the workload, on the in-memory ledger.
+
+mod checker;
+mod scenario;
+mod workload;
