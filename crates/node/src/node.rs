@@ -88,8 +88,9 @@ pub fn start_node<E: Runtime, S, F: Display>(
 ) -> Result<RunningNode<S>, NodeError> {
     let (membership, mut transport) = (inputs.membership, inputs.transport);
     let (genesis, local_peer) = (&membership.genesis, membership.local_peer);
-    let chain = FinalizedChain::open(genesis, local_peer.chain, inputs.store)?;
     let votes = Arc::new(VoteRecorder::new(inputs.mark_storage).map_err(NodeError::VoteMark)?);
+    let is_new_node = votes.get_mark().is_some_and(|mark| mark.reserved_view == 0);
+    let chain = FinalizedChain::open(genesis, local_peer.chain, inputs.store, is_new_node)?;
 
     let committee = &membership.committee;
     let mut open_channel = |id, peers| Channel::new(transport.take_channel(id), peers);

@@ -51,7 +51,7 @@ pub fn initialize(config: &NodeConfig) -> Result<(), NodeError> {
     // Loading a genesis checkpoint takes long, and would otherwise delay the first start.
     let (genesis, chain) = (&membership.genesis, membership.local_peer.chain);
     if list_checkpoint_entries(genesis, chain).next().is_some() {
-        FinalizedChain::open(genesis, chain, open_store(&config.data_directory)?)?;
+        FinalizedChain::open(genesis, chain, open_store(&config.data_directory)?, true)?;
     }
     (VoteMark::new(0).save(&file, Durability::Synced)).map_err(NodeError::VoteMark)
 }
@@ -62,6 +62,7 @@ pub fn run(config: NodeConfig) -> Result<(), NodeError> {
     let membership = Arc::new(config.load_membership(&network)?);
     tracing::info!(node = %membership.local_peer, "starting");
     let mut failure_count = 0;
+    let mut has_failed_while_full = false;
     loop {
         let start_time = Instant::now();
         let attempt = || run_until_failure(&config, &network, &membership, failure_count >= 2);
@@ -74,9 +75,11 @@ pub fn run(config: NodeConfig) -> Result<(), NodeError> {
         thread::sleep(RESTART_DELAY);
         if !has_free_space(&config.data_directory) {
             tracing::error!("the disk is full: not signing until there is free space");
-            while !has_free_space(&config.data_directory) {
+            // One start is attempted at once, so that the API can report the full disk.
+            while has_failed_while_full && !has_free_space(&config.data_directory) {
                 thread::sleep(RESTART_DELAY);
             }
+            has_failed_while_full = !has_failed_while_full;
         } else if matches!(error, NodeError::Store(StoreError::Corrupt { .. })) {
             quarantine_store(&config.data_directory)?;
         } else if start_time.elapsed() < REPEATED_FAILURE_WINDOW {
@@ -141,9 +144,13 @@ fn run_until_failure(
 
 fn open_store(data_directory: &Path) -> Result<Arc<FjallStore>, NodeError> {
     fs::create_dir_all(data_directory).map_err(NodeError::from_file_error(data_directory))?;
-    Ok(Arc::new(FjallStore::open(
-        &data_directory.join(STORE_DIRECTORY),
-    )?))
+    let open = || FjallStore::open(&data_directory.join(STORE_DIRECTORY));
+    // fjall panics on some kinds of damage.
+    let store = catch_unwind(open).unwrap_or_else(|_| {
+        let detail = "opening it panicked".to_owned();
+        Err(StoreError::Corrupt { detail })
+    })?;
+    Ok(Arc::new(store))
 }
 
 fn bind_listener(address: SocketAddr) -> Result<TcpListener, NodeError> {

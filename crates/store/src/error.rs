@@ -8,7 +8,7 @@ pub enum StoreError {
     /// The file system has no space left. Reopen the store once there is space.
     #[error("the disk is full")]
     DiskFull,
-    /// Stored bytes fail a checksum or cannot be decoded.
+    /// Stored bytes are missing, fail a checksum or cannot be decoded.
     #[error("the store is corrupt: {detail}")]
     Corrupt { detail: String },
     /// An earlier write or a background flush failed. The store refuses writes until it is reopened.
@@ -36,7 +36,9 @@ impl From<std::io::Error> for StoreError {
         let detail = error.to_string();
         match error.kind() {
             ErrorKind::StorageFull | ErrorKind::QuotaExceeded => Self::DiskFull,
-            ErrorKind::UnexpectedEof | ErrorKind::InvalidData => Self::Corrupt { detail },
+            ErrorKind::UnexpectedEof | ErrorKind::InvalidData | ErrorKind::NotFound => {
+                Self::Corrupt { detail }
+            }
             _ => Self::Io { detail },
         }
     }

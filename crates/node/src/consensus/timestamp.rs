@@ -93,3 +93,17 @@ impl<E: Runtime, A: CertifiableAutomaton<Context = ViewContext, Digest = Digest>
         self.automaton.certify(round, digest).await
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn accepts_half_an_epoch_ahead_and_two_epochs_behind() {
+        let rows = [(7999, false), (8000, true), (10_500, true), (10_501, false)];
+        for (timestamp_ms, expected) in rows {
+            let is_current = is_timestamp_current(timestamp_ms, 10_000, &Timeouts::new(1000));
+            assert_eq!(is_current, expected, "timestamp_ms={timestamp_ms}");
+        }
+    }
+}

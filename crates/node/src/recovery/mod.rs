@@ -7,6 +7,7 @@ mod blocks;
 mod client;
 mod message;
 mod rejoin;
+mod scrub;
 mod server;
 mod snapshot;
 mod vote_mark;
@@ -78,6 +79,7 @@ pub(crate) async fn run_replica<E: Runtime>(
     select! {
         error = replica.chain.wait_for_failure() => Err(error.into()),
         result = server::run_server(context, replica, client, channel) => result,
+        result = scrub::scrub_state(context, &replica.chain) => result,
         result = recovery.run_phases(Arc::new(network)) => result,
         result = recovery.backfill_history() => result,
     }

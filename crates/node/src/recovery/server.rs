@@ -140,9 +140,9 @@ fn read_response(
                 previous_key,
             },
             Some(head),
-        ) if head.get_height() == height => Some(Response::SnapshotChunk(
-            head.scan_entries(&previous_key, CHUNK_LIMIT)?,
-        )),
+        ) if head.get_height() == height && previous_key.len() <= MAX_ENTRY_SIZE => Some(
+            Response::SnapshotChunk(head.scan_entries(&previous_key, CHUNK_LIMIT)?),
+        ),
         _ => None,
     })
 }

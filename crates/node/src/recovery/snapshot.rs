@@ -27,7 +27,7 @@ const ENTRIES_PER_REPLAYED_BLOCK: u64 = 1000;
 const PART_ENTRY_COUNT: usize = 256 << 10;
 const HASH_TASK_ENTRY_COUNT: usize = PART_ENTRY_COUNT / 4;
 /// Every chunk but the last has at least this many entries.
-pub(super) const MIN_CHUNK_ENTRY_COUNT: usize = 8 << 10;
+pub(super) const MIN_CHUNK_ENTRY_COUNT: usize = 16 << 10;
 /// No entry of the ledger has more bytes of key and value.
 pub(super) const MAX_ENTRY_SIZE: usize = 128;
 const LOCAL_SCAN_LIMIT: ScanLimit = ScanLimit {

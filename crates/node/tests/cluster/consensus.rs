@@ -1,13 +1,15 @@
 //! Finalization, pacing and failover.
 
-use crate::support::{INVALID_PROOF, SHARD, Shard, run_shard, run_stopped_shard};
+use crate::support::{INVALID_PROOF, SHARD, Shard, get_peer, run_shard, run_stopped_shard};
 use commonware_runtime::Clock;
-use commonware_utils::SystemTimeExt;
-use shardnote_node::testing::list_peers;
+use commonware_utils::{SystemTimeExt, sync::Mutex};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use shardnote_node::{SendFunction, testing::list_peers};
 use shardnote_protocol::{
     block::Block,
     chain::{ChainId, ZoneId},
 };
+use std::sync::Arc;
 
 fn list_intervals_ms(blocks: &[Block]) -> Vec<u64> {
     let timestamps: Vec<_> = (blocks.iter().map(|b| b.header.context.timestamp_ms)).collect();
@@ -73,7 +75,7 @@ fn a_seed_replays_the_same_run() {
 /// Rule SEAL-1, and the pacing of idle chains.
 #[test]
 fn idle_chains_make_only_the_blocks_that_are_due() {
-    run_stopped_shard(4, async |shard| {
+    run_stopped_shard(4, 0, async |shard| {
         let rows = [
             (SHARD, 5..=7, 1100),
             (ChainId::Zone(ZoneId(0)), 0..=0, 0),
@@ -172,5 +174,61 @@ fn a_block_with_an_invalid_proof_is_never_finalized() {
         let blocks = shard.assert_chains_agree().await;
         assert!(blocks.len() > 10, "block_count={}", blocks.len());
         assert_eq!(*shard.source.transactions.lock(), [transaction.into()]);
+    });
+}
+
+/// Rule BLOCK-2. The genesis is in the future, so every proposed timestamp is too.
+#[test]
+fn a_timestamp_far_ahead_of_the_voters_clocks_gets_no_quorum() {
+    run_stopped_shard(22, 6000, async |shard| {
+        shard.start_nodes(0..10).await;
+        assert!(shard.wait_until_voting().await < 1000);
+        let has_block = |shard: &Shard| shard.get_height(0) > 0;
+        shard.run_load_until("a block exists", has_block).await;
+        let now_ms = shard.cluster.context.current().epoch_millis();
+        let lead_ms = shard.cluster.network.genesis.timestamp_ms - now_ms;
+        assert!(lead_ms <= 500, "lead_ms={lead_ms}");
+    });
+}
+
+/// Sends every message intact and in eight damaged forms.
+fn add_mutated_copies(send: SendFunction, seed: u64) -> SendFunction {
+    let rng = Mutex::new(StdRng::seed_from_u64(seed));
+    Arc::new(move |recipients, message, is_priority| {
+        let mut rng = rng.lock();
+        for _ in 0..8 {
+            let mut mutated = message.to_vec();
+            let index = rng.random_range(0..mutated.len());
+            match rng.random_range(0..4) {
+                0 => mutated.truncate(index),
+                1 => mutated.insert(index, rng.random()),
+                2 => mutated[index..].iter_mut().take(8).for_each(|b| *b = 0xff),
+                _ => mutated[index] ^= 1 << rng.random_range(0..8),
+            }
+            send(recipients.clone(), mutated.into(), is_priority);
+        }
+        send(recipients, message, is_priority);
+    })
+}
+
+/// Fuzzes the decoders of blocks and recovery messages through running nodes.
+#[test]
+fn damaged_messages_of_three_peers_stop_neither_consensus_nor_recovery() {
+    use shardnote_node::ChannelId::{Blocks, Recovery};
+    run_stopped_shard(23, 0, async |shard| {
+        shard.byzantine_indexes = vec![1, 2, 3];
+        for index in 1..4 {
+            let start = (shard.cluster).start_modified_node(get_peer(index), |inputs| {
+                for id in [Blocks, Recovery] {
+                    let send = &mut inputs.transport.channels.get_mut(&id).unwrap().send;
+                    *send = add_mutated_copies(send.clone(), index.into());
+                }
+            });
+            start.await;
+        }
+        shard.start_nodes(4..10).await;
+        shard.run_load(3000).await;
+        shard.start_nodes([0]).await;
+        shard.assert_node_votes(0).await;
     });
 }

@@ -7,7 +7,7 @@ use shardnote_node::{
     ChannelId, Phase, SendFunction,
     testing::{DEFAULT_LINK, DataImage},
 };
-use shardnote_store::{ScanLimit, StoreReader, Table};
+use shardnote_store::{Durability, ScanLimit, Store, StoreReader, Table, WriteBatch};
 use std::{
     ops::Bound::Unbounded,
     sync::{
@@ -272,5 +272,21 @@ fn journal_and_caches_hold_a_bounded_number_of_views() {
         ] {
             assert!((1..=2).contains(&count_files(suffix)), "suffix={suffix}");
         }
+    });
+}
+
+#[test]
+#[should_panic(expected = "the store is corrupt: entry_count=")]
+fn a_store_that_lost_a_nullifier_is_reported_as_corrupt() {
+    run_shard(24, async |shard| {
+        shard.wait_for_progress().await;
+        shard.crash_nodes([NODE]).await;
+        let store = &shard.cluster.disks[&get_peer(NODE)].store;
+        let last_entry = store.get_last_entry(Table::State, (Unbounded, Unbounded));
+        let mut batch = WriteBatch::new();
+        batch.delete(Table::State, last_entry.unwrap().unwrap().0);
+        store.write(batch, Durability::Synced).unwrap();
+        shard.start_nodes([NODE]).await;
+        shard.sleep_ms(100).await;
     });
 }

@@ -87,10 +87,16 @@ pub struct Shard {
     template: Transaction,
     /// The transactions that `run_load` has submitted.
     pub submitted_count: usize,
+    /// Only these nodes may end up blocked by a peer.
+    pub byzantine_indexes: Vec<u8>,
 }
 
 /// Runs `test` on a network whose nodes have not been started.
-pub fn run_stopped_shard<T>(seed: u64, test: impl AsyncFnOnce(&mut Shard) -> T) -> T {
+pub fn run_stopped_shard<T>(
+    seed: u64,
+    genesis_delay_ms: u64,
+    test: impl AsyncFnOnce(&mut Shard) -> T,
+) -> T {
     let filter = tracing_subscriber::EnvFilter::try_from_default_env();
     if let Ok(filter) = filter {
         let subscriber = tracing_subscriber::fmt().with_env_filter(filter);
@@ -98,7 +104,9 @@ pub fn run_stopped_shard<T>(seed: u64, test: impl AsyncFnOnce(&mut Shard) -> T) 
     }
     create_runner(seed).start(|mut context: Context| async move {
         // SUPPLY-1 admits the fees of made-up notes only if another shard holds money too.
-        let network = TestNetwork::new(seed, 2, 1);
+        let network = TestNetwork::with_parameters(seed, 2, 1, |parameters| {
+            parameters.timestamp_ms += genesis_delay_ms;
+        });
         let template = generate_transaction(&network, Shape::Pay, &mut context);
         let source = Arc::new(SharedSource::default());
         let shared = source.clone();
@@ -115,17 +123,20 @@ pub fn run_stopped_shard<T>(seed: u64, test: impl AsyncFnOnce(&mut Shard) -> T) 
             source,
             template: template.finish(ProofBytes([0; 192])),
             submitted_count: 0,
+            byzantine_indexes: Vec::new(),
         };
         let result = test(&mut shard).await;
         assert_eq!(shard.cluster.votes.list_conflicts(), []);
-        assert_eq!(shard.cluster.list_blocked_peers().await, []);
+        let mut blocked_peers = shard.cluster.list_blocked_peers().await;
+        blocked_peers.retain(|(_, peer)| !shard.byzantine_indexes.contains(&peer.index));
+        assert_eq!(blocked_peers, []);
         result
     })
 }
 
 /// Runs `test` on a shard whose ten nodes are voting.
 pub fn run_shard<T>(seed: u64, test: impl AsyncFnOnce(&mut Shard) -> T) -> T {
-    run_stopped_shard(seed, async |shard| {
+    run_stopped_shard(seed, 0, async |shard| {
         shard.start_nodes(0..10).await;
         shard.wait_until_voting().await;
         test(shard).await

@@ -82,7 +82,7 @@ impl Fixture {
         let replica = Replica {
             membership: Arc::new(membership.unwrap()),
             timeouts: Timeouts::new(1000),
-            chain: FinalizedChain::open(&network.genesis, SHARD, self.store.clone()).unwrap(),
+            chain: FinalizedChain::open(&network.genesis, SHARD, self.store.clone(), true).unwrap(),
             source: Arc::new(AcceptingSource::default()),
             votes: Arc::new(VoteRecorder::new(Arc::new(MemoryMark::default())).unwrap()),
             partitions: Partitions::new(String::new()),

@@ -1,12 +1,16 @@
-//! The local copy of the finalized chain: its head, its archive and every write to the store.
+//! The local copy of the finalized chain: its head and its archive.
+
+mod head;
+mod writer;
+
+pub use head::Head;
+pub(crate) use head::{HeadRecord, get_lower_bound};
 
 use crate::{NodeError, watch::Watch};
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshDeserialize;
 use commonware_utils::sync::Mutex;
-use shardnote_ledger::{
-    ChainState, ExecutedBlock, ReadError, StateReader, StateWrites, create_genesis_block,
-    list_checkpoint_entries,
-};
+use head::Failure;
+use shardnote_ledger::{ExecutedBlock, create_genesis_block, list_checkpoint_entries};
 use shardnote_protocol::{
     block::Block,
     certificate::{Certificate, HeaderProof, Segment},
@@ -16,16 +20,17 @@ use shardnote_protocol::{
     genesis::{COMMITTEE_SIZE, Genesis},
 };
 use shardnote_store::{
-    Durability, Entry, ScanLimit, Store, StoreError, StoreReader, Table, WriteBatch,
+    Durability, ScanLimit, Store, StoreError, Table, WriteBatch,
     archive::{ArchiveReader, decode_value, put_block},
 };
 use std::{
-    ops::{Bound, Range},
+    ops::Range,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
     },
 };
+use writer::put_writes;
 
 /// The network id and the chain of the store.
 const OWNER_KEY: &[u8] = b"owner";
@@ -47,85 +52,6 @@ pub enum Phase {
     Voting,
     /// Signs nothing until the disk has free space.
     DiskFull,
-}
-
-/// The stored form of a [`Head`].
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct HeadRecord {
-    pub state: ChainState,
-    pub certificate: Option<Certificate>,
-}
-
-/// The newest finalized block's state. Its entries do not change when the chain grows.
-pub struct Head {
-    pub state: Arc<ChainState>,
-    pub digest: Digest,
-    /// The certificate of this very block; `None` only at height 0.
-    pub certificate: Option<Certificate>,
-    snapshot: Box<dyn StoreReader>,
-    failure: Arc<Failure>,
-}
-
-/// The first failed read of the store by any task. It restarts the node.
-#[derive(Default)]
-struct Failure(Watch<Option<StoreError>>);
-
-impl Failure {
-    fn observe_result<T>(&self, result: Result<T, StoreError>) -> Result<T, StoreError> {
-        result.inspect_err(|error| {
-            self.0.update(|first| {
-                first.get_or_insert_with(|| error.clone());
-            });
-        })
-    }
-}
-
-impl Head {
-    fn new(record: HeadRecord, store: &dyn Store, failure: &Arc<Failure>) -> Arc<Self> {
-        Arc::new(Self {
-            digest: record.state.header.compute_digest(),
-            state: Arc::new(record.state),
-            certificate: record.certificate,
-            snapshot: store.create_snapshot(),
-            failure: failure.clone(),
-        })
-    }
-
-    pub fn get_height(&self) -> u64 {
-        self.state.header.height
-    }
-
-    pub(crate) fn to_record(&self) -> HeadRecord {
-        HeadRecord {
-            state: (*self.state).clone(),
-            certificate: self.certificate.clone(),
-        }
-    }
-
-    /// Returns the first entries after `previous_key`.
-    pub(crate) fn scan_entries(
-        &self,
-        previous_key: &[u8],
-        limit: ScanLimit,
-    ) -> Result<Vec<Entry>, StoreError> {
-        let range = (get_lower_bound(previous_key), Bound::Unbounded);
-        self.snapshot.scan(Table::State, range, limit)
-    }
-}
-
-/// Returns the bound of the keys after `previous_key`, which is empty before the first key.
-pub(crate) fn get_lower_bound(previous_key: &[u8]) -> Bound<&[u8]> {
-    match previous_key {
-        [] => Bound::Unbounded,
-        key => Bound::Excluded(key),
-    }
-}
-
-impl StateReader for Head {
-    fn read_entry(&self, key: &[u8]) -> Result<Option<Vec<u8>>, ReadError> {
-        let result = self.snapshot.get(Table::State, key);
-        (self.failure.observe_result(result)).map_err(|error| ReadError(error.to_string()))
-    }
 }
 
 /// A cloneable handle on the node's finalized chain. The `read_` methods block on the disk.
@@ -154,21 +80,16 @@ fn read_metadata<T: BorshDeserialize>(
     value.as_deref().map(decode_value).transpose()
 }
 
-fn put_writes(batch: &mut WriteBatch, writes: &StateWrites) {
-    for (key, value) in writes {
-        match value {
-            Some(value) => batch.put(Table::State, key.clone(), value.clone()),
-            None => batch.delete(Table::State, key.clone()),
-        }
-    }
-}
-
 impl FinalizedChain {
     /// Loads the chain from `store`, and writes block 0 to an empty one.
+    ///
+    /// Only a new node generates a benchmark's genesis checkpoint. One that lost its disk downloads
+    /// the whole state, as it must in production.
     pub(crate) fn open(
         genesis: &Genesis,
         chain: ChainId,
         store: Arc<dyn Store>,
+        is_new_node: bool,
     ) -> Result<Self, NodeError> {
         let owner = (*genesis.get_id(), chain);
         let ExecutedBlock {
@@ -180,12 +101,14 @@ impl FinalizedChain {
             Some(stored_owner) if stored_owner == owner => {}
             Some(_) => return Err(NodeError::ForeignStore { chain }),
             None => {
-                let mut entries = list_checkpoint_entries(genesis, chain).peekable();
-                if entries.peek().is_some() {
-                    store.ingest(Table::State, &mut entries)?;
-                }
                 let certificate = None;
                 let mut batch = WriteBatch::new();
+                let mut entries = list_checkpoint_entries(genesis, chain).peekable();
+                match entries.peek() {
+                    Some(_) if is_new_node => store.ingest(Table::State, &mut entries)?,
+                    Some(_) => batch.put(Table::Metadata, INSTALLING_KEY, encode(&())),
+                    None => {}
+                }
                 put_block(&mut batch, &block, None);
                 put_writes(&mut batch, &writes);
                 batch.put(Table::Metadata, OWNER_KEY, encode(&owner));
@@ -199,6 +122,13 @@ impl FinalizedChain {
             .ok_or_else(|| StoreError::Corrupt {
                 detail: "the head record is missing or does not match its header".to_owned(),
             })?;
+        let archive = ArchiveReader::new(&*store, chain);
+        for height in [0, record.state.header.height] {
+            if archive.get_block(height)?.is_none() || archive.get_header(height)?.is_none() {
+                let detail = format!("the block at height={height} is missing");
+                return Err(StoreError::Corrupt { detail }.into());
+            }
+        }
         let failure = Arc::default();
         let history_gaps = read_metadata(&*store, HISTORY_GAPS_KEY)?;
         Ok(Self(Arc::new(Shared {
@@ -306,103 +236,5 @@ impl FinalizedChain {
 
     pub(crate) async fn wait_for_history_gap(&self) -> Range<u64> {
         (self.0.history_gaps.wait_for(|gaps| gaps.first().cloned())).await
-    }
-
-    /// Stores consecutive `blocks` that start at the first history gap.
-    pub(crate) fn insert_history(&self, blocks: &[StoredBlock]) -> Result<(), StoreError> {
-        let _writer = self.0.has_state.lock();
-        let mut gaps = self.0.history_gaps.read(Vec::clone);
-        let mut batch = WriteBatch::new();
-        for (block, certificate) in blocks {
-            put_block(&mut batch, block, certificate.as_ref());
-            gaps[0].start = block.header.height + 1;
-        }
-        gaps.retain(|gap| !gap.is_empty());
-        self.write_with_gaps(batch, gaps)
-    }
-
-    fn write_with_gaps(
-        &self,
-        mut batch: WriteBatch,
-        gaps: Vec<Range<u64>>,
-    ) -> Result<(), StoreError> {
-        batch.put(Table::Metadata, HISTORY_GAPS_KEY, encode(&gaps));
-        self.0.store.write(batch, Durability::Synced)?;
-        self.0.history_gaps.update(|current| *current = gaps);
-        Ok(())
-    }
-
-    /// Runs `writer` while no other task changes the store.
-    pub(crate) fn write_chain<T>(&self, writer: impl FnOnce(&mut ChainWriter<'_>) -> T) -> T {
-        writer(&mut ChainWriter {
-            chain: self,
-            has_state: &mut self.0.has_state.lock(),
-        })
-    }
-}
-
-/// Exclusive write access to the store.
-pub(crate) struct ChainWriter<'a> {
-    chain: &'a FinalizedChain,
-    has_state: &'a mut bool,
-}
-
-impl ChainWriter<'_> {
-    /// Writes the children of the head, their certificates and the state after them in one synced
-    /// batch. The last block must have a certificate.
-    pub fn append_blocks<'b>(
-        &mut self,
-        blocks: impl Iterator<Item = (&'b ExecutedBlock, Option<&'b Certificate>)>,
-    ) -> Result<(), StoreError> {
-        assert!(*self.has_state, "blocks need the state of their parent");
-        let mut batch = WriteBatch::new();
-        let last = blocks.fold(None, |_, (executed, certificate)| {
-            put_block(&mut batch, &executed.block, certificate);
-            put_writes(&mut batch, &executed.writes);
-            Some((executed, certificate))
-        });
-        let Some((executed, certificate)) = last else {
-            return Ok(());
-        };
-        let record = HeadRecord {
-            state: executed.state.clone(),
-            certificate: Some(certificate.expect("the head has a certificate").clone()),
-        };
-        batch.put(Table::Metadata, HEAD_KEY, encode(&record));
-        self.chain.0.store.write(batch, Durability::Synced)?;
-        self.publish_head(record);
-        Ok(())
-    }
-
-    /// Marks the state table as unusable until [`Self::finish_snapshot`], and returns the store.
-    pub fn modify_entries(&mut self) -> Result<&dyn Store, StoreError> {
-        let store = &*self.chain.0.store;
-        if std::mem::take(self.has_state) {
-            let mut batch = WriteBatch::new();
-            batch.put(Table::Metadata, INSTALLING_KEY, encode(&()));
-            store.write(batch, Durability::Synced)?;
-        }
-        Ok(store)
-    }
-
-    /// Makes `record` the head. The state table must hold exactly its entries.
-    pub fn finish_snapshot(&mut self, record: HeadRecord, block: &Block) -> Result<(), StoreError> {
-        let mut gaps = self.chain.0.history_gaps.read(Vec::clone);
-        let gap = self.chain.get_head().get_height() + 1..block.header.height;
-        gaps.extend((!gap.is_empty()).then_some(gap));
-        let mut batch = WriteBatch::new();
-        put_block(&mut batch, block, record.certificate.as_ref());
-        batch.put(Table::Metadata, HEAD_KEY, encode(&record));
-        batch.delete(Table::Metadata, INSTALLING_KEY);
-        self.chain.write_with_gaps(batch, gaps)?;
-        *self.has_state = true;
-        self.publish_head(record);
-        Ok(())
-    }
-
-    fn publish_head(&self, record: HeadRecord) {
-        let shared = &self.chain.0;
-        let head = Head::new(record, &*shared.store, &shared.failure);
-        shared.head.update(|current| *current = head);
     }
 }
