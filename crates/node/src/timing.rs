@@ -12,6 +12,8 @@ pub(crate) struct Timeouts {
     /// The longest time between two shard blocks. Each epoch's mint makes a block, and the margin
     /// keeps an empty block from preceding it.
     pub heartbeat_interval: Duration,
+    /// The longest time between two zone blocks. Only a finalization prunes the vote journal.
+    pub zone_heartbeat_interval: Duration,
     /// How long a leader waits for work before it nullifies its own view. The rest of `leader` is
     /// for building and sending the block.
     pub proposal_window: Duration,
@@ -43,6 +45,7 @@ impl Timeouts {
             block_interval: scale_epoch(6),
             status_block_interval: scale_epoch(50),
             heartbeat_interval: scale_epoch(110),
+            zone_heartbeat_interval: scale_epoch(400),
             proposal_window: scale_epoch(18),
             leader: scale_epoch(25),
             certification: scale_epoch(45),

@@ -152,25 +152,22 @@ impl LedgerApplication {
         let parent_time = UNIX_EPOCH + Duration::from_millis(parent_timestamp_ms);
         // A leader whose clock is ahead must not delay the next block with entries.
         let mut entries_time = parent_time.min(context.current());
-        let get_due_time = |backlog, start_time| {
-            get_block_delay(status, backlog, timeouts).map(|delay| start_time + delay)
-        };
-        let mandatory_time = get_due_time(Backlog::Empty, parent_time);
+        let get_delay = |backlog| get_block_delay(status, backlog, timeouts);
+        let mandatory_time = parent_time + get_delay(Backlog::Empty);
         loop {
             let changed = source.get_change_signal().notified();
             let backlog = match accepts_entries {
                 true => source.get_backlog(&parent),
                 false => Backlog::Empty,
             };
-            let due_times = [mandatory_time, get_due_time(backlog, entries_time)];
-            let due_time = due_times.into_iter().flatten().min();
+            let due_time = mandatory_time.min(entries_time + get_delay(backlog));
             let now = context.current();
-            if due_time.is_some_and(|due_time| due_time <= now) {
+            if due_time <= now {
                 let block_context = self.create_block_context(context, view, parent_timestamp_ms);
                 let (replica, branch) = (self.replica.clone(), branch.clone());
                 let parent = accepts_entries.then(|| parent.clone());
                 let build = move || build_block(&replica, &branch, parent, block_context);
-                let is_mandatory = mandatory_time.is_some_and(|time| time <= now);
+                let is_mandatory = mandatory_time <= now;
                 match run_blocking(context, build).await {
                     Ok(executed) if is_mandatory || has_entries(&executed.block) => {
                         return Some(executed);
@@ -191,7 +188,7 @@ impl LedgerApplication {
             }
             select! {
                 _ = changed => {},
-                _ = context.sleep_until(due_time.unwrap_or(window_end).min(window_end)) => {},
+                _ = context.sleep_until(due_time.min(window_end)) => {},
             }
         }
     }

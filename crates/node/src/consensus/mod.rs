@@ -7,13 +7,13 @@
 mod application;
 mod archive;
 mod block;
+mod files;
 mod finalizer;
-mod journal;
 mod pacing;
 mod pending;
 mod timestamp;
 
-pub(crate) use journal::Partitions;
+pub(crate) use files::Partitions;
 
 use crate::{
     FinalizedChain, NodeError,
@@ -41,9 +41,9 @@ use commonware_cryptography::{Blake3, Signer, certificate::ConstantProvider, ed2
 use commonware_macros::select;
 use commonware_p2p::utils::StaticProvider;
 use commonware_parallel::Sequential;
-use commonware_runtime::Handle;
+use commonware_runtime::{Handle, Supervisor};
 use commonware_utils::{NZU64, NZUsize, NonZeroDuration};
-use journal::{BUFFER_SIZE, create_page_cache, remove_partition};
+use files::{BUFFER_SIZE, RoutedContext, create_page_cache};
 use pending::PendingBlocks;
 use std::{num::NonZeroUsize, sync::Arc};
 use timestamp::TimestampCheck;
@@ -109,6 +109,7 @@ pub(crate) async fn run_consensus<E: Runtime>(
     network: Arc<ConsensusNetwork>,
 ) -> Result<std::convert::Infallible, NodeError> {
     let (membership, timeouts) = (&replica.membership, replica.timeouts);
+    let context = RoutedContext::open(context, &replica.partitions).await?;
     let head = replica.chain.get_head();
     let head_digest = convert_digest(head.digest);
     let floor = (head.certificate.as_ref()).map(|c| convert_to_finalization(c, head_digest));
@@ -122,7 +123,7 @@ pub(crate) async fn run_consensus<E: Runtime>(
     let pending = Arc::new(PendingBlocks::default());
     let (reporter, finalizer) = finalizer::create_finalizer(&replica, &archive, &pending);
     let (marshal, mut tasks) =
-        start_marshal(&context, &replica, &network, archive, &floor, reporter).await?;
+        start_marshal(&context, &replica, &network, archive, &floor, reporter).await;
     let application = LedgerApplication::new(replica.clone(), pending);
     let deferred = Deferred::new(
         context.child("application"),
@@ -184,7 +185,7 @@ async fn start_marshal<E: Runtime>(
     archive: MarshalArchive,
     floor: &Option<Finalization>,
     reporter: finalizer::AcknowledgementQueue,
-) -> Result<(MarshalMailbox, Vec<Handle<()>>), NodeError> {
+) -> (MarshalMailbox, Vec<Handle<()>>) {
     let membership = &replica.membership;
     let committee = &membership.committee_keys;
     let public_key = membership.private_key.public_key();
@@ -216,9 +217,6 @@ async fn start_marshal<E: Runtime>(
         network.block_requests.split_channel(),
     );
 
-    // The store alone says what has been processed: it may have caught up or been replaced since
-    // marshal last ran.
-    remove_partition(context, &replica.partitions.get_progress_name()).await?;
     let start = match floor {
         Some(finalization) => marshal::Start::Floor(finalization.clone()),
         None => {
@@ -250,5 +248,5 @@ async fn start_marshal<E: Runtime>(
         broadcast.start(network.blocks.split_channel()),
         actor.start(reporter, buffer, resolver),
     ];
-    Ok((mailbox, tasks))
+    (mailbox, tasks)
 }

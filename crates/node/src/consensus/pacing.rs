@@ -22,20 +22,20 @@ impl ParentStatus {
     }
 }
 
-/// Returns how long after the parent a block is due, or `None` if none is.
+/// Returns how long after the parent a block is due.
 ///
 /// The result for [`Backlog::Empty`] is when even a block without entries is due.
 pub(super) fn get_block_delay(
     parent: ParentStatus,
     backlog: Backlog,
     timeouts: &Timeouts,
-) -> Option<Duration> {
+) -> Duration {
     match (parent.chain, backlog) {
-        (_, Backlog::Entries) => Some(timeouts.block_interval),
-        (ChainId::Root, _) => Some(timeouts.epoch),
-        _ if parent.needs_descendant => Some(timeouts.block_interval),
-        (ChainId::Zone(_), Backlog::Status) => Some(timeouts.status_block_interval),
-        (ChainId::Zone(_), Backlog::Empty) => None,
-        (ChainId::Shard(_), _) => Some(timeouts.heartbeat_interval),
+        (_, Backlog::Entries) => timeouts.block_interval,
+        (ChainId::Root, _) => timeouts.epoch,
+        _ if parent.needs_descendant => timeouts.block_interval,
+        (ChainId::Zone(_), Backlog::Status) => timeouts.status_block_interval,
+        (ChainId::Zone(_), Backlog::Empty) => timeouts.zone_heartbeat_interval,
+        (ChainId::Shard(_), _) => timeouts.heartbeat_interval,
     }
 }

@@ -77,14 +77,14 @@ fn a_seed_replays_the_same_run() {
 fn idle_chains_make_only_the_blocks_that_are_due() {
     run_stopped_shard(4, 0, async |shard| {
         let rows = [
-            (SHARD, 5..=7, 1100),
-            (ChainId::Zone(ZoneId(0)), 0..=0, 0),
-            (ChainId::Root, 6..=8, 1000),
+            (SHARD, 7..=9, 1100),
+            (ChainId::Zone(ZoneId(0)), 2..=3, 4000),
+            (ChainId::Root, 8..=10, 1000),
         ];
         for peer in rows.iter().flat_map(|(chain, ..)| list_peers(*chain)) {
             shard.cluster.start_node(peer).await;
         }
-        shard.sleep_ms(6500).await;
+        shard.sleep_ms(8500).await;
         for (chain, expected_heights, interval_ms) in rows {
             let chain = &shard.cluster.nodes[&list_peers(chain).next().unwrap()].chain;
             let height = chain.get_head().get_height();

@@ -116,7 +116,7 @@ fn check_rejoin(seed: u64, damage: Damage) {
             Damage::RolledBackWithMark => (image, *mark) = (old_image, Arc::new(old_mark)),
             Damage::CorruptJournal => (image.files.iter_mut())
                 .filter(|file| is_journal(&file.partition))
-                .for_each(|file| file.contents[20] ^= 1),
+                .for_each(|file| file.contents.iter_mut().step_by(1000).for_each(|b| *b ^= 1)),
             Damage::MissingJournalFiles => image.files.retain(|file| !is_journal(&file.partition)),
         }
         shard.cluster.restore_data(peer, image).await;
@@ -258,20 +258,10 @@ fn journal_and_caches_hold_a_bounded_number_of_views() {
         assert!(view > 300, "view={view}");
         shard.crash_nodes([NODE]).await;
         let files = copy_data(shard, NODE).await.files;
-        let count_files = |suffix| {
-            files
-                .iter()
-                .filter(|f| f.partition.ends_with(suffix))
-                .count()
-        };
-        assert!((1..=24).contains(&count_files("-votes")));
-        for suffix in [
-            "verified-value",
-            "notarizations-value",
-            "finalizations-value",
-        ] {
-            assert!((1..=2).contains(&count_files(suffix)), "suffix={suffix}");
-        }
+        let list_files = |suffix| files.iter().filter(move |f| f.partition.ends_with(suffix));
+        let journal_size: usize = list_files("-votes").map(|file| file.contents.len()).sum();
+        assert!((2 << 20..3 << 20).contains(&journal_size), "{journal_size}");
+        assert!((1..=2).contains(&list_files("-verified-value").count()));
     });
 }
 

@@ -1,4 +1,10 @@
-//! The files of simplex and marshal: their names, inspection before a start, and removal.
+//! The files of simplex and marshal: their names and placement, inspection and removal.
+
+mod context;
+mod storage;
+mod vote_log;
+
+pub(super) use context::RoutedContext;
 
 use super::{Digest, Scheme, Vote};
 use crate::{
@@ -20,6 +26,15 @@ use std::num::NonZeroUsize;
 
 pub(super) const BUFFER_SIZE: NonZeroUsize = NZUsize!(32 << 10);
 
+const JOURNAL_SUFFIX: &str = "-votes";
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Placement {
+    Disk,
+    VoteLog,
+    Memory,
+}
+
 pub(super) fn create_page_cache() -> CacheRef {
     CacheRef::new(page_size(4096), NZUsize!(64))
 }
@@ -36,34 +51,36 @@ impl Partitions {
     }
 
     pub(super) fn get_journal_name(&self) -> String {
-        format!("{}-votes", self.prefix)
+        format!("{}{JOURNAL_SUFFIX}", self.prefix)
     }
 
     pub(super) fn get_marshal_prefix(&self) -> String {
         format!("{}-marshal", self.prefix)
     }
 
-    /// Returns the partition with the last height that marshal delivered.
-    pub(super) fn get_progress_name(&self) -> String {
-        format!("{}-application-metadata", self.get_marshal_prefix())
+    /// Only blocks and votes need the disk. The engine replays its certificates into marshal at a
+    /// start, and the store alone says which blocks have been processed.
+    fn get_placement(partition: &str) -> Placement {
+        let volatile_names = [
+            "-notarizations-",
+            "-finalizations-",
+            "-application-metadata",
+        ];
+        if partition.ends_with(JOURNAL_SUFFIX) {
+            Placement::VoteLog
+        } else if volatile_names.iter().any(|name| partition.contains(name)) {
+            Placement::Memory
+        } else {
+            Placement::Disk
+        }
     }
 
-    /// Lists every partition. The runtime cannot enumerate them, so this repeats marshal's naming.
+    /// Lists the partitions on disk. The runtime cannot enumerate them, so this repeats marshal's
+    /// naming.
     pub fn list_names(&self) -> Vec<String> {
         let cache = format!("{}-cache", self.get_marshal_prefix());
-        let mut names = vec![
-            self.get_journal_name(),
-            self.get_progress_name(),
-            format!("{cache}-metadata"),
-        ];
-        let archives = [
-            "verified",
-            "notarized",
-            "certified",
-            "notarizations",
-            "finalizations",
-        ];
-        for archive in archives {
+        let mut names = vec![self.get_journal_name(), format!("{cache}-metadata")];
+        for archive in ["verified", "notarized", "certified"] {
             for part in ["metadata", "key", "value"] {
                 names.push(format!("{cache}-cache-0-{archive}-{part}"));
             }
@@ -74,7 +91,10 @@ impl Partitions {
     /// Deletes the vote journal, and then the cache of unfinalized blocks.
     pub async fn remove_all(&self, context: &impl Runtime) -> Result<(), Error> {
         for name in self.list_names() {
-            remove_partition(context, &name).await?;
+            match context.remove(&name, None).await {
+                Ok(()) | Err(Error::PartitionMissing(_)) => {}
+                Err(error) => return Err(error),
+            }
         }
         Ok(())
     }
@@ -92,8 +112,8 @@ impl Partitions {
             page_cache: create_page_cache(),
             write_buffer: BUFFER_SIZE,
         };
-        let journal: Journal<_, Artifact<Scheme, Digest>> =
-            Journal::init(context.child("journal"), config).await?;
+        let context = RoutedContext::open(context.child("journal"), self).await?;
+        let journal: Journal<_, Artifact<Scheme, Digest>> = Journal::init(context, config).await?;
         let mut replay = (journal.replay(0, 0, BUFFER_SIZE, ReadOptions::default())).await?;
         let mut result = None;
         while let Some(item) = replay.next().await {
@@ -113,12 +133,5 @@ impl Partitions {
         }
         replay.finish()?;
         Ok(result)
-    }
-}
-
-pub(super) async fn remove_partition(context: &impl Runtime, name: &str) -> Result<(), Error> {
-    match context.remove(name, None).await {
-        Err(Error::PartitionMissing(_)) => Ok(()),
-        result => result,
     }
 }
