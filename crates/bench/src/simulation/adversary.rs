@@ -32,14 +32,15 @@ use std::{
     sync::Arc,
 };
 
-/// The share of its views in which a Byzantine leader attacks.
-const ATTACK_PROBABILITY: f64 = 0.6;
 /// How many sent packets each Byzantine node keeps for replays.
 const HISTORY_SIZE: usize = 256;
 
-/// What a Byzantine node does to each other packet that it sends.
+/// How often a Byzantine node misbehaves.
 #[derive(Clone, Copy, Debug)]
 pub struct Tampering {
+    /// For each view that it leads.
+    pub attack_probability: f64,
+    /// For each packet outside of attacks.
     pub withhold_probability: f64,
     /// Of changing one byte, and separately of adding an earlier packet.
     pub corrupt_probability: f64,
@@ -138,9 +139,11 @@ impl Adversary {
 
     fn is_attacked(&self, state: &mut State, chain: ChainId, view: u64) -> bool {
         let index = (view % COMMITTEE_SIZE as u64) as u8;
-        self.controls_node(PeerId { chain, index })
-            && *(state.attack_plans.entry((chain, view)))
-                .or_insert_with(|| state.rng.random_bool(ATTACK_PROBABILITY))
+        let Some((_, tampering)) = self.nodes.get(&PeerId { chain, index }) else {
+            return false;
+        };
+        *(state.attack_plans.entry((chain, view)))
+            .or_insert_with(|| state.rng.random_bool(tampering.attack_probability))
     }
 
     fn tamper_with_packet(&self, state: &mut State, mut packet: Packet) {

@@ -17,6 +17,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// The most faulty nodes with which a committee is healthy.
 pub const MAX_FAULTY_COUNT: usize = COMMITTEE_SIZE - QUORUM_SIZE;
+/// The time that a mild scenario leaves for recovery between two faults of one committee.
+const MILD_FAULT_GAP_MS: u64 = 4000;
 
 /// What a crashed node finds when it starts again. Its unsynced writes are always gone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -84,26 +86,21 @@ fn choose_nodes(chain: ChainId, node_count: usize, rng: &mut impl Rng) -> Vec<Pe
 impl Scenario {
     /// Draws faults that all end within `duration_ms`.
     ///
-    /// In a third of the scenarios every fault hits at most 3 nodes, so that the settlement time is
-    /// promised nearly throughout. Half of all scenarios have Byzantine nodes.
+    /// In half of the scenarios no committee has more than 3 faulty nodes at a time, Byzantine ones
+    /// included, so that the settlement time is promised throughout.
     pub fn generate(genesis: &Genesis, duration_ms: u64, rng: &mut impl Rng) -> Self {
         let chains: Vec<_> = genesis.list_chains().collect();
-        let mut byzantine_nodes = BTreeMap::new();
-        let has_adversary = rng.random_bool(0.5);
-        for &chain in chains.iter().filter(|_| has_adversary) {
-            for peer in choose_nodes(chain, choose_value(&[0, 1, 2, 3, 3, 3], rng), rng) {
-                let tampering = Tampering {
-                    withhold_probability: choose_value(&[0.0, 0.1, 0.5], rng),
-                    corrupt_probability: choose_value(&[0.0, 0.02, 0.2], rng),
-                };
-                byzantine_nodes.insert(peer, tampering);
-            }
+        let mut scenario = Self {
+            byzantine_nodes: BTreeMap::new(),
+            faults: Vec::new(),
+        };
+        if rng.random_bool(0.5) {
+            (chains.iter()).for_each(|chain| scenario.add_byzantine_nodes(*chain, rng));
         }
-
-        let is_mild = rng.random_ratio(1, 3);
+        let is_mild = rng.random_bool(0.5);
         let refund_timeout_ms = genesis.timing.refund_timeout_ms;
-        let max_gap_ms = choose_value(&[1500, 4000, 8000], rng);
-        let (mut faults, mut start_ms) = (Vec::new(), rng.random_range(0..max_gap_ms));
+        let max_gap_ms = choose_value(&[1500, 4000, 8000], rng) / if is_mild { 3 } else { 1 };
+        let mut start_ms = rng.random_range(0..max_gap_ms);
         while start_ms < duration_ms {
             let chain = choose_value(&chains, rng);
             let length_ms = match rng.random_range(0..8) {
@@ -111,27 +108,59 @@ impl Scenario {
                 1..4 => rng.random_range(1000..5000),
                 _ => rng.random_range(10..1000),
             };
-            faults.push(Fault {
-                chain,
-                start_ms,
-                end_ms: duration_ms.min(start_ms + length_ms),
-                kind: FaultKind::generate(chain, is_mild, rng),
-            });
-            start_ms += rng.random_range(0..max_gap_ms);
+            let node_count = match is_mild {
+                true => choose_value(&[1, 2, 3, 3], rng)
+                    .min(scenario.count_spare_nodes(chain, start_ms)),
+                false => choose_value(&[1, 2, 3, 3, 4, 5, 7, 10, 10, 10], rng),
+            };
+            if node_count > 0 {
+                scenario.faults.push(Fault {
+                    chain,
+                    start_ms,
+                    end_ms: duration_ms.min(start_ms + length_ms),
+                    kind: FaultKind::generate(chain, node_count, is_mild, rng),
+                });
+            }
+            start_ms += rng.random_range(1..max_gap_ms);
         }
-        Self {
-            byzantine_nodes,
-            faults,
+        scenario
+    }
+
+    /// Consecutive Byzantine nodes lead consecutive views, which stalls a chain the longest.
+    fn add_byzantine_nodes(&mut self, chain: ChainId, rng: &mut impl Rng) {
+        let node_count = choose_value(&[0, 1, 2, 3, 3, 3], rng);
+        let first_index = rng.random_range(0..COMMITTEE_SIZE);
+        let nodes = match rng.random_bool(0.5) {
+            true => (list_peers(chain).cycle().skip(first_index).take(node_count)).collect(),
+            false => choose_nodes(chain, node_count, rng),
+        };
+        for peer in nodes {
+            let tampering = Tampering {
+                attack_probability: choose_value(&[0.3, 1.0], rng),
+                withhold_probability: choose_value(&[0.0, 0.1, 0.5], rng),
+                corrupt_probability: choose_value(&[0.0, 0.02, 0.2], rng),
+            };
+            self.byzantine_nodes.insert(peer, tampering);
+        }
+    }
+
+    /// Returns how many more nodes of `chain` can fail at `time_ms` and leave it healthy.
+    fn count_spare_nodes(&self, chain: ChainId, time_ms: u64) -> usize {
+        let is_recent =
+            |fault: &Fault| fault.chain == chain && fault.end_ms + MILD_FAULT_GAP_MS > time_ms;
+        let byzantine_nodes = self
+            .byzantine_nodes
+            .keys()
+            .filter(|peer| peer.chain == chain);
+        match self.faults.iter().any(is_recent) {
+            true => 0,
+            false => MAX_FAULTY_COUNT - byzantine_nodes.count(),
         }
     }
 }
 
 impl FaultKind {
-    fn generate(chain: ChainId, is_mild: bool, rng: &mut impl Rng) -> Self {
-        let node_count = match is_mild {
-            true => rng.random_range(1..=MAX_FAULTY_COUNT),
-            false => choose_value(&[1, 2, 3, 3, 4, 5, 7, 10, 10, 10], rng),
-        };
+    fn generate(chain: ChainId, node_count: usize, is_mild: bool, rng: &mut impl Rng) -> Self {
         let nodes = choose_nodes(chain, node_count, rng);
         match rng.random_range(0..if is_mild { 10 } else { 12 }) {
             0..2 => Self::LeaderCrash { node_count },
