@@ -124,7 +124,6 @@ impl Nodes {
             !(running_nodes.get(peer)).is_some_and(|node| node.chain.is_caught_up())
         });
         let is_byzantine = |peer: &PeerId| self.adversary.controls_node(*peer);
-        let has_adversary = list_peers(peer.chain).any(|peer| is_byzantine(&peer));
         let lost_count = list_peers(peer.chain)
             .filter(|other| {
                 *other == peer || is_byzantine(other) || self.rejoining_nodes.contains(other)
@@ -137,8 +136,7 @@ impl Nodes {
             _ if lost_count > MAX_FAULTY_COUNT => None,
             (DiskOutcome::Intact, _) => None,
             (DiskOutcome::RolledBack, Some(image)) => Some(("rolled_back_disk", image)),
-            // A Byzantine peer may hold a node without a mark back for longer than a run lasts.
-            (DiskOutcome::Replaced, _) if !has_adversary => {
+            (DiskOutcome::Replaced, _) => {
                 let disk = self.cluster.disks.get_mut(&peer).expect("the node exists");
                 disk.mark = Arc::default();
                 Some(("replaced_machine", DataImage::default()))

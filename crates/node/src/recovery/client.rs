@@ -79,4 +79,16 @@ impl<E: Runtime> RecoveryClient<E> {
         let polls: FuturesUnordered<_> = self.peers.iter().copied().map(poll_peer).collect();
         polls.take(QUORUM_PEER_COUNT).collect().await
     }
+
+    /// Asks every peer once, and returns the statuses that arrive before the request timeout.
+    pub async fn poll_all_statuses(&self) -> Vec<(PeerId, PeerStatus)> {
+        let poll_peer = |peer| async move {
+            match self.send_request(peer, Request::Status).await? {
+                Response::Status(status) => Some((peer, status)),
+                _ => None,
+            }
+        };
+        let polls = futures::future::join_all(self.peers.iter().copied().map(poll_peer));
+        polls.await.into_iter().flatten().collect()
+    }
 }

@@ -26,13 +26,13 @@ use crate::{
     runtime::{Runtime, get_time_ms},
     transport::Channel,
 };
-use client::{QUORUM_PEER_COUNT, RecoveryClient};
+use client::RecoveryClient;
 use commonware_codec::{Copying, DecodeExt};
 use commonware_consensus::simplex::types::Attributable;
 use commonware_macros::select;
 use commonware_parallel::Sequential;
 use message::PeerStatus;
-use rejoin::{PeerEvidence, VoteHistory, assess_vote_history};
+use rejoin::{PeerEvidence, ReservedViews, VoteHistory, assess_vote_history};
 use shardnote_protocol::genesis::{COMMITTEE_SIZE, QUORUM_SIZE};
 use std::{convert::Infallible, sync::Arc};
 
@@ -193,14 +193,14 @@ impl<E: Runtime> Recovery<E> {
     async fn prepare_to_vote(&self) -> Result<(), NodeError> {
         let replica = &self.replica;
         let epoch_ms = replica.membership.genesis.timing.epoch_ms;
-        let mut first_evidence = None;
+        let mut reserved_views = ReservedViews::default();
         loop {
             let statuses = self.catch_up().await?;
-            // The peers' reserved views keep rising, so only their first complete report is a bound
-            // that the chain will pass.
-            let mut evidence = self.collect_evidence(&statuses);
-            first_evidence = first_evidence.or(evidence.reserved_view);
-            evidence.reserved_view = first_evidence;
+            reserved_views.add_statuses(&statuses);
+            let evidence = PeerEvidence {
+                held_votes: self.collect_held_votes(&statuses),
+                reserved_view: reserved_views.get_bound(),
+            };
             let mark = replica.votes.get_mark();
             let journal = self.read_journal().await;
             let history = assess_vote_history(mark.as_ref(), journal.as_ref(), &evidence);
@@ -235,6 +235,9 @@ impl<E: Runtime> Recovery<E> {
                 );
                 replica.chain.set_phase(Phase::Rejoining);
             }
+            if let VoteHistory::Unknown { .. } = history {
+                reserved_views.add_statuses(&self.client.poll_all_statuses().await);
+            }
             self.context.sleep(replica.timeouts.fetch).await;
         }
     }
@@ -249,7 +252,7 @@ impl<E: Runtime> Recovery<E> {
         })
     }
 
-    fn collect_evidence(&self, statuses: &Statuses) -> PeerEvidence {
+    fn collect_held_votes(&self, statuses: &Statuses) -> Vec<VoteId> {
         let membership = &self.replica.membership;
         let scheme = membership.create_scheme();
         let mut rng = self.context.child("verifier");
@@ -266,13 +269,7 @@ impl<E: Runtime> Recovery<E> {
             let is_own = signer.get() == u32::from(membership.local_peer.index);
             (is_valid && is_own).then(|| VoteId::from(&vote))
         };
-        let statuses = || statuses.iter().map(|(_, status)| status);
-        let held_votes = statuses().filter_map(|status| status.held_vote.as_ref());
-        let reserved_views: Vec<_> = statuses().filter_map(|s| s.reserved_view).collect();
-        PeerEvidence {
-            held_votes: held_votes.filter_map(verify_own_vote).collect(),
-            reserved_view: (reserved_views.iter().max().copied())
-                .filter(|_| reserved_views.len() >= QUORUM_PEER_COUNT),
-        }
+        let held_votes = (statuses.iter()).filter_map(|(_, status)| status.held_vote.as_ref());
+        held_votes.filter_map(verify_own_vote).collect()
     }
 }

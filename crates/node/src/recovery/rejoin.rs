@@ -1,7 +1,12 @@
 //! Decides when a starting node can vote without contradicting a vote that it sent earlier.
 
-use super::vote_mark::{VoteId, VoteMark};
-use std::collections::BTreeSet;
+use super::{
+    client::QUORUM_PEER_COUNT,
+    message::PeerStatus,
+    vote_mark::{VoteId, VoteMark},
+};
+use crate::PeerId;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// What the vote journal on disk holds.
 #[derive(Clone, Debug, Default)]
@@ -16,8 +21,31 @@ pub(crate) struct JournalSummary {
 pub(crate) struct PeerEvidence {
     /// This node's votes that peers hold, with verified signatures.
     pub held_votes: Vec<VoteId>,
-    /// The highest reserved view in the peers' marks, if a quorum has one.
+    /// See [`ReservedViews::get_bound`].
     pub reserved_view: Option<u64>,
+}
+
+/// The reserved view that each peer first reported after this node started. Later reports keep
+/// rising, so the chain would never pass them.
+#[derive(Default)]
+pub(super) struct ReservedViews(BTreeMap<PeerId, u64>);
+
+impl ReservedViews {
+    pub fn add_statuses(&mut self, statuses: &[(PeerId, PeerStatus)]) {
+        for (peer, status) in statuses {
+            if let Some(view) = status.reserved_view {
+                self.0.entry(*peer).or_insert(view);
+            }
+        }
+    }
+
+    /// Returns the highest view of the quorum with the lowest views. Any quorum gives a safe bound,
+    /// and this one leaves out the peers that inflate theirs.
+    pub fn get_bound(&self) -> Option<u64> {
+        let mut views: Vec<_> = self.0.values().copied().collect();
+        views.sort_unstable();
+        views.get(QUORUM_PEER_COUNT - 1).copied()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,7 +55,7 @@ pub(crate) enum VoteHistory {
     /// Votes are missing from the journal, but none above `last_view`.
     Lost { last_view: u64 },
     /// Neither the journal nor the mark is current. The peers' marks give `last_view`, which a
-    /// Byzantine peer can inflate.
+    /// Byzantine peer can inflate until 6 honest ones have answered.
     Unknown { last_view: Option<u64> },
 }
 
@@ -78,6 +106,33 @@ impl JournalSummary {
 mod tests {
     use super::{VoteHistory::*, *};
     use crate::recovery::vote_mark::VoteKind::{Finalize, Notarize};
+
+    #[test]
+    fn inflated_reserved_views_count_only_until_a_quorum_without_them_has_answered() {
+        let mut reserved_views = ReservedViews::default();
+        let reports = [
+            (0, u64::MAX),
+            (1, 900),
+            (2, 30),
+            (3, 34),
+            (4, 31),
+            (2, 50),
+            (5, 32),
+            (6, 33),
+            (7, 30),
+        ];
+        let bounds = reports.map(|(index, view)| {
+            let status = PeerStatus {
+                height: 0,
+                reserved_view: Some(view),
+                held_vote: None,
+            };
+            let chain = shardnote_protocol::chain::ChainId::Root;
+            reserved_views.add_statuses(&[(PeerId { chain, index }, status)]);
+            reserved_views.get_bound()
+        });
+        assert_eq!(bounds[5..], [None, Some(u64::MAX), Some(900), Some(34)]);
+    }
 
     #[test]
     fn classifies_each_combination_of_journal_mark_and_peers() {
