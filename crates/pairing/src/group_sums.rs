@@ -24,21 +24,15 @@ pub trait PointSet<P>: Send + Sync {
 
 /// The part of [`PointSet`] that differs between backends.
 pub(crate) trait PairAdder<P>: Send + Sync {
-    type Packed: Copy + Send + Sync + 'static;
+    type Packed: Copy + Send + Sync;
 
     fn pack(&self, points: &[P]) -> Vec<Self::Packed>;
 
     fn unpack(&self, points: &[Self::Packed]) -> Vec<P>;
 
     /// Adds `term` to `points[target]` for each `(target, term)` of `pairs`, in which no index
-    /// repeats. Returns `None` if the points of a pair have the same `x`. It may prefetch one point
-    /// of `upcoming` for each pair.
-    fn add_pairs<'a>(
-        &self,
-        points: &mut [Self::Packed],
-        pairs: &[(u32, Term)],
-        upcoming: &mut impl Iterator<Item = &'a Self::Packed>,
-    ) -> Option<()>;
+    /// repeats. Returns `None` if the points of a pair have the same `x`.
+    fn add_pairs(&self, points: &mut [Self::Packed], pairs: &[(u32, Term)]) -> Option<()>;
 }
 
 pub(crate) struct PackedPoints<P, A: PairAdder<P>> {
@@ -89,9 +83,7 @@ impl<P: CurveAffine, A: PairAdder<P> + 'static> PackedPoints<P, A> {
         buffer: &mut [A::Packed],
         terms: &[Term],
         sizes: &[u32],
-        upcoming_terms: &[Term],
     ) -> Option<Vec<P>> {
-        let mut upcoming = (upcoming_terms.iter()).map(|term| &self.points[term.get_index()]);
         let mut end = 0;
         let groups: Vec<_> = (sizes.iter().filter(|size| **size > 0))
             .map(|size| {
@@ -114,7 +106,7 @@ impl<P: CurveAffine, A: PairAdder<P> + 'static> PackedPoints<P, A> {
             if pairs.is_empty() {
                 break;
             }
-            self.adder.add_pairs(buffer, &pairs, &mut upcoming)?;
+            self.adder.add_pairs(buffer, &pairs)?;
         }
         for (index, group) in groups.iter().enumerate() {
             buffer[index] = buffer[group.start];
@@ -167,7 +159,7 @@ impl<P: CurveAffine, A: PairAdder<P> + 'static> PointSet<P> for PackedPoints<P, 
             (chunk, terms) = terms.split_at(term_count);
             self.gather_points(&mut buffer, chunk);
             sums.extend(
-                self.sum_affine(&mut buffer, chunk, sizes, terms)
+                self.sum_affine(&mut buffer, chunk, sizes)
                     .unwrap_or_else(|| {
                         self.gather_points(&mut buffer, chunk);
                         self.sum_projective(&buffer, chunk, sizes)
@@ -191,12 +183,7 @@ macro_rules! impl_blst_adder {
                 points.to_vec()
             }
 
-            fn add_pairs<'a>(
-                &self,
-                points: &mut [$affine],
-                pairs: &[(u32, Term)],
-                _upcoming: &mut impl Iterator<Item = &'a $affine>,
-            ) -> Option<()> {
+            fn add_pairs(&self, points: &mut [$affine], pairs: &[(u32, Term)]) -> Option<()> {
                 let create_point = |x, y| <$affine>::from_raw_unchecked(x, y, false);
                 add_pairs(points, pairs, |point| (point.x(), point.y()), create_point)
             }

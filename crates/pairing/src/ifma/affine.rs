@@ -15,7 +15,7 @@ use super::{
     fp::Fp,
     fp2::Fp2,
     product::{square_each, sum_products},
-    vector::{LANE_COUNT, LaneMask, Vector, map_limbs, prefetch_cache_line},
+    vector::{LANE_COUNT, LaneMask, Vector, map_limbs},
 };
 use crate::Term;
 
@@ -102,10 +102,9 @@ pub(super) fn unpack_points<P, const DEGREE: usize>(
 
 /// See `PairAdder::add_pairs`. Unused lanes repeat the last pair and store the same sum.
 #[target_feature(enable = "avx512ifma")]
-pub(super) fn add_pairs<'a, const DEGREE: usize>(
+pub(super) fn add_pairs<const DEGREE: usize>(
     points: &mut [Coordinates<PackedFp, DEGREE>],
     pairs: &[(u32, Term)],
-    upcoming: &mut impl Iterator<Item = &'a Coordinates<PackedFp, DEGREE>>,
 ) -> Option<()> {
     let steps = pairs.chunks(2 * LANE_COUNT / DEGREE);
     // Entry `i` is the product of `x2 - x1` over the steps 0 to `i`.
@@ -131,7 +130,6 @@ pub(super) fn add_pairs<'a, const DEGREE: usize>(
         } = Step::new::<DEGREE>(step);
         let (x1, y1) = (load(points, &targets, X), load(points, &targets, Y));
         let (x2, y2) = (load(points, &sources, X), load(points, &sources, Y));
-        prefetch(upcoming, step.len() / 4);
         let mut run_inverse = inverse;
         if let Some(prefix_product) = products.pop() {
             run_inverse = multiply::<DEGREE>(&inverse, &prefix_product);
@@ -142,30 +140,13 @@ pub(super) fn add_pairs<'a, const DEGREE: usize>(
             let (y2, zero) = (&y2.0[half], &Fp::zero());
             (y2.blend(negated[half], zero) - zero.blend(negated[half], y2) - y1.0[half]).reduce()
         }; 0 1));
-        prefetch(upcoming, step.len() / 4);
         let slope = multiply::<DEGREE>(&rise, &run_inverse);
-        prefetch(upcoming, step.len() / 4);
         let x3 = (square::<DEGREE>(&slope) - x1 - x2).reduce();
-        prefetch(upcoming, step.len() / 4);
         let y3 = (multiply::<DEGREE>(&slope, &(x1 - x3).reduce()) - y1).reduce();
         store(points, &targets, X, &x3);
         store(points, &targets, Y, &y3);
     }
     Some(())
-}
-
-/// Starts loading the next `point_count` points of `upcoming` into the L2 cache.
-#[inline]
-#[target_feature(enable = "avx512ifma")]
-fn prefetch<'a, const DEGREE: usize>(
-    upcoming: &mut impl Iterator<Item = &'a Coordinates<PackedFp, DEGREE>>,
-    point_count: usize,
-) {
-    for point in upcoming.take(point_count) {
-        for element in point.as_flattened() {
-            prefetch_cache_line(element);
-        }
-    }
 }
 
 #[inline]

@@ -108,13 +108,8 @@ macro_rules! impl_pair_adder {
                 unsafe { affine::unpack_points(points, join) }
             }
 
-            fn add_pairs<'a>(
-                &self,
-                points: &mut [Self::Packed],
-                pairs: &[(u32, Term)],
-                upcoming: &mut impl Iterator<Item = &'a Self::Packed>,
-            ) -> Option<()> {
-                unsafe { affine::add_pairs(points, pairs, upcoming) }
+            fn add_pairs(&self, points: &mut [Self::Packed], pairs: &[(u32, Term)]) -> Option<()> {
+                unsafe { affine::add_pairs(points, pairs) }
             }
         }
     };

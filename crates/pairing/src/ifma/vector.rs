@@ -84,13 +84,6 @@ impl Vector {
     }
 }
 
-/// Hints that `value` will be read soon.
-#[inline]
-#[target_feature(enable = "avx512ifma")]
-pub fn prefetch_cache_line<T>(value: &T) {
-    _mm_prefetch::<_MM_HINT_T1>(std::ptr::from_ref(value).cast());
-}
-
 macro_rules! impl_operator {
     ($operator:ident, $method:ident, $intrinsic:ident) => {
         impl $operator for Vector {
