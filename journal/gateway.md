@@ -15,11 +15,12 @@ route around them adds to a settlement that has 3 epochs. Reading every chain fr
 | Hedge: after 1/8 epoch of silence ask one more node, and keep the first that delivers (chosen) | An idle chain opens 3 extra streams per block |
 
 Hedging needs no failure detector, because the only evidence that it accepts is the next certified block. It misses a node that
-delivers old blocks steadily, so a source whose blocks are late is also raced twice per epoch. No test covers that case yet.
+delivers old blocks steadily, so a source whose blocks are late is also raced twice per epoch.
 
 With mock nodes at 20,480 transfers/s, 3 nodes of every chain fell silent at once. The slowest block then reached a client after
 325 ms and 322 ms in two runs, against 134 ms and 136 ms before the fault. The median was 2 ms at a load average of 25 and 11 ms at
 130. The gateway used 0.9 cores. It computes about 2 Poseidon hashes per batch, for the frontiers of checkpoints, and none per output.
+The first run had the gateway in the process of the mock nodes, and preceded the flush fix in `store.md`.
 
 ## Forwarding
 

@@ -1,10 +1,12 @@
 //! The follower under node faults and restarts.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use shardnote_api::ApiError;
 use shardnote_gateway::GatewayError;
 use shardnote_protocol::chain::ChainId;
+use shardnote_protocol::genesis::Timing;
 
 use crate::harness::*;
 use crate::mock_node::Behavior;
@@ -46,6 +48,27 @@ async fn moves_on_when_its_source_dies_or_falls_silent() {
             network.assert_follows(&gateway, SHARD_CHAIN).await;
         }
     }
+}
+
+#[tokio::test]
+async fn leaves_a_source_that_delivers_old_blocks_steadily() {
+    // The slow node is never silent for an eighth of this epoch.
+    let mut network = MockNetwork::start_with(1, 1, |parameters| {
+        parameters.timing = Timing::from_epoch_ms(10_000);
+        parameters.timestamp_ms -= 3_600_000;
+    });
+    network.set_behavior(SHARD_CHAIN, [0], Behavior::Slow);
+    network.run_epochs(50);
+    network
+        .assert_follows(&network.start_gateway().await, SHARD_CHAIN)
+        .await;
+    let read_count = network.nodes[&SHARD_CHAIN][0]
+        .read_count
+        .load(Ordering::Relaxed);
+    assert!(
+        read_count < network.get_height(SHARD_CHAIN),
+        "read_count={read_count}"
+    );
 }
 
 /// Rules CERT-2 and BLOCK-1.

@@ -1,6 +1,8 @@
 //! A node whose blocks and faults a test controls.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use shardnote_api::*;
 use shardnote_protocol::block::{Block, Body};
@@ -20,6 +22,8 @@ pub enum Behavior {
     Dead,
     /// Keeps its connections open, but delivers no block and answers no submission.
     Silent,
+    /// Delivers one block every 100 ms.
+    Slow,
     /// Refuses every submission with this code.
     Refusing(SubmitErrorCode),
     /// Removes a signature from each certificate.
@@ -36,6 +40,7 @@ pub struct MockNode {
     behavior: watch::Sender<Behavior>,
     /// Bound but not listening, so that no other process takes the port of a dead node.
     reserved_socket: TcpSocket,
+    pub read_count: AtomicU64,
     pub submissions: Mutex<Vec<(SubmitOrigin, Vec<Transaction>)>>,
 }
 
@@ -54,6 +59,7 @@ impl MockNode {
             height,
             behavior: watch::Sender::new(Behavior::Dead),
             reserved_socket: reserve_port(),
+            read_count: AtomicU64::new(0),
             submissions: Mutex::default(),
         }
     }
@@ -141,12 +147,19 @@ impl NodeHandler for MockNode {
 
     async fn wait_for_height(&self, height: u64) {
         drop(self.height.clone().wait_for(|&tip| tip >= height).await);
-        self.wait_while_silent().await;
+        if self.wait_while_silent().await == Behavior::Slow {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
     }
 
     fn read_segment(&self, start_height: u64) -> Result<Segment<Block>, ApiError> {
+        self.read_count.fetch_add(1, Ordering::Relaxed);
+        let mut limit = SEGMENT_LIMIT;
+        if *self.behavior.borrow() == Behavior::Slow {
+            limit.max_count = 1;
+        }
         let segment =
-            ArchiveReader::new(&*self.store, self.chain).read_segment(start_height, SEGMENT_LIMIT);
+            ArchiveReader::new(&*self.store, self.chain).read_segment(start_height, limit);
         let mut segment = segment.unwrap().ok_or(ApiError::NotFound {
             detail: "the test has ended".into(),
         })?;
