@@ -78,7 +78,7 @@ pub fn put_block(batch: &mut WriteBatch, block: &Block, certificate: Option<&Cer
 }
 
 /// Adds a finalized header without its body, and its `certificate` if there is one.
-pub fn put_header(batch: &mut WriteBatch, header: &Header, certificate: Option<&Certificate>) {
+fn put_header(batch: &mut WriteBatch, header: &Header, certificate: Option<&Certificate>) {
     batch.put(
         Table::Headers,
         Record::Header.build_key(header.chain, header.height),
@@ -110,13 +110,6 @@ pub fn put_segment(batch: &mut WriteBatch, segment: &Segment<Block>) {
     }
 }
 
-/// Removes the block, header and certificate at `height`.
-pub fn delete_block(batch: &mut WriteBatch, chain: ChainId, height: u64) {
-    for record in [Record::Block, Record::Header, Record::Certificate] {
-        batch.delete(record.get_table(), record.build_key(chain, height));
-    }
-}
-
 /// Reads the archive of one chain.
 #[derive(Clone, Copy)]
 pub struct ArchiveReader<'a> {
@@ -141,22 +134,8 @@ impl<'a> ArchiveReader<'a> {
     }
 
     /// Returns the certificate of the block at `height` itself.
-    pub fn get_certificate(&self, height: u64) -> Result<Option<Certificate>, StoreError> {
+    fn get_certificate(&self, height: u64) -> Result<Option<Certificate>, StoreError> {
         self.get_record(Record::Certificate, height)
-    }
-
-    /// Returns the block with the greatest height.
-    pub fn get_last_block(&self) -> Result<Option<Block>, StoreError> {
-        Ok(self
-            .get_last_record(Record::Block, 0, u64::MAX)?
-            .map(|(_, block)| block))
-    }
-
-    /// Returns the greatest height that has a certificate.
-    pub fn get_certified_height(&self) -> Result<Option<u64>, StoreError> {
-        Ok(self
-            .get_last_record::<Certificate>(Record::Certificate, 0, u64::MAX)?
-            .map(|(height, _)| height))
     }
 
     /// Returns the header at `height` with the headers up to the nearest certified descendant,

@@ -5,9 +5,7 @@ use shardnote_protocol::block::Block;
 use shardnote_protocol::certificate::Segment;
 use shardnote_protocol::chain::{ChainId, ShardId};
 use shardnote_protocol::testing::TestNetwork;
-use shardnote_store::archive::{
-    ArchiveReader, SEGMENT_LIMIT, delete_block, put_block, put_segment,
-};
+use shardnote_store::archive::{ArchiveReader, SEGMENT_LIMIT, put_block, put_segment};
 use shardnote_store::{
     Durability, MemoryStore, ScanLimit, Store, StoreError, StoreReader, Table, WriteBatch,
 };
@@ -30,13 +28,13 @@ fn write_batch(store: &MemoryStore, fill: impl FnOnce(&mut WriteBatch)) {
 fn create_store(ledger: &TestLedger) -> MemoryStore {
     let store = MemoryStore::new();
     write_batch(&store, |batch| {
-        for block in ledger.chains.values().flat_map(|chain| &chain.blocks[1..]) {
+        let blocks = ledger.chains.values().flat_map(|chain| &chain.blocks[1..]);
+        for block in blocks.filter(|block| block.header.height != 8) {
             let proof = [3, 6, 10]
                 .contains(&block.header.height)
                 .then(|| ledger.certify_block(block));
             put_block(batch, block, proof.as_ref().map(|proof| &proof.certificate));
         }
-        delete_block(batch, CHAIN, 8);
     });
     store
 }
@@ -112,11 +110,6 @@ fn header_proofs_reach_the_nearest_certificate() {
             "height={height}"
         );
     }
-    assert_eq!(reader.get_certified_height(), Ok(Some(10)));
-    assert_eq!(
-        reader.get_last_block().unwrap().as_ref(),
-        ledger.chains[&CHAIN].blocks.last()
-    );
 }
 
 #[test]
