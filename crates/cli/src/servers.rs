@@ -10,12 +10,22 @@ use shardnote_node::NodeConfig;
 
 use crate::{files::read_toml, output::Report};
 
-/// The arguments of `shardnote node`.
+/// The arguments that nodes and gateways share.
 #[derive(Args)]
-pub struct NodeCommand {
+struct ServerArguments {
     /// The configuration file; relative paths in it start at its directory
     #[arg(long = "config")]
     config_file: PathBuf,
+    /// Leave the terminal's session, as the processes of a devnet do
+    #[arg(long = "detach", hide = true)]
+    detaches: bool,
+}
+
+/// The arguments of `shardnote node`.
+#[derive(Args)]
+pub struct NodeCommand {
+    #[command(flatten)]
+    server: ServerArguments,
     /// Declare that the key has never voted, and exit. Do this once for a new network
     #[arg(long = "initialize")]
     initializes: bool,
@@ -24,15 +34,24 @@ pub struct NodeCommand {
 /// The arguments of `shardnote gateway`.
 #[derive(Args)]
 pub struct GatewayCommand {
-    /// The configuration file; relative paths in it start at its directory
-    #[arg(long = "config")]
-    config_file: PathBuf,
+    #[command(flatten)]
+    server: ServerArguments,
+}
+
+impl ServerArguments {
+    fn detach_if_requested(&self) -> Result<()> {
+        if self.detaches {
+            nix::unistd::setsid()?;
+        }
+        Ok(())
+    }
 }
 
 impl NodeCommand {
     /// Runs the node until it is killed.
     pub fn run(self) -> Result<Report> {
-        let config = NodeConfig::load(&self.config_file)?;
+        self.server.detach_if_requested()?;
+        let config = NodeConfig::load(&self.server.config_file)?;
         if self.initializes {
             shardnote_node::initialize(&config)?;
         } else {
@@ -45,8 +64,9 @@ impl NodeCommand {
 impl GatewayCommand {
     /// Runs the gateway until it is stopped.
     pub fn run(self) -> Result<Report> {
-        let mut config: GatewayConfig = read_toml(&self.config_file)?;
-        let directory = self.config_file.parent().unwrap_or(Path::new(""));
+        self.server.detach_if_requested()?;
+        let mut config: GatewayConfig = read_toml(&self.server.config_file)?;
+        let directory = self.server.config_file.parent().unwrap_or(Path::new(""));
         let tls_paths =
             (config.tls.iter_mut()).flat_map(|tls| [&mut tls.certificate_file, &mut tls.key_file]);
         for path in tls_paths.chain([&mut config.network_file, &mut config.data_directory]) {

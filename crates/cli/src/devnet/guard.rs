@@ -2,7 +2,6 @@
 
 use std::{
     fs, io,
-    os::unix::process::CommandExt,
     path::Path,
     process::{Child, Command, Stdio},
 };
@@ -26,8 +25,6 @@ impl Devnet {
             .args(removes_directory.then_some("--remove"))
             .stdin(Stdio::piped())
             .stdout(Stdio::null())
-            // Ctrl-C signals the whole foreground process group.
-            .process_group(0)
             .spawn()
             .map(StopGuard)
             .with_context(|| format!("cannot run {:?}", self.executable))
@@ -43,6 +40,8 @@ impl Drop for StopGuard {
 
 /// The child's side of a [`StopGuard`].
 pub(super) fn run_guard(directory: &Path, removes_directory: bool) -> Result<()> {
+    // Ctrl-C and a hangup signal the processes of the owner's session.
+    nix::unistd::setsid()?;
     let devnet = Devnet::open(directory)?;
     io::copy(&mut io::stdin(), &mut io::sink())?;
     devnet.stop()?;

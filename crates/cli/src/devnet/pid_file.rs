@@ -7,7 +7,6 @@
 use std::{
     fs::{File, TryLockError},
     io::{self, Write},
-    os::unix::process::CommandExt,
     path::PathBuf,
     process::Command,
     thread,
@@ -37,11 +36,11 @@ impl PidFile {
         }
     }
 
-    /// Starts `command` in its own process group. The caller ensures that no process is alive.
+    /// Starts `command`. The caller ensures that no process is alive.
     pub fn spawn(&self, mut command: Command) -> io::Result<Pid> {
         let mut file = File::create(&self.0)?;
         file.lock()?;
-        let mut child = command.stdin(file.try_clone()?).process_group(0).spawn()?;
+        let mut child = command.stdin(file.try_clone()?).spawn()?;
         let pid = Pid::from_raw(child.id() as i32);
         if let Err(error) = file.write_all(format!("{pid}\n").as_bytes()) {
             child.kill()?;

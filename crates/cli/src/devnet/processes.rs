@@ -185,7 +185,7 @@ impl Devnet {
                 } else {
                     "node"
                 })
-                .arg("--config")
+                .args(["--detach", "--config"])
                 .arg(process.get_config_path(&self.directory))
                 .arg("--log-file")
                 .arg(&log_path)
