@@ -115,9 +115,10 @@ impl NoteSeed {
 
     /// Multiplies `point` by the ephemeral secret.
     fn multiply(&self, point: MontgomeryPoint) -> [u8; 32] {
-        point
-            .mul_clamped(*derive_secret("shardnote 1 ephemeral secret", &[&self.0]))
-            .to_bytes()
+        multiply_point(
+            point,
+            &derive_secret("shardnote 1 ephemeral secret", &[&self.0]),
+        )
     }
 
     fn derive_payee_cipher(&self, address: &Address, ephemeral_key: &[u8; 32]) -> ChaCha20Poly1305 {
@@ -246,6 +247,17 @@ impl OutputScanner {
     }
 }
 
+/// X25519. A point of small order gives zeros, which aws-lc reports as an error.
+pub(crate) fn multiply_point(point: MontgomeryPoint, secret: &[u8; 32]) -> [u8; 32] {
+    let secret = PrivateKey::from_private_key(&X25519, secret)
+        .expect("every 32 bytes are an X25519 private key");
+    let point = UnparsedPublicKey::new(&X25519, &point.0);
+    let product = agreement::agree(&secret, point, (), |product| {
+        product.try_into().map_err(drop)
+    });
+    product.unwrap_or([0; 32])
+}
+
 fn derive_payee_cipher(shared_secret: &[u8], ephemeral_key: &[u8; 32]) -> ChaCha20Poly1305 {
     derive_cipher("shardnote 1 payee cipher", &[shared_secret, ephemeral_key])
 }
@@ -295,4 +307,25 @@ fn decrypt<T: BorshDeserialize, const N: usize>(
         )
         .ok()?;
     borsh::from_slice(message).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use curve25519_dalek::constants::EIGHT_TORSION;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    /// Random bytes include points on the twist, and encodings with the top bit set.
+    #[test]
+    fn multiplication_equals_the_montgomery_ladder() {
+        let mut rng = rand_chacha::ChaCha20Rng::seed_from_u64(1);
+        let mut points = EIGHT_TORSION.map(|point| point.to_montgomery()).to_vec();
+        points.push(MontgomeryPoint([0xff; 32]));
+        points.resize_with(128, || MontgomeryPoint(rng.random()));
+        for point in points {
+            let secret = rng.random();
+            assert_eq!(multiply_point(point, &secret), point.mul_clamped(secret).0);
+        }
+    }
 }

@@ -6,8 +6,8 @@ use rand::{CryptoRng, RngExt};
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
 use crate::{
-    address::Address, chain::ShardId, digest::derive_secret, field::FieldElement, poseidon::Domain,
-    signature::SigningKey,
+    address::Address, chain::ShardId, digest::derive_secret, encryption::multiply_point,
+    field::FieldElement, poseidon::Domain, signature::SigningKey,
 };
 
 /// The recovery phrase of a wallet.
@@ -163,10 +163,7 @@ impl ViewingKey {
             shard,
             diversifier,
             owner: self.derive_owner(diversifier),
-            transmission_key: diversifier
-                .derive_base_point()
-                .mul_clamped(self.incoming_key)
-                .to_bytes(),
+            transmission_key: multiply_point(diversifier.derive_base_point(), &self.incoming_key),
         }
     }
 }

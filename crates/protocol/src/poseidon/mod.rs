@@ -4,6 +4,8 @@
 //! and 60 partial rounds. A hash is one permutation of `[domain tag, inputs padded with 0]`.
 
 mod grain;
+#[cfg(target_arch = "x86_64")]
+mod ifma;
 mod parameters;
 
 use std::array::from_fn;
@@ -68,6 +70,10 @@ pub fn hash<const N: usize>(domain: Domain, inputs: [Scalar; N]) -> Scalar {
     let mut state = [Scalar::ZERO; WIDTH];
     state[0] = domain.to_tag();
     state[1..=N].copy_from_slice(&inputs);
+    #[cfg(target_arch = "x86_64")]
+    if let Some(output) = ifma::compute_output(&state) {
+        return output;
+    }
     permute_with_sbox(state, apply_sbox)[OUTPUT_INDEX]
 }
 
@@ -143,6 +149,31 @@ mod tests {
             let expected = permute_dense(&published, state);
             state = permute_with_sbox(state, apply_sbox);
             assert_eq!(state, expected);
+        }
+    }
+
+    /// On a CPU without IFMA both sides run the same code.
+    #[test]
+    fn hash_equals_portable_permutation() {
+        let edge_values = [
+            Scalar::ZERO,
+            Scalar::ONE,
+            -Scalar::ONE,
+            Scalar::from(u64::MAX),
+        ];
+        let mut inputs: Vec<[Scalar; 4]> = (0..256)
+            .map(|digits| from_fn(|index| edge_values[digits >> (2 * index) & 3]))
+            .collect();
+        let mut element = Scalar::from(7);
+        inputs.resize_with(4096, || {
+            from_fn(|_| {
+                element = element.square() + Scalar::ONE;
+                element
+            })
+        });
+        for [a, b, c, d] in inputs {
+            let expected = permute_with_sbox([Domain::Leaf.to_tag(), a, b, c, d], apply_sbox);
+            assert_eq!(hash(Domain::Leaf, [a, b, c, d]), expected[OUTPUT_INDEX]);
         }
     }
 
