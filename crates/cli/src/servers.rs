@@ -53,6 +53,7 @@ impl NodeCommand {
         self.server.detach_if_requested()?;
         let config = NodeConfig::load(&self.server.config_file)?;
         if self.initializes {
+            shardnote_node::load_checkpoint(&config)?;
             shardnote_node::initialize(&config)?;
         } else {
             shardnote_node::run(config)?;

@@ -42,18 +42,25 @@ const REPEATED_FAILURE_WINDOW: Duration = Duration::from_secs(60);
 /// Call it once for each node of a new network. A node that was not initialized assumes that it has
 /// lost its disk, and waits for the other nodes to make progress first.
 pub fn initialize(config: &NodeConfig) -> Result<(), NodeError> {
-    let membership = config.load_membership(&config.load_network()?)?;
+    config.load_membership(&config.load_network()?)?;
     let file = MarkFile::new(&config.key_file);
     if file.read_record().map_err(NodeError::VoteMark)?.is_some() {
         let path = file.get_path().to_owned();
         return Err(NodeError::AlreadyInitialized { path });
     }
-    // Loading a genesis checkpoint takes long, and would otherwise delay the first start.
+    (VoteMark::new(0).save(&file, Durability::Synced)).map_err(NodeError::VoteMark)
+}
+
+/// Fills the data directory with the genesis checkpoint of the node's chain, if it has one.
+///
+/// This takes long, and would otherwise delay the node's first start.
+pub fn load_checkpoint(config: &NodeConfig) -> Result<(), NodeError> {
+    let membership = config.load_membership(&config.load_network()?)?;
     let (genesis, chain) = (&membership.genesis, membership.local_peer.chain);
     if list_checkpoint_entries(genesis, chain).next().is_some() {
         FinalizedChain::open(genesis, chain, open_store(&config.data_directory)?, true)?;
     }
-    (VoteMark::new(0).save(&file, Durability::Synced)).map_err(NodeError::VoteMark)
+    Ok(())
 }
 
 /// Runs the node until the process is killed. Returns only an error that needs the operator.

@@ -1,15 +1,16 @@
 //! `shardnote-bench load` and `shardnote-bench merge`.
 
-use std::{fs, path::PathBuf};
+use std::{fs, path::PathBuf, str::FromStr};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, value_parser};
 use serde_json::Value;
 use shardnote::{block_on, cancel_on_signal, output::print_progress};
-use shardnote_protocol::amount::Amount;
+use shardnote_protocol::{amount::Amount, chain::ChainId};
 
 use super::{LoadOptions, LoadResult, LoadRun, Measurement};
 use crate::{
+    checker::UnhealthyInterval,
     network::{
         BenchmarkNetwork, NetworkSettings, find_shardnote_executable, generate_benchmark_network,
         open_devnet,
@@ -46,6 +47,12 @@ pub struct LoadCommand {
     /// The percentage of transfers whose payee is on another shard [default: 40]
     #[arg(long, conflicts_with = "trace", value_parser = value_parser!(u8).range(0..=100))]
     cross_shard_percent: Option<u8>,
+    /// Give shard 0 this many transfers per second; the other shards share --rate equally
+    #[arg(long, value_name = "RATE", conflicts_with = "trace", value_parser = value_parser!(u32).range(1..=MAX_RATE as i64))]
+    hot_shard_rate: Option<u32>,
+    /// A planned outage with its recovery, in seconds from the first transfer, such as shard-3:30:55 or all:30:55; settlement time is not checked for the transfers that it affects
+    #[arg(long = "outage", value_name = "CHAIN:START:END")]
+    outages: Vec<Outage>,
     /// Let one employer pay this many wages after a quarter of the run
     #[arg(long = "payroll", value_name = "ROWS", default_value_t = 0, conflicts_with = "trace", value_parser = value_parser!(u32).range(0..=10_000_000))]
     payroll_row_count: u32,
@@ -98,6 +105,34 @@ pub struct MergeCommand {
     paths: Vec<PathBuf>,
 }
 
+#[derive(Clone, Copy)]
+struct Outage {
+    /// `None` for all chains.
+    chain: Option<ChainId>,
+    start_seconds: u32,
+    end_seconds: u32,
+}
+
+impl FromStr for Outage {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let [chain, start, end] = text.split(':').collect::<Vec<_>>()[..] else {
+            bail!("expected CHAIN:START:END");
+        };
+        let (start_seconds, end_seconds) = (start.parse()?, end.parse()?);
+        ensure!(
+            start_seconds < end_seconds,
+            "start={start} is not before end={end}"
+        );
+        Ok(Self {
+            chain: (chain != "all").then(|| chain.parse()).transpose()?,
+            start_seconds,
+            end_seconds,
+        })
+    }
+}
+
 impl LoadCommand {
     /// Runs the load and returns the report.
     pub fn run(self) -> Result<Value> {
@@ -118,7 +153,12 @@ impl LoadCommand {
             }
             None => self.run_on_new_network(traffic)?,
         };
-        let measurement = Measurement::new(&result, &[]);
+        let intervals = self.outages.iter().map(|outage| UnhealthyInterval {
+            chain: outage.chain,
+            start_ms: result.start_ms + u64::from(outage.start_seconds) * 1000,
+            end_ms: result.start_ms + u64::from(outage.end_seconds) * 1000,
+        });
+        let measurement = Measurement::new(&result, &intervals.collect::<Vec<_>>());
         write_output(&serde_json::to_string(&measurement)?)?;
         Ok(measurement.to_report())
     }
@@ -128,6 +168,7 @@ impl LoadCommand {
         let Some(path) = &self.trace else {
             let defaults = SyntheticTraffic::new(self.rate.unwrap_or(0) as f64, duration_ms);
             return Ok(Traffic::Synthetic(SyntheticTraffic {
+                hot_shard_transfers_per_second: self.hot_shard_rate.map(f64::from),
                 member_count: self.member_count.unwrap_or(defaults.member_count),
                 cross_shard_share: (self.cross_shard_percent)
                     .map_or(defaults.cross_shard_share, |percent| {

@@ -14,6 +14,7 @@ pub struct Histogram(BTreeMap<u32, u64>);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LatencySummary {
     pub count: u64,
+    pub infinite_count: u64,
     pub p50_ms: Option<u32>,
     pub p99_ms: Option<u32>,
     pub max_ms: Option<u32>,
@@ -58,6 +59,7 @@ impl Histogram {
     pub fn to_summary(&self) -> LatencySummary {
         LatencySummary {
             count: self.get_count(),
+            infinite_count: self.get_infinite_count(),
             p50_ms: self.get_percentile(50),
             p99_ms: self.get_percentile(99),
             max_ms: self.get_percentile(100),

@@ -8,7 +8,10 @@ use serde_json::{Value, json};
 use shardnote_protocol::chain::{NetworkId, ShardId};
 
 use super::{Histogram, LatencySummary, LoadResult};
-use crate::checker::{NEVER, Outcome, TransferRecord, UnhealthyInterval};
+use crate::{
+    checker::{NEVER, Outcome, TransferRecord, UnhealthyInterval},
+    workload::HOT_SHARD,
+};
 
 const FORMAT_VERSION: u32 = 1;
 const WINDOW_MS: u64 = 5000;
@@ -85,6 +88,7 @@ fn describe_windows(windows: impl Iterator<Item = LatencySummary> + Clone) -> Va
     };
     json!({
         "count": list_values(|window| window.count.into()),
+        "infinite_count": list_values(|window| window.infinite_count.into()),
         "p99_ms": list_values(|window| window.p99_ms.into()),
         "max_ms": list_values(|window| window.max_ms.into()),
     })
@@ -95,46 +99,43 @@ fn round_to_hundredths(value: f64) -> f64 {
 }
 
 fn collect_latencies(result: &LoadResult) -> BTreeMap<String, Histogram> {
-    let transfers = &result.history.transfers;
-    let collect = |get_value: fn(&TransferRecord) -> Option<u32>| -> Histogram {
-        transfers.iter().filter_map(get_value).collect()
-    };
-    let histograms = [
-        ("all", collect(|record| Some(record.settle_delay_ms))),
-        (
-            "same_shard",
-            collect(|record| {
-                (record.source == record.destination).then_some(record.settle_delay_ms)
-            }),
-        ),
-        (
-            "cross_shard",
-            collect(|record| {
-                (record.source != record.destination).then_some(record.settle_delay_ms)
-            }),
-        ),
-        (
-            "retail",
-            collect(|record| (!record.is_payout).then_some(record.settle_delay_ms)),
-        ),
-        (
-            "payout_outputs",
-            collect(|record| record.is_payout.then_some(record.settle_delay_ms)),
-        ),
-        ("until_saved", collect(|record| Some(record.save_delay_ms))),
-        (
-            "generator_lag",
-            collect(|record| Some(record.submit_delay_ms).filter(|delay| *delay != NEVER)),
-        ),
-        (
-            "funds_wait",
-            result.funds_waits_ms.iter().copied().collect(),
-        ),
-        (
-            "real_wallet_send",
-            result.wallet_latencies_ms.iter().copied().collect(),
-        ),
-    ];
+    let mut histograms = BTreeMap::<_, Histogram>::new();
+    let mut add_value = |name, value| histograms.entry(name).or_default().add_value(value);
+    for record in &result.history.transfers {
+        let TransferRecord {
+            source,
+            destination,
+            ..
+        } = *record;
+        let hot_shard_group = match (source, destination) {
+            (HOT_SHARD, _) => "from_hot_shard",
+            (_, HOT_SHARD) => "to_hot_shard",
+            _ => "between_other_shards",
+        };
+        let groups = [
+            ("all", true),
+            ("same_shard", source == destination),
+            ("cross_shard", source != destination),
+            ("retail", !record.is_payout),
+            ("payout_outputs", record.is_payout),
+            ("settled_only", record.outcome == Outcome::Settled),
+            (hot_shard_group, result.has_hot_shard),
+        ];
+        for (name, _) in groups.into_iter().filter(|(_, is_member)| *is_member) {
+            add_value(name, record.settle_delay_ms);
+        }
+        add_value("until_saved", record.save_delay_ms);
+        if record.submit_delay_ms != NEVER {
+            add_value("generator_lag", record.submit_delay_ms);
+        }
+    }
+    for (name, values) in [
+        ("until_refused", &result.counters.refusal_delays_ms),
+        ("funds_wait", &result.funds_waits_ms),
+        ("real_wallet_send", &result.wallet_latencies_ms),
+    ] {
+        values.iter().for_each(|value| add_value(name, *value));
+    }
     let entries = histograms.into_iter();
     entries
         .map(|(name, histogram)| (name.into(), histogram))
@@ -285,7 +286,7 @@ impl Measurement {
             .max(duration_ms);
         let settled_per_second = (summary.count - unsettled_count) as f64 * 1000.0 / busy_ms as f64;
         let latencies: BTreeMap<_, _> = (self.latencies.iter())
-            .filter(|(name, histogram)| *name != "all" && histogram.get_count() > 0)
+            .filter(|(name, _)| *name != "all")
             .map(|(name, histogram)| (name, histogram.to_summary()))
             .collect();
         let shard_windows = self.shard_windows.iter().map(|(shard, windows)| {

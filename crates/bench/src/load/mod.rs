@@ -95,6 +95,7 @@ pub struct LoadResult {
     pub duration_ms: u64,
     pub proving_delay_ms: u64,
     pub owned_shards: Vec<ShardId>,
+    pub has_hot_shard: bool,
     pub counters: WorkloadCounters,
     /// See [`Workload::get_funds_waits_ms`].
     pub funds_waits_ms: Vec<u32>,
@@ -132,6 +133,7 @@ pub struct LoadRun {
     duration_ms: u64,
     proving_delay_ms: u64,
     payroll_row_count: usize,
+    has_hot_shard: bool,
     drain_timeout_ms: u64,
     /// The released note count, and when it last changed.
     progress: (u64, u64),
@@ -156,9 +158,11 @@ impl LoadOptions {
     }
 
     /// Returns the duration and the mean rate of the traffic.
-    fn describe_traffic(&self) -> (u64, f64) {
+    fn describe_traffic(&self, shard_count: usize) -> (u64, f64) {
         match &self.traffic {
-            Traffic::Synthetic(traffic) => (traffic.duration_ms, traffic.transfers_per_second),
+            Traffic::Synthetic(traffic) => {
+                (traffic.duration_ms, traffic.compute_total_rate(shard_count))
+            }
             Traffic::Trace(trace) => {
                 let duration_ms = trace.rows.last().map_or(0, |row| row.offset_ms) + 1;
                 (
@@ -279,7 +283,8 @@ impl LoadRun {
                 sender,
             ));
         }
-        let (duration_ms, rate) = options.describe_traffic();
+        let (duration_ms, rate) = options.describe_traffic(shard_count);
+        let has_hot_shard = matches!(&options.traffic, Traffic::Synthetic(traffic) if traffic.hot_shard_transfers_per_second.is_some());
         let workload_options = WorkloadOptions {
             members: network.members.clone(),
             seed: options.seed,
@@ -309,6 +314,7 @@ impl LoadRun {
             duration_ms,
             proving_delay_ms: proving_delays_ms[Shape::Pay as usize],
             payroll_row_count: options.payroll_row_count,
+            has_hot_shard,
             drain_timeout_ms: options.drain_timeout_epoch_count * epoch_ms,
             progress: (0, clock.get_time_ms()),
         };
@@ -379,6 +385,7 @@ impl LoadRun {
             duration_ms: self.duration_ms,
             proving_delay_ms,
             owned_shards: self.workload.get_checker().list_owned_shards(),
+            has_hot_shard: self.has_hot_shard,
             counters: self.workload.get_counters().clone(),
             funds_waits_ms: self.workload.get_funds_waits_ms().to_vec(),
             wallet_latencies_ms: wallet_results.latencies_ms,

@@ -7,12 +7,14 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
+use rayon::prelude::*;
 use serde_json::{Value, json};
 use shardnote::{
     block_on,
-    devnet::{Devnet, MANIFEST_FILE_NAME, Manifest, NETWORK_FILE_NAME},
+    devnet::{Devnet, MANIFEST_FILE_NAME, Manifest, NETWORK_FILE_NAME, Process},
 };
-use shardnote_proof::KEY_DIRECTORY_NAME;
+use shardnote_node::{NodeConfig, load_checkpoint};
+use shardnote_protocol::{network::get_proving_key_path, transaction::Shape};
 
 use super::{Hosts, NetworkSettings, generate_benchmark_network, open_devnet};
 
@@ -96,28 +98,41 @@ impl NetworkCommand {
     }
 }
 
-/// Copies the files of the host's processes, durably, and the manifest last. A node without its
+/// Copies the files of the host's processes, durably, loads their genesis checkpoints, and copies the
+/// manifest last. A node without its
 /// vote mark does not assume that it has never voted.
 fn install_host(template: &Devnet, data_directory: &Path, is_rejoin: bool) -> Result<()> {
     let directory = template.get_directory();
     for process in template.list_processes() {
         fs::create_dir_all(process.get_data_directory(data_directory))?;
-        let mut subdirectories = vec![process.get_directory(Path::new(""))];
-        subdirectories.extend(process.is_gateway().then(|| KEY_DIRECTORY_NAME.into()));
-        for subdirectory in subdirectories {
-            for entry in fs::read_dir(directory.join(&subdirectory))? {
-                let path = subdirectory.join(entry?.file_name());
-                if !(is_rejoin
-                    && path
-                        .extension()
-                        .is_some_and(|extension| extension == "votes"))
-                {
-                    copy_file(directory, data_directory, &path)?;
-                }
+        let process_directory = process.get_directory(Path::new(""));
+        for entry in fs::read_dir(directory.join(&process_directory))? {
+            let path = process_directory.join(entry?.file_name());
+            if !(is_rejoin
+                && path
+                    .extension()
+                    .is_some_and(|extension| extension == "votes"))
+            {
+                copy_file(directory, data_directory, &path)?;
             }
         }
     }
+    if template.list_processes().any(Process::is_gateway) {
+        let paths = Shape::ALL.map(|shape| PathBuf::from(get_proving_key_path(shape)));
+        for path in paths.iter().filter(|path| directory.join(path).exists()) {
+            copy_file(directory, data_directory, path)?;
+        }
+    }
     copy_file(directory, data_directory, Path::new(NETWORK_FILE_NAME))?;
+    let nodes = template
+        .list_processes()
+        .filter(|process| !process.is_gateway() && !is_rejoin);
+    nodes
+        .collect::<Vec<_>>()
+        .into_par_iter()
+        .try_for_each(|node| {
+            load_checkpoint(&NodeConfig::load(&node.get_config_path(data_directory))?)
+        })?;
     copy_file(directory, data_directory, Path::new(MANIFEST_FILE_NAME))
 }
 

@@ -31,7 +31,7 @@ use shardnote_protocol::{
 
 pub use factory::{BuiltTransaction, Order, TransactionFactory};
 pub use members::{MAX_MEMBER_INDEX, Members};
-pub use synthetic::SyntheticTraffic;
+pub use synthetic::{HOT_SHARD, SyntheticTraffic};
 pub use trace::{Trace, TraceError, TraceRow};
 
 use self::{
@@ -71,6 +71,8 @@ pub struct WorkloadOptions {
 pub struct WorkloadCounters {
     /// Error replies to measured transactions, including those that were retried.
     pub refusal_counts: BTreeMap<SubmitErrorCode, u64>,
+    /// For each measured transaction that was given up, the time from its due time to the reply.
+    pub refusal_delays_ms: Vec<u32>,
     pub resubmission_count: u64,
     /// Transactions of double spends and forgeries.
     pub probe_count: u64,

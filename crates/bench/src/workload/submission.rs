@@ -181,6 +181,9 @@ impl Workload {
         if is_in_no_mempool {
             self.queue.active_count -= usize::from(submission.is_active());
             submission.is_abandoned = true;
+            if purpose.is_measured() {
+                (self.counters.refusal_delays_ms).push((now_ms - submission.due_ms) as u32);
+            }
             let mut job = submission.built.job.clone();
             self.checker.record_refusal(&id, code);
             match (code, &mut job.clear_leg) {

@@ -18,6 +18,8 @@ use super::{
 
 /// The rate of the busiest shard relative to the mean. Rates fall linearly with the shard index.
 const BUSIEST_SHARD_FACTOR: f64 = 1.25;
+/// The shard that can have its own rate.
+pub const HOT_SHARD: ShardId = ShardId(0);
 const OPENING_NOTE_VALUE: u64 = 100_000_000;
 const MIN_AMOUNT: u64 = 100;
 const MAX_AMOUNT: u64 = 10_000;
@@ -30,6 +32,8 @@ const MIN_OPENING_NOTE_COUNT: usize = 12;
 pub struct SyntheticTraffic {
     /// Of the whole network. A workload makes the share of its owned shards.
     pub transfers_per_second: f64,
+    /// Gives shard 0 this rate instead. The others then share `transfers_per_second` equally.
+    pub hot_shard_transfers_per_second: Option<f64>,
     pub duration_ms: u64,
     /// At least the shard count.
     pub member_count: u64,
@@ -63,6 +67,7 @@ pub(super) struct SyntheticSource {
     payee_rank: Zipf<f64>,
     /// The part of the network's traffic that starts on the owned shards.
     share: f64,
+    total_rate: f64,
     transfer_count: u64,
     probe_count: u64,
 }
@@ -72,21 +77,35 @@ impl SyntheticTraffic {
     pub fn new(transfers_per_second: f64, duration_ms: u64) -> Self {
         Self {
             transfers_per_second,
+            hot_shard_transfers_per_second: None,
             duration_ms,
             member_count: 40_000_000,
             cross_shard_share: 0.4,
             probes_per_second: 4.0,
         }
     }
-}
 
-/// Returns the part of all transfers whose payer is on `shard`.
-fn compute_shard_share(shard: ShardId, shard_count: usize) -> f64 {
-    let position = match shard_count {
-        1 => 0.5,
-        _ => f64::from(shard.0) / (shard_count - 1) as f64,
-    };
-    (1.0 + (BUSIEST_SHARD_FACTOR - 1.0) * (1.0 - 2.0 * position)) / shard_count as f64
+    /// Returns the transfers per second of all `shard_count` shards.
+    pub fn compute_total_rate(&self, shard_count: usize) -> f64 {
+        let shards = (0..shard_count).map(|index| ShardId(index as u8));
+        shards
+            .map(|shard| self.compute_shard_rate(shard, shard_count))
+            .sum()
+    }
+
+    fn compute_shard_rate(&self, shard: ShardId, shard_count: usize) -> f64 {
+        let (rate, last_index) = (self.transfers_per_second, (shard_count - 1) as f64);
+        match self.hot_shard_transfers_per_second {
+            Some(hot_rate) if shard == HOT_SHARD => hot_rate,
+            Some(_) => rate / last_index,
+            None if shard_count == 1 => rate,
+            None => {
+                let skew =
+                    (BUSIEST_SHARD_FACTOR - 1.0) * (1.0 - 2.0 * f64::from(shard.0) / last_index);
+                (1.0 + skew) * rate / shard_count as f64
+            }
+        }
+    }
 }
 
 impl SyntheticSource {
@@ -99,12 +118,13 @@ impl SyntheticSource {
         seed: [u8; 32],
     ) -> Self {
         let shard_count = genesis.shards.len();
-        let get_share = |shard: &ShardId| compute_shard_share(*shard, shard_count);
+        let total_rate = traffic.compute_total_rate(shard_count);
+        let get_share =
+            |shard: &ShardId| traffic.compute_shard_rate(*shard, shard_count) / total_rate;
         let epoch_ms = genesis.timing.epoch_ms;
         let busy_seconds = (proving_delay_ms + STALL_EPOCH_COUNT * epoch_ms) as f64 / 1000.0;
         let pools = owned_shards.iter().map(|shard| {
-            let rate =
-                (traffic.transfers_per_second + traffic.probes_per_second) * get_share(shard);
+            let rate = (total_rate + traffic.probes_per_second) * get_share(shard);
             let pool = PayerPool {
                 payers: Vec::new(),
                 opening_note_count: MIN_OPENING_NOTE_COUNT + (rate * busy_seconds) as usize,
@@ -123,6 +143,7 @@ impl SyntheticSource {
                 .expect("a workload owns a shard"),
             payee_rank: Zipf::new(traffic.member_count as f64, 1.0).expect("there is a member"),
             share: owned_shards.iter().map(get_share).sum(),
+            total_rate,
             owned_shards,
             transfer_count: 0,
             probe_count: 0,
@@ -189,7 +210,7 @@ impl SyntheticSource {
     }
 
     fn get_transfer_offset_ms(&self) -> Option<u64> {
-        self.get_offset_ms(self.transfer_count, self.traffic.transfers_per_second)
+        self.get_offset_ms(self.transfer_count, self.total_rate)
     }
 
     /// Arrivals are evenly spaced, and each goes to a random shard.

@@ -137,6 +137,7 @@ impl Driver {
             duration_ms: 5000,
             proving_delay_ms: STEP_MS,
             owned_shards: self.workload.get_checker().list_owned_shards(),
+            has_hot_shard: true,
             counters: self.workload.get_counters().clone(),
             funds_waits_ms: self.workload.get_funds_waits_ms().to_vec(),
             wallet_latencies_ms: Vec::new(),
@@ -186,6 +187,21 @@ fn default_traffic_settles_and_has_the_stated_distribution() {
     );
     assert!(counters.respent_note_count > 50 && counters.circuit_check_count > 10);
     assert!(counters.probe_count > 20);
+}
+
+#[test]
+fn a_hot_shard_has_its_own_rate_and_figures() {
+    let traffic = SyntheticTraffic {
+        hot_shard_transfers_per_second: Some(30.0),
+        ..SyntheticTraffic::new(2.0, 2000)
+    };
+    for (shard, expected_count) in [(0, 60), (1, 4)] {
+        let result = Driver::start(Traffic::Synthetic(traffic), &[shard], 1000).finish();
+        let report = Measurement::new(&result, &[]).to_report();
+        assert_eq!(report["transfer_count"], expected_count);
+        let hot_count = &report["latencies"]["from_hot_shard"]["count"];
+        assert_eq!(hot_count.as_u64(), (shard == 0).then_some(60));
+    }
 }
 
 #[test]

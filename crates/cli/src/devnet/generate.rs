@@ -378,9 +378,12 @@ fn write_process_files(
     };
     (plan.customize_node)(&mut config);
     write_toml(&config_path, &config)?;
-    Ok(shardnote_node::initialize(&NodeConfig::load(
-        &config_path,
-    )?)?)
+    let config = NodeConfig::load(&config_path)?;
+    // Other hosts load their own checkpoints, which would be far too large to copy.
+    if plan.is_loopback() {
+        shardnote_node::load_checkpoint(&config)?;
+    }
+    Ok(shardnote_node::initialize(&config)?)
 }
 
 #[cfg(test)]
