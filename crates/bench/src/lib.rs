@@ -6,6 +6,7 @@ pub mod faults;
 pub mod latency;
 pub mod load;
 pub mod network;
+pub mod payday;
 pub mod report;
 pub mod simulation;
 pub mod simulator;

@@ -11,6 +11,7 @@ use shardnote_bench::{
     latency::LatencyCommand,
     load::{LoadCommand, MergeCommand},
     network::NetworkCommand,
+    payday::PaydayCommand,
     report::create_report,
     simulation::{Setup, SimulationOptions},
 };
@@ -30,6 +31,10 @@ enum Command {
     Faults(Box<FaultsCommand>),
     /// Time payments with real proofs on an idle network
     Latency(LatencyCommand),
+    /// Time `wallet payroll` with real proofs on a running devnet, and check every wage
+    Payroll(PaydayCommand),
+    /// Time `wallet send --all` from many small notes, with real proofs on a running devnet
+    Sweep(PaydayCommand),
     /// Compare proving, verification and scanning with Orchard on one core
     Crypto,
     /// Run all three tiers in simulated time under faults, once for each seed
@@ -44,6 +49,8 @@ fn run_command(command: Command) -> Result<Report> {
         Command::Network(command) => create_report(&command.run()?),
         Command::Faults(command) => create_report(&command.run()?),
         Command::Latency(command) => create_report(&command.run()?),
+        Command::Payroll(command) => create_report(&command.measure_payroll()?),
+        Command::Sweep(command) => create_report(&command.measure_sweep()?),
         Command::Crypto => create_report(&crypto::run()?),
         Command::Simulate(options) => create_report(&Setup::generate().simulate_seeds(&options)?),
     }

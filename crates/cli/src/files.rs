@@ -42,8 +42,8 @@ pub fn edit_toml<T: Serialize + DeserializeOwned>(
 }
 
 /// Writes a file that only its owner can read.
-pub(crate) fn write_secret(path: &Path, text: &str) -> Result<()> {
-    write_atomically(path, text, 0o600)
+pub(crate) fn write_secret(path: &Path, contents: &(impl AsRef<[u8]> + ?Sized)) -> Result<()> {
+    write_atomically(path, contents, 0o600)
 }
 
 pub(crate) fn read_text(path: &Path) -> Result<String> {

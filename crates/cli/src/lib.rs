@@ -32,6 +32,8 @@ pub enum Command {
     Devnet(devnet::DevnetCommand),
     /// Hold money and make payments
     Wallet(Box<wallet::WalletCommand>),
+    /// Verify the proof of one payment that `wallet disclose` printed
+    VerifyDisclosure(wallet::VerifyDisclosureCommand),
     /// Show the progress of every chain
     Status(status::StatusCommand),
     /// Re-verify every certificate, proof, nullifier, tree, mask and the supply, without keys
@@ -55,6 +57,7 @@ impl Command {
             Self::Demo => demo::run_demo(),
             Self::Devnet(command) => command.run(),
             Self::Wallet(command) => command.run(),
+            Self::VerifyDisclosure(command) => command.run(),
             Self::Status(command) => command.run(),
             Self::Audit(command) => command.run(),
             Self::Node(command) => command.run(),
@@ -84,12 +87,20 @@ pub fn block_on<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
 
 /// Runs `future` until it ends or SIGINT or SIGTERM arrives, so that its guards are dropped.
 pub async fn cancel_on_signal<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::select! {
+        biased;
+        name = wait_for_signal() => bail!("interrupted by {}", name?),
+        result = future => result,
+    }
+}
+
+/// Waits for SIGINT or SIGTERM and returns its name.
+async fn wait_for_signal() -> Result<&'static str> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
     tokio::select! {
-        result = future => result,
-        _ = interrupt.recv() => bail!("interrupted by SIGINT"),
-        _ = terminate.recv() => bail!("interrupted by SIGTERM"),
+        _ = interrupt.recv() => Ok("SIGINT"),
+        _ = terminate.recv() => Ok("SIGTERM"),
     }
 }
 

@@ -17,7 +17,7 @@ use shardnote_protocol::{
     tree::TreeFull,
 };
 
-use crate::PaymentStatus;
+use crate::{PaymentKind, PaymentStatus, PayrollError};
 
 pub(crate) type Result<T> = std::result::Result<T, WalletError>;
 
@@ -111,6 +111,35 @@ pub enum WalletError {
         timeout: Duration,
         last_error: Option<String>,
     },
+    #[error("KEY-2: the wallet is view-only; spending needs the wallet that has the mnemonic")]
+    ViewOnly,
+    #[error("the payee asks for no particular amount; pass --amount or --all")]
+    MissingAmount,
+    #[error("the amount differs from the amount of the payment request")]
+    AmountMismatch,
+    #[error("the invoice is one-time, and this wallet has already paid it with id=\"{id}\"")]
+    InvoiceAlreadyPaid { id: PaymentId },
+    #[error("the id is already used for a request of another kind, amount or memo")]
+    RequestIdReused,
+    #[error("the wallet has no payment request with this id")]
+    UnknownRequest,
+    #[error(
+        "the payment has part_count={part_count} parts; select one with --part, as the history lists it"
+    )]
+    AmbiguousPart { part_count: usize },
+    #[error(
+        "only a private payment that is settled and sealed by the root can be disclosed; this one has kind={kind} and status={status}"
+    )]
+    NotDisclosable {
+        kind: PaymentKind,
+        status: PaymentStatus,
+    },
+    #[error("WALLET-1: the disclosure shows no settled payment: {cause}")]
+    InvalidDisclosure { cause: &'static str },
+    #[error(transparent)]
+    Payroll(#[from] PayrollError),
+    #[error("cannot start the prover's threads: {0}")]
+    ThreadPool(#[from] rayon::ThreadPoolBuildError),
     #[error(transparent)]
     Build(#[from] BuildError),
     #[error(transparent)]

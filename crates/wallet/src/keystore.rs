@@ -1,10 +1,17 @@
-//! Encrypts the wallet's seed under a passphrase: Argon2id, then ChaCha20-Poly1305.
+//! Encrypts the wallet's secret under a passphrase: Argon2id, then ChaCha20-Poly1305.
 
 use argon2::{Algorithm, Argon2, Params, Version};
 use borsh::{BorshDeserialize, BorshSerialize};
 use chacha20poly1305::{AeadInOut, ChaCha20Poly1305, KeyInit, Nonce};
 use rand::RngExt;
-use zeroize::Zeroizing;
+use shardnote_protocol::{
+    address::TextForm,
+    chain::ShardId,
+    encoding::{decode, encode},
+    keys::{SpendingKey, ViewingKey},
+    signature::PublicKey,
+};
+use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 use crate::error::{Result, WalletError};
 
@@ -18,13 +25,54 @@ pub enum KeyDerivation {
     Minimal,
 }
 
-/// A seed at rest. The salt is fresh, so the key encrypts one message and the nonce is zero.
+/// Shows everything that a wallet receives, pays and holds. It cannot spend (rule KEY-2).
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct ViewOnlyKey {
+    pub shard: ShardId,
+    pub(crate) viewing_key: ViewingKey,
+    pub(crate) clear_account: PublicKey,
+}
+
+shardnote_protocol::impl_redacted_debug!(ViewOnlyKey);
+
+/// What a wallet derives its keys from.
+#[derive(BorshSerialize, BorshDeserialize, ZeroizeOnDrop)]
+pub(crate) enum Secret {
+    Seed([u8; 64]),
+    /// The viewing key zeroizes itself.
+    ViewOnly(#[zeroize(skip)] ViewOnlyKey),
+}
+
+/// A secret at rest. The salt is fresh, so the key encrypts one message and the nonce is zero.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct EncryptedSeed {
+pub(crate) struct EncryptedSecret {
     key_derivation: KeyDerivation,
     salt: [u8; 16],
-    ciphertext: [u8; 64],
+    ciphertext: Vec<u8>,
     authenticator: [u8; 16],
+}
+
+impl TextForm for ViewOnlyKey {
+    const PREFIX: &'static str = "snview";
+    const KIND: &'static str = "viewing key";
+}
+
+impl Secret {
+    /// Returns the keys of a wallet on `shard`.
+    pub fn derive_keys(&self, shard: ShardId) -> (ViewOnlyKey, Option<SpendingKey>) {
+        match self {
+            Self::Seed(seed) => {
+                let spending_key = SpendingKey::from_seed(seed);
+                let view_only_key = ViewOnlyKey {
+                    shard,
+                    viewing_key: spending_key.get_viewing_key().clone(),
+                    clear_account: spending_key.derive_clear_key().get_public_key(),
+                };
+                (view_only_key, Some(spending_key))
+            }
+            Self::ViewOnly(key) => (key.clone(), None),
+        }
+    }
 }
 
 impl KeyDerivation {
@@ -43,14 +91,14 @@ impl KeyDerivation {
     }
 }
 
-impl EncryptedSeed {
-    pub fn encrypt(seed: &[u8; 64], passphrase: &str, key_derivation: KeyDerivation) -> Self {
+impl EncryptedSecret {
+    pub fn encrypt(secret: &Secret, passphrase: &str, key_derivation: KeyDerivation) -> Self {
         let salt = rand::rng().random();
-        let mut ciphertext = *seed;
+        let mut ciphertext = encode(secret);
         let authenticator = key_derivation
             .derive_cipher(passphrase, &salt)
             .encrypt_inout_detached(&Nonce::default(), &[], ciphertext.as_mut_slice().into())
-            .expect("a seed is within the cipher's length limit");
+            .expect("a secret is within the cipher's length limit");
         Self {
             key_derivation,
             salt,
@@ -59,17 +107,19 @@ impl EncryptedSeed {
         }
     }
 
-    pub fn decrypt(&self, passphrase: &str) -> Result<Zeroizing<[u8; 64]>> {
-        let mut seed = Zeroizing::new(self.ciphertext);
+    pub fn decrypt(&self, passphrase: &str) -> Result<Secret> {
+        let mut plaintext = Zeroizing::new(self.ciphertext.clone());
         self.key_derivation
             .derive_cipher(passphrase, &self.salt)
             .decrypt_inout_detached(
                 &Nonce::default(),
                 &[],
-                seed.as_mut_slice().into(),
+                plaintext.as_mut_slice().into(),
                 (&self.authenticator).into(),
             )
             .map_err(|_| WalletError::WrongPassphrase)?;
-        Ok(seed)
+        decode(&plaintext).map_err(|_| WalletError::Corrupt {
+            detail: "its keys have an unknown format",
+        })
     }
 }

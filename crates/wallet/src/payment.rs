@@ -8,7 +8,7 @@ use shardnote_protocol::{
     address::{Address, ClearAddress, TextForm},
     amount::Amount,
     chain::NetworkId,
-    encryption::{OutputRole, SentNote, Tag},
+    encryption::{NoteSeed, OutputRole, SentNote, Tag},
     field::FieldElement,
     text::{Memo, PaymentId},
     transaction::Effects,
@@ -71,6 +71,22 @@ define_named_enum! {
     }
 }
 
+define_named_enum! {
+    /// What a payment request has received.
+    RequestStatus {
+        /// An invoice that has received nothing, or a standing request.
+        Open = "open",
+        /// An invoice that has received less than its amount.
+        Underpaid = "underpaid",
+        /// An invoice that has received its amount, or anything if it has none.
+        Paid = "paid",
+        /// An invoice that has received more than its amount.
+        Overpaid = "overpaid",
+        /// It was open, and payers' wallets now refuse it. A payment in flight can still arrive.
+        Expired = "expired",
+    }
+}
+
 /// The address that a payment pays; for an incoming one, an address of this wallet.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Payee {
@@ -98,6 +114,8 @@ pub struct Payment {
     pub memo: Memo,
     /// The commitment and tag of the output of a private payment.
     pub output: Option<(FieldElement, Tag)>,
+    /// The seed of the output of an outgoing private payment, which a disclosure reveals.
+    pub seed: Option<NoteSeed>,
     /// The block of the wallet's shard that saved or minted the payment.
     pub height: Option<u64>,
     /// The timestamp of that block, or of the anchor if there is none.
@@ -154,6 +172,7 @@ impl Payment {
             payee: None,
             memo: Memo::default(),
             output: None,
+            seed: None,
             height: None,
             timestamp_ms: 0,
             sealed_epoch: None,
@@ -188,6 +207,7 @@ pub(crate) fn derive_own_payments(
             payee: Some(Payee::Private(sent.record.address.clone())),
             memo: sent.opened.memo.clone(),
             output: Some((output.commitment, output.tag)),
+            seed: Some(sent.record.seed.clone()),
             ..Payment::new(id.clone(), Direction::Outgoing, PaymentKind::Private, value)
         };
         payments.push((payment, Some((index, sent))));

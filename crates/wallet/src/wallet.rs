@@ -24,7 +24,7 @@ use crate::{
     Balance, KeyDerivation, Payment, ProvingKeyCache, SyncProgress,
     error::{Result, WalletError},
     gateways::Gateways,
-    keystore::EncryptedSeed,
+    keystore::{EncryptedSecret, Secret, ViewOnlyKey},
     spend::SubmissionLog,
     store::{Cursor, Database, Identity, Store},
     sync::SyncLock,
@@ -61,7 +61,8 @@ pub struct Wallet(pub(crate) Arc<WalletInner>);
 
 pub(crate) struct WalletInner {
     pub account: Arc<Account>,
-    pub spending_key: SpendingKey,
+    /// `None` in a view-only wallet.
+    spending_key: Option<SpendingKey>,
     pub network_file: PathBuf,
     pub options: WalletOptions,
     pub gateways: Gateways,
@@ -107,7 +108,14 @@ impl Wallet {
         options: WalletOptions,
     ) -> Result<(Self, Mnemonic)> {
         let mnemonic = Mnemonic::generate(&mut rand::rng());
-        let wallet = Self::initialize(setup, &mnemonic, passphrase, options, true).await?;
+        let wallet = Self::initialize(
+            setup,
+            Secret::Seed(*mnemonic.to_seed()),
+            passphrase,
+            options,
+            true,
+        )
+        .await?;
         Ok((wallet, mnemonic))
     }
 
@@ -118,7 +126,22 @@ impl Wallet {
         passphrase: &str,
         options: WalletOptions,
     ) -> Result<Self> {
-        Self::initialize(setup, mnemonic, passphrase, options, false).await
+        let secret = Secret::Seed(*mnemonic.to_seed());
+        Self::initialize(setup, secret, passphrase, options, false).await
+    }
+
+    /// Like [`Self::restore`], for a wallet that cannot spend. `key` overrides `setup.shard`.
+    pub async fn restore_view_only(
+        setup: &WalletSetup,
+        key: ViewOnlyKey,
+        passphrase: &str,
+        options: WalletOptions,
+    ) -> Result<Self> {
+        let setup = WalletSetup {
+            shard: key.shard,
+            ..setup.clone()
+        };
+        Self::initialize(&setup, Secret::ViewOnly(key), passphrase, options, false).await
     }
 
     /// Opens the wallet in `directory`, without contacting a gateway.
@@ -133,7 +156,7 @@ impl Wallet {
         let (directory, passphrase) = (directory.into(), Zeroizing::new(passphrase.to_owned()));
         run_blocking(move || {
             let (database, identity) = Database::open(&directory)?;
-            let seed = identity.encrypted_seed.decrypt(&passphrase)?;
+            let secret = identity.encrypted_secret.decrypt(&passphrase)?;
             let stored_network = Network::from_toml(&identity.network_text)?;
             let network = (fs::read_to_string(identity.get_network_file()).ok())
                 .filter(|text| *text != identity.network_text)
@@ -141,13 +164,13 @@ impl Wallet {
                 .filter(|network| network.genesis == stored_network.genesis)
                 .unwrap_or(stored_network);
             let gateways = create_gateways(&network, &options)?;
-            let spending_key = SpendingKey::from_seed(&seed);
+            let (key, spending_key) = secret.derive_keys(identity.shard);
             let account = Account {
                 directory,
                 genesis: network.genesis,
                 shard: identity.shard,
-                viewing_key: spending_key.get_viewing_key().clone(),
-                clear_account: spending_key.derive_clear_key().get_public_key(),
+                viewing_key: key.viewing_key,
+                clear_account: key.clear_account,
             };
             Ok(Self(Arc::new(WalletInner {
                 account: Arc::new(account),
@@ -165,7 +188,7 @@ impl Wallet {
 
     async fn initialize(
         setup: &WalletSetup,
-        mnemonic: &Mnemonic,
+        secret: Secret,
         passphrase: &str,
         options: WalletOptions,
         is_key_new: bool,
@@ -179,7 +202,6 @@ impl Wallet {
         let genesis = &network.genesis;
         check_shard(genesis, shard)?;
         let gateways = create_gateways(&network, &options)?;
-        let seed = mnemonic.to_seed();
         let cursor = if is_key_new {
             let checkpoint = gateways.request_from_any(|client| async move {
                 let checkpoint = client.get_checkpoint(shard).await?;
@@ -188,8 +210,7 @@ impl Wallet {
             });
             Cursor::from_checkpoint(checkpoint.await?)
         } else {
-            let clear_key = SpendingKey::from_seed(&seed).derive_clear_key();
-            Cursor::from_genesis(genesis, shard, clear_key.get_public_key())
+            Cursor::from_genesis(genesis, shard, secret.derive_keys(shard).0.clear_account)
         };
         let (owned_passphrase, key_derivation) =
             (Zeroizing::new(passphrase.to_owned()), setup.key_derivation);
@@ -198,7 +219,11 @@ impl Wallet {
                 shard,
                 network_text,
                 network_file_bytes: network_file.into_os_string().into_encoded_bytes(),
-                encrypted_seed: EncryptedSeed::encrypt(&seed, &owned_passphrase, key_derivation),
+                encrypted_secret: EncryptedSecret::encrypt(
+                    &secret,
+                    &owned_passphrase,
+                    key_derivation,
+                ),
             };
             Database::create(&directory, &identity, &cursor)
         })
@@ -240,6 +265,24 @@ impl Wallet {
     /// Returns the address of the clear account.
     pub fn get_clear_address(&self) -> ClearAddress {
         self.0.account.get_clear_address()
+    }
+
+    /// Returns the key from which [`Self::restore_view_only`] makes a wallet.
+    pub fn get_view_only_key(&self) -> ViewOnlyKey {
+        ViewOnlyKey {
+            shard: self.get_shard(),
+            viewing_key: self.0.account.viewing_key.clone(),
+            clear_account: self.0.account.clear_account,
+        }
+    }
+
+    /// Tells whether the wallet lacks its spending key.
+    pub fn is_view_only(&self) -> bool {
+        self.0.spending_key.is_none()
+    }
+
+    pub(crate) fn get_spending_key(&self) -> Result<&SpendingKey> {
+        self.0.spending_key.as_ref().ok_or(WalletError::ViewOnly)
     }
 
     /// Returns the balance as of the last [`Self::sync`].
@@ -301,7 +344,7 @@ pub(crate) fn check_shard(genesis: &Genesis, shard: ShardId) -> Result<()> {
     (shard_genesis.map(drop)).ok_or(WalletError::UnknownShard { shard, shard_count })
 }
 
-fn create_gateways(network: &Network, options: &WalletOptions) -> Result<Gateways> {
+pub(crate) fn create_gateways(network: &Network, options: &WalletOptions) -> Result<Gateways> {
     let mut urls = options.gateways.clone();
     if urls.is_empty() {
         urls.clone_from(&network.gateways);

@@ -1,12 +1,17 @@
-//! `address`, `sync`, `balance` and `history`.
+//! `address`, `viewing-key`, `sync`, `balance` and `history`.
+
+use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Args;
 use serde_json::{Value, json};
-use shardnote_protocol::{address::TextForm, amount::Amount};
-use shardnote_wallet::{Balance, Wallet};
+use shardnote_protocol::address::TextForm;
+use shardnote_wallet::{Balance, HistoryQuery, Wallet, format_history_csv};
 
-use crate::output::{Report, print_progress};
+use crate::{
+    files::write_secret,
+    output::{Report, print_progress},
+};
 
 #[derive(Args)]
 pub(super) struct AddressArguments {
@@ -16,6 +21,13 @@ pub(super) struct AddressArguments {
     /// Print the address of the clear account
     #[arg(long = "clear", conflicts_with = "is_new")]
     is_clear: bool,
+}
+
+#[derive(Args)]
+pub(super) struct HistoryArguments {
+    /// Write the history to this CSV file instead of printing a table
+    #[arg(long = "csv", value_name = "FILE")]
+    csv_file: Option<PathBuf>,
 }
 
 impl AddressArguments {
@@ -35,8 +47,16 @@ impl AddressArguments {
     }
 }
 
+pub(super) fn report_viewing_key(wallet: &Wallet) -> Report {
+    print_progress("Note: this key shows every past and future payment, and cannot be revoked.");
+    let key = wallet
+        .get_view_only_key()
+        .to_text(wallet.get_genesis().get_id());
+    Report::new(json!({ "viewing_key": key }), key)
+}
+
 /// Syncs, warns if the result is stale, and returns the JSON keys that say how new it is.
-async fn sync_wallet(wallet: &Wallet) -> Result<Value> {
+pub(super) async fn sync_wallet(wallet: &Wallet) -> Result<Value> {
     let state = wallet.sync().await?;
     if state.is_stale {
         print_progress(&format!(
@@ -80,40 +100,33 @@ pub(super) async fn report_balance(wallet: &Wallet) -> Result<Report> {
     Ok(Report::new(json, text))
 }
 
-pub(super) async fn report_history(wallet: &Wallet) -> Result<Report> {
-    let mut json = sync_wallet(wallet).await?;
-    let network_id = wallet.get_genesis().get_id();
-    let mut text = format!(
-        "{:<21}{:<10}{:<9}{:>14}{:>7}  {:<10}{:<34}memo\n",
-        "time (UTC)", "direction", "kind", "amount", "fee", "status", "id"
-    );
-    let mut entries = Vec::new();
-    for payment in wallet.list_payments().await? {
-        let (amount, fee) = (Amount(payment.amount), Amount(payment.fee));
-        let time = jiff::Timestamp::from_millisecond(payment.timestamp_ms.try_into()?)?;
-        text += &format!(
-            "{}  {:<10}{:<9}{amount:>14}{fee:>7}  {:<10}{:<32}  {}\n",
-            time.strftime("%F %T"),
-            payment.direction,
-            payment.kind,
-            payment.status,
-            payment.id,
-            payment.memo
+impl HistoryArguments {
+    pub async fn report_history(self, wallet: &Wallet) -> Result<Report> {
+        let mut json = sync_wallet(wallet).await?;
+        let entries = wallet.list_history(HistoryQuery::default()).await?;
+        json["payments"] = json!(entries);
+        if let Some(path) = self.csv_file {
+            write_secret(&path, &format_history_csv(&entries))?;
+            let text = format!("Wrote {} entries to {}.", entries.len(), path.display());
+            return Ok(Report::new(json, text));
+        }
+        let mut text = format!(
+            "{:<21}{:<10}{:<9}{:>14}{:>7}  {:<10}{:<34}memo\n",
+            "time (UTC)", "direction", "kind", "amount", "fee", "status", "id"
         );
-        entries.push(json!({
-            "id": payment.id.to_string(),
-            "part_index": payment.part_index,
-            "direction": payment.direction,
-            "kind": payment.kind,
-            "amount": amount,
-            "fee": fee,
-            "status": payment.status,
-            "to": payment.payee.map(|payee| payee.to_text(network_id)),
-            "memo": payment.memo.to_string(),
-            "height": payment.height,
-            "timestamp_ms": payment.timestamp_ms,
-        }));
+        for entry in entries {
+            text += &format!(
+                "{}  {:<10}{:<9}{:>14}{:>7}  {:<10}{:<32}  {}\n",
+                entry.format_time(),
+                entry.direction,
+                entry.kind,
+                entry.amount,
+                entry.fee,
+                entry.status,
+                entry.id,
+                entry.memo
+            );
+        }
+        Ok(Report::new(json, text))
     }
-    json["payments"] = entries.into();
-    Ok(Report::new(json, text))
 }

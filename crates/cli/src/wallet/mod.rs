@@ -1,8 +1,12 @@
 //! `shardnote wallet`: arguments in, library calls, reports out. `docs/wallet.md` describes it.
 
 mod account;
+mod disclosure;
 mod payments;
+mod payroll;
+mod requests;
 mod secrets;
+mod serve;
 mod setup;
 
 use std::{path::PathBuf, sync::Arc};
@@ -13,6 +17,7 @@ use indicatif::{ProgressBar, ProgressDrawTarget, ProgressStyle};
 use shardnote_api::ClientOptions;
 use shardnote_wallet::{Callback, SyncProgress, Wallet, WalletError, WalletOptions};
 
+pub use self::disclosure::VerifyDisclosureCommand;
 use crate::{block_on, files::read_text, output::Report};
 
 /// A download of fewer blocks shows no progress bar.
@@ -33,6 +38,13 @@ struct WalletLocation {
     /// The wallet's directory
     #[arg(long = "dir", env = "SHARDNOTE_WALLET_DIR")]
     directory: PathBuf,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+/// How a command reaches the network.
+#[derive(Args)]
+struct Connection {
     /// Use this gateway instead of those of the network file; may be repeated
     #[arg(
         long = "gateway",
@@ -67,6 +79,10 @@ enum Action {
     Create(setup::SetupArguments),
     /// Restore a wallet from the mnemonic on stdin
     Restore(setup::SetupArguments),
+    /// Create a view-only wallet from the viewing key on stdin
+    ImportViewingKey(setup::NetworkArguments),
+    /// Print the key that shows all payments and balances, but cannot spend
+    ViewingKey,
     /// Print an address of the wallet
     Address(account::AddressArguments),
     /// Scan the ledger for new payments and resubmit pending ones
@@ -74,8 +90,8 @@ enum Action {
     /// Sync and print the balances
     Balance,
     /// Sync and list all payments, oldest first
-    History,
-    /// Pay a private address on any shard
+    History(account::HistoryArguments),
+    /// Pay a private address or a payment request on any shard
     Send(payments::SendArguments),
     /// Move a public amount from the clear to the private balance
     Shield(payments::MoveArguments),
@@ -83,6 +99,20 @@ enum Action {
     Unshield(payments::MoveArguments),
     /// Pay a clear address on the wallet's shard; the amount and both accounts are public
     SendClear(payments::SendClearArguments),
+    /// Pay every row of a CSV or .xlsx file exactly once
+    Payroll(payroll::PayrollArguments),
+    /// Make an invoice or a standing request, as a URI and a QR code
+    Request(requests::RequestArguments),
+    /// Sync and list the requests with what each has received
+    Requests(requests::ListArguments),
+    /// Print each incoming payment as it arrives, until interrupted
+    Watch,
+    /// Merge small notes, so that later payments need one transaction
+    Sweep(payments::SweepArguments),
+    /// Print a proof of one payment, for `shardnote verify-disclosure`
+    Disclose(disclosure::DiscloseArguments),
+    /// Serve the wallet's HTTP/JSON API on loopback
+    Serve(serve::ServeArguments),
 }
 
 impl WalletCommand {
@@ -90,30 +120,36 @@ impl WalletCommand {
     pub fn run(self) -> Result<Report> {
         let location = &self.location;
         block_on(async {
+            let open_wallet = || location.open_wallet();
             match self.action {
                 Action::Create(arguments) => arguments.create_wallet(location).await,
                 Action::Restore(arguments) => arguments.restore_wallet(location).await,
-                Action::Address(arguments) => {
-                    Ok(arguments.report_address(&location.open_wallet().await?))
-                }
-                Action::Sync => account::report_sync(&location.open_wallet().await?).await,
-                Action::Balance => account::report_balance(&location.open_wallet().await?).await,
-                Action::History => account::report_history(&location.open_wallet().await?).await,
-                Action::Send(arguments) => {
-                    arguments.send_private(&location.open_wallet().await?).await
-                }
-                Action::Shield(arguments) => {
-                    arguments
-                        .shield_amount(&location.open_wallet().await?)
-                        .await
-                }
+                Action::ImportViewingKey(arguments) => arguments.import_viewing_key(location).await,
+                Action::ViewingKey => Ok(account::report_viewing_key(&open_wallet().await?)),
+                Action::Address(arguments) => Ok(arguments.report_address(&open_wallet().await?)),
+                Action::Sync => account::report_sync(&open_wallet().await?).await,
+                Action::Balance => account::report_balance(&open_wallet().await?).await,
+                Action::History(arguments) => arguments.report_history(&open_wallet().await?).await,
+                Action::Send(arguments) => arguments.send_private(&open_wallet().await?).await,
+                Action::Shield(arguments) => arguments.shield_amount(&open_wallet().await?).await,
                 Action::Unshield(arguments) => {
-                    arguments
-                        .unshield_amount(&location.open_wallet().await?)
-                        .await
+                    arguments.unshield_amount(&open_wallet().await?).await
                 }
-                Action::SendClear(arguments) => {
-                    arguments.send_clear(&location.open_wallet().await?).await
+                Action::SendClear(arguments) => arguments.send_clear(&open_wallet().await?).await,
+                Action::Payroll(arguments) => arguments.pay_file(&open_wallet().await?).await,
+                Action::Request(arguments) => arguments.create_request(&open_wallet().await?).await,
+                Action::Requests(arguments) => {
+                    arguments.report_requests(&open_wallet().await?).await
+                }
+                Action::Watch => requests::watch_payments(&open_wallet().await?).await,
+                Action::Sweep(arguments) => arguments.sweep_notes(&open_wallet().await?).await,
+                Action::Disclose(arguments) => {
+                    arguments.disclose_payment(&open_wallet().await?).await
+                }
+                Action::Serve(arguments) => {
+                    arguments
+                        .serve_wallet(open_wallet().await?, &location.directory)
+                        .await
                 }
             }
         })
@@ -127,9 +163,16 @@ impl WalletLocation {
             return Err(WalletError::NotFound { directory }.into());
         }
         let passphrase = secrets::read_passphrase()?;
-        Ok(Wallet::open(&self.directory, &passphrase, self.build_options()?).await?)
+        Ok(Wallet::open(
+            &self.directory,
+            &passphrase,
+            self.connection.build_options()?,
+        )
+        .await?)
     }
+}
 
+impl Connection {
     fn build_options(&self) -> Result<WalletOptions> {
         Ok(WalletOptions {
             gateways: self.gateways.clone(),

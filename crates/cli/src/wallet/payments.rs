@@ -1,41 +1,68 @@
-//! `send`, `shield`, `unshield` and `send-clear`.
+//! `send`, `shield`, `unshield`, `send-clear` and `sweep`.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    num::NonZeroUsize,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
 
 use anyhow::Result;
 use clap::{Args, ValueEnum};
 use serde_json::json;
 use shardnote_protocol::{
-    address::{Address, ClearAddress, TextForm},
+    address::{ClearAddress, TextForm},
     amount::Amount,
+    request::PaymentUri,
     text::{Memo, PaymentId},
 };
 use shardnote_wallet::{
-    Operation, PaymentEvent, PaymentOptions, PaymentOutcome, PaymentRequest, PaymentStatus,
-    WaitTarget, Wallet, WalletError, generate_payment_id,
+    Callback, Operation, PaymentEvent, PaymentOptions, PaymentOutcome, PaymentRequest,
+    PaymentStatus, Quote, Transfer, TransferAmount, WaitTarget, Wallet, WalletError,
+    generate_payment_id,
 };
 
 use crate::output::{Report, print_progress};
 
+/// A long run prints one line for each of this many steps.
+const PROGRESS_LINE_COUNT: usize = 20;
+
 #[derive(Args)]
 pub(super) struct SendArguments {
-    /// The payee's private address
-    #[arg(long, value_name = "ADDRESS")]
+    /// The payee's private address or payment request
+    #[arg(long, value_name = "ADDRESS_OR_REQUEST")]
     to: String,
-    /// A text of up to 64 bytes that only you and the payee can read
+    /// The amount, such as 12.50; the network's fee is added [default: that of the request]
+    #[arg(long, allow_hyphen_values = true)]
+    amount: Option<Amount>,
+    /// Send the whole private balance, less the fees
+    #[arg(long = "all", conflicts_with = "amount")]
+    sends_all: bool,
+    /// A text of up to 64 bytes that only you and the payee can read [default: that of the request]
     #[arg(long, allow_hyphen_values = true)]
     memo: Option<Memo>,
+    /// An idempotency key of up to 48 bytes: repeating the command with it pays once
+    #[arg(long, value_name = "KEY")]
+    id: Option<PaymentId>,
+    /// Print the amount and the fees, and pay nothing
+    #[arg(long = "dry-run")]
+    is_dry_run: bool,
     #[command(flatten)]
-    payment: MoveArguments,
+    common: WaitArguments,
 }
 
 #[derive(Args)]
 pub(super) struct MoveArguments {
+    /// The amount, such as 12.50; the network's fee is added
+    #[arg(long, allow_hyphen_values = true)]
+    amount: Amount,
     /// An idempotency key of up to 48 bytes: repeating the command with it pays once
     #[arg(long, value_name = "KEY")]
     id: Option<PaymentId>,
     #[command(flatten)]
-    common: CommonArguments,
+    common: WaitArguments,
 }
 
 #[derive(Args)]
@@ -43,15 +70,27 @@ pub(super) struct SendClearArguments {
     /// The payee's clear address
     #[arg(long, value_name = "ADDRESS")]
     to: String,
-    #[command(flatten)]
-    common: CommonArguments,
-}
-
-#[derive(Args)]
-struct CommonArguments {
     /// The amount, such as 12.50; the network's fee is added
     #[arg(long, allow_hyphen_values = true)]
     amount: Amount,
+    #[command(flatten)]
+    common: WaitArguments,
+}
+
+#[derive(Args)]
+pub(super) struct SweepArguments {
+    /// The number of notes to end with; one transaction spends up to 8
+    #[arg(long = "notes", value_name = "COUNT", default_value = "1")]
+    note_count: NonZeroUsize,
+    /// Print the number of transactions and the fees, and merge nothing
+    #[arg(long = "dry-run")]
+    is_dry_run: bool,
+    #[command(flatten)]
+    common: WaitArguments,
+}
+
+#[derive(Args)]
+pub(super) struct WaitArguments {
     /// The status to wait for
     #[arg(long, value_enum, default_value = "settled")]
     wait: WaitArgument,
@@ -73,29 +112,51 @@ enum WaitArgument {
 
 impl SendArguments {
     pub async fn send_private(self, wallet: &Wallet) -> Result<Report> {
-        let address = Address::from_text(&self.to, wallet.get_genesis().get_id())?;
-        let MoveArguments { id, common } = self.payment;
-        let operation =
-            Operation::from_payee(address, common.amount.0, self.memo.unwrap_or_default());
-        common.make_payment(wallet, id, operation).await
+        let transfer = Transfer {
+            id: self.id,
+            payee: PaymentUri::parse_payee(&self.to, wallet.get_genesis().get_id())?,
+            amount: match self.amount {
+                Some(amount) => TransferAmount::Exact(amount.0),
+                None if self.sends_all => TransferAmount::All,
+                None => TransferAmount::Requested,
+            },
+            memo: self.memo.unwrap_or_default(),
+        };
+        let options = self.common.build_options(create_event_printer());
+        let (request, amount) = wallet.prepare_transfer(transfer, &options).await?;
+        if self.is_dry_run || self.sends_all {
+            let quote = wallet.quote_transfer(&request.id, amount, &options).await?;
+            let text = format!("Amount {amount}; {}", describe_quote(quote));
+            if self.is_dry_run {
+                let mut json = json!(quote);
+                json["amount"] = json!(amount);
+                return Ok(Report::new(json, text));
+            }
+            print_progress(&text);
+        } else if self.amount.is_none() {
+            print_progress(&format!("The request is for {amount}."));
+        }
+        self.common
+            .make_payment(wallet, Some(request.id), request.operation)
+            .await
     }
 }
 
 impl MoveArguments {
     pub async fn shield_amount(self, wallet: &Wallet) -> Result<Report> {
         print_progress("Note: the shielded amount and your clear account become public.");
-        let amount = self.common.amount.0;
-        self.common
-            .make_payment(wallet, self.id, Operation::Shield { amount })
-            .await
+        let operation = Operation::Shield {
+            amount: self.amount.0,
+        };
+        self.common.make_payment(wallet, self.id, operation).await
     }
 
     pub async fn unshield_amount(self, wallet: &Wallet) -> Result<Report> {
         print_progress("Note: the unshielded amount and your clear account become public.");
-        let amount = self.common.amount.0;
-        self.common
-            .make_payment(wallet, self.id, Operation::Unshield { amount })
-            .await
+        let operation = Operation::Unshield {
+            amount: self.amount.0,
+        };
+        self.common.make_payment(wallet, self.id, operation).await
     }
 }
 
@@ -103,14 +164,45 @@ impl SendClearArguments {
     pub async fn send_clear(self, wallet: &Wallet) -> Result<Report> {
         let payee = ClearAddress::from_text(&self.to, wallet.get_genesis().get_id())?;
         print_progress("Note: the amount and both clear accounts become public.");
-        let amount = self.common.amount.0;
+        let amount = self.amount.0;
         self.common
             .make_payment(wallet, None, Operation::Clear { payee, amount })
             .await
     }
 }
 
-impl CommonArguments {
+impl SweepArguments {
+    pub async fn sweep_notes(self, wallet: &Wallet) -> Result<Report> {
+        let options = self.common.build_options(create_event_printer());
+        let mut quote = wallet.quote_sweep(self.note_count, &options).await?;
+        if !self.is_dry_run {
+            print_progress(&format!("Planned: {}", describe_quote(quote)));
+            quote = wallet.sweep_notes(self.note_count, &options).await?;
+        }
+        let note_count = wallet.count_notes().await?;
+        let mut json = json!(quote);
+        json["note_count"] = json!(note_count);
+        let text = format!(
+            "{}. The wallet holds {note_count} note(s).",
+            describe_quote(quote)
+        );
+        Ok(Report::new(json, text))
+    }
+}
+
+impl WaitArguments {
+    pub fn build_options(&self, on_event: Callback<PaymentEvent>) -> PaymentOptions {
+        PaymentOptions {
+            wait_target: match self.wait {
+                WaitArgument::Saved => WaitTarget::Saved,
+                WaitArgument::Settled => WaitTarget::Settled,
+            },
+            allow_delay: self.allow_delay,
+            timeout: self.timeout_seconds.map(Duration::from_secs),
+            on_event: Some(on_event),
+        }
+    }
+
     /// Fails unless the payment reaches the requested status, and reports its id either way.
     async fn make_payment(
         self,
@@ -122,15 +214,7 @@ impl CommonArguments {
             id: id.unwrap_or_else(generate_payment_id),
             operation,
         };
-        let options = PaymentOptions {
-            wait_target: match self.wait {
-                WaitArgument::Saved => WaitTarget::Saved,
-                WaitArgument::Settled => WaitTarget::Settled,
-            },
-            allow_delay: self.allow_delay,
-            timeout: self.timeout_seconds.map(Duration::from_secs),
-            on_event: Some(Arc::new(print_event)),
-        };
+        let options = self.build_options(create_event_printer());
         let (id, status, error) = match wallet.pay(&request, &options).await {
             Ok(PaymentOutcome { id, status }) => (id, status, describe_failure(status)),
             Err(ref error @ WalletError::WaitTimeout { ref id, status, .. }) => {
@@ -160,16 +244,56 @@ fn describe_failure(status: PaymentStatus) -> Option<String> {
     Some(cause.into())
 }
 
-fn print_event(event: PaymentEvent) {
-    print_progress(&match event {
-        PaymentEvent::WaitingForFunds => "Waiting for another payment of this wallet".into(),
-        PaymentEvent::Sweeping { transaction_count } => {
-            format!("Merging small notes in {transaction_count} sweep transaction(s)")
+pub(super) fn describe_quote(quote: Quote) -> String {
+    format!(
+        "{} transaction(s), fees {}",
+        quote.transaction_count, quote.fees
+    )
+}
+
+/// Counts submitted transactions and prints a bounded number of lines about them.
+#[derive(Default)]
+pub(super) struct ProgressCounter {
+    submitted_count: AtomicUsize,
+    expected_count: AtomicUsize,
+}
+
+impl ProgressCounter {
+    pub fn restart(&self, expected_count: usize) {
+        self.submitted_count.store(0, Ordering::Relaxed);
+        self.expected_count.store(expected_count, Ordering::Relaxed);
+    }
+
+    pub fn record_submission(&self) {
+        let count = self.submitted_count.fetch_add(1, Ordering::Relaxed) + 1;
+        let expected_count = self.expected_count.load(Ordering::Relaxed).max(1);
+        if count == expected_count
+            || count.is_multiple_of(expected_count.div_ceil(PROGRESS_LINE_COUNT))
+        {
+            print_progress(&format!(
+                "Submitted {count} of {expected_count} transactions"
+            ));
         }
-        PaymentEvent::Proving => "Proving".into(),
-        PaymentEvent::Submitted(_) => "Submitted".into(),
-        PaymentEvent::Saved { height } => format!("Saved in block {height}"),
-        PaymentEvent::Certified { epoch } => format!("Certified in epoch {epoch}"),
-        _ => return,
-    });
+    }
+}
+
+fn create_event_printer() -> Callback<PaymentEvent> {
+    let counter = ProgressCounter::default();
+    Arc::new(move |event| {
+        print_progress(&match event {
+            PaymentEvent::WaitingForFunds => {
+                "Waiting for another payment of this wallet, or for a chain that is behind".into()
+            }
+            PaymentEvent::Sweeping { transaction_count } => {
+                counter.restart(transaction_count);
+                format!("Merging small notes in {transaction_count} sweep transaction(s)")
+            }
+            PaymentEvent::SweepSubmitted => return counter.record_submission(),
+            PaymentEvent::Proving => "Proving".into(),
+            PaymentEvent::Submitted(_) => "Submitted".into(),
+            PaymentEvent::Saved { height } => format!("Saved in block {height}"),
+            PaymentEvent::Certified { epoch } => format!("Certified in epoch {epoch}"),
+            _ => return,
+        });
+    })
 }

@@ -1,4 +1,4 @@
-//! Reads passphrases and mnemonics without echoing them.
+//! Reads passphrases, mnemonics and viewing keys without echoing them.
 
 use std::{
     env::{self, VarError},
@@ -10,8 +10,8 @@ use shardnote_protocol::keys::Mnemonic;
 use zeroize::Zeroizing;
 
 const PASSPHRASE_VARIABLE: &str = "SHARDNOTE_PASSPHRASE";
-/// 24 words need at most 216 bytes.
-const MAX_MNEMONIC_BYTE_COUNT: usize = 4096;
+/// A mnemonic needs at most 216 bytes, and a viewing key about 340.
+const MAX_SECRET_BYTE_COUNT: usize = 4096;
 
 /// Returns the passphrase of an existing wallet.
 pub(super) fn read_passphrase() -> Result<Zeroizing<String>> {
@@ -30,18 +30,21 @@ pub(super) fn read_new_passphrase() -> Result<Zeroizing<String>> {
     Ok(passphrase)
 }
 
-/// Reads the mnemonic from stdin: one line from a terminal, otherwise all input.
 pub(super) fn read_mnemonic() -> Result<Mnemonic> {
-    let mut phrase = Zeroizing::new(String::with_capacity(MAX_MNEMONIC_BYTE_COUNT));
-    if io::stdin().is_terminal() {
-        *phrase = rpassword::prompt_password("Mnemonic: ").context("cannot read the mnemonic")?;
+    Ok(Mnemonic::parse(&read_secret("mnemonic")?)?)
+}
+
+/// Reads the secret `name` from stdin: one line from a terminal, otherwise all input.
+pub(super) fn read_secret(name: &str) -> Result<Zeroizing<String>> {
+    let mut secret = Zeroizing::new(String::with_capacity(MAX_SECRET_BYTE_COUNT));
+    let result = if io::stdin().is_terminal() {
+        rpassword::prompt_password(format!("Enter the {name}: ")).map(|line| *secret = line)
     } else {
-        let mut input = io::stdin().take(MAX_MNEMONIC_BYTE_COUNT as u64);
-        input
-            .read_to_string(&mut phrase)
-            .context("cannot read the mnemonic from stdin")?;
-    }
-    Ok(Mnemonic::parse(&phrase)?)
+        let mut input = io::stdin().take(MAX_SECRET_BYTE_COUNT as u64);
+        input.read_to_string(&mut secret).map(drop)
+    };
+    result.with_context(|| format!("cannot read the {name} from stdin"))?;
+    Ok(secret)
 }
 
 fn read_passphrase_variable() -> Result<Option<Zeroizing<String>>> {

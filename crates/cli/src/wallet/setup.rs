@@ -1,4 +1,4 @@
-//! `create` and `restore`.
+//! `create`, `restore` and `import-viewing-key`.
 
 use std::path::PathBuf;
 
@@ -6,19 +6,25 @@ use anyhow::{Context, Result};
 use clap::Args;
 use serde_json::json;
 use shardnote_protocol::{address::TextForm, chain::ShardId};
-use shardnote_wallet::{Wallet, WalletError, WalletSetup};
+use shardnote_wallet::{ViewOnlyKey, Wallet, WalletError, WalletSetup};
 
 use super::{WalletLocation, account::fetch_balance, secrets};
-use crate::output::Report;
+use crate::{files::read_network, output::Report};
 
 #[derive(Args)]
 pub(super) struct SetupArguments {
-    /// The network file
-    #[arg(long = "network", value_name = "FILE")]
-    network_file: PathBuf,
+    #[command(flatten)]
+    network: NetworkArguments,
     /// The home shard, on which the wallet spends; a restore needs the same one
     #[arg(long)]
     shard: u8,
+}
+
+#[derive(Args)]
+pub(super) struct NetworkArguments {
+    /// The network file
+    #[arg(long = "network", value_name = "FILE")]
+    network_file: PathBuf,
     /// Accept a benchmark network, whose load generator can create money
     #[arg(long)]
     allow_benchmark_network: bool,
@@ -29,7 +35,7 @@ impl SetupArguments {
         let setup = self.into_setup(location)?;
         let passphrase = secrets::read_new_passphrase()?;
         let (wallet, mnemonic) =
-            Wallet::create(&setup, &passphrase, location.build_options()?).await?;
+            Wallet::create(&setup, &passphrase, location.connection.build_options()?).await?;
         let (address, phrase) = (format_address(&wallet), mnemonic.to_phrase());
         let text = format!(
             "Address: {address}\n\nMnemonic: {}\n\nWrite down the mnemonic and the shard, {}. They restore the wallet, and they are not shown again.\nAnyone who has the mnemonic can spend the money.",
@@ -43,27 +49,58 @@ impl SetupArguments {
         let setup = self.into_setup(location)?;
         let mnemonic = secrets::read_mnemonic()?;
         let passphrase = secrets::read_new_passphrase()?;
-        let wallet =
-            Wallet::restore(&setup, &mnemonic, &passphrase, location.build_options()?).await?;
-        let (mut json, balance_text) = (fetch_balance(&wallet).await)
-            .context("the wallet is restored, but its scan is incomplete; `sync` resumes it")?;
-        let address = format_address(&wallet);
-        let text = format!("Address: {address}\n\n{balance_text}");
-        json["address"] = address.into();
-        Ok(Report::new(json, text))
+        let wallet = Wallet::restore(
+            &setup,
+            &mnemonic,
+            &passphrase,
+            location.connection.build_options()?,
+        )
+        .await?;
+        report_restore(&wallet).await
     }
 
-    /// Fails before any prompt if the directory is taken.
     fn into_setup(self, location: &WalletLocation) -> Result<WalletSetup, WalletError> {
+        self.network.into_setup(location, ShardId(self.shard))
+    }
+}
+
+impl NetworkArguments {
+    pub async fn import_viewing_key(self, location: &WalletLocation) -> Result<Report> {
+        let network = read_network(&self.network_file)?;
+        let key = ViewOnlyKey::from_text(
+            &secrets::read_secret("viewing key")?,
+            network.genesis.get_id(),
+        )?;
+        let setup = self.into_setup(location, key.shard)?;
+        let passphrase = secrets::read_new_passphrase()?;
+        let options = location.connection.build_options()?;
+        report_restore(&Wallet::restore_view_only(&setup, key, &passphrase, options).await?).await
+    }
+
+    /// Fails if the directory is taken.
+    fn into_setup(
+        self,
+        location: &WalletLocation,
+        shard: ShardId,
+    ) -> Result<WalletSetup, WalletError> {
         let directory = location.directory.clone();
         if Wallet::exists(&directory) {
             return Err(WalletError::AlreadyExists { directory });
         }
         Ok(WalletSetup {
             allow_benchmark_network: self.allow_benchmark_network,
-            ..WalletSetup::new(directory, self.network_file, ShardId(self.shard))
+            ..WalletSetup::new(directory, self.network_file, shard)
         })
     }
+}
+
+async fn report_restore(wallet: &Wallet) -> Result<Report> {
+    let (mut json, balance_text) = (fetch_balance(wallet).await)
+        .context("the wallet is restored, but its scan is incomplete; `sync` resumes it")?;
+    let address = format_address(wallet);
+    let text = format!("Address: {address}\n\n{balance_text}");
+    json["address"] = address.into();
+    Ok(Report::new(json, text))
 }
 
 fn format_address(wallet: &Wallet) -> String {

@@ -4,21 +4,32 @@
 //! with distinct part indexes: call [`Wallet::prove_transaction`] and
 //! [`Wallet::submit_transaction`] for each, concurrently, then [`Wallet::wait_for_payment`].
 
+mod batch;
 mod prove;
 mod request;
 mod reserve;
 mod selection;
 mod submit;
+mod sweep;
+mod transfer;
 mod wait;
 
 use std::{sync::Arc, time::Duration};
 
 use shardnote_protocol::{text::PaymentId, transaction::Transaction};
 
-pub(crate) use self::submit::SubmissionLog;
+pub(crate) use self::{
+    batch::BatchSize,
+    reserve::check_lag,
+    selection::{count_required_sweeps, get_max_input_count},
+    submit::SubmissionLog,
+    transfer::{check_invoice, plan_payment_output},
+};
 pub use self::{
     prove::ProvenTransaction,
     request::{Operation, PaymentRequest, generate_payment_id},
+    sweep::Quote,
+    transfer::{Transfer, TransferAmount},
 };
 use crate::{Callback, PaymentStatus, Wallet, error::Result};
 
@@ -37,12 +48,15 @@ pub enum WaitTarget {
 /// A step of a payment, reported when the wallet takes or observes it.
 #[derive(Clone, Debug)]
 pub enum PaymentEvent {
-    /// Other payments of the wallet hold the notes, the clear nonce or the payment id.
+    /// Other payments of the wallet hold the notes, the clear nonce or the payment id; or a
+    /// chain has fallen behind after the work began.
     WaitingForFunds,
-    /// Small notes are being merged first.
+    /// A round of parallel sweeps begins. Each round merges the notes of the one before.
     Sweeping {
         transaction_count: usize,
     },
+    /// One of these sweeps is stored and submitted.
+    SweepSubmitted,
     Proving,
     Proved,
     /// The transaction is stored, and its first submission starts.
@@ -74,7 +88,7 @@ pub struct PaymentOptions {
 }
 
 impl PaymentOptions {
-    fn report_event(&self, event: PaymentEvent) {
+    pub(crate) fn report_event(&self, event: PaymentEvent) {
         if let Some(callback) = &self.on_event {
             callback(event);
         }

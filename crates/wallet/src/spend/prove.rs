@@ -2,18 +2,17 @@
 
 use std::sync::Arc;
 
-use futures::future::try_join_all;
 use shardnote_protocol::{
     builder::build_clear_transfer, text::PaymentId, transaction::Transaction,
 };
 use tokio::time::Instant;
 
 use super::{
-    PaymentEvent, PaymentOptions, PaymentRequest, WaitTarget,
+    BatchSize, PaymentEvent, PaymentOptions, PaymentRequest,
     reserve::{Plan, ReservedPlan, Step, reserve_request},
 };
 use crate::{
-    PaymentStatus, Wallet,
+    Wallet,
     error::{Result, WalletError},
     payment::derive_payment_id,
     store::Reservation,
@@ -44,75 +43,79 @@ impl Wallet {
         request: &PaymentRequest,
         options: &PaymentOptions,
     ) -> Result<Option<ProvenTransaction>> {
+        self.get_spending_key()?;
         request.validate(&self.0.account)?;
         self.sync().await?;
+        self.prove_request(request, options, None).await
+    }
+
+    /// Proves a valid `request` under the stored anchor, on `batch`'s share of the cores or on all.
+    pub(crate) async fn prove_request(
+        &self,
+        request: &PaymentRequest,
+        options: &PaymentOptions,
+        batch: Option<BatchSize>,
+    ) -> Result<Option<ProvenTransaction>> {
         let (timeout, allow_delay) = (options.get_timeout(self), options.allow_delay);
-        let mut wait_start = None;
+        let mut wait_start: Option<Instant> = None;
+        let mut is_work_started = batch.is_some();
         loop {
             let request = request.clone();
             let step = self.write_store(move |store| reserve_request(store, request, allow_delay));
-            match step.await? {
+            let is_timed_out = wait_start.is_some_and(|start| start.elapsed() > timeout);
+            let step = match step.await {
+                // Rule WALLET-3 pauses work that has begun, instead of ending it.
+                Err(WalletError::Stale { .. } | WalletError::ChainBehind { .. })
+                    if is_work_started && !is_timed_out =>
+                {
+                    Step::Wait
+                }
+                step => step?,
+            };
+            match step {
                 Step::Skip => return Ok(None),
                 Step::Prove(reserved) => {
                     options.report_event(PaymentEvent::Proving);
-                    let proven = self.prove_plan(*reserved).await?;
+                    let proven = self.prove_plan(*reserved, batch).await?;
                     options.report_event(PaymentEvent::Proved);
                     return Ok(Some(proven));
                 }
-                Step::Sweep(sweeps) => {
-                    options.report_event(PaymentEvent::Sweeping {
-                        transaction_count: sweeps.len(),
-                    });
-                    try_join_all(
-                        sweeps
-                            .into_iter()
-                            .map(|sweep| self.run_sweep(sweep, options)),
-                    )
-                    .await?;
-                    wait_start = None;
+                Step::Sweep(groups) => {
+                    self.run_sweeps(groups, options).await?;
+                    (wait_start, is_work_started) = (None, true);
                 }
+                Step::Wait if is_timed_out => return Err(WalletError::FundsLocked { timeout }),
                 Step::Wait => {
-                    let wait_start = wait_start.get_or_insert_with(|| {
+                    wait_start.get_or_insert_with(|| {
                         options.report_event(PaymentEvent::WaitingForFunds);
                         Instant::now()
                     });
-                    if wait_start.elapsed() > timeout {
-                        return Err(WalletError::FundsLocked { timeout });
-                    }
                     self.poll_chain().await?;
                 }
             }
         }
     }
 
-    async fn run_sweep(&self, sweep: ReservedPlan, options: &PaymentOptions) -> Result<()> {
-        let options = PaymentOptions {
-            wait_target: WaitTarget::Saved,
-            on_event: None,
-            ..options.clone()
-        };
-        let id = self
-            .submit_transaction(self.prove_plan(sweep).await?, &options)
-            .await?;
-        match self.wait_for_payment(&id, &options).await {
-            Ok(PaymentStatus::Settled) => Ok(()),
-            Ok(status) | Err(WalletError::WaitTimeout { status, .. }) => {
-                Err(WalletError::SweepIncomplete { status })
-            }
-            Err(error) => Err(error),
-        }
-    }
-
-    async fn prove_plan(&self, reserved: ReservedPlan) -> Result<ProvenTransaction> {
-        let (genesis, key) = (self.get_genesis(), &self.0.spending_key);
+    pub(super) async fn prove_plan(
+        &self,
+        reserved: ReservedPlan,
+        batch: Option<BatchSize>,
+    ) -> Result<ProvenTransaction> {
+        let (genesis, key) = (self.get_genesis(), self.get_spending_key()?);
         let (id, transaction) = match reserved.plan {
             Plan::Private(plan) => {
                 let id = plan.payment_id.clone();
-                let unproven = plan.build(genesis, key, &mut rand::rng())?;
+                let (genesis, key) = (Arc::clone(genesis), key.clone());
+                let unproven =
+                    run_blocking(move || plan.build(&genesis, &key, &mut rand::rng())).await?;
                 let proving_key = self.load_proving_key(unproven.witness.shape).await?;
                 let transaction = run_blocking(move || {
-                    let proof = proving_key.prove(&unproven.witness, &mut rand::rng());
-                    proof.map(|proof| unproven.finish(proof))
+                    let prove = || proving_key.prove(&unproven.witness, &mut rand::rng());
+                    let proof = match batch {
+                        Some(batch) => batch.create_thread_pool()?.install(prove)?,
+                        None => prove()?,
+                    };
+                    Ok::<_, WalletError>(unproven.finish(proof))
                 });
                 (id, transaction.await?)
             }

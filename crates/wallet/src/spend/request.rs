@@ -70,7 +70,7 @@ impl PaymentRequest {
         }
     }
 
-    pub(super) fn validate(&self, account: &Account) -> Result<()> {
+    pub(crate) fn validate(&self, account: &Account) -> Result<()> {
         if self.id == PaymentId::default() {
             return Err(WalletError::EmptyPaymentId);
         }

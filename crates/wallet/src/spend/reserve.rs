@@ -2,19 +2,19 @@
 
 use shardnote_protocol::{
     builder::{ClearLeg, PlannedOutput, TransactionPlan},
-    chain::ChainId,
+    chain::{ChainId, ShardId},
     encryption::OutputRole,
     header::Header,
     note::Nullifier,
     settlement::AnchorOpening,
     signature::PublicKey,
     text::PaymentId,
-    transaction::{ClearCredit, Shape},
+    transaction::ClearCredit,
 };
 
 use super::{
     Operation, PaymentRequest, generate_payment_id,
-    selection::{Selection, select_notes},
+    selection::{Selection, get_max_input_count, select_notes},
 };
 use crate::{
     Payee, Payment, PaymentKind, SyncState,
@@ -29,7 +29,8 @@ pub(super) enum Step {
     Skip,
     /// Other reservations hold what the request needs.
     Wait,
-    Sweep(Vec<ReservedPlan>),
+    /// These notes must be merged first. Nothing is reserved.
+    Sweep(Vec<Vec<Nullifier>>),
     Prove(Box<ReservedPlan>),
 }
 
@@ -63,19 +64,14 @@ pub(super) fn reserve_request(
             return Ok(Step::Wait);
         }
     }
-    let cursor = store.read_cursor()?;
-    let anchor_opening = cursor.header.as_ref().and_then(Header::get_anchor_opening);
-    let anchor_opening = anchor_opening.ok_or(WalletError::NotSynced {
-        chain: ChainId::Shard(store.account.shard),
-    })?;
+    let planner = Planner::new(store)?;
     if !allow_delay {
-        check_lag(store, &cursor, &operation)?;
+        let outputs = match &operation {
+            Operation::Private(outputs) => outputs.as_slice(),
+            _ => &[],
+        };
+        check_lag(store, outputs.iter().map(|output| output.address.shard))?;
     }
-    let planner = Planner {
-        store,
-        cursor,
-        anchor_opening,
-    };
     match operation {
         Operation::Private(outputs) => planner.reserve_notes(id, resources, outputs, None),
         Operation::Unshield { amount } => {
@@ -100,7 +96,7 @@ pub(super) fn reserve_request(
         Operation::Clear { payee, amount } => {
             planner.compute_debit(amount)?;
             let plan = Plan::Clear {
-                anchor_opening,
+                anchor_opening: planner.anchor_opening,
                 nonce: planner.cursor.clear_nonce,
                 payee: payee.account,
                 amount,
@@ -110,6 +106,21 @@ pub(super) fn reserve_request(
             )))
         }
     }
+}
+
+/// Reserves the sweep of `inputs`. Returns `None` if another transaction has taken one of them.
+pub(super) fn reserve_sweep(store: &Store, inputs: Vec<Nullifier>) -> Result<Option<ReservedPlan>> {
+    let values = inputs.iter().map(|&input| store.read_free_value(input));
+    let Some(input_total) = values.sum::<Result<Option<u64>>>()? else {
+        return Ok(None);
+    };
+    let planner = Planner::new(store)?;
+    let plan = planner.create_plan(generate_payment_id(), &inputs, Vec::new(), None)?;
+    let resources = inputs.into_iter().map(Resource::Note).collect();
+    let change_total = input_total - store.account.genesis.fee.0;
+    planner
+        .reserve_plan(plan, resources, change_total)
+        .map(Some)
 }
 
 /// Removes the parts that are paid or in progress from `operation`. Returns what the rest must
@@ -164,7 +175,11 @@ fn remove_paid_parts(
 }
 
 /// Rule WALLET-3. It uses the stored status of all shards, so it causes no request (PRIV-3).
-fn check_lag(store: &Store, cursor: &Cursor, operation: &Operation) -> Result<()> {
+pub(crate) fn check_lag(
+    store: &Store,
+    destinations: impl Iterator<Item = ShardId> + Clone,
+) -> Result<()> {
+    let cursor = &store.read_cursor()?;
     let (genesis, shard) = (&store.account.genesis, store.account.shard);
     let SyncState {
         age_ms, is_stale, ..
@@ -172,10 +187,6 @@ fn check_lag(store: &Store, cursor: &Cursor, operation: &Operation) -> Result<()
     if is_stale {
         return Err(WalletError::Stale { shard, age_ms });
     }
-    let Operation::Private(outputs) = operation else {
-        return Ok(());
-    };
-    let destinations = outputs.iter().map(|output| output.address.shard);
     if destinations.clone().all(|destination| destination == shard) {
         return Ok(());
     }
@@ -202,7 +213,20 @@ struct Planner<'a> {
     anchor_opening: AnchorOpening,
 }
 
-impl Planner<'_> {
+impl<'a> Planner<'a> {
+    fn new(store: &'a Store<'a>) -> Result<Self> {
+        let cursor = store.read_cursor()?;
+        let anchor_opening = cursor.header.as_ref().and_then(Header::get_anchor_opening);
+        let anchor_opening = anchor_opening.ok_or(WalletError::NotSynced {
+            chain: ChainId::Shard(store.account.shard),
+        })?;
+        Ok(Self {
+            store,
+            cursor,
+            anchor_opening,
+        })
+    }
+
     /// Returns `amount` plus the fee, if the clear balance covers it.
     fn compute_debit(&self, amount: u64) -> Result<u64> {
         let fee = self.store.account.genesis.fee;
@@ -227,11 +251,6 @@ impl Planner<'_> {
             + u128::from(credit.map_or(0, |credit| credit.amount))
             + u128::from(fee.0);
         let required_total = spent_total + sum_outputs(|role| role != OutputRole::Payment);
-        let widest_shape = if outputs.len() < Shape::Sweep.get_output_count() {
-            Shape::Sweep
-        } else {
-            Shape::Payout
-        };
         let (nullifiers, values): (Vec<_>, Vec<_>) =
             self.store.list_free_notes()?.into_iter().unzip();
         let resolve_notes = |indexes: &[usize]| -> (Vec<Nullifier>, u64) {
@@ -244,7 +263,7 @@ impl Planner<'_> {
         match select_notes(
             &values,
             required_total,
-            widest_shape.get_input_count(),
+            get_max_input_count(outputs.len()),
             fee.0,
         ) {
             Some(Selection::Inputs(indexes)) => {
@@ -260,18 +279,8 @@ impl Planner<'_> {
                 )?)))
             }
             Some(Selection::Sweeps(groups)) => {
-                // One sweep for each core is proved well within the anchor window.
-                let sweeps = groups
-                    .iter()
-                    .take(rayon::current_num_threads())
-                    .map(|indexes| {
-                        let (inputs, input_total) = resolve_notes(indexes);
-                        let plan =
-                            self.create_plan(generate_payment_id(), &inputs, Vec::new(), None)?;
-                        let resources = inputs.into_iter().map(Resource::Note).collect();
-                        self.reserve_plan(plan, resources, input_total - fee.0)
-                    });
-                sweeps.collect::<Result<_>>().map(Step::Sweep)
+                let groups = groups.iter().map(|indexes| resolve_notes(indexes).0);
+                Ok(Step::Sweep(groups.collect()))
             }
             None => {
                 let expected_change = self.store.compute_expected_change()?;

@@ -2,7 +2,7 @@
 
 use shardnote_protocol::transaction::Shape;
 
-const SWEEP_INPUT_COUNT: usize = Shape::Sweep.get_input_count();
+pub(super) const SWEEP_INPUT_COUNT: usize = Shape::Sweep.get_input_count();
 
 /// Indexes into the list of values that [`select_notes`] was given.
 #[derive(Debug, PartialEq, Eq)]
@@ -11,6 +11,63 @@ pub(super) enum Selection {
     Inputs(Vec<usize>),
     /// The inputs of sweeps that can run at once. Select again when they are saved.
     Sweeps(Vec<Vec<usize>>),
+}
+
+/// Returns the most inputs of a transaction that has `output_count` outputs besides its change.
+pub(crate) fn get_max_input_count(output_count: usize) -> usize {
+    if output_count < Shape::Sweep.get_output_count() {
+        SWEEP_INPUT_COUNT
+    } else {
+        Shape::Payout.get_input_count()
+    }
+}
+
+fn count_sweeps(note_count: usize, max_input_count: usize) -> usize {
+    (note_count.saturating_sub(max_input_count)).div_ceil(SWEEP_INPUT_COUNT - 1)
+}
+
+/// Returns what the first 1, 2, ... of `values` are worth once they are `max_input_count` notes.
+fn list_net_totals(values: &[u64], max_input_count: usize, fee: u64) -> impl Iterator<Item = u128> {
+    (values.iter().zip(1..)).scan(0, move |total: &mut u128, (&value, note_count)| {
+        *total += u128::from(value);
+        Some(
+            total.saturating_sub(
+                count_sweeps(note_count, max_input_count) as u128 * u128::from(fee),
+            ),
+        )
+    })
+}
+
+fn count_notes(
+    values: &[u64],
+    required_total: u128,
+    max_input_count: usize,
+    fee: u64,
+) -> Option<usize> {
+    (list_net_totals(values, max_input_count, fee).position(|total| total >= required_total))
+        .map(|index| index + 1)
+}
+
+/// Returns the most sweeps that [`select_notes`] asks for in all, given the same arguments.
+pub(crate) fn count_required_sweeps(
+    values: &[u64],
+    required_total: u128,
+    max_input_count: usize,
+    fee: u64,
+) -> Option<usize> {
+    count_notes(values, required_total, max_input_count, fee)
+        .map(|note_count| count_sweeps(note_count, max_input_count))
+}
+
+/// Returns the largest `required_total` for which [`select_notes`] succeeds. It leaves out the
+/// notes that are worth less than their sweep.
+pub(super) fn compute_max_total(values: &[u64], max_input_count: usize, fee: u64) -> u64 {
+    let total = list_net_totals(values, max_input_count, fee)
+        .max()
+        .unwrap_or(0);
+    total
+        .try_into()
+        .expect("the notes sum to at most the supply")
 }
 
 /// Selects the fewest of `values`, which are sorted largest first, that cover `required_total`
@@ -24,21 +81,18 @@ pub(super) fn select_notes(
     max_input_count: usize,
     fee: u64,
 ) -> Option<Selection> {
-    let count_sweeps = |note_count: usize| {
-        note_count
-            .saturating_sub(max_input_count)
-            .div_ceil(SWEEP_INPUT_COUNT - 1)
-    };
-    let mut total = 0;
-    let last_index = (0..values.len()).find(|&index| {
-        total += u128::from(values[index]);
-        total >= required_total + count_sweeps(index + 1) as u128 * u128::from(fee)
-    })?;
-    let mut indexes: Vec<_> = (0..=last_index).collect();
-    let sweep_count = count_sweeps(indexes.len());
+    let note_count = count_notes(values, required_total, max_input_count, fee)?;
+    let last_index = note_count - 1;
+    let mut indexes: Vec<_> = (0..note_count).collect();
+    let sweep_count = count_sweeps(note_count, max_input_count);
     if sweep_count == 0 {
         // The smallest note that suffices leaves the large ones to concurrent payments.
-        let remainder = required_total - (total - u128::from(values[last_index]));
+        let remainder = required_total
+            - values[..last_index]
+                .iter()
+                .copied()
+                .map(u128::from)
+                .sum::<u128>();
         indexes[last_index] = values.partition_point(|&value| u128::from(value) >= remainder) - 1;
         return Some(Selection::Inputs(indexes));
     }
@@ -72,16 +126,22 @@ mod tests {
         }
     }
 
-    /// A payment that starts to sweep must not run out of funds on the way.
+    /// A payment that starts to sweep must not run out of funds on the way, or exceed its quote.
     #[test]
     fn sweeps_always_end_in_inputs() {
         let mut rng = StdRng::seed_from_u64(1);
         let mut sweeping_case_count = 0;
         for _ in 0..2000 {
-            let (fee, max_input_count) = (rng.random_range(0..30), [2, 8][rng.random_range(0..2)]);
+            let (fee, max_input_count) =
+                (rng.random_range(0..30), [1, 2, 8][rng.random_range(0..3)]);
             let note_count = rng.random_range(1..80);
             let mut values: Vec<u64> = (0..note_count).map(|_| rng.random_range(1..20)).collect();
             let required_total = rng.random_range(1..=values.iter().sum::<u64>());
+            values.sort_by_key(|&value| std::cmp::Reverse(value));
+            let mut remaining_sweep_count =
+                count_required_sweeps(&values, required_total.into(), max_input_count, fee);
+            let max_total = compute_max_total(&values, max_input_count, fee);
+            assert_eq!(remaining_sweep_count.is_some(), required_total <= max_total);
             for round_index in 0.. {
                 values.sort_by_key(|&value| std::cmp::Reverse(value));
                 match select_notes(&values, required_total.into(), max_input_count, fee) {
@@ -97,6 +157,9 @@ mod tests {
                         sweeping_case_count += usize::from(round_index > 0);
                     }
                     Some(Selection::Sweeps(groups)) => {
+                        remaining_sweep_count =
+                            remaining_sweep_count.unwrap().checked_sub(groups.len());
+                        assert!(remaining_sweep_count.is_some());
                         for group in groups {
                             let total: u64 = group
                                 .iter()

@@ -3,6 +3,7 @@
 mod cursor;
 mod notes;
 mod payments;
+mod requests;
 mod reservations;
 
 use std::{
@@ -35,7 +36,7 @@ pub(crate) use self::{
 };
 use crate::{
     error::{Result, WalletError},
-    keystore::EncryptedSeed,
+    keystore::EncryptedSecret,
     wallet::Account,
 };
 
@@ -51,7 +52,7 @@ pub(crate) struct Identity {
     pub network_text: String,
     /// The absolute path of the network file.
     pub network_file_bytes: Vec<u8>,
-    pub encrypted_seed: EncryptedSeed,
+    pub encrypted_secret: EncryptedSecret,
 }
 
 pub(crate) struct Database(Mutex<Connection>);
@@ -97,7 +98,7 @@ pub(crate) fn create_private_directory(directory: &Path) -> Result<()> {
 }
 
 /// Opens `path`, and creates it accessible only to its owner if it is missing.
-fn open_private_file(path: &Path) -> Result<File> {
+pub(crate) fn open_private_file(path: &Path) -> Result<File> {
     (OpenOptions::new()
         .append(true)
         .create(true)

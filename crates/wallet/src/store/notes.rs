@@ -100,6 +100,14 @@ impl Store<'_> {
         Ok(notes)
     }
 
+    /// Returns the value of a note, unless it is spent or a reservation holds it.
+    pub fn read_free_value(&self, nullifier: Nullifier) -> Result<Option<u64>> {
+        if self.find_lock_holder(&Resource::Note(nullifier))?.is_some() {
+            return Ok(None);
+        }
+        Ok((self.read_note(nullifier)?).map(|owned| owned.opening.note.value))
+    }
+
     /// Returns the witness of an unspent note under the anchor of `cursor`.
     pub fn build_input(&self, cursor: &Cursor, nullifier: Nullifier) -> Result<InputWitness> {
         let OwnedNote {

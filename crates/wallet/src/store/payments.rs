@@ -1,10 +1,14 @@
 //! The history, the changes of a payment's status, and the balance.
 
 use rusqlite::{Params, params};
-use shardnote_protocol::{amount::Amount, chain::ShardId, settlement::Decision, text::PaymentId};
+use shardnote_protocol::{
+    address::Address, amount::Amount, chain::ShardId, settlement::Decision, text::PaymentId,
+};
 
 use super::{Blob, NoteOpening, Store, get_blob};
-use crate::{Balance, Direction, Payee, Payment, PaymentKind, PaymentStatus, error::Result};
+use crate::{
+    Balance, Direction, HistoryQuery, Payee, Payment, PaymentKind, PaymentStatus, error::Result,
+};
 
 /// What an outgoing private payment needs until the root has decided its batch.
 pub(crate) struct UndecidedPayment {
@@ -13,11 +17,15 @@ pub(crate) struct UndecidedPayment {
     pub refund_note: Option<NoteOpening>,
 }
 
-fn get_destination(payment: &Payment) -> Option<ShardId> {
+fn get_address(payment: &Payment) -> Option<&Address> {
     match &payment.payee {
-        Some(Payee::Private(address)) => Some(address.shard),
+        Some(Payee::Private(address)) => Some(address),
         _ => None,
     }
+}
+
+fn get_destination(payment: &Payment) -> Option<ShardId> {
+    get_address(payment).map(|address| address.shard)
 }
 
 impl Store<'_> {
@@ -34,7 +42,7 @@ impl Store<'_> {
             params![id, payment.part_index],
         )?;
         self.execute_statement(
-            "INSERT INTO payments VALUES (NULL, ?1, ?2, ?3, ?4, ?5, ?6, ?7)",
+            "INSERT INTO payments VALUES (NULL, ?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8)",
             params![
                 id,
                 payment.part_index,
@@ -45,6 +53,7 @@ impl Store<'_> {
                 undecided
                     .and_then(|undecided| undecided.refund_note)
                     .map(Blob),
+                get_address(payment).map(Blob),
             ],
         )?;
         Ok(())
@@ -56,6 +65,48 @@ impl Store<'_> {
             [],
             |row| get_blob(row, 0),
         )
+    }
+
+    /// Returns the entries of `query`, each with its sequence number and the request that it pays.
+    pub fn list_history(
+        &self,
+        query: HistoryQuery,
+    ) -> Result<Vec<(u64, Payment, Option<PaymentId>)>> {
+        let to_integer = |value: u64| i64::try_from(value).unwrap_or(i64::MAX);
+        self.query_rows(
+            "SELECT payments.sequence, payment, requests.id FROM payments
+             LEFT JOIN requests ON requests.address = payments.address AND payments.id IS NULL
+             WHERE payments.sequence > ?1 AND (NOT ?2 OR payments.id IS NULL)
+             ORDER BY payments.sequence LIMIT ?3",
+            params![
+                to_integer(query.after_sequence),
+                query.is_incoming_only,
+                query.max_entry_count.map_or(-1, to_integer)
+            ],
+            |row| {
+                let request_id: Option<Blob<PaymentId>> = row.get(2)?;
+                Ok((
+                    row.get(0)?,
+                    get_blob(row, 1)?,
+                    request_id.map(|Blob(id)| id),
+                ))
+            },
+        )
+    }
+
+    /// Returns the payments in `direction` that have reached `address` or still can.
+    pub fn list_live_payments(
+        &self,
+        address: &Address,
+        direction: Direction,
+    ) -> Result<Vec<Payment>> {
+        let mut payments: Vec<Payment> = self.query_rows(
+            "SELECT payment FROM payments WHERE address = ?1 ORDER BY sequence",
+            [Blob(address)],
+            |row| get_blob(row, 0),
+        )?;
+        payments.retain(|payment| payment.direction == direction && payment.status.is_live());
+        Ok(payments)
     }
 
     /// Returns the latest attempt of each part of `id`.

@@ -204,6 +204,20 @@ impl Store<'_> {
         self.query_total("SELECT SUM(change_total) FROM reservations")
     }
 
+    /// Returns the values of the free notes and, as one note each, the change of every
+    /// reservation, largest first.
+    pub fn list_expected_values(&self) -> Result<Vec<u64>> {
+        self.release_abandoned_reservations()?;
+        let mut values: Vec<u64> = self.query_rows(
+            "SELECT change_total FROM reservations WHERE change_total > 0",
+            [],
+            |row| row.get(0),
+        )?;
+        values.extend(self.list_free_notes()?.into_iter().map(|(_, value)| value));
+        values.sort_unstable_by(|left, right| right.cmp(left));
+        Ok(values)
+    }
+
     fn fail_reservation(&self, id: i64) -> Result<()> {
         self.fail_payments(id)?;
         self.delete_reservation(id)

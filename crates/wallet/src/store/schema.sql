@@ -47,7 +47,7 @@ CREATE TABLE locks (
 ) STRICT, WITHOUT ROWID;
 CREATE INDEX locks_by_reservation ON locks (reservation_id);
 
--- The history. `id`, `part_index` and `status` repeat fields of `payment`.
+-- The history. `id`, `part_index`, `status` and `address` repeat fields of `payment`.
 CREATE TABLE payments (
     sequence INTEGER PRIMARY KEY AUTOINCREMENT,
     -- NULL for an incoming payment, whose id is not an idempotency key.
@@ -60,9 +60,20 @@ CREATE TABLE payments (
     -- Set for an outgoing private payment until the root has decided its batch.
     batch_index INTEGER,
     -- The note that the wallet gets if that decision is a refund.
-    refund_note BLOB
+    refund_note BLOB,
+    -- NULL unless the payment is private.
+    address BLOB
 ) STRICT;
+CREATE INDEX payments_by_address ON payments (address) WHERE address IS NOT NULL;
 CREATE INDEX payments_by_id ON payments (id, part_index) WHERE id IS NOT NULL;
 CREATE INDEX payments_by_status ON payments (status);
 CREATE INDEX payments_by_reservation ON payments (reservation_id) WHERE reservation_id IS NOT NULL;
 CREATE INDEX payments_by_batch ON payments (batch_index) WHERE batch_index IS NOT NULL;
+
+-- The payment requests that the wallet has issued. Each has its own address.
+CREATE TABLE requests (
+    sequence INTEGER PRIMARY KEY,
+    id BLOB NOT NULL UNIQUE,
+    address BLOB NOT NULL UNIQUE,
+    uri BLOB NOT NULL
+) STRICT;

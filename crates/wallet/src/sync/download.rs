@@ -2,7 +2,12 @@
 
 use std::{sync::Arc, time::Duration};
 
-use shardnote_protocol::{certificate::Segment, chain::ChainId, compact::CompactBlock};
+use futures::future::OptionFuture;
+use shardnote_protocol::{
+    certificate::{Linked, Segment},
+    chain::ChainId,
+    compact::{CompactBlock, CompactEpoch},
+};
 
 use super::{
     SyncProgress,
@@ -11,13 +16,30 @@ use super::{
 };
 use crate::{
     Wallet, WalletError,
-    gateways::{Gateway, GatewayFault, retry_while_overloaded},
+    gateways::{Gateway, GatewayFault, await_with_timeout, retry_while_overloaded},
     store::Cursor,
     wallet::run_blocking,
 };
 
 /// How long a gateway may take to receive an epoch that the home shard has already minted.
 const EPOCH_WAIT_EPOCH_COUNT: u32 = 2;
+
+/// How long a segment may take while another gateway could serve it instead.
+const FAILOVER_EPOCH_COUNT: u32 = 3;
+
+/// The gateway of one download.
+#[derive(Clone, Copy)]
+pub(super) struct Source<'a> {
+    pub gateway: &'a Gateway,
+    /// Without one, only the client's timeout applies, so that a slow link makes progress.
+    pub has_fallback: bool,
+}
+
+/// Returns the height after the last block of `segment`, unless that is past `last_height`.
+fn find_next_height<T: Linked>(segment: &Segment<T>, last_height: u64) -> Option<u64> {
+    let height = segment.blocks.last()?.get_header().height;
+    (height < last_height).then(|| height + 1)
+}
 
 /// Separates the faults of a gateway, after which another one is tried, from the wallet's own.
 pub(super) enum DownloadError {
@@ -38,10 +60,11 @@ impl From<WalletError> for DownloadError {
 }
 
 impl Wallet {
-    /// Scans at least up to `target_height`, which `gateway` claims to hold.
+    /// Scans at least up to `target_height`, which `source` claims to hold. Each segment is
+    /// downloaded while the one before is scanned.
     pub(super) async fn download_blocks(
         &self,
-        gateway: &Gateway,
+        source: Source<'_>,
         target_height: u64,
     ) -> Result<(), DownloadError> {
         let start_height = self.read_cursor().await?.get_height();
@@ -54,6 +77,7 @@ impl Wallet {
                 });
             }
         };
+        let mut prefetched: Option<(u64, Segment<CompactBlock>)> = None;
         for segment_index in 0u64.. {
             let cursor = self.read_cursor().await?;
             if cursor.get_height() >= target_height {
@@ -62,28 +86,46 @@ impl Wallet {
             // A false claim would let the gateway keep the wallet here for as long as the chain
             // grows, so a download of several segments needs a certificate for its target.
             if segment_index == 1 {
-                let segment = self.fetch_blocks(gateway, target_height).await?;
+                let segment = self.fetch_blocks(source, target_height).await?;
                 segment.verify(
                     self.get_genesis(),
                     ChainId::Shard(self.get_shard()),
                     target_height,
                 )?;
             }
-            let segment = self.fetch_blocks(gateway, cursor.get_height() + 1).await?;
-            self.apply_segment(gateway, &cursor, segment, &report_progress)
-                .await?;
+            // Another process may have moved the cursor past the prefetched segment.
+            let segment = match prefetched.take() {
+                Some((height, segment)) if height == cursor.get_height() + 1 => segment,
+                _ => self.fetch_blocks(source, cursor.get_height() + 1).await?,
+            };
+            let next_height = find_next_height(&segment, target_height);
+            let (applied, next_segment) = tokio::join!(
+                self.apply_segment(source, &cursor, segment, &report_progress),
+                OptionFuture::from(next_height.map(|height| self.fetch_blocks(source, height)))
+            );
+            applied?;
+            prefetched = next_height.zip(next_segment.transpose()?);
         }
         Ok(())
     }
 
+    /// Returns how long `source` may take for a request that it holds for up to `wait`.
+    fn get_segment_timeout(&self, source: Source, wait: Duration) -> Duration {
+        match source.has_fallback {
+            true => wait + self.get_epoch_duration(FAILOVER_EPOCH_COUNT),
+            false => Duration::MAX,
+        }
+    }
+
     async fn fetch_blocks(
         &self,
-        gateway: &Gateway,
+        source: Source<'_>,
         height: u64,
     ) -> Result<Segment<CompactBlock>, GatewayFault> {
         let request = retry_while_overloaded(|| {
-            (gateway.client).get_compact_blocks(self.get_shard(), height, Duration::ZERO)
+            (source.gateway.client).get_compact_blocks(self.get_shard(), height, Duration::ZERO)
         });
+        let request = await_with_timeout(self.get_segment_timeout(source, Duration::ZERO), request);
         request.await?.ok_or(GatewayFault::Withheld {
             kind: "block",
             height,
@@ -92,10 +134,10 @@ impl Wallet {
 
     /// Verifies and applies the blocks after `cursor`. It commits each block as soon as all
     /// epochs that it mints are scanned, so the stored trees always match the stored anchor, and
-    /// memory holds the outputs of one segment of each chain.
+    /// memory holds the outputs of two segments of each chain.
     pub(super) async fn apply_segment(
         &self,
-        gateway: &Gateway,
+        source: Source<'_>,
         cursor: &Cursor,
         segment: Segment<CompactBlock>,
         report_progress: &(impl Fn(u64) + Sync),
@@ -104,11 +146,21 @@ impl Wallet {
         let mut blocks = run_blocking(move || scan_blocks(&account, segment, first_height)).await?;
         let mut scanned_epoch = cursor.get_minted_epoch();
         let mut epochs: Vec<ScannedEpoch> = Vec::new();
+        let mut prefetched = None;
         while let Some(last_epoch) = blocks.last().map(|block| block.minted_epoch) {
             if scanned_epoch < last_epoch {
-                let new_epochs = self
-                    .fetch_epochs(gateway, scanned_epoch + 1, last_epoch)
-                    .await?;
+                let (account, first_epoch) = (Arc::clone(&self.0.account), scanned_epoch + 1);
+                let segment = match prefetched.take() {
+                    Some(segment) => segment?,
+                    None => self.fetch_epochs(source, first_epoch).await?,
+                };
+                let next_epoch = find_next_height(&segment, last_epoch);
+                let (new_epochs, next_segment) = tokio::join!(
+                    run_blocking(move || scan_epochs(&account, segment, first_epoch, last_epoch)),
+                    OptionFuture::from(next_epoch.map(|epoch| self.fetch_epochs(source, epoch)))
+                );
+                let new_epochs = new_epochs?;
+                prefetched = next_segment;
                 scanned_epoch += new_epochs.len() as u64;
                 epochs.extend(new_epochs);
             }
@@ -127,21 +179,19 @@ impl Wallet {
         Ok(())
     }
 
-    /// Returns at least `first_epoch`, and nothing after `last_epoch`.
     async fn fetch_epochs(
         &self,
-        gateway: &Gateway,
+        source: Source<'_>,
         first_epoch: u64,
-        last_epoch: u64,
-    ) -> Result<Vec<ScannedEpoch>, GatewayFault> {
+    ) -> Result<Segment<CompactEpoch>, GatewayFault> {
         let wait = self.get_epoch_duration(EPOCH_WAIT_EPOCH_COUNT);
-        let segment =
-            retry_while_overloaded(|| gateway.client.get_compact_epochs(first_epoch, wait)).await?;
-        let segment = segment.ok_or(GatewayFault::Withheld {
+        let request = retry_while_overloaded(|| {
+            (source.gateway.client).get_compact_epochs(first_epoch, wait)
+        });
+        let segment = await_with_timeout(self.get_segment_timeout(source, wait), request).await?;
+        segment.ok_or(GatewayFault::Withheld {
             kind: "epoch",
             height: first_epoch,
-        })?;
-        let account = Arc::clone(&self.0.account);
-        Ok(run_blocking(move || scan_epochs(&account, segment, first_epoch, last_epoch)).await?)
+        })
     }
 }

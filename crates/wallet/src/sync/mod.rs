@@ -20,7 +20,7 @@ use shardnote_api::ChainTip;
 use shardnote_protocol::{chain::ChainId, genesis::Genesis};
 use tokio::time::{Instant, timeout_at};
 
-use self::download::DownloadError;
+use self::download::{DownloadError, Source};
 use crate::{
     Wallet,
     error::{Result, WalletError},
@@ -126,7 +126,11 @@ impl Wallet {
         let Some(segment) = await_with_timeout(timeout, request).await? else {
             return Ok(false);
         };
-        self.apply_segment(gateway, &cursor, segment, &|_| {})
+        let source = Source {
+            gateway,
+            has_fallback: true,
+        };
+        self.apply_segment(source, &cursor, segment, &|_| {})
             .await?;
         Ok(true)
     }
@@ -155,7 +159,8 @@ impl Wallet {
     }
 
     /// Succeeds if the wallet reaches the claimed height of one of `gateways`, and no higher
-    /// claim is true. `grace_period` is how long after the first answer others still count.
+    /// claim is true. `grace_period` is how long after the first answer others still count;
+    /// a round that waits for all of them also waits for slow downloads.
     async fn run_round(
         &self,
         gateways: &[Arc<Gateway>],
@@ -187,8 +192,12 @@ impl Wallet {
             .await?;
         }
         claims.sort_by_key(|(_, tip)| Reverse(tip.height));
-        for (gateway, tip) in &claims {
-            match self.download_blocks(gateway, tip.height).await {
+        for (claim_index, (gateway, tip)) in claims.iter().enumerate() {
+            let source = Source {
+                gateway,
+                has_fallback: claim_index + 1 < claims.len() && grace_period < PROBE_TIMEOUT,
+            };
+            match self.download_blocks(source, tip.height).await {
                 Ok(()) => {
                     let state = self.read_sync_state().await?;
                     for (gateway, tip) in &claims {

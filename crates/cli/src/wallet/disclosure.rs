@@ -1,0 +1,77 @@
+//! `wallet disclose` and `verify-disclosure`.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use clap::Args;
+use serde_json::json;
+use shardnote_protocol::{address::TextForm, request::PaymentUri, text::PaymentId};
+use shardnote_wallet::{Disclosure, Wallet};
+
+use super::{Connection, account::sync_wallet};
+use crate::{block_on, files::read_network, output::Report};
+
+#[derive(Args)]
+pub(super) struct DiscloseArguments {
+    /// The id of a private payment that this wallet made
+    #[arg(long, value_name = "KEY")]
+    id: PaymentId,
+    /// The `part_index` of one wage of a payroll, from its result file
+    #[arg(long = "part", value_name = "INDEX")]
+    part_index: Option<u32>,
+}
+
+/// The arguments of `shardnote verify-disclosure`.
+#[derive(Args)]
+pub struct VerifyDisclosureCommand {
+    /// The text that `wallet disclose` printed
+    disclosure: String,
+    /// The network file
+    #[arg(long = "network", value_name = "FILE")]
+    network_file: PathBuf,
+    /// Fail unless the payment went to this address or payment request
+    #[arg(long, value_name = "ADDRESS_OR_REQUEST")]
+    to: Option<String>,
+    /// Accept a benchmark network, whose load generator can create money
+    #[arg(long)]
+    allow_benchmark_network: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl DiscloseArguments {
+    pub async fn disclose_payment(self, wallet: &Wallet) -> Result<Report> {
+        sync_wallet(wallet).await?;
+        let disclosure = wallet.disclose_payment(&self.id, self.part_index).await?;
+        let text = disclosure.to_text(wallet.get_genesis().get_id());
+        Ok(Report::new(json!({ "disclosure": text }), text))
+    }
+}
+
+impl VerifyDisclosureCommand {
+    /// Runs the command.
+    pub fn run(self) -> Result<Report> {
+        let network = read_network(&self.network_file)?;
+        network.check_kind(self.allow_benchmark_network)?;
+        let network_id = network.genesis.get_id();
+        let disclosure = Disclosure::from_text(&self.disclosure, network_id)?;
+        if let Some(text) = &self.to {
+            let expected_address = PaymentUri::parse_payee(text, network_id)?.address;
+            ensure!(
+                disclosure.address == expected_address,
+                "the disclosure is of a payment to another address than --to"
+            );
+        }
+        let options = self.connection.build_options()?;
+        let payment = block_on(async { Ok(disclosure.verify(&network, &options).await?) })?;
+        let text = format!(
+            "The ledger holds this settled payment.\nId:      {}\nTo:      {}\nAmount:  {}\nMemo:    {}\nSaved:   {}",
+            payment.id,
+            payment.to,
+            payment.amount,
+            payment.memo,
+            jiff::Timestamp::from_millisecond(payment.timestamp_ms.try_into()?)?
+        );
+        Ok(Report::new(json!(payment), text))
+    }
+}

@@ -1,0 +1,146 @@
+//! `request`, `requests` and `watch`.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::Args;
+use qrcode::{EcLevel, QrCode, render::unicode::Dense1x2};
+use serde_json::json;
+use shardnote_protocol::{
+    amount::Amount,
+    request::RequestKind,
+    text::{Memo, PaymentId},
+};
+use shardnote_wallet::{HistoryQuery, RequestTerms, Wallet, WalletError, generate_payment_id};
+
+use super::account::sync_wallet;
+use crate::{
+    output::{Report, print_partial_result, print_progress},
+    wait_for_signal,
+};
+
+#[derive(Args)]
+pub(super) struct RequestArguments {
+    /// The amount to ask for [default: the payer chooses]
+    #[arg(long, allow_hyphen_values = true)]
+    amount: Option<Amount>,
+    /// A text of up to 64 bytes, which the payer sees and sends back
+    #[arg(long, allow_hyphen_values = true)]
+    memo: Option<Memo>,
+    /// Your name for the request, such as an order number; repeating it prints the same request
+    #[arg(long, value_name = "KEY")]
+    id: Option<PaymentId>,
+    /// Make a request that can be paid any number of times, instead of a one-time invoice
+    #[arg(long = "standing")]
+    is_standing: bool,
+    /// Make payers' wallets refuse the request after this many seconds
+    #[arg(long = "expires-in", value_name = "SECONDS")]
+    lifetime_seconds: Option<u64>,
+}
+
+#[derive(Args)]
+pub(super) struct ListArguments {
+    /// List only this request
+    #[arg(long, value_name = "KEY")]
+    id: Option<PaymentId>,
+}
+
+pub(super) fn select_request_kind(is_standing: bool) -> RequestKind {
+    if is_standing {
+        RequestKind::Standing
+    } else {
+        RequestKind::Invoice
+    }
+}
+
+/// Draws black on white, whatever the terminal's colours are.
+fn render_qr_code(uri: &str) -> Result<String> {
+    let code = QrCode::with_error_correction_level(uri.to_uppercase(), EcLevel::L)?;
+    let image = code.render::<Dense1x2>().build();
+    let lines = image
+        .lines()
+        .map(|line| format!("\x1b[30;107m{line}\x1b[0m\n"));
+    Ok(lines.collect())
+}
+
+impl RequestArguments {
+    pub async fn create_request(self, wallet: &Wallet) -> Result<Report> {
+        let terms = RequestTerms {
+            id: self.id.unwrap_or_else(generate_payment_id),
+            kind: select_request_kind(self.is_standing),
+            amount: self.amount,
+            memo: self.memo,
+            lifetime: self.lifetime_seconds.map(Duration::from_secs),
+        };
+        let entry = wallet.create_request(terms).await?;
+        print_progress(&format!(
+            "{}Request {}",
+            render_qr_code(&entry.uri)?,
+            entry.id
+        ));
+        Ok(Report::new(json!(entry), entry.uri))
+    }
+}
+
+impl ListArguments {
+    pub async fn report_requests(self, wallet: &Wallet) -> Result<Report> {
+        let mut json = sync_wallet(wallet).await?;
+        let entries = match self.id {
+            Some(id) => vec![wallet.get_request(id).await?],
+            None => wallet.list_requests().await?,
+        };
+        json["requests"] = json!(entries);
+        let mut text = format!(
+            "{:<34}{:<11}{:>14}{:>14}  memo\n",
+            "id", "status", "amount", "received"
+        );
+        for entry in entries {
+            let amount = entry.amount.map_or_else(|| "any".into(), String::from);
+            let memo = entry.memo.unwrap_or_default();
+            text += &format!(
+                "{:<32}  {:<11}{amount:>14}{:>14}  {memo}\n",
+                entry.id, entry.status, entry.received
+            );
+        }
+        Ok(Report::new(json, text))
+    }
+}
+
+/// Runs until a signal, because polling that ended with a payment would reveal it (rule PRIV-3).
+pub(super) async fn watch_payments(wallet: &Wallet) -> Result<Report> {
+    let mut query = HistoryQuery {
+        is_incoming_only: true,
+        ..HistoryQuery::default()
+    };
+    query.after_sequence =
+        (wallet.list_history(query).await?.last()).map_or(0, |entry| entry.sequence);
+    print_progress("Watching for payments; press Ctrl-C to stop.");
+    let mut payment_count = 0;
+    let print_payments = async {
+        loop {
+            match wallet.poll_chain().await {
+                Err(error @ WalletError::GatewaysFailed { .. }) => {
+                    print_progress(&format!("warning: {error}"))
+                }
+                result => result.map(drop)?,
+            }
+            for entry in wallet.list_history(query).await? {
+                let request = (entry.request_id.as_ref())
+                    .map_or_else(String::new, |id| format!(" for request {id}"));
+                print_partial_result(&format!(
+                    "{}  received {}{request}  memo {:?}",
+                    entry.format_time(),
+                    entry.amount,
+                    entry.memo
+                ));
+                query.after_sequence = entry.sequence;
+                payment_count += 1;
+            }
+        }
+    };
+    tokio::select! {
+        result = print_payments => return result,
+        result = wait_for_signal() => result?,
+    };
+    Ok(Report::new(json!({ "payment_count": payment_count }), ""))
+}

@@ -1,0 +1,126 @@
+//! `serve`: the wallet's HTTP/JSON API, which `openapi.json` specifies.
+
+mod error;
+mod routes;
+
+use std::{env, net::SocketAddr, num::NonZeroUsize, path::Path, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use rand::RngExt;
+use serde_json::json;
+use shardnote_wallet::{PaymentOptions, SyncState, Wallet, WalletError};
+use tokio::{net::TcpListener, sync::watch};
+
+use crate::{
+    files::{read_text, write_secret},
+    output::{Report, print_progress},
+    wait_for_signal,
+};
+
+const TOKEN_VARIABLE: &str = "SHARDNOTE_API_TOKEN";
+const TOKEN_FILE_NAME: &str = "api-token";
+const MIN_TOKEN_BYTE_COUNT: usize = 16;
+/// One transaction spends this many notes, so any payment then needs no sweep.
+const SWEPT_NOTE_COUNT: NonZeroUsize = NonZeroUsize::new(8).unwrap();
+/// How often the notes are counted, so that a sweep does not mark the time of a payment.
+const SWEEP_INTERVAL_EPOCH_COUNT: u64 = 10;
+
+#[derive(Args)]
+pub(super) struct ServeArguments {
+    /// A loopback address; port 0 picks a free port
+    #[arg(
+        long = "listen",
+        value_name = "IP:PORT",
+        default_value = "127.0.0.1:8650"
+    )]
+    listen_address: SocketAddr,
+    /// Merge notes in the background once there are more than this many; 0 never does
+    #[arg(long = "sweep-above", value_name = "COUNT", default_value_t = 64)]
+    max_note_count: usize,
+}
+
+impl ServeArguments {
+    pub async fn serve_wallet(self, wallet: Wallet, directory: &Path) -> Result<Report> {
+        let address = self.listen_address;
+        ensure!(
+            address.ip().is_loopback(),
+            "--listen={address} is not a loopback address; the API has no TLS, so reach it from other machines through a TLS proxy or a tunnel"
+        );
+        let token = load_token(directory)?;
+        let listener = (TcpListener::bind(address).await)
+            .with_context(|| format!("cannot listen on {address}"))?;
+        let (state_sender, sync_states) = watch::channel(wallet.sync().await?);
+        let router = routes::build_router(wallet.clone(), &token, sync_states);
+        let url = format!("http://{}", listener.local_addr()?);
+        print_progress(&format!("Listening on {url}"));
+        let is_sweeping = self.max_note_count > 0 && !wallet.is_view_only();
+        // Every payment is stored before it is submitted, so stopping at any point is safe.
+        tokio::select! {
+            result = axum::serve(listener, router) => result?,
+            result = follow_chain(&wallet, state_sender) => result?,
+            () = sweep_periodically(&wallet, self.max_note_count), if is_sweeping => {}
+            result = wait_for_signal() => result.map(drop)?,
+        }
+        Ok(Report::new(json!({ "url": url }), ""))
+    }
+}
+
+/// Returns the token of the environment, or that of the wallet, which the first call creates.
+fn load_token(directory: &Path) -> Result<String> {
+    let path = directory.join(TOKEN_FILE_NAME);
+    let token = match env::var_os(TOKEN_VARIABLE) {
+        Some(token) => token.to_string_lossy().into_owned(),
+        None => {
+            if !path.exists() {
+                write_secret(&path, &hex::encode(rand::rng().random::<[u8; 32]>()))?;
+            }
+            print_progress(&format!("The bearer token is in {}", path.display()));
+            read_text(&path)?.trim().to_owned()
+        }
+    };
+    ensure!(
+        token.len() >= MIN_TOKEN_BYTE_COUNT && token.bytes().all(|byte| byte.is_ascii_graphic()),
+        "the token in {TOKEN_VARIABLE} or {path:?} must have at least {MIN_TOKEN_BYTE_COUNT} printable ASCII characters and no space"
+    );
+    Ok(token)
+}
+
+async fn follow_chain(wallet: &Wallet, states: watch::Sender<SyncState>) -> Result<()> {
+    let mut is_failing = false;
+    loop {
+        match wallet.poll_chain().await {
+            Ok(state) => {
+                states.send_replace(state);
+                is_failing = false;
+            }
+            Err(error @ WalletError::GatewaysFailed { .. }) => {
+                if !std::mem::replace(&mut is_failing, true) {
+                    print_progress(&format!("warning: {error}"));
+                }
+            }
+            Err(error) => return Err(error.into()),
+        }
+    }
+}
+
+async fn sweep_periodically(wallet: &Wallet, max_note_count: usize) {
+    let interval =
+        Duration::from_millis(wallet.get_genesis().timing.epoch_ms * SWEEP_INTERVAL_EPOCH_COUNT);
+    let sweep_notes = async || -> Result<(), WalletError> {
+        if wallet.count_notes().await? > max_note_count {
+            wallet
+                .sweep_notes(SWEPT_NOTE_COUNT, &PaymentOptions::default())
+                .await?;
+        }
+        Ok(())
+    };
+    loop {
+        if let Err(error) = sweep_notes().await {
+            print_progress(&format!(
+                "warning: the background sweep will be repeated: {error}"
+            ));
+        }
+        tokio::time::sleep(interval).await;
+    }
+}

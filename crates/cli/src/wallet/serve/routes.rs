@@ -1,0 +1,419 @@
+//! The handlers: JSON in, one library call, JSON out.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{
+    Json, Router,
+    extract::{
+        DefaultBodyLimit, Path, Query, Request, State,
+        rejection::{JsonRejection, PathRejection, QueryRejection},
+    },
+    http::{HeaderMap, StatusCode, header},
+    middleware::{self, Next},
+    response::{
+        IntoResponse, Response, Sse,
+        sse::{Event, KeepAlive},
+    },
+    routing::{get, post},
+};
+use futures::{TryStreamExt, stream};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use shardnote_protocol::{
+    address::TextForm,
+    amount::Amount,
+    digest::Digest,
+    request::PaymentUri,
+    text::{Memo, PaymentId},
+};
+use shardnote_wallet::{
+    HistoryQuery, PaymentOptions, RequestTerms, SyncState, Transfer, TransferAmount, Wage,
+    WaitTarget, Wallet, WalletError,
+};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+
+use super::error::HttpError;
+use crate::{
+    get_unix_time_ms,
+    wallet::{
+        payroll::{build_payroll_json, describe_shortfall},
+        requests::select_request_kind,
+    },
+};
+
+const MAX_BODY_SIZE: usize = 16 << 10;
+/// About 100,000 wages.
+const MAX_PAYROLL_BODY_SIZE: usize = 32 << 20;
+const MAX_PAGE_SIZE: u64 = 1000;
+/// The most requests in progress, and separately the most open streams.
+const MAX_CONCURRENT_REQUEST_COUNT: usize = 64;
+
+type Reply = Result<Json<Value>, HttpError>;
+
+#[derive(Clone)]
+struct Service {
+    wallet: Wallet,
+    /// Comparing digests does not reveal by its duration how much of a token is right.
+    token_digest: Digest,
+    sync_states: watch::Receiver<SyncState>,
+    request_permits: Arc<Semaphore>,
+    stream_permits: Arc<Semaphore>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct PaymentBody {
+    to: String,
+    amount: Option<Amount>,
+    #[serde(default)]
+    all: bool,
+    memo: Option<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct PayrollBody {
+    payments: Vec<WageBody>,
+    #[serde(default)]
+    dry_run: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct WageBody {
+    to: String,
+    amount: Amount,
+    memo: Option<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RequestBody {
+    amount: Option<Amount>,
+    memo: Option<String>,
+    #[serde(default)]
+    standing: bool,
+    expires_in_seconds: Option<u64>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct WaitQuery {
+    wait: Option<WaitParameter>,
+    allow_delay: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum WaitParameter {
+    Saved,
+    Settled,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct CursorQuery {
+    after: u64,
+}
+
+pub(super) fn build_router(
+    wallet: Wallet,
+    token: &str,
+    sync_states: watch::Receiver<SyncState>,
+) -> Router {
+    let service = Service {
+        wallet,
+        token_digest: Digest::from_file_contents(token.as_bytes()),
+        sync_states,
+        request_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_REQUEST_COUNT)),
+        stream_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_REQUEST_COUNT)),
+    };
+    let document = (
+        [(header::CONTENT_TYPE, "application/json")],
+        include_str!("openapi.json"),
+    );
+    Router::new()
+        .route("/v1/balance", get(get_balance))
+        .route("/v1/payments", get(list_payments).post(create_payment))
+        .route("/v1/payments/{id}", get(get_payment))
+        .route(
+            "/v1/payrolls",
+            post(create_payroll).layer(DefaultBodyLimit::max(MAX_PAYROLL_BODY_SIZE)),
+        )
+        .route("/v1/requests", post(create_request))
+        .route("/v1/requests/{id}", get(get_request))
+        .route("/v1/incoming", get(stream_incoming))
+        .fallback(async || {
+            HttpError::new(
+                StatusCode::NOT_FOUND,
+                "not_found",
+                "/openapi.json lists the paths",
+            )
+        })
+        .method_not_allowed_fallback(async || {
+            HttpError::new(
+                StatusCode::METHOD_NOT_ALLOWED,
+                "invalid_request",
+                "/openapi.json lists the methods",
+            )
+        })
+        .layer(DefaultBodyLimit::max(MAX_BODY_SIZE))
+        .layer(middleware::from_fn_with_state(
+            service.clone(),
+            admit_request,
+        ))
+        .route("/openapi.json", get(document))
+        .with_state(service)
+}
+
+/// Checks the token and the number of requests in progress, before any body is read.
+async fn admit_request(
+    State(service): State<Service>,
+    request: Request,
+    next: Next,
+) -> Result<Response, HttpError> {
+    let token = (request.headers().get(header::AUTHORIZATION))
+        .and_then(|value| value.to_str().ok()?.split_once(' '))
+        .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("Bearer"));
+    if token.map(|(_, token)| Digest::from_file_contents(token.as_bytes()))
+        != Some(service.token_digest)
+    {
+        let error = HttpError::new(
+            StatusCode::UNAUTHORIZED,
+            "unauthorized",
+            "the bearer token is missing or wrong",
+        );
+        return Ok(([(header::WWW_AUTHENTICATE, "Bearer")], error).into_response());
+    }
+    let _permit = acquire_permit(&service.request_permits)?;
+    Ok(next.run(request).await)
+}
+
+fn acquire_permit(permits: &Arc<Semaphore>) -> Result<OwnedSemaphorePermit, HttpError> {
+    Arc::clone(permits).try_acquire_owned().map_err(|_| {
+        let message =
+            format!("max_concurrent_request_count={MAX_CONCURRENT_REQUEST_COUNT} is reached");
+        HttpError::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message)
+    })
+}
+
+fn parse_idempotency_key(headers: &HeaderMap) -> Result<PaymentId, HttpError> {
+    const NAME: &str = "Idempotency-Key";
+    let value = headers
+        .get(NAME)
+        .ok_or_else(|| HttpError::from_field(NAME)("the header is missing"))?;
+    let text = value.to_str().map_err(HttpError::from_field(NAME))?;
+    text.parse().map_err(HttpError::from_field(NAME))
+}
+
+fn parse_memo(memo: Option<String>, name: &str) -> Result<Option<Memo>, HttpError> {
+    (memo.map(|memo| memo.parse()).transpose()).map_err(HttpError::from_field(name))
+}
+
+impl Service {
+    fn parse_payee(&self, text: &str, name: &str) -> Result<PaymentUri, HttpError> {
+        PaymentUri::parse_payee(text, self.wallet.get_genesis().get_id())
+            .map_err(HttpError::from_field(name))
+    }
+}
+
+impl WaitQuery {
+    fn build_options(&self) -> PaymentOptions {
+        PaymentOptions {
+            wait_target: match self.wait {
+                Some(WaitParameter::Saved) => WaitTarget::Saved,
+                Some(WaitParameter::Settled) | None => WaitTarget::Settled,
+            },
+            allow_delay: self.allow_delay,
+            ..PaymentOptions::default()
+        }
+    }
+}
+
+async fn get_balance(State(service): State<Service>) -> Reply {
+    let (wallet, state) = (&service.wallet, *service.sync_states.borrow());
+    let genesis = wallet.get_genesis();
+    let mut json = json!(wallet.get_balance().await?);
+    json["address"] = json!(wallet.get_address().to_text(genesis.get_id()));
+    json["note_count"] = json!(wallet.count_notes().await?);
+    json["height"] = json!(state.height);
+    json["timestamp_ms"] = json!(state.timestamp_ms);
+    json["stale"] = json!(
+        get_unix_time_ms().saturating_sub(state.timestamp_ms) > genesis.timing.refund_timeout_ms
+    );
+    Ok(Json(json))
+}
+
+async fn list_payments(
+    State(service): State<Service>,
+    query: Result<Query<CursorQuery>, QueryRejection>,
+) -> Reply {
+    let after_sequence = query?.after;
+    let query = HistoryQuery {
+        after_sequence,
+        max_entry_count: Some(MAX_PAGE_SIZE),
+        is_incoming_only: false,
+    };
+    let entries = service.wallet.list_history(query).await?;
+    let next = entries
+        .last()
+        .map_or(after_sequence, |entry| entry.sequence);
+    Ok(Json(json!({ "payments": entries, "next": next })))
+}
+
+async fn get_payment(
+    State(service): State<Service>,
+    id: Result<Path<String>, PathRejection>,
+) -> Reply {
+    let id: PaymentId = id?.parse().map_err(HttpError::from_field("id"))?;
+    let parts = service.wallet.list_payment_parts(&id).await?;
+    if parts.is_empty() {
+        return Err(WalletError::UnknownPayment.into());
+    }
+    let network_id = service.wallet.get_genesis().get_id();
+    let parts = parts.into_iter().map(|part| {
+        let to = part.payee.map(|payee| payee.to_text(network_id));
+        json!({ "part_index": part.part_index, "to": to, "amount": Amount(part.amount), "status": part.status })
+    });
+    Ok(Json(
+        json!({ "id": id.to_string(), "parts": parts.collect::<Value>() }),
+    ))
+}
+
+async fn create_payment(
+    State(service): State<Service>,
+    headers: HeaderMap,
+    query: Result<Query<WaitQuery>, QueryRejection>,
+    body: Result<Json<PaymentBody>, JsonRejection>,
+) -> Reply {
+    let (Json(body), options) = (body?, query?.build_options());
+    let transfer = Transfer {
+        id: Some(parse_idempotency_key(&headers)?),
+        payee: service.parse_payee(&body.to, "to")?,
+        amount: match (body.amount, body.all) {
+            (Some(_), true) => return Err(HttpError::from_field("all")("it excludes amount")),
+            (Some(amount), false) => TransferAmount::Exact(amount.0),
+            (None, true) => TransferAmount::All,
+            (None, false) => TransferAmount::Requested,
+        },
+        memo: parse_memo(body.memo, "memo")?.unwrap_or_default(),
+    };
+    let (request, amount) = service.wallet.prepare_transfer(transfer, &options).await?;
+    let status = match service.wallet.pay(&request, &options).await {
+        Ok(outcome) => outcome.status,
+        Err(WalletError::WaitTimeout { status, .. }) => status,
+        Err(error) => return Err(error.into()),
+    };
+    Ok(Json(
+        json!({ "id": request.id.to_string(), "amount": amount, "status": status }),
+    ))
+}
+
+async fn create_payroll(
+    State(service): State<Service>,
+    headers: HeaderMap,
+    query: Result<Query<WaitQuery>, QueryRejection>,
+    body: Result<Json<PayrollBody>, JsonRejection>,
+) -> Reply {
+    let (Json(body), options, wallet) = (body?, query?.build_options(), &service.wallet);
+    let id = parse_idempotency_key(&headers)?;
+    if !body.dry_run && wallet.is_view_only() {
+        return Err(WalletError::ViewOnly.into());
+    }
+    let wages = body
+        .payments
+        .into_iter()
+        .zip(1..)
+        .map(|(wage, line_number)| {
+            let name = format!("line {line_number}");
+            Ok(Wage {
+                line_number,
+                payee: service.parse_payee(&wage.to, &name)?,
+                amount: wage.amount.0,
+                memo: parse_memo(wage.memo, &name)?.unwrap_or_default(),
+            })
+        });
+    let wages = wages.collect::<Result<_, HttpError>>()?;
+    let plan = wallet.plan_payroll(Some(id), wages, &options).await?;
+    let outcome = match body.dry_run {
+        true => None,
+        false => Some(wallet.run_payroll(&plan, &options).await),
+    };
+    let results = wallet.list_wage_results(&plan).await?;
+    let mut json = build_payroll_json(&plan, &results);
+    if let Some(error) = outcome.and_then(|outcome| describe_shortfall(outcome, &results)) {
+        json["error"] = json!(error);
+    }
+    Ok(Json(json))
+}
+
+async fn create_request(
+    State(service): State<Service>,
+    headers: HeaderMap,
+    body: Result<Json<RequestBody>, JsonRejection>,
+) -> Reply {
+    let Json(body) = body?;
+    let terms = RequestTerms {
+        id: parse_idempotency_key(&headers)?,
+        kind: select_request_kind(body.standing),
+        amount: body.amount,
+        memo: parse_memo(body.memo, "memo")?,
+        lifetime: body.expires_in_seconds.map(Duration::from_secs),
+    };
+    Ok(Json(json!(service.wallet.create_request(terms).await?)))
+}
+
+async fn get_request(
+    State(service): State<Service>,
+    id: Result<Path<String>, PathRejection>,
+) -> Reply {
+    let id = id?.parse().map_err(HttpError::from_field("id"))?;
+    Ok(Json(json!(service.wallet.get_request(id).await?)))
+}
+
+/// Reads the store as the client consumes events, so a slow client loses none and buffers a page.
+async fn stream_incoming(
+    State(service): State<Service>,
+    headers: HeaderMap,
+    query: Result<Query<CursorQuery>, QueryRejection>,
+) -> Result<Response, HttpError> {
+    const NAME: &str = "Last-Event-ID";
+    let after_sequence = match headers.get(NAME) {
+        Some(value) => (String::from_utf8_lossy(value.as_bytes()).parse())
+            .map_err(HttpError::from_field(NAME))?,
+        None => query?.after,
+    };
+    let query = HistoryQuery {
+        after_sequence,
+        max_entry_count: Some(MAX_PAGE_SIZE),
+        is_incoming_only: true,
+    };
+    let permit = acquire_permit(&service.stream_permits)?;
+    let pages = stream::try_unfold(
+        (service, query, permit),
+        |(mut service, mut query, permit)| async move {
+            loop {
+                let entries = service.wallet.list_history(query).await?;
+                if let Some(last_entry) = entries.last() {
+                    query.after_sequence = last_entry.sequence;
+                    let events = entries.into_iter().map(|entry| {
+                        let event = Event::default()
+                            .event("payment")
+                            .id(entry.sequence.to_string());
+                        Ok::<_, WalletError>(event.data(json!(entry).to_string()))
+                    });
+                    return Ok::<_, WalletError>(Some((
+                        stream::iter(events),
+                        (service, query, permit),
+                    )));
+                }
+                if service.sync_states.changed().await.is_err() {
+                    return Ok(None);
+                }
+            }
+        },
+    );
+    Ok(Sse::new(pages.try_flatten())
+        .keep_alive(KeepAlive::default())
+        .into_response())
+}
