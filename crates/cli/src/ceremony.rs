@@ -104,6 +104,20 @@ pub struct CeremonyResult {
     pub circuits: [CircuitKeys; 3],
 }
 
+impl CeremonyResult {
+    /// Reads the result in the output directory of `finalize`.
+    pub(crate) fn read(directory: &Path) -> Result<Self> {
+        let path = directory.join(RESULT_FILE_NAME);
+        let result: Self = crate::files::read_toml(&path)?;
+        let format_version = result.format_version;
+        ensure!(
+            format_version == RESULT_FORMAT_VERSION,
+            "{path:?} has format_version={format_version}; expected {RESULT_FORMAT_VERSION}"
+        );
+        Ok(result)
+    }
+}
+
 impl CeremonyCommand {
     /// Runs the command.
     pub fn run(self) -> Result<Report> {

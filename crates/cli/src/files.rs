@@ -7,7 +7,7 @@ use std::{
     path::Path,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::{Serialize, de::DeserializeOwned};
 use shardnote_protocol::network::Network;
 
@@ -46,6 +46,18 @@ pub(crate) fn write_secret(path: &Path, contents: &(impl AsRef<[u8]> + ?Sized)) 
     write_atomically(path, contents, 0o600)
 }
 
+/// Creates `directory` unless it exists and is empty, so that no key is ever overwritten.
+pub(crate) fn create_empty_directory(directory: &Path) -> Result<()> {
+    let mut entries = fs::create_dir_all(directory)
+        .and_then(|()| fs::read_dir(directory))
+        .with_context(|| format!("cannot create {directory:?}"))?;
+    ensure!(
+        entries.next().is_none(),
+        "directory={directory:?} is not empty; use an empty or new one"
+    );
+    Ok(())
+}
+
 pub(crate) fn read_text(path: &Path) -> Result<String> {
     fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"))
 }
@@ -67,7 +79,8 @@ fn write_atomically(path: &Path, contents: impl AsRef<[u8]>, mode: u32) -> Resul
         let mut file = options.open(&temporary_path)?;
         file.write_all(contents.as_ref())?;
         file.sync_data()?;
-        fs::rename(&temporary_path, path)
+        fs::rename(&temporary_path, path)?;
+        File::open(std::path::absolute(path)?.with_file_name("."))?.sync_all()
     };
     write_file().with_context(|| format!("cannot write {path:?}"))
 }

@@ -5,6 +5,7 @@ pub mod ceremony;
 mod demo;
 pub mod devnet;
 pub mod files;
+mod genesis;
 mod logging;
 pub mod output;
 mod servers;
@@ -45,6 +46,9 @@ pub enum Command {
     /// Generate the circuit keys of a production network with several parties
     #[command(subcommand)]
     Ceremony(ceremony::CeremonyCommand),
+    /// Create a network of independent operators
+    #[command(subcommand)]
+    Genesis(genesis::GenesisCommand),
     /// Print the completion script of a shell
     Completions { shell: clap_complete::Shell },
 }
@@ -63,6 +67,7 @@ impl Command {
             Self::Node(command) => command.run(),
             Self::Gateway(command) => command.run(),
             Self::Ceremony(command) => command.run(),
+            Self::Genesis(command) => command.run(),
             Self::Completions { shell } => generate_completions(shell),
         }
     }

@@ -1,0 +1,295 @@
+//! Builds the network file. The result depends only on the inputs, so every operator can repeat it.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use serde::Deserialize;
+use serde_json::json;
+use shardnote_proof::{
+    KEY_DIRECTORY_NAME, ProvingKey, read_key_file, setup::generate_keys, write_key_files,
+};
+use shardnote_protocol::{
+    amount::Amount,
+    chain::{ChainId, ZoneId},
+    genesis::{
+        COMMITTEE_SIZE, Committee, Genesis, GenesisAccount, GenesisParameters, NetworkKind,
+        QUORUM_SIZE, ShardGenesis, Timing,
+    },
+    network::{NETWORK_FILE_VERSION, Network},
+    signature::PublicKey,
+    transaction::Shape,
+};
+
+use super::descriptor::Descriptor;
+use crate::{
+    ceremony::CeremonyResult,
+    devnet::NETWORK_FILE_NAME,
+    files::{create_empty_directory, read_toml, write_toml},
+    get_unix_time_ms,
+    output::Report,
+};
+
+/// One operator or host may fail or lie with this many seats of a committee.
+const MAX_SEAT_COUNT: usize = COMMITTEE_SIZE - QUORUM_SIZE;
+const TOPOLOGY_FORMAT_VERSION: u32 = 1;
+
+/// The arguments of `shardnote genesis assemble`.
+#[derive(Args)]
+pub struct Assemble {
+    /// The topology file
+    #[arg(long = "topology", value_name = "FILE")]
+    topology_path: PathBuf,
+    /// The directory that holds every node's *.descriptor.toml
+    #[arg(long = "descriptors", value_name = "DIRECTORY")]
+    descriptor_directory: PathBuf,
+    /// The output directory of `shardnote ceremony finalize`
+    #[arg(
+        long = "ceremony",
+        value_name = "DIRECTORY",
+        required_unless_present = "is_test_network"
+    )]
+    ceremony_directory: Option<PathBuf>,
+    /// Allow an operator or host more than 3 seats of a committee, and circuit keys without a ceremony
+    #[arg(long = "test-network")]
+    is_test_network: bool,
+    /// The new directory for network.toml and the proving keys
+    #[arg(long = "output-dir", value_name = "DIRECTORY")]
+    output_directory: PathBuf,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Topology {
+    format_version: u32,
+    name: String,
+    /// The timestamp of block 0.
+    timestamp_ms: u64,
+    fee: Amount,
+    #[serde(default = "get_default_epoch_ms")]
+    epoch_ms: u64,
+    gateways: Vec<String>,
+    shards: Vec<ShardTopology>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ShardTopology {
+    zone: ZoneId,
+    treasury: PublicKey,
+    #[serde(default)]
+    accounts: Vec<GenesisAccount>,
+}
+
+fn get_default_epoch_ms() -> u64 {
+    1000
+}
+
+impl Assemble {
+    pub(super) fn run(self) -> Result<Report> {
+        let topology: Topology = read_toml(&self.topology_path)?;
+        topology
+            .validate()
+            .with_context(|| format!("cannot use {:?}", self.topology_path))?;
+        let descriptors = read_descriptors(&self.descriptor_directory)?;
+        let mut committees = BTreeMap::<_, Vec<_>>::new();
+        for descriptor in &descriptors {
+            committees
+                .entry(descriptor.chain)
+                .or_default()
+                .push(descriptor);
+        }
+        if !self.is_test_network {
+            committees
+                .iter()
+                .try_for_each(|(chain, members)| check_independence(*chain, members))?;
+        }
+        let mut take_committee = |chain| {
+            let members = committees.remove(&chain).unwrap_or_default();
+            ensure!(
+                members.len() == COMMITTEE_SIZE,
+                "chain={chain} has {} descriptors; expected {COMMITTEE_SIZE}",
+                members.len()
+            );
+            Ok(Committee::new(
+                members.iter().map(|member| member.public_key).collect(),
+            ))
+        };
+        let root = take_committee(ChainId::Root)?;
+        let last_zone = topology
+            .shards
+            .iter()
+            .map(|shard| shard.zone.0)
+            .max()
+            .unwrap_or(0);
+        let zones = (0..=last_zone)
+            .map(|index| take_committee(ChainId::Zone(ZoneId(index))))
+            .collect::<Result<_>>()?;
+        let shards = topology.shards.into_iter().enumerate().map(
+            |(
+                index,
+                ShardTopology {
+                    zone,
+                    treasury,
+                    accounts,
+                },
+            )| {
+                Ok(ShardGenesis {
+                    zone,
+                    treasury,
+                    committee: take_committee(format!("shard-{index}").parse()?)?,
+                    accounts,
+                    checkpoint: None,
+                })
+            },
+        );
+        let shards = shards.collect::<Result<_>>()?;
+        if let Some(chain) = committees.keys().next() {
+            anyhow::bail!("a descriptor is for chain={chain}, which the topology does not have");
+        }
+
+        let create_genesis = |kind, circuits| {
+            let timing = Timing::from_epoch_ms(topology.epoch_ms);
+            Genesis::try_from(GenesisParameters {
+                name: topology.name,
+                kind,
+                timestamp_ms: topology.timestamp_ms,
+                fee: topology.fee,
+                timing,
+                circuits,
+                root,
+                zones,
+                shards,
+            })
+        };
+        let (genesis, proving_keys) = match &self.ceremony_directory {
+            Some(directory) => {
+                let CeremonyResult {
+                    transcript_digest,
+                    circuits,
+                    ..
+                } = CeremonyResult::read(directory)?;
+                let genesis =
+                    create_genesis(NetworkKind::Production { transcript_digest }, circuits)?;
+                let [pay, payout, sweep] = Shape::ALL.map(|shape| {
+                    read_key_file(&directory.join(KEY_DIRECTORY_NAME), &genesis, shape)
+                });
+                (genesis, [pay?, payout?, sweep?])
+            }
+            None => {
+                let keys = generate_keys(&mut rand::rng());
+                (
+                    create_genesis(
+                        NetworkKind::Development,
+                        keys.each_ref().map(ProvingKey::to_circuit_keys),
+                    )?,
+                    keys,
+                )
+            }
+        };
+        let (network_id, supply) = (*genesis.get_id(), Amount(genesis.get_supply()));
+        let network = Network {
+            format_version: NETWORK_FILE_VERSION,
+            gateways: topology.gateways,
+            nodes: descriptors.iter().map(Descriptor::to_endpoint).collect(),
+            genesis: Arc::new(genesis),
+        };
+        create_empty_directory(&self.output_directory)?;
+        write_key_files(
+            &self.output_directory.join(KEY_DIRECTORY_NAME),
+            &proving_keys,
+        )?;
+        let path = self.output_directory.join(NETWORK_FILE_NAME);
+        write_toml(&path, &network)?;
+        Ok(Report::new(
+            json!({ "network_id": network_id, "supply": supply, "network_file": path }),
+            format!("Wrote {path:?}.\nNetwork id: {network_id}\nSupply: {supply}"),
+        ))
+    }
+}
+
+impl Topology {
+    fn validate(&self) -> Result<()> {
+        let Self {
+            format_version,
+            timestamp_ms,
+            ..
+        } = self;
+        ensure!(
+            *format_version == TOPOLOGY_FORMAT_VERSION,
+            "format_version={format_version} is not supported; expected {TOPOLOGY_FORMAT_VERSION}"
+        );
+        ensure!(
+            *timestamp_ms <= get_unix_time_ms(),
+            "timestamp_ms={timestamp_ms} is in the future, and no block could be made before it"
+        );
+        ensure!(
+            !self.gateways.is_empty(),
+            "gateways is empty, so no wallet could connect"
+        );
+        for url in &self.gateways {
+            ensure!(
+                url.starts_with("https://") || url.starts_with("http://"),
+                "gateway={url:?} does not start with https://"
+            );
+        }
+        Ok(())
+    }
+}
+
+/// Returns the descriptors in the order of their chains and keys.
+fn read_descriptors(directory: &Path) -> Result<Vec<Descriptor>> {
+    let mut descriptors = Vec::new();
+    for entry in fs::read_dir(directory).with_context(|| format!("cannot read {directory:?}"))? {
+        let entry = entry?;
+        let name = entry.file_name().to_string_lossy().into_owned();
+        if name.ends_with(".descriptor.toml") && !name.starts_with('.') {
+            descriptors.push(Descriptor::read(&entry.path())?);
+        }
+    }
+    descriptors.sort_by_key(|descriptor| (descriptor.chain, descriptor.public_key));
+    let mut owners = BTreeMap::new();
+    for descriptor in &descriptors {
+        for port in [descriptor.peer_port, descriptor.api_port] {
+            if let Some(other_chain) =
+                owners.insert((fold_name(&descriptor.host), port), descriptor.chain)
+            {
+                anyhow::bail!(
+                    "nodes of chain={other_chain} and chain={} both use port={port} of host={:?}",
+                    descriptor.chain,
+                    descriptor.host
+                );
+            }
+        }
+    }
+    Ok(descriptors)
+}
+
+fn check_independence(chain: ChainId, members: &[&Descriptor]) -> Result<()> {
+    let mut seat_counts = BTreeMap::<_, usize>::new();
+    for member in members {
+        *seat_counts
+            .entry(("operator", fold_name(&member.operator)))
+            .or_default() += 1;
+        *seat_counts
+            .entry(("host", fold_name(&member.host)))
+            .or_default() += 1;
+    }
+    for ((kind, name), seat_count) in seat_counts {
+        ensure!(
+            seat_count <= MAX_SEAT_COUNT,
+            "{kind}={name:?} holds {seat_count} seats of chain={chain}, and more than {MAX_SEAT_COUNT} can stop or fork it; pass --test-network if it holds no real money"
+        );
+    }
+    Ok(())
+}
+
+/// Letter case, surrounding space and a final dot do not make another operator or host.
+fn fold_name(name: &str) -> String {
+    name.trim().trim_end_matches('.').to_lowercase()
+}

@@ -1,0 +1,130 @@
+//! What an operator publishes about one node.
+
+use std::{net::IpAddr, path::Path};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use shardnote_protocol::{
+    chain::ChainId,
+    encoding::encode,
+    network::NodeEndpoint,
+    signature::{PublicKey, Signature, SigningKey},
+};
+
+use crate::files::read_toml;
+
+const FORMAT_VERSION: u32 = 1;
+const SIGNATURE_NAMESPACE: &[u8] = b"shardnote 1 node descriptor";
+
+/// A node's seat and addresses, signed by its key so that nobody else can claim or edit them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Descriptor {
+    format_version: u32,
+    pub operator: String,
+    pub chain: ChainId,
+    pub host: String,
+    pub peer_port: u16,
+    pub api_port: u16,
+    pub public_key: PublicKey,
+    #[serde(with = "hex")]
+    signature: [u8; 64],
+}
+
+impl Descriptor {
+    pub fn new(
+        key: &SigningKey,
+        operator: String,
+        chain: ChainId,
+        host: String,
+        [peer_port, api_port]: [u16; 2],
+    ) -> Result<Self> {
+        let public_key = key.get_public_key();
+        let mut descriptor = Self {
+            format_version: FORMAT_VERSION,
+            operator,
+            chain,
+            host,
+            peer_port,
+            api_port,
+            public_key,
+            signature: [0; 64],
+        };
+        descriptor.signature = key
+            .sign(SIGNATURE_NAMESPACE, &descriptor.encode_message())
+            .0;
+        descriptor.validate()?;
+        Ok(descriptor)
+    }
+
+    pub fn read(path: &Path) -> Result<Self> {
+        let descriptor: Self = read_toml(path)?;
+        descriptor
+            .validate()
+            .with_context(|| format!("cannot use the descriptor {path:?}"))?;
+        Ok(descriptor)
+    }
+
+    pub fn to_endpoint(&self) -> NodeEndpoint {
+        let host = if self.host.contains(':') {
+            format!("[{}]", self.host)
+        } else {
+            self.host.clone()
+        };
+        NodeEndpoint {
+            public_key: self.public_key,
+            peer_address: format!("{host}:{}", self.peer_port),
+            api_url: format!("http://{host}:{}", self.api_port),
+        }
+    }
+
+    fn encode_message(&self) -> Vec<u8> {
+        encode(&(
+            &self.operator,
+            self.chain,
+            &self.host,
+            self.peer_port,
+            self.api_port,
+        ))
+    }
+
+    fn validate(&self) -> Result<()> {
+        let Self {
+            format_version,
+            operator,
+            host,
+            peer_port,
+            api_port,
+            ..
+        } = self;
+        ensure!(
+            *format_version == FORMAT_VERSION,
+            "format_version={format_version} is not supported; expected {FORMAT_VERSION}"
+        );
+        ensure!(
+            !operator.trim().is_empty() && !operator.contains(char::is_control),
+            "operator={operator:?} is not a name"
+        );
+        let is_host_name = !host.is_empty()
+            && host
+                .bytes()
+                .all(|byte| byte.is_ascii_alphanumeric() || b".-".contains(&byte));
+        ensure!(
+            is_host_name || host.parse::<IpAddr>().is_ok(),
+            "host={host:?} is not a host name or an IP address"
+        );
+        ensure!(
+            peer_port != api_port && *peer_port > 0 && *api_port > 0,
+            "peer_port={peer_port} and api_port={api_port} must be two different ports above 0"
+        );
+        ensure!(
+            self.public_key.verify(
+                SIGNATURE_NAMESPACE,
+                &self.encode_message(),
+                &Signature(self.signature)
+            ),
+            "its signature is invalid: it was edited after `shardnote genesis init-node` wrote it"
+        );
+        Ok(())
+    }
+}

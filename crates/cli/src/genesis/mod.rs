@@ -1,0 +1,50 @@
+//! `shardnote genesis`: operators prepare their own processes, and anyone assembles the network.
+
+mod assemble;
+mod descriptor;
+mod install;
+
+use anyhow::Result;
+use clap::Subcommand;
+use serde_json::json;
+use shardnote_protocol::keys::{Mnemonic, SpendingKey};
+
+use crate::output::Report;
+
+/// The steps that create a network of independent operators.
+#[derive(Subcommand)]
+pub enum GenesisCommand {
+    /// Generate a node's key, configuration, systemd unit and public descriptor
+    InitNode(install::InitNode),
+    /// Write a gateway's configuration and systemd unit
+    InitGateway(install::InitGateway),
+    /// Generate the mnemonic and clear account of a treasury or an opening balance
+    InitAccount,
+    /// Write the network file from a topology, the nodes' descriptors and a ceremony
+    Assemble(assemble::Assemble),
+}
+
+impl GenesisCommand {
+    /// Runs the command.
+    pub fn run(self) -> Result<Report> {
+        match self {
+            Self::InitNode(command) => command.run(),
+            Self::InitGateway(command) => command.run(),
+            Self::InitAccount => Ok(generate_account()),
+            Self::Assemble(command) => command.run(),
+        }
+    }
+}
+
+fn generate_account() -> Report {
+    let mnemonic = Mnemonic::generate(&mut rand::rng());
+    let account = SpendingKey::from_seed(&mnemonic.to_seed())
+        .derive_clear_key()
+        .get_public_key();
+    let phrase = mnemonic.to_phrase();
+    let text = format!(
+        "Account, for the topology: {account:?}\n\nMnemonic, shown only once. Keep it secret; `shardnote wallet restore` opens the account with it:\n{}",
+        *phrase
+    );
+    Report::new(json!({ "account": account, "mnemonic": *phrase }), text)
+}
