@@ -10,4 +10,5 @@ pub mod payday;
 pub mod report;
 pub mod simulation;
 pub mod simulator;
+pub mod store;
 pub mod workload;

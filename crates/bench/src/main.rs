@@ -14,6 +14,7 @@ use shardnote_bench::{
     payday::PaydayCommand,
     report::create_report,
     simulation::{Setup, SimulationOptions},
+    store::StoreCommand,
 };
 
 /// Load, fault and cryptography benchmarks of shardnote.
@@ -37,6 +38,8 @@ enum Command {
     Sweep(PaydayCommand),
     /// Compare proving, verification and scanning with Orchard on one core
     Crypto,
+    /// Check and insert nullifiers in one large store
+    Store(StoreCommand),
     /// Run all three tiers in simulated time under faults, once for each seed
     Simulate(SimulationOptions),
 }
@@ -52,6 +55,7 @@ fn run_command(command: Command) -> Result<Report> {
         Command::Payroll(command) => create_report(&command.measure_payroll()?),
         Command::Sweep(command) => create_report(&command.measure_sweep()?),
         Command::Crypto => create_report(&crypto::run()?),
+        Command::Store(command) => create_report(&command.run()?),
         Command::Simulate(options) => create_report(&Setup::generate().simulate_seeds(&options)?),
     }
 }

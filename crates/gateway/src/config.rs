@@ -32,8 +32,8 @@ pub struct GatewayConfig {
     /// The number of nodes that receive each submission at once.
     #[serde(default = "get_default_forward_node_count")]
     pub forward_node_count: usize,
-    /// Follows only the root and these shards, so that several gateways can share the traffic of a
-    /// load generator. Scan wallets cannot use such a gateway. The default is every chain.
+    /// Follows only these shards, their zones and the root, so that several gateways can share the
+    /// traffic of a load generator or an audit. Scan wallets cannot use such a gateway. The default is every chain.
     pub followed_shards: Option<Vec<ShardId>>,
     /// Serves TLS with this identity.
     pub tls: Option<TlsFiles>,
@@ -97,11 +97,13 @@ impl GatewayConfig {
         {
             return Err(GatewayError::UnknownShard { shard });
         }
-        let followed_shards = genesis.list_shards().filter(|shard| shards.contains(shard));
-        Ok([ChainId::Root]
-            .into_iter()
-            .chain(followed_shards.map(ChainId::Shard))
-            .collect())
+        let is_followed = |chain: &ChainId| {
+            let mut shard_chains = shards.iter().copied().map(ChainId::Shard);
+            *chain == ChainId::Root
+                || shard_chains
+                    .any(|shard| shard == *chain || genesis.get_parent(shard) == Some(*chain))
+        };
+        Ok(genesis.list_chains().filter(is_followed).collect())
     }
 
     pub(crate) fn load_network(&self) -> Result<Network, GatewayError> {

@@ -1,6 +1,7 @@
 //! End-to-end tests: real processes, sockets, disks and proofs.
 
 mod demo;
+mod genesis;
 mod lifecycle;
 mod payments;
 mod support;

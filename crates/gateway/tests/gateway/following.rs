@@ -167,7 +167,8 @@ async fn follows_only_the_configured_shards() {
         .iter()
         .map(|tip| tip.chain)
         .collect();
-    assert_eq!(chains, [ChainId::Root, SHARD_CHAIN]);
+    let zone = network.genesis.get_parent(SHARD_CHAIN).unwrap();
+    assert_eq!(chains, [ChainId::Root, zone, SHARD_CHAIN]);
     assert!(matches!(
         client.get_checkpoint(OTHER_SHARD).await,
         Err(ApiError::NotFound { .. })

@@ -1,0 +1,129 @@
+//! The commands with which independent operators create a network.
+
+use std::{fs, os::unix::fs::PermissionsExt, path::Path};
+
+use shardnote::files::read_network;
+use tempfile::TempDir;
+
+use crate::support::{assert_error, run_command};
+
+const ASSEMBLE: &str = "genesis assemble --topology topology.toml --descriptors descriptors";
+
+/// Prepares 30 nodes. `get_seat` returns the operator and host of a committee's nth node.
+fn prepare_network(get_seat: impl Fn(usize) -> (usize, usize)) -> TempDir {
+    let root = TempDir::with_prefix("shardnote genesis ").unwrap();
+    let directory = root.path();
+    fs::create_dir(directory.join("descriptors")).unwrap();
+    for (chain_index, chain) in ["root", "zone-0", "shard-0"].into_iter().enumerate() {
+        for index in 0..10 {
+            let ((operator, host), port) = (get_seat(index), 7000 + 2 * (10 * chain_index + index));
+            let arguments = format!(
+                "genesis init-node --dir {chain}-{index} --chain {chain} --operator operator-{operator} --host host-{host}.example --peer-port {port} --api-port {}",
+                port + 1
+            );
+            let result = run_command(directory, &arguments, true);
+            let copy_path = directory.join(format!("descriptors/{chain}-{index}.descriptor.toml"));
+            fs::copy(
+                directory.join(result["descriptor"].as_str().unwrap()),
+                copy_path,
+            )
+            .unwrap();
+        }
+    }
+    let account = run_command(directory, "genesis init-account", true)["account"].take();
+    let topology = format!(
+        "format_version = 1\nname = \"test\"\ntimestamp_ms = 1\nfee = \"0.01\"\ngateways = [\"https://gateway.example\"]\n[[shards]]\nzone = 0\ntreasury = {account}\naccounts = [{{ account = {account}, balance = \"1000.00\" }}]\n"
+    );
+    fs::write(directory.join("topology.toml"), topology).unwrap();
+    root
+}
+
+fn edit_file(path: &Path, old_text: &str, new_text: &str) {
+    fs::write(
+        path,
+        fs::read_to_string(path)
+            .unwrap()
+            .replace(old_text, new_text),
+    )
+    .unwrap();
+}
+
+#[test]
+fn assembles_a_network_in_which_a_node_initializes() {
+    let root = prepare_network(|_| (0, 0));
+    let directory = root.path();
+    let result = run_command(
+        directory,
+        &format!("{ASSEMBLE} --test-network --output-dir net"),
+        true,
+    );
+    let network = read_network(&directory.join("net/network.toml")).unwrap();
+    assert_eq!(result["network_id"], network.genesis.get_id().to_string());
+    assert_eq!(result["supply"], "1000.00");
+    fs::copy(
+        directory.join("net/network.toml"),
+        directory.join("shard-0-3/network.toml"),
+    )
+    .unwrap();
+    run_command(
+        directory,
+        "node --config shard-0-3/node.toml --initialize",
+        true,
+    );
+
+    let key_path = directory.join("shard-0-3/node.key");
+    assert_eq!(
+        fs::metadata(&key_path).unwrap().permissions().mode() & 0o077,
+        0
+    );
+    let unit = fs::read_to_string(directory.join("shard-0-3/shardnote-shard-0.service")).unwrap();
+    assert!(
+        unit.contains("shard-0-3/node.toml\" --log-format json"),
+        "{unit}"
+    );
+    let key = fs::read(&key_path).unwrap();
+    assert_error(
+        directory,
+        "genesis init-node --dir shard-0-3 --chain root --operator a --host b",
+        "is not empty",
+    );
+    assert_eq!(fs::read(&key_path).unwrap(), key);
+
+    let assemble_again = format!("{ASSEMBLE} --test-network --output-dir again");
+    let descriptor_path = directory.join("descriptors/root-0.descriptor.toml");
+    edit_file(&descriptor_path, "host-0", "host-1");
+    assert_error(directory, &assemble_again, "signature is invalid");
+    fs::remove_file(descriptor_path).unwrap();
+    assert_error(directory, &assemble_again, "chain=root has 9 descriptors");
+    edit_file(&directory.join("topology.toml"), "fee =", "fees =");
+    assert_error(directory, &assemble_again, "unknown field `fees`");
+}
+
+#[test]
+fn refuses_more_than_3_seats_for_one_operator_or_host() {
+    type GetSeat = fn(usize) -> (usize, usize);
+    let rows: [(GetSeat, &str); 3] = [
+        (
+            |index| (index / 4, index),
+            "operator=\"operator-0\" holds 4 seats of chain=root",
+        ),
+        (
+            |index| (index, index / 4),
+            "host=\"host-0.example\" holds 4 seats of chain=root",
+        ),
+        (|index| (index / 3, index / 3), "missing/ceremony.toml"),
+    ];
+    for (get_seat, expected) in rows {
+        let root = prepare_network(get_seat);
+        assert_error(
+            root.path(),
+            &format!("{ASSEMBLE} --ceremony missing --output-dir net"),
+            expected,
+        );
+        assert_error(
+            root.path(),
+            &format!("{ASSEMBLE} --output-dir net"),
+            "--ceremony",
+        );
+    }
+}
