@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
+use shardnote_pir::{LeafRange, Manifest, Query};
 use shardnote_protocol::block::Block;
 use shardnote_protocol::certificate::Segment;
 use shardnote_protocol::chain::{ChainId, NetworkId, ShardId};
@@ -15,7 +16,8 @@ use shardnote_protocol::transaction::{Shape, Transaction};
 
 use crate::error::sanitize_detail;
 use crate::proto::{
-    self, CheckpointRequest, Empty, ProvingKeyRequest, SegmentKind, SegmentRequest,
+    self, CheckpointRequest, Empty, ManifestRequest, Payload, ProvingKeyRequest, SegmentKind,
+    SegmentRequest,
 };
 use crate::transport::{
     Connection, await_response, create_connection, decode_response, decode_segments,
@@ -36,6 +38,7 @@ const MAX_PROVING_KEY_BYTES: u64 = 512 << 20;
 #[derive(Clone)]
 pub struct GatewayClient {
     client: proto::gateway_client::GatewayClient<Connection>,
+    pir_client: proto::pir_client::PirClient<Connection>,
     network_id: NetworkId,
     timeout: Duration,
 }
@@ -47,9 +50,11 @@ impl GatewayClient {
         network_id: &NetworkId,
         options: &ClientOptions,
     ) -> Result<Self, ApiError> {
-        let client =
-            proto::gateway_client::GatewayClient::new(create_connection(url, network_id, options)?);
+        let connection = create_connection(url, network_id, options)?;
+        let pir_client = proto::pir_client::PirClient::new(connection.clone());
+        let client = proto::gateway_client::GatewayClient::new(connection);
         Ok(Self {
+            pir_client: pir_client.max_decoding_message_size(MAX_RESPONSE_BYTES),
             client: client.max_decoding_message_size(MAX_RESPONSE_BYTES),
             network_id: *network_id,
             timeout: options.request_timeout,
@@ -238,6 +243,37 @@ impl GatewayClient {
             });
         }
         Ok(contents)
+    }
+
+    /// Returns the gateway's claim of the PIR tables that cover `range`.
+    pub async fn get_manifest(&self, range: LeafRange) -> Result<Manifest, ApiError> {
+        self.request_manifest(range, false).await
+    }
+
+    /// Returns the digest of what [`Self::get_manifest`] returns.
+    pub async fn get_manifest_digest(&self, range: LeafRange) -> Result<Digest, ApiError> {
+        self.request_manifest(range, true).await
+    }
+
+    /// Returns the gateway's share of the rows that `query` selects.
+    pub async fn answer_query(&self, query: &Query) -> Result<Vec<u8>, ApiError> {
+        let mut client = self.pir_client.clone();
+        let response = client.answer_query(Payload::from_value(query));
+        decode_response(await_response(self.timeout, response).await?)
+    }
+
+    async fn request_manifest<T: BorshDeserialize>(
+        &self,
+        LeafRange { start, end }: LeafRange,
+        is_digest_only: bool,
+    ) -> Result<T, ApiError> {
+        let mut client = self.pir_client.clone();
+        let response = client.get_manifest(ManifestRequest {
+            start,
+            end,
+            is_digest_only,
+        });
+        decode_response(await_response(self.timeout, response).await?)
     }
 
     async fn get_segment<T: BorshDeserialize>(

@@ -11,4 +11,5 @@ pub mod report;
 pub mod simulation;
 pub mod simulator;
 pub mod store;
+pub mod wallet;
 pub mod workload;

@@ -15,6 +15,7 @@ use shardnote_bench::{
     report::create_report,
     simulation::{Setup, SimulationOptions},
     store::StoreCommand,
+    wallet::WalletCommand,
 };
 
 /// Load, fault and cryptography benchmarks of shardnote.
@@ -40,6 +41,8 @@ enum Command {
     Crypto,
     /// Check and insert nullifiers in one large store
     Store(StoreCommand),
+    /// Measure the traffic and gateway time of light wallets, and the speed of a scan wallet
+    Wallet(WalletCommand),
     /// Run all three tiers in simulated time under faults, once for each seed
     Simulate(SimulationOptions),
 }
@@ -54,6 +57,7 @@ fn run_command(command: Command) -> Result<Report> {
         Command::Latency(command) => create_report(&command.run()?),
         Command::Payroll(command) => create_report(&command.measure_payroll()?),
         Command::Sweep(command) => create_report(&command.measure_sweep()?),
+        Command::Wallet(command) => create_report(&command.run()?),
         Command::Crypto => create_report(&crypto::run()?),
         Command::Store(command) => create_report(&command.run()?),
         Command::Simulate(options) => create_report(&Setup::generate().simulate_seeds(&options)?),

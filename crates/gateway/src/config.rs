@@ -35,6 +35,10 @@ pub struct GatewayConfig {
     /// Follows only these shards, their zones and the root, so that several gateways can share the
     /// traffic of a load generator or an audit. Scan wallets cannot use such a gateway. The default is every chain.
     pub followed_shards: Option<Vec<ShardId>>,
+    /// The memory for PIR tables, which are otherwise read from disk; a normal day has 2 GB.
+    /// With 0, or with `followed_shards`, the gateway builds none and serves no light wallet.
+    #[serde(default = "get_default_table_cache_bytes")]
+    pub table_cache_bytes: u64,
     /// Serves TLS with this identity.
     pub tls: Option<TlsFiles>,
     /// Rate and size limits.
@@ -45,6 +49,10 @@ pub struct GatewayConfig {
 /// One accepting node may fail before it has relayed the transactions to its committee.
 fn get_default_forward_node_count() -> usize {
     2
+}
+
+fn get_default_table_cache_bytes() -> u64 {
+    8 << 30
 }
 
 impl GatewayConfig {
@@ -58,6 +66,7 @@ impl GatewayConfig {
             behind_tls_proxy: false,
             forward_node_count: get_default_forward_node_count(),
             followed_shards: None,
+            table_cache_bytes: get_default_table_cache_bytes(),
             tls: None,
             limits: Limits::default(),
         }

@@ -42,6 +42,8 @@ pub enum GatewayError {
     },
     #[error("the archive in data_directory failed")]
     Store(#[from] StoreError),
+    #[error("the PIR tables failed; delete data_directory/tables to rebuild them")]
+    Tables(#[from] shardnote_pir::TableError),
     #[error("cannot set up the runtime")]
     Runtime(#[source] io::Error),
     #[error("a task of the gateway failed")]

@@ -14,6 +14,7 @@ mod error;
 mod follower;
 mod forwarder;
 mod monitoring;
+mod pir;
 mod reads;
 mod screening;
 mod service;
@@ -26,6 +27,7 @@ use std::sync::Arc;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use shardnote_api::proto::Payload;
 use shardnote_api::proto::gateway_server::GatewayServer;
+use shardnote_api::proto::pir_server::PirServer;
 use shardnote_api::server::{ServerOptions, serve_router};
 use shardnote_api::service::require_network_id;
 use shardnote_protocol::chain::ChainId;
@@ -42,6 +44,7 @@ pub use crate::error::GatewayError;
 use crate::follower::Follower;
 use crate::forwarder::Forwarder;
 use crate::monitoring::Monitor;
+use crate::pir::PirService;
 use crate::reads::SegmentReader;
 use crate::screening::ProofScreen;
 use crate::service::GatewayService;
@@ -148,13 +151,19 @@ impl Gateway {
             forwarders,
             monitor: monitor.clone(),
             network_payload: Payload::from_value(&network.to_toml()),
-            network_file: config.network_file,
+            network_file: config.network_file.clone(),
         };
+        let mut routes = Routes::from(monitor.build_router());
+        if config.table_cache_bytes > 0 && config.followed_shards.is_none() {
+            let (reader, timeout) = (service.reader.clone(), service.get_dependency_timeout());
+            routes = routes.add_service(PirServer::with_interceptor(
+                PirService::start(&config, reader, timeout, &mut tasks)?,
+                require_network_id(genesis.get_id()),
+            ));
+        }
         let service =
             GatewayServer::with_interceptor(service, require_network_id(genesis.get_id()));
-        let router = Routes::from(monitor.build_router())
-            .add_service(service)
-            .into_axum_router();
+        let router = routes.add_service(service).into_axum_router();
         tracing::info!(network_id = %genesis.get_id(), listen_address = %config.listen_address, "the gateway is serving");
         tokio::select! {
             never = serve_router(listener, router, server_options) => Ok(never),

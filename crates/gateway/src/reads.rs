@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use futures::future::OptionFuture;
 use shardnote_api::ApiError;
@@ -25,6 +26,8 @@ const ROOT_SEGMENT_LIMIT: ScanLimit = ScanLimit {
     max_bytes: SEGMENT_LIMIT.max_bytes / 4,
     ..SEGMENT_LIMIT
 };
+
+const READ_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 static READ_FAILURE_COUNT: AtomicU64 = AtomicU64::new(0);
 
@@ -82,12 +85,9 @@ impl SegmentReader {
         // The read can proceed once the archive has either of these blocks.
         let mut awaited_blocks = [(feed.get_chain(), start_height); 2];
         loop {
-            let [first, second] =
-                awaited_blocks.map(|(chain, height)| self.archive.wait_for_height(chain, height));
             tokio::select! {
                 biased;
-                () = first => {}
-                () = second => {}
+                () = self.wait_for_either(awaited_blocks) => {}
                 Some(()) = OptionFuture::from(deadline.map(sleep_until)) => return Ok(None),
             }
             let reader = self.clone();
@@ -98,6 +98,30 @@ impl SegmentReader {
                 Ok(segment) => return Ok(Some(segment)),
                 Err(MissingOutputs(blocks)) => awaited_blocks = blocks,
             }
+        }
+    }
+
+    /// Returns one or more epochs from `start_epoch`, for the gateway's own use.
+    pub async fn wait_for_epochs(self: Arc<Self>, start_epoch: u64) -> Vec<CompactEpoch> {
+        let mut awaited_blocks = [(ChainId::Root, start_epoch); 2];
+        loop {
+            self.wait_for_either(awaited_blocks).await;
+            let reader = self.clone();
+            match tokio::task::spawn_blocking(move || reader.build_epochs(start_epoch)).await {
+                Ok(Ok(Ok(segment))) => return segment.blocks,
+                Ok(Ok(Err(MissingOutputs(blocks)))) => awaited_blocks = blocks,
+                // `require_record` has logged the failure.
+                Ok(Err(_)) | Err(_) => tokio::time::sleep(READ_RETRY_DELAY).await,
+            }
+        }
+    }
+
+    async fn wait_for_either(&self, blocks: [(ChainId, u64); 2]) {
+        let [first, second] =
+            blocks.map(|(chain, height)| self.archive.wait_for_height(chain, height));
+        tokio::select! {
+            () = first => {}
+            () = second => {}
         }
     }
 
@@ -145,15 +169,20 @@ impl SegmentReader {
                     certificate,
                 })
             }
-            Feed::CompactEpochs => return self.build_epochs(read_blocks(ROOT_SEGMENT_LIMIT)?),
+            Feed::CompactEpochs => {
+                let epochs = self.build_epochs(start_height)?;
+                return Ok(epochs.map(|segment| EncodedSegment::new(&segment)));
+            }
         }))
     }
 
     /// Converts as many root blocks as fit and have their outputs. The others become descendants.
     fn build_epochs(
         &self,
-        segment: Segment<Block>,
-    ) -> Result<Result<EncodedSegment, MissingOutputs>, ApiError> {
+        start_epoch: u64,
+    ) -> Result<Result<Segment<CompactEpoch>, MissingOutputs>, ApiError> {
+        let reader = self.archive.get_reader(ChainId::Root);
+        let segment = require_record(reader.read_segment(start_epoch, ROOT_SEGMENT_LIMIT))?;
         let mut epochs = Vec::new();
         let mut byte_count = 0;
         for block in &segment.blocks {
@@ -175,11 +204,11 @@ impl SegmentReader {
             .skip(epochs.len())
             .map(|block| block.header);
         let descendants = remaining_headers.chain(segment.descendants).collect();
-        Ok(Ok(EncodedSegment::new(&Segment {
+        Ok(Ok(Segment {
             blocks: epochs,
             descendants,
             certificate: segment.certificate,
-        })))
+        }))
     }
 
     /// Returns the outputs of each decision: the zone's copy, which is smaller to read, or else the shard's.

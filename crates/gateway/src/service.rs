@@ -125,7 +125,7 @@ impl GatewayService {
         }
     }
 
-    fn get_dependency_timeout(&self) -> Duration {
+    pub fn get_dependency_timeout(&self) -> Duration {
         Duration::from_millis(self.archive.genesis.timing.epoch_ms * DEPENDENCY_TIMEOUT_EPOCHS)
     }
 }

@@ -68,6 +68,12 @@ impl TextForm for PaymentUri {
     const KIND: &'static str = "payment request";
 }
 
+impl From<Address> for PaymentUri {
+    fn from(address: Address) -> Self {
+        Self::from_address(address)
+    }
+}
+
 impl PaymentUri {
     /// Returns the standing request that says no more than `address`.
     pub fn from_address(address: Address) -> Self {
@@ -85,6 +91,14 @@ impl PaymentUri {
     /// the alphanumeric mode of a QR code.
     pub fn to_uri(&self, network_id: &NetworkId) -> String {
         format!("{URI_PREFIX}{}", self.to_text(network_id))
+    }
+
+    /// Returns the address if the request says no more than that, and otherwise the URI.
+    pub fn to_payee_text(&self, network_id: &NetworkId) -> String {
+        match *self == Self::from_address(self.address.clone()) {
+            true => self.address.to_text(network_id),
+            false => self.to_uri(network_id),
+        }
     }
 
     /// Parses a request, with or without [`URI_PREFIX`], or a private address (rule ADDR-1).

@@ -62,6 +62,14 @@ fn compute_empty_nodes(domain: Domain, depth: usize) -> Vec<FieldElement> {
     .collect()
 }
 
+/// Returns the root of an empty subtree at `level`. `domain` is `BatchNode` or `TreeNode`.
+pub fn get_empty_node(domain: Domain, level: usize) -> FieldElement {
+    match domain {
+        Domain::BatchNode => EMPTY_BATCH_NODES[level],
+        _ => EMPTY_LEDGER_NODES[level],
+    }
+}
+
 /// Returns which child of its parent the ancestor of `position` at `level` is.
 fn get_child_index(position: u64, level: usize) -> usize {
     (position >> (2 * level)) as usize % ARITY
@@ -88,7 +96,8 @@ impl GroupId {
 }
 
 impl MerklePath {
-    fn from_groups(position: u64, groups: impl IntoIterator<Item = Group>) -> Self {
+    /// `groups` are those on the path of `position`, from the leaf upward.
+    pub fn from_groups(position: u64, groups: impl IntoIterator<Item = Group>) -> Self {
         let siblings = groups.into_iter().enumerate().map(|(level, group)| {
             let child_index = get_child_index(position, level);
             std::array::from_fn(|index| group[index + usize::from(index >= child_index)])
@@ -175,6 +184,11 @@ impl Frontier {
             .iter()
             .rev()
             .fold(0, |count, nodes| count * ARITY as u64 + nodes.len() as u64)
+    }
+
+    /// Returns, from the leaves upward, the left siblings of the next leaf's ancestors.
+    pub fn get_levels(&self) -> &[Vec<FieldElement>] {
+        &self.levels
     }
 
     /// Tells whether a frontier from an untrusted source is that of the certified tree.

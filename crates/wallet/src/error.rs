@@ -55,6 +55,26 @@ pub enum WalletError {
         "the newest block of shard={shard} that any gateway serves is age_ms={age_ms} old: the shard or the gateways are stalled, or this machine's clock is wrong; retry later or pass --allow-delay"
     )]
     Stale { shard: ShardId, age_ms: u64 },
+    #[error(
+        "LIGHT-1: a light wallet needs 4 distinct gateways, but has gateway_count={gateway_count}"
+    )]
+    TooFewGateways { gateway_count: usize },
+    #[error(
+        "LIGHT-1: a light wallet needs 4 working gateways and never queries fewer; retry later, or restore it as a scan wallet: {causes}"
+    )]
+    LightSyncFailed { causes: String },
+    #[error(
+        "the restore is incomplete, because its shard has not minted the wallet's newest notes; sync again"
+    )]
+    RestoreIncomplete,
+    #[error("a light wallet has no clear account; restore it as a scan wallet to use one")]
+    LightClearAccount,
+    #[error("TAG-3: the payment request has expired (part_index={part_index}); ask for a new one")]
+    RequestExpired { part_index: u32 },
+    #[error("TAG-4: an invoice of a light wallet expires within max_day_count={max_day_count}")]
+    InvoiceLifetime { max_day_count: u64 },
+    #[error("TAG-4: a light wallet issues at most max_count={max_count} {scope}")]
+    TooManyRequests { scope: &'static str, max_count: u64 },
     #[error("no gateway has served a block of chain={chain} yet")]
     NotSynced { chain: ChainId },
     #[error(

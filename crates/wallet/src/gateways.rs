@@ -1,6 +1,7 @@
 //! The wallet's gateways, and which of them failed recently.
 
 use std::{
+    collections::HashSet,
     sync::{Arc, Mutex},
     time::{Duration, Instant},
 };
@@ -30,7 +31,7 @@ pub(crate) enum GatewayFault {
 
 pub(crate) struct Gateway {
     pub client: GatewayClient,
-    url: String,
+    pub url: String,
     backoff: Duration,
     failed_at: Mutex<Option<Instant>>,
 }
@@ -67,7 +68,10 @@ impl FaultLog {
 }
 
 impl Gateways {
-    pub fn new(urls: Vec<String>, genesis: &Genesis, options: &ClientOptions) -> Result<Self> {
+    pub fn new(mut urls: Vec<String>, genesis: &Genesis, options: &ClientOptions) -> Result<Self> {
+        // A repeated gateway would get several shares of one query (rule LIGHT-1).
+        let mut distinct_urls = HashSet::new();
+        urls.retain(|url| distinct_urls.insert(url.trim_end_matches('/').to_lowercase()));
         if urls.is_empty() {
             return Err(WalletError::NoGateways);
         }

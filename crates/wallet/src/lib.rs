@@ -7,6 +7,7 @@
 //! |---|---|
 //! | `store` | SQLite: notes with their tree paths, payments, reservations |
 //! | `sync` | Fills the store from certified blocks and epochs |
+//! | `light` | Fills it by private retrieval instead, for a light wallet |
 //! | `spend` | Selects notes from the store, proves, submits and waits |
 //! | `payroll` | Pays many wages in parallel, each exactly once |
 //! | `requests`, `history`, `disclosure` | Invoices, exports and proofs of payment |
@@ -16,6 +17,7 @@ mod error;
 mod gateways;
 mod history;
 mod keystore;
+mod light;
 mod payment;
 mod payroll;
 mod proving_keys;

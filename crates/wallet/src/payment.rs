@@ -8,7 +8,7 @@ use shardnote_protocol::{
     address::{Address, ClearAddress, TextForm},
     amount::Amount,
     chain::NetworkId,
-    encryption::{NoteSeed, OutputRole, SentNote, Tag},
+    encryption::{NoteSeed, OpenedNote, OutputRole, SentNote, Tag},
     field::FieldElement,
     text::{Memo, PaymentId},
     transaction::Effects,
@@ -160,6 +160,28 @@ pub(crate) fn derive_payment_id(bytes: &[u8; 32]) -> PaymentId {
 }
 
 impl Payment {
+    /// Returns the pending payment of a note that the wallet received from an output.
+    pub(crate) fn from_incoming_note(
+        account: &Account,
+        opened: &OpenedNote,
+        commitment: FieldElement,
+        tag: Tag,
+    ) -> Self {
+        let id = derive_payment_id(&commitment.to_bytes());
+        let address = (account.viewing_key).derive_address(account.shard, opened.diversifier);
+        Self {
+            payee: Some(Payee::Private(address)),
+            memo: opened.memo.clone(),
+            output: Some((commitment, tag)),
+            ..Self::new(
+                id,
+                Direction::Incoming,
+                PaymentKind::Private,
+                opened.note.value,
+            )
+        }
+    }
+
     pub(crate) fn new(id: PaymentId, direction: Direction, kind: PaymentKind, amount: u64) -> Self {
         Self {
             id,

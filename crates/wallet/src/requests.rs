@@ -13,6 +13,7 @@ use shardnote_protocol::{
 use crate::{
     Direction, RequestStatus, Wallet,
     error::{Result, WalletError},
+    light::register_request,
     store::Store,
 };
 
@@ -86,7 +87,7 @@ impl Wallet {
             return Err(WalletError::ZeroAmount);
         }
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let uri = PaymentUri {
+        let mut uri = PaymentUri {
             kind: terms.kind,
             amount: terms.amount.map(|amount| amount.0),
             memo: terms.memo,
@@ -96,7 +97,10 @@ impl Wallet {
             ..PaymentUri::from_address(self.generate_address())
         };
         self.write_store(move |store| {
-            store.insert_request(&terms.id, &uri)?;
+            if store.read_request(&terms.id)?.is_none() {
+                register_request(store, &mut uri)?;
+                store.insert_request(&terms.id, &uri)?;
+            }
             let stored = store.read_request(&terms.id)?.filter(|stored| {
                 (stored.kind, stored.amount, &stored.memo) == (uri.kind, uri.amount, &uri.memo)
             });

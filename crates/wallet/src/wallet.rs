@@ -25,6 +25,7 @@ use crate::{
     error::{Result, WalletError},
     gateways::Gateways,
     keystore::{EncryptedSecret, Secret, ViewOnlyKey},
+    light::{LightState, check_gateway_count},
     spend::SubmissionLog,
     store::{Cursor, Database, Identity, Store},
     sync::SyncLock,
@@ -42,6 +43,8 @@ pub struct WalletSetup {
     pub key_derivation: KeyDerivation,
     /// See rule GEN-2.
     pub allow_benchmark_network: bool,
+    /// Finds only payments to its requests, without scanning; see `docs/light-wallet.md`.
+    pub is_light: bool,
 }
 
 /// The settings of one opening of a wallet.
@@ -78,6 +81,7 @@ pub(crate) struct Account {
     pub shard: ShardId,
     pub viewing_key: ViewingKey,
     pub clear_account: PublicKey,
+    pub is_light: bool,
 }
 
 shardnote_protocol::impl_redacted_debug!(Wallet);
@@ -95,6 +99,7 @@ impl WalletSetup {
             shard,
             key_derivation: KeyDerivation::Standard,
             allow_benchmark_network: false,
+            is_light: false,
         }
     }
 }
@@ -169,6 +174,7 @@ impl Wallet {
                 directory,
                 genesis: network.genesis,
                 shard: identity.shard,
+                is_light: identity.is_light,
                 viewing_key: key.viewing_key,
                 clear_account: key.clear_account,
             };
@@ -202,7 +208,11 @@ impl Wallet {
         let genesis = &network.genesis;
         check_shard(genesis, shard)?;
         let gateways = create_gateways(&network, &options)?;
-        let cursor = if is_key_new {
+        let is_light = setup.is_light;
+        if is_light {
+            check_gateway_count(gateways.list_by_preference().len())?;
+        }
+        let mut cursor = if is_key_new {
             let checkpoint = gateways.request_from_any(|client| async move {
                 let checkpoint = client.get_checkpoint(shard).await?;
                 checkpoint.verify(genesis, shard)?;
@@ -212,11 +222,13 @@ impl Wallet {
         } else {
             Cursor::from_genesis(genesis, shard, secret.derive_keys(shard).0.clear_account)
         };
+        cursor.light = is_light.then(|| LightState::new(!is_key_new));
         let (owned_passphrase, key_derivation) =
             (Zeroizing::new(passphrase.to_owned()), setup.key_derivation);
         run_blocking(move || {
             let identity = Identity {
                 shard,
+                is_light,
                 network_text,
                 network_file_bytes: network_file.into_os_string().into_encoded_bytes(),
                 encrypted_secret: EncryptedSecret::encrypt(

@@ -9,10 +9,7 @@ use serde::Serialize;
 use serde_json::json;
 use shardnote_api::NodeMode;
 use shardnote_proof::setup::generate_keys;
-use shardnote_protocol::{
-    address::{Address, TextForm},
-    amount::Amount,
-};
+use shardnote_protocol::{amount::Amount, request::PaymentUri};
 use shardnote_wallet::{PaymentOutcome, WalletError, WalletOptions};
 
 use super::{
@@ -262,7 +259,7 @@ fn create_if_missing(directory: &Path, plan: &NetworkPlan<'_>) -> Result<std::fs
 }
 
 async fn fund_address(devnet: &Devnet, address: &str, amount: Amount) -> Result<Report> {
-    let address = Address::from_text(address, devnet.get_network().genesis.get_id())?;
+    let address = PaymentUri::parse_payee(address, devnet.get_network().genesis.get_id())?;
     ensure!(amount.0 > 0, WalletError::ZeroAmount);
     let treasury = devnet.open_treasury(WalletOptions::default()).await?;
     let PaymentOutcome { id, status } = pay_address(&treasury, address, amount.0).await?;

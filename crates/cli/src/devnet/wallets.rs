@@ -8,7 +8,8 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use shardnote_protocol::{
-    address::Address, chain::ShardId, keys::Mnemonic, text::Memo, transaction::Transaction,
+    address::Address, chain::ShardId, keys::Mnemonic, request::PaymentUri, text::Memo,
+    transaction::Transaction,
 };
 use shardnote_wallet::{
     Direction, KeyDerivation, Operation, Payment, PaymentEvent, PaymentOptions, PaymentOutcome,
@@ -103,9 +104,13 @@ impl Devnet {
     }
 }
 
-/// Pays `amount` minor units to `address` and waits until it is settled.
-pub async fn pay_address(payer: &Wallet, address: Address, amount: u64) -> Result<PaymentOutcome> {
-    let request = PaymentRequest::new(Operation::from_payee(address, amount, Memo::default()));
+/// Pays `amount` minor units to an address or a request, and waits until it is settled.
+pub async fn pay_address(
+    payer: &Wallet,
+    payee: impl Into<PaymentUri>,
+    amount: u64,
+) -> Result<PaymentOutcome> {
+    let request = PaymentRequest::new(Operation::Private(vec![payee.into().plan_output(amount)]));
     let outcome = payer.pay(&request, &PaymentOptions::default()).await?;
     let status = outcome.status;
     ensure!(

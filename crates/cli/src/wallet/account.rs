@@ -2,11 +2,11 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Args;
 use serde_json::{Value, json};
-use shardnote_protocol::address::TextForm;
-use shardnote_wallet::{Balance, HistoryQuery, Wallet, format_history_csv};
+use shardnote_protocol::{address::TextForm, request::PaymentUri};
+use shardnote_wallet::{Balance, HistoryQuery, Wallet, WalletError, format_history_csv};
 
 use crate::{
     files::write_secret,
@@ -31,19 +31,21 @@ pub(super) struct HistoryArguments {
 }
 
 impl AddressArguments {
-    pub fn report_address(self, wallet: &Wallet) -> Report {
+    pub async fn report_address(self, wallet: &Wallet) -> Result<Report> {
         let network_id = wallet.get_genesis().get_id();
         let address = if self.is_clear {
+            ensure!(!wallet.is_light(), WalletError::LightClearAccount);
             wallet.get_clear_address().to_text(network_id)
         } else if self.is_new {
-            wallet.generate_address().to_text(network_id)
+            let request = PaymentUri::from_address(wallet.generate_address());
+            (wallet.register_request(request).await?).to_payee_text(network_id)
         } else {
-            wallet.get_address().to_text(network_id)
+            wallet.get_default_request().to_payee_text(network_id)
         };
-        Report::new(
+        Ok(Report::new(
             json!({ "address": address, "shard": wallet.get_shard() }),
             address,
-        )
+        ))
     }
 }
 
@@ -58,6 +60,11 @@ pub(super) fn report_viewing_key(wallet: &Wallet) -> Report {
 /// Syncs, warns if the result is stale, and returns the JSON keys that say how new it is.
 pub(super) async fn sync_wallet(wallet: &Wallet) -> Result<Value> {
     let state = wallet.sync().await?;
+    if state.extra_round_count > 0 {
+        print_progress(
+            "warning: more payments arrived than one sync hides, so the gateways can tell that there were many; sync more often, or use a scan wallet",
+        );
+    }
     if state.is_stale {
         print_progress(&format!(
             "warning: the newest block that any gateway serves is {} s old, so newer payments may be missing",
@@ -72,7 +79,7 @@ pub(super) async fn sync_wallet(wallet: &Wallet) -> Result<Value> {
 pub(super) async fn report_sync(wallet: &Wallet) -> Result<Report> {
     let json = sync_wallet(wallet).await?;
     let text = format!(
-        "Scanned shard {} up to block {}.",
+        "Synced shard {} up to block {}.",
         wallet.get_shard(),
         json["height"]
     );

@@ -126,7 +126,7 @@ impl WalletCommand {
                 Action::Restore(arguments) => arguments.restore_wallet(location).await,
                 Action::ImportViewingKey(arguments) => arguments.import_viewing_key(location).await,
                 Action::ViewingKey => Ok(account::report_viewing_key(&open_wallet().await?)),
-                Action::Address(arguments) => Ok(arguments.report_address(&open_wallet().await?)),
+                Action::Address(arguments) => arguments.report_address(&open_wallet().await?).await,
                 Action::Sync => account::report_sync(&open_wallet().await?).await,
                 Action::Balance => account::report_balance(&open_wallet().await?).await,
                 Action::History(arguments) => arguments.report_history(&open_wallet().await?).await,

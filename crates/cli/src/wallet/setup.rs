@@ -18,6 +18,10 @@ pub(super) struct SetupArguments {
     /// The home shard, on which the wallet spends; a restore needs the same one
     #[arg(long)]
     shard: u8,
+    /// Find payments by private queries to 4 gateways instead of scanning, as a phone does; only
+    /// payments to the wallet's requests are found
+    #[arg(long = "light")]
+    is_light: bool,
 }
 
 #[derive(Args)]
@@ -31,6 +35,13 @@ pub(super) struct NetworkArguments {
 }
 
 impl SetupArguments {
+    fn into_setup(self, location: &WalletLocation) -> Result<WalletSetup> {
+        Ok(WalletSetup {
+            is_light: self.is_light,
+            ..self.network.into_setup(location, ShardId(self.shard))?
+        })
+    }
+
     pub async fn create_wallet(self, location: &WalletLocation) -> Result<Report> {
         let setup = self.into_setup(location)?;
         let passphrase = secrets::read_new_passphrase()?;
@@ -57,10 +68,6 @@ impl SetupArguments {
         )
         .await?;
         report_restore(&wallet).await
-    }
-
-    fn into_setup(self, location: &WalletLocation) -> Result<WalletSetup, WalletError> {
-        self.network.into_setup(location, ShardId(self.shard))
     }
 }
 
@@ -104,5 +111,7 @@ async fn report_restore(wallet: &Wallet) -> Result<Report> {
 }
 
 fn format_address(wallet: &Wallet) -> String {
-    wallet.get_address().to_text(wallet.get_genesis().get_id())
+    wallet
+        .get_default_request()
+        .to_payee_text(wallet.get_genesis().get_id())
 }

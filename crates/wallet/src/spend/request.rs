@@ -76,6 +76,7 @@ impl PaymentRequest {
         }
         match self.operation {
             Operation::Private(ref outputs) => validate_outputs(account, outputs),
+            _ if account.is_light => Err(WalletError::LightClearAccount),
             Operation::Shield { amount: 0 }
             | Operation::Unshield { amount: 0 }
             | Operation::Clear { amount: 0, .. } => Err(WalletError::ZeroAmount),

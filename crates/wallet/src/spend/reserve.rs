@@ -1,5 +1,7 @@
 //! Decides, in one database transaction, what a request needs next, and reserves it.
 
+use std::collections::BTreeSet;
+
 use shardnote_protocol::{
     builder::{ClearLeg, PlannedOutput, TransactionPlan},
     chain::{ChainId, ShardId},
@@ -73,7 +75,10 @@ pub(super) fn reserve_request(
         check_lag(store, outputs.iter().map(|output| output.address.shard))?;
     }
     match operation {
-        Operation::Private(outputs) => planner.reserve_notes(id, resources, outputs, None),
+        Operation::Private(mut outputs) => {
+            store.assign_tags(&mut outputs, planner.cursor.get_timestamp_ms())?;
+            planner.reserve_notes(id, resources, outputs, None)
+        }
         Operation::Unshield { amount } => {
             let account = store.account.clear_account;
             planner.reserve_notes(
@@ -170,6 +175,10 @@ fn remove_paid_parts(
         Operation::Shield { .. } | Operation::Clear { .. }
     ) {
         resources.push(Resource::ClearNonce);
+    }
+    if let Operation::Private(outputs) = operation {
+        let tag_keys: BTreeSet<_> = outputs.iter().filter_map(|output| output.tag_key).collect();
+        resources.extend(tag_keys.into_iter().map(Resource::TagCounter));
     }
     Ok(is_unpaid.then_some(resources))
 }

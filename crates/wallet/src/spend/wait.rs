@@ -134,7 +134,10 @@ impl Wallet {
             }
             sync_error = match self.poll_chain().await {
                 Ok(_) => None,
-                Err(error @ WalletError::GatewaysFailed { .. }) => Some(error.to_string()),
+                Err(
+                    error @ (WalletError::GatewaysFailed { .. }
+                    | WalletError::LightSyncFailed { .. }),
+                ) => Some(error.to_string()),
                 Err(error) => return Err(error),
             };
         }

@@ -12,17 +12,26 @@ use shardnote_protocol::{
 };
 
 use super::{Blob, Store, get_blob};
-use crate::error::{Result, WalletError};
+use crate::{
+    error::{Result, WalletError},
+    light::LightState,
+};
+
+const LIGHT_STATE_MISSING: WalletError = WalletError::Corrupt {
+    detail: "the state of the light wallet is missing",
+};
 
 /// The state after one block of the home shard. Both frontiers are the trees of its anchor.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Cursor {
     /// `None` at genesis.
     pub header: Option<Header>,
-    local_frontier: Frontier,
-    receipt_frontier: Frontier,
+    pub local_frontier: Frontier,
+    pub receipt_frontier: Frontier,
     pub clear_balance: u64,
     pub clear_nonce: u64,
+    /// `None` in a scan wallet.
+    pub light: Option<LightState>,
 }
 
 /// The status of all shards in one certified root block.
@@ -67,6 +76,14 @@ impl Cursor {
     pub fn get_minted_epoch(&self) -> u64 {
         (self.header.as_ref().and_then(Header::get_shard_summary))
             .map_or(0, |(_, summary)| summary.minted_epoch)
+    }
+
+    pub fn get_light_state(&self) -> Result<&LightState> {
+        self.light.as_ref().ok_or(LIGHT_STATE_MISSING)
+    }
+
+    pub fn get_light_state_mut(&mut self) -> Result<&mut LightState> {
+        self.light.as_mut().ok_or(LIGHT_STATE_MISSING)
     }
 
     pub fn get_frontier(&self, tree: TreeKind) -> &Frontier {

@@ -5,6 +5,7 @@ mod notes;
 mod payments;
 mod requests;
 mod reservations;
+mod tags;
 
 use std::{
     ffi::OsStr,
@@ -49,6 +50,7 @@ const BUSY_TIMEOUT: Duration = Duration::from_secs(60);
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Identity {
     pub shard: ShardId,
+    pub is_light: bool,
     pub network_text: String,
     /// The absolute path of the network file.
     pub network_file_bytes: Vec<u8>,

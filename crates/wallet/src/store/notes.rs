@@ -77,15 +77,42 @@ impl Store<'_> {
     ) -> Result<()> {
         let mut groups = Vec::new();
         (cursor.get_frontier_mut(tree)).append(leaf, |id, group| groups.push((id, group)))?;
-        for (id, group) in groups {
-            if self.has_note_below(tree, id)? {
-                self.execute_statement(
-                    "INSERT INTO tree_groups VALUES (?1, ?2, ?3)",
-                    params![tree as u8, Blob(id), Blob(group)],
-                )?;
-            }
+        (groups.into_iter()).try_for_each(|(id, group)| self.write_needed_group(tree, id, group))
+    }
+
+    /// Stores `group` if a note is below it. An incomplete group must be written again once it is
+    /// complete; until then, paths take it from the frontier.
+    pub fn write_needed_group(&self, tree: TreeKind, id: GroupId, group: Group) -> Result<()> {
+        if self.has_note_below(tree, id)? {
+            self.execute_statement(
+                "INSERT OR REPLACE INTO tree_groups VALUES (?1, ?2, ?3)",
+                params![tree as u8, Blob(id), Blob(group)],
+            )?;
         }
         Ok(())
+    }
+
+    /// Deletes and returns the notes of the home shard's batch `batch_index` in the local tree.
+    pub fn take_local_notes(&self, batch_index: u64) -> Result<Vec<NoteOpening>> {
+        let notes = self.query_rows(
+            "SELECT nullifier, note FROM notes WHERE tree = ?1 AND position = ?2",
+            params![TreeKind::Local as u8, batch_index],
+            |row| Ok((get_blob(row, 0)?, get_blob::<OwnedNote>(row, 1)?)),
+        )?;
+        (notes.into_iter())
+            .map(|(nullifier, owned)| self.delete_note(nullifier).map(|_| owned.opening))
+            .collect()
+    }
+
+    /// Tells whether a note is in the local tree, or a payment awaits the decision on its batch.
+    pub fn has_unminted_entries(&self) -> Result<bool> {
+        let row = self.query_first_row(
+            "SELECT 1 FROM notes WHERE tree = ?1
+             UNION ALL SELECT 1 FROM payments WHERE batch_index IS NOT NULL",
+            [TreeKind::Local as u8],
+            |_| Ok(()),
+        )?;
+        Ok(row.is_some())
     }
 
     /// Returns the notes that no reservation holds with their values, largest first.

@@ -36,6 +36,12 @@ impl Store<'_> {
         reservation_id: Option<i64>,
         undecided: Option<UndecidedPayment>,
     ) -> Result<()> {
+        if let Some((_, tag)) = payment
+            .output
+            .filter(|_| payment.status != PaymentStatus::Pending)
+        {
+            self.insert_ledger_tag(&tag)?;
+        }
         let id = (payment.direction != Direction::Incoming).then_some(Blob(&payment.id));
         self.execute_statement(
             "DELETE FROM payments WHERE id = ?1 AND part_index = ?2 AND +status = 'failed'",

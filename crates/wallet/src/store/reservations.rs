@@ -16,6 +16,7 @@ use rand::RngExt;
 use rusqlite::params;
 use shardnote_protocol::{
     note::Nullifier,
+    request::TagKey,
     text::PaymentId,
     transaction::{Transaction, TransactionId},
 };
@@ -34,6 +35,8 @@ pub(crate) enum Resource {
     Note(Nullifier),
     ClearNonce,
     Part(PaymentId, u32),
+    /// The next tag of a payment request (rule TAG-2).
+    TagCounter(TagKey),
 }
 
 /// What a transaction reserves.
@@ -138,6 +141,14 @@ impl Store<'_> {
     pub fn list_pending_transaction_ids(&self) -> Result<Vec<TransactionId>> {
         self.query_rows(
             "SELECT transaction_id FROM reservations WHERE transaction_id IS NOT NULL",
+            [],
+            |row| get_blob(row, 0),
+        )
+    }
+
+    pub fn list_pending_transactions(&self) -> Result<Vec<Transaction>> {
+        self.query_rows(
+            "SELECT proven_transaction FROM reservations WHERE transaction_id IS NOT NULL",
             [],
             |row| get_blob(row, 0),
         )

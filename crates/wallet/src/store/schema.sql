@@ -77,3 +77,8 @@ CREATE TABLE requests (
     address BLOB NOT NULL UNIQUE,
     uri BLOB NOT NULL
 ) STRICT;
+
+-- The tags of the saved outputs that the wallet has paid or been paid with.
+CREATE TABLE ledger_tags (
+    tag BLOB PRIMARY KEY
+) STRICT, WITHOUT ROWID;

@@ -60,10 +60,16 @@ impl BlockApplier<'_> {
         for batch in epoch.batches {
             let leaf = batch.decision.get_leaf();
             if leaf.source_shard == self.store.account.shard {
-                for opening in self.store.record_decision(&batch.decision, epoch.epoch)? {
+                let mut openings = self.store.record_decision(&batch.decision, epoch.epoch)?;
+                // After its restore, a light wallet follows only the receipt tree.
+                if self.store.account.is_light {
+                    openings.extend(self.store.take_local_notes(batch.decision.batch.index)?);
+                }
+                for opening in openings {
                     self.insert_note(opening, leaf, TreeKind::Receipt)?;
                 }
             }
+            (batch.refused_tags.iter()).try_for_each(|tag| self.store.insert_ledger_tag(tag))?;
             self.receive_notes(batch.notes, leaf, TreeKind::Receipt, &HashSet::new())?;
             (self.store).append_leaf(self.cursor, TreeKind::Receipt, batch.leaf_hash)?;
         }
@@ -210,21 +216,7 @@ impl BlockApplier<'_> {
         } in notes
         {
             if !change_commitments.contains(&commitment) {
-                let id = derive_payment_id(&commitment.to_bytes());
-                let address = account
-                    .viewing_key
-                    .derive_address(account.shard, opened.diversifier);
-                let payment = Payment {
-                    payee: Some(Payee::Private(address)),
-                    memo: opened.memo.clone(),
-                    output: Some((commitment, tag)),
-                    ..Payment::new(
-                        id,
-                        Direction::Incoming,
-                        PaymentKind::Private,
-                        opened.note.value,
-                    )
-                };
+                let payment = Payment::from_incoming_note(account, &opened, commitment, tag);
                 self.store
                     .insert_payment(&self.mark_settled(payment), None, None)?;
             }

@@ -53,6 +53,9 @@ pub struct SyncState {
     /// Whether that is more than `refund_timeout`: the shard or all gateways are stalled, and
     /// the balance may lack newer payments.
     pub is_stale: bool,
+    /// How many rounds beyond its fixed schedule a light wallet needed. Gateways can tell from
+    /// these that it received many payments (rule LIGHT-4).
+    pub extra_round_count: usize,
 }
 
 /// Lets one task of a process download at a time. It holds the end of the last poll.
@@ -73,6 +76,7 @@ impl SyncState {
             timestamp_ms,
             age_ms,
             is_stale: age_ms > genesis.timing.refund_timeout_ms,
+            extra_round_count: 0,
         }
     }
 }
@@ -94,6 +98,12 @@ impl Wallet {
             return self.read_sync_state().await;
         }
         let wait = self.get_epoch_duration(1) / 2;
+        if self.is_light() {
+            tokio::time::sleep_until(called_at + wait).await;
+            let state = self.run_sync().await?;
+            *last_poll_end = Some(Instant::now());
+            return Ok(state);
+        }
         let gateway = &self.0.gateways.list_by_preference()[0];
         let has_new_blocks = match self.download_next_blocks(gateway, wait).await {
             Ok(has_new_blocks) => has_new_blocks,
@@ -136,6 +146,15 @@ impl Wallet {
     }
 
     async fn run_sync(&self) -> Result<SyncState> {
+        let state = match self.is_light() {
+            true => self.run_light_sync().await?,
+            false => self.run_scan().await?,
+        };
+        self.resubmit_transactions(state.timestamp_ms).await?;
+        Ok(state)
+    }
+
+    pub(crate) async fn run_scan(&self) -> Result<SyncState> {
         let gateways = self.0.gateways.list_by_preference();
         let healthy_count = gateways
             .iter()
@@ -154,7 +173,6 @@ impl Wallet {
             }
             Err(error) => return Err(error),
         };
-        self.resubmit_transactions(state.timestamp_ms).await?;
         Ok(state)
     }
 
@@ -262,11 +280,11 @@ impl Wallet {
         MAX_LAG_EPOCH_COUNT * self.get_genesis().timing.epoch_ms
     }
 
-    async fn read_cursor(&self) -> Result<Cursor> {
+    pub(crate) async fn read_cursor(&self) -> Result<Cursor> {
         self.read_store(|store| store.read_cursor()).await
     }
 
-    async fn read_sync_state(&self) -> Result<SyncState> {
+    pub(crate) async fn read_sync_state(&self) -> Result<SyncState> {
         Ok(SyncState::new(
             self.get_genesis(),
             &self.read_cursor().await?,

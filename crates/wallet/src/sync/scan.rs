@@ -39,6 +39,8 @@ pub(super) struct ScannedEpoch {
 pub(super) struct ScannedBatch {
     pub decision: Decision,
     pub leaf_hash: FieldElement,
+    /// In a light wallet, the tags of refunded payments to it, which used up counters too.
+    pub refused_tags: Vec<Tag>,
     pub notes: Vec<FoundNote>,
 }
 
@@ -93,9 +95,15 @@ pub(super) fn scan_epochs(
         // created for itself are already in the local tree.
         let is_minted_here = decision.batch.source_shard != account.shard
             && decision.accept_mask.accepts(account.shard);
+        let is_refused = account.is_light && !decision.accept_mask.accepts(account.shard);
+        let refused_tags = (outputs.iter())
+            .filter(|output| is_refused && scanner.open_as_payee(output).is_some())
+            .map(|output| output.tag)
+            .collect();
         let outputs: Vec<_> = outputs.iter().filter(|_| is_minted_here).collect();
         ScannedBatch {
             decision,
+            refused_tags,
             leaf_hash: decision.get_leaf().compute_hash(),
             notes: find_notes(account, &scanner, &outputs).0,
         }

@@ -3,7 +3,9 @@
 mod concurrency;
 mod gateway_faults;
 mod harness;
+mod light;
 mod mock_gateway;
+mod mock_pir;
 mod payments;
 mod privacy;
 mod recovery;

@@ -16,6 +16,7 @@ use shardnote_api::{
         CheckpointRequest, Empty, FileChunk, Payload, ProvingKeyRequest, SegmentKind,
         SegmentRequest,
         gateway_server::{Gateway, GatewayServer},
+        pir_server::PirServer,
     },
     server::{ServerOptions, serve_router},
     service::{PayloadStream, handle_submission},
@@ -38,7 +39,7 @@ use crate::harness::load_test_keys;
 /// Short, so that downloads take several segments.
 const SEGMENT_BLOCK_COUNT: usize = 4;
 
-type Reply = Result<Response<Payload>, Status>;
+pub type Reply = Result<Response<Payload>, Status>;
 
 /// What all gateways of a test serve.
 pub struct Chains {
@@ -63,6 +64,9 @@ pub enum Fault {
     ForgeStatus,
     ForgeCheckpoint,
     CorruptProvingKey,
+    /// Builds its PIR tables without the tags.
+    OmitTags,
+    CorruptRows,
     DropSubmissions,
     /// Answers with a rejection, but forwards the transaction.
     RejectSubmissions,
@@ -109,7 +113,7 @@ impl Chains {
         &self.ledger.chains[&chain].blocks
     }
 
-    fn build_epoch(&self, block: &Block) -> CompactEpoch {
+    pub fn build_epoch(&self, block: &Block) -> CompactEpoch {
         let body = get_root_body(block);
         let outputs = body.decisions.iter().map(|decision| {
             let blocks = self.get_blocks(ChainId::Shard(decision.batch.source_shard));
@@ -129,7 +133,7 @@ fn get_root_body(block: &Block) -> &RootBody {
     }
 }
 
-fn create_reply(value: &impl BorshSerialize) -> Reply {
+pub fn create_reply(value: &impl BorshSerialize) -> Reply {
     Ok(Response::new(Payload::from_value(value)))
 }
 
@@ -143,7 +147,9 @@ impl MockGateway {
             fault: Arc::default(),
             requests: Arc::default(),
         };
-        let router = Routes::new(GatewayServer::new(gateway.clone())).into_axum_router();
+        let router = Routes::new(GatewayServer::new(gateway.clone()))
+            .add_service(PirServer::new(gateway.clone()))
+            .into_axum_router();
         let options = ServerOptions {
             limits: Limits::for_bulk_clients(),
             ..ServerOptions::default()
@@ -162,15 +168,15 @@ impl MockGateway {
         std::mem::take(&mut self.requests.lock().unwrap())
     }
 
-    fn has_fault(&self, fault: Fault) -> bool {
+    pub fn has_fault(&self, fault: Fault) -> bool {
         *self.fault.lock().unwrap() == Some(fault)
     }
 
-    fn lock_chains(&self) -> MutexGuard<'_, Chains> {
+    pub fn lock_chains(&self) -> MutexGuard<'_, Chains> {
         self.chains.lock().unwrap()
     }
 
-    fn record_request(&self, description: impl Into<String>) -> Result<(), Status> {
+    pub fn record_request(&self, description: impl Into<String>) -> Result<(), Status> {
         self.requests.lock().unwrap().push(description.into());
         match self.has_fault(Fault::Unavailable) {
             true => Err(Status::unavailable("the mock is down")),

@@ -20,7 +20,6 @@ use futures::{TryStreamExt, stream};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use shardnote_protocol::{
-    address::TextForm,
     amount::Amount,
     digest::Digest,
     request::PaymentUri,
@@ -234,7 +233,7 @@ async fn get_balance(State(service): State<Service>) -> Reply {
     let (wallet, state) = (&service.wallet, *service.sync_states.borrow());
     let genesis = wallet.get_genesis();
     let mut json = json!(wallet.get_balance().await?);
-    json["address"] = json!(wallet.get_address().to_text(genesis.get_id()));
+    json["address"] = json!(wallet.get_default_request().to_payee_text(genesis.get_id()));
     json["note_count"] = json!(wallet.count_notes().await?);
     json["height"] = json!(state.height);
     json["timestamp_ms"] = json!(state.timestamp_ms);

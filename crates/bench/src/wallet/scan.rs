@@ -1,0 +1,324 @@
+//! A scan wallet on 4 cores catches up with epochs at the peak rate, through a real gateway.
+//!
+//! The blocks are certified, but their outputs are random and their proofs empty: a wallet reads
+//! neither proofs nor other members' plaintexts.
+
+use std::{
+    fs,
+    net::SocketAddr,
+    path::Path,
+    process::{Command, Stdio},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use nix::{
+    sched::{CpuSet, sched_getaffinity, sched_setaffinity},
+    sys::{
+        resource::{UsageWho, getrusage},
+        time::TimeValLike,
+    },
+    unistd::Pid,
+};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde::Serialize;
+use shardnote::{devnet::WALLET_PASSPHRASE, output::print_progress};
+use shardnote_api::{
+    ApiError, ClientOptions, GatewayClient, Limits, NodeHandler, NodeMode, NodeStatus, SubmitError,
+    SubmitErrorCode, SubmitOrigin, SubmitResult, serve_node,
+};
+use shardnote_gateway::{Gateway, GatewayConfig};
+use shardnote_ledger::testing::TestLedger;
+use shardnote_protocol::{
+    amount::Amount,
+    block::Block,
+    certificate::Segment,
+    chain::{ChainId, ShardId},
+    encryption::{CompactOutput, Output},
+    keys::Mnemonic,
+    network::{NETWORK_FILE_VERSION, Network, NodeEndpoint},
+    note::Nullifier,
+    testing::TestNetwork,
+    transaction::{Authorization, Effects, ProofBytes, Shape, Transaction},
+};
+use shardnote_wallet::{KeyDerivation, Wallet, WalletOptions, WalletSetup};
+use tokio::net::TcpListener;
+
+use crate::network::find_shardnote_executable;
+
+const SHARD_COUNT: u8 = 16;
+const EPOCH_OUTPUT_COUNT: usize = 40_000;
+const CORE_COUNT: usize = 4;
+const GATEWAY_TIMEOUT: Duration = Duration::from_secs(300);
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
+
+#[derive(Serialize)]
+pub(super) struct ScanReport {
+    scan_output_count: usize,
+    scan_core_count: usize,
+    /// By the wall clock, from the start of `shardnote wallet sync` to its exit.
+    scan_outputs_per_second: u64,
+    scan_outputs_per_cpu_second: u64,
+    /// The peak resident memory after each quarter of the scan's duration.
+    scan_peak_memory_bytes: Vec<u64>,
+}
+
+/// Serves the finished blocks of one chain.
+struct ChainReplay {
+    ledger: Arc<TestLedger>,
+    chain: ChainId,
+}
+
+impl NodeHandler for ChainReplay {
+    async fn submit_transactions(
+        &self,
+        _: SubmitOrigin,
+        transactions: Vec<Transaction>,
+    ) -> Vec<SubmitResult> {
+        let refusal = SubmitError::new(SubmitErrorCode::Unavailable, "the chain is a replay");
+        vec![Err(refusal); transactions.len()]
+    }
+
+    fn get_status(&self) -> NodeStatus {
+        let header = &self.ledger.chains[&self.chain].state.header;
+        NodeStatus {
+            chain: self.chain,
+            height: header.height,
+            timestamp_ms: header.context.timestamp_ms,
+            view: header.context.view,
+            leader_index: 0,
+            mode: NodeMode::Voting,
+        }
+    }
+
+    async fn wait_for_height(&self, height: u64) {
+        if height > self.get_status().height {
+            std::future::pending().await
+        }
+    }
+
+    fn read_segment(&self, start_height: u64) -> Result<Segment<Block>, ApiError> {
+        let block = &self.ledger.chains[&self.chain].blocks[start_height as usize];
+        Ok(self.ledger.network.certify_blocks(vec![block.clone()]))
+    }
+}
+
+fn generate_payout(ledger: &TestLedger, shard: ShardId, rng: &mut ChaCha8Rng) -> Arc<Transaction> {
+    let header = &ledger.chains[&ChainId::Shard(shard)].state.header;
+    let anchor = header.get_anchor_opening().expect("the chain is a shard");
+    let nullifiers =
+        (0..Shape::Payout.get_input_count()).map(|_| Nullifier(rng.random::<u128>().into()));
+    let nullifiers = nullifiers.collect();
+    let outputs = (0..Shape::Payout.get_output_count()).map(|_| Output {
+        compact: CompactOutput {
+            commitment: rng.random::<u128>().into(),
+            ephemeral_key: rng.random(),
+            tag: rng.random(),
+            payee_ciphertext: rng.random(),
+        },
+        payer_ciphertext: rng.random(),
+    });
+    Arc::new(Transaction {
+        effects: Effects {
+            shard,
+            anchor_height: anchor.height,
+            anchor: anchor.compute_anchor(),
+            nullifiers,
+            outputs: outputs.collect(),
+            debit: None,
+            credit: None,
+        },
+        authorization: Authorization {
+            proof: Some(ProofBytes([0; _])),
+            signature: None,
+        },
+    })
+}
+
+/// Returns the ledger with its number of outputs.
+fn generate_ledger(epoch_count: u64) -> Result<(TestLedger, usize)> {
+    let network =
+        TestNetwork::with_parameters(1, SHARD_COUNT, 2, |parameters| parameters.fee = Amount(0));
+    let (mut ledger, mut rng) = (TestLedger::new(network), ChaCha8Rng::seed_from_u64(1));
+    let block_output_count = EPOCH_OUTPUT_COUNT / usize::from(SHARD_COUNT);
+    let transaction_count = block_output_count.div_ceil(Shape::Payout.get_output_count());
+    let mut output_count = 0;
+    for _ in 0..epoch_count {
+        ledger.advance_epoch(&[]);
+        for shard in (0..SHARD_COUNT).map(ShardId) {
+            let transactions =
+                (0..transaction_count).map(|_| generate_payout(&ledger, shard, &mut rng));
+            ledger.save_transactions(shard, &transactions.collect::<Vec<_>>())?;
+            output_count += transaction_count * Shape::Payout.get_output_count();
+        }
+    }
+    ledger.advance_epoch(&[]);
+    Ok((ledger, output_count))
+}
+
+/// Serves `ledger` through a gateway, and returns once it has every block.
+async fn start_gateway(ledger: Arc<TestLedger>, network_file: &Path) -> Result<()> {
+    let (genesis, loopback) = (
+        &ledger.network.genesis,
+        SocketAddr::from(([127, 0, 0, 1], 0)),
+    );
+    let mut nodes = Vec::new();
+    for chain in genesis.list_chains() {
+        let listener = TcpListener::bind(loopback).await?;
+        let api_url = format!("http://{}", listener.local_addr()?);
+        let members = genesis
+            .get_committee(chain)
+            .into_iter()
+            .flat_map(|committee| &committee.members);
+        nodes.extend(members.map(|&public_key| NodeEndpoint {
+            public_key,
+            peer_address: String::new(),
+            api_url: api_url.clone(),
+        }));
+        let ledger = ledger.clone();
+        let replay = Arc::new(ChainReplay { ledger, chain });
+        tokio::spawn(serve_node(
+            listener,
+            *genesis.get_id(),
+            replay,
+            Default::default(),
+        ));
+    }
+    let mut network = Network {
+        format_version: NETWORK_FILE_VERSION,
+        gateways: Vec::new(),
+        nodes,
+        genesis: genesis.clone(),
+    };
+    fs::write(network_file, network.to_toml())?;
+    let gateway = Gateway::open(GatewayConfig {
+        table_cache_bytes: 0,
+        limits: Limits::for_bulk_clients(),
+        ..GatewayConfig::new(
+            network_file.into(),
+            network_file.with_file_name("gateway"),
+            loopback,
+        )
+    });
+    let gateway = gateway.await?;
+    let url = format!("http://{}", gateway.get_local_address()?);
+    network.gateways.push(url.clone());
+    fs::write(network_file, network.to_toml())?;
+    tokio::spawn(gateway.serve());
+    let client = GatewayClient::new(&url, genesis.get_id(), &ClientOptions::default())?;
+    let deadline = Instant::now() + GATEWAY_TIMEOUT;
+    while (client.list_chain_tips().await?.iter())
+        .any(|tip| tip.height < ledger.chains[&tip.chain].state.header.height)
+    {
+        ensure!(
+            Instant::now() < deadline,
+            "the gateway is behind after timeout={GATEWAY_TIMEOUT:?}"
+        );
+        tokio::time::sleep(10 * SAMPLE_INTERVAL).await;
+    }
+    Ok(())
+}
+
+/// Limits the calling thread and its future children to some cores, and returns their number.
+fn restrict_cores() -> Result<usize> {
+    let (allowed, mut selected) = (sched_getaffinity(Pid::from_raw(0))?, CpuSet::new());
+    let cores = (0..CpuSet::count()).filter(|&core| allowed.is_set(core) == Ok(true));
+    let cores: Vec<_> = cores.take(CORE_COUNT).collect();
+    cores.iter().try_for_each(|&core| selected.set(core))?;
+    sched_setaffinity(Pid::from_raw(0), &selected)?;
+    Ok(cores.len())
+}
+
+fn read_peak_memory_bytes(pid: u32) -> Option<u64> {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    let value = status
+        .lines()
+        .find_map(|line| line.strip_prefix("VmHWM:"))?;
+    Some(value.split_whitespace().next()?.parse::<u64>().ok()? << 10)
+}
+
+fn read_child_cpu_seconds() -> Result<f64> {
+    let usage = getrusage(UsageWho::RUSAGE_CHILDREN)?;
+    Ok((usage.user_time() + usage.system_time()).num_microseconds() as f64 / 1e6)
+}
+
+fn run_sync(
+    wallet_directory: &Path,
+    output_count: usize,
+    expected_height: u64,
+) -> Result<ScanReport> {
+    let scan_core_count = restrict_cores()?;
+    let (started_at, start_cpu_seconds) = (Instant::now(), read_child_cpu_seconds()?);
+    let mut child = Command::new(find_shardnote_executable()?)
+        .args(["--json", "wallet", "--dir"])
+        .args([wallet_directory, Path::new("sync")])
+        .env("SHARDNOTE_PASSPHRASE", WALLET_PASSPHRASE)
+        .stdout(Stdio::piped())
+        .stderr(Stdio::null())
+        .spawn()?;
+    let mut samples = Vec::new();
+    while child.try_wait()?.is_none() {
+        samples.extend(read_peak_memory_bytes(child.id()));
+        std::thread::sleep(SAMPLE_INTERVAL);
+    }
+    let wall_seconds = started_at.elapsed().as_secs_f64();
+    let result: serde_json::Value = serde_json::from_slice(&child.wait_with_output()?.stdout)?;
+    ensure!(
+        result["height"] == expected_height,
+        "the wallet did not reach height={expected_height}: {result}"
+    );
+    let last_index = samples
+        .len()
+        .checked_sub(1)
+        .context("no memory sample was read")?;
+    Ok(ScanReport {
+        scan_output_count: output_count,
+        scan_core_count,
+        scan_outputs_per_second: (output_count as f64 / wall_seconds) as u64,
+        scan_outputs_per_cpu_second: (output_count as f64
+            / (read_child_cpu_seconds()? - start_cpu_seconds))
+            as u64,
+        scan_peak_memory_bytes: (1..=4)
+            .map(|quarter| samples[last_index * quarter / 4])
+            .collect(),
+    })
+}
+
+pub(super) fn measure_scan(epoch_count: u64) -> Result<ScanReport> {
+    print_progress(&format!(
+        "Generating {epoch_count} epochs of {EPOCH_OUTPUT_COUNT} outputs"
+    ));
+    let (ledger, output_count) = generate_ledger(epoch_count)?;
+    let height = ledger.chains[&ChainId::Shard(ShardId(0))]
+        .state
+        .header
+        .height;
+    let directory = tempfile::tempdir()?;
+    let setup = WalletSetup {
+        key_derivation: KeyDerivation::Minimal,
+        ..WalletSetup::new(
+            directory.path().join("wallet"),
+            directory.path().join("network.toml"),
+            ShardId(0),
+        )
+    };
+    let runtime = tokio::runtime::Runtime::new()?;
+    runtime.block_on(async {
+        start_gateway(Arc::new(ledger), &setup.network_file).await?;
+        let mnemonic = Mnemonic::generate(&mut rand::rng());
+        Wallet::restore(
+            &setup,
+            &mnemonic,
+            WALLET_PASSPHRASE,
+            WalletOptions::default(),
+        )
+        .await?;
+        anyhow::Ok(())
+    })?;
+    print_progress("Scanning");
+    let scan = std::thread::spawn(move || run_sync(&setup.directory, output_count, height));
+    scan.join()
+        .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}

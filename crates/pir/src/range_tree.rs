@@ -1,0 +1,122 @@
+//! The nodes of a Poseidon tree above a contiguous range of leaves.
+
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use shardnote_protocol::{
+    field::FieldElement,
+    poseidon::Domain,
+    tree::{ARITY, Group, GroupId, MerklePath, get_empty_node},
+};
+
+const GROUP_SIZE: u64 = ARITY as u64;
+
+/// Some levels of a tree, and the number of nodes that are not empty in the lowest of them.
+pub(crate) struct TreeShape {
+    pub domain: Domain,
+    pub levels: Range<usize>,
+    pub node_count: u64,
+}
+
+/// The groups of one level above the range.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Level {
+    first_id: GroupId,
+    groups: Vec<Group>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct RangeTree {
+    node_count: u64,
+    levels: Vec<Level>,
+    pub root: FieldElement,
+}
+
+/// Returns the indexes to the left and right of `range` that fill its groups and are not empty.
+fn get_sibling_ranges(range: &Range<u64>, node_count: u64) -> [Range<u64>; 2] {
+    [
+        range.start - range.start % GROUP_SIZE..range.start,
+        range.end..range.end.next_multiple_of(GROUP_SIZE).min(node_count),
+    ]
+}
+
+fn get_parent_range(range: &Range<u64>) -> Range<u64> {
+    range.start / GROUP_SIZE..range.end.div_ceil(GROUP_SIZE)
+}
+
+impl RangeTree {
+    /// Hashes `nodes`, which start at `first_index`, with the result of [`Self::list_siblings`].
+    /// Returns `None` unless they are exactly what one root needs.
+    pub fn from_range(
+        shape: TreeShape,
+        first_index: u64,
+        mut nodes: Vec<FieldElement>,
+        mut siblings: &[FieldElement],
+    ) -> Option<Self> {
+        let mut range = first_index..first_index.checked_add(nodes.len() as u64)?;
+        let mut node_count = shape.node_count;
+        if range.end > node_count {
+            return None;
+        }
+        let mut levels = Vec::new();
+        for level in shape.levels {
+            let [left, right] = get_sibling_ranges(&range, node_count)
+                .map(|indexes| siblings.split_off(..indexes.count()));
+            let mut children = [left?, &nodes, right?].concat();
+            let empty_node = get_empty_node(shape.domain, level);
+            children.resize(children.len().next_multiple_of(ARITY), empty_node);
+            let groups = children.as_chunks().0.to_vec();
+            let hash_group = |group: &Group| FieldElement::hash_elements(shape.domain, *group);
+            nodes = groups.iter().map(hash_group).collect();
+            (range, node_count) = (get_parent_range(&range), node_count.div_ceil(GROUP_SIZE));
+            let first_id = GroupId {
+                level: level as u8,
+                index: range.start,
+            };
+            levels.push(Level { first_id, groups });
+        }
+        let [root] = nodes[..] else { return None };
+        siblings.is_empty().then_some(Self {
+            node_count: shape.node_count,
+            levels,
+            root,
+        })
+    }
+
+    /// Returns the node at `index` of the tree's level number `level_index`.
+    pub fn get_node(&self, level_index: usize, index: u64) -> FieldElement {
+        self.levels[level_index].get_group(index / GROUP_SIZE)[(index % GROUP_SIZE) as usize]
+    }
+
+    /// Returns the nodes that connect `range`, which is within the tree's own, to the root.
+    pub fn list_siblings(&self, mut range: Range<u64>) -> Vec<FieldElement> {
+        let mut node_count = self.node_count;
+        let mut siblings = Vec::new();
+        for level_index in 0..self.levels.len() {
+            let indexes = get_sibling_ranges(&range, node_count).into_iter().flatten();
+            siblings.extend(indexes.map(|index| self.get_node(level_index, index)));
+            (range, node_count) = (get_parent_range(&range), node_count.div_ceil(GROUP_SIZE));
+        }
+        siblings
+    }
+
+    /// Returns the path of `position`, which is within the range, in a tree from level 0.
+    pub fn get_path(&self, position: u64) -> MerklePath {
+        let groups = (self.levels.iter().enumerate())
+            .map(|(index, level)| level.get_group(GroupId::from_position(position, index).index));
+        MerklePath::from_groups(position, groups)
+    }
+
+    pub fn list_groups(&self) -> impl Iterator<Item = (GroupId, Group)> {
+        self.levels.iter().flat_map(|Level { first_id, groups }| {
+            let ids = (first_id.index..).map(|index| GroupId { index, ..*first_id });
+            ids.zip(groups.iter().copied())
+        })
+    }
+}
+
+impl Level {
+    fn get_group(&self, index: u64) -> Group {
+        self.groups[(index - self.first_id.index) as usize]
+    }
+}
