@@ -15,7 +15,9 @@ use shardnote_protocol::header::Header;
 use shardnote_protocol::settlement::Leaf;
 use shardnote_protocol::tree::Frontier;
 use shardnote_store::archive::{ArchiveReader, decode_value, put_segment};
-use shardnote_store::{Durability, FjallStore, Store, StoreError, StoreReader, Table, WriteBatch};
+use shardnote_store::{
+    Durability, FjallStore, Store, StoreError, StoreReader, Table, WriteBatch, quarantine_store,
+};
 use tokio::sync::watch;
 
 use crate::GatewayError;
@@ -75,20 +77,13 @@ impl Archive {
         let Err(GatewayError::Store(StoreError::Corrupt { detail })) = result else {
             return result;
         };
-        let path = data_directory.join("archive.corrupt");
+        let path = directory.clone();
         tracing::error!(
             detail,
             ?path,
-            "the archive is corrupt; moving it to path and starting from height 1"
+            "the archive is corrupt; moving it aside and starting from height 1"
         );
-        let removal = if path.exists() {
-            std::fs::remove_dir_all(&path)
-        } else {
-            Ok(())
-        };
-        removal
-            .and_then(|()| std::fs::rename(&directory, &path))
-            .map_err(|source| GatewayError::File { path, source })?;
+        quarantine_store(&directory).map_err(|source| GatewayError::File { path, source })?;
         Self::load_archive(&directory, genesis, chains)
     }
 

@@ -23,6 +23,7 @@ mod verdict;
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use shardnote_api::proto::Payload;
@@ -32,6 +33,7 @@ use shardnote_api::server::{ServerOptions, serve_router};
 use shardnote_api::service::require_network_id;
 use shardnote_protocol::chain::ChainId;
 use shardnote_protocol::network::Network;
+use shardnote_store::StoreError;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
@@ -49,7 +51,10 @@ use crate::reads::SegmentReader;
 use crate::screening::ProofScreen;
 use crate::service::GatewayService;
 
-/// Runs a gateway until SIGTERM, SIGINT or a storage failure.
+/// How long a gateway whose archive refuses writes waits before it opens it again.
+const RESTART_DELAY: Duration = Duration::from_secs(2);
+
+/// Runs a gateway until SIGTERM, SIGINT or an error that needs the operator.
 pub fn run(config: GatewayConfig) -> Result<(), GatewayError> {
     // A connection to every node and up to `max_connections` clients exceed the usual soft limit.
     getrlimit(Resource::RLIMIT_NOFILE)
@@ -58,13 +63,30 @@ pub fn run(config: GatewayConfig) -> Result<(), GatewayError> {
     let runtime = tokio::runtime::Runtime::new().map_err(GatewayError::Runtime)?;
     runtime.block_on(async {
         let mut terminate = signal(SignalKind::terminate()).map_err(GatewayError::Runtime)?;
-        let gateway = Gateway::open(config).await?;
         tokio::select! {
-            Err(error) = gateway.serve() => Err(error),
+            Err(error) = serve_with_restarts(config) => Err(error),
             _ = terminate.recv() => Ok(()),
             result = tokio::signal::ctrl_c() => result.map_err(GatewayError::Runtime),
         }
     })
+}
+
+/// fjall refuses all writes after a failed one, so a full disk needs a new [`Gateway`].
+async fn serve_with_restarts(config: GatewayConfig) -> Result<Infallible, GatewayError> {
+    let mut has_restarted = false;
+    loop {
+        let Err(error) = async { Gateway::open(config.clone()).await?.serve().await }.await;
+        match error {
+            GatewayError::Store(cause @ (StoreError::DiskFull | StoreError::Poisoned)) => {
+                tracing::error!(%cause, "cannot write the archive: not serving until it can be written");
+            }
+            // A task of the previous gateway still holds the archive.
+            GatewayError::Store(StoreError::Locked) if has_restarted => {}
+            error => return Err(error),
+        }
+        has_restarted = true;
+        tokio::time::sleep(RESTART_DELAY).await;
+    }
 }
 
 /// A gateway that has opened its archive and its port, for use inside another program.

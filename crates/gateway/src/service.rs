@@ -14,8 +14,8 @@ use shardnote_api::service::{
     PayloadStream, check_start_height, get_client_quota, handle_submission, stream_segments,
 };
 use shardnote_api::{ApiError, MAX_WAIT, SubmitError, SubmitErrorCode, SubmitResult};
+use shardnote_proof::{KEY_DIRECTORY_NAME, get_key_path};
 use shardnote_protocol::chain::{ChainId, ShardId};
-use shardnote_protocol::network::get_proving_key_path;
 use shardnote_protocol::transaction::{Shape, Transaction};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
@@ -244,9 +244,7 @@ impl Gateway for GatewayService {
         let shape = *Shape::ALL
             .get(shape as usize)
             .ok_or_else(|| Status::invalid_argument(format!("shape={shape} is not 0, 1 or 2")))?;
-        let path = self
-            .network_file
-            .with_file_name(get_proving_key_path(shape));
+        let path = get_key_path(&self.network_file.with_file_name(KEY_DIRECTORY_NAME), shape);
         let read = move || {
             read_file_chunk(&path, offset).map_err(|error| ApiError::NotFound {
                 detail: format!(

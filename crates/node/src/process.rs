@@ -15,10 +15,10 @@ use commonware_macros::select;
 use commonware_runtime::{Runner, Supervisor, tokio as runtime};
 use shardnote_ledger::list_checkpoint_entries;
 use shardnote_protocol::network::Network;
-use shardnote_store::{Durability, FjallStore, StoreError};
+use shardnote_store::{Durability, FjallStore, StoreError, quarantine_store};
 use std::{
     convert::Infallible,
-    fs, io,
+    fs,
     net::{SocketAddr, TcpListener},
     panic::{AssertUnwindSafe, catch_unwind},
     path::Path,
@@ -28,8 +28,6 @@ use std::{
 };
 
 const STORE_DIRECTORY: &str = "store";
-/// Keeps the last corrupt store for the operator.
-const CORRUPT_STORE_DIRECTORY: &str = "store.corrupt";
 const CONSENSUS_DIRECTORY: &str = "consensus";
 /// The node stops signing below this much free space, before any write fails.
 const MIN_FREE_BYTES: u64 = 32 << 20;
@@ -88,7 +86,9 @@ pub fn run(config: NodeConfig) -> Result<(), NodeError> {
             }
             has_failed_while_full = !has_failed_while_full;
         } else if matches!(error, NodeError::Store(StoreError::Corrupt { .. })) {
-            quarantine_store(&config.data_directory)?;
+            let path = config.data_directory.join(STORE_DIRECTORY);
+            tracing::error!(?path, "moving the corrupt store aside");
+            quarantine_store(&path).map_err(NodeError::from_file_error(&path))?;
         } else if start_time.elapsed() < REPEATED_FAILURE_WINDOW {
             failure_count += 1;
         } else {
@@ -151,12 +151,7 @@ fn run_until_failure(
 
 fn open_store(data_directory: &Path) -> Result<Arc<FjallStore>, NodeError> {
     fs::create_dir_all(data_directory).map_err(NodeError::from_file_error(data_directory))?;
-    let open = || FjallStore::open(&data_directory.join(STORE_DIRECTORY));
-    // fjall panics on some kinds of damage.
-    let store = catch_unwind(open).unwrap_or_else(|_| {
-        let detail = "opening it panicked".to_owned();
-        Err(StoreError::Corrupt { detail })
-    })?;
+    let store = FjallStore::open(&data_directory.join(STORE_DIRECTORY))?;
     Ok(Arc::new(store))
 }
 
@@ -171,15 +166,4 @@ fn has_free_space(directory: &Path) -> bool {
     nix::sys::statvfs::statvfs(directory).map_or(true, |volume| {
         volume.blocks_available() * volume.fragment_size() >= MIN_FREE_BYTES
     })
-}
-
-/// Moves the store aside, so that the next start downloads the chain from peers.
-fn quarantine_store(data_directory: &Path) -> Result<(), NodeError> {
-    let destination = data_directory.join(CORRUPT_STORE_DIRECTORY);
-    tracing::error!(?destination, "moving the corrupt store aside");
-    match fs::remove_dir_all(&destination) {
-        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-        _ => fs::rename(data_directory.join(STORE_DIRECTORY), &destination),
-    }
-    .map_err(NodeError::from_file_error(destination))
 }

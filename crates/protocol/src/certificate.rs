@@ -13,6 +13,10 @@ use crate::{
     signature::{Signature, verify_all},
 };
 
+/// Rule CERT-4: the most headers of a segment, its descendants included. An archive serves no block
+/// that is further from a certificate, so it must not store one.
+pub const MAX_SEGMENT_HEADER_COUNT: usize = 4096;
+
 /// The finalize votes of a quorum for one block.
 ///
 /// Nodes can hold different signer sets for one block, so its bytes identify nothing.
@@ -81,6 +85,10 @@ pub enum CertificateError {
     BrokenLink { height: u64 },
     #[error("CERT-4: the segment is empty or does not start at expected_height={expected_height}")]
     WrongStart { expected_height: u64 },
+    #[error(
+        "CERT-4: the segment has header_count={header_count}; the limit is {MAX_SEGMENT_HEADER_COUNT}"
+    )]
+    SegmentTooLong { header_count: usize },
     #[error("BLOCK-1: the contents at height={height} do not match their header")]
     ContentsMismatch { height: u64 },
 }
@@ -201,6 +209,10 @@ impl<T: Linked> Segment<T> {
         chain: ChainId,
         first_height: u64,
     ) -> Result<Certified<Self>, CertificateError> {
+        let header_count = self.blocks.len() + self.descendants.len();
+        if header_count > MAX_SEGMENT_HEADER_COUNT {
+            return Err(CertificateError::SegmentTooLong { header_count });
+        }
         let mut headers = self.blocks.iter().map(T::get_header);
         let first = headers
             .next()

@@ -8,7 +8,6 @@ use crate::{
     chain::ChainId,
     genesis::{Genesis, NetworkKind},
     signature::PublicKey,
-    transaction::Shape,
 };
 
 /// The version of the network file format.
@@ -119,9 +118,4 @@ impl Network {
             .filter_map(|key| self.nodes.iter().find(|node| node.public_key == *key))
             .collect()
     }
-}
-
-/// Returns the path of the proving key of `shape`, relative to the network file's directory.
-pub fn get_proving_key_path(shape: Shape) -> String {
-    format!("parameters/{shape}.key")
 }

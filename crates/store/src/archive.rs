@@ -8,7 +8,9 @@ use std::ops::Bound::{Excluded, Included};
 
 use borsh::BorshDeserialize;
 use shardnote_protocol::block::Block;
-use shardnote_protocol::certificate::{Certificate, HeaderProof, Linked, Segment};
+use shardnote_protocol::certificate::{
+    Certificate, HeaderProof, Linked, MAX_SEGMENT_HEADER_COUNT, Segment,
+};
 use shardnote_protocol::chain::ChainId;
 use shardnote_protocol::encoding::{decode, encode};
 use shardnote_protocol::header::Header;
@@ -23,7 +25,7 @@ pub const SEGMENT_LIMIT: ScanLimit = ScanLimit {
 
 /// The most headers between a block and the certificate that covers it.
 const DESCENDANT_LIMIT: ScanLimit = ScanLimit {
-    max_count: 4096,
+    max_count: MAX_SEGMENT_HEADER_COUNT,
     max_bytes: 16 << 20,
 };
 

@@ -1,5 +1,6 @@
 //! The on-disk store. `journal/store.md` has the measurements behind its configuration.
 
+use std::panic::catch_unwind;
 use std::path::Path;
 
 use fjall::config::{CompressionPolicy, PinningPolicy};
@@ -31,6 +32,14 @@ pub struct FjallStore {
 impl FjallStore {
     /// Opens the store in `directory`, and creates it if there is none.
     pub fn open(directory: &Path) -> Result<Self, StoreError> {
+        // fjall panics on some kinds of damage.
+        catch_unwind(|| Self::open_database(directory)).unwrap_or_else(|_| {
+            let detail = "opening it panicked".to_owned();
+            Err(StoreError::Corrupt { detail })
+        })
+    }
+
+    fn open_database(directory: &Path) -> Result<Self, StoreError> {
         let database = Database::builder(directory)
             .cache_size(CACHE_BYTES)
             .worker_threads(1)
@@ -130,7 +139,8 @@ fn read_entry(guard: Guard) -> Result<Entry, StoreError> {
 
 impl StoreReader for FjallStore {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
-        // `Keyspace::get` would see a batch that is only partly applied.
+        // `Keyspace::get` would see a batch that is only partly applied. So can a snapshot, if a
+        // compaction ends during the commit: only one that the writer creates is always consistent.
         let value = self
             .database
             .snapshot()

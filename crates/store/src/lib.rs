@@ -9,6 +9,7 @@ mod error;
 mod fjall_store;
 mod key_value;
 mod memory_store;
+mod quarantine;
 
 pub use error::StoreError;
 pub use fjall_store::{FORMAT_VERSION, FjallStore};
@@ -16,3 +17,4 @@ pub use key_value::{
     Durability, Entry, KeyRange, ScanLimit, Store, StoreReader, Table, WriteBatch,
 };
 pub use memory_store::MemoryStore;
+pub use quarantine::quarantine_store;

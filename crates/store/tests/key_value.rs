@@ -160,3 +160,22 @@ fn fjall_store_refuses_a_second_process_and_another_format_version() {
     };
     assert_eq!(FjallStore::open(directory.path()).err(), Some(expected));
 }
+
+#[test]
+fn a_repeated_quarantine_keeps_the_larger_store() {
+    let temporary = tempfile::tempdir().unwrap();
+    let directory = temporary.path().join("store");
+    for (block_size, expected_size) in [(1 << 20, 1 << 20), (1, 1 << 20), (4 << 20, 4 << 20)] {
+        let mut batch = WriteBatch::new();
+        batch.put(Table::Blocks, [1], vec![1; block_size]);
+        (FjallStore::open(&directory)
+            .unwrap()
+            .write(batch, Durability::Synced))
+        .unwrap();
+        quarantine_store(&directory).unwrap();
+        assert!(!directory.exists());
+        let kept = FjallStore::open(&temporary.path().join("store.corrupt")).unwrap();
+        let block = kept.get(Table::Blocks, &[1]).unwrap().unwrap();
+        assert_eq!(block.len(), expected_size);
+    }
+}

@@ -14,7 +14,8 @@ use shardnote::{
     devnet::{Devnet, MANIFEST_FILE_NAME, Manifest, NETWORK_FILE_NAME, Process},
 };
 use shardnote_node::{NodeConfig, load_checkpoint};
-use shardnote_protocol::{network::get_proving_key_path, transaction::Shape};
+use shardnote_proof::{KEY_DIRECTORY_NAME, get_key_path};
+use shardnote_protocol::transaction::Shape;
 
 use super::{Hosts, NetworkSettings, generate_benchmark_network, open_devnet};
 
@@ -118,7 +119,7 @@ fn install_host(template: &Devnet, data_directory: &Path, is_rejoin: bool) -> Re
         }
     }
     if template.list_processes().any(Process::is_gateway) {
-        let paths = Shape::ALL.map(|shape| PathBuf::from(get_proving_key_path(shape)));
+        let paths = Shape::ALL.map(|shape| get_key_path(KEY_DIRECTORY_NAME.as_ref(), shape));
         for path in paths.iter().filter(|path| directory.join(path).exists()) {
             copy_file(directory, data_directory, path)?;
         }

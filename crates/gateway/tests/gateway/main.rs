@@ -2,6 +2,7 @@
 
 mod following;
 mod forwarding;
+mod full_disk;
 mod harness;
 mod limits;
 mod measurements;

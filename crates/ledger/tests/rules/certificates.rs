@@ -1,7 +1,8 @@
 use shardnote_protocol::{
     block::Body,
-    certificate::HeaderProof,
+    certificate::{HeaderProof, MAX_SEGMENT_HEADER_COUNT},
     compact::{Checkpoint, CompactBlock, CompactEpoch, NetworkStatus},
+    header::Header,
 };
 
 use super::*;
@@ -120,6 +121,33 @@ fn a_segment_proves_its_blocks_only_in_order_and_unaltered() {
     let mut changed = segment;
     changed.blocks[0].transactions.clear();
     assert_breaks_rule(changed.verify(genesis, SHARD_CHAIN, 1), "BLOCK-1");
+}
+
+#[test]
+fn rejects_a_segment_whose_certificate_is_too_far_for_an_archive_to_serve() {
+    let ledger = create_settled_ledger();
+    let first = ledger.chains[&SHARD_CHAIN].blocks[1].header.clone();
+    let headers = std::iter::successors(Some(first), |parent| {
+        Some(Header {
+            height: parent.height + 1,
+            parent: parent.compute_digest(),
+            ..parent.clone()
+        })
+    });
+    let verify_segment = |header_count, block_count| {
+        let mut segment = ledger
+            .network
+            .certify_blocks(headers.clone().take(header_count).collect());
+        segment.descendants = segment.blocks.split_off(block_count);
+        segment.verify(&ledger.network.genesis, SHARD_CHAIN, 1)
+    };
+    for block_count in [1, MAX_SEGMENT_HEADER_COUNT] {
+        verify_segment(MAX_SEGMENT_HEADER_COUNT, block_count).unwrap();
+        assert_breaks_rule(
+            verify_segment(MAX_SEGMENT_HEADER_COUNT + 1, block_count),
+            "CERT-4",
+        );
+    }
 }
 
 #[test]

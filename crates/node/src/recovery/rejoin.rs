@@ -1,11 +1,11 @@
 //! Decides when a starting node can vote without contradicting a vote that it sent earlier.
 
 use super::{
-    client::QUORUM_PEER_COUNT,
     message::PeerStatus,
     vote_mark::{VoteId, VoteMark},
 };
 use crate::PeerId;
+use shardnote_protocol::genesis::QUORUM_SIZE;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// What the vote journal on disk holds.
@@ -41,10 +41,13 @@ impl ReservedViews {
 
     /// Returns the highest view of the quorum with the lowest views. Any quorum gives a safe bound,
     /// and this one leaves out the peers that inflate theirs.
+    ///
+    /// The local node cannot be part of the quorum, because it has lost its own mark: 6 peers may
+    /// share only 3 Byzantine members with the signers of a certificate.
     pub fn get_bound(&self) -> Option<u64> {
         let mut views: Vec<_> = self.0.values().copied().collect();
         views.sort_unstable();
-        views.get(QUORUM_PEER_COUNT - 1).copied()
+        views.get(QUORUM_SIZE - 1).copied()
     }
 }
 
@@ -55,7 +58,7 @@ pub(crate) enum VoteHistory {
     /// Votes are missing from the journal, but none above `last_view`.
     Lost { last_view: u64 },
     /// Neither the journal nor the mark is current. The peers' marks give `last_view`, which a
-    /// Byzantine peer can inflate until 6 honest ones have answered.
+    /// Byzantine peer can inflate until 7 honest ones have answered.
     Unknown { last_view: Option<u64> },
 }
 
@@ -107,10 +110,24 @@ mod tests {
     use super::{VoteHistory::*, *};
     use crate::recovery::vote_mark::VoteKind::{Finalize, Notarize};
 
+    /// Returns the bound after each (peer index, reserved view) of `reports`.
+    fn list_bounds<const N: usize>(reports: [(u8, u64); N]) -> [Option<u64>; N] {
+        let mut reserved_views = ReservedViews::default();
+        reports.map(|(index, view)| {
+            let status = PeerStatus {
+                height: 0,
+                reserved_view: Some(view),
+                held_vote: None,
+            };
+            let chain = shardnote_protocol::chain::ChainId::Root;
+            reserved_views.add_statuses(&[(PeerId { chain, index }, status)]);
+            reserved_views.get_bound()
+        })
+    }
+
     #[test]
     fn inflated_reserved_views_count_only_until_a_quorum_without_them_has_answered() {
-        let mut reserved_views = ReservedViews::default();
-        let reports = [
+        let bounds = list_bounds([
             (0, u64::MAX),
             (1, 900),
             (2, 30),
@@ -120,18 +137,17 @@ mod tests {
             (5, 32),
             (6, 33),
             (7, 30),
-        ];
-        let bounds = reports.map(|(index, view)| {
-            let status = PeerStatus {
-                height: 0,
-                reserved_view: Some(view),
-                held_vote: None,
-            };
-            let chain = shardnote_protocol::chain::ChainId::Root;
-            reserved_views.add_statuses(&[(PeerId { chain, index }, status)]);
-            reserved_views.get_bound()
-        });
-        assert_eq!(bounds[5..], [None, Some(u64::MAX), Some(900), Some(34)]);
+            (8, 30),
+        ]);
+        assert_eq!(bounds[6..], [None, Some(u64::MAX), Some(900), Some(34)]);
+    }
+
+    /// The local node and peers 0 to 5 signed view 500. Peers 0 to 2 are Byzantine and report 0, and
+    /// peers 6 to 8 have been partitioned since view 30.
+    #[test]
+    fn three_byzantine_and_three_stale_peers_do_not_lower_the_bound() {
+        let bounds = list_bounds([(0, 0), (1, 0), (2, 0), (6, 30), (7, 30), (8, 30), (3, 510)]);
+        assert_eq!(bounds[5..], [None, Some(510)]);
     }
 
     #[test]
