@@ -112,7 +112,9 @@ impl Setup {
             let result = self.simulate_seed(seed, options.seconds);
             drop(log_guard);
             let (max_settlement_ms, violations) = (result.max_settlement_ms, &result.violations);
-            tracing::info!(seed, max_settlement_ms, ?violations, "finished a seed");
+            eprintln!(
+                "seed={seed} max_settlement_ms={max_settlement_ms} violations={violations:?}"
+            );
             (seed, result)
         };
         // Seeds are handed out one at a time, because their costs differ.
