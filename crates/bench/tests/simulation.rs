@@ -5,16 +5,18 @@ use std::sync::LazyLock;
 
 static SETUP: LazyLock<Setup> = LazyLock::new(Setup::generate);
 
+const OPTIONS: SimulationOptions = SimulationOptions {
+    first_seed: 0,
+    seed_count: 6,
+    seconds: 20,
+    thread_count: 0,
+    node_logs: false,
+    stalling_leaders: false,
+};
+
 #[test]
 fn first_seeds_keep_every_promise_under_every_kind_of_fault() {
-    let options = SimulationOptions {
-        first_seed: 0,
-        seed_count: 6,
-        seconds: 20,
-        thread_count: 0,
-        node_logs: false,
-    };
-    let result = SETUP.simulate_seeds(&options).unwrap();
+    let result = SETUP.simulate_seeds(&OPTIONS).unwrap();
     assert_eq!(result.violations, Vec::<String>::new());
     let expected_names = [
         "deadline_checked_cross_shard_transfers",
@@ -41,7 +43,11 @@ fn first_seeds_keep_every_promise_under_every_kind_of_fault() {
 
 #[test]
 fn seed_replays_the_same_run() {
-    let [first, replay, other] = [0, 0, 1].map(|seed| SETUP.simulate_seed(seed, 4));
+    let options = SimulationOptions {
+        seconds: 4,
+        ..OPTIONS
+    };
+    let [first, replay, other] = [0, 0, 1].map(|seed| SETUP.simulate_seed(seed, &options));
     assert!(first.counts["settled_transfers"] > 0);
     assert_eq!(first, replay);
     assert_ne!(first.fingerprint, other.fingerprint);

@@ -38,6 +38,9 @@ const HISTORY_SIZE: usize = 256;
 /// How often a Byzantine node misbehaves.
 #[derive(Clone, Copy, Debug)]
 pub struct Tampering {
+    /// Whether every attack makes its view last until the certification timeout: the node sends its
+    /// block to three nodes, and never votes to nullify.
+    pub is_stalling: bool,
     /// For each view that it leads.
     pub attack_probability: f64,
     /// For each packet outside of attacks.
@@ -112,7 +115,7 @@ impl Adversary {
             // In an attack the adversary alone decides which block each node votes for.
             ChannelId::Votes => {
                 let vote = WireVote::decode(message).expect("the node sends valid votes");
-                if !matches!(vote, WireVote::Nullify(_))
+                if (!matches!(vote, WireVote::Nullify(_)) || self.nodes[&sender].1.is_stalling)
                     && self.is_attacked(state, sender.chain, vote.view().get())
                 {
                     return;
@@ -180,7 +183,8 @@ impl Adversary {
         let attack = *Attack::list_applicable(block)
             .choose(rng)
             .expect("it has some");
-        let forged = forger.forge_block(attack, rng);
+        let is_stalling = self.nodes[&leader].1.is_stalling;
+        let forged = forger.forge_block(attack, rng).filter(|_| !is_stalling);
         let attack = forged.as_ref().map_or(Attack::WithheldBlock, |_| attack);
         *state.attack_counts.entry(attack).or_default() += 1;
 
@@ -191,7 +195,11 @@ impl Adversary {
         let (first_part, second_part) = victims.split_at(3);
         match (attack, &forged) {
             (_, None) => {
-                self.send_block(leader, block, &victims[..rng.random_range(0..=4)]);
+                let recipients = match is_stalling {
+                    true => first_part,
+                    false => &victims[..rng.random_range(0..=4)],
+                };
+                self.send_block(leader, block, recipients);
                 self.send_votes(&allies, block, &victims);
             }
             (Attack::Equivocation, Some(forged)) => {

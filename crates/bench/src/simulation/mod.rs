@@ -44,6 +44,10 @@ pub struct SimulationOptions {
     /// Pass the logs of the simulated nodes to the log filter.
     #[arg(long)]
     pub node_logs: bool,
+    /// Replace the random faults with 3 stalling leaders in every committee. Some transfers then
+    /// miss the 3 epochs.
+    #[arg(long)]
+    pub stalling_leaders: bool,
 }
 
 /// The circuit keys and their trapdoor, which all runs share.
@@ -88,11 +92,9 @@ impl Setup {
     }
 
     /// Simulates one seed on the calling thread. A panic of a node is a violation.
-    pub fn simulate_seed(&self, seed: u64, seconds: u64) -> SeedResult {
+    pub fn simulate_seed(&self, seed: u64, options: &SimulationOptions) -> SeedResult {
         let _span = tracing::error_span!("simulation", seed).entered();
-        let result = catch_unwind(AssertUnwindSafe(|| {
-            run::run_seed(self, seed, seconds * 1000)
-        }));
+        let result = catch_unwind(AssertUnwindSafe(|| run::run_seed(self, seed, options)));
         result.unwrap_or_else(|payload| {
             let message = (payload.downcast_ref::<String>().map(String::as_str))
                 .or_else(|| payload.downcast_ref::<&str>().copied());
@@ -109,7 +111,7 @@ impl Setup {
         let seeds = options.first_seed..options.first_seed.saturating_add(options.seed_count);
         let simulate = |seed| {
             let log_guard = (!options.node_logs).then(|| set_default(NoSubscriber::new()));
-            let result = self.simulate_seed(seed, options.seconds);
+            let result = self.simulate_seed(seed, options);
             drop(log_guard);
             let (max_settlement_ms, violations) = (result.max_settlement_ms, &result.violations);
             eprintln!(

@@ -1,7 +1,7 @@
 //! One seed: starts the network, drives payments and faults, and checks the history.
 
 use super::{
-    SeedResult, Setup,
+    SeedResult, Setup, SimulationOptions,
     adversary::Adversary,
     health::HealthLog,
     network::{Network, collect_peers},
@@ -63,8 +63,9 @@ struct Run {
     vote_count: u64,
 }
 
-/// Simulates `traffic_ms` of payments and faults. A failure of a node panics.
-pub fn run_seed(setup: &Setup, seed: u64, traffic_ms: u64) -> SeedResult {
+/// Simulates one seed. A failure of a node panics.
+pub fn run_seed(setup: &Setup, seed: u64, options: &SimulationOptions) -> SeedResult {
+    let traffic_ms = options.seconds * 1000;
     let mut rng = ChaCha20Rng::seed_from_u64(seed);
     let members = Members::new(rng.random(), SHARD_COUNT.into());
     let zone_count = 1 + u8::from(rng.random_ratio(1, 4));
@@ -73,7 +74,10 @@ pub fn run_seed(setup: &Setup, seed: u64, traffic_ms: u64) -> SeedResult {
         parameters.circuits = setup.circuits.clone();
         members.add_funders(parameters);
     });
-    let scenario = Scenario::generate(&keys.genesis, traffic_ms, &mut rng);
+    let scenario = match options.stalling_leaders {
+        true => Scenario::with_stalling_leaders(&keys.genesis),
+        false => Scenario::generate(&keys.genesis, traffic_ms, &mut rng),
+    };
     tracing::debug!(byzantine_nodes = ?scenario.byzantine_nodes, zone_count, "drew the scenario");
     create_runner(seed).start(|context| async move {
         let nodes = start_nodes(&context, keys, &scenario, &mut rng).await;

@@ -126,6 +126,23 @@ impl Scenario {
         scenario
     }
 
+    /// Returns the worst known scenario for the settlement time: the first three nodes of every
+    /// committee stall all their views, and nothing else fails.
+    pub fn with_stalling_leaders(genesis: &Genesis) -> Self {
+        let tampering = Tampering {
+            is_stalling: true,
+            attack_probability: 1.0,
+            withhold_probability: 0.0,
+            corrupt_probability: 0.0,
+        };
+        let peers =
+            (genesis.list_chains()).flat_map(|chain| list_peers(chain).take(MAX_FAULTY_COUNT));
+        Self {
+            byzantine_nodes: peers.map(|peer| (peer, tampering)).collect(),
+            faults: Vec::new(),
+        }
+    }
+
     /// Consecutive Byzantine nodes lead consecutive views, which stalls a chain the longest.
     fn add_byzantine_nodes(&mut self, chain: ChainId, rng: &mut impl Rng) {
         let node_count = choose_value(&[0, 1, 2, 3, 3, 3], rng);
@@ -136,6 +153,7 @@ impl Scenario {
         };
         for peer in nodes {
             let tampering = Tampering {
+                is_stalling: false,
                 attack_probability: choose_value(&[0.3, 1.0], rng),
                 withhold_probability: choose_value(&[0.0, 0.1, 0.5], rng),
                 corrupt_probability: choose_value(&[0.0, 0.02, 0.2], rng),

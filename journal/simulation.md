@@ -1,0 +1,58 @@
+# Deterministic simulation
+
+## Problem
+
+Real-process fault tests cover a few hundred faults an hour and cannot be replayed. They also cannot show Byzantine behaviour without
+putting it into the node.
+
+## Decisions
+
+**The adversary rewrites the wire.** A Byzantine node is the production node; the simulation intercepts its proposal, forges another
+block with the ledger's public builder, and signs votes with its key. The node crate therefore has no switch that could ship. A
+forged block breaks one rule and is otherwise consistent: a replayed transaction is executed against a state with the nullifiers
+hidden, so a voter that skipped this one check would accept the block. A replayed batch is the exception; its header is not
+consistent, and the ledger's own tests cover that rule alone.
+
+**Its own network instead of Commonware's simulated one**, which keeps each link in order, cannot duplicate, and disconnects a
+Byzantine peer at its first invalid message.
+
+**Health is observed, but only an injected fault excuses a node**, and for at most 15 s. Otherwise a node that never recovered
+would excuse every late transfer.
+
+## What went wrong
+
+**The first scenarios hardly checked the deadline.** 130 seeds applied it to 740 cross-shard transfers, under 6 a seed, because some
+committee was unhealthy most of the time. Half of the seeds now stay within 3 faulty nodes: 20 a seed.
+
+**Random attacks are weak attacks.** With 3 consecutive Byzantine leaders in every committee attacking at random in every view, the
+slowest of 900 transfers took 2.37 s: an invalid block is nullified faster than an idle view ends. The directed strategy of
+`--stalling-leaders` takes 4.35 s and breaks the promise for 13 of 365 cross-shard transfers. Three such views stall a chain for
+1.35 s, and a transfer needs four blocks. This is not fixed. Voters that refuse the next proposals of a leader whose last view timed
+out would cut a view to the 250 ms leader timeout, but under overload they would refuse honest leaders too.
+
+## What it found
+
+A wiped node stayed out for 60 s (first in 1 of 220 seeds). It waited for the chain to pass the highest view that the first six peers
+to answer had reserved, and one Byzantine peer reported 189,115,999,977,675. Any six reports give a safe bound, so the node now asks
+all peers and uses the six lowest.
+
+## Can it fail?
+
+Each bug was planted in a scratch build and run on seeds 0 to 7.
+
+| Planted bug | Seeds that caught it | By |
+|---|---|---|
+| No nullifier check | 8 | A finalize vote for a replayed transaction, among others |
+| A mint may repeat | 6 | A finalize vote for a replayed mint |
+| No timestamp check | 6 | A finalize vote for a false timestamp |
+| A node that lost its disk votes at once | 5 | Conflicting votes |
+| Voters ignore invalid proofs | 4 | A finalize vote for an invalid proof |
+| Receivers never pull | 4 | Stranded receipts |
+| The source bit can be cleared | 1 | A note with two spenders |
+| Reports are buffered unverified | 0 | Only a unit test. The ledger rejects the report later, and other leaders hold the true one |
+
+## Cost
+
+15 CPU-seconds a seed on a machine at a load average of 60 to 100; the aim was 10. The profile is flat: Ed25519 about 25%, scalar field
+arithmetic and pairings about 20%, copying and allocation about 15%. Sharing verified signatures between nodes would save the most,
+but the nodes would no longer run their own checks.
