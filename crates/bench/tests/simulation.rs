@@ -7,8 +7,8 @@ static SETUP: LazyLock<Setup> = LazyLock::new(Setup::generate);
 
 const OPTIONS: SimulationOptions = SimulationOptions {
     first_seed: 0,
-    seed_count: 6,
-    seconds: 20,
+    seed_count: 8,
+    seconds: 30,
     thread_count: 0,
     node_logs: false,
     stalling_leaders: false,
