@@ -26,7 +26,7 @@ committee was unhealthy most of the time. Half of the seeds now stay within 3 fa
 
 **Random attacks are weak attacks.** With 3 consecutive Byzantine leaders in every committee attacking at random in every view, the
 slowest of 900 transfers took 2.37 s: an invalid block is nullified faster than an idle view ends. The directed strategy of
-`--stalling-leaders` takes 4.35 s and breaks the promise for 13 of 365 cross-shard transfers. Three such views stall a chain for
+`--stalling-leaders` takes 4.48 s and breaks the promise for 16 of 364 cross-shard transfers. Three such views stall a chain for
 1.35 s, and a transfer needs four blocks. This is not fixed. Voters that refuse the next proposals of a leader whose last view timed
 out would cut a view to the 250 ms leader timeout, but under overload they would refuse honest leaders too.
 
