@@ -293,3 +293,55 @@ fn killed_and_concurrent_sends_pay_once() {
         0
     );
 }
+
+#[test]
+fn killed_and_reordered_payroll_pays_each_row_once() {
+    let employer = TestWallet::create_funded("payroll-employer");
+    let worker = TestWallet::set_up("payroll-worker", "1", None);
+    let path = employer.directory.with_extension("csv");
+    let mut rows: Vec<_> = (10..41)
+        .map(|cents| format!("{},1.{cents}\n", worker.address))
+        .collect();
+    fs::write(&path, rows.concat()).unwrap();
+    let arguments = ["payroll", path.to_str().unwrap(), "--allow-delay"];
+    let quote = employer
+        .run_command(&[&arguments[..], &["--dry-run"]].concat())
+        .expect_success();
+    assert_eq!([&quote["total"], &quote["fees"]], ["38.75", "0.04"]);
+    employer
+        .run_command(&arguments)
+        .expect_refusal("not confirmed");
+
+    // The first run is killed after its split, and the second after one of three payouts.
+    let arguments = [&arguments[..], &["--yes"]].concat();
+    for _ in 0..2 {
+        let mut child = employer.build_command(&arguments).spawn().unwrap();
+        let mut lines = BufReader::new(child.stderr.take().unwrap()).lines();
+        assert!(lines.any(|line| line.unwrap().starts_with("Submitted 1 of")));
+        child.kill().unwrap();
+        child.wait().unwrap();
+        rows.rotate_left(7);
+        fs::write(&path, rows.concat()).unwrap();
+    }
+    let json = employer.run_command(&arguments).expect_success();
+    let results = fs::read_to_string(get_text(&json, "result_file")).unwrap();
+    assert_eq!(results.matches(",settled,").count(), 31);
+    assert_eq!(json["payments"][0]["amount"], "1.24");
+    assert_eq!(employer.fetch_balances(), ["61.21", "0.00", "0.00"]);
+    assert_eq!(worker.fetch_balances(), ["38.75", "0.00", "0.00"]);
+}
+
+#[test]
+fn python_client_uses_the_http_api() {
+    let customer = TestWallet::create_funded("api-customer");
+    let shop = TestWallet::set_up("api-shop", "1", None);
+    (shop.run_command(&["serve", "--listen", "0.0.0.0:0"]))
+        .expect_refusal("not a loopback address");
+    let status = Command::new("python3")
+        .arg(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/http_client.py"))
+        .arg(EXECUTABLE)
+        .args([&customer.directory, &shop.directory])
+        .env("SHARDNOTE_PASSPHRASE", "correct horse")
+        .status();
+    assert!(status.expect("python3 is installed").success());
+}

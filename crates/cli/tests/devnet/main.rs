@@ -2,6 +2,7 @@
 
 mod demo;
 mod genesis;
+mod guides;
 mod lifecycle;
 mod payments;
 mod support;

@@ -11,7 +11,7 @@ use serde_json::Value;
 use shardnote::devnet::{Devnet, StopGuard, WALLET_PASSPHRASE};
 use tempfile::TempDir;
 
-const EXECUTABLE: &str = env!("CARGO_BIN_EXE_shardnote");
+pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_shardnote");
 
 /// A devnet that `shardnote devnet up` started with 2 shards and one gateway.
 pub struct TestDevnet {

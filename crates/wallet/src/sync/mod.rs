@@ -162,14 +162,18 @@ impl Wallet {
             .count();
         let preferred = &gateways[..healthy_count.clamp(1, PROBED_GATEWAY_COUNT)];
         let state = match self
-            .run_round(preferred, self.get_epoch_duration(1) / 4)
+            .run_round(
+                preferred,
+                self.get_epoch_duration(1) / 4,
+                gateways.len() > 1,
+            )
             .await
         {
             Ok(state) if state.age_ms <= self.get_max_lag_ms() => state,
             // The fastest gateways may be stale, or the download took long: wait for all of them.
-            Ok(_) => self.run_round(&gateways, PROBE_TIMEOUT).await?,
+            Ok(_) => self.run_round(&gateways, PROBE_TIMEOUT, false).await?,
             Err(WalletError::GatewaysFailed { .. }) if gateways.len() > 1 => {
-                self.run_round(&gateways, PROBE_TIMEOUT).await?
+                self.run_round(&gateways, PROBE_TIMEOUT, false).await?
             }
             Err(error) => return Err(error),
         };
@@ -177,12 +181,12 @@ impl Wallet {
     }
 
     /// Succeeds if the wallet reaches the claimed height of one of `gateways`, and no higher
-    /// claim is true. `grace_period` is how long after the first answer others still count;
-    /// a round that waits for all of them also waits for slow downloads.
+    /// claim is true. `grace_period` is how long after the first answer others still count.
     async fn run_round(
         &self,
         gateways: &[Arc<Gateway>],
         grace_period: Duration,
+        has_next_round: bool,
     ) -> Result<SyncState> {
         let mut faults = FaultLog::default();
         let mut claims = Vec::new();
@@ -213,7 +217,7 @@ impl Wallet {
         for (claim_index, (gateway, tip)) in claims.iter().enumerate() {
             let source = Source {
                 gateway,
-                has_fallback: claim_index + 1 < claims.len() && grace_period < PROBE_TIMEOUT,
+                has_fallback: claim_index + 1 < claims.len() || has_next_round,
             };
             match self.download_blocks(source, tip.height).await {
                 Ok(()) => {

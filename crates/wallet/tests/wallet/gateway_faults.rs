@@ -1,8 +1,9 @@
 //! Rule WALLET-2: a lying, stale or dead gateway costs time, never a wrong balance.
 
-use std::fs;
+use std::{fs, time::Duration};
 
 use shardnote_proof::KEY_DIRECTORY_NAME;
+use shardnote_protocol::genesis::Timing;
 use shardnote_wallet::{PaymentOptions, Wallet, WalletError, WalletOptions};
 
 use crate::{harness::*, mock_gateway::Fault};
@@ -166,4 +167,23 @@ async fn proving_key_is_downloaded_once_and_checked() {
         &build_request("second", address, 1),
     )
     .await;
+}
+
+/// The client's own timeout is a day, so only the wallet's failover can end the download.
+#[tokio::test]
+async fn hanging_gateway_is_replaced() {
+    let harness = Harness::start_with(|genesis| genesis.timing = Timing::from_epoch_ms(500)).await;
+    harness.lock_chains().advance_epochs(10);
+    harness
+        .restore_wallet("member", 0, &harness.founder_mnemonic)
+        .await;
+    let hanging_gateway = harness.start_gateway().await;
+    hanging_gateway.set_fault(Some(Fault::HangOnSegments));
+    let mut options = harness.build_options(&[&hanging_gateway, &harness.gateway]);
+    options.client.request_timeout = Duration::from_secs(24 * 3600);
+    let wallet = Wallet::open(harness.get_path("member"), PASSPHRASE, options)
+        .await
+        .unwrap();
+    let state = tokio::time::timeout(Duration::from_secs(300), wallet.sync()).await;
+    assert!(state.unwrap().unwrap().height >= 10);
 }

@@ -19,11 +19,12 @@ use shardnote_protocol::{
     genesis::{GenesisAccount, GenesisParameters, Timing},
     keys::{Mnemonic, SpendingKey},
     network::{NETWORK_FILE_VERSION, Network, NodeEndpoint},
+    request::PaymentUri,
     testing::TestNetwork,
     text::Memo,
 };
 use shardnote_wallet::{
-    KeyDerivation, Operation, PaymentOptions, PaymentRequest, PaymentStatus, ProvingKeyCache,
+    KeyDerivation, Operation, PaymentOptions, PaymentRequest, PaymentStatus, ProvingKeyCache, Wage,
     WaitTarget, Wallet, WalletOptions, WalletSetup,
 };
 use tempfile::TempDir;
@@ -223,6 +224,20 @@ pub fn build_payout(
         id: id.parse().unwrap(),
         operation: Operation::Private(outputs.collect()),
     }
+}
+
+/// Returns one wage for each of `amounts`, from line 1, each to a fresh address of `payee`.
+pub fn build_wages(payee: &Wallet, amounts: impl IntoIterator<Item = u64>) -> Vec<Wage> {
+    let wages = amounts
+        .into_iter()
+        .zip(1..)
+        .map(|(amount, line_number)| Wage {
+            line_number,
+            payee: PaymentUri::from_address(payee.generate_address()),
+            amount,
+            memo: Memo::default(),
+        });
+    wages.collect()
 }
 
 pub fn build_saved_options() -> PaymentOptions {

@@ -1,12 +1,15 @@
 //! Wallets with real proofs against an in-memory ledger behind the gateway API.
 
 mod concurrency;
+mod disclosure;
 mod gateway_faults;
 mod harness;
 mod light;
 mod mock_gateway;
 mod mock_pir;
 mod payments;
+mod payroll;
 mod privacy;
 mod recovery;
 mod refusals;
+mod shop;

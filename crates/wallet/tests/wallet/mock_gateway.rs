@@ -71,6 +71,8 @@ pub enum Fault {
     /// Answers with a rejection, but forwards the transaction.
     RejectSubmissions,
     Unavailable,
+    /// Answers probes, but no request for a segment.
+    HangOnSegments,
 }
 
 #[derive(Clone)]
@@ -247,6 +249,9 @@ impl Gateway for MockGateway {
     async fn get_segment(&self, request: Request<SegmentRequest>) -> Reply {
         let request = request.into_inner();
         self.record_request(format!("{request:?}"))?;
+        if self.has_fault(Fault::HangOnSegments) {
+            std::future::pending::<()>().await;
+        }
         let (chain, height) = (
             request.chain.parse().unwrap(),
             request.start_height as usize,

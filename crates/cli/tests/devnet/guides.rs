@@ -1,0 +1,74 @@
+//! Runs the `sh` blocks of the users' guides, as they are written.
+
+use std::{env, fs, net::TcpListener, path::Path, process::Command};
+
+use shardnote::devnet::WALLET_PASSPHRASE;
+
+use crate::support::{EXECUTABLE, TestDevnet};
+
+/// Runs the blocks of `docs/FILE_NAME` in one shell, and returns its stdout.
+fn run_guide(devnet: &TestDevnet, file_name: &str, variables: &[(&str, &str)]) -> String {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs");
+    let guide = fs::read_to_string(directory.join(file_name)).unwrap();
+    let blocks = guide.split("```sh\n").skip(1);
+    let script: String = blocks
+        .map(|block| block.split_once("```").unwrap().0)
+        .collect();
+    let executable_directory = Path::new(EXECUTABLE).parent().unwrap().display();
+    let output = Command::new("bash")
+        .args(["-euxo", "pipefail", "-c"])
+        .arg(format!(
+            "trap 'jobs -p | xargs -r kill || true' EXIT\n{script}"
+        ))
+        .current_dir(devnet.root.path())
+        .env(
+            "PATH",
+            format!("{executable_directory}:{}", env::var("PATH").unwrap()),
+        )
+        .env("SHARDNOTE_PASSPHRASE", WALLET_PASSPHRASE)
+        .env("no_proxy", "127.0.0.1")
+        .envs(variables.iter().copied())
+        .output()
+        .unwrap();
+    assert!(
+        output.status.success(),
+        "{file_name}: {}",
+        String::from_utf8_lossy(&output.stderr)
+    );
+    String::from_utf8(output.stdout).unwrap()
+}
+
+#[test]
+fn employer_and_shop_guides_work() {
+    let devnet = TestDevnet::start();
+    let read_file = |name| fs::read_to_string(devnet.root.path().join(name)).unwrap();
+    let (ana, bo) = (
+        devnet.create_wallet("customer", 0),
+        devnet.create_wallet("bo", 1),
+    );
+    let stdout = run_guide(&devnet, "employer.md", &[("ANA", &ana), ("BO", &bo)]);
+    assert!(stdout.contains("Memo:    January wage"), "{stdout}");
+    assert_eq!(devnet.fetch_balance("customer"), "1250.00");
+    assert_eq!(devnet.fetch_balance("bo"), "980.50");
+    assert_eq!(devnet.fetch_balance("accountant"), "7769.49");
+    assert_eq!(
+        read_file("books.csv").matches(",outgoing,private,").count(),
+        2
+    );
+
+    let port = TcpListener::bind("127.0.0.1:0")
+        .unwrap()
+        .local_addr()
+        .unwrap()
+        .port()
+        .to_string();
+    let stdout = run_guide(&devnet, "shop.md", &[("SUPPLIER", &bo), ("PORT", &port)]);
+    let is_paid = |line: &str| line.split_whitespace().take(2).eq(["order-17", "paid"]);
+    assert!(
+        stdout.lines().any(is_paid) && stdout.contains("\"order-18\""),
+        "{stdout}"
+    );
+    assert_eq!(devnet.fetch_balance("shop"), "0.00");
+    assert_eq!(devnet.fetch_balance("bo"), "994.98");
+    assert!(read_file("sales.csv").contains(",order-17,"));
+}

@@ -1,0 +1,165 @@
+"""Uses `wallet serve` as a till does, and checks each response against the OpenAPI document.
+
+Usage: http_client.py SHARDNOTE CUSTOMER_DIRECTORY SHOP_DIRECTORY
+The customer holds 100.00, the shop nothing, and the fee is 0.01.
+"""
+
+import contextlib
+import http.client
+import json
+import pathlib
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+TIMEOUT_SECONDS = 300
+JSON_TYPES = {"string": str, "integer": int, "boolean": bool, "array": list, "object": dict, "null": type(None)}
+
+
+class Client:
+    def __init__(self, host, token):
+        self.host, self.token = host, token
+        self.document = json.load(self.open_response("GET", "/openapi.json", headers={"Authorization": ""}))
+        self.used_operations = set()
+
+    def open_response(self, method, path, body=None, headers=None):
+        connection = http.client.HTTPConnection(self.host, timeout=TIMEOUT_SECONDS)
+        defaults = {"Authorization": f"Bearer {self.token}", "Content-Type": "application/json"}
+        connection.request(method, path, None if body is None else json.dumps(body), {**defaults, **(headers or {})})
+        return connection.getresponse()
+
+    def check_schema(self, value, schema):
+        if "$ref" in schema:
+            schema = self.document["components"]["schemas"][schema["$ref"].rsplit("/")[-1]]
+        if "enum" in schema:
+            assert value in schema["enum"], (value, schema)
+            return
+        names = schema["type"] if isinstance(schema["type"], list) else [schema["type"]]
+        assert type(value) in [JSON_TYPES[name] for name in names], (value, schema)
+        if isinstance(value, dict):
+            assert set(schema["required"]) <= set(value) <= set(schema["properties"]), (value, schema)
+            for key, member in value.items():
+                self.check_schema(member, schema["properties"][key])
+        elif isinstance(value, list):
+            for element in value:
+                self.check_schema(element, schema["items"])
+
+    def call(self, method, template, body=None, key=None, query="", expected_status=200, headers=None):
+        """`key` is the idempotency key of a POST, and the id in the path of a GET."""
+        key_header = {"Idempotency-Key": key} if key and method == "POST" else {}
+        response = self.open_response(method, template.format(id=key) + query, body, {**key_header, **(headers or {})})
+        value = json.load(response)
+        assert response.status == expected_status, (template, response.status, value)
+        responses = self.document["paths"][template][method.lower()]["responses"]
+        if response.status == 200:
+            self.used_operations.add((template, method.lower()))
+            self.check_schema(value, responses["200"]["content"]["application/json"]["schema"])
+        else:
+            self.check_schema(value, {"$ref": "Error"})
+        return value
+
+    def pay(self, template, key, body, expected_status=200):
+        # A loaded machine can delay a chain, which is not what this test is about.
+        return self.call("POST", template, body, key, "?allow_delay=true", expected_status)
+
+    def open_stream(self, headers=None):
+        """Returns an iterator of the cursor and payment of each event."""
+        response = self.open_response("GET", "/v1/incoming", headers=headers)
+        assert response.status == 200 and response.headers["Content-Type"] == "text/event-stream"
+        self.used_operations.add(("/v1/incoming", "get"))
+        return self.read_events(response)
+
+    def read_events(self, response):
+        fields, deadline = {}, time.monotonic() + TIMEOUT_SECONDS
+        for line in response:
+            assert time.monotonic() < deadline, "no event arrived"
+            name, _, value = line.decode().strip().partition(": ")
+            fields[name] = value
+            if not name and "data" in fields:
+                payment = json.loads(fields.pop("data"))
+                self.check_schema(payment, {"$ref": "HistoryEntry"})
+                yield fields["id"], payment
+
+
+@contextlib.contextmanager
+def serve_wallet(executable, directory, *options):
+    command = [executable, "wallet", "--dir", directory, "serve", "--listen", "127.0.0.1:0", *options]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as server:
+        try:
+            host = next(line for line in server.stderr if line.startswith("Listening")).strip().split("//")[1]
+            token_file = pathlib.Path(directory, "api-token")
+            assert token_file.stat().st_mode & 0o077 == 0
+            yield Client(host, token_file.read_text())
+        finally:
+            server.terminate()
+    assert server.returncode == 0
+
+
+def check_refusals(customer, address):
+    for token in ["", "Bearer wrong", customer.token]:
+        customer.call("GET", "/v1/balance", headers={"Authorization": token}, expected_status=401)
+    for key, body, expected_status in [
+        (None, {"to": address, "amount": "1"}, 400),
+        ("k" * 49, {"to": address, "amount": "1"}, 400),
+        ("bad", {"to": address, "amount": 1.5}, 400),
+        ("bad", {"to": address, "amount": "-1"}, 400),
+        ("bad", {"to": address, "amount": "1", "unknown": 1}, 400),
+        ("bad", {"to": address[:-1], "amount": "1"}, 400),
+        ("bad", {"to": address}, 400),
+        ("bad", {"to": address, "amount": "100"}, 402),
+        ("bad", {"to": address, "amount": "1", "memo": "x" * 20_000}, 413),
+    ]:
+        customer.pay("/v1/payments", key, body, expected_status)
+    customer.call("GET", "/v1/payments/{id}", key="bad", expected_status=404)
+
+
+def check_invoice(customer, shop):
+    """Returns the cursor of the payment's event."""
+    terms = {"amount": "12.50", "memo": "Tea"}
+    invoice = shop.call("POST", "/v1/requests", terms, "order-1")
+    assert invoice["status"] == "open" and shop.call("POST", "/v1/requests", terms, "order-1") == invoice
+    shop.call("POST", "/v1/requests", {"amount": "1"}, "order-1", expected_status=409)
+    events = shop.open_stream()
+    with ThreadPoolExecutor() as pool:
+        outcomes = list(pool.map(lambda _: customer.pay("/v1/payments", "tea", {"to": invoice["uri"]}), range(3)))
+    assert outcomes == [{"id": "tea", "amount": "12.50", "status": "settled"}] * 3
+    customer.pay("/v1/payments", "tea-again", {"to": invoice["uri"]}, 409)
+    cursor, payment = next(events)
+    assert (payment["request_id"], payment["amount"], payment["memo"]) == ("order-1", "12.50", "Tea")
+    assert shop.call("GET", "/v1/requests/{id}", key="order-1")["status"] == "paid"
+    return cursor
+
+
+def check_payroll_and_sweep(customer, shop, address, cursor):
+    body = {"payments": [{"to": address, "amount": f"1.{cents}"} for cents in range(10, 20)]}
+    assert customer.pay("/v1/payrolls", "week", {**body, "dry_run": True})["payments"][0]["status"] == "unpaid"
+    for expected_due_count in [10, 0]:
+        payroll = customer.pay("/v1/payrolls", "week", body)
+        assert (payroll["due_count"], payroll["total"]) == (expected_due_count, "11.45") and "error" not in payroll
+    customer.pay("/v1/payrolls", "week", {"payments": body["payments"][1:]}, 409)
+    assert [part["status"] for part in customer.call("GET", "/v1/payments/{id}", key="week")["parts"]] == ["settled"] * 10
+
+    events = shop.open_stream({"Last-Event-ID": cursor})
+    assert sorted(next(events)[1]["amount"] for _ in range(10)) == [wage["amount"] for wage in body["payments"]]
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not any(entry["kind"] == "sweep" for entry in shop.call("GET", "/v1/payments")["payments"]):
+        assert time.monotonic() < deadline, "the shop did not sweep"
+        time.sleep(0.2)
+    balance = shop.call("GET", "/v1/balance")
+    assert (balance["private"], balance["note_count"]) == ("23.94", 4), balance
+    assert customer.call("GET", "/v1/balance")["private"] == "76.03"
+
+
+def main(executable, customer_directory, shop_directory):
+    with serve_wallet(executable, customer_directory) as customer:
+        with serve_wallet(executable, shop_directory, "--sweep-above", "8") as shop:
+            address = shop.call("GET", "/v1/balance")["address"]
+            check_refusals(customer, address)
+            check_payroll_and_sweep(customer, shop, address, check_invoice(customer, shop))
+    operations = {(path, method) for path, methods in shop.document["paths"].items() for method in methods}
+    assert customer.used_operations | shop.used_operations == operations
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])

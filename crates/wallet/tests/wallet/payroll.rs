@@ -1,0 +1,207 @@
+//! Each wage is paid exactly once, however the run is interrupted and the file is edited.
+
+use std::sync::Arc;
+
+use shardnote_protocol::request::RequestKind;
+use shardnote_wallet::{
+    PaymentEvent, PaymentOptions, PaymentStatus, PayrollPlan, Wage, Wallet, WalletError,
+};
+use tokio::sync::Notify;
+
+use crate::harness::*;
+
+async fn plan_wages(
+    wallet: &Wallet,
+    id: Option<&str>,
+    wages: &[Wage],
+) -> Result<PayrollPlan, WalletError> {
+    let id = id.map(|id| id.parse().unwrap());
+    wallet
+        .plan_payroll(id, wages.to_vec(), &PaymentOptions::default())
+        .await
+}
+
+/// Returns the number of wages that were due.
+async fn pay_wages(wallet: &Wallet, id: Option<&str>, wages: &[Wage]) -> usize {
+    let plan = plan_wages(wallet, id, wages).await.unwrap();
+    wallet
+        .run_payroll(&plan, &PaymentOptions::default())
+        .await
+        .unwrap();
+    let results = wallet.list_wage_results(&plan).await.unwrap();
+    assert!(
+        results
+            .iter()
+            .all(|result| result.status == Some(PaymentStatus::Settled))
+    );
+    plan.due_count
+}
+
+async fn assert_refusal(wallet: &Wallet, id: Option<&str>, wages: &[Wage], expected_cause: &str) {
+    let error = plan_wages(wallet, id, wages).await.unwrap_err().to_string();
+    assert!(error.contains(expected_cause), "{error}");
+}
+
+/// The balance is exactly the total and the quoted fees, so one extra transaction would fail.
+#[tokio::test]
+async fn interrupted_and_restored_payroll_pays_once_at_quoted_fees() {
+    let harness = Harness::start().await;
+    let (workers, _) = harness.create_wallet("workers", 1).await;
+    let mut wages = build_wages(&workers, 100..131);
+    let total: u64 = (100..131).sum();
+    let employer = harness.create_founder(total + 4 * FEE).await;
+    for _ in 0..2 {
+        let submitted = Arc::new(Notify::new());
+        let notifier = Arc::clone(&submitted);
+        let options = PaymentOptions {
+            on_event: Some(Arc::new(move |event| {
+                if matches!(event, PaymentEvent::Submitted(_)) {
+                    notifier.notify_one();
+                }
+            })),
+            ..PaymentOptions::default()
+        };
+        let plan = plan_wages(&employer, None, &wages).await.unwrap();
+        assert_refusal(&employer, None, &wages, "another payroll is running").await;
+        tokio::select! {
+            biased;
+            () = submitted.notified() => wages.rotate_left(7),
+            _ = employer.run_payroll(&plan, &options) => panic!("the run was not interrupted"),
+        }
+        // Otherwise the mock gateway would let the stored transaction expire.
+        employer.poll_chain().await.unwrap();
+        employer.poll_chain().await.unwrap();
+    }
+    assert!(pay_wages(&employer, None, &wages).await < 31);
+    let restored = harness
+        .restore_wallet("restored", 0, &harness.founder_mnemonic)
+        .await;
+    assert_eq!(pay_wages(&restored, None, &wages).await, 0);
+    assert_eq!(fetch_private_balance(&workers).await, total);
+    assert_eq!(fetch_private_balance(&employer).await, 0);
+}
+
+#[tokio::test]
+async fn edited_file_is_continued_or_refused() {
+    let harness = Harness::start().await;
+    let employer = harness.create_founder(1000).await;
+    let (workers, _) = harness.create_wallet("workers", 1).await;
+    let mut wages = build_wages(&workers, [10, 20, 30]);
+    wages.push(wages[0].clone());
+    assert_eq!(pay_wages(&employer, Some("may"), &wages[..2]).await, 2);
+    assert_refusal(
+        &employer,
+        None,
+        &wages[..2],
+        "line 1: payroll \"may\" has already paid this address;",
+    )
+    .await;
+    assert_refusal(&employer, Some("may"), &wages[1..3], "missing_row_count=1").await;
+    let mut corrected = wages.clone();
+    corrected[1].amount = 21;
+    assert_refusal(
+        &employer,
+        Some("may"),
+        &corrected,
+        "line 2: payroll \"may\" has already paid this address another",
+    )
+    .await;
+    assert_refusal(&employer, None, &corrected[1..2], "pass --id \"may\"").await;
+    corrected[1] = build_wages(&workers, [20]).remove(0);
+    assert_refusal(&employer, Some("may"), &corrected, "missing_row_count=1").await;
+    assert_eq!(
+        plan_wages(&employer, Some("june"), &wages[..3])
+            .await
+            .unwrap()
+            .recurring_count,
+        2
+    );
+
+    wages.reverse();
+    assert_eq!(pay_wages(&employer, Some("may"), &wages).await, 2);
+    assert_eq!(pay_wages(&employer, Some("may"), &wages).await, 0);
+    assert_eq!(fetch_private_balance(&workers).await, 70);
+}
+
+#[tokio::test]
+async fn refunded_wages_are_paid_again() {
+    let harness = Harness::start().await;
+    let employer = harness.create_founder(1000).await;
+    let (cut_off, _) = harness.create_wallet("cut-off", 1).await;
+    let (healthy, _) = harness.create_wallet("healthy", 2).await;
+    let mut wages = [build_wages(&cut_off, [10, 20]), build_wages(&healthy, [30])].concat();
+    harness.cut_off_shard(1);
+    harness.lock_chains().advance_epochs(12);
+    assert_refusal(&employer, Some("may"), &wages, "WALLET-3").await;
+    let options = PaymentOptions {
+        allow_delay: true,
+        ..PaymentOptions::default()
+    };
+    let plan = employer
+        .plan_payroll("may".parse().ok(), wages.clone(), &options)
+        .await
+        .unwrap();
+    employer.run_payroll(&plan, &options).await.unwrap();
+    let results = employer.list_wage_results(&plan).await.unwrap();
+    let statuses: Vec<_> = results
+        .iter()
+        .map(|result| result.status.unwrap().to_string())
+        .collect();
+    assert_eq!(statuses, ["refunded", "refunded", "settled"]);
+    drop(plan);
+
+    harness.lock_chains().cut_off_chains.clear();
+    harness.lock_chains().advance_epochs(2);
+    wages[1].amount = 25;
+    assert_eq!(pay_wages(&employer, Some("may"), &wages).await, 2);
+    assert_eq!(fetch_private_balance(&cut_off).await, 35);
+    assert_eq!(fetch_private_balance(&healthy).await, 30);
+}
+
+#[tokio::test]
+async fn plan_refuses_bad_rows_and_ignores_row_order() {
+    let harness = Harness::start().await;
+    let employer = harness.create_founder(1000).await;
+    type Edit = fn(&mut [Wage]);
+    let rows: [(Edit, &str); 6] = [
+        (|wages| wages[1].amount = 990, "insufficient funds"),
+        (|wages| wages[1].amount = u64::MAX, "insufficient funds"),
+        (
+            |wages| wages[1].payee.address.shard.0 = 9,
+            "line 2: shard=9 does not exist",
+        ),
+        (
+            |wages| wages[1].payee.amount = Some(21),
+            "line 2: the amount differs",
+        ),
+        (
+            |wages| wages[1].payee.expires_at_ms = Some(1),
+            "line 2: the payment request has expired",
+        ),
+        (
+            |wages| {
+                wages[0].payee.kind = RequestKind::Invoice;
+                wages[1].payee = wages[0].payee.clone();
+            },
+            "line 2: the one-time invoice is also on line 1",
+        ),
+    ];
+    for (edit_wages, expected_cause) in rows {
+        let mut wages = build_wages(&employer, [10, 20]);
+        edit_wages(&mut wages);
+        assert_refusal(&employer, None, &wages, expected_cause).await;
+    }
+
+    // Transactions take the wages in the order of their part indexes.
+    let mut wages = build_wages(&employer, 1..=30);
+    let mut orders = Vec::new();
+    for _ in 0..2 {
+        let plan = plan_wages(&employer, None, &wages).await.unwrap();
+        let mut results = employer.list_wage_results(&plan).await.unwrap();
+        results.sort_by_key(|result| result.part_index);
+        orders.push(results.iter().map(|result| result.line).collect::<Vec<_>>());
+        wages.reverse();
+    }
+    assert!(orders[0] == orders[1] && !orders[0].is_sorted());
+    assert_eq!(harness.count_transactions(0), 1);
+}

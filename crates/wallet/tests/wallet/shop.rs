@@ -1,0 +1,169 @@
+//! Invoices, sweeps and view-only wallets.
+
+use std::num::NonZeroUsize;
+
+use shardnote_protocol::{
+    amount::Amount,
+    request::{PaymentUri, RequestKind},
+    text::Memo,
+};
+use shardnote_wallet::{
+    HistoryQuery, PaymentOptions, PaymentRequest, RequestStatus, RequestTerms, Transfer,
+    TransferAmount, Wallet, WalletError,
+};
+
+use crate::harness::*;
+
+async fn prepare_transfer(
+    payer: &Wallet,
+    id: Option<&str>,
+    payee: &PaymentUri,
+    amount: TransferAmount,
+) -> Result<(PaymentRequest, Amount), WalletError> {
+    let transfer = Transfer {
+        id: id.map(|id| id.parse().unwrap()),
+        payee: payee.clone(),
+        amount,
+        memo: Memo::default(),
+    };
+    payer
+        .prepare_transfer(transfer, &PaymentOptions::default())
+        .await
+}
+
+/// Returns a wallet on shard 0 with `note_count` notes of 10, at most 30.
+async fn create_shop(harness: &Harness, founder: &Wallet, note_count: u32) -> Wallet {
+    let (shop, _) = harness.create_wallet("shop", 0).await;
+    for part_indexes in [0..note_count / 2, note_count / 2..note_count] {
+        pay_and_settle(
+            founder,
+            &build_payout("sales", &shop.get_address(), 10, part_indexes),
+        )
+        .await;
+    }
+    shop
+}
+
+#[tokio::test]
+async fn invoice_is_paid_once_and_identified() {
+    let harness = Harness::start().await;
+    let customer = harness.create_founder(1000).await;
+    let (shop, _) = harness.create_wallet("shop", 1).await;
+    let mut invoices = Vec::new();
+    for id in ["first", "second", "third"] {
+        let terms = RequestTerms {
+            id: id.parse().unwrap(),
+            kind: RequestKind::Invoice,
+            amount: Some(Amount(50)),
+            memo: None,
+            lifetime: None,
+        };
+        let uri = shop.create_request(terms).await.unwrap().uri;
+        invoices.push(PaymentUri::parse_payee(&uri, shop.get_genesis().get_id()).unwrap());
+    }
+    let result = prepare_transfer(&customer, None, &invoices[1], TransferAmount::Exact(49)).await;
+    assert!(matches!(result, Err(WalletError::AmountMismatch)));
+    for _ in 0..2 {
+        let (request, _) =
+            prepare_transfer(&customer, None, &invoices[1], TransferAmount::Requested)
+                .await
+                .unwrap();
+        pay_and_settle(&customer, &request).await;
+    }
+    let result = prepare_transfer(
+        &customer,
+        Some("again"),
+        &invoices[1],
+        TransferAmount::Requested,
+    )
+    .await;
+    assert!(matches!(
+        result,
+        Err(WalletError::InvoiceAlreadyPaid { .. })
+    ));
+    pay_and_settle(
+        &customer,
+        &build_request("short", invoices[2].address.clone(), 49),
+    )
+    .await;
+
+    assert_eq!(fetch_private_balance(&shop).await, 99);
+    let requests = shop.list_requests().await.unwrap();
+    let statuses: Vec<_> = requests.iter().map(|request| request.status).collect();
+    assert_eq!(
+        statuses,
+        [
+            RequestStatus::Open,
+            RequestStatus::Paid,
+            RequestStatus::Underpaid
+        ]
+    );
+    let history = shop.list_history(HistoryQuery::default()).await.unwrap();
+    assert_eq!(history[0].request_id.as_deref(), Some("second"));
+}
+
+#[tokio::test]
+async fn whole_balance_is_sent_at_quoted_fees() {
+    let harness = Harness::start().await;
+    let founder = harness.create_founder(1000).await;
+    let shop = create_shop(&harness, &founder, 20).await;
+    let payee = PaymentUri::from_address(founder.get_address());
+    for expected_count in [3, 0] {
+        let (request, amount) = prepare_transfer(&shop, Some("all"), &payee, TransferAmount::All)
+            .await
+            .unwrap();
+        let quote = shop
+            .quote_transfer(&request.id, amount, &PaymentOptions::default())
+            .await
+            .unwrap();
+        assert_eq!(
+            (amount.0, quote.transaction_count),
+            (200 - 3 * FEE, expected_count)
+        );
+        pay_and_settle(&shop, &request).await;
+    }
+    assert_eq!(fetch_private_balance(&shop).await, 0);
+    assert_eq!(fetch_private_balance(&founder).await, 1000 - 5 * FEE);
+}
+
+#[tokio::test]
+async fn sweep_merges_notes_at_quoted_fees() {
+    let harness = Harness::start().await;
+    let shop = create_shop(&harness, &harness.create_founder(1000).await, 10).await;
+    let (note_count, options) = (NonZeroUsize::MIN, PaymentOptions::default());
+    let quote = shop.quote_sweep(note_count, &options).await.unwrap();
+    assert_eq!(shop.sweep_notes(note_count, &options).await.unwrap(), quote);
+    assert_eq!(
+        (quote.transaction_count, shop.count_notes().await.unwrap()),
+        (2, 1)
+    );
+    assert_eq!(fetch_private_balance(&shop).await, 100 - quote.fees.0);
+}
+
+/// Rule KEY-2.
+#[tokio::test]
+async fn view_only_wallet_sees_everything_and_spends_nothing() {
+    let harness = Harness::start().await;
+    let founder = harness.create_founder(1000).await;
+    let (payee, _) = harness.create_wallet("payee", 1).await;
+    pay_and_settle(&founder, &build_request("wage", payee.get_address(), 300)).await;
+    let (setup, key) = (
+        harness.build_setup("accountant", 2),
+        founder.get_view_only_key(),
+    );
+    Wallet::restore_view_only(&setup, key, PASSPHRASE, harness.build_options(&[]))
+        .await
+        .unwrap();
+    let accountant = harness.open_wallet("accountant", &[]).await;
+    assert_eq!(
+        fetch_balances(&accountant).await,
+        fetch_balances(&founder).await
+    );
+    assert_eq!(
+        accountant.list_payments().await.unwrap(),
+        founder.list_payments().await.unwrap()
+    );
+    let request = build_request("other", payee.get_address(), 1);
+    let result = accountant.pay(&request, &PaymentOptions::default()).await;
+    assert!(matches!(result, Err(WalletError::ViewOnly)));
+}
