@@ -13,9 +13,11 @@ the options below were compared by reasoning, not built.
 | Scan the shard and the root with separate cursors | The trees match an anchor only by chance, so a sender would have to stop every other syncing process. A receipt could also be scanned after the block that spends it. |
 | Commit a shard block together with the epochs that it mints (chosen) | Every commit is an anchor, and is checked against the certified roots. Trial decryption reads no wallet state, so a process that loses a race only skips the blocks that are already applied. |
 
-Outputs are dropped after trial decryption, so memory holds one segment of each chain. Between two commits the decisions of the
+Outputs are dropped after trial decryption, so memory holds two segments of each chain. Between two commits the decisions of the
 unminted epochs remain, about 200 bytes for each batch, which grows only during a long partition of the home shard. Only tree
-groups above an unspent note are stored. Downloading and decrypting do not overlap yet.
+groups above an unspent note are stored. The next segment is downloaded while the last is decrypted; that gain was not measured
+alone. A gateway that hung in a download used to cost the client's 30 s timeout. A short timeout for everyone would stop a slow
+link for good, so a segment gets 3 epochs while another gateway remains to be tried, and the last one gets the 30 s.
 
 ## Locks of a process that is killed while proving
 

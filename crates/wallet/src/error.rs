@@ -171,6 +171,14 @@ pub enum WalletError {
 }
 
 impl WalletError {
+    /// Tells whether a sync failed only because of the gateways, so that the next one may succeed.
+    pub fn is_gateway_failure(&self) -> bool {
+        matches!(
+            self,
+            Self::GatewaysFailed { .. } | Self::LightSyncFailed { .. }
+        )
+    }
+
     /// Returns a function that attributes an I/O error to `path`.
     pub(crate) fn from_path(path: &Path) -> impl Fn(io::Error) -> Self {
         move |cause| Self::Io {

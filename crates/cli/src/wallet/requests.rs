@@ -11,7 +11,7 @@ use shardnote_protocol::{
     request::RequestKind,
     text::{Memo, PaymentId},
 };
-use shardnote_wallet::{HistoryQuery, RequestTerms, Wallet, WalletError, generate_payment_id};
+use shardnote_wallet::{HistoryQuery, RequestTerms, Wallet, generate_payment_id};
 
 use super::account::sync_wallet;
 use crate::{
@@ -119,7 +119,7 @@ pub(super) async fn watch_payments(wallet: &Wallet) -> Result<Report> {
     let print_payments = async {
         loop {
             match wallet.poll_chain().await {
-                Err(error @ WalletError::GatewaysFailed { .. }) => {
+                Err(error) if error.is_gateway_failure() => {
                     print_progress(&format!("warning: {error}"))
                 }
                 result => result.map(drop)?,

@@ -38,7 +38,7 @@ pub type Wage = PayrollRow<PaymentUri>;
 pub enum PayrollError {
     #[error("the payroll has no rows")]
     Empty,
-    #[error("another payroll is running in this wallet; wait for it to end")]
+    #[error("a payroll is running in this wallet; wait for it to end")]
     InProgress,
     #[error("line {line_number}: {cause}")]
     Row {
@@ -70,7 +70,7 @@ pub enum PayrollError {
     AmbiguousRun { line_number: u64, id: PaymentId },
 }
 
-/// A validated and priced payroll. While it exists, the wallet refuses any other payroll.
+/// A validated and priced payroll. While it exists, the wallet refuses other payrolls and sweeps.
 pub struct PayrollPlan {
     pub id: PaymentId,
     /// The sum of all wages.
@@ -152,12 +152,7 @@ impl Wallet {
         wages: Vec<Wage>,
         options: &PaymentOptions,
     ) -> Result<PayrollPlan> {
-        let lock_path = self.0.account.directory.join(LOCK_FILE_NAME);
-        let lock_file = open_private_file(&lock_path)?;
-        lock_file.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => PayrollError::InProgress.into(),
-            TryLockError::Error(error) => WalletError::from_path(&lock_path)(error),
-        })?;
+        let lock_file = self.lock_payroll()?;
         self.finish_pending_transactions(options).await?;
         let allow_delay = options.allow_delay;
         self.write_store(move |store| {
@@ -242,6 +237,17 @@ impl Wallet {
             }
         });
         Ok(results.collect())
+    }
+
+    /// Fails while a plan of any process exists.
+    pub(crate) fn lock_payroll(&self) -> Result<File> {
+        let path = self.0.account.directory.join(LOCK_FILE_NAME);
+        let file = open_private_file(&path)?;
+        match file.try_lock() {
+            Ok(()) => Ok(file),
+            Err(TryLockError::WouldBlock) => Err(PayrollError::InProgress.into()),
+            Err(TryLockError::Error(error)) => Err(WalletError::from_path(&path)(error)),
+        }
     }
 
     async fn submit_node(

@@ -45,8 +45,8 @@ impl Wallet {
         loop {
             tokio::time::sleep(self.get_epoch_duration(1)).await;
             match self.sync().await {
-                Ok(_) | Err(WalletError::GatewaysFailed { .. }) => {}
-                Err(error) => return Err(error),
+                Err(error) if !error.is_gateway_failure() => return Err(error),
+                _ => {}
             }
         }
     }

@@ -65,6 +65,8 @@ impl Wallet {
         // The total is fixed in the first round, so incoming payments cannot prolong the sweep.
         let (mut fixed_total, mut sweep_count) = (None, 0);
         loop {
+            // A sweep would merge the notes that a payroll has just split.
+            drop(self.lock_payroll()?);
             let notes = self.write_store(|store| {
                 store.release_abandoned_reservations()?;
                 store.list_free_notes()

@@ -134,10 +134,7 @@ impl Wallet {
             }
             sync_error = match self.poll_chain().await {
                 Ok(_) => None,
-                Err(
-                    error @ (WalletError::GatewaysFailed { .. }
-                    | WalletError::LightSyncFailed { .. }),
-                ) => Some(error.to_string()),
+                Err(error) if error.is_gateway_failure() => Some(error.to_string()),
                 Err(error) => return Err(error),
             };
         }

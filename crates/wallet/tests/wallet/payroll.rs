@@ -1,6 +1,6 @@
 //! Each wage is paid exactly once, however the run is interrupted and the file is edited.
 
-use std::sync::Arc;
+use std::{num::NonZeroUsize, sync::Arc};
 
 use shardnote_protocol::request::RequestKind;
 use shardnote_wallet::{
@@ -62,7 +62,9 @@ async fn interrupted_and_restored_payroll_pays_once_at_quoted_fees() {
             ..PaymentOptions::default()
         };
         let plan = plan_wages(&employer, None, &wages).await.unwrap();
-        assert_refusal(&employer, None, &wages, "another payroll is running").await;
+        assert_refusal(&employer, None, &wages, "a payroll is running").await;
+        let sweep = employer.sweep_notes(NonZeroUsize::MIN, &options).await;
+        assert!(matches!(sweep, Err(WalletError::Payroll(_))));
         tokio::select! {
             biased;
             () = submitted.notified() => wages.rotate_left(7),

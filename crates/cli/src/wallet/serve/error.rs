@@ -86,6 +86,8 @@ impl From<WalletError> for HttpError {
                 (StatusCode::CONFLICT, "conflict")
             }
             GatewaysFailed { .. }
+            | LightSyncFailed { .. }
+            | RestoreIncomplete
             | Stale { .. }
             | NotSynced { .. }
             | ChainBehind { .. }
@@ -96,6 +98,9 @@ impl From<WalletError> for HttpError {
             ZeroAmount
             | MissingAmount
             | AmountMismatch
+            | RequestExpired { .. }
+            | InvoiceLifetime { .. }
+            | TooManyRequests { .. }
             | EmptyPaymentId
             | UnknownShard { .. }
             | Payroll(_) => (StatusCode::BAD_REQUEST, "invalid_request"),

@@ -94,7 +94,7 @@ async fn follow_chain(wallet: &Wallet, states: watch::Sender<SyncState>) -> Resu
                 states.send_replace(state);
                 is_failing = false;
             }
-            Err(error @ WalletError::GatewaysFailed { .. }) => {
+            Err(error) if error.is_gateway_failure() => {
                 if !std::mem::replace(&mut is_failing, true) {
                     print_progress(&format!("warning: {error}"));
                 }
@@ -116,7 +116,9 @@ async fn sweep_periodically(wallet: &Wallet, max_note_count: usize) {
         Ok(())
     };
     loop {
-        if let Err(error) = sweep_notes().await {
+        if let Err(error) = sweep_notes().await
+            && !matches!(error, WalletError::Payroll(_))
+        {
             print_progress(&format!(
                 "warning: the background sweep will be repeated: {error}"
             ));
