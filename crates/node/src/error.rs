@@ -2,7 +2,7 @@
 
 use shardnote_protocol::{chain::ChainId, network::NetworkError, signature::PublicKey};
 use shardnote_store::StoreError;
-use std::{io, net::SocketAddr, path::PathBuf};
+use std::{io, net::SocketAddr, path::PathBuf, time::Duration};
 
 /// Why a node cannot start or has stopped.
 #[derive(Debug, thiserror::Error)]
@@ -40,6 +40,8 @@ pub enum NodeError {
     Store(#[from] StoreError),
     #[error("cannot access the consensus files: {0}")]
     ConsensusFiles(#[from] commonware_runtime::Error),
+    #[error("the wall clock has stepped back by step={step:?}")]
+    ClockStepped { step: Duration },
     #[error("task={task:?} stopped unexpectedly")]
     TaskStopped { task: &'static str },
 }
@@ -49,7 +51,10 @@ impl NodeError {
     pub(crate) fn is_recoverable(&self) -> bool {
         match self {
             Self::Store(StoreError::Locked | StoreError::UnsupportedVersion { .. }) => false,
-            Self::Store(_) | Self::ConsensusFiles(_) | Self::TaskStopped { .. } => true,
+            Self::Store(_)
+            | Self::ConsensusFiles(_)
+            | Self::TaskStopped { .. }
+            | Self::ClockStepped { .. } => true,
             Self::VoteMark(cause) | Self::File { cause, .. } => {
                 cause.kind() == io::ErrorKind::StorageFull
             }

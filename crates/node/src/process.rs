@@ -24,7 +24,7 @@ use std::{
     path::Path,
     sync::Arc,
     thread,
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
 const STORE_DIRECTORY: &str = "store";
@@ -77,6 +77,9 @@ pub fn run(config: NodeConfig) -> Result<(), NodeError> {
             return Err(error);
         }
         tracing::error!(%error, "the node failed: not signing until it has restarted");
+        if matches!(error, NodeError::ClockStepped { .. }) {
+            continue;
+        }
         thread::sleep(RESTART_DELAY);
         if !has_free_space(&config.data_directory) {
             tracing::error!("the disk is full: not signing until there is free space");
@@ -145,8 +148,25 @@ fn run_until_failure(
             error = node.task.wait_for_failure() => Err(error),
             _ = network_task => Err(NodeError::TaskStopped { task: "network" }),
             _ = api => Err(NodeError::TaskStopped { task: "api" }),
+            error = wait_for_clock_step(network.genesis.timing.epoch_ms) => Err(error),
         }
     })
+}
+
+/// Returns once the wall clock has stepped back by more than one epoch.
+///
+/// Commonware's deadlines and rate limiters read the wall clock, so the node would otherwise send
+/// nothing until the clock has reached its earlier value again.
+async fn wait_for_clock_step(epoch_ms: u64) -> NodeError {
+    let epoch = Duration::from_millis(epoch_ms);
+    loop {
+        let previous_time = SystemTime::now();
+        tokio::time::sleep(epoch / 4).await;
+        match previous_time.duration_since(SystemTime::now()) {
+            Ok(step) if step > epoch => return NodeError::ClockStepped { step },
+            _ => {}
+        }
+    }
 }
 
 fn open_store(data_directory: &Path) -> Result<Arc<FjallStore>, NodeError> {

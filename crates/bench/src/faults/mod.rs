@@ -262,14 +262,12 @@ impl FaultRun {
             .collect();
         let intervals =
             list_unhealthy_intervals(&downtimes, gateway_count, genesis.timing.epoch_ms);
-        violations.extend(result.history.list_violations(&intervals));
-        let same_shard_intervals =
-            list_intervals_without_isolation(&downtimes, gateway_count, genesis);
-        for violation in result.history.list_violations(&same_shard_intervals) {
-            if !violations.contains(&violation) {
-                violations.push(violation);
-            }
+        let mut history_violations = result.history.list_violations(&intervals);
+        if history_violations.is_empty() {
+            let intervals = list_intervals_without_isolation(&downtimes, gateway_count, genesis);
+            history_violations = result.history.list_violations(&intervals);
         }
+        violations.extend(history_violations);
         let mut counts_by_kind = BTreeMap::<_, u64>::new();
         for event in events {
             *counts_by_kind.entry(event.kind).or_default() += 1;
