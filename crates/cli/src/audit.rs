@@ -10,7 +10,6 @@ use anyhow::{Context, Result};
 use clap::Args;
 use indicatif::ProgressBar;
 use serde_json::json;
-use shardnote_api::ClientOptions;
 use shardnote_audit::{AuditOptions, AuditReport, BlockSource, GatewaySource, audit_network};
 use shardnote_protocol::{chain::ShardId, genesis::NetworkKind, network::Network};
 use shardnote_store::FjallStore;
@@ -18,6 +17,7 @@ use tokio::runtime::Handle;
 
 use crate::{
     block_on, cancel_on_signal,
+    connection::Connection,
     files::read_network,
     get_unix_time_ms,
     output::{Report, print_progress},
@@ -41,15 +41,14 @@ pub struct AuditSettings {
     /// Audit only these shards, their zones and the root
     #[arg(long = "shard", value_delimiter = ',', value_name = "INDEXES")]
     shard_indexes: Vec<u8>,
-    /// Download from this gateway instead of those in the network file
-    #[arg(long = "gateway", value_name = "URL")]
-    gateway_urls: Vec<String>,
     /// Where to keep the temporary state, mainly nullifiers [default: the system's temporary directory]
     #[arg(long = "work-dir", value_name = "DIRECTORY")]
     work_directory: Option<PathBuf>,
     /// Audit up to this Unix time in milliseconds, as for a halted network [default: now]
     #[arg(long)]
     until_ms: Option<u64>,
+    #[command(flatten)]
+    connection: Connection,
 }
 
 impl AuditCommand {
@@ -95,12 +94,9 @@ fn audit_through_gateways(
     runtime: &Handle,
 ) -> Result<AuditReport> {
     let genesis = &network.genesis;
-    let urls = match settings.gateway_urls.is_empty() {
-        true => &network.gateways,
-        false => &settings.gateway_urls,
-    };
-    let gateways = (urls.iter())
-        .map(|url| GatewaySource::new(url, genesis, &ClientOptions::default(), runtime))
+    let client_options = settings.connection.build_client_options()?;
+    let gateways = (settings.connection.list_gateways(network).iter())
+        .map(|url| GatewaySource::new(url, genesis, &client_options, runtime))
         .collect::<Result<Vec<_>, _>>()?;
     let sources: Vec<_> = gateways
         .iter()

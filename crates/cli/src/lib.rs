@@ -2,6 +2,7 @@
 
 pub mod audit;
 pub mod ceremony;
+mod connection;
 mod demo;
 pub mod devnet;
 pub mod files;

@@ -12,7 +12,9 @@ use shardnote_protocol::{
     chain::ChainId, compact::NetworkStatus, genesis::COMMITTEE_SIZE, network::Network,
 };
 
-use crate::{block_on, files::read_network, get_unix_time_ms, output::Report};
+use crate::{
+    block_on, connection::Connection, files::read_network, get_unix_time_ms, output::Report,
+};
 
 /// The number of status requests in progress at once.
 pub(crate) const STATUS_CONCURRENCY: usize = 128;
@@ -29,6 +31,8 @@ pub struct StatusCommand {
     /// Also ask every node, which needs access to the nodes' API ports
     #[arg(long = "nodes")]
     asks_nodes: bool,
+    #[command(flatten)]
+    connection: Connection,
 }
 
 #[derive(Serialize)]
@@ -49,7 +53,13 @@ impl StatusCommand {
     }
 
     async fn report_status(&self, network: &Network) -> Result<Report> {
-        let requests = (network.gateways.iter()).map(|url| fetch_network_status(network, url));
+        let (urls, options) = (
+            self.connection.list_gateways(network),
+            self.connection.build_client_options()?,
+        );
+        let requests = urls
+            .iter()
+            .map(|url| fetch_network_status(network, url, options.clone()));
         let answers = join_all(requests).await;
         let newest = answers.iter().flatten();
         let newest = newest.max_by_key(|status| status.proof.header.height);
@@ -67,7 +77,7 @@ impl StatusCommand {
         let mut text = format!("Network {}\n\n", network.genesis.get_id());
         text += &format_chain_table(&rows);
         let mut gateways = Vec::new();
-        for (url, answer) in network.gateways.iter().zip(&answers) {
+        for (url, answer) in urls.iter().zip(&answers) {
             let epoch = answer.as_ref().map(|status| status.proof.header.height);
             let error = epoch.err().map(ToString::to_string);
             text += &match epoch {
@@ -90,29 +100,41 @@ impl StatusCommand {
     }
 }
 
-fn get_status_options() -> ClientOptions {
+fn shorten_timeouts(options: ClientOptions) -> ClientOptions {
     ClientOptions {
         connect_timeout: STATUS_TIMEOUT,
         request_timeout: STATUS_TIMEOUT,
-        ..ClientOptions::default()
+        ..options
     }
 }
 
 pub(crate) fn connect_to_gateway(network: &Network, url: &str) -> Result<GatewayClient, ApiError> {
-    GatewayClient::new(url, network.genesis.get_id(), &get_status_options())
+    GatewayClient::new(
+        url,
+        network.genesis.get_id(),
+        &shorten_timeouts(ClientOptions::default()),
+    )
 }
 
 pub(crate) async fn fetch_node_status(
     network: &Network,
     url: &str,
 ) -> Result<NodeStatus, ApiError> {
-    let client = NodeClient::new(url, network.genesis.get_id(), &get_status_options())?;
+    let client = NodeClient::new(
+        url,
+        network.genesis.get_id(),
+        &shorten_timeouts(ClientOptions::default()),
+    )?;
     client.get_status().await
 }
 
 /// Returns the gateway's newest seal, verified.
-pub(crate) async fn fetch_network_status(network: &Network, url: &str) -> Result<NetworkStatus> {
-    let status = connect_to_gateway(network, url)?
+pub(crate) async fn fetch_network_status(
+    network: &Network,
+    url: &str,
+    options: ClientOptions,
+) -> Result<NetworkStatus> {
+    let status = GatewayClient::new(url, network.genesis.get_id(), &shorten_timeouts(options))?
         .get_network_status()
         .await?;
     status.verify(&network.genesis)?;

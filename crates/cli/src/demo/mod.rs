@@ -190,7 +190,8 @@ async fn wait_for_mint_lag(devnet: &Devnet, shard: ShardId) -> Result<()> {
     let refund_timeout_ms = network.genesis.timing.refund_timeout_ms;
     let deadline_ms = get_unix_time_ms() + 10 * refund_timeout_ms;
     loop {
-        let status = fetch_network_status(network, &network.gateways[0]).await?;
+        let status =
+            fetch_network_status(network, &network.gateways[0], Default::default()).await?;
         let active_time_ms = status
             .proof
             .header

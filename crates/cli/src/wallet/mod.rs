@@ -14,11 +14,10 @@ use std::{path::PathBuf, sync::Arc};
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use indicatif::{ProgressBar, ProgressDrawTarget, ProgressStyle};
-use shardnote_api::ClientOptions;
 use shardnote_wallet::{Callback, SyncProgress, Wallet, WalletError, WalletOptions};
 
 pub use self::disclosure::VerifyDisclosureCommand;
-use crate::{block_on, files::read_text, output::Report};
+use crate::{block_on, connection::Connection, output::Report};
 
 /// A download of fewer blocks shows no progress bar.
 const MIN_PROGRESS_BLOCK_COUNT: u64 = 100;
@@ -40,37 +39,6 @@ struct WalletLocation {
     directory: PathBuf,
     #[command(flatten)]
     connection: Connection,
-}
-
-/// How a command reaches the network.
-#[derive(Args)]
-struct Connection {
-    /// Use this gateway instead of those of the network file; may be repeated
-    #[arg(
-        long = "gateway",
-        value_name = "URL",
-        global = true,
-        help_heading = "Connection"
-    )]
-    gateways: Vec<String>,
-    /// Connect through this SOCKS5 proxy, so that gateways do not see your IP address
-    #[arg(
-        long,
-        value_name = "HOST:PORT",
-        env = "SHARDNOTE_PROXY",
-        global = true,
-        help_heading = "Connection"
-    )]
-    proxy: Option<String>,
-    /// Trust only the certificate authorities in this PEM file for https gateways
-    #[arg(
-        long,
-        value_name = "FILE",
-        env = "SHARDNOTE_CA_CERTIFICATE",
-        global = true,
-        help_heading = "Connection"
-    )]
-    ca_certificate: Option<PathBuf>,
 }
 
 #[derive(Subcommand)]
@@ -176,11 +144,7 @@ impl Connection {
     fn build_options(&self) -> Result<WalletOptions> {
         Ok(WalletOptions {
             gateways: self.gateways.clone(),
-            client: ClientOptions {
-                socks5_proxy: self.proxy.clone(),
-                ca_certificate_pem: self.ca_certificate.as_deref().map(read_text).transpose()?,
-                ..ClientOptions::default()
-            },
+            client: self.build_client_options()?,
             on_sync_progress: Some(create_progress_bar()),
             ..WalletOptions::default()
         })
