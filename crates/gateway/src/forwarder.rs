@@ -114,6 +114,10 @@ struct OpenSubmission {
 }
 
 impl OpenSubmission {
+    fn needs_answers(&self) -> bool {
+        self.verdict.count_missing_answers() > 0
+    }
+
     fn send_reply(self) {
         // The client may have disconnected.
         drop(self.reply.send(self.verdict.into_result()));
@@ -221,7 +225,11 @@ impl Dispatcher {
         let mut expected_request_count = self.forward_node_count;
         loop {
             let open_indexes: Vec<_> = (0..open.len())
-                .filter(|&index| open[index].is_some())
+                .filter(|&index| {
+                    open[index]
+                        .as_ref()
+                        .is_some_and(OpenSubmission::needs_answers)
+                })
                 .collect();
             if !open_indexes.is_empty() {
                 for node_index in unused_nodes
@@ -276,7 +284,9 @@ fn apply_answers(
     for (index, answer) in answers {
         let decided = open[index].take_if(|submission| {
             submission.verdict.add_answer(answer);
-            submission.verdict.count_missing_answers() == 0
+            // A node refuses at once but accepts only after verifying, so `Overloaded` waits for
+            // the nodes that have been asked.
+            !submission.needs_answers() && !submission.verdict.is_overloaded()
         });
         decided.into_iter().for_each(OpenSubmission::send_reply);
     }
@@ -284,5 +294,6 @@ fn apply_answers(
     verdicts
         .filter(|verdict| verdict.is_disputed())
         .map(Verdict::count_missing_answers)
+        .filter(|missing_count| *missing_count > 0)
         .max()
 }

@@ -36,6 +36,12 @@ impl Verdict {
         !self.is_accepted && !self.refusals.is_empty()
     }
 
+    /// Whether the refusals so far depend on the nodes' load, so that another node may still accept.
+    pub fn is_overloaded(&self) -> bool {
+        let mut codes = self.refusals.iter().map(|error| error.code);
+        !self.is_accepted && codes.any(|code| code == SubmitErrorCode::Overloaded)
+    }
+
     /// Returns the result for the client. It is retryable unless a correct node has rejected it.
     pub fn into_result(self) -> SubmitResult {
         if self.is_accepted {

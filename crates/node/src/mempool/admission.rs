@@ -3,8 +3,9 @@
 use super::{
     Mempool,
     gossip::RelayState,
+    overload::Overload,
     pool::{Entry, MAX_POOL_SIZE, Pool, PoolRefusal},
-    queue::{QueueRefusal, Source},
+    queue::{FairQueue, QueueRefusal, Source},
 };
 use crate::{
     Head,
@@ -31,6 +32,7 @@ const MAX_DEFERRED_COUNT: usize = 2048;
 pub(super) struct Candidate {
     pub id: TransactionId,
     pub transaction: Arc<Transaction>,
+    pub arrival_ms: u64,
     /// `None` for gossip.
     pub client: Option<Client>,
 }
@@ -66,6 +68,14 @@ impl Mempool {
         if candidates.is_empty() {
             return;
         }
+        if let Source::Connection(_) = source
+            && let Err(overload) = self.check_backlog(now_ms)
+        {
+            let error = SubmitError::new(SubmitErrorCode::Overloaded, overload);
+            (candidates.into_iter())
+                .for_each(|candidate| candidate.send_result(Err(error.clone())));
+            return;
+        }
         self.queue.update(|queue| {
             for candidate in candidates {
                 match queue.check_vacancy(source, now_ms) {
@@ -74,6 +84,13 @@ impl Mempool {
                 }
             }
         });
+    }
+
+    fn check_backlog(&self, now_ms: u64) -> Result<(), Overload> {
+        let (pooled_count, first_arrival_ms) = self.pool.lock().measure_backlog();
+        let waiting_count = pooled_count + self.queue.read(FairQueue::get_length);
+        let wait_ms = first_arrival_ms.map_or(0, |time_ms| now_ms.saturating_sub(time_ms));
+        self.overload.lock().check_backlog(waiting_count, wait_ms)
     }
 
     /// Verifies batches. A batch that is not full starts one `batch_interval` after the previous
@@ -235,6 +252,7 @@ impl Mempool {
         let entry = Entry {
             id: candidate.id,
             transaction: candidate.transaction.clone(),
+            arrival_ms: candidate.arrival_ms,
             relay: RelayState {
                 is_gossiped: is_backup != Some(true),
                 timer_start_ms: is_backup.map(|_| now_ms),

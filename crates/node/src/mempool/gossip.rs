@@ -71,6 +71,7 @@ impl Mempool {
             let candidates = transactions.into_iter().map(|transaction| Candidate {
                 id: transaction.effects.compute_id(self.genesis.get_id()),
                 transaction,
+                arrival_ms: now_ms,
                 client: None,
             });
             self.enqueue_candidates(source, candidates.collect());

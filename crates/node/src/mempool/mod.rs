@@ -10,6 +10,7 @@
 
 mod admission;
 mod gossip;
+mod overload;
 mod pool;
 mod queue;
 mod recent;
@@ -25,6 +26,7 @@ use crate::{
 };
 use admission::{Candidate, Client};
 use commonware_utils::sync::Mutex;
+use overload::OverloadDetector;
 use pool::Pool;
 use queue::{FairQueue, Source};
 use shardnote_api::{SubmitError, SubmitErrorCode, SubmitOrigin, SubmitResult};
@@ -54,6 +56,7 @@ pub(crate) struct Mempool {
     /// Gossip whose anchor this node has not finalized yet.
     deferred: Mutex<Vec<(Source, Candidate)>>,
     pool: Mutex<Pool>,
+    overload: Mutex<OverloadDetector>,
     /// Notified when the pool or the newest root header gains an entry.
     change_signal: Notify,
 }
@@ -88,6 +91,7 @@ pub(crate) fn start_mempool(
         queue: Watch::new(queue),
         deferred: Mutex::default(),
         pool: Mutex::new(Pool::new()),
+        overload: Mutex::new(OverloadDetector::new(epoch_ms)),
         change_signal: Notify::new(),
     });
     for _ in 0..worker_count {
@@ -119,12 +123,14 @@ impl Mempool {
         origin: SubmitOrigin,
         transactions: Vec<Transaction>,
     ) -> Vec<SubmitResult> {
+        let arrival_ms = (self.get_time_ms)();
         let create_candidate = |transaction: Transaction| {
             let (reply, receiver) = oneshot::channel();
             let is_backup = origin.is_backup;
             let candidate = Candidate {
                 id: transaction.effects.compute_id(self.genesis.get_id()),
                 transaction: Arc::new(transaction),
+                arrival_ms,
                 client: Some(Client { is_backup, reply }),
             };
             (candidate, receiver)

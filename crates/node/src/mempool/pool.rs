@@ -30,6 +30,8 @@ pub(super) enum PoolRefusal {
 pub(super) struct Entry {
     pub id: TransactionId,
     pub transaction: Arc<Transaction>,
+    /// When it entered the verification queue.
+    pub arrival_ms: u64,
     pub relay: RelayState,
 }
 
@@ -69,6 +71,17 @@ impl Pool {
 
     pub fn get_size(&self) -> usize {
         self.entries.len()
+    }
+
+    /// Returns the number of entries and the arrival time of the first. Debits are left out,
+    /// because one may wait for its nonce on an idle shard.
+    pub fn measure_backlog(&self) -> (usize, Option<u64>) {
+        let mut entries = self.entries.values();
+        let first = entries.find(|entry| entry.transaction.effects.debit.is_none());
+        (
+            self.get_size() - self.debit_count,
+            first.map(|entry| entry.arrival_ms),
+        )
     }
 
     /// Returns the entry whose anchor expires first.

@@ -119,6 +119,7 @@ impl<E: Runtime> EntrySource for ShardSource<E> {
             pool.remove_entry(&id);
         }
         drop(pool);
+        (mempool.overload.lock()).record_block((mempool.get_time_ms)(), transactions.len());
         mempool.release_deferred(height);
     }
 }
