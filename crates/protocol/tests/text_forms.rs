@@ -9,6 +9,7 @@ use shardnote_protocol::{
     genesis::{Genesis, GenesisParameters, NetworkKind},
     keys::{Mnemonic, MnemonicError, SpendingKey},
     network::{NETWORK_FILE_VERSION, Network, NetworkError, NodeEndpoint},
+    request::{PaymentUri, RequestKind, TagKey},
     testing::TestNetwork,
     text::{Memo, TextError},
 };
@@ -245,5 +246,40 @@ fn rejects_invalid_genesis_parameters() {
         change(&mut parameters);
         let message = Genesis::try_from(parameters).unwrap_err().to_string();
         assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[test]
+fn parses_requests_and_addresses_as_payees() {
+    let network = TestNetwork::new(1, 2, 1);
+    let network_id = network.genesis.get_id();
+    let plain = PaymentUri::from_address(create_address(&network, 0));
+    let invoice = PaymentUri {
+        kind: RequestKind::Invoice,
+        amount: Some(u64::MAX),
+        memo: Some("a,b;c".parse().unwrap()),
+        expires_at_ms: Some(1),
+        tag_key: Some(TagKey([1; 16])),
+        ..plain.clone()
+    };
+    let uri = invoice.to_payee_text(network_id);
+    assert!(
+        uri.replacen(':', "", 1)
+            .bytes()
+            .all(|byte| byte.is_ascii_alphanumeric())
+    );
+    for (text, expected) in [
+        (uri.clone(), &invoice),
+        (uri.to_uppercase(), &invoice),
+        (invoice.to_text(network_id), &invoice),
+        (plain.address.to_text(network_id), &plain),
+    ] {
+        assert_eq!(
+            PaymentUri::parse_payee(&text, network_id).as_ref(),
+            Ok(expected)
+        );
+    }
+    for text in [&uri[..uri.len() - 1], "shardnote:", "snre\u{e9}"] {
+        assert!(PaymentUri::parse_payee(text, network_id).is_err());
     }
 }

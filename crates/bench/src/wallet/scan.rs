@@ -49,6 +49,7 @@ use tokio::net::TcpListener;
 use crate::network::find_shardnote_executable;
 
 const SHARD_COUNT: u8 = 16;
+const ZONE_COUNT: u8 = 8;
 const EPOCH_OUTPUT_COUNT: usize = 40_000;
 const CORE_COUNT: usize = 4;
 const GATEWAY_TIMEOUT: Duration = Duration::from_secs(300);
@@ -139,8 +140,9 @@ fn generate_payout(ledger: &TestLedger, shard: ShardId, rng: &mut ChaCha8Rng) ->
 
 /// Returns the ledger with its number of outputs.
 fn generate_ledger(epoch_count: u64) -> Result<(TestLedger, usize)> {
-    let network =
-        TestNetwork::with_parameters(1, SHARD_COUNT, 2, |parameters| parameters.fee = Amount(0));
+    let network = TestNetwork::with_parameters(1, SHARD_COUNT, ZONE_COUNT, |parameters| {
+        parameters.fee = Amount(0)
+    });
     let (mut ledger, mut rng) = (TestLedger::new(network), ChaCha8Rng::seed_from_u64(1));
     let block_output_count = EPOCH_OUTPUT_COUNT / usize::from(SHARD_COUNT);
     let transaction_count = block_output_count.div_ceil(Shape::Payout.get_output_count());

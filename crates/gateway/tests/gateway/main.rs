@@ -8,5 +8,6 @@ mod limits;
 mod measurements;
 mod mock_node;
 mod monitoring;
+mod pir;
 mod transport;
 mod wallet_reads;
