@@ -3,10 +3,13 @@
 //! For each 4 rows it computes all 16 combinations once (the method of Four Russians), so that a
 //! selection then costs one XOR for 4 rows, from the L1 cache.
 
+use std::hint::black_box;
+
 /// The bytes of a row that are processed at once. Every row size is a multiple of it.
 pub(crate) const STRIPE_SIZE: usize = 256;
 /// The rows that one word of a selection covers.
 pub(crate) const WORD_ROW_COUNT: usize = u32::BITS as usize;
+const CACHE_LINE_SIZE: usize = 64;
 const GROUP_ROW_COUNT: usize = 4;
 const GROUP_COUNT: usize = WORD_ROW_COUNT / GROUP_ROW_COUNT;
 
@@ -60,6 +63,9 @@ fn accumulate_blocks(rows: &[u8], row_size: usize, sums: &mut [RowSum]) {
     let stripe_count = row_size / STRIPE_SIZE;
     let stripes = rows.as_chunks::<STRIPE_SIZE>().0;
     for (word_index, block) in stripes.chunks(WORD_ROW_COUNT * stripe_count).enumerate() {
+        // Reading a block in order loads it into the L2 cache faster than its 32 strided streams do.
+        let cache_lines = block.as_flattened().as_chunks::<CACHE_LINE_SIZE>().0;
+        black_box(cache_lines.iter().fold(0, |sum, line| sum ^ line[0]));
         for column in 0..stripe_count {
             for (group_index, group) in combinations.0.iter_mut().enumerate() {
                 for bit in 0..GROUP_ROW_COUNT {

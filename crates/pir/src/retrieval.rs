@@ -1,6 +1,6 @@
 //! The wallet's side: a fixed schedule of queries that finds the outputs with the watched tags.
 //!
-//! Each tag table gets two rounds of lookups, and each window of note tables one round of rows.
+//! Each tag table gets two passes of lookups, and each window of note tables one round of rows.
 //! Slots that no lookup needs hold dummies, which are sent and verified like the others. Only a
 //! wallet that was paid more than the schedule holds adds rounds (rule LIGHT-4).
 
@@ -28,8 +28,6 @@ use crate::{
 
 /// The lookups of a round are a multiple of this, which hides the exact number of requests.
 const LOOKUP_COUNT_STEP: usize = 8;
-/// The first round finds the requests that were paid, and the second their further payments.
-const TAG_ROUND_COUNT: usize = 2;
 const NOTE_ROW_COUNT: usize = TableKind::Notes.get_max_share_count();
 
 /// A tag key that payers may use until `last_period`.
@@ -240,11 +238,17 @@ impl Retrieval {
             let lookup_count = (sequences.len() + self.watch_list.own_tags.len())
                 .max(1)
                 .next_multiple_of(LOOKUP_COUNT_STEP);
-            let share_count = lookup_count.min(TableKind::Tags.get_max_share_count());
+            let mut share_count = lookup_count.min(TableKind::Tags.get_max_share_count());
             let is_read_whole = table.get_row_count() <= share_count;
+            // The first pass finds the requests that were paid. The second, with half as many
+            // lookups, finds their further payments.
+            let pass_round_count = lookup_count.div_ceil(share_count);
+            if self.round_count >= pass_round_count {
+                share_count /= 2;
+            }
             let fixed_round_count = match is_read_whole {
                 true => 1,
-                false => TAG_ROUND_COUNT * lookup_count.div_ceil(share_count),
+                false => 2 * pass_round_count,
             };
             if self.admit_round(fixed_round_count, !lookups.missing_buckets.is_empty()) {
                 let buckets = match is_read_whole {
