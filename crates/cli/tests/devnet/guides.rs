@@ -72,3 +72,22 @@ fn employer_and_shop_guides_work() {
     assert_eq!(devnet.fetch_balance("bo"), "994.98");
     assert!(read_file("sales.csv").contains(",order-17,"));
 }
+
+#[test]
+fn member_guide_works() {
+    let devnet = TestDevnet::start_with_gateways(4);
+    let (employer, shop) = (
+        devnet.create_wallet("employer", 0),
+        devnet.create_wallet("shop", 0),
+    );
+    devnet.run(&format!(
+        "devnet fund --dir net --to {employer} --amount 200"
+    ));
+    let stdout = run_guide(&devnet, "member.md", &[("SHOP", &shop)]);
+    assert!(
+        stdout.contains("84.50") && stdout.contains("Taxi share"),
+        "{stdout}"
+    );
+    assert_eq!(devnet.fetch_balance("shop"), "12.50");
+    assert_eq!(devnet.fetch_balance("new-phone"), "151.99");
+}

@@ -13,7 +13,7 @@ use tempfile::TempDir;
 
 pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_shardnote");
 
-/// A devnet that `shardnote devnet up` started with 2 shards and one gateway.
+/// A devnet that `shardnote devnet up` started with 2 shards.
 pub struct TestDevnet {
     _guard: StopGuard,
     pub directory: PathBuf,
@@ -68,9 +68,17 @@ pub fn is_alive(pid: Pid) -> bool {
 impl TestDevnet {
     /// Starts the devnet in `net` within a temporary directory, where all commands run.
     pub fn start() -> Self {
+        Self::start_with_gateways(1)
+    }
+
+    pub fn start_with_gateways(gateway_count: usize) -> Self {
         let machine = lock_machine();
         let root = TempDir::with_prefix("shardnote test ").unwrap();
-        run_command(root.path(), "devnet up --dir net --gateways 1", true);
+        run_command(
+            root.path(),
+            &format!("devnet up --dir net --gateways {gateway_count}"),
+            true,
+        );
         let directory = root.path().join("net");
         let devnet = Devnet::open(&directory)
             .unwrap()
