@@ -2,6 +2,7 @@
 
 pub mod audit;
 pub mod ceremony;
+mod committee;
 mod connection;
 mod demo;
 pub mod devnet;
@@ -50,6 +51,9 @@ pub enum Command {
     /// Create a network of independent operators
     #[command(subcommand)]
     Genesis(genesis::GenesisCommand),
+    /// Replace the key of a node
+    #[command(subcommand)]
+    Committee(committee::CommitteeCommand),
     /// Print the completion script of a shell
     Completions { shell: clap_complete::Shell },
 }
@@ -69,6 +73,7 @@ impl Command {
             Self::Gateway(command) => command.run(),
             Self::Ceremony(command) => command.run(),
             Self::Genesis(command) => command.run(),
+            Self::Committee(command) => command.run(),
             Self::Completions { shell } => generate_completions(shell),
         }
     }

@@ -60,18 +60,22 @@ impl NodeConfig {
     }
 
     pub(crate) fn load_membership(&self, network: &Network) -> Result<Membership, NodeError> {
-        let path = self.key_file.clone();
-        let metadata = fs::metadata(&path).map_err(NodeError::from_file_error(&path))?;
-        let mode = metadata.permissions().mode() & 0o777;
-        if mode & 0o077 != 0 {
-            return Err(NodeError::ExposedKey { path, mode });
-        }
-        let text = Zeroizing::new(read_text(&path)?);
-        let mut seed = Zeroizing::new([0; 32]);
-        hex::decode_to_slice(text.trim(), &mut *seed)
-            .map_err(|_| NodeError::MalformedKey { path })?;
-        Membership::new(network.genesis.clone(), &seed)
+        let seed = read_key_file(&self.key_file)?;
+        Membership::new(network.genesis.clone(), &network.key_changes, &seed)
     }
+}
+
+/// Returns the Ed25519 seed in a node's key file, which must be private to its owner.
+pub fn read_key_file(path: &Path) -> Result<Zeroizing<[u8; 32]>, NodeError> {
+    let metadata = fs::metadata(path).map_err(NodeError::from_file_error(path))?;
+    let (path, mode) = (path.to_owned(), metadata.permissions().mode() & 0o777);
+    if mode & 0o077 != 0 {
+        return Err(NodeError::ExposedKey { path, mode });
+    }
+    let text = Zeroizing::new(read_text(&path)?);
+    let mut seed = Zeroizing::new([0; 32]);
+    hex::decode_to_slice(text.trim(), &mut *seed).map_err(|_| NodeError::MalformedKey { path })?;
+    Ok(seed)
 }
 
 fn read_text(path: &Path) -> Result<String, NodeError> {

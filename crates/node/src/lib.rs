@@ -26,7 +26,7 @@ mod transport;
 mod watch;
 
 pub use chain::{FinalizedChain, Head, Phase};
-pub use config::NodeConfig;
+pub use config::{NodeConfig, read_key_file};
 pub use error::NodeError;
 pub use handle::{NodeHandle, start_services};
 pub use membership::{Membership, PeerId};

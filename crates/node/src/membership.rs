@@ -1,12 +1,14 @@
 //! Who this node is and which peers it talks to.
 
-use crate::{NodeError, consensus::Scheme};
+use crate::NodeError;
 use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
 use commonware_utils::ordered::Set;
 use shardnote_protocol::{
     chain::ChainId,
     genesis::Genesis,
+    key_change::{KeyChange, Seats},
+    network::NetworkError,
     signature::{self, SigningKey},
 };
 use std::{collections::BTreeMap, fmt, sync::Arc};
@@ -25,28 +27,28 @@ impl fmt::Display for PeerId {
     }
 }
 
-/// Converts a key of a validated genesis.
+/// Converts a key of a validated genesis or key change.
 pub(crate) fn convert_key(key: &signature::PublicKey) -> PublicKey {
-    PublicKey::decode(Copying(&key.0)).expect("GEN-1: every committee key is valid")
+    PublicKey::decode(Copying(&key.0)).expect("GEN-1, KEY-2: every committee key is valid")
 }
 
-fn list_members(genesis: &Genesis, chain: ChainId) -> impl Iterator<Item = (PeerId, PublicKey)> {
-    let members = (genesis.get_committee(chain).into_iter()).flat_map(|c| &c.members);
-    (0..)
-        .zip(members)
-        .map(move |(index, key)| (PeerId { chain, index }, convert_key(key)))
-}
-
-/// A set of remote peers with their keys.
+/// A set of remote peers with their current keys.
 pub(crate) struct PeerDirectory {
     keys: BTreeMap<PeerId, PublicKey>,
     peers: BTreeMap<PublicKey, PeerId>,
 }
 
 impl PeerDirectory {
-    fn new(genesis: &Genesis, chains: impl IntoIterator<Item = ChainId>, local: PeerId) -> Self {
-        let keys: BTreeMap<_, _> = (chains.into_iter())
-            .flat_map(|chain| list_members(genesis, chain))
+    fn new(
+        seats: &BTreeMap<ChainId, Seats>,
+        chains: impl IntoIterator<Item = ChainId>,
+        local: PeerId,
+    ) -> Self {
+        let list_members = |chain| {
+            let members = (0..).zip(&seats[&chain].members);
+            members.map(move |(index, key)| (PeerId { chain, index }, convert_key(key)))
+        };
+        let keys: BTreeMap<_, _> = (chains.into_iter().flat_map(list_members))
             .filter(|(peer, _)| *peer != local)
             .collect();
         let peers = keys.iter().map(|(peer, key)| (key.clone(), *peer));
@@ -64,10 +66,6 @@ impl PeerDirectory {
         self.peers.get(key).copied()
     }
 
-    pub fn list_keys(&self) -> impl Iterator<Item = &PublicKey> {
-        self.keys.values()
-    }
-
     pub fn list_peers(&self) -> impl Iterator<Item = PeerId> {
         self.keys.keys().copied()
     }
@@ -78,9 +76,11 @@ pub struct Membership {
     pub(crate) genesis: Arc<Genesis>,
     pub(crate) local_peer: PeerId,
     pub(crate) private_key: PrivateKey,
-    /// The keys of the own committee by signer index, the local key included.
+    /// The genesis keys of the own committee by signer index, by which Commonware knows the seats.
     pub(crate) committee_keys: Arc<Set<PublicKey>>,
     pub(crate) committee_version: u64,
+    /// The changes of the own committee.
+    pub(crate) key_changes: Vec<KeyChange>,
     /// The other members of the own committee.
     pub(crate) committee: Arc<PeerDirectory>,
     /// `committee` with the parent and child committees.
@@ -88,34 +88,52 @@ pub struct Membership {
 }
 
 impl Membership {
-    /// Finds the seat of the node whose Ed25519 seed is `seed`.
-    pub fn new(genesis: Arc<Genesis>, seed: &[u8; 32]) -> Result<Self, NodeError> {
+    /// Finds the seat that the Ed25519 key of `seed` holds after `key_changes`.
+    pub fn new(
+        genesis: Arc<Genesis>,
+        key_changes: &[KeyChange],
+        seed: &[u8; 32],
+    ) -> Result<Self, NodeError> {
+        let seats: BTreeMap<_, _> = (genesis.list_chains())
+            .map(|chain| Ok((chain, Seats::new(&genesis, chain, key_changes)?)))
+            .collect::<Result<_, NetworkError>>()?;
         let public_key = SigningKey::from_seed(seed).get_public_key();
-        let (chain, index) =
-            (genesis.find_member(&public_key)).ok_or(NodeError::UnknownKey { public_key })?;
-        let local_peer = PeerId {
-            chain,
-            index: index as u8,
+        let find_seat = |(&chain, seats): (&ChainId, &Seats)| {
+            let index = seats.members.iter().position(|key| *key == public_key)? as u8;
+            Some(PeerId { chain, index })
         };
+        let local_peer =
+            (seats.iter().find_map(find_seat)).ok_or(NodeError::UnknownKey { public_key })?;
+        let chain = local_peer.chain;
         let neighbor_chains = (genesis.list_children(chain))
             .chain(genesis.get_parent(chain))
             .chain([chain]);
-        let committee_keys = list_members(&genesis, chain).map(|(_, key)| key);
+        let committee = genesis.get_committee(chain).expect("the chain is listed");
+        let committee_keys = committee.members.iter().map(convert_key);
+        let own_changes = key_changes.iter().filter(|change| change.chain == chain);
         Ok(Self {
             local_peer,
             private_key: PrivateKey::decode(Copying(seed)).expect("every 32-byte seed is a key"),
             committee_keys: Arc::new(Set::from_iter_dedup(committee_keys)),
-            committee_version: genesis.get_committee(chain).map_or(0, |c| c.version),
-            committee: Arc::new(PeerDirectory::new(&genesis, [chain], local_peer)),
-            neighbors: Arc::new(PeerDirectory::new(&genesis, neighbor_chains, local_peer)),
+            committee_version: committee.version,
+            key_changes: own_changes.cloned().collect(),
+            committee: Arc::new(PeerDirectory::new(&seats, [chain], local_peer)),
+            neighbors: Arc::new(PeerDirectory::new(&seats, neighbor_chains, local_peer)),
             genesis,
         })
     }
 
-    pub(crate) fn create_scheme(&self) -> Scheme {
-        let namespace = self.genesis.get_signing_namespace(self.local_peer.chain);
-        let participants = (*self.committee_keys).clone();
-        Scheme::signer(&namespace, participants, self.private_key.clone())
-            .expect("the local key is in its committee")
+    /// Returns the first view in which the node's key may vote.
+    pub(crate) fn get_first_view(&self) -> u64 {
+        let mut changes = self.key_changes.iter();
+        let own_change = changes.rfind(|change| change.member_index == self.local_peer.index);
+        own_change.map_or(0, |change| change.first_view)
+    }
+
+    /// Returns the current key of the peer whose seat has `genesis_key`.
+    pub(crate) fn find_connection_key(&self, genesis_key: &PublicKey) -> Option<PublicKey> {
+        let index = self.committee_keys.position(genesis_key)? as u8;
+        let chain = self.local_peer.chain;
+        self.committee.get_key(PeerId { chain, index }).cloned()
     }
 }

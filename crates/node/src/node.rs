@@ -103,9 +103,9 @@ pub fn start_node<E: Runtime, S, F: Display>(
         gossip: open_channel(ChannelId::Gossip, committee),
         delivery: open_channel(ChannelId::Delivery, &membership.neighbors),
     };
-    let blocker = transport.blocker.clone();
+    let blocker = (transport.blocker.clone()).address_seats(membership.clone());
     let mut open_channel =
-        |id, tap| CommitteeChannel::new(transport.take_channel(id), committee, tap);
+        |id, tap| CommitteeChannel::new(transport.take_channel(id), &membership, tap);
     let network = ConsensusNetwork {
         votes: open_channel(ChannelId::Votes, Some(votes.clone() as _)),
         certificates: open_channel(ChannelId::Certificates, None),

@@ -17,6 +17,9 @@ pub(crate) struct Timeouts {
     /// How long a leader waits for work before it nullifies its own view. The rest of `leader` is
     /// for building and sending the block.
     pub proposal_window: Duration,
+    /// Replaces `proposal_window` on the root. A late seal that misses its finalization has no
+    /// descendant until the next seal is due, so the root keeps a wider margin.
+    pub root_proposal_window: Duration,
     /// How long voters wait for a proposal. One dead leader costs this much.
     pub leader: Duration,
     /// How long voters wait for a view to be certified.
@@ -47,6 +50,7 @@ impl Timeouts {
             heartbeat_interval: scale_epoch(110),
             zone_heartbeat_interval: scale_epoch(400),
             proposal_window: scale_epoch(18),
+            root_proposal_window: scale_epoch(12),
             leader: scale_epoch(25),
             certification: scale_epoch(45),
             skip: scale_epoch(48),

@@ -10,7 +10,8 @@ use crate::{
     digest::Digest,
     genesis::{Genesis, QUORUM_SIZE},
     header::Header,
-    signature::{Signature, verify_all},
+    key_change::{KeyChange, Seats},
+    signature::{PublicKey, Signature, verify_all},
 };
 
 /// Rule CERT-4: the most headers of a segment, its descendants included. An archive serves no block
@@ -27,6 +28,8 @@ pub struct Certificate {
     pub parent_view: u64,
     /// Signer indexes, strictly increasing, with their signatures.
     pub signatures: Vec<(u8, Signature)>,
+    /// The committee's key changes from genesis, up to the last one whose key has signed.
+    pub key_changes: Vec<KeyChange>,
 }
 
 /// Shows that a header is final.
@@ -81,6 +84,12 @@ pub enum CertificateError {
     InvalidSigner { signer_index: u8 },
     #[error("CERT-3: a signature is not a finalize vote for this block, chain and network")]
     InvalidSignature,
+    #[error("KEY-1: a key change lacks the approval of its committee: {cause}")]
+    UnapprovedKeyChange { cause: Box<CertificateError> },
+    #[error("KEY-2: a key change is invalid: {cause}")]
+    InvalidKeyChange { cause: &'static str },
+    #[error("KEY-3: view={view} is below the first_view={first_view} of a key change")]
+    EarlyKeyChange { view: u64, first_view: u64 },
     #[error("CERT-4: the header at height={height} does not follow the previous one")]
     BrokenLink { height: u64 },
     #[error("CERT-4: the segment is empty or does not start at expected_height={expected_height}")]
@@ -120,35 +129,38 @@ impl Certificate {
         chain: ChainId,
         block_digest: &Digest,
     ) -> Result<(), CertificateError> {
-        let committee_version = self.committee_version;
-        let committee = genesis
+        let members = self.list_members(genesis, chain)?;
+        let namespace = Self::get_finalize_namespace(genesis, chain);
+        let message = self.encode_message(block_digest);
+        verify_quorum(&members, &namespace, &message, &self.signatures)
+    }
+
+    /// Rules CERT-1 and KEY-1 to KEY-3: returns the key of each signer index.
+    pub fn list_members(
+        &self,
+        genesis: &Genesis,
+        chain: ChainId,
+    ) -> Result<Vec<PublicKey>, CertificateError> {
+        let (committee_version, view) = (self.committee_version, self.view);
+        if genesis
             .get_committee(chain)
-            .filter(|committee| committee.version == committee_version)
-            .ok_or(CertificateError::UnknownCommittee {
+            .map(|committee| committee.version)
+            != Some(committee_version)
+        {
+            return Err(CertificateError::UnknownCommittee {
                 chain,
                 committee_version,
-            })?;
-        if self.signatures.len() < QUORUM_SIZE {
-            return Err(CertificateError::InsufficientSigners {
-                signer_count: self.signatures.len(),
             });
         }
-        let mut previous_index = None;
-        let mut signatures = Vec::new();
-        for &(signer_index, signature) in &self.signatures {
-            let member = committee
-                .members
-                .get(usize::from(signer_index))
-                .filter(|_| previous_index < Some(signer_index))
-                .ok_or(CertificateError::InvalidSigner { signer_index })?;
-            signatures.push((*member, signature));
-            previous_index = Some(signer_index);
+        let mut seats = Seats::new(genesis, chain, &[])?;
+        for change in &self.key_changes {
+            seats.apply_change(genesis, change)?;
         }
-        let namespace = Self::get_finalize_namespace(genesis, chain);
-        if !verify_all(&namespace, &self.encode_message(block_digest), &signatures) {
-            return Err(CertificateError::InvalidSignature);
+        let first_view = seats.first_view;
+        if view < first_view {
+            return Err(CertificateError::EarlyKeyChange { view, first_view });
         }
-        Ok(())
+        Ok(seats.members)
     }
 
     /// Rule CERT-4: `first` and `rest` are a hash chain whose last header this certifies.
@@ -176,6 +188,34 @@ impl Certificate {
         }
         self.verify(genesis, expected_chain, &digest)
     }
+}
+
+/// Rules CERT-2 and CERT-3: at least 7 distinct `members` have signed `message`.
+pub(crate) fn verify_quorum(
+    members: &[PublicKey],
+    namespace: &[u8],
+    message: &[u8],
+    signatures: &[(u8, Signature)],
+) -> Result<(), CertificateError> {
+    if signatures.len() < QUORUM_SIZE {
+        return Err(CertificateError::InsufficientSigners {
+            signer_count: signatures.len(),
+        });
+    }
+    let mut previous_index = None;
+    let mut entries = Vec::new();
+    for &(signer_index, signature) in signatures {
+        let member = members
+            .get(usize::from(signer_index))
+            .filter(|_| previous_index < Some(signer_index))
+            .ok_or(CertificateError::InvalidSigner { signer_index })?;
+        entries.push((*member, signature));
+        previous_index = Some(signer_index);
+    }
+    if !verify_all(namespace, message, &entries) {
+        return Err(CertificateError::InvalidSignature);
+    }
+    Ok(())
 }
 
 impl HeaderProof {

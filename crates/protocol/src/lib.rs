@@ -15,6 +15,7 @@ pub mod encryption;
 pub mod field;
 pub mod genesis;
 pub mod header;
+pub mod key_change;
 pub mod keys;
 pub mod network;
 pub mod note;

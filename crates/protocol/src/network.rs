@@ -1,12 +1,14 @@
 //! The network file: the genesis, and the endpoints that may change without changing the network.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    certificate::CertificateError,
     chain::ChainId,
     genesis::{Genesis, NetworkKind},
+    key_change::{KeyChange, Seats},
     signature::PublicKey,
 };
 
@@ -21,6 +23,9 @@ pub struct Network {
     /// The URLs of the gateways.
     pub gateways: Vec<String>,
     pub nodes: Vec<NodeEndpoint>,
+    /// The approved key changes of all chains, oldest first. Only nodes need the newest list.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub key_changes: Vec<KeyChange>,
     pub genesis: Arc<Genesis>,
 }
 
@@ -40,6 +45,10 @@ pub struct NodeEndpoint {
 pub enum NetworkError {
     #[error("the network file is invalid: {0}")]
     Syntax(#[from] toml::de::Error),
+    #[error("the network file's key_changes are invalid: {0}")]
+    KeyChange(#[from] CertificateError),
+    #[error("KEY-2: public_key={key:?} has more than one seat in the network")]
+    RepeatedKey { key: PublicKey },
     #[error(
         "the network file has format_version={format_version}; expected {NETWORK_FILE_VERSION}"
     )]
@@ -70,13 +79,12 @@ impl Network {
             return Err(NetworkError::UnsupportedVersion { format_version });
         }
         let network: Self = toml::from_str(text)?;
+        let mut keys = BTreeSet::new();
         for chain in network.genesis.list_chains() {
-            for &key in network
-                .genesis
-                .get_committee(chain)
-                .iter()
-                .flat_map(|committee| &committee.members)
-            {
+            for key in network.get_seats(chain)?.members {
+                if !keys.insert(key) {
+                    return Err(NetworkError::RepeatedKey { key });
+                }
                 let endpoint_count = network
                     .nodes
                     .iter()
@@ -107,15 +115,19 @@ impl Network {
         Ok(())
     }
 
+    /// Returns the current keys of the committee of `chain`.
+    pub fn get_seats(&self, chain: ChainId) -> Result<Seats, CertificateError> {
+        Seats::new(&self.genesis, chain, &self.key_changes)
+    }
+
     /// Returns the endpoints of the committee of `chain`, by signer index.
     pub fn list_endpoints(&self, chain: ChainId) -> Vec<&NodeEndpoint> {
         let members = self
-            .genesis
-            .get_committee(chain)
+            .get_seats(chain)
             .into_iter()
-            .flat_map(|committee| &committee.members);
+            .flat_map(|seats| seats.members);
         members
-            .filter_map(|key| self.nodes.iter().find(|node| node.public_key == *key))
+            .filter_map(|key| self.nodes.iter().find(|node| node.public_key == key))
             .collect()
     }
 }

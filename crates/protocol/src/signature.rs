@@ -32,8 +32,10 @@ use crate::digest::Digest;
 pub struct PublicKey(#[serde(with = "hex")] pub [u8; 32]);
 
 /// An Ed25519 signature.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Signature(pub [u8; 64]);
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct Signature(#[serde(with = "hex")] pub [u8; 64]);
 
 /// An Ed25519 private key, zeroized on drop.
 #[derive(Clone)]

@@ -13,6 +13,7 @@ use crate::{
         NetworkKind, QUORUM_SIZE, ShardGenesis, Timing,
     },
     header::Header,
+    key_change::{KeyChange, Seats},
     keys::SpendingKey,
     signature::SigningKey,
 };
@@ -29,6 +30,8 @@ pub struct TestNetwork {
     seed: u64,
     /// The Ed25519 seeds of each committee, by signer index.
     pub node_seeds: BTreeMap<ChainId, Vec<[u8; 32]>>,
+    /// The changes that [`Self::replace_key`] has made, on all chains.
+    pub key_changes: Vec<KeyChange>,
 }
 
 impl TestNetwork {
@@ -97,6 +100,7 @@ impl TestNetwork {
             genesis: Arc::new(parameters.try_into().expect("the test genesis is valid")),
             seed,
             node_seeds,
+            key_changes: Vec::new(),
         }
     }
 
@@ -124,6 +128,10 @@ impl TestNetwork {
             view: header.context.view,
             parent_view: header.context.parent_view,
             signatures: Vec::new(),
+            key_changes: (self.key_changes.iter())
+                .filter(|change| change.chain == header.chain)
+                .cloned()
+                .collect(),
         };
         let namespace = Certificate::get_finalize_namespace(&self.genesis, header.chain);
         let message = certificate.encode_message(&header.compute_digest());
@@ -134,6 +142,34 @@ impl TestNetwork {
                 .push((index, key.sign(&namespace, &message)));
         }
         certificate
+    }
+
+    /// Gives a seat the key of `seed` with the approval of 7 other seats, and signs with it from now on.
+    pub fn replace_key(
+        &mut self,
+        chain: ChainId,
+        member_index: u8,
+        seed: [u8; 32],
+        first_view: u64,
+    ) -> KeyChange {
+        let mut change = KeyChange {
+            chain,
+            member_index,
+            public_key: SigningKey::from_seed(&seed).get_public_key(),
+            first_view,
+            approvals: Vec::new(),
+        };
+        let seats = Seats::new(&self.genesis, chain, &self.key_changes);
+        let seats = seats.expect("the earlier changes are valid");
+        let seeds = self.node_seeds.get_mut(&chain).expect("the chain exists");
+        let member_index = usize::from(member_index);
+        for offset in 1..=QUORUM_SIZE {
+            let key = SigningKey::from_seed(&seeds[(member_index + offset) % COMMITTEE_SIZE]);
+            seats.approve_change(&self.genesis, &mut change, &key);
+        }
+        seeds[member_index] = seed;
+        self.key_changes.push(change.clone());
+        change
     }
 
     /// Finalizes `header` with a quorum.

@@ -32,6 +32,7 @@ fn create_network_file(network: &TestNetwork) -> Network {
     });
     Network {
         format_version: NETWORK_FILE_VERSION,
+        key_changes: Vec::new(),
         gateways: Vec::new(),
         nodes: nodes.collect(),
         genesis,

@@ -139,9 +139,7 @@ impl CheckedSegment {
         let digest = header.compute_digest();
         let namespace = Certificate::get_finalize_namespace(genesis, header.chain);
         let message = certificate.encode_message(&digest);
-        let members = genesis
-            .get_committee(header.chain)
-            .map_or(&[][..], |committee| &committee.members);
+        let members = (certificate.list_members(genesis, header.chain)).unwrap_or_default();
         let signer_indexes: BTreeSet<u8> = (certificate.signatures.iter())
             .filter(|(signer_index, signature)| {
                 members

@@ -205,6 +205,7 @@ pub fn generate_network(
     let manifest = place_processes(plan, &keys)?;
     let network = Network {
         format_version: NETWORK_FILE_VERSION,
+        key_changes: Vec::new(),
         gateways: manifest.list_gateway_urls(),
         nodes: manifest.list_node_endpoints(),
         genesis: Arc::new(genesis),

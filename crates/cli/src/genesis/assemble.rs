@@ -195,6 +195,7 @@ impl Assemble {
         let (network_id, supply) = (*genesis.get_id(), Amount(genesis.get_supply()));
         let network = Network {
             format_version: NETWORK_FILE_VERSION,
+            key_changes: Vec::new(),
             gateways: topology.gateways,
             nodes: descriptors.iter().map(Descriptor::to_endpoint).collect(),
             genesis: Arc::new(genesis),

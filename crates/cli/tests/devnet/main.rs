@@ -1,5 +1,6 @@
 //! End-to-end tests: real processes, sockets, disks and proofs.
 
+mod committee;
 mod demo;
 mod genesis;
 mod guides;

@@ -1,6 +1,7 @@
 //! The rules of `docs/protocol.md` that need chain state.
 
 mod certificates;
+mod key_changes;
 mod settlement;
 mod shard;
 

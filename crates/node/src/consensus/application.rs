@@ -19,6 +19,7 @@ use futures::{StreamExt, TryFutureExt};
 use shardnote_ledger::{BlockBuilder, ExecutedBlock, LedgerError};
 use shardnote_protocol::{
     block::{Block, Body},
+    chain::ChainId,
     digest::Digest,
     header::BlockContext,
 };
@@ -139,7 +140,11 @@ impl LedgerApplication {
         branch: Branch,
     ) -> Option<ExecutedBlock> {
         let (source, timeouts) = (&self.replica.source, &self.replica.timeouts);
-        let window_end = context.current() + timeouts.proposal_window;
+        let window_end = context.current()
+            + match branch.get_state().header.chain {
+                ChainId::Root => timeouts.root_proposal_window,
+                _ => timeouts.proposal_window,
+            };
         let parent = Arc::new(Parent {
             state: Arc::new(branch.get_state().clone()),
             unfinalized_blocks: (branch.blocks.iter())

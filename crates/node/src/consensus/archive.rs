@@ -30,6 +30,7 @@ const SERVED_BLOCK_COUNT: u64 = 128;
 
 #[derive(Clone)]
 pub(super) struct MarshalArchive {
+    pub scheme: Scheme,
     chain: FinalizedChain,
     committee: Arc<Set<PublicKey>>,
     contents: Arc<Watch<Contents>>,
@@ -77,6 +78,7 @@ impl MarshalArchive {
     pub fn new(
         chain: FinalizedChain,
         head: &Head,
+        scheme: Scheme,
         committee: Arc<Set<PublicKey>>,
     ) -> Result<Self, StoreError> {
         let stored_height = head.get_height();
@@ -100,6 +102,7 @@ impl MarshalArchive {
         }
         insert_header(stored_height, head.digest, head.certificate.as_ref());
         Ok(Self {
+            scheme,
             chain,
             committee,
             contents: Arc::new(Watch::new(contents)),
@@ -115,7 +118,7 @@ impl MarshalArchive {
             let blocks = contents.pending_blocks.range(..=last_height);
             let entries = blocks.map(|(height, pending)| {
                 let finalization = contents.finalizations.get(height);
-                let certificate = finalization.map(convert_to_certificate);
+                let certificate = finalization.map(|f| convert_to_certificate(f, &self.scheme));
                 (pending.block.clone(), certificate)
             });
             Some(entries.collect())

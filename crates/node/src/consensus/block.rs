@@ -1,6 +1,6 @@
 //! Conversions between the protocol's blocks and certificates and Commonware's.
 
-use super::{Digest, Finalization, ViewContext};
+use super::{Digest, Finalization, Scheme, ViewContext};
 use bytes::{BufMut, Bytes};
 use commonware_codec::{
     Buf, Copying, DecodeExt, EncodeSize, Error, Read, Write, types::lazy::Lazy,
@@ -131,7 +131,7 @@ pub(super) fn convert_digest(digest: digest::Digest) -> Digest {
 }
 
 /// Converts a finalization that simplex or marshal has verified.
-pub(super) fn convert_to_certificate(finalization: &Finalization) -> Certificate {
+pub(super) fn convert_to_certificate(finalization: &Finalization, scheme: &Scheme) -> Certificate {
     let (proposal, votes) = (&finalization.proposal, &finalization.certificate);
     let signatures = (votes.signers.iter().zip(&votes.signatures)).map(|(signer, signature)| {
         let signature = signature.get().expect("a verified signature decodes");
@@ -143,6 +143,7 @@ pub(super) fn convert_to_certificate(finalization: &Finalization) -> Certificate
         view: proposal.round.view().get(),
         parent_view: proposal.parent.get(),
         signatures: signatures.collect(),
+        key_changes: scheme.list_needed_changes(finalization),
     }
 }
 

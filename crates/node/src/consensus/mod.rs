@@ -11,9 +11,11 @@ mod files;
 mod finalizer;
 mod pacing;
 mod pending;
+mod scheme;
 mod timestamp;
 
 pub(crate) use files::Partitions;
+pub(crate) use scheme::Scheme;
 
 use crate::{
     FinalizedChain, NodeError,
@@ -37,7 +39,7 @@ use commonware_consensus::{
     },
     types::{Epoch, FixedEpocher, ViewDelta},
 };
-use commonware_cryptography::{Blake3, Signer, certificate::ConstantProvider, ed25519::PublicKey};
+use commonware_cryptography::{Blake3, certificate::ConstantProvider, ed25519::PublicKey};
 use commonware_macros::select;
 use commonware_p2p::utils::StaticProvider;
 use commonware_parallel::Sequential;
@@ -48,7 +50,6 @@ use pending::PendingBlocks;
 use std::{num::NonZeroUsize, sync::Arc};
 use timestamp::TimestampCheck;
 
-pub(crate) type Scheme = simplex::scheme::ed25519::Scheme;
 pub(crate) type Digest = commonware_cryptography::blake3::Digest;
 pub(crate) type Vote = simplex::types::Vote<Scheme, Digest>;
 type Finalization = simplex::types::Finalization<Scheme, Digest>;
@@ -111,11 +112,13 @@ pub(crate) async fn run_consensus<E: Runtime>(
     let (membership, timeouts) = (&replica.membership, replica.timeouts);
     let context = RoutedContext::open(context, &replica.partitions).await?;
     let head = replica.chain.get_head();
+    let scheme = Scheme::new(membership, head.state.header.context.view);
     let head_digest = convert_digest(head.digest);
     let floor = (head.certificate.as_ref()).map(|c| convert_to_finalization(c, head_digest));
     let archive = MarshalArchive::new(
         replica.chain.clone(),
         &head,
+        scheme.clone(),
         membership.committee_keys.clone(),
     )?;
     drop(head);
@@ -132,7 +135,7 @@ pub(crate) async fn run_consensus<E: Runtime>(
         EPOCHER,
     );
     let config = simplex::Config {
-        scheme: membership.create_scheme(),
+        scheme,
         elector: RoundRobin::<Blake3>::default(),
         blocker: network.blocker.clone(),
         automaton: TimestampCheck {
@@ -188,7 +191,7 @@ async fn start_marshal<E: Runtime>(
 ) -> (MarshalMailbox, Vec<Handle<()>>) {
     let membership = &replica.membership;
     let committee = &membership.committee_keys;
-    let public_key = membership.private_key.public_key();
+    let public_key = committee[usize::from(membership.local_peer.index)].clone();
     let peer_provider = StaticProvider::new(0, (**committee).clone());
     let (broadcast, buffer) = buffered::Engine::new(
         context.child("broadcast"),
@@ -225,7 +228,7 @@ async fn start_marshal<E: Runtime>(
         }
     };
     let config = marshal::Config {
-        provider: ConstantProvider::new(membership.create_scheme()),
+        provider: ConstantProvider::new(archive.scheme.clone()),
         epocher: EPOCHER,
         start,
         partition_prefix: replica.partitions.get_marshal_prefix(),

@@ -20,7 +20,7 @@ pub(crate) use vote_recorder::VoteRecorder;
 
 use crate::{
     NodeError, Phase,
-    consensus::{ConsensusNetwork, Digest, Vote, run_consensus},
+    consensus::{ConsensusNetwork, Digest, Scheme, Vote, run_consensus},
     membership::PeerId,
     node::Replica,
     runtime::{Runtime, get_time_ms},
@@ -217,14 +217,16 @@ impl<E: Runtime> Recovery<E> {
                             > self.start_time_ms + FRESH_BLOCK_EPOCH_COUNT * epoch_ms
                 }
             };
-            if can_start_afresh {
+            // Rule KEY-3: a replacement key signs nothing below its first view.
+            let is_key_valid = head.view + 1 >= replica.membership.get_first_view();
+            if can_start_afresh && is_key_valid {
                 replica.partitions.remove_all(&self.context).await?;
                 return (replica.votes.reset_mark(head.view)).map_err(NodeError::VoteMark);
             }
             let is_distrusted = replica.distrusts_consensus_files
                 && get_time_ms(&self.context)
                     < self.start_time_ms + DISTRUST_EPOCH_COUNT * epoch_ms;
-            if matches!(history, VoteHistory::Intact { .. }) && !is_distrusted {
+            if matches!(history, VoteHistory::Intact { .. }) && !is_distrusted && is_key_valid {
                 return Ok(());
             }
             if replica.chain.get_phase() != Phase::Rejoining {
@@ -243,7 +245,7 @@ impl<E: Runtime> Recovery<E> {
     }
 
     async fn read_journal(&self) -> Option<JournalSummary> {
-        let scheme = self.replica.membership.create_scheme();
+        let scheme = Scheme::new(&self.replica.membership, 0);
         let partitions = &self.replica.partitions;
         let result = partitions.read_journal(&self.context, &scheme).await;
         result.unwrap_or_else(|error| {
@@ -254,7 +256,7 @@ impl<E: Runtime> Recovery<E> {
 
     fn collect_held_votes(&self, statuses: &Statuses) -> Vec<VoteId> {
         let membership = &self.replica.membership;
-        let scheme = membership.create_scheme();
+        let scheme = Scheme::new(membership, 0);
         let mut rng = self.context.child("verifier");
         let verify_own_vote = |bytes: &Vec<u8>| {
             let vote = Vote::decode(Copying(bytes)).ok()?;

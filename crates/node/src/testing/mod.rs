@@ -13,15 +13,19 @@ use crate::{
     RawChannel, ServiceInputs, Transport, membership::convert_key, start_node,
 };
 use commonware_cryptography::ed25519::PublicKey;
-use commonware_p2p::simulated::{self, Link, Oracle};
+use commonware_p2p::{
+    Manager,
+    simulated::{self, Link, Oracle},
+};
 use commonware_runtime::{
     Clock, Handle, Spawner, Supervisor,
     deterministic::{self, Context},
 };
-use commonware_utils::{NZUsize, channel::oneshot, probability};
+use commonware_utils::{NZUsize, channel::oneshot, ordered::Set, probability};
 use shardnote_protocol::{
     chain::ChainId,
     genesis::COMMITTEE_SIZE,
+    signature::SigningKey,
     testing::{GENESIS_TIMESTAMP_MS, TestNetwork},
 };
 use std::{
@@ -85,11 +89,7 @@ impl<S: Send + 'static> Cluster<S> {
         network: TestNetwork,
         start_services: ServiceFactory<S>,
     ) -> Self {
-        let seeds = network.node_seeds.values().flatten();
-        let memberships: BTreeMap<_, _> = seeds
-            .map(|seed| Membership::new(network.genesis.clone(), seed).unwrap())
-            .map(|membership| (membership.local_peer, Arc::new(membership)))
-            .collect();
+        let memberships = create_memberships(&network);
         let config = simulated::Config {
             max_size: MAX_MESSAGE_SIZE as u32,
             max_peers_per_set: NonZeroUsize::new(memberships.len()).unwrap(),
@@ -225,6 +225,26 @@ impl<S: Send + 'static> Cluster<S> {
         disk.restore_data(&self.context, image).await;
     }
 
+    /// Gives a seat a new key. Like a new network file, this reaches each node at its next start.
+    pub fn install_key_change(&mut self, peer: PeerId, seed: [u8; 32], first_view: u64) {
+        (self.network).replace_key(peer.chain, peer.index, seed, first_view);
+        self.memberships = create_memberships(&self.network);
+    }
+
+    /// Installs a key change for a stopped node, and gives it an empty disk and links for its new key.
+    pub async fn replace_key(&mut self, peer: PeerId, seed: [u8; 32], first_view: u64) {
+        self.install_key_change(peer, seed, first_view);
+        self.restore_data(peer, DataImage::default()).await;
+        self.disks.get_mut(&peer).expect("the node exists").mark = Arc::default();
+        let keys = self
+            .memberships
+            .keys()
+            .map(|peer| get_key(&self.network, *peer));
+        let peer_set_index = self.network.key_changes.len() as u64;
+        (self.oracle.manager()).track(peer_set_index, Set::from_iter_dedup(keys));
+        self.set_all_links(peer, Some(DEFAULT_LINK)).await;
+    }
+
     /// Returns each pair of a node and a peer that it has blocked for an invalid message.
     pub async fn list_blocked_peers(&self) -> Vec<(PeerId, PeerId)> {
         let find_peer = |key| {
@@ -238,7 +258,15 @@ impl<S: Send + 'static> Cluster<S> {
     }
 }
 
+fn create_memberships(network: &TestNetwork) -> BTreeMap<PeerId, Arc<Membership>> {
+    let seeds = network.node_seeds.values().flatten();
+    seeds
+        .map(|seed| Membership::new(network.genesis.clone(), &network.key_changes, seed).unwrap())
+        .map(|membership| (membership.local_peer, Arc::new(membership)))
+        .collect()
+}
+
 fn get_key(network: &TestNetwork, peer: PeerId) -> PublicKey {
-    let committee = network.genesis.get_committee(peer.chain).unwrap();
-    convert_key(&committee.members[usize::from(peer.index)])
+    let seed = &network.node_seeds[&peer.chain][usize::from(peer.index)];
+    convert_key(&SigningKey::from_seed(seed).get_public_key())
 }

@@ -1,10 +1,11 @@
 //! Commonware's p2p traits over a channel that is restricted to the own committee.
 //!
 //! Commonware's actors consume their channel and send to "all peers". These handles can be given to
-//! one engine after another, and "all" means the committee.
+//! one engine after another. Here
+//! "all" means the committee, and a peer is named by its seat's genesis key.
 
 use super::{RawChannel, SendFunction};
-use crate::membership::{PeerDirectory, PeerId};
+use crate::membership::{Membership, PeerId};
 use bytes::{Buf, Bytes};
 use commonware_actor::{Feedback, Unreliable};
 use commonware_cryptography::ed25519::PublicKey;
@@ -29,21 +30,21 @@ pub(crate) struct CommitteeChannel {
     send: SendFunction,
     messages: Arc<tokio::sync::Mutex<BoxStream<'static, (PublicKey, Bytes)>>>,
     capacity: NonZeroUsize,
-    committee: Arc<PeerDirectory>,
+    membership: Arc<Membership>,
     tap: Option<Arc<dyn Tap>>,
 }
 
 impl CommitteeChannel {
     pub fn new(
         channel: RawChannel,
-        committee: &Arc<PeerDirectory>,
+        membership: &Arc<Membership>,
         tap: Option<Arc<dyn Tap>>,
     ) -> Self {
         Self {
             send: channel.send,
             messages: Arc::new(tokio::sync::Mutex::new(channel.messages)),
             capacity: channel.capacity,
-            committee: committee.clone(),
+            membership: membership.clone(),
             tap,
         }
     }
@@ -72,13 +73,14 @@ impl Receiver for CommitteeChannel {
     async fn recv(&mut self) -> Result<Message<PublicKey>, io::Error> {
         let mut messages = self.messages.lock().await;
         while let Some((key, message)) = messages.next().await {
-            let Some(sender) = self.committee.find_peer(&key) else {
+            let Some(sender) = self.membership.committee.find_peer(&key) else {
                 continue;
             };
             if let Some(tap) = &self.tap {
                 tap.observe_inbound(sender, &message);
             }
-            return Ok((key, message.into()));
+            let genesis_key = &self.membership.committee_keys[usize::from(sender.index)];
+            return Ok((genesis_key.clone(), message.into()));
         }
         Err(io::ErrorKind::BrokenPipe.into())
     }
@@ -97,7 +99,7 @@ impl LimitedSender for CommitteeChannel {
         recipients: Recipients<PublicKey>,
     ) -> Result<AddressedSender<'_>, SystemTime> {
         let recipients = match recipients {
-            Recipients::All => self.committee.list_keys().cloned().collect(),
+            Recipients::All => self.membership.committee_keys.iter().cloned().collect(),
             Recipients::Some(keys) => keys,
             Recipients::One(key) => vec![key],
         };
@@ -126,7 +128,9 @@ impl CheckedSender for AddressedSender<'_> {
         if let Some(tap) = &self.channel.tap {
             tap.observe_outbound(&message);
         }
-        (self.channel.send)(self.recipients, message, is_priority);
+        let membership = &self.channel.membership;
+        let keys = (self.recipients.iter()).filter_map(|key| membership.find_connection_key(key));
+        (self.channel.send)(keys.collect(), message, is_priority);
         Unreliable::new(Feedback::Ok)
     }
 }
@@ -145,6 +149,18 @@ impl PeerBlocker {
         Self {
             block: Arc::new(move |peer| blocker.lock().block(peer)),
             subscribe: Arc::new(move || subscriber.lock().blocked()),
+        }
+    }
+
+    /// Returns a blocker that is given the genesis keys of the own committee's seats.
+    pub fn address_seats(self, membership: Arc<Membership>) -> Self {
+        let block = move |genesis_key| match membership.find_connection_key(&genesis_key) {
+            Some(key) => (self.block)(key),
+            None => Feedback::Ok,
+        };
+        Self {
+            block: Arc::new(block),
+            subscribe: self.subscribe,
         }
     }
 }

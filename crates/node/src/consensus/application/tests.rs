@@ -14,7 +14,7 @@ use futures::future::BoxFuture;
 use shardnote_ledger::{ChainState, testing::TestLedger};
 use shardnote_proof::testing::generate_transaction;
 use shardnote_protocol::{
-    chain::{ChainId, ShardId},
+    chain::ShardId,
     field::FieldElement,
     note::Nullifier,
     testing::TestNetwork,
@@ -78,7 +78,8 @@ impl Fixture {
     /// Returns a voter that has nothing in memory, as after a restart.
     fn start_voter(&self) -> LedgerApplication {
         let network = &self.ledger.network;
-        let membership = Membership::new(network.genesis.clone(), &network.node_seeds[&SHARD][1]);
+        let membership =
+            Membership::new(network.genesis.clone(), &[], &network.node_seeds[&SHARD][1]);
         let replica = Replica {
             membership: Arc::new(membership.unwrap()),
             timeouts: Timeouts::new(1000),

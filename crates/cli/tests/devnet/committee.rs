@@ -1,0 +1,73 @@
+//! The replacement of a node's key on a running network.
+
+use std::{fs, thread, time::Duration};
+
+use shardnote_protocol::signature::SigningKey;
+
+use crate::support::{TestDevnet, assert_error};
+
+const NEW_SEED: [u8; 32] = [7; 32];
+
+fn kill_root_nodes(devnet: &TestDevnet, indexes: &[u8]) {
+    let processes = devnet.open();
+    let find_process = |index| processes.find_process(&format!("root-{index}")).unwrap();
+    (processes.kill_processes(indexes.iter().map(find_process))).unwrap();
+}
+
+fn start_root_node(devnet: &TestDevnet, index: u8) {
+    let name = format!("root-{index}");
+    devnet.run(&format!("devnet start-node --dir net {name}"));
+    for _ in 0..600 {
+        let is_voting = |row: &serde_json::Value| row["name"] == name && row["state"] == "voting";
+        if devnet.list_processes().iter().any(is_voting) {
+            return;
+        }
+        thread::sleep(Duration::from_millis(200));
+    }
+    panic!("node={name} does not vote");
+}
+
+/// Rules KEY-1 to KEY-3. Every shard, gateway, wallet and audit verifies the root's certificates, and
+/// none of them gets the new network file.
+#[test]
+fn a_replaced_root_key_seals_a_payment_that_everyone_accepts() {
+    let devnet = TestDevnet::start();
+    let root = devnet.root.path();
+    let address = devnet.create_wallet("worker", 1);
+    fs::copy(root.join("net/network.toml"), root.join("net/old.toml")).unwrap();
+    let member = devnet.open().find_process("root-9").unwrap().member;
+    let old_key = member.unwrap().public_key;
+    let new_key = SigningKey::from_seed(&NEW_SEED).get_public_key();
+    let files = "--network net/network.toml change.toml";
+    let propose = format!("committee propose {files} --old-key {old_key:?} --new-key {new_key:?}");
+    assert_error(root, &propose, "the old node is still running");
+    kill_root_nodes(&devnet, &[9]);
+    devnet.run(&propose);
+
+    let approve =
+        |name: &str| format!("committee approve {files} --key-file net/processes/{name}/node.key");
+    assert_error(root, &approve("zone-0-0"), "this key has no seat");
+    for index in [0, 1, 2, 3, 4, 5, 5] {
+        devnet.run(&approve(&format!("root-{index}")));
+    }
+    let apply = format!("committee apply {files}");
+    assert_error(root, &apply, "signer_count=6");
+    devnet.run(&approve("root-6"));
+    devnet.run(&apply);
+    assert_error(root, &apply, "already has a seat");
+
+    for index in 0..9 {
+        kill_root_nodes(&devnet, &[index]);
+        start_root_node(&devnet, index);
+    }
+    let node_directory = root.join("net/processes/root-9");
+    fs::write(node_directory.join("node.key"), hex::encode(NEW_SEED)).unwrap();
+    fs::remove_file(node_directory.join("node.key.votes")).unwrap();
+    start_root_node(&devnet, 9);
+
+    // Every quorum now includes the new key.
+    kill_root_nodes(&devnet, &[0, 1, 2]);
+    devnet.run(&format!("devnet fund --dir net --to {address} --amount 5"));
+    assert_eq!(devnet.fetch_balance("worker"), "5.00");
+    assert_eq!(devnet.run("audit --network net/old.toml")["ok"], true);
+}

@@ -1,0 +1,230 @@
+//! Commonware's Ed25519 certificate scheme, with keys that depend on the view (rule KEY-3).
+//!
+//! Commonware knows each seat by its genesis key for good, so a replaced key changes neither the
+//! leader order nor the engine's epoch. Only signatures and connections use the seat's current key.
+
+use super::Finalization;
+use crate::membership::{Membership, convert_key};
+use commonware_codec::Read;
+use commonware_consensus::{
+    Viewable,
+    simplex::{
+        scheme::{Namespace, ed25519::Scheme as GenesisScheme},
+        types::Subject,
+    },
+};
+use commonware_cryptography::{
+    BatchEntry, BatchVerifier, Digest, Verifier as _,
+    certificate::{self, AssemblyError, Attestation, Subject as _, Verification, Verifier},
+    ed25519::{
+        PublicKey, Signature,
+        certificate::{Certificate, Generic},
+    },
+};
+use commonware_parallel::{Sequential, Strategy};
+use commonware_utils::{N3f1, Participant, iter::NonEmpty, ordered::Set};
+use rand::CryptoRng;
+use shardnote_protocol::{
+    genesis::{COMMITTEE_SIZE, QUORUM_SIZE},
+    key_change::KeyChange,
+};
+use std::sync::Arc;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Scheme {
+    /// Signs with the node's current key, and assembles certificates.
+    signer: Arc<Generic<Namespace>>,
+    /// The keys by signer index: at genesis, and after each of `changes`.
+    key_sets: Arc<[Vec<PublicKey>]>,
+    changes: Arc<[KeyChange]>,
+    /// A certificate up to this view may have been stored before the node learned of a change.
+    stored_view: u64,
+}
+
+impl Scheme {
+    pub fn new(membership: &Membership, stored_view: u64) -> Self {
+        let (chain, index) = (membership.local_peer.chain, membership.local_peer.index);
+        let mut key_sets = vec![
+            membership
+                .committee_keys
+                .iter()
+                .cloned()
+                .collect::<Vec<_>>(),
+        ];
+        for change in &membership.key_changes {
+            let mut keys = key_sets[key_sets.len() - 1].clone();
+            keys[usize::from(change.member_index)] = convert_key(&change.public_key);
+            key_sets.push(keys);
+        }
+        let signer = Generic {
+            participants: (*membership.committee_keys).clone(),
+            signer: Some((
+                Participant::new(index.into()),
+                membership.private_key.clone(),
+            )),
+            namespace: Namespace::new(&membership.genesis.get_signing_namespace(chain)),
+        };
+        Self {
+            signer: Arc::new(signer),
+            key_sets: key_sets.into(),
+            changes: membership.key_changes.clone().into(),
+            stored_view,
+        }
+    }
+
+    fn count_changes(&self, view: u64) -> usize {
+        (self.changes).partition_point(|change| change.first_view <= view)
+    }
+
+    /// Returns the changes that a protocol certificate needs for a verified `finalization`: those up
+    /// to the last one whose key has signed.
+    pub(super) fn list_needed_changes(&self, finalization: &Finalization) -> Vec<KeyChange> {
+        let (proposal, certificate) = (&finalization.proposal, &finalization.certificate);
+        let subject = Subject::Finalize { proposal };
+        let has_signed = |change: &KeyChange| {
+            let mut votes = certificate.signers.iter().zip(&certificate.signatures);
+            let vote = votes.find(|(signer, _)| signer.get() == u32::from(change.member_index));
+            let signature = vote.and_then(|(_, signature)| signature.get());
+            let namespace = subject.namespace(&self.signer.namespace);
+            signature.is_some_and(|signature| {
+                convert_key(&change.public_key).verify(namespace, &subject.message(), signature)
+            })
+        };
+        let changes = &self.changes[..self.count_changes(proposal.view().get())];
+        let count = changes.iter().rposition(has_signed).map_or(0, |i| i + 1);
+        changes[..count].to_vec()
+    }
+
+    /// Rules CERT-2 and CERT-3. The bitmap of signers cannot repeat one.
+    fn verify_signatures<D: Digest>(
+        &self,
+        rng: &mut impl CryptoRng,
+        subject: Subject<'_, D>,
+        certificate: &Certificate,
+        keys: &[PublicKey],
+    ) -> bool {
+        let Certificate {
+            signers,
+            signatures,
+        } = certificate;
+        if signers.len() != COMMITTEE_SIZE
+            || signers.count() < QUORUM_SIZE
+            || signers.count() != signatures.len()
+        {
+            return false;
+        }
+        let entries: Option<Vec<_>> = (signers.iter().zip(signatures))
+            .map(|(signer, signature)| Some((&keys[usize::from(signer)], signature.get()?)))
+            .collect();
+        let (namespace, message) = (subject.namespace(&self.signer.namespace), subject.message());
+        entries.is_some_and(|entries| {
+            PublicKey::verify_batch(
+                rng,
+                &entries,
+                |_, (public_key, signature)| BatchEntry {
+                    namespace,
+                    message: &message,
+                    public_key,
+                    signature,
+                },
+                &Sequential,
+            )
+        })
+    }
+}
+
+impl Verifier for Scheme {
+    type Subject<'a, D: Digest> = Subject<'a, D>;
+    type Faults = N3f1;
+    type PublicKey = PublicKey;
+    type Certificate = Certificate;
+
+    fn verify_certificate<R: CryptoRng, D: Digest>(
+        &self,
+        rng: &mut R,
+        subject: Subject<'_, D>,
+        certificate: &Certificate,
+        _: &impl Strategy,
+    ) -> bool {
+        let view = subject.view().get();
+        let last = self.count_changes(view);
+        let first = if view <= self.stored_view { 0 } else { last };
+        let mut key_sets = self.key_sets[first..=last].iter().rev();
+        key_sets.any(|keys| self.verify_signatures(rng, subject, certificate, keys))
+    }
+
+    fn is_batchable() -> bool {
+        true
+    }
+
+    fn max_certificate_size(participant_count: u32) -> usize {
+        GenesisScheme::max_certificate_size(participant_count)
+    }
+
+    fn certificate_codec_config(&self) -> <Certificate as Read>::Cfg {
+        COMMITTEE_SIZE
+    }
+
+    fn certificate_codec_config_unbounded() -> <Certificate as Read>::Cfg {
+        GenesisScheme::certificate_codec_config_unbounded()
+    }
+}
+
+impl certificate::Scheme for Scheme {
+    type Signature = Signature;
+
+    fn me(&self) -> Option<certificate::Membership> {
+        (self.signer.signer_index()).map(certificate::Membership::Signer)
+    }
+
+    fn participants(&self) -> &Set<PublicKey> {
+        &self.signer.participants
+    }
+
+    fn sign<D: Digest>(&self, subject: Subject<'_, D>) -> Option<Attestation<Self>> {
+        self.signer.sign(subject)
+    }
+
+    fn verify_attestation<R: CryptoRng, D: Digest>(
+        &self,
+        _: &mut R,
+        subject: Subject<'_, D>,
+        attestation: &Attestation<Self>,
+        _: &impl Strategy,
+    ) -> bool {
+        let keys = &self.key_sets[self.count_changes(subject.view().get())];
+        let key = keys.get(usize::from(attestation.signer));
+        let namespace = subject.namespace(&self.signer.namespace);
+        (key.zip(attestation.signature.get()))
+            .is_some_and(|(key, signature)| key.verify(namespace, &subject.message(), signature))
+    }
+
+    fn optimistic_assemble<'a, R, D, I, J>(
+        &self,
+        rng: &mut R,
+        subject: Subject<'_, D>,
+        pending: I,
+        verified: J,
+        strategy: &impl Strategy,
+    ) -> Result<Certificate, Verification<Self>>
+    where
+        R: CryptoRng,
+        D: Digest,
+        I: IntoIterator<Item = Attestation<Self>, IntoIter: ExactSizeIterator + Send>,
+        J: IntoIterator<Item = &'a Attestation<Self>, IntoIter: Send>,
+    {
+        certificate::optimistic_assemble(self, rng, subject, pending, verified, strategy)
+    }
+
+    fn assemble<I: Iterator<Item = Attestation<Self>> + Send>(
+        &self,
+        attestations: NonEmpty<I>,
+        _: &impl Strategy,
+    ) -> Result<Certificate, AssemblyError> {
+        self.signer.assemble(attestations)
+    }
+
+    fn is_attributable() -> bool {
+        true
+    }
+}
