@@ -57,6 +57,7 @@ pub struct BlockBuilder<'a> {
     chain: ChainId,
     tier: TierBuilder<'a>,
     entries_size: usize,
+    max_entries_size: usize,
 }
 
 impl Slot<'_> {
@@ -132,7 +133,14 @@ impl<'a> BlockBuilder<'a> {
             chain,
             tier,
             entries_size: 0,
+            max_entries_size: MAX_ENTRIES_SIZE,
         })
+    }
+
+    /// Makes the block full at `max_size` bytes of entries. The first entry always fits, as far as
+    /// rule BLOCK-3 allows.
+    pub fn limit_entries_size(&mut self, max_size: usize) {
+        self.max_entries_size = max_size.min(MAX_ENTRIES_SIZE);
     }
 
     /// Adds a transaction, whose proof and signature the caller has verified, to a shard block.
@@ -201,11 +209,11 @@ impl<'a> BlockBuilder<'a> {
         size: usize,
         add: impl FnOnce(&mut TierBuilder<'a>) -> Option<Result<(), LedgerError>>,
     ) -> Result<(), LedgerError> {
-        check_limit(
-            self.entries_size + size,
-            MAX_ENTRIES_SIZE,
-            "bytes of entries",
-        )?;
+        let limit = match self.entries_size {
+            0 => MAX_ENTRIES_SIZE,
+            _ => self.max_entries_size,
+        };
+        check_limit(self.entries_size + size, limit, "bytes of entries")?;
         add(&mut self.tier).ok_or(LedgerError::WrongTier { chain: self.chain })??;
         self.entries_size += size;
         Ok(())

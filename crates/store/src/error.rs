@@ -2,6 +2,9 @@
 
 use std::io::ErrorKind;
 
+/// The error code of an unreadable sector.
+const EIO: i32 = 5;
+
 /// A failed store operation.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StoreError {
@@ -38,9 +41,9 @@ impl From<std::io::Error> for StoreError {
             ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge => {
                 Self::DiskFull
             }
-            ErrorKind::UnexpectedEof | ErrorKind::InvalidData | ErrorKind::NotFound => {
-                Self::Corrupt { detail }
-            }
+            ErrorKind::NotFound | ErrorKind::InvalidInput => Self::Corrupt { detail },
+            // Without an error code, a decoder has made the error.
+            _ if error.raw_os_error().is_none_or(|code| code == EIO) => Self::Corrupt { detail },
             _ => Self::Io { detail },
         }
     }

@@ -123,18 +123,20 @@ impl FinalizedChain {
                 detail: "the head record is missing or does not match its header".to_owned(),
             })?;
         let archive = ArchiveReader::new(&*store, chain);
-        for height in [0, record.state.header.height] {
-            if archive.get_block(height)?.is_none() || archive.get_header(height)?.is_none() {
-                let detail = format!("the block at height={height} is missing");
-                return Err(StoreError::Corrupt { detail }.into());
-            }
-        }
+        let require_block = |height| {
+            let block = archive.get_header(height)?.and(archive.get_block(height)?);
+            block.ok_or_else(|| StoreError::Corrupt {
+                detail: format!("the block at height={height} is missing"),
+            })
+        };
+        require_block(0)?;
+        let head_block = require_block(record.state.header.height)?;
         let failure = Arc::default();
         let history_gaps = read_metadata(&*store, HISTORY_GAPS_KEY)?;
         Ok(Self(Arc::new(Shared {
             chain,
             genesis_block: Arc::new(block),
-            head: Watch::new(Head::new(record, &*store, &failure)),
+            head: Watch::new(Head::new(record, &head_block, &*store, &failure)),
             history_gaps: Watch::new(history_gaps.unwrap_or_default()),
             has_state: Mutex::new(store.get(Table::Metadata, INSTALLING_KEY)?.is_none()),
             phase: Watch::new(Phase::CatchingUp),

@@ -80,7 +80,7 @@ impl ChainWriter<'_> {
         };
         batch.put(Table::Metadata, HEAD_KEY, encode(&record));
         self.chain.0.store.write(batch, Durability::Synced)?;
-        self.publish_head(record);
+        self.publish_head(record, &executed.block);
         Ok(())
     }
 
@@ -106,13 +106,13 @@ impl ChainWriter<'_> {
         batch.delete(Table::Metadata, INSTALLING_KEY);
         self.chain.write_with_gaps(batch, gaps)?;
         *self.has_state = true;
-        self.publish_head(record);
+        self.publish_head(record, block);
         Ok(())
     }
 
-    fn publish_head(&self, record: HeadRecord) {
+    fn publish_head(&self, record: HeadRecord, block: &Block) {
         let shared = &self.chain.0;
-        let head = Head::new(record, &*shared.store, &shared.failure);
+        let head = Head::new(record, block, &*shared.store, &shared.failure);
         shared.head.update(|current| *current = head);
     }
 }

@@ -3,7 +3,7 @@
 use super::{
     Scheme, ViewContext,
     block::ConsensusBlock,
-    pacing::{ParentStatus, get_block_delay},
+    pacing::{ParentStatus, get_block_delay, get_size_limit},
     pending::PendingBlocks,
 };
 use crate::{
@@ -21,6 +21,7 @@ use shardnote_protocol::{
     block::{Block, Body},
     chain::ChainId,
     digest::Digest,
+    encoding::get_encoded_size,
     header::BlockContext,
 };
 use std::{
@@ -224,6 +225,19 @@ fn build_block(
     let genesis = &replica.membership.genesis;
     let mut builder = BlockBuilder::new(genesis, branch.get_state(), branch, block_context)?;
     if let Some(parent) = parent {
+        let header = &parent.state.header;
+        let elapsed =
+            Duration::from_millis(block_context.timestamp_ms - header.context.timestamp_ms);
+        let parent_size = match branch.blocks.last() {
+            Some(executed) => get_encoded_size(&executed.block),
+            None => branch.head.block_size,
+        };
+        builder.limit_entries_size(get_size_limit(
+            header.chain,
+            parent_size,
+            elapsed,
+            &replica.timeouts,
+        ));
         replica.source.fill_block(&parent, &mut builder);
     }
     builder.finish()

@@ -1,8 +1,8 @@
-//! When a leader proposes.
+//! When a leader proposes, and how much.
 
 use super::ViewContext;
 use crate::{Backlog, branch::Branch, timing::Timeouts};
-use shardnote_protocol::chain::ChainId;
+use shardnote_protocol::{block::MAX_BLOCK_SIZE, chain::ChainId};
 use std::time::Duration;
 
 /// Each unfinalized block beyond this many delays the next one by `1 / BACKOFF_DIVISOR` epochs more.
@@ -12,6 +12,9 @@ use std::time::Duration;
 /// limit would never be settled.
 const BACKOFF_BLOCK_COUNT: usize = 32;
 const BACKOFF_DIVISOR: u32 = 16;
+/// About 300 payments.
+const INITIAL_SIZE_LIMIT: usize = 384 << 10;
+const MIN_SIZE_LIMIT: usize = 96 << 10;
 
 /// What a leader knows about the block it would extend.
 #[derive(Clone, Copy)]
@@ -50,6 +53,26 @@ pub(super) fn get_block_delay(
     };
     let excess_count = parent.unfinalized_count.saturating_sub(BACKOFF_BLOCK_COUNT);
     delay + timeouts.epoch * excess_count as u32 / BACKOFF_DIVISOR
+}
+
+/// Returns how many bytes of entries a block may have that is proposed `elapsed` after its parent.
+///
+/// A stall leaves a backlog. If a full block then takes longer than the timeouts to build, send and
+/// verify, every leader fails in the same way. So the size at most doubles from block to block, and
+/// halves with each leader timeout that passes without one.
+pub(super) fn get_size_limit(
+    chain: ChainId,
+    parent_size: usize,
+    elapsed: Duration,
+    timeouts: &Timeouts,
+) -> usize {
+    let (size, overdue) = match chain {
+        // What a seal leaves out can wait a whole epoch, so only a stalled root shrinks its blocks.
+        ChainId::Root => (MAX_BLOCK_SIZE, elapsed.saturating_sub(3 * timeouts.epoch)),
+        _ => (INITIAL_SIZE_LIMIT.max(2 * parent_size), elapsed),
+    };
+    let halving_count = (overdue.as_micros() / timeouts.leader.as_micros()).min(8);
+    (size >> halving_count).max(MIN_SIZE_LIMIT)
 }
 
 #[cfg(test)]

@@ -228,3 +228,44 @@ impl certificate::Scheme for Scheme {
         true
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::consensus::block::{convert_digest, convert_to_finalization};
+    use rand::{SeedableRng, rngs::StdRng};
+    use shardnote_ledger::create_genesis_block;
+    use shardnote_protocol::{chain::ChainId, testing::TestNetwork};
+
+    /// Rules CERT-2 and KEY-3. Seat 0 has a new key from view 10.
+    #[test]
+    fn accepts_each_key_only_in_its_views() {
+        let old = TestNetwork::new(0, 1, 1);
+        let mut new = old.clone();
+        new.replace_key(ChainId::Root, 0, [1; 32], 10);
+        let membership = Membership::new(new.genesis.clone(), &new.key_changes, &[1; 32]).unwrap();
+        // The expected value is the number of changes that a valid certificate carries.
+        let rows = [
+            (&old, 0..7, 9, 0, Some(0)),
+            (&old, 0..7, 10, 0, None),
+            (&old, 0..7, 10, 10, Some(0)),
+            (&old, 1..8, 10, 0, Some(0)),
+            (&new, 0..7, 9, 0, None),
+            (&new, 0..7, 10, 0, Some(1)),
+            (&new, 0..6, 10, 0, None),
+        ];
+        for (row_index, row) in rows.into_iter().enumerate() {
+            let (signers, indexes, view, stored_view, expected) = row;
+            let mut header = create_genesis_block(&old.genesis, ChainId::Root)
+                .block
+                .header;
+            header.context.view = view;
+            let digest = convert_digest(header.compute_digest());
+            let votes = convert_to_finalization(&signers.sign_header(&header, indexes), digest);
+            let scheme = Scheme::new(&membership, stored_view);
+            let is_valid = votes.verify(&mut StdRng::seed_from_u64(0), &scheme, &Sequential);
+            let change_count = is_valid.then(|| scheme.list_needed_changes(&votes).len());
+            assert_eq!(change_count, expected, "row_index={row_index}");
+        }
+    }
+}

@@ -4,7 +4,7 @@ use crate::support::{INVALID_PROOF, SHARD, Shard, get_peer, run_shard, run_stopp
 use commonware_runtime::Clock;
 use commonware_utils::{SystemTimeExt, sync::Mutex};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use shardnote_node::{SendFunction, testing::list_peers};
+use shardnote_node::{ChannelId, SendFunction, testing::list_peers};
 use shardnote_protocol::{
     block::Block,
     chain::{ChainId, ZoneId},
@@ -214,12 +214,11 @@ fn add_mutated_copies(send: SendFunction, seed: u64) -> SendFunction {
 /// Fuzzes the decoders of blocks and recovery messages through running nodes.
 #[test]
 fn damaged_messages_of_three_peers_stop_neither_consensus_nor_recovery() {
-    use shardnote_node::ChannelId::{Blocks, Recovery};
     run_stopped_shard(23, 0, async |shard| {
         shard.byzantine_indexes = vec![1, 2, 3];
         for index in 1..4 {
             let start = (shard.cluster).start_modified_node(get_peer(index), |inputs| {
-                for id in [Blocks, Recovery] {
+                for id in [ChannelId::Blocks, ChannelId::Recovery] {
                     let send = &mut inputs.transport.channels.get_mut(&id).unwrap().send;
                     *send = add_mutated_copies(send.clone(), index.into());
                 }
@@ -230,5 +229,32 @@ fn damaged_messages_of_three_peers_stop_neither_consensus_nor_recovery() {
         shard.run_load(3000).await;
         shard.start_nodes([0]).await;
         shard.assert_node_votes(0).await;
+    });
+}
+
+/// The network drops large blocks, as if they always arrived after the leader timeout.
+#[test]
+fn leaders_shrink_their_blocks_until_a_backlog_drains() {
+    run_stopped_shard(25, 0, async |shard| {
+        for index in 0..10 {
+            let start = (shard.cluster).start_modified_node(get_peer(index), |inputs| {
+                let channel = inputs.transport.channels.get_mut(&ChannelId::Blocks);
+                let slot = &mut channel.unwrap().send;
+                let send = slot.clone();
+                *slot = Arc::new(move |recipients, message, is_priority| {
+                    if message.len() < 250_000 {
+                        send(recipients, message, is_priority);
+                    }
+                });
+            });
+            start.await;
+        }
+        shard.wait_for_progress().await;
+        for _ in 0..600 {
+            let transaction = shard.create_transaction();
+            shard.source.submit_transaction(transaction);
+        }
+        shard.sleep_ms(8000).await;
+        assert_eq!(shard.source.transactions.lock().len(), 0);
     });
 }

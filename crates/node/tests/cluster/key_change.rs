@@ -37,9 +37,8 @@ fn replaced_keys_vote_and_their_certificates_verify_from_the_genesis() {
         let first_view = replace_key(shard, 0, 200).await;
         shard.assert_node_votes(0).await;
         let views = shard.cluster.votes.list_views(get_peer(0));
-        let silent_views = views[old_vote_count] + 2..first_view;
-        assert!(silent_views.end - silent_views.start > 100);
-        assert!(!views.iter().any(|view| silent_views.contains(view)));
+        assert!(views[old_vote_count - 1] + 100 < first_view);
+        assert!(views[old_vote_count] >= first_view);
 
         let (chain, genesis) = (shard.get_chain(9), &shard.cluster.network.genesis);
         let mut change_counts = Vec::new();

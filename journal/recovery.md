@@ -1,0 +1,72 @@
+# Recovery
+
+## Problem
+
+Simplex trusts its vote journal. A node that starts without it, or with an old copy, can sign a second, conflicting vote,
+and with 3 Byzantine nodes that forks the chain. The library has no protection, and no transfer of application state. Yet an
+ordinary restart of all 10 nodes must resume with nobody left to follow.
+
+## When a node may vote again
+
+| Option | Finding |
+|---|---|
+| Submit a nonce, and wait for a finalized block that holds it | Safe, but needs a new kind of entry at every tier, and cannot tell a rollback from an ordinary restart |
+| Sync a high-water mark before each vote | Two more syncs per view on the voting path |
+| Only a reservation of views, synced rarely | Cheap, but a rollback within the reservation goes unnoticed |
+| **A reservation of 16 views, synced, and the last 48 votes, written without a sync** | One sync per 16 views. A rollback is noticed exactly unless it comes with a power loss. **Chosen** |
+
+Peers also return the last vote that they received from the node. That covers a rollback of the mark too. With no usable mark,
+the bound is the peers' own reservations: a vote in view v needs a certificate of v - 1, which an honest peer among any 7 has
+signed.
+
+A wrong guess: the first version took the highest reservation of the first 6 peers, with a timeout of 60 epochs in case one
+lied. The multi-tier simulation showed that a power loss plus an empty disk takes this path, and that one liar then kept the
+node out for all 60. The bound is now the 7th lowest of all reports: 6 peers can share only the 3 Byzantine members
+with a certificate's signers, which was a second mistake.
+
+The node deletes its journal and block cache only after the chain has finalized a view above every possible vote. Nothing in
+them can matter then, so a software fault on all nodes cannot make them delete a block that is still needed.
+
+## One start path
+
+Backfill in marshal walks from the tip to the last processed block, so it holds the whole gap before it executes anything.
+The node instead downloads certified blocks in height order before it starts consensus, and stops consensus to do so again
+when it is 32 blocks behind. Every start, restart and resynchronization is then the same code.
+
+Commonware panics when a write fails, and fjall refuses writes after one. So the process is crash-only: it drops its runtime and
+store, and starts again from disk. A check for 32 MiB of free space usually stops signing before that.
+
+## Snapshots
+
+Clearing the state table first was the plan. fjall 3.1.14 replays a clear on reopening and drops what was ingested after it, so
+the node merges sorted parts over the old table instead. That also makes a second attempt, after a lying or dead peer, simple.
+The entry count is in the state digest; without it a peer could fill the disk before the hash fails.
+
+Measured once, on real processes: a node with an empty disk, a state of 31.7 million entries (1.2 GB), 313 transfers/s with
+simulated proofs. **The machine's load average was about 140 on 32 cores**, and the shard itself missed its timeouts.
+
+| | |
+|---|---|
+| Snapshot | 172 s |
+| Start to voting | 183 s |
+| CPU time of the node | 79 s |
+| Peak resident memory | 370 MiB |
+
+The target is 120 s. The CPU time suggests that one free core meets it; that has not been measured. The download uses one peer
+and one request at a time, and a peer that answers just within the timeout can slow it down without bound.
+
+## Damaged files
+
+On a running devnet, each of these nodes voted again by itself: bytes flipped in the store's journal (1.8 s after its start), in
+all of marshal's files (1.0 s), in every file; every file truncated; the directory deleted (1.3 s). On a 100 MiB file system,
+a node stopped signing both when it was filled at once and when 80 MiB were reserved, and voted 0.2-0.7 s after space returned.
+
+Checksums do not notice a file that is simply gone, and a store that lost nullifiers would accept double spends. Hashing 31
+million entries again takes most of a snapshot's CPU time, so after each start a background scan only counts them.
+
+## Growth
+
+The consensus files are bounded. Blocks of all three tiers are kept, because gateways and the audit follow zones from height 0
+too. An idle epoch adds 1.7 kB on every tier, 53-54 GB a year, which is more than a shard's transactions at the
+brief's average rate. Two certificates are 60% of it: the block's own, and that of the mint or report in its body. Keeping
+only every 64th of the former would save 28%. Much more needs fewer blocks when idle, which is a change to the protocol.
