@@ -43,6 +43,9 @@ impl StoreCommand {
         let mut entries =
             (0..self.nullifier_count.into()).map(|index| (create_loaded_key(index), Vec::new()));
         store.ingest(Table::State, &mut entries)?;
+        // fjall pins the filters of ingested tables only when it opens them, as a node does.
+        drop(store);
+        let store = FjallStore::open(directory.path())?;
         let load_seconds = start.elapsed().as_secs_f64();
         let loaded_files = list_table_files(directory.path())?;
 
