@@ -39,6 +39,23 @@ sums of the nodes' metrics shortly before the end.
 In the simulated cluster, 4,000 invalid proofs from one connection cost 50 to 80 verifications; the others are refused, and a valid
 transaction submitted at the same time on another connection is saved.
 
+## Overload
+
+The pool's limit of 8,192 was the only backpressure at first, and that was a wrong guess. On one-core nodes offered 2,800
+transactions/s with a capacity of about 2,000, some 9,000 queued and accepted ones waited 10 to 12 s.
+
+Clients are now refused while the oldest waiting transaction is older than half an epoch, and more are waiting than the shard finalized
+in three quarters of its last epoch. Age alone would refuse during every change of leader; the rate alone would refuse a payroll on
+an idle shard.
+
+The same run ended 1,010 transfers as conflicts. The likely cause, from reading the code: a node refuses at once but accepts only after
+verifying, so the gateway could report four refusals while a fifth node was about to accept, and the client then reused the notes. The
+gateway now holds an `Overloaded` answer until the nodes that it asked have replied or timed out.
+
+One run afterwards, of one shard offered 5,000 transfers/s with simulated proofs, on 32 cores at a load average of 150: 2,781/s settled,
+19,401 were refused and none conflicted. 79 of 33,373 took longer than 3 s from their submission. The generator itself lagged by seconds,
+so this is no comparison with the first run.
+
 ## Not solved
 
 The budget belongs to a connection, so a client that reconnects gets a new one. Keying it on the address would make one flooding
