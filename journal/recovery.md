@@ -52,7 +52,10 @@ simulated proofs. **The machine's load average was about 140 on 32 cores**, and 
 | CPU time of the node | 79 s |
 | Peak resident memory | 370 MiB |
 
-The target is 120 s. The CPU time suggests that one free core meets it; that has not been measured. The download uses one peer
+A second run, with 2.6 million entries when the machine was less busy, took 2.2 s for the snapshot and 3.2 s to vote. fjall
+pins the filters of ingested tables only on opening, so after a large snapshot the node restarts, which took 0.08 s of that.
+
+The target is 120 s for 31 million. The CPU time suggests that one free core meets it; that has not been measured. The download uses one peer
 and one request at a time, and a peer that answers just within the timeout can slow it down without bound.
 
 ## Damaged files

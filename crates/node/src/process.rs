@@ -76,6 +76,10 @@ pub fn run(config: NodeConfig) -> Result<(), NodeError> {
         if !error.is_recoverable() {
             return Err(error);
         }
+        if matches!(error, NodeError::ReopenNeeded { .. }) {
+            tracing::info!(cause = %error, "restarting");
+            continue;
+        }
         tracing::error!(%error, "the node failed: not signing until it has restarted");
         if matches!(error, NodeError::ClockStepped { .. }) {
             continue;
