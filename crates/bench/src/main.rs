@@ -8,10 +8,12 @@ use shardnote::output::{Report, run_program};
 use shardnote_bench::{
     crypto,
     faults::FaultsCommand,
+    flood::FloodCommand,
     latency::LatencyCommand,
     load::{LoadCommand, MergeCommand},
     network::NetworkCommand,
     payday::PaydayCommand,
+    privacy::PrivacyCommand,
     report::create_report,
     simulation::{Setup, SimulationOptions},
     store::StoreCommand,
@@ -31,6 +33,10 @@ enum Command {
     Network(NetworkCommand),
     /// Kill, pause, partition and damage real processes under load, and check the history
     Faults(Box<FaultsCommand>),
+    /// Send invalid, oversized and repeated requests to a new local network under load
+    Flood(FloodCommand),
+    /// Search recordings for private values, and try to link payments
+    Privacy(PrivacyCommand),
     /// Time payments with real proofs on an idle network
     Latency(LatencyCommand),
     /// Time `wallet payroll` with real proofs on a running devnet, and check every wage
@@ -54,6 +60,8 @@ fn run_command(command: Command) -> Result<Report> {
         Command::Merge(command) => create_report(&command.run()?),
         Command::Network(command) => create_report(&command.run()?),
         Command::Faults(command) => create_report(&command.run()?),
+        Command::Flood(command) => create_report(&command.run()?),
+        Command::Privacy(command) => create_report(&command.run()?),
         Command::Latency(command) => create_report(&command.run()?),
         Command::Payroll(command) => create_report(&command.measure_payroll()?),
         Command::Sweep(command) => create_report(&command.measure_sweep()?),

@@ -200,12 +200,19 @@ fn collect_text(node: Node) -> String {
     runs.filter_map(|run| run.text()).collect()
 }
 
+/// Skips a match within another one, which would multiply the time and memory of reading its text.
 fn list_elements<'a, 'input>(
     node: Node<'a, 'input>,
     name: &'static str,
 ) -> impl Iterator<Item = Node<'a, 'input>> {
-    node.descendants()
-        .filter(move |node| node.has_tag_name(name))
+    let mut previous_end = 0;
+    node.descendants().filter(move |node| {
+        let is_match = node.has_tag_name(name) && node.range().start >= previous_end;
+        if is_match {
+            previous_end = node.range().end;
+        }
+        is_match
+    })
 }
 
 fn describe_error(cause: impl ToString) -> PayrollFileError {

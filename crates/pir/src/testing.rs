@@ -11,7 +11,10 @@ use shardnote_protocol::{
     tree::{BatchTree, Frontier},
 };
 
-use crate::{LeafRange, Retrieval, RetrievalError, SealedBatch, Tables, WatchList};
+use crate::{
+    Geometry, LeafRange, Retrieval, RetrievalError, SealedBatch, Tables, WatchList,
+    page::decode_row,
+};
 
 /// The commitments of a batch with their root. Batches may share them, which saves hashing.
 pub struct Commitments {
@@ -23,6 +26,11 @@ pub struct Commitments {
 pub struct SyntheticLedger {
     pub tables: Tables,
     pub frontier: Frontier,
+}
+
+/// Tells whether `payload` decodes as a row of the note table of the page `range`, for fuzzing.
+pub fn check_note_row(geometry: Geometry, range: LeafRange, payload: &[u8]) -> bool {
+    decode_row(geometry, range, payload).is_some()
 }
 
 impl Commitments {

@@ -29,12 +29,14 @@ use shardnote::{
     output::print_progress,
 };
 
+pub use schedule::Schedule;
+
 use self::{
     generator::{Topology, generate_schedule},
     health::{list_intervals_without_isolation, list_unhealthy_intervals},
     injector::{FaultEvent, Injector},
     proxy::Proxy,
-    schedule::{FaultKind, Schedule},
+    schedule::FaultKind,
     shim::Shim,
     wallets::WalletVictim,
 };

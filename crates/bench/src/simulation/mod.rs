@@ -6,7 +6,7 @@
 mod adversary;
 mod forgery;
 mod health;
-mod network;
+pub(crate) mod network;
 mod nodes;
 mod run;
 mod scenario;
@@ -52,8 +52,8 @@ pub struct SimulationOptions {
 
 /// The circuit keys and their trapdoor, which all runs share.
 pub struct Setup {
-    simulator: Arc<Simulator>,
-    circuits: [CircuitKeys; 3],
+    pub(crate) simulator: Arc<Simulator>,
+    pub(crate) circuits: [CircuitKeys; 3],
 }
 
 /// The result of one run.

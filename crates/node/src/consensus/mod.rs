@@ -6,8 +6,8 @@
 
 mod application;
 mod archive;
-mod block;
-mod files;
+pub(crate) mod block;
+pub(crate) mod files;
 mod finalizer;
 mod pacing;
 mod pending;

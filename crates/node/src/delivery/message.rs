@@ -24,7 +24,7 @@ pub(super) const MAX_MESSAGE_REPORT_COUNT: usize = 64;
 pub(super) type Report = ShardReport;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) enum Message {
+pub(crate) enum Message {
     /// Child to parent. Without reports it only announces `head_height`.
     Reports {
         head_height: u64,
@@ -40,7 +40,7 @@ pub(super) enum Message {
 
 /// A position in a child chain: a block and the number of batches up to it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) struct Cursor {
+pub(crate) struct Cursor {
     pub height: u64,
     pub batch_count: u64,
 }

@@ -15,7 +15,7 @@
 //!   zone, which relay it to the shards without waiting for a zone block.
 
 mod buffer;
-mod message;
+pub(crate) mod message;
 mod reporter;
 mod router;
 mod seals;

@@ -6,13 +6,13 @@ use shardnote_protocol::{block::Block, certificate::Segment};
 use shardnote_store::Entry;
 
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(super) enum Message {
+pub(crate) enum Message {
     Request { id: u64, request: Request },
     Response { id: u64, response: Response },
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(super) enum Request {
+pub(crate) enum Request {
     Status,
     Blocks {
         first_height: u64,
@@ -27,7 +27,7 @@ pub(super) enum Request {
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(super) enum Response {
+pub(crate) enum Response {
     Status(PeerStatus),
     /// One segment for each consecutive block.
     Blocks(Vec<Segment<Block>>),
@@ -39,7 +39,7 @@ pub(super) enum Response {
 
 /// What a peer claims about itself and the requester.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(super) struct PeerStatus {
+pub(crate) struct PeerStatus {
     pub height: u64,
     /// From the peer's vote mark, if it has one.
     pub reserved_view: Option<u64>,

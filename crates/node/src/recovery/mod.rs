@@ -5,7 +5,7 @@
 
 mod blocks;
 mod client;
-mod message;
+pub(crate) mod message;
 mod rejoin;
 mod scrub;
 mod server;

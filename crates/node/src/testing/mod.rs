@@ -2,6 +2,7 @@
 //!
 //! The same seed replays the same run. A failure of a node panics.
 
+pub mod decoders;
 mod disk;
 mod votes;
 

@@ -2,7 +2,7 @@
 
 mod context;
 mod storage;
-mod vote_log;
+pub(crate) mod vote_log;
 
 pub(super) use context::RoutedContext;
 

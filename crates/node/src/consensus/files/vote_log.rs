@@ -21,7 +21,7 @@ type Checksum = [u8; blake3::OUT_LEN];
 pub(super) type Files = BTreeMap<Vec<u8>, Vec<u8>>;
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
-struct Record {
+pub(crate) struct Record {
     /// Increases with each rotation. Its parity is the index of the file.
     generation: u64,
     removed_names: Vec<Vec<u8>>,
@@ -44,12 +44,12 @@ struct Tail {
     checksum: Checksum,
 }
 
-fn compute_checksum(previous: &Checksum, payload: &[u8]) -> Checksum {
+pub(crate) fn compute_checksum(previous: &Checksum, payload: &[u8]) -> Checksum {
     blake3::keyed_hash(previous, payload).into()
 }
 
 /// Returns the state after the valid records at the start of `bytes`, if there is one.
-fn replay_records(mut bytes: &[u8]) -> Option<Record> {
+pub(crate) fn replay_records(mut bytes: &[u8]) -> Option<Record> {
     let mut state: Option<Record> = None;
     let mut previous = Checksum::default();
     while let Ok((checksum, payload)) = <(Checksum, Vec<u8>)>::deserialize(&mut &*bytes)

@@ -1,0 +1,96 @@
+//! What light wallets and gateways send each other.
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+use shardnote_pir::{
+    Geometry, LeafRange, MemoryStorage, Query, Retrieval, Share, TableKind, Tables, WatchList,
+    WatchedKey,
+    testing::{Commitments, SyntheticLedger, check_note_row},
+};
+use shardnote_protocol::{request::TagKey, tree::Frontier};
+
+use crate::formats::Target;
+
+/// 16 leaves to a page.
+const GEOMETRY: Geometry = Geometry {
+    page_depth: 2,
+    generation_page_count: 2,
+};
+const FIRST_PAGE: LeafRange = LeafRange { start: 0, end: 16 };
+const KEY: TagKey = TagKey([7; 16]);
+
+fn create_watch_list() -> WatchList {
+    WatchList {
+        keys: vec![WatchedKey {
+            key: KEY,
+            last_period: u64::MAX,
+        }],
+        periods: 0..2,
+        ..WatchList::default()
+    }
+}
+
+/// Runs `retrieval` against honest gateways. Returns the queries of one, if it completes.
+fn run_retrieval(ledger: &SyntheticLedger, mut retrieval: Retrieval) -> Option<Vec<Query>> {
+    let mut first_queries = Vec::new();
+    while let Some(queries) = retrieval.create_queries(&mut ChaCha20Rng::seed_from_u64(0)) {
+        let answers = ledger.tables.answer_queries(&queries).into_iter();
+        let answers: Vec<_> = answers.collect::<Result<_, _>>().ok()?;
+        retrieval.apply_answers(&answers.try_into().unwrap()).ok()?;
+        first_queries.extend([queries[0].clone(), queries[3].clone()]);
+    }
+    retrieval.finish().ok().map(|_| first_queries)
+}
+
+pub fn list_targets() -> Vec<Target> {
+    let rng = &mut ChaCha20Rng::seed_from_u64(0);
+    let mut ledger =
+        SyntheticLedger::new(Tables::open(GEOMETRY, MemoryStorage::default()).unwrap());
+    let batches = (0..40).map(|index| {
+        Commitments::generate(2, rng).create_batch(
+            1000 * index,
+            &[KEY.derive_tag(0, index * 50)],
+            rng,
+        )
+    });
+    ledger.append_batches(batches.collect());
+    let ledger: &SyntheticLedger = Box::leak(Box::new(ledger));
+    let range = ledger.get_range(&Frontier::default());
+    let retrieval = ledger.start_retrieval(&Frontier::default(), create_watch_list());
+    let queries = run_retrieval(ledger, retrieval.unwrap()).unwrap();
+    let first_row = Query {
+        kind: TableKind::Notes,
+        range: FIRST_PAGE,
+        shares: vec![Share::Words(vec![1])],
+    };
+    let first_row = ledger
+        .tables
+        .answer_queries(&[first_row])
+        .remove(0)
+        .unwrap();
+    vec![
+        Target::from_values("leaf_range", [range], |range| {
+            ledger.tables.build_manifest(range).is_ok()
+        }),
+        Target::from_values("pir_query", queries, |query| {
+            ledger.tables.answer_queries(&[query])[0].is_ok()
+        }),
+        Target::from_values(
+            "pir_manifest",
+            ledger.tables.build_manifest(range),
+            |manifest| {
+                let retrieval = Retrieval::new(
+                    manifest,
+                    &Frontier::default(),
+                    &ledger.frontier,
+                    create_watch_list(),
+                );
+                retrieval.is_ok_and(|retrieval| run_retrieval(ledger, retrieval).is_some())
+            },
+        )
+        .with_cost(4),
+        Target::new("note_row", vec![first_row], |row| {
+            check_note_row(GEOMETRY, FIRST_PAGE, row)
+        }),
+    ]
+}

@@ -1,0 +1,24 @@
+//! A short seeded run of `shardnote-bench privacy`.
+
+mod support;
+
+#[test]
+fn recordings_hold_no_private_value_and_link_no_payment() {
+    let report = support::run_command("privacy --quick --epoch-ms 2500");
+    assert_eq!(report["searches"].as_array().unwrap().len(), 6, "{report}");
+    let runs = report["linkage"].as_array().unwrap();
+    assert!(runs.iter().any(|run| run["is_control"] == true), "{report}");
+    for run in runs {
+        assert!(
+            run["destination"]["burn_count"].as_u64() > Some(30),
+            "{run}"
+        );
+    }
+    // The classifier must be able to use timing, where timing does tell something.
+    let fast = &runs.last().unwrap()["spender"];
+    let get_accuracy = |name: &str| fast[name].as_f64().unwrap();
+    assert!(
+        get_accuracy("classifier_accuracy") > 10.0 * get_accuracy("uniform_accuracy"),
+        "{fast}"
+    );
+}

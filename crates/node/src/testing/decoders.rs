@@ -1,0 +1,83 @@
+//! The node's private decoders with their stateless checks, for fuzzing. Each function returns
+//! whether its input is valid.
+
+use super::MemoryMark;
+use crate::{
+    MarkStorage,
+    consensus::{
+        block::ConsensusBlock,
+        files::vote_log::{compute_checksum, replay_records},
+    },
+    delivery::message::{self as delivery, Cursor},
+    membership::convert_key,
+    recovery::{
+        VoteMark,
+        message::{self as recovery, Response},
+    },
+};
+use commonware_codec::{Copying, Decode};
+use commonware_utils::ordered::Set;
+use shardnote_protocol::{
+    certificate::{HeaderProof, Linked},
+    encoding::decode,
+    genesis::Genesis,
+};
+use shardnote_store::Durability;
+use std::sync::Arc;
+
+/// Decodes a message between a chain and its parent.
+pub fn check_delivery_message(genesis: &Genesis, bytes: &[u8]) -> bool {
+    let is_certified = |proof: &HeaderProof| proof.verify(genesis, proof.header.chain).is_ok();
+    decode(bytes).is_ok_and(|message| match message {
+        delivery::Message::Reports { reports, .. } => reports.iter().all(|report| {
+            Cursor::default().is_continued_by(&report.proof.header) & is_certified(&report.proof)
+        }),
+        delivery::Message::Seal(proof) => is_certified(&proof),
+        _ => true,
+    })
+}
+
+/// Decodes a request or response of the recovery channel.
+pub fn check_recovery_message(genesis: &Genesis, bytes: &[u8]) -> bool {
+    decode(bytes).is_ok_and(|message| match message {
+        recovery::Message::Response {
+            response: Response::SnapshotHead(record, block),
+            ..
+        } => record.state.matches_header() & block.matches_header(),
+        recovery::Message::Response {
+            response: Response::Blocks(segments),
+            ..
+        } => segments.into_iter().all(|segment| {
+            let first = segment
+                .blocks
+                .first()
+                .map(|block| (block.header.chain, block.header.height));
+            first.is_some_and(|(chain, height)| segment.verify(genesis, chain, height).is_ok())
+        }),
+        _ => true,
+    })
+}
+
+/// Decodes a proposal.
+pub fn check_consensus_block(genesis: &Genesis, bytes: &[u8]) -> bool {
+    let committee = Set::from_iter_dedup(genesis.root.members.iter().map(convert_key));
+    ConsensusBlock::decode_cfg(Copying(bytes), &Arc::new(committee)).is_ok()
+}
+
+/// Loads `payload` as a vote mark, without and then with a valid checksum.
+pub fn check_vote_mark(payload: &[u8]) -> bool {
+    let load_record = |record: &[u8]| {
+        let storage = MemoryMark::default();
+        let mark = (storage.write_record(record, Durability::Synced))
+            .and_then(|()| VoteMark::load(&storage));
+        mark.is_ok_and(|mark| mark.is_some())
+    };
+    load_record(payload) | load_record(&[blake3::hash(payload).as_bytes(), payload].concat())
+}
+
+/// Replays `payload` as a vote journal, without and then with a valid checksum and length.
+pub fn check_vote_journal(payload: &[u8]) -> bool {
+    let record = (compute_checksum(&[0; 32], payload), payload);
+    let file = borsh::to_vec(&record).expect("writing to a Vec cannot fail");
+    replay_records(payload).is_some() | replay_records(&file).is_some()
+}
