@@ -1,6 +1,6 @@
 //! Runs the targets of the mutation test under libFuzzer. An input starts with a target's index.
 //!
-//! It first writes their valid inputs to `corpus/formats`. See `docs/testing.md`.
+//! It first writes their valid inputs to `corpus/formats`. `fuzz/run` builds and starts it.
 #![no_main]
 
 #[path = "../crates/bench/tests/fuzz/formats.rs"]

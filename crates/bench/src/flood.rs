@@ -48,8 +48,6 @@ use crate::{
     workload::{SyntheticTraffic, Traffic},
 };
 
-/// The source address of the flood. Honest clients come from 127.0.0.1 and have their own quota.
-const FLOOD_ADDRESS: IpAddr = IpAddr::V4(Ipv4Addr::new(127, 0, 0, 2));
 const SHARD: ShardId = ShardId(0);
 const HONEST_TRANSFERS_PER_SECOND: f64 = 20.0;
 const CONNECTION_COUNT: usize = 20;
@@ -133,6 +131,13 @@ fn list_floods() -> Vec<(Kind, Target)> {
         .into_iter()
         .flat_map(|kind| [(kind, Target::Gateway), (kind, Target::NodeApi)]);
     floods.chain([(Garbage, Target::NodePeerPort)]).collect()
+}
+
+impl Kind {
+    /// Each kind has a loopback address, and so a quota, of its own. Honest clients use 127.0.0.1.
+    fn get_source_address(self) -> IpAddr {
+        Ipv4Addr::new(127, 0, 0, 2 + self as u8).into()
+    }
 }
 
 /// Returns the peak resident memory of `process`, which must be running.
@@ -300,7 +305,9 @@ impl FloodCommand {
                 kind,
                 target,
                 address,
-                channel: endpoint.local_address(Some(FLOOD_ADDRESS)).connect_lazy(),
+                channel: endpoint
+                    .local_address(Some(kind.get_source_address()))
+                    .connect_lazy(),
                 network_id: *devnet.get_network().genesis.get_id(),
                 template: template.clone(),
                 rng,
@@ -419,7 +426,7 @@ impl Sender {
     /// Waits until the server closes or resets the connection.
     async fn send_garbage(&self, data: Vec<u8>) -> Result<Vec<String>> {
         let socket = TcpSocket::new_v4()?;
-        socket.bind((FLOOD_ADDRESS, 0).into())?;
+        socket.bind((self.kind.get_source_address(), 0).into())?;
         if let Ok(mut stream) = socket.connect(self.address).await
             && stream.write_all(&data).await.is_ok()
         {

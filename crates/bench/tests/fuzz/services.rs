@@ -1,6 +1,6 @@
 //! The messages and files of nodes, gateways, wallets and benchmarks.
 
-use std::{fs, path::Path, sync::Mutex};
+use std::{fs, os::unix::fs::FileExt, path::Path, sync::Mutex};
 
 use shardnote_api::{ChainTip, NodeMode, NodeStatus, SubmitError, SubmitErrorCode, SubmitResult};
 use shardnote_bench::{faults::Schedule, network::Hosts, workload::Trace};
@@ -103,7 +103,9 @@ fn create_file_target(name: &str, texts: &[&str], read: fn(&Path) -> bool) -> Ta
     let file = tempfile::NamedTempFile::new().unwrap();
     let seeds = texts.iter().map(|text| text.as_bytes().to_vec()).collect();
     Target::new(name, seeds, move |bytes| {
-        fs::write(file.path(), bytes).unwrap();
+        // Replacing the file would make ext4 flush it each time.
+        file.as_file().write_all_at(bytes, 0).unwrap();
+        file.as_file().set_len(bytes.len() as u64).unwrap();
         read(file.path())
     })
 }

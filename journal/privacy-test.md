@@ -1,0 +1,65 @@
+# Privacy test, floods and fuzzing
+
+The ledger promises that nodes see no amounts or parties, and that timing does not link a burn to its spend. Unit tests showed
+that `Debug` is redacted and that outputs have one size. Nothing had looked at what a running network writes.
+
+## Leak search
+
+| Question | Options | Choice |
+|---|---|---|
+| Messages between nodes are encrypted | A proxy that holds the node keys; the simulation's network | The simulation: it runs the same node code and needs no second handshake. It costs 180 CPU s for 60 simulated seconds of 70 nodes. |
+| Messages of gateways | A TCP proxy; an HTTP/2 proxy | HTTP/2. HPACK would hide a value in a header, and frames would split one in a body. |
+| Logs rotate at 4 MiB | A new flag; a named pipe at the log's path | The pipe, which needs no change to the product. |
+| Amounts such as 12.50 occur by chance | | Amounts have about 34 random bits. |
+
+No private value was found in 132 MB. The wallets' own files are the control, since they hold the same values.
+
+Two mistakes. The first simulated run recorded 0 bytes, because starting 70 nodes used up the simulated duration; it found no leak,
+and only the rule that each recording must hold a public value failed it. And a node that exited at once hung the test, because
+the devnet opened the pipe to quote its log.
+
+## Linkage
+
+Two hours at one transfer per epoch would take hours of CPU on nodes, so long runs execute the ledger's blocks without consensus;
+all five take 160 CPU s. A node's input is the transactions, so its messages add only timing, and one run on nodes includes that.
+
+The classifier is a conditional logit that adds a property only when one of its values is significant. With about 5,000 byte
+properties, a model that fits all of them would be expected to score below the prior, and so pass for the wrong reason; we did not
+try one. It is not told where the control's leak is, and finds it: 100% on both questions.
+
+"The prior" needed a definition. Against a uniform guess among later transactions, anyone wins by a factor of 7 or more without
+reading a byte: delays are exponential and 60% of payments stay on their shard, so the source shard's next transaction is the best
+guess. `docs/privacy.md` reports both baselines. With 10-minute re-spends the classifier equals the prior or is slightly worse
+(0.48% against 0.63%, standard error 0.13%). With 2-second re-spends at 1.3 transfers/s it wins: 68% against 60% for the
+destination, and 48% against 43% for the spender. At 1,000 transfers/s that advantage is gone. A wallet could delay a re-spend or
+send cover traffic; neither is built.
+
+## Floods
+
+On loopback all clients share one address and so one quota, so each kind of flood binds its own 127.0.0.x. At first all kinds
+shared 127.0.0.2, and the debt from invalid proofs refused most of the next flood: 289 retries were accepted, against 1,600 now.
+
+With 20 connections for 3 s each, on a machine with a load average near 100 on 32 cores, and 20 honest transfers/s with simulated
+proofs:
+
+| Flood | Gateway: requests, p99 | Node API: requests, p99 |
+|---|---|---|
+| 64 invalid proofs | 9,994, 9 ms; 47 verified as invalid | 9,996, 18 ms; 4,056 verified as invalid |
+| 64 copies of a saved transaction | 9,999, 15 ms | 10,000, 8 ms |
+| Malformed | 10,000, 7 ms | 10,000, 5 ms |
+| 4 MiB | 3,750, 55 ms | 3,881, 34 ms |
+| Random bytes | 10,000, 5 ms | 10,000, 8 ms; the same on peer ports |
+
+All 720 honest payments settled, the slowest in 185 ms. Peak memory rose from 18 to 99 MiB on the gateway and from 35 to 57 MiB on
+a shard node. Nothing needed a fix. Not covered: many source addresses, and floods from a committee member's key.
+
+## Fuzzing
+
+A seeded mutator with a counting allocator covers 49 targets in the test suite. Checksums stop mutations early, so text forms,
+workbooks, vote marks and journals are also mutated inside their checksum, and headers are signed after the mutation. libFuzzer
+ran 25 of the targets for 890,000 inputs and reached 11,259 edges, still rising. The node, wallet and retrieval targets are not
+instrumented, to keep that build small.
+
+Neither fuzzer found a failure. Reading the workbook parser for targets did: nested `<si>` elements each copied the innermost text,
+so 60 KB of XML allocated 50 MB, and the product of depth and size had no useful bound. A match inside another match is now
+skipped. Mutations do not build deep nesting, so that input is a test of its own.
