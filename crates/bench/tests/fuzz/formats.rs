@@ -251,6 +251,7 @@ impl Fixture {
             format_version: NETWORK_FILE_VERSION,
             gateways: vec!["http://127.0.0.1:1".into()],
             nodes: nodes.collect(),
+            key_changes: Vec::new(),
             genesis: self.genesis.clone(),
         }
     }
