@@ -33,6 +33,8 @@ pub struct PlannedOutput {
     pub tag_key: Option<TagKey>,
     /// That of the payee's request. The wallet refuses a later anchor (rule TAG-3).
     pub expires_at_ms: Option<u64>,
+    /// Whether the payee's request is an invoice, which the wallet pays once.
+    pub is_invoice: bool,
     /// See [`PayerRecord::part_index`].
     pub part_index: u32,
 }
@@ -102,6 +104,7 @@ impl PlannedOutput {
             tag: None,
             tag_key: None,
             expires_at_ms: None,
+            is_invoice: false,
             part_index: 0,
         }
     }

@@ -118,6 +118,7 @@ impl PaymentUri {
             memo: self.memo.clone().unwrap_or_default(),
             tag_key: self.tag_key,
             expires_at_ms: self.expires_at_ms,
+            is_invoice: self.kind == RequestKind::Invoice,
             ..PlannedOutput::new(self.address.clone(), value, OutputRole::Payment)
         }
     }

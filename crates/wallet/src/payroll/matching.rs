@@ -71,7 +71,7 @@ pub(super) fn match_wages(
             operation: Operation::Private(vec![output.clone()]),
         };
         (request.validate(store.account))
-            .and_then(|()| check_invoice(store, &wage.payee, &id))
+            .and_then(|()| check_invoice(store, output, &id))
             .map_err(attribute_to_line(wage))?;
         if output
             .expires_at_ms

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use shardnote_protocol::{
     builder::{ClearLeg, PlannedOutput, TransactionPlan},
     chain::{ChainId, ShardId},
+    digest::Digest,
     encryption::OutputRole,
     header::Header,
     note::Nullifier,
@@ -15,7 +16,7 @@ use shardnote_protocol::{
 };
 
 use super::{
-    Operation, PaymentRequest, generate_payment_id,
+    Operation, PaymentRequest, check_invoice, generate_payment_id,
     selection::{Selection, get_max_input_count, select_notes},
 };
 use crate::{
@@ -179,6 +180,13 @@ fn remove_paid_parts(
     if let Operation::Private(outputs) = operation {
         let tag_keys: BTreeSet<_> = outputs.iter().filter_map(|output| output.tag_key).collect();
         resources.extend(tag_keys.into_iter().map(Resource::TagCounter));
+        // The history lacks a payment that is still being proved, so the invoice is locked too.
+        let mut invoices = BTreeSet::new();
+        for output in outputs.iter().filter(|output| output.is_invoice) {
+            check_invoice(store, output, id)?;
+            invoices.insert(Digest::from_value("shardnote 1 invoice", &output.address));
+        }
+        resources.extend(invoices.into_iter().map(Resource::Invoice));
     }
     Ok(is_unpaid.then_some(resources))
 }

@@ -60,11 +60,11 @@ pub(crate) fn plan_payment_output(
 }
 
 /// Refuses an invoice that the stored history has paid under another id than `id`.
-pub(crate) fn check_invoice(store: &Store, payee: &PaymentUri, id: &PaymentId) -> Result<()> {
-    if payee.kind != RequestKind::Invoice {
+pub(crate) fn check_invoice(store: &Store, output: &PlannedOutput, id: &PaymentId) -> Result<()> {
+    if !output.is_invoice {
         return Ok(());
     }
-    let payments = store.list_live_payments(&payee.address, Direction::Outgoing)?;
+    let payments = store.list_live_payments(&output.address, Direction::Outgoing)?;
     match payments.into_iter().find(|payment| payment.id != *id) {
         Some(payment) => Err(WalletError::InvoiceAlreadyPaid { id: payment.id }),
         None => Ok(()),
@@ -96,12 +96,13 @@ impl Wallet {
             TransferAmount::Exact(amount) => amount,
             TransferAmount::All => self.compute_max_amount(&id, options).await?,
         };
+        let output = plan_payment_output(&payee, amount, &memo)?;
         let request = PaymentRequest {
             id: id.clone(),
-            operation: Operation::Private(vec![plan_payment_output(&payee, amount, &memo)?]),
+            operation: Operation::Private(vec![output.clone()]),
         };
         request.validate(&self.0.account)?;
-        self.read_store(move |store| check_invoice(store, &payee, &id))
+        self.read_store(move |store| check_invoice(store, &output, &id))
             .await?;
         Ok((request, Amount(amount)))
     }

@@ -15,6 +15,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rand::RngExt;
 use rusqlite::params;
 use shardnote_protocol::{
+    digest::Digest,
     note::Nullifier,
     request::TagKey,
     text::PaymentId,
@@ -37,6 +38,8 @@ pub(crate) enum Resource {
     Part(PaymentId, u32),
     /// The next tag of a payment request (rule TAG-2).
     TagCounter(TagKey),
+    /// The digest of an invoice's address.
+    Invoice(Digest),
 }
 
 /// What a transaction reserves.

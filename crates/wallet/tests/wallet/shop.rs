@@ -2,6 +2,7 @@
 
 use std::num::NonZeroUsize;
 
+use futures::future::join_all;
 use shardnote_protocol::{
     amount::Amount,
     request::{PaymentUri, RequestKind},
@@ -100,6 +101,28 @@ async fn invoice_is_paid_once_and_identified() {
     );
     let history = shop.list_history(HistoryQuery::default()).await.unwrap();
     assert_eq!(history[0].request_id.as_deref(), Some("second"));
+}
+
+#[tokio::test]
+async fn concurrent_payments_of_one_invoice_pay_it_once() {
+    let harness = Harness::start().await;
+    let founder = harness.create_founder(1000).await;
+    let payer = create_shop(&harness, &founder, 4).await;
+    let invoice = PaymentUri {
+        kind: RequestKind::Invoice,
+        ..PaymentUri::from_address(founder.generate_address())
+    };
+    let mut requests = Vec::new();
+    for id in ["first", "second"] {
+        let result = prepare_transfer(&payer, Some(id), &invoice, TransferAmount::Exact(5)).await;
+        requests.push(result.unwrap().0);
+    }
+    let options = PaymentOptions::default();
+    let results = join_all(requests.iter().map(|request| payer.pay(request, &options))).await;
+    let refusals = (results.iter())
+        .filter(|result| matches!(result, Err(WalletError::InvoiceAlreadyPaid { .. })));
+    assert_eq!(refusals.count(), 1, "{results:?}");
+    assert_eq!(fetch_private_balance(&payer).await, 40 - 5 - FEE);
 }
 
 #[tokio::test]
