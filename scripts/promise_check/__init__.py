@@ -1,0 +1,1 @@
+"""A black-box check that uses only the commands of the executables."""

@@ -1,0 +1,101 @@
+"""The command line and the report."""
+
+import argparse
+import json
+import math
+import shutil
+import signal
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from .checks import CHECKS, check_load, list_all_payments, measure_settlement, summarize_outcomes
+from .devnet import BENCH_NAME, NETWORK_DIRECTORY, Devnet
+from .privacy import check_privacy
+from .recorder import Json, Recorder, ScenarioError
+from .scenario import Scenario
+
+MAX_REPORTED_VIOLATION_COUNT = 10
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description="Check the promises to users under faults.")
+    parser.add_argument("--shardnote", type=Path, default=Path("target/release/shardnote"))
+    parser.add_argument("--seed", type=int, default=1, help="selects the payments and the nodes")
+    parser.add_argument("--epoch-ms", type=int, default=1000)
+    parser.add_argument(
+        "--load-rate",
+        type=int,
+        default=200,
+        help="background transfers per second, from the shardnote-bench beside --shardnote; 0 for none",
+    )
+    arguments = parser.parse_args()
+    if not arguments.shardnote.is_file():
+        parser.error(f"--shardnote={arguments.shardnote} is not a file")
+    if arguments.load_rate and not arguments.shardnote.with_name(BENCH_NAME).is_file():
+        parser.error(f"{BENCH_NAME} is not beside --shardnote; build it, or pass --load-rate 0")
+    return arguments
+
+
+def evaluate_promises(scenario: Scenario) -> Json:
+    promises = {}
+    checks = {**CHECKS, "privacy": check_privacy}
+    if scenario.load_call:
+        checks["background_load"] = check_load
+    for name, check in checks.items():
+        cases = list(check(scenario))
+        violations = [case for case in cases if case] if cases else ["no case was checked"]
+        promises[name] = {
+            "case_count": len(cases),
+            "violation_count": len(violations),
+            "violations": violations[:MAX_REPORTED_VIOLATION_COUNT],
+        }
+    settlement = {}
+    for name, latencies in measure_settlement(scenario).items():
+        maximum = max((latency for _, latency in latencies), default=math.inf)
+        settlement[name] = {
+            "count": len(latencies),
+            "max_epochs": round(maximum, 2) if math.isfinite(maximum) else None,
+        }
+    return {
+        "ok": not any(promise["violations"] for promise in promises.values()),
+        "promises": promises,
+        "payment_count": len(list_all_payments(scenario)),
+        "send_outcomes": summarize_outcomes(scenario),
+        "settlement": settlement,
+        "load_outcomes": scenario.load_call.reply.get("outcomes") if scenario.load_call else None,
+    }
+
+
+def run_check() -> int:
+    """Prints one JSON object, and returns the exit status. A failed run keeps its directory."""
+    arguments = parse_arguments()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    start_time = time.time()
+    directory = Path(tempfile.mkdtemp(prefix="check-promises-"))
+    print(f"Recording in {directory}", file=sys.stderr)
+    recorder = Recorder(arguments.shardnote.resolve(), directory, arguments.epoch_ms / 1000)
+    devnet = Devnet(recorder, arguments.load_rate)
+    scenario = Scenario(devnet, arguments.seed)
+    report: Json = {key: getattr(arguments, key) for key in ("seed", "epoch_ms", "load_rate")}
+    try:
+        try:
+            devnet.start_network(arguments.epoch_ms)
+            scenario.run_phases()
+        finally:
+            recorder.run_command(["devnet", "down", "--dir", NETWORK_DIRECTORY])
+        report |= evaluate_promises(scenario)
+    except ScenarioError as error:
+        report |= {"ok": False, "error": str(error)}
+    report |= {
+        "command_count": len(recorder.calls),
+        "fault_count": devnet.fault_count,
+        "seconds": round(time.time() - start_time),
+    }
+    if report["ok"]:
+        shutil.rmtree(directory)
+    else:
+        report["directory"] = str(directory)
+    print(json.dumps(report))
+    return 0 if report["ok"] else 1

@@ -1,0 +1,71 @@
+"""Searches the files of all nodes and gateways for private values."""
+
+import re
+import sys
+from collections import defaultdict
+from collections.abc import Iterator
+from pathlib import Path
+
+from .checks import Cases, list_all_payments
+from .devnet import NETWORK_DIRECTORY
+from .recorder import format_amount
+from .scenario import Scenario
+
+BECH32_ALPHABET = "qpzry9x8gf2tvdw0s3jn54khce6mua7l"
+PREFIX_SIZE = 8
+
+
+def list_amount_patterns(amount: int) -> list[bytes]:
+    texts = [str(amount), format_amount(amount)]
+    return [amount.to_bytes(8, "little"), amount.to_bytes(8, "big"), *map(str.encode, texts)]
+
+
+def list_address_patterns(address: str) -> list[bytes]:
+    """Returns parts of the text and of the decoded bytes, after the public network id and shard."""
+    characters = address.lower().rsplit("1", 1)[1][:-6]
+    bits = "".join(f"{BECH32_ALPHABET.index(character):05b}" for character in characters)
+    payload = bytes(int(bits[index : index + 8], 2) for index in range(0, len(bits) - 7, 8))
+    # The diversifier, the owner and the encryption key each contain one of these slices.
+    slices = [payload[index : index + 8] for index in range(12, 80, 8)]
+    return [characters[24:56].encode(), *slices, *(part.hex().encode() for part in slices)]
+
+
+def find_patterns(paths: list[Path], patterns: set[bytes]) -> Iterator[tuple[bytes, Path]]:
+    """Yields each pattern, of at least PREFIX_SIZE bytes, with each file that contains it."""
+    patterns_by_prefix = defaultdict(list)
+    for pattern in patterns:
+        patterns_by_prefix[int.from_bytes(pattern[:PREFIX_SIZE], sys.byteorder)].append(pattern)
+    prefixes = set(patterns_by_prefix)
+    for path in paths:
+        contents = re.sub(rb"\0{64}\0*", bytes(64), path.read_bytes().rstrip(b"\0")) + bytes(16)
+        found_prefixes: set[int] = set()
+        for offset in range(PREFIX_SIZE):
+            end = offset + (len(contents) - offset) // PREFIX_SIZE * PREFIX_SIZE
+            found_prefixes |= prefixes.intersection(memoryview(contents)[offset:end].cast("Q"))
+        for prefix in found_prefixes:
+            yield from ((row, path) for row in patterns_by_prefix[prefix] if row in contents)
+
+
+def check_privacy(scenario: Scenario) -> Cases:
+    """No private amount, memo, id, address or mnemonic is found, and a public amount is."""
+    patterns: set[bytes] = set()
+    for payment in list_all_payments(scenario):
+        patterns.update(list_amount_patterns(payment.amount))
+        patterns.update([payment.memo.encode(), payment.id.encode()])
+    for wallet in scenario.wallets:
+        patterns.update([*list_address_patterns(wallet.address), wallet.mnemonic.encode()])
+    public_pattern = list_amount_patterns(scenario.unshielded_amount)[0]
+    directory = scenario.recorder.directory / NETWORK_DIRECTORY
+    paths = [
+        path
+        for name in ("data", "processes")
+        for path in (directory / name).rglob("*")
+        if path.is_file()
+    ]
+    path_by_pattern = dict(find_patterns(paths, patterns | {public_pattern}))
+    for pattern in patterns:
+        yield (
+            f"{path_by_pattern[pattern]} holds {pattern!r}" if pattern in path_by_pattern else None
+        )
+    is_search_effective = public_pattern in path_by_pattern
+    yield None if is_search_effective else "the search misses the public, unshielded amount"

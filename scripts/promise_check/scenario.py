@@ -1,0 +1,351 @@
+"""The traffic and the fault schedule. `checks` judges what they record."""
+
+import random
+import signal
+import sys
+import threading
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from dataclasses import dataclass, replace
+
+from .clients import AMOUNT_RANGE, NETWORK_ARGUMENTS, Payment, Wallet, draw_payment
+from .devnet import (
+    CHAINS,
+    GATEWAYS,
+    NETWORK_FILE,
+    RECOVERY_EPOCH_COUNT,
+    Devnet,
+    list_nodes,
+    map_concurrently,
+)
+from .recorder import Call, Json, ScenarioError, format_amount
+
+OPENING_BALANCE = 10**11
+WAGE_COUNT = 20
+# docs/faults.md: an outage includes the 3 epochs after it.
+OUTAGE_MARGIN_EPOCH_COUNT = 3
+REFUND_TIMEOUT_EPOCH_COUNT = 10
+LOAD_SETUP_EPOCH_COUNT = 15
+LOAD_EPOCH_COUNT = 110
+
+
+@dataclass
+class Snapshot:
+    """The replies of `history` and `balance` while no payment is in progress."""
+
+    entries: list[Json]
+    balance: Json
+
+
+def take_snapshot(wallet: Wallet) -> Snapshot:
+    entries = wallet.fetch_history().require_reply()["payments"]
+    return Snapshot(entries, wallet.run_action("balance").require_reply())
+
+
+class Scenario:
+    def __init__(self, devnet: Devnet, seed: int) -> None:
+        self.devnet, self.recorder, self.seed = devnet, devnet.recorder, seed
+        self.generator = random.Random(seed)
+        self.members = [Wallet(self.recorder, f"member-{index}", index % 2) for index in range(4)]
+        self.light = Wallet(self.recorder, "light", 0, is_light=True)
+        self.members.append(self.light)
+        self.employer = Wallet(self.recorder, "employer", 0)
+        self.shop = Wallet(self.recorder, "shop", 1)
+        self.probe = Wallet(self.recorder, "probe", 1)
+        self.wallets = [*self.members, self.employer, self.shop, self.probe]
+        self.collector = Wallet(self.recorder, "collector", 1)
+        self.unshielded_amount = self.generator.randrange(*AMOUNT_RANGE)
+
+        self.payments: list[Payment] = []
+        self.invoice_payment = draw_payment(self.generator, self.members[0], self.shop)
+        self.payrolls: dict[str, list[Payment]] = {}
+        # The intervals in which at least 7 nodes of each committee and all gateways are up.
+        self.healthy_windows: dict[str, tuple[float, float]] = {}
+        self.audits: list[Call] = []
+        self.snapshots: dict[str, Snapshot] = {}
+        self.restored_snapshots: list[tuple[str, Snapshot]] = []
+        self.closing_snapshots: dict[str, Snapshot] = {}
+        self.invoice_reply: Json = {}
+        self.disclosures: list[tuple[Payment, Call]] = []
+        self.restore_time = 0.0
+        self.load_call: Call | None = None
+        self._stop_event = threading.Event()
+
+    def run_phases(self) -> None:
+        self._open_accounts()
+        with ThreadPoolExecutor(max_workers=len(self.members) + 2) as executor:
+            clients = []
+            if self.devnet.load_rate:
+                delay_seconds = LOAD_SETUP_EPOCH_COUNT * self.recorder.epoch_seconds
+                clients.append(executor.submit(self._run_load, round(time.time() + delay_seconds)))
+                time.sleep(delay_seconds)
+            clients += [executor.submit(self._run_client, member) for member in self.members]
+            clients.append(executor.submit(self._run_probe))
+            try:
+                self._run_healthy_phase()
+                self._run_minority_failure()
+                self._run_shard_outage()
+                self._run_total_outage()
+            finally:
+                self._stop_event.set()
+            for client in clients:
+                client.result()
+        self._complete_payments()
+        self._read_final_state()
+
+    def _start_phase(self, name: str) -> None:
+        print(f"{time.strftime('%T')} {name}", file=sys.stderr)
+        self.recorder.record_event({"phase": name})
+
+    @contextmanager
+    def _record_healthy_window(self, name: str, min_epoch_count: int) -> Iterator[None]:
+        start_time = time.time()
+        yield
+        min_end_time = start_time + min_epoch_count * self.recorder.epoch_seconds
+        time.sleep(max(0.0, min_end_time - time.time()))
+        self.healthy_windows[name] = (start_time, time.time())
+
+    def _run_audit(self) -> None:
+        self.audits.append(self.recorder.run_command(["audit", "--network", NETWORK_FILE]))
+
+    def _open_accounts(self) -> None:
+        self._start_phase("open accounts")
+        self.devnet.wait_until_recovered()
+        map_concurrently(Wallet.create_keys, [*self.wallets, self.collector])
+        amount_text = format_amount(OPENING_BALANCE)
+        map_concurrently(
+            lambda wallet: self.devnet.run_action(
+                "fund", "--to", wallet.address, "--amount", amount_text
+            ),
+            self.wallets,
+        )
+        self._run_audit()
+
+    def _run_load(self, start_time: int) -> None:
+        self.load_call = self.devnet.run_load(start_time, LOAD_EPOCH_COUNT)
+
+    def _run_probe(self) -> None:
+        """Pays only across shards, so that every healthy window has settlement times."""
+        generator = random.Random(f"{self.seed} {self.probe.name}")
+        while not self._stop_event.is_set():
+            payment = draw_payment(generator, self.probe, self.employer)
+            # The probe receives nothing, so its opening balance must cover the whole run.
+            payment.amount = generator.randrange(AMOUNT_RANGE[0], 2 * AMOUNT_RANGE[0])
+            self.payments.append(payment)
+            if payment.send_once() is None:
+                self.recorder.sleep_epochs(3)
+
+    def _run_client(self, payer: Wallet) -> None:
+        """Pays random members. Some commands are killed, duplicated or repeated."""
+        generator = random.Random(f"{self.seed} {payer.name}")
+        payees = [member for member in self.members if member is not payer]
+        while not self._stop_event.is_set():
+            payment = draw_payment(generator, payer, generator.choice(payees))
+            self.payments.append(payment)
+            arguments = generator.choice([[], [], ["--allow-delay"], ["--wait", "saved"]])
+            variant = generator.choice(["plain", "plain", "kill", "duplicate", "repeat"])
+            if variant == "kill":
+                kill_prefix = generator.choice(["Proving", "Submitted", "Saved"])
+                payment.send_once(*arguments, kill_prefix=kill_prefix)
+            with ThreadPoolExecutor() as executor:
+                copy_count = 2 if variant == "duplicate" else 1
+                sends = [executor.submit(payment.send_once, *arguments) for _ in range(copy_count)]
+            if None in [send.result() for send in sends]:
+                self.recorder.sleep_epochs(3)
+            if variant == "repeat":
+                payment.send_once(*arguments)
+
+    def _run_healthy_phase(self) -> None:
+        self._start_phase("healthy")
+        payment = self.invoice_payment
+        with self._record_healthy_window("10_of_10", 15):
+            payment.destination = self.shop.run_action(
+                "request", "--id", "order", "--amount", format_amount(payment.amount)
+            ).require_reply()["uri"]
+            self.payments.append(payment)
+            # Under any other id, at once or later, the wallet must refuse the invoice.
+            rival = replace(payment, id=f"{payment.id}-2", attempts=[])
+            statuses = map_concurrently(Payment.send_once, [payment, rival])
+            if statuses[0] is None:
+                payment.id = rival.id
+            payment.payer.run_action("send", "--to", payment.destination)
+            for _ in range(2):
+                amount_text = format_amount(self.unshielded_amount)
+                call = self.shop.run_action("unshield", "--amount", amount_text, "--id", "cash")
+                call.require_reply()
+
+    def _draw_minorities(self) -> list[list[str]]:
+        """Returns 3 disjoint lists, each with one node of every committee."""
+        samples = [self.generator.sample(list_nodes(chain), 3) for chain in CHAINS]
+        return [[sample[index] for sample in samples] for index in range(3)]
+
+    def _run_minority_failure(self) -> None:
+        self._start_phase("3 nodes of each committee fail; a payroll is killed")
+        killed_names, paused_names, wiped_names = self._draw_minorities()
+        with self._record_healthy_window("7_of_10", 20):
+            self.devnet.send_signal(killed_names + wiped_names, signal.SIGKILL)
+            self.devnet.send_signal(paused_names, signal.SIGSTOP)
+            self._write_payroll("january")
+            for kill_prefix in ("Submitted 1 ", "Submitted 1 "):
+                self._run_payroll("january", kill_prefix=kill_prefix)
+        self._start_phase("2 gateways fail; all processes return")
+        killed_gateway, paused_gateway = self.generator.sample(GATEWAYS, 2)
+        self.devnet.send_signal([killed_gateway], signal.SIGKILL)
+        self.devnet.send_signal([paused_gateway], signal.SIGSTOP)
+        self.recorder.sleep_epochs(4)
+        self.devnet.send_signal([*paused_names, paused_gateway], signal.SIGCONT)
+        self.devnet.wipe_disks([*wiped_names, killed_gateway])
+        self.devnet.restart_processes([*killed_names, *wiped_names, killed_gateway])
+        self.devnet.wait_until_recovered()
+
+    def _run_shard_outage(self) -> None:
+        self._start_phase("shard-1 is down beyond refund_timeout")
+        self.devnet.send_signal(list_nodes("shard-1"), signal.SIGKILL)
+        # These are sent before, near and after refund_timeout, so some are minted.
+        for index in range(5):
+            payer = self.members[2] if index % 2 else self.light
+            payment = draw_payment(self.generator, payer, self.shop)
+            payment.is_refund_final = True
+            self.payments.append(payment)
+            start_time = time.time()
+            payment.send_once("--allow-delay", "--wait", "saved")
+            interval_seconds = REFUND_TIMEOUT_EPOCH_COUNT / 3 * self.recorder.epoch_seconds
+            time.sleep(max(0.0, start_time + interval_seconds - time.time()))
+        self._write_payroll("february")
+        self._run_payroll("february", "--allow-delay", "--wait", "saved")
+        self.recorder.sleep_epochs(2)
+        self.devnet.restart_processes(list_nodes("shard-1"))
+        self.devnet.wait_until_recovered()
+
+    def _run_total_outage(self) -> None:
+        self._start_phase("all processes are killed; 7 of each committee return")
+        self.recorder.sleep_epochs(OUTAGE_MARGIN_EPOCH_COUNT)
+        payment = draw_payment(self.generator, self.shop, self.members[0])
+        self.payments.append(payment)
+        payment.send_once("--allow-delay", kill_prefix="Saved")
+        names = [name for chain in CHAINS for name in list_nodes(chain)] + GATEWAYS
+        self.devnet.send_signal(names, signal.SIGKILL)
+        lost_names = [name for minority in self._draw_minorities() for name in minority]
+        # Without the gateways' archives, every saved block must come from the 7 other nodes.
+        self.devnet.wipe_disks(lost_names + GATEWAYS)
+        self.devnet.restart_processes([name for name in names if name not in lost_names])
+        self.devnet.wait_until_recovered(lost_names)
+        self.recorder.sleep_epochs(OUTAGE_MARGIN_EPOCH_COUNT)
+        with self._record_healthy_window("7_of_10_after_restart", 12):
+            self.devnet.restart_processes(lost_names)
+            self.devnet.wait_until_recovered()
+
+    def _write_payroll(self, payroll_id: str) -> None:
+        payees = [*self.members, self.shop]
+        wages = [
+            draw_payment(self.generator, self.employer, payees[index % len(payees)])
+            for index in range(WAGE_COUNT)
+        ]
+        self.payrolls[payroll_id] = wages
+        rows = [f"{wage.destination},{format_amount(wage.amount)},{wage.memo}\n" for wage in wages]
+        path = self.recorder.directory / f"{payroll_id}.csv"
+        path.write_text("Address,Amount,Note\n" + "".join(rows))
+
+    def _run_payroll(
+        self,
+        payroll_id: str,
+        *arguments: str,
+        wallet: Wallet | None = None,
+        kill_prefix: str | None = None,
+    ) -> Call:
+        wallet = wallet or self.employer
+        call = wallet.run_action(
+            *("payroll", f"{payroll_id}.csv", "--id", payroll_id, "--memo-column", "Note"),
+            *("--yes", *arguments),
+            kill_prefix=kill_prefix,
+        )
+        wallet.fetch_history()
+        return call
+
+    def _complete_payments(self) -> None:
+        self._start_phase("repeat every unsettled id")
+        deadline = time.time() + RECOVERY_EPOCH_COUNT * self.recorder.epoch_seconds
+
+        def complete_wallet(wallet: Wallet) -> None:
+            while True:
+                entries = wallet.fetch_history().require_reply()["payments"]
+                unsettled_payments = [
+                    payment
+                    for payment in self.payments
+                    if payment.payer is wallet
+                    and not payment.is_refund_final
+                    and "settled"
+                    not in [
+                        entry["status"] for entry in payment.select_entries(entries, "outgoing")
+                    ]
+                ]
+                open_ids = [row["id"] for row in entries if row["status"] in ("pending", "saved")]
+                if not unsettled_payments and not open_ids:
+                    return
+                if time.time() > deadline:
+                    raise ScenarioError(
+                        f"{wallet.name} has open_ids={open_ids} and {len(unsettled_payments)} "
+                        f"unsettled payments after {RECOVERY_EPOCH_COUNT} healthy epochs"
+                    )
+                map_concurrently(lambda row: row.send_once("--wait", "saved"), unsettled_payments)
+                self.recorder.sleep_epochs(1)
+
+        with ThreadPoolExecutor() as executor:
+            completion = executor.submit(map_concurrently, complete_wallet, self.wallets)
+            for payroll_id in self.payrolls:
+                self._run_payroll(payroll_id).require_reply()
+            completion.result()
+        # A light wallet sees a payment once its shard has minted the epoch.
+        self.recorder.sleep_epochs(OUTAGE_MARGIN_EPOCH_COUNT)
+
+    def _read_final_state(self) -> None:
+        self._start_phase("restore every wallet, and repeat ids from the copies")
+        names = [wallet.name for wallet in self.wallets]
+        self.snapshots = dict(
+            zip(names, map_concurrently(take_snapshot, self.wallets), strict=True)
+        )
+        self.invoice_reply = self.shop.run_action("requests").require_reply()["requests"][0]
+        for payment in self.payments:
+            if payment.is_refund_final or payment is self.invoice_payment:
+                call = payment.payer.run_action("disclose", "--id", payment.id)
+                if call.exit_status == 0:
+                    call = self.recorder.run_command(
+                        ["verify-disclosure", *NETWORK_ARGUMENTS, call.reply["disclosure"]]
+                    )
+                self.disclosures.append((payment, call))
+
+        self.restore_time = time.time()
+
+        def restore_wallet(wallet: Wallet) -> None:
+            copy = wallet.restore_copy(f"{wallet.name}-restored")
+            if wallet is self.employer:
+                for payroll_id in self.payrolls:
+                    self._run_payroll(payroll_id, wallet=copy).require_reply()
+            for payment in self.payments:
+                if payment.payer is wallet and not payment.is_refund_final:
+                    copy.run_action(
+                        *("send", "--to", payment.destination, "--id", payment.id),
+                        *("--amount", format_amount(payment.amount), "--memo", payment.memo),
+                    ).require_reply()
+                    break
+            self.restored_snapshots.append((wallet.name, take_snapshot(copy)))
+            if wallet.is_light:
+                copy = wallet.restore_copy(f"{wallet.name}-restored-light", is_light=True)
+                self.restored_snapshots.append((wallet.name, take_snapshot(copy)))
+
+        map_concurrently(restore_wallet, self.wallets)
+
+        self._start_phase("spend every balance, and audit")
+        map_concurrently(
+            lambda wallet: wallet.run_action(
+                "send", "--to", self.collector.address, "--all", "--allow-delay"
+            ).require_reply(),
+            self.wallets,
+        )
+        wallets = [*self.wallets, self.collector]
+        for wallet, snapshot in zip(wallets, map_concurrently(take_snapshot, wallets), strict=True):
+            self.closing_snapshots[wallet.name] = snapshot
+        self._run_audit()
+        self.devnet.wait_until_recovered()
