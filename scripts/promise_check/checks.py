@@ -148,19 +148,28 @@ def check_durability(scenario: Scenario) -> Cases:
 
 
 def check_own_view(scenario: Scenario) -> Cases:
-    """Right after a confirmation, the payer lists it; while healthy, so does the payee."""
+    """After a confirmation, every history of the payer lists it; while healthy, the payee's too."""
     for payment in scenario.payments:
-        for attempt in payment.attempts:
-            views = [(payment.payer, attempt.payer_history, "outgoing")]
-            if attempt.payee_history and find_window(scenario, attempt.payee_history):
-                views.append((payment.payee, attempt.payee_history, "incoming"))
-            for wallet, call, direction in views:
-                if call is None:
-                    continue
-                entries = payment.select_entries(call.reply.get("payments", []), direction)
-                is_listed = any(entry["status"] in CONFIRMED_STATUSES for entry in entries)
-                cause = call.reply.get("error", entries)
-                yield None if is_listed else f"{wallet.name} does not list {payment.id}: {cause}"
+        confirmation_times = [
+            attempt.call.end_time
+            for attempt in payment.attempts
+            if attempt.call.reply.get("status") in CONFIRMED_STATUSES
+        ]
+        views = [
+            (payment.payer, call, "outgoing")
+            for call in payment.payer.history_calls
+            if confirmation_times and call.start_time >= min(confirmation_times)
+        ]
+        views += [
+            (payment.payee, attempt.payee_history, "incoming")
+            for attempt in payment.attempts
+            if attempt.payee_history and find_window(scenario, attempt.payee_history)
+        ]
+        for wallet, call, direction in views:
+            entries = payment.select_entries(call.reply.get("payments", []), direction)
+            is_listed = any(entry["status"] in CONFIRMED_STATUSES for entry in entries)
+            cause = call.reply.get("error", entries)
+            yield None if is_listed else f"{wallet.name} does not list {payment.id}: {cause}"
 
 
 def check_restore(scenario: Scenario) -> Cases:

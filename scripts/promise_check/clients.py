@@ -47,10 +47,9 @@ class Wallet:
 
 @dataclass
 class Attempt:
-    """One `send`, and the histories that were read right after it was confirmed."""
+    """One `send`, and the payee's history right after it was settled."""
 
     call: Call
-    payer_history: Call | None = None
     payee_history: Call | None = None
 
 
@@ -81,7 +80,7 @@ class Payment:
         self.attempts.append(attempt)
         status: str | None = call.reply.get("status")
         if status in ("saved", "settled"):
-            attempt.payer_history = self.payer.fetch_history()
+            self.payer.fetch_history()
         if status == "settled" and "saved" not in arguments:
             attempt.payee_history = self.payee.fetch_history()
         return status

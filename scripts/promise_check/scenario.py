@@ -227,6 +227,7 @@ class Scenario:
         payment.send_once("--allow-delay", kill_prefix="Saved")
         names = [name for chain in CHAINS for name in list_nodes(chain)] + GATEWAYS
         self.devnet.send_signal(names, signal.SIGKILL)
+        map_concurrently(Wallet.fetch_history, self.wallets)
         lost_names = [name for minority in self._draw_minorities() for name in minority]
         # Without the gateways' archives, every saved block must come from the 7 other nodes.
         self.devnet.wipe_disks(lost_names + GATEWAYS)

@@ -267,6 +267,14 @@ fn bad_input_is_refused_before_proving() {
     ]);
     let json = json.expect_success();
     assert_eq!([&json["private"], &json["pending"]], ["100.00", "0.00"]);
+
+    // Without a gateway, the stored balance is shown as stale, and the command fails.
+    let outcome = wallet.run_command(&["balance", "--gateway", &silent_url]);
+    assert_eq!(
+        [&outcome.json["private"], &outcome.json["stale"]],
+        [&json!("100.00"), &json!(true)]
+    );
+    outcome.expect_refusal("unreachable");
 }
 
 #[test]

@@ -76,6 +76,34 @@ pub(super) async fn sync_wallet(wallet: &Wallet) -> Result<Value> {
     )
 }
 
+/// Like [`sync_wallet`], but if the gateways fail, describes the stored state and adds `error`.
+async fn sync_or_read_stored_state(wallet: &Wallet) -> Result<Value> {
+    match sync_wallet(wallet).await {
+        Err(error)
+            if error
+                .downcast_ref()
+                .is_some_and(WalletError::is_gateway_failure) =>
+        {
+            let state = wallet.read_sync_state().await?;
+            let error = format!(
+                "the sync failed, so the result is that of block {}: {error}",
+                state.height
+            );
+            print_progress(&format!("error: {error}"));
+            Ok(
+                json!({ "height": state.height, "timestamp_ms": state.timestamp_ms, "stale": true, "error": error }),
+            )
+        }
+        result => result,
+    }
+}
+
+/// Returns a report that exits with 1 if `json` has an `error`.
+fn build_report(json: Value, text: String) -> Report {
+    let is_success = json.get("error").is_none();
+    Report::new(json, text).with_success(is_success)
+}
+
 pub(super) async fn report_sync(wallet: &Wallet) -> Result<Report> {
     let json = sync_wallet(wallet).await?;
     let text = format!(
@@ -86,9 +114,8 @@ pub(super) async fn report_sync(wallet: &Wallet) -> Result<Report> {
     Ok(Report::new(json, text))
 }
 
-/// Syncs and returns the balances as JSON and as text.
-pub(super) async fn fetch_balance(wallet: &Wallet) -> Result<(Value, String)> {
-    let mut json = sync_wallet(wallet).await?;
+/// Adds the stored balances to `json`, and returns them as text too.
+pub(super) async fn read_balance(wallet: &Wallet, mut json: Value) -> Result<(Value, String)> {
     let Balance {
         private,
         clear,
@@ -103,19 +130,19 @@ pub(super) async fn fetch_balance(wallet: &Wallet) -> Result<(Value, String)> {
 }
 
 pub(super) async fn report_balance(wallet: &Wallet) -> Result<Report> {
-    let (json, text) = fetch_balance(wallet).await?;
-    Ok(Report::new(json, text))
+    let (json, text) = read_balance(wallet, sync_or_read_stored_state(wallet).await?).await?;
+    Ok(build_report(json, text))
 }
 
 impl HistoryArguments {
     pub async fn report_history(self, wallet: &Wallet) -> Result<Report> {
-        let mut json = sync_wallet(wallet).await?;
+        let mut json = sync_or_read_stored_state(wallet).await?;
         let entries = wallet.list_history(HistoryQuery::default()).await?;
         json["payments"] = json!(entries);
         if let Some(path) = self.csv_file {
             write_secret(&path, &format_history_csv(&entries))?;
             let text = format!("Wrote {} entries to {}.", entries.len(), path.display());
-            return Ok(Report::new(json, text));
+            return Ok(build_report(json, text));
         }
         let mut text = format!(
             "{:<21}{:<10}{:<9}{:>14}{:>7}  {:<10}{:<34}memo\n",
@@ -134,6 +161,6 @@ impl HistoryArguments {
                 entry.memo
             );
         }
-        Ok(Report::new(json, text))
+        Ok(build_report(json, text))
     }
 }

@@ -8,7 +8,11 @@ use serde_json::json;
 use shardnote_protocol::{address::TextForm, chain::ShardId};
 use shardnote_wallet::{ViewOnlyKey, Wallet, WalletError, WalletSetup};
 
-use super::{WalletLocation, account::fetch_balance, secrets};
+use super::{
+    WalletLocation,
+    account::{read_balance, sync_wallet},
+    secrets,
+};
 use crate::{files::read_network, output::Report};
 
 #[derive(Args)]
@@ -102,8 +106,9 @@ impl NetworkArguments {
 }
 
 async fn report_restore(wallet: &Wallet) -> Result<Report> {
-    let (mut json, balance_text) = (fetch_balance(wallet).await)
+    let json = (sync_wallet(wallet).await)
         .context("the wallet is restored, but its scan is incomplete; `sync` resumes it")?;
+    let (mut json, balance_text) = read_balance(wallet, json).await?;
     let address = format_address(wallet);
     let text = format!("Address: {address}\n\n{balance_text}");
     json["address"] = address.into();

@@ -288,7 +288,8 @@ impl Wallet {
         self.read_store(|store| store.read_cursor()).await
     }
 
-    pub(crate) async fn read_sync_state(&self) -> Result<SyncState> {
+    /// Returns the state as of the last [`Self::sync`], without a request.
+    pub async fn read_sync_state(&self) -> Result<SyncState> {
         Ok(SyncState::new(
             self.get_genesis(),
             &self.read_cursor().await?,
