@@ -248,10 +248,15 @@ def check_exit_statuses(scenario: Scenario) -> Cases:
 
 
 def check_load(scenario: Scenario) -> Cases:
-    """The generator ran to its end, and its own checker found nothing."""
+    """The generator ran to its end, and its own checker found nothing.
+
+    That checker assumes that the generator is the only client, so its property `supply` rejects
+    the wallets' transactions. `check_conservation` and `check_audit` cover the supply.
+    """
     call = scenario.load_call
     assert call is not None
-    yield None if call.exit_status == 0 else str(call.reply.get("violations", call.reply))
+    yield None if call.reply.get("outcomes", {}).get("settled") else f"no load: {call.reply}"
+    yield from (row for row in call.reply.get("violations", []) if not row.startswith("supply:"))
 
 
 def summarize_outcomes(scenario: Scenario) -> Json:
