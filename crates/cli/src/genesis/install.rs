@@ -1,6 +1,7 @@
 //! Writes the directory of one node or gateway on its operator's machine.
 
 use std::{
+    ffi::OsStr,
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     path::{self, Path, PathBuf},
 };
@@ -28,7 +29,7 @@ const DATA_DIRECTORY_NAME: &str = "data";
 /// Where a process lives and who runs it.
 #[derive(Args)]
 struct Installation {
-    /// The new directory of the process
+    /// The new directory of the process. Its name is also that of the systemd unit
     #[arg(long = "dir")]
     directory: PathBuf,
     /// The system account in the systemd unit
@@ -101,9 +102,7 @@ impl InitNode {
             worker_thread_count: get_core_count(),
             allow_benchmark_network: false,
         };
-        let unit_path = self
-            .installation
-            .write_files("node", &self.chain.to_string(), &config)?;
+        let unit_path = self.installation.write_files("node", &config)?;
         let directory = &self.installation.directory;
         write_secret(
             &directory.join(KEY_FILE_NAME),
@@ -139,9 +138,7 @@ impl InitGateway {
                 self.listen_address,
             )
         };
-        let unit_path = self
-            .installation
-            .write_files("gateway", "gateway", &config)?;
+        let unit_path = self.installation.write_files("gateway", &config)?;
         Ok(Report::new(
             json!({ "unit": unit_path }),
             format!("The systemd unit is {unit_path:?}."),
@@ -151,19 +148,18 @@ impl InitGateway {
 
 impl Installation {
     /// Writes `<subcommand>.toml` and the unit, and returns the unit's path.
-    fn write_files(
-        &self,
-        subcommand: &str,
-        name: &str,
-        config: &impl serde::Serialize,
-    ) -> Result<PathBuf> {
+    fn write_files(&self, subcommand: &str, config: &impl serde::Serialize) -> Result<PathBuf> {
         let user = &self.user;
-        let is_user_name = !user.is_empty()
-            && user
-                .bytes()
-                .all(|byte| byte.is_ascii_alphanumeric() || b"_-".contains(&byte));
-        ensure!(is_user_name, "user={user:?} is not a system account name");
+        ensure!(
+            is_systemd_name(user),
+            "user={user:?} is not a system account name"
+        );
         let directory = path::absolute(&self.directory)?;
+        // One machine can hold several seats of a chain, so the chain does not identify a unit.
+        let name = directory.file_name().and_then(OsStr::to_str);
+        let name = name.filter(|name| is_systemd_name(name)).with_context(|| {
+            format!("directory={directory:?} names the systemd unit, so its last component may hold only ASCII letters, digits, '_', '-' and '.'")
+        })?;
         let config_path = directory.join(format!("{subcommand}.toml"));
         let unit = format!(
             include_str!("unit.service.template"),
@@ -180,6 +176,11 @@ impl Installation {
         write_bytes(&unit_path, unit.as_bytes())?;
         Ok(unit_path)
     }
+}
+
+fn is_systemd_name(name: &str) -> bool {
+    let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"_-.".contains(&byte);
+    !name.is_empty() && name.bytes().all(is_allowed)
 }
 
 /// Quotes a path for a unit file. Characters that systemd would expand are refused.

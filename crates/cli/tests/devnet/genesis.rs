@@ -76,7 +76,7 @@ fn assembles_a_network_in_which_a_node_initializes() {
         fs::metadata(&key_path).unwrap().permissions().mode() & 0o077,
         0
     );
-    let unit = fs::read_to_string(directory.join("shard-0-3/shardnote-shard-0.service")).unwrap();
+    let unit = fs::read_to_string(directory.join("shard-0-3/shardnote-shard-0-3.service")).unwrap();
     assert!(
         unit.contains("shard-0-3/node.toml\" --log-format json"),
         "{unit}"
@@ -88,6 +88,11 @@ fn assembles_a_network_in_which_a_node_initializes() {
         "is not empty",
     );
     assert_eq!(fs::read(&key_path).unwrap(), key);
+    assert_error(
+        directory,
+        "genesis init-node --dir root@1 --chain root --operator a --host b",
+        "names the systemd unit",
+    );
 
     let assemble_again = format!("{ASSEMBLE} --test-network --output-dir again");
     let descriptor_path = directory.join("descriptors/root-0.descriptor.toml");
