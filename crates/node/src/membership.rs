@@ -29,7 +29,7 @@ impl fmt::Display for PeerId {
 
 /// Converts a key of a validated genesis or key change.
 pub(crate) fn convert_key(key: &signature::PublicKey) -> PublicKey {
-    PublicKey::decode(Copying(&key.0)).expect("GEN-1, KEY-2: every committee key is valid")
+    PublicKey::decode(Copying(&key.0)).expect("GEN-1, SEAT-2: every committee key is valid")
 }
 
 /// A set of remote peers with their current keys.

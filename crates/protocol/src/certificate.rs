@@ -84,11 +84,11 @@ pub enum CertificateError {
     InvalidSigner { signer_index: u8 },
     #[error("CERT-3: a signature is not a finalize vote for this block, chain and network")]
     InvalidSignature,
-    #[error("KEY-1: a key change lacks the approval of its committee: {cause}")]
+    #[error("SEAT-1: a key change lacks the approval of its committee: {cause}")]
     UnapprovedKeyChange { cause: Box<CertificateError> },
-    #[error("KEY-2: a key change is invalid: {cause}")]
+    #[error("SEAT-2: a key change is invalid: {cause}")]
     InvalidKeyChange { cause: &'static str },
-    #[error("KEY-3: view={view} is below the first_view={first_view} of a key change")]
+    #[error("SEAT-3: view={view} is below the first_view={first_view} of a key change")]
     EarlyKeyChange { view: u64, first_view: u64 },
     #[error("CERT-4: the header at height={height} does not follow the previous one")]
     BrokenLink { height: u64 },
@@ -135,7 +135,7 @@ impl Certificate {
         verify_quorum(&members, &namespace, &message, &self.signatures)
     }
 
-    /// Rules CERT-1 and KEY-1 to KEY-3: returns the key of each signer index.
+    /// Rules CERT-1 and SEAT-1 to SEAT-3: returns the key of each signer index.
     pub fn list_members(
         &self,
         genesis: &Genesis,

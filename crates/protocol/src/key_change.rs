@@ -15,7 +15,7 @@ use crate::{
     signature::{PublicKey, Signature, SigningKey},
 };
 
-/// Rule KEY-2: bounds the size of a certificate and the work to verify it.
+/// Rule SEAT-2: bounds the size of a certificate and the work to verify it.
 pub const MAX_KEY_CHANGE_COUNT: usize = 32;
 
 /// Gives a seat a new key.
@@ -67,7 +67,7 @@ impl Seats {
         Ok(seats)
     }
 
-    /// Rule KEY-1: 7 of the current keys have signed `change`, these keys and the network id.
+    /// Rule SEAT-1: 7 of the current keys have signed `change`, these keys and the network id.
     pub fn apply_change(
         &mut self,
         genesis: &Genesis,
@@ -85,7 +85,7 @@ impl Seats {
         Ok(())
     }
 
-    /// Rule KEY-2: checks everything but the approvals.
+    /// Rule SEAT-2: checks everything but the approvals.
     pub fn check_change(&self, change: &KeyChange) -> Result<(), CertificateError> {
         let cause = if change.chain != self.chain {
             "it belongs to another chain"

@@ -47,7 +47,7 @@ pub enum NetworkError {
     Syntax(#[from] toml::de::Error),
     #[error("the network file's key_changes are invalid: {0}")]
     KeyChange(#[from] CertificateError),
-    #[error("KEY-2: public_key={key:?} has more than one seat in the network")]
+    #[error("SEAT-2: public_key={key:?} has more than one seat in the network")]
     RepeatedKey { key: PublicKey },
     #[error(
         "the network file has format_version={format_version}; expected {NETWORK_FILE_VERSION}"

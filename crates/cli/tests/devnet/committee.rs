@@ -27,7 +27,7 @@ fn start_root_node(devnet: &TestDevnet, index: u8) {
     panic!("node={name} does not vote");
 }
 
-/// Rules KEY-1 to KEY-3. Every shard, gateway, wallet and audit verifies the root's certificates, and
+/// Rules SEAT-1 to SEAT-3. Every shard, gateway, wallet and audit verifies the root's certificates, and
 /// none of them gets the new network file.
 #[test]
 fn a_replaced_root_key_seals_a_payment_that_everyone_accepts() {

@@ -30,14 +30,14 @@ fn rejects_a_certificate_whose_key_changes_are_missing_or_altered() {
     type Row = (fn(&mut Certificate), &'static str);
     let rows: [Row; 9] = [
         (|c| c.key_changes.truncate(1), "CERT-3"),
-        (|c| drop(c.key_changes.remove(0)), "KEY-1"),
-        (|c| c.key_changes.reverse(), "KEY-1"),
-        (|c| c.key_changes[1].approvals.truncate(6), "KEY-1"),
-        (|c| c.key_changes[1].member_index = 9, "KEY-1"),
-        (|c| c.key_changes[1].first_view = 3, "KEY-1"),
-        (|c| c.key_changes[1].chain = SHARD_CHAIN, "KEY-2"),
-        (|c| c.key_changes.extend_from_within(1..), "KEY-2"),
-        (|c| c.view = 1, "KEY-3"),
+        (|c| drop(c.key_changes.remove(0)), "SEAT-1"),
+        (|c| c.key_changes.reverse(), "SEAT-1"),
+        (|c| c.key_changes[1].approvals.truncate(6), "SEAT-1"),
+        (|c| c.key_changes[1].member_index = 9, "SEAT-1"),
+        (|c| c.key_changes[1].first_view = 3, "SEAT-1"),
+        (|c| c.key_changes[1].chain = SHARD_CHAIN, "SEAT-2"),
+        (|c| c.key_changes.extend_from_within(1..), "SEAT-2"),
+        (|c| c.view = 1, "SEAT-3"),
     ];
     for (row_index, (edit, expected_rule)) in rows.into_iter().enumerate() {
         let message = verify_edited(edit).unwrap_err();
@@ -45,7 +45,7 @@ fn rejects_a_certificate_whose_key_changes_are_missing_or_altered() {
     }
 }
 
-/// Rule KEY-2.
+/// Rule SEAT-2.
 #[test]
 fn rejects_a_change_that_breaks_the_committee_or_passes_the_limit() {
     let mut network = create_changed_ledger().network;

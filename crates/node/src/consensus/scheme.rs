@@ -1,4 +1,4 @@
-//! Commonware's Ed25519 certificate scheme, with keys that depend on the view (rule KEY-3).
+//! Commonware's Ed25519 certificate scheme, with keys that depend on the view (rule SEAT-3).
 //!
 //! Commonware knows each seat by its genesis key for good, so a replaced key changes neither the
 //! leader order nor the engine's epoch. Only signatures and connections use the seat's current key.
@@ -237,7 +237,7 @@ mod tests {
     use shardnote_ledger::create_genesis_block;
     use shardnote_protocol::{chain::ChainId, testing::TestNetwork};
 
-    /// Rules CERT-2 and KEY-3. Seat 0 has a new key from view 10.
+    /// Rules CERT-2 and SEAT-3. Seat 0 has a new key from view 10.
     #[test]
     fn accepts_each_key_only_in_its_views() {
         let old = TestNetwork::new(0, 1, 1);

@@ -217,7 +217,7 @@ impl<E: Runtime> Recovery<E> {
                             > self.start_time_ms + FRESH_BLOCK_EPOCH_COUNT * epoch_ms
                 }
             };
-            // Rule KEY-3: a replacement key signs nothing below its first view.
+            // Rule SEAT-3: a replacement key signs nothing below its first view.
             let is_key_valid = head.view + 1 >= replica.membership.get_first_view();
             if can_start_afresh && is_key_valid {
                 replica.partitions.remove_all(&self.context).await?;

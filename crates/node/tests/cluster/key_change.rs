@@ -28,7 +28,7 @@ async fn replace_key(shard: &mut Shard, index: u8, view_delay: u64) -> u64 {
     first_view
 }
 
-/// Rules KEY-1 to KEY-3.
+/// Rules SEAT-1 to SEAT-3.
 #[test]
 fn replaced_keys_vote_and_their_certificates_verify_from_the_genesis() {
     run_shard(30, async |shard| {
@@ -52,7 +52,7 @@ fn replaced_keys_vote_and_their_certificates_verify_from_the_genesis() {
     });
 }
 
-/// Rule KEY-3: the old key is still running, and it is one of only seven.
+/// Rule SEAT-3: the old key is still running, and it is one of only seven.
 #[test]
 fn the_old_key_no_longer_counts_toward_a_quorum() {
     run_shard(31, async |shard| {
