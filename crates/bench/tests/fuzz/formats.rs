@@ -299,10 +299,10 @@ impl Fixture {
         };
         let scanner = OutputScanner::new(&self.viewing_key);
         let states = self.ledger.chains.values().map(|chain| chain.state.clone());
-        let headers = self
-            .blocks
-            .iter()
-            .map(|block| network.certify_header(&block.header));
+        let mut changed_network = network.clone();
+        changed_network.replace_key(ChainId::Root, 0, [1; 32], 1);
+        let headers =
+            (self.blocks.iter()).map(|block| changed_network.certify_header(&block.header));
         vec![
             Target::from_values(
                 "transactions",
