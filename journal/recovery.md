@@ -71,5 +71,5 @@ million entries again takes most of a snapshot's CPU time, so after each start a
 
 The consensus files are bounded. Blocks of all three tiers are kept, because gateways and the audit follow zones from height 0
 too. An idle epoch adds 1.7 kB on every tier, 53-54 GB a year, which is more than a shard's transactions at the
-brief's average rate. Two certificates are 60% of it: the block's own, and that of the mint or report in its body. Keeping
+target average rate. Two certificates are 60% of it: the block's own, and that of the mint or report in its body. Keeping
 only every 64th of the former would save 28%. Much more needs fewer blocks when idle, which is a change to the protocol.

@@ -55,6 +55,6 @@ so a snapshot is a stream of entries and one comparison.
 
 ## Considered and left out
 
-A second hash link from each block to the last non-empty block would let nodes delete idle blocks. At the brief's volume
+A second hash link from each block to the last non-empty block would let nodes delete idle blocks. At the target volume
 (0.5 transactions/s on each shard, 32/s at the root) about 40% of shard blocks and all root blocks are non-empty, so it would
 save little, and the audit could no longer check anchor expiry or masks, which depend on the deleted headers.

@@ -14,9 +14,9 @@ use shardnote_protocol::genesis::Genesis;
 use shardnote_protocol::header::Header;
 use shardnote_protocol::settlement::Leaf;
 use shardnote_protocol::tree::Frontier;
-use shardnote_store::archive::{ArchiveReader, decode_value, put_segment};
+use shardnote_store::archive::{ArchiveReader, put_segment, read_metadata};
 use shardnote_store::{
-    Durability, FjallStore, Store, StoreError, StoreReader, Table, WriteBatch, quarantine_store,
+    Durability, FjallStore, Store, StoreError, Table, WriteBatch, quarantine_store,
 };
 use tokio::sync::watch;
 
@@ -94,7 +94,7 @@ impl Archive {
     ) -> Result<Self, GatewayError> {
         let store = FjallStore::open(directory)?;
         let network_id = *genesis.get_id();
-        match read_metadata::<NetworkId>(&store, MetadataKey::NetworkId)? {
+        match read_metadata::<NetworkId>(&store, &encode(&MetadataKey::NetworkId))? {
             Some(stored_id) if stored_id != network_id => {
                 return Err(GatewayError::WrongNetwork {
                     stored_id,
@@ -115,7 +115,8 @@ impl Archive {
         }
         let mut states = BTreeMap::new();
         for &chain in chains {
-            let state = read_metadata(&store, MetadataKey::ChainState(chain))?.unwrap_or_default();
+            let state = read_metadata(&store, &encode(&MetadataKey::ChainState(chain)))?
+                .unwrap_or_default();
             states.insert(chain, watch::Sender::new(Arc::new(state)));
         }
         Ok(Self {
@@ -173,7 +174,10 @@ impl Archive {
 
     /// Returns the receipt tree of an archived epoch whose seal has `leaf_count`.
     pub fn read_receipt_frontier(&self, leaf_count: u64) -> Result<Option<Frontier>, StoreError> {
-        read_metadata(&self.store, MetadataKey::ReceiptFrontier { leaf_count })
+        read_metadata(
+            &self.store,
+            &encode(&MetadataKey::ReceiptFrontier { leaf_count }),
+        )
     }
 
     /// Appends the segment that follows the newest block of `chain`. Each chain has one writer.
@@ -222,17 +226,6 @@ impl Archive {
             );
         }
     }
-}
-
-fn read_metadata<T: BorshDeserialize>(
-    store: &FjallStore,
-    key: MetadataKey,
-) -> Result<Option<T>, StoreError> {
-    store
-        .get(Table::Metadata, &encode(&key))?
-        .as_deref()
-        .map(decode_value)
-        .transpose()
 }
 
 fn put_metadata(batch: &mut WriteBatch, key: MetadataKey, value: &impl BorshSerialize) {

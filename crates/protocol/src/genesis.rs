@@ -325,16 +325,6 @@ impl Genesis {
             .filter(move |child| self.get_parent(*child) == Some(chain))
     }
 
-    /// Returns the chain and signer index of the node with `key`.
-    pub fn find_member(&self, key: &PublicKey) -> Option<(ChainId, usize)> {
-        self.list_chains().find_map(|chain| {
-            Some((
-                chain,
-                self.get_committee(chain)?.members.binary_search(key).ok()?,
-            ))
-        })
-    }
-
     /// Rule CERT-3: votes are signed under a namespace that names the network and the chain.
     pub fn get_signing_namespace(&self, chain: ChainId) -> Vec<u8> {
         encode(&("shardnote consensus", self.id, chain))

@@ -3,10 +3,7 @@
 //! A batch tree holds the commitments of one block. A ledger tree, which is a shard's local
 //! tree or the root's receipt tree, holds one leaf for each batch.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::LazyLock,
-};
+use std::sync::LazyLock;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use zeroize::Zeroize;
@@ -270,68 +267,5 @@ impl Frontier {
                     group
                 });
         (groups.collect(), node)
-    }
-}
-
-/// A frontier that also keeps the paths of marked leaves, in memory.
-#[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct WitnessTree {
-    frontier: Frontier,
-    marked_positions: BTreeSet<u64>,
-    groups: BTreeMap<GroupId, Group>,
-}
-
-crate::impl_redacted_debug!(WitnessTree);
-
-impl WitnessTree {
-    /// Continues the tree that ends in `frontier`.
-    pub fn new(frontier: Frontier) -> Self {
-        Self {
-            frontier,
-            ..Self::default()
-        }
-    }
-
-    /// Returns the frontier.
-    pub fn get_frontier(&self) -> &Frontier {
-        &self.frontier
-    }
-
-    /// Appends `leaf` and returns its position. Its path stays available if `is_marked`.
-    pub fn append(&mut self, leaf: FieldElement, is_marked: bool) -> Result<u64, TreeFull> {
-        if is_marked {
-            self.marked_positions.insert(self.frontier.get_leaf_count());
-        }
-        self.frontier.append(leaf, |id, group| {
-            if self
-                .marked_positions
-                .range(id.get_positions())
-                .next()
-                .is_some()
-            {
-                self.groups.insert(id, group);
-            }
-        })
-    }
-
-    /// Drops the groups that only the path of `position` needs.
-    pub fn unmark(&mut self, position: u64) {
-        self.marked_positions.remove(&position);
-        for id in (0..LEDGER_TREE_DEPTH).map(|level| GroupId::from_position(position, level)) {
-            if self
-                .marked_positions
-                .range(id.get_positions())
-                .next()
-                .is_none()
-            {
-                self.groups.remove(&id);
-            }
-        }
-    }
-
-    /// Returns the path of a marked leaf under the current root.
-    pub fn compute_path(&self, position: u64) -> Option<MerklePath> {
-        self.frontier
-            .compute_path(position, |id| self.groups.get(&id).copied())
     }
 }

@@ -1,11 +1,11 @@
 //! Rule TREE-1.
 
-use rand::{RngExt, SeedableRng};
-use rand_chacha::ChaCha20Rng;
+use std::collections::BTreeMap;
+
 use shardnote_protocol::{
     field::FieldElement,
     poseidon::Domain,
-    tree::{BatchTree, LEDGER_TREE_DEPTH, WitnessTree},
+    tree::{BatchTree, Frontier, LEDGER_TREE_DEPTH},
 };
 
 fn create_leaf(position: u64) -> FieldElement {
@@ -30,34 +30,28 @@ fn compute_reference_root(leaf_count: u64) -> FieldElement {
 }
 
 #[test]
-fn marked_paths_lead_to_the_reference_root_after_every_append() {
-    let mut rng = ChaCha20Rng::seed_from_u64(1);
-    let mut tree = WitnessTree::default();
-    let mut marked_positions = Vec::new();
+fn paths_lead_to_the_reference_root_after_every_append() {
+    let mut frontier = Frontier::default();
+    let mut groups = BTreeMap::new();
     for position in 0..70 {
-        let is_marked = rng.random_bool(0.3);
-        assert_eq!(tree.append(create_leaf(position), is_marked), Ok(position));
-        marked_positions.extend(is_marked.then_some(position));
-        if marked_positions.len() > 4 {
-            tree.unmark(marked_positions.swap_remove(rng.random_range(0..5)));
-        }
+        let result = frontier.append(create_leaf(position), |id, group| {
+            groups.insert(id, group);
+        });
+        assert_eq!(result, Ok(position));
         let root = compute_reference_root(position + 1);
-        assert!(tree.get_frontier().matches(root, position + 1));
-        assert!(!tree.get_frontier().matches(root, position));
-        for &marked in &marked_positions {
+        assert!(frontier.matches(root, position + 1));
+        assert!(!frontier.matches(root, position));
+        let compute_path =
+            |position| frontier.compute_path(position, |id| groups.get(&id).copied());
+        for earlier_position in 0..=position {
+            let path = compute_path(earlier_position).unwrap();
             assert_eq!(
-                tree.compute_path(marked)
-                    .unwrap()
-                    .compute_root(Domain::TreeNode, create_leaf(marked)),
+                path.compute_root(Domain::TreeNode, create_leaf(earlier_position)),
                 root
             );
         }
-        assert_eq!(tree.compute_path(position + 1), None);
+        assert_eq!(compute_path(position + 1), None);
     }
-    marked_positions
-        .iter()
-        .for_each(|position| tree.unmark(*position));
-    assert_eq!(tree, WitnessTree::new(tree.get_frontier().clone()));
 }
 
 #[test]

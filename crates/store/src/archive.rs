@@ -62,6 +62,15 @@ pub fn decode_value<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, StoreError> 
     })
 }
 
+/// Returns the decoded value of `key` in [`Table::Metadata`].
+pub fn read_metadata<T: BorshDeserialize>(
+    store: &dyn StoreReader,
+    key: &[u8],
+) -> Result<Option<T>, StoreError> {
+    let value = store.get(Table::Metadata, key)?;
+    value.as_deref().map(decode_value).transpose()
+}
+
 fn decode_entry<T: BorshDeserialize>((key, value): Entry) -> Result<(u64, T), StoreError> {
     let height = key.last_chunk().ok_or_else(|| StoreError::Corrupt {
         detail: format!("archive key={key:02x?} has no height"),

@@ -57,7 +57,7 @@ pub enum DevnetCommand {
     Fund {
         #[command(flatten)]
         location: Location,
-        /// The payee's private address
+        /// The payee's private address or payment request
         #[arg(long = "to", value_name = "ADDRESS")]
         address: String,
         /// A decimal such as 12.50

@@ -5,7 +5,10 @@ use std::{fs, os::unix::fs::PermissionsExt, path::Path};
 use shardnote::files::read_network;
 use tempfile::TempDir;
 
-use crate::support::{assert_error, run_command};
+use crate::{
+    fixtures::get_fixture_path,
+    support::{assert_error, run_command},
+};
 
 const ASSEMBLE: &str = "genesis assemble --topology topology.toml --descriptors descriptors";
 
@@ -52,6 +55,11 @@ fn edit_file(path: &Path, old_text: &str, new_text: &str) {
 fn assembles_a_network_in_which_a_node_initializes() {
     let root = prepare_network(|_| (0, 0));
     let directory = root.path();
+    fs::copy(
+        get_fixture_path("v1", "node.descriptor.toml"),
+        directory.join("descriptors/shard-0-9.descriptor.toml"),
+    )
+    .unwrap();
     let result = run_command(
         directory,
         &format!("{ASSEMBLE} --test-network --output-dir net"),
@@ -60,6 +68,12 @@ fn assembles_a_network_in_which_a_node_initializes() {
     let network = read_network(&directory.join("net/network.toml")).unwrap();
     assert_eq!(result["network_id"], network.genesis.get_id().to_string());
     assert_eq!(result["supply"], "1000.00");
+    assert!(
+        network
+            .nodes
+            .iter()
+            .any(|node| node.peer_address == "node.example:7100")
+    );
     fs::copy(
         directory.join("net/network.toml"),
         directory.join("shard-0-3/network.toml"),

@@ -79,6 +79,11 @@ impl TestDevnet {
             &format!("devnet up --dir net --gateways {gateway_count}"),
             true,
         );
+        Self::adopt(root, machine)
+    }
+
+    /// Takes over the devnet in `net` within `root`, and stops it when dropped.
+    pub fn adopt(root: TempDir, machine: MutexGuard<'static, ()>) -> Self {
         let directory = root.path().join("net");
         let devnet = Devnet::open(&directory)
             .unwrap()

@@ -1,6 +1,6 @@
 //! Measurements at full size. They print figures and assert no speed. Run one at a time:
 //!
-//! `cargo test --release -p shardnote-gateway measure_ingest_rate -- --ignored --nocapture`
+//! `cargo test --release --workspace --test gateway measure_ingest_rate -- --ignored --nocapture`
 
 use std::collections::BTreeMap;
 use std::net::Ipv4Addr;

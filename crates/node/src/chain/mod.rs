@@ -7,7 +7,6 @@ pub use head::Head;
 pub(crate) use head::{HeadRecord, get_lower_bound};
 
 use crate::{NodeError, watch::Watch};
-use borsh::BorshDeserialize;
 use commonware_utils::sync::Mutex;
 use head::Failure;
 use shardnote_ledger::{ExecutedBlock, create_genesis_block, list_checkpoint_entries};
@@ -21,7 +20,7 @@ use shardnote_protocol::{
 };
 use shardnote_store::{
     Durability, ScanLimit, Store, StoreError, Table, WriteBatch,
-    archive::{ArchiveReader, decode_value, put_block},
+    archive::{ArchiveReader, put_block, read_metadata},
 };
 use std::{
     ops::Range,
@@ -70,14 +69,6 @@ struct Shared {
     phase: Watch<Phase>,
     view: AtomicU64,
     failure: Arc<Failure>,
-}
-
-fn read_metadata<T: BorshDeserialize>(
-    store: &dyn Store,
-    key: &[u8],
-) -> Result<Option<T>, StoreError> {
-    let value = store.get(Table::Metadata, key)?;
-    value.as_deref().map(decode_value).transpose()
 }
 
 impl FinalizedChain {

@@ -28,13 +28,6 @@ pub struct ProvenTransaction {
 
 shardnote_protocol::impl_redacted_debug!(ProvenTransaction);
 
-impl ProvenTransaction {
-    /// Returns what [`Wallet::submit_transaction`] will submit.
-    pub fn get_transaction(&self) -> &Arc<Transaction> {
-        &self.transaction
-    }
-}
-
 impl Wallet {
     /// Syncs, reserves funds and proves the parts of `request` that are not paid or in progress.
     /// Returns `None` if there are none. It submits nothing but the sweeps that it needs.
