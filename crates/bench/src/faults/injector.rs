@@ -87,9 +87,7 @@ impl<'a> Injector<'a> {
         rng.set_stream(fault_index + 1);
         sleep_until(self.start_ms + self.convert_to_ms(fault.start_epoch) as u64).await;
         let kind = fault.kind;
-        let targets = self
-            .resolve_selectors(&fault.targets, !kind.is_partition())
-            .await;
+        let targets = self.wait_for_targets(fault).await;
         let peers = self.resolve_peers(fault, &targets).await;
         if targets.is_empty() && kind != FaultKind::KillWallet {
             return Ok(None);
@@ -244,6 +242,20 @@ impl<'a> Injector<'a> {
             if kind != FaultKind::PartitionOutbound {
                 proxy.set_blocked(peer.public_key, target.public_key, is_blocked);
             }
+        }
+    }
+
+    /// Delays a fault whose targets are all held, at most until the traffic has ended.
+    async fn wait_for_targets(&self, fault: &Fault) -> Vec<&'a Process> {
+        loop {
+            let targets = self
+                .resolve_selectors(&fault.targets, !fault.kind.is_partition())
+                .await;
+            if !targets.is_empty() || fault.targets.is_empty() || get_unix_time_ms() >= self.end_ms
+            {
+                return targets;
+            }
+            sleep(self.devnet.get_epoch() / POLLS_PER_EPOCH).await;
         }
     }
 
