@@ -1,0 +1,76 @@
+# Checking the promises from outside
+
+This is a model's check, not a human audit. The model that made it wrote none of the product.
+
+## Problem
+
+The history checker shares hashes, encodings and authors with the product, and most of its traffic bypasses the wallet. A member
+sees only commands and replies, so those need their own check.
+
+## What is promised
+
+| Source | Promise | Check in `scripts/check-promises` |
+|---|---|---|
+| Brief | A saved transfer survives any 3 node failures per shard | `saved_is_never_lost` |
+| Brief | Total value never changes, and no note is spent twice | `conservation`, `audit` |
+| Brief | A burn is minted once or refunded, never both, never half-applied | `mint_or_refund`, `exactly_once` |
+| Brief | Blocks and logs hold no private amount or party | `privacy` |
+| Brief | With a healthy majority, a cross-shard transfer settles within 3 epochs | `settlement_time` |
+| Brief | A wallet always sees its own confirmed transfers | `own_view` |
+| wallet.md | An id pays at most once, across kills, processes and restores | `exactly_once`, `restore` |
+| wallet.md | A restore recovers every confirmed entry | `restore` |
+| employer.md | Each wage is paid once; a refunded one is paid again | `exactly_once` |
+| employer.md | A disclosure proves a settled payment | `mint_or_refund` |
+| shop.md | A wallet pays an invoice once | `exactly_once` |
+| light-wallet.md | A light wallet misses no payment to its requests | `exactly_once`, `restore` |
+| node.md, gateway.md | Restarts and empty disks need no operator | The run ends if recovery takes 60 epochs |
+
+Not checked here: the 7 signatures (the wallet and the audit verify them), Byzantine nodes, partitions, power loss, network
+traffic, linkage by timing, 20,000 transfers/s and the HTTP API, which was only read.
+
+## Method
+
+[docs/promises.md](../docs/promises.md) describes the run. Expected balances come from the clients' intents, not from a wallet's
+history, and every balance is spent at the end, so a refund counts only if it is spendable.
+
+To show that the checks can fail, one run used a wrapper around the executable that replaced one wallet's ids, delayed another's
+replies by 4 s, dropped an entry from a restored history and wrote an amount to a node's log. It gave 17 `exactly_once`,
+6 `conservation`, 7 `settlement_time`, 4 `restore`, 1 `saved_is_never_lost` and 1 `privacy` violations.
+
+## Findings
+
+1. **An invoice could be paid twice. Fixed.** The wallet looked for an earlier payment before it synced and outside the database
+   transaction that reserves notes. Two commands with different ids, started 4 ms apart, both settled, and the shop showed
+   `overpaid`. Two HTTP clients with their own idempotency keys would do the same. The reservation now repeats the lookup and
+   locks the invoice. Found by reading, then reproduced; the first scenario paid the invoice only sequentially and missed it.
+2. **A wallet could not show its confirmed transfers without gateways. Fixed.** `history` and `balance` printed only an error.
+   For a light wallet, one failed gateway of 4 was enough. They now print the stored state with `stale` and `error`, and still
+   exit with 1. The check was made stricter: it reads every history while all gateways are down.
+3. **With exactly 4 gateways, one failure stops every light wallet's payments. Open.** This follows from rule LIGHT-1, so a
+   network with light wallets needs more than 4.
+4. **`history` and the payroll's result file show a light payee's bare address. Open.** A payer who copies it from there pays
+   without a tag, and the payee sees the money only after a restore.
+5. **A light wallet's default address is one request for all payers. Open.** Their tags are equal within a day, which shows that
+   two outputs have one payee. docs/privacy.md says so.
+6. **`send --id` accepts the id of a payroll. Open.** It pays once, but the payroll's next run is then refused. Found by reading.
+
+Reading the payroll, disclosure, retrieval and HTTP code found no other way to lose, repeat or misreport a payment.
+
+One check was wrong. It required an empty `violations` from the load generator, whose `supply` property reports every transaction
+that the generator did not send: 106, in a period in which the wallets reported 105 submissions and some were killed. That
+property is now left out, and all its others still count.
+
+## Runs
+
+2 shards, 44 processes and an epoch of 1,500 ms, on 32 shared cores with a load average above 100 for the first two runs. The
+wallets' proofs are real, and those of the load simulated. Settlement is the slowest payment with 10 nodes, with 7, and with 7
+after the restart of all.
+
+| Code | Seed | Load | Payments | Settlement, epochs | Violations |
+|---|---|---|---|---|---|
+| Before the fixes | 1 | None | 152 | 2.24, 2.74, 2.63 | Finding 2, once |
+| Before the fixes | 2 | 100/s | 153 | 2.98, 2.49, 2.43 | Finding 2, twice; the wrong check |
+| After the fixes | 1 | 100/s | 257 | 2.11, 2.13, 2.20 | None, in 1,037 commands |
+
+In the last run the load had 15,404 settled, 355 refunded and 741 unsent transfers. The defaults, an epoch of 1,000 ms and 200
+transfers/s, were not run here. The change to the load's check has had no second reviewer.
