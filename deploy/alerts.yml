@@ -31,7 +31,10 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "The root has excluded a shard from an accept mask" }
       - alert: NodeSendsInvalidData
-        expr: increase(shardnote_gateway_invalid_responses_total[10m]) > 0
+        # The series appears with its first increment, which increase() does not count.
+        expr: >-
+          increase(shardnote_gateway_invalid_responses_total[10m]) > 0
+          or (shardnote_gateway_invalid_responses_total > 0 unless shardnote_gateway_invalid_responses_total offset 10m)
         labels: { severity: ticket }
         annotations: { summary: "A node of {{ $labels.chain }} sent data that failed verification" }
       - alert: GatewayArchiveCorrupt
