@@ -33,6 +33,8 @@ for about 2 payments per second in total. It shows continuity, not capacity.
 | Rolling restart of 40 nodes and 2 gateways, under load | SIGTERM, start, wait for `/ready` | 21 s in total; 0.4 to 0.7 s for each node |
 | Balances | `wallet balance`, and one `wallet restore` | All 4 exact after 589 payments. No `send` failed; the median took 2.0 s and the slowest 3.1 s |
 | Audit, with the original network file | `audit`, and again through the rebuilt gateway alone | Passed: 2,650 blocks and 594 transactions in 0.7 s |
+| A root key moved from host-3 to host-4 while the old node kept running, under load | `propose --first-view --peer-address --api-url`, 150 views ahead | The new key voted after 18 s |
+| Balances and audit again | | Exact after 1,229 payments, with no failed `send`. Passed: 5,352 blocks and 1,234 transactions |
 
 ## Findings
 
@@ -44,12 +46,13 @@ for about 2 payments per second in total. It shows continuity, not capacity.
 | The backup lacked the unit, and `init-node` cannot write it again for an existing key | Added to the backup |
 | No scrape configuration, and no response to `ProcessDown` | `deploy/prometheus.yml`, and a row in the guide |
 | `NodeSendsInvalidData` missed the first invalid responses, because the series starts with them | The rule also matches a new series. `promtool test rules` failed before and passes now |
+| A gateway counted 9 root voters after the seat moved, and 10 once it had the change. The replaced node still reported that it was ready | [node.md](../docs/node.md#replacing-a-key-or-an-address) says both |
 | `status` added an unreachable gateway's 3 s timeout to every age (4.9 s, with a limit of 5 s), and called 7 of 10 voters healthy | Ages should be measured when each answer arrives |
 
 ## Not shown
 
 - The machines had no running systemd. A script ran each unit's `ExecStart` as the `shardnote` account, so the units' sandbox
-  settings never applied. `systemd-analyze verify` accepts all 40 node units.
+  settings never applied. `systemd-analyze verify` accepts all 40 node units and a gateway's.
 - Prometheus 2.42 scraped recorded responses of 3 nodes and a gateway, not the live processes. It parsed all of them, and
   `CommitteeAtQuorum` and `CommitteeDegraded` became pending on the response from the outage. The metrics of the other rules
   were present, except the one above, but no such fault was caused.
