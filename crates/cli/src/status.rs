@@ -4,7 +4,7 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::Result;
 use clap::Args;
-use futures::{StreamExt, future::join_all, stream};
+use futures::{StreamExt, TryFutureExt, future::join_all, stream};
 use serde::Serialize;
 use serde_json::json;
 use shardnote_api::{ApiError, ClientOptions, GatewayClient, NodeClient, NodeMode, NodeStatus};
@@ -57,12 +57,14 @@ impl StatusCommand {
             self.connection.list_gateways(network),
             self.connection.build_client_options()?,
         );
-        let requests = urls
-            .iter()
-            .map(|url| fetch_network_status(network, url, options.clone()));
+        // Ages are measured when each answer arrives, so they exclude another gateway's timeout.
+        let requests = urls.iter().map(|url| {
+            fetch_network_status(network, url, options.clone())
+                .map_ok(|status| (status, get_unix_time_ms()))
+        });
         let answers = join_all(requests).await;
         let newest = answers.iter().flatten();
-        let newest = newest.max_by_key(|status| status.proof.header.height);
+        let newest = newest.max_by_key(|(status, _)| status.proof.header.height);
         let mut rows: Vec<_> = (network.genesis.list_chains())
             .map(|chain| build_chain_row(chain, newest))
             .collect();
@@ -78,7 +80,9 @@ impl StatusCommand {
         text += &format_chain_table(&rows);
         let mut gateways = Vec::new();
         for (url, answer) in urls.iter().zip(&answers) {
-            let epoch = answer.as_ref().map(|status| status.proof.header.height);
+            let epoch = answer
+                .as_ref()
+                .map(|(status, _)| status.proof.header.height);
             let error = epoch.err().map(ToString::to_string);
             text += &match epoch {
                 Ok(epoch) => format!("\nGateway {url}: epoch {epoch}"),
@@ -86,7 +90,12 @@ impl StatusCommand {
             };
             gateways.push(json!({ "url": url, "epoch": epoch.ok(), "error": error }));
         }
+        let mut voting_node_counts = rows.iter().filter_map(|row| row.voting_node_count);
+        let is_degraded = voting_node_counts.any(|count| count < COMMITTEE_SIZE);
         text += match is_healthy {
+            true if is_degraded => {
+                "\n\nThe network is degraded: all chains advance, but some nodes do not vote."
+            }
             true => "\n\nThe network is healthy.",
             false => "\n\nThe network is NOT healthy: a chain is behind, or no gateway is current.",
         };
@@ -141,8 +150,10 @@ pub(crate) async fn fetch_network_status(
     Ok(status)
 }
 
-fn build_chain_row(chain: ChainId, status: Option<&NetworkStatus>) -> ChainRow {
-    let progress = status.and_then(|status| {
+/// `answer` is a gateway's status and the Unix time in milliseconds at which it arrived.
+fn build_chain_row(chain: ChainId, answer: Option<&(NetworkStatus, u64)>) -> ChainRow {
+    let received_at_ms = answer.map_or(0, |(_, received_at_ms)| *received_at_ms);
+    let progress = answer.and_then(|(status, _)| {
         let header = &status.proof.header;
         match chain {
             ChainId::Root => Some((header.height, header.context.timestamp_ms, None)),
@@ -157,8 +168,7 @@ fn build_chain_row(chain: ChainId, status: Option<&NetworkStatus>) -> ChainRow {
     ChainRow {
         chain,
         height: progress.map(|(height, ..)| height),
-        age_ms: progress
-            .map(|(_, timestamp_ms, _)| get_unix_time_ms().saturating_sub(timestamp_ms)),
+        age_ms: progress.map(|(_, timestamp_ms, _)| received_at_ms.saturating_sub(timestamp_ms)),
         mint_lag_ms: progress.and_then(|(.., lag_ms)| lag_ms),
         voting_node_count: None,
     }
