@@ -47,7 +47,7 @@ for about 2 payments per second in total. It shows continuity, not capacity.
 | No scrape configuration, and no response to `ProcessDown` | `deploy/prometheus.yml`, and a row in the guide |
 | `NodeSendsInvalidData` missed the first invalid responses, because the series starts with them | The rule also matches a new series. `promtool test rules` failed before and passes now |
 | A gateway counted 9 root voters after the seat moved, and 10 once it had the change. The replaced node still reported that it was ready | [node.md](../docs/node.md#replacing-a-key-or-an-address) says both |
-| `status` added an unreachable gateway's 3 s timeout to every age (4.9 s, with a limit of 5 s), and called 7 of 10 voters healthy | Ages should be measured when each answer arrives |
+| `status` added an unreachable gateway's 3 s timeout to every age (4.9 s, with a limit of 5 s), and called 7 of 10 voters healthy | Ages are measured when each answer arrives |
 
 ## Not shown
 
