@@ -11,9 +11,9 @@ ordinary restart of all 10 nodes must resume with nobody left to follow.
 | Option | Finding |
 |---|---|
 | Submit a nonce, and wait for a finalized block that holds it | Safe, but needs a new kind of entry at every tier, and cannot tell a rollback from an ordinary restart |
-| Sync a high-water mark before each vote | Two more syncs per view on the voting path |
+| **Sync the mark, with its last 48 votes, before each vote** | Two more syncs per view on the voting path. **Chosen** |
 | Only a reservation of views, synced rarely | Cheap, but a rollback within the reservation goes unnoticed |
-| **A reservation of 16 views, synced, and the last 48 votes, written without a sync** | One sync per 16 views. A rollback is noticed exactly unless it comes with a power loss. **Chosen** |
+| A reservation of 16 views, synced, and the last 48 votes, written without a sync | One sync per 16 views, but a rollback that comes with a power loss goes unnoticed. Used until c9c003d, where simulation seed 364 cut the power of a whole committee, rolled back disks, and two nodes notarized two blocks in one view |
 
 Peers also return the last vote that they received from the node. That covers a rollback of the mark too. With no usable mark,
 the bound is the peers' own reservations: a vote in view v needs a certificate of v - 1, which an honest peer among any 7 has

@@ -13,7 +13,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-/// How many views one synced write of the mark covers. A node that lost its journal stays silent for
+/// How far beyond a vote the mark reserves views. A node that lost its journal stays silent for
 /// at most this many views more than it must.
 const RESERVED_VIEW_COUNT: u64 = 16;
 const MAX_RECENT_VOTE_COUNT: usize = 48;
@@ -54,7 +54,7 @@ pub(crate) struct VoteMark {
     pub reserved_view: u64,
     /// Every vote above this view that has left the node is in `recent_votes`.
     pub evicted_view: u64,
-    /// The newest votes, oldest first. A power loss drops those since the last reservation.
+    /// The newest votes, oldest first.
     pub recent_votes: VecDeque<VoteId>,
 }
 
@@ -73,10 +73,10 @@ impl VoteMark {
         vote.view <= self.evicted_view || self.recent_votes.contains(&vote)
     }
 
-    /// Adds `vote`, and returns how the mark must be written before the vote is sent, if it changed.
-    pub fn add_vote(&mut self, vote: VoteId) -> Option<Durability> {
+    /// Adds `vote`, and tells whether the mark changed and must be synced before the vote is sent.
+    pub fn add_vote(&mut self, vote: VoteId) -> bool {
         if self.recent_votes.contains(&vote) {
-            return None;
+            return false;
         }
         if self.recent_votes.len() == MAX_RECENT_VOTE_COUNT
             && let Some(evicted) = self.recent_votes.pop_front()
@@ -84,11 +84,10 @@ impl VoteMark {
             self.evicted_view = self.evicted_view.max(evicted.view);
         }
         self.recent_votes.push_back(vote);
-        if vote.view <= self.reserved_view {
-            return Some(Durability::Buffered);
+        if vote.view > self.reserved_view {
+            self.reserved_view = vote.view + RESERVED_VIEW_COUNT;
         }
-        self.reserved_view = vote.view + RESERVED_VIEW_COUNT;
-        Some(Durability::Synced)
+        true
     }
 
     /// Returns `None` if there is no record or if it is damaged.
@@ -181,15 +180,9 @@ mod tests {
     }
 
     #[test]
-    fn syncs_only_when_a_vote_passes_the_reservation() {
+    fn every_new_vote_changes_the_mark() {
         let mut mark = VoteMark::new(0);
-        let rows = [
-            (1, Some(Durability::Synced)),
-            (1, None),
-            (17, Some(Durability::Buffered)),
-            (18, Some(Durability::Synced)),
-            (900, Some(Durability::Synced)),
-        ];
+        let rows = [(1, true), (1, false), (17, true), (18, true), (900, true)];
         for (view, expected) in rows {
             assert_eq!(mark.add_vote(create_vote(view)), expected, "view={view}");
             assert!(mark.reserved_view >= view);

@@ -55,8 +55,9 @@ impl Tap for VoteRecorder {
         let vote = Vote::decode(message.clone()).expect("the voter sends only valid votes");
         let mut slot = self.mark.lock();
         let mark = slot.as_mut().expect("a node votes only with a mark");
-        if let Some(durability) = mark.add_vote(VoteId::from(&vote))
-            && let Err(error) = mark.save(&*self.storage, durability)
+        // Unsynced, a power loss could hide this vote from a node whose disk is then rolled back.
+        if mark.add_vote(VoteId::from(&vote))
+            && let Err(error) = mark.save(&*self.storage, Durability::Synced)
         {
             panic!("cannot write the vote mark: {error}");
         }
