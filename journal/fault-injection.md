@@ -39,3 +39,10 @@ violation. In the 240 s run below, all chains together had 9 outages.
 3. **Open.** With the fix, the same 240 s seed still had 381 late transfers, the slowest at 5,216 ms, scheduled at 229 s, as an outage
    of its destination ended. That host was contended: the virtual CPUs waited 1,572 s against 6 s in the first run, and the median
    latency was 1,129 ms against 207 ms. The run has not been repeated on a quiet host, so overload is a guess.
+
+## Review of the delayed faults
+
+A second model reviewed a231a3d, which delays a fault whose targets are all held, by reading, and accepts it. It changes no
+assertion and injects faults that were dropped before; a poll that finds no target holds no process, and the wait ends with the
+traffic. It has two limits. A delayed fault can overlap later ones, so a committee may have fewer than 7 untouched nodes where the
+schedule left 7. A fault whose targets are held until the end is still dropped, which the test's count of kinds reports.

@@ -48,11 +48,18 @@ replies by 4 s, dropped an entry from a restored history and wrote an amount to 
    exit with 1. The check was made stricter: it reads every history while all gateways are down.
 3. **With exactly 4 gateways, one failure stops every light wallet's payments. Open.** This follows from rule LIGHT-1, so a
    network with light wallets needs more than 4.
-4. **`history` and the payroll's result file show a light payee's bare address. Open.** A payer who copies it from there pays
-   without a tag, and the payee sees the money only after a restore.
+4. **`history` and the payroll's result file show a light payee's bare address. Fixed.** A payer who copied it paid
+   without a tag, and the payee saw the money only after a restore. Both now abbreviate it, so it does not parse. The history does
+   so for every outgoing private payment, because a restore cannot tell which payee was light; recording that would change the
+   payer's ciphertext. `verify-disclosure` still prints the whole address, which is what it proves.
 5. **A light wallet's default address is one request for all payers. Open.** Their tags are equal within a day, which shows that
    two outputs have one payee. docs/privacy.md says so.
-6. **`send --id` accepts the id of a payroll. Open.** It pays once, but the payroll's next run is then refused. Found by reading.
+6. **`send --id` accepts the id of a payroll. Fixed.** It paid once, but the payroll's next run was then refused. Found by reading.
+   The reservation now refuses the id once a wage of the payroll is stored, also after a restore.
+
+The fix of finding 1 left two wrong tests. One expected `RequestExpired` from an invoice that was both paid and expired; it now
+checks each refusal on its own invoice. In the other, every poll of the waiting payment advanced the mock ledger by an epoch, so
+the anchor of the payment being proved expired; the mock's clock now stops until the submission.
 
 Reading the payroll, disclosure, retrieval and HTTP code found no other way to lose, repeat or misreport a payment.
 
@@ -73,4 +80,10 @@ after the restart of all.
 | After the fixes | 1 | 100/s | 257 | 2.11, 2.13, 2.20 | None, in 1,037 commands |
 
 In the last run the load had 15,404 settled, 355 refunded and 741 unsent transfers. The defaults, an epoch of 1,000 ms and 200
-transfers/s, were not run here. The change to the load's check has had no second reviewer.
+transfers/s, were not run here.
+
+A second model reviewed the change to the load's check by reading, and accepts it with a limit. The generator cannot open the
+wallets' outputs, so its sums cannot hold, and it prints only 5 details of a property, so filtering by message could not tell the
+omitted ones apart. But the filter also drops the real `supply` checks of the generator's own transactions: balance, `clear_total`
+and a transaction saved without a request. `conservation` covers only the wallets here, and `audit` only public totals. The
+`load` and `faults` commands still enforce `supply`, so this script is no evidence for the supply of the simulated load.

@@ -109,6 +109,8 @@ pub enum WalletError {
     },
     #[error("the payment id is already used for another payee or amount (part_index={part_index})")]
     PaymentIdReused { part_index: u32 },
+    #[error("the payment id belongs to a payroll; a single payment needs another id")]
+    PayrollIdReused,
     #[error("the wallet has no outgoing payment with this id")]
     UnknownPayment,
     #[error(

@@ -32,6 +32,7 @@ pub struct HistoryEntry {
     pub amount: Amount,
     pub fee: Amount,
     pub status: PaymentStatus,
+    /// A private address is abbreviated, except in the incoming entries of a scan wallet.
     pub to: Option<String>,
     pub memo: String,
     /// The wallet's request that an incoming payment pays.
@@ -66,7 +67,12 @@ impl Wallet {
                 amount: Amount(payment.amount),
                 fee: Amount(payment.fee),
                 status: payment.status,
-                to: payment.payee.map(|payee| payee.to_text(network_id)),
+                to: payment.payee.map(|payee| {
+                    // The ledger does not record whether an outgoing payment's tag was requested.
+                    let may_need_tag =
+                        store.account.is_light || payment.direction == Direction::Outgoing;
+                    payee.to_text(network_id, may_need_tag)
+                }),
                 memo: payment.memo.to_string(),
                 request_id: request_id.map(|id| id.to_string()),
                 height: payment.height,

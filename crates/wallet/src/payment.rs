@@ -16,6 +16,9 @@ use shardnote_protocol::{
 
 use crate::wallet::Account;
 
+/// The number of characters that an abbreviated address keeps at each end.
+const ABBREVIATION_END_LENGTH: usize = 16;
+
 /// Defines an enum whose variants have one name in JSON, messages and the database.
 macro_rules! define_named_enum {
     ($(#[$doc:meta])* $name:ident { $($(#[$variant_doc:meta])* $variant:ident = $text:literal,)+ }) => {
@@ -143,9 +146,19 @@ impl PaymentStatus {
 }
 
 impl Payee {
-    /// Returns the text form for `network_id`.
-    pub fn to_text(&self, network_id: &NetworkId) -> String {
+    /// Returns the text form for `network_id`. If `may_need_tag`, a private address is abbreviated
+    /// so that it does not parse: a light wallet does not find a payment to its bare address.
+    pub fn to_text(&self, network_id: &NetworkId, may_need_tag: bool) -> String {
         match self {
+            Self::Private(address) if may_need_tag => {
+                let text = address.to_text(network_id);
+                let suffix_index = text.len() - ABBREVIATION_END_LENGTH;
+                format!(
+                    "{}...{}",
+                    &text[..ABBREVIATION_END_LENGTH],
+                    &text[suffix_index..]
+                )
+            }
             Self::Private(address) => address.to_text(network_id),
             Self::Clear(address) => address.to_text(network_id),
         }

@@ -12,8 +12,8 @@ use std::fs::{File, TryLockError};
 use serde::{Serialize, Serializer};
 use shardnote_payroll_file::PayrollRow;
 use shardnote_protocol::{
-    address::TextForm, amount::Amount, builder::PlannedOutput, encryption::OutputRole,
-    request::PaymentUri, text::PaymentId,
+    amount::Amount, builder::PlannedOutput, encryption::OutputRole, request::PaymentUri,
+    text::PaymentId,
 };
 
 use self::{
@@ -21,7 +21,7 @@ use self::{
     matching::{Matching, match_wages},
 };
 use crate::{
-    Operation, PaymentOptions, PaymentRequest, PaymentStatus, Quote, Wallet,
+    Operation, Payee, PaymentOptions, PaymentRequest, PaymentStatus, Quote, Wallet,
     error::{Result, WalletError},
     spend::{BatchSize, check_lag},
     spreadsheet::{escape_text, format_csv},
@@ -91,6 +91,7 @@ pub struct PayrollPlan {
 #[derive(Clone, PartialEq, Eq, Serialize)]
 pub struct WageResult {
     pub line: u64,
+    /// The address, abbreviated if the payee is a light wallet.
     pub to: String,
     pub amount: Amount,
     pub memo: String,
@@ -229,7 +230,8 @@ impl Wallet {
             let index = parts.binary_search_by_key(&output.part_index, |part| part.part_index);
             WageResult {
                 line: *line_number,
-                to: output.address.to_text(self.get_genesis().get_id()),
+                to: Payee::Private(output.address.clone())
+                    .to_text(self.get_genesis().get_id(), output.tag_key.is_some()),
                 amount: Amount(output.value),
                 memo: output.memo.to_string(),
                 status: index.ok().map(|index| parts[index].status),

@@ -59,6 +59,7 @@ pub(super) fn reserve_request(
 ) -> Result<Step> {
     store.release_abandoned_reservations()?;
     let PaymentRequest { id, mut operation } = request;
+    check_payroll_id(store, &id, &operation)?;
     let Some(resources) = remove_paid_parts(store, &id, &mut operation)? else {
         return Ok(Step::Skip);
     };
@@ -127,6 +128,20 @@ pub(super) fn reserve_sweep(store: &Store, inputs: Vec<Nullifier>) -> Result<Opt
     planner
         .reserve_plan(plan, resources, change_total)
         .map(Some)
+}
+
+/// Refuses a single payment, which has only `part_index` 0, under an id whose parts start above 0.
+fn check_payroll_id(store: &Store, id: &PaymentId, operation: &Operation) -> Result<()> {
+    let is_single_payment = match operation {
+        Operation::Private(outputs) => outputs.iter().all(|output| output.part_index == 0),
+        Operation::Shield { .. } | Operation::Unshield { .. } => true,
+        Operation::Clear { .. } => false,
+    };
+    if is_single_payment && (store.list_parts(id)?.first()).is_some_and(|part| part.part_index > 0)
+    {
+        return Err(WalletError::PayrollIdReused);
+    }
+    Ok(())
 }
 
 /// Removes the parts that are paid or in progress from `operation`. Returns what the rest must

@@ -24,8 +24,8 @@ use shardnote_protocol::{
     text::Memo,
 };
 use shardnote_wallet::{
-    KeyDerivation, Operation, PaymentOptions, PaymentRequest, PaymentStatus, ProvingKeyCache, Wage,
-    WaitTarget, Wallet, WalletOptions, WalletSetup,
+    KeyDerivation, Operation, PaymentEvent, PaymentOptions, PaymentRequest, PaymentStatus,
+    ProvingKeyCache, Wage, WaitTarget, Wallet, WalletOptions, WalletSetup,
 };
 use tempfile::TempDir;
 
@@ -125,6 +125,21 @@ impl Harness {
 
     pub fn lock_chains(&self) -> MutexGuard<'_, Chains> {
         self.chains.lock().unwrap()
+    }
+
+    /// Stops the ledger's clock until a payment with the returned options is submitted. Otherwise
+    /// each poll of a waiting payment adds an epoch, and the anchor of one being proved expires.
+    pub fn stop_clock_until_submission(&self) -> PaymentOptions {
+        self.lock_chains().is_clock_stopped = true;
+        let chains = Arc::clone(&self.chains);
+        PaymentOptions {
+            on_event: Some(Arc::new(move |event| {
+                if matches!(event, PaymentEvent::Submitted(_)) {
+                    chains.lock().unwrap().is_clock_stopped = false;
+                }
+            })),
+            ..PaymentOptions::default()
+        }
     }
 
     pub fn cut_off_shard(&self, shard: u8) {

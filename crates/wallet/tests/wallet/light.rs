@@ -3,13 +3,14 @@
 use std::collections::BTreeSet;
 
 use shardnote_protocol::{
+    address::TextForm,
     builder::PlannedOutput,
     chain::{ChainId, ShardId},
     keys::Mnemonic,
     request::{PaymentUri, RequestKind, TAG_PERIOD_MS},
 };
 use shardnote_wallet::{
-    Operation, PaymentOptions, PaymentRequest, Wallet, WalletError, WalletSetup,
+    HistoryQuery, Operation, PaymentOptions, PaymentRequest, Wallet, WalletError, WalletSetup,
 };
 
 use crate::{
@@ -288,12 +289,15 @@ async fn finds_payment_across_period_boundary_and_refuses_expired_invoice() {
     );
     light.skip_time(midnight_ms - now_ms - 6 * epoch_ms);
     let (payee, _) = light.create_wallet("payee", 1).await;
-    let invoice = payee.register_request(PaymentUri {
-        kind: RequestKind::Invoice,
-        expires_at_ms: Some(midnight_ms - 1),
-        ..PaymentUri::from_address(payee.generate_address())
-    });
-    let invoice = invoice.await.unwrap();
+    let register_invoice = || {
+        payee.register_request(PaymentUri {
+            kind: RequestKind::Invoice,
+            expires_at_ms: Some(midnight_ms - 1),
+            ..PaymentUri::from_address(payee.generate_address())
+        })
+    };
+    let invoice = register_invoice().await.unwrap();
+    let unpaid_invoice = register_invoice().await.unwrap();
     submit_request(&light.founder, &build_payment(&invoice, &[5])).await;
     light.harness.lock_chains().advance_epochs(5);
     assert_eq!(fetch_private_balance(&payee).await, 0);
@@ -303,7 +307,20 @@ async fn finds_payment_across_period_boundary_and_refuses_expired_invoice() {
     let result = (light.founder)
         .pay(&build_payment(&invoice, &[5]), &PaymentOptions::default())
         .await;
-    assert!(matches!(result, Err(WalletError::RequestExpired { .. })));
+    assert!(
+        matches!(result, Err(WalletError::InvoiceAlreadyPaid { .. })),
+        "{result:?}"
+    );
+    let result = (light.founder)
+        .pay(
+            &build_payment(&unpaid_invoice, &[5]),
+            &PaymentOptions::default(),
+        )
+        .await;
+    assert!(
+        matches!(result, Err(WalletError::RequestExpired { .. })),
+        "{result:?}"
+    );
 }
 
 /// Rule LIGHT-5.
@@ -459,4 +476,40 @@ async fn paid_and_unpaid_wallets_make_same_requests() {
         );
     }
     assert_eq!(fetch_private_balance(&paid).await, 15);
+}
+
+#[tokio::test]
+async fn history_and_wage_results_show_no_payable_address_of_light_payee() {
+    let light = LightHarness::start().await;
+    let (payee, _) = light.create_wallet("payee", 1).await;
+    let (scan_payee, _) = light.harness.create_wallet("scan", 1).await;
+    let (payer, options) = (&light.founder, PaymentOptions::default());
+    let network_id = payer.get_genesis().get_id();
+    let mut wages = build_wages(&scan_payee, [7, 8]);
+    wages[0].payee = payee.get_default_request();
+    let plan = payer
+        .plan_payroll(None, wages.clone(), &options)
+        .await
+        .unwrap();
+    payer.run_payroll(&plan, &options).await.unwrap();
+    light.harness.lock_chains().advance_epochs(2);
+    assert_eq!(fetch_private_balance(&payee).await, 7);
+
+    let results = payer.list_wage_results(&plan).await.unwrap();
+    assert_eq!(results[1].to, wages[1].payee.address.to_text(network_id));
+    let (abbreviation, address) = (&results[0].to, payee.get_address().to_text(network_id));
+    assert!(PaymentUri::parse_payee(abbreviation, network_id).is_err());
+    let (prefix, suffix) = abbreviation.split_once("...").unwrap();
+    assert_eq!(
+        (prefix, suffix),
+        (&address[..16], &address[address.len() - 16..])
+    );
+    let mnemonic = &light.harness.founder_mnemonic;
+    let restored = light.harness.restore_wallet("restored", 0, mnemonic).await;
+    restored.sync().await.unwrap();
+    for wallet in [payer, &restored, &payee] {
+        let history = wallet.list_history(HistoryQuery::default()).await.unwrap();
+        let entry = history.iter().find(|entry| entry.amount.0 == 7).unwrap();
+        assert_eq!(entry.to.as_ref(), Some(abbreviation));
+    }
 }

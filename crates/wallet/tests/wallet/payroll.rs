@@ -4,7 +4,7 @@ use std::{num::NonZeroUsize, sync::Arc};
 
 use shardnote_protocol::request::RequestKind;
 use shardnote_wallet::{
-    PaymentEvent, PaymentOptions, PaymentStatus, PayrollPlan, Wage, Wallet, WalletError,
+    Operation, PaymentEvent, PaymentOptions, PaymentStatus, PayrollPlan, Wage, Wallet, WalletError,
 };
 use tokio::sync::Notify;
 
@@ -206,4 +206,28 @@ async fn plan_refuses_bad_rows_and_ignores_row_order() {
     }
     assert!(orders[0] == orders[1] && !orders[0].is_sorted());
     assert_eq!(harness.count_transactions(0), 1);
+}
+
+#[tokio::test]
+async fn single_payment_refuses_payroll_id() {
+    let harness = Harness::start().await;
+    let founder = harness.create_founder(1000).await;
+    let (workers, _) = harness.create_wallet("workers", 1).await;
+    let wages = build_wages(&workers, [100]);
+    assert_eq!(pay_wages(&founder, Some("january"), &wages).await, 1);
+    let restored = (harness.restore_wallet("restored", 0, &harness.founder_mnemonic)).await;
+    let transaction_count = harness.count_transactions(0);
+    let mut request = build_request("january", wages[0].payee.address.clone(), 100);
+    for operation in [request.operation.clone(), Operation::Unshield { amount: 5 }] {
+        request.operation = operation;
+        for wallet in [&founder, &restored] {
+            let result = wallet.pay(&request, &PaymentOptions::default()).await;
+            assert!(
+                matches!(result, Err(WalletError::PayrollIdReused)),
+                "{result:?}"
+            );
+        }
+    }
+    assert_eq!(pay_wages(&founder, Some("january"), &wages).await, 0);
+    assert_eq!(harness.count_transactions(0), transaction_count);
 }

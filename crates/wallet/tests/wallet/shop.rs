@@ -117,7 +117,7 @@ async fn concurrent_payments_of_one_invoice_pay_it_once() {
         let result = prepare_transfer(&payer, Some(id), &invoice, TransferAmount::Exact(5)).await;
         requests.push(result.unwrap().0);
     }
-    let options = PaymentOptions::default();
+    let options = harness.stop_clock_until_submission();
     let results = join_all(requests.iter().map(|request| payer.pay(request, &options))).await;
     let refusals = (results.iter())
         .filter(|result| matches!(result, Err(WalletError::InvoiceAlreadyPaid { .. })));

@@ -82,6 +82,7 @@ impl From<WalletError> for HttpError {
             PaymentIdReused { .. }
             | RequestIdReused
             | InvoiceAlreadyPaid { .. }
+            | PayrollIdReused
             | Payroll(PaidRowChanged { .. } | PaidRowMissing { .. } | AmbiguousRun { .. }) => {
                 (StatusCode::CONFLICT, "conflict")
             }

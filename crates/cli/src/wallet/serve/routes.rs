@@ -271,7 +271,7 @@ async fn get_payment(
     }
     let network_id = service.wallet.get_genesis().get_id();
     let parts = parts.into_iter().map(|part| {
-        let to = part.payee.map(|payee| payee.to_text(network_id));
+        let to = part.payee.map(|payee| payee.to_text(network_id, true));
         json!({ "part_index": part.part_index, "to": to, "amount": Amount(part.amount), "status": part.status })
     });
     Ok(Json(
