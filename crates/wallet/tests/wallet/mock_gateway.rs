@@ -165,9 +165,15 @@ impl MockGateway {
     }
 
     /// Returns and clears the log. The two requests of a probe are concurrent, so both are
-    /// logged as "probe".
+    /// logged as "probe". Blocks are prefetched while epochs download, so each run of segment
+    /// requests lists those for blocks first, and keeps the order within each kind.
     pub fn take_requests(&self) -> Vec<String> {
-        std::mem::take(&mut self.requests.lock().unwrap())
+        let mut requests = std::mem::take(&mut *self.requests.lock().unwrap());
+        for segment_requests in requests.split_mut(|request| !request.starts_with("SegmentRequest"))
+        {
+            segment_requests.sort_by_key(|request| request.contains("CompactEpochs"));
+        }
+        requests
     }
 
     pub fn has_fault(&self, fault: Fault) -> bool {
