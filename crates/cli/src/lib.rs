@@ -22,6 +22,7 @@ use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 
+pub use crate::genesis::Descriptor;
 use crate::output::Report;
 
 /// A sharded payments ledger that hides amounts and parties.

@@ -75,6 +75,12 @@ impl Table {
             rows: Arc::new(rows),
         }
     }
+
+    /// Tells whether every row hashes to `info.root`.
+    pub fn matches_root(&self) -> bool {
+        let mut rows = self.rows.chunks_exact(self.info.get_row_size()).enumerate();
+        rows.all(|(row_index, row)| self.info.open_row(row_index, row).is_ok())
+    }
 }
 
 impl TableInfo {

@@ -72,8 +72,16 @@ fn get_timestamp_bounds(leaves: &[(u32, u64)]) -> (u64, u64) {
     merge_bounds((leaves.iter()).map(|&(_, timestamp_ms)| (timestamp_ms, timestamp_ms)))
 }
 
+fn create_corruption_error(key: RecordKey) -> TableError {
+    TableError::Storage(format!("record={key:?} is corrupt"))
+}
+
+/// Decodes a record that ends in the BLAKE3 hash of its value. Its fields are used as indexes.
 fn decode_record<T: BorshDeserialize>(key: RecordKey, record: &[u8]) -> Result<T> {
-    decode(record).map_err(|error| TableError::Storage(format!("record={key:?}: {error}")))
+    let (value, _) = (record.split_last_chunk::<{ blake3::OUT_LEN }>())
+        .filter(|(value, checksum)| blake3::hash(value) == **checksum)
+        .ok_or_else(|| create_corruption_error(key))?;
+    decode(value).map_err(|error| TableError::Storage(format!("record={key:?}: {error}")))
 }
 
 impl PageSummary {
@@ -316,7 +324,9 @@ impl Tables {
     }
 
     fn write_value(&self, key: RecordKey, value: &impl BorshSerialize) -> Result<()> {
-        Ok(self.storage.write_record(key, Arc::new(encode(value)))?)
+        let mut record = encode(value);
+        record.extend(blake3::hash(&record).as_bytes());
+        Ok(self.storage.write_record(key, Arc::new(record))?)
     }
 
     fn list_page_ranges(&self, range: LeafRange) -> Vec<LeafRange> {
@@ -394,8 +404,12 @@ impl Tables {
             if !is_open {
                 let key = RecordKey::NoteRows(page_index);
                 let index: PageIndex = self.read_value(RecordKey::PageIndex(page_index))?;
-                let unpacked = unpack_batches(&self.storage.read_record(key)?, &index)
-                    .ok_or_else(|| TableError::Storage(format!("record={key:?} is corrupt")))?;
+                let end = range.start + self.geometry.get_page_size();
+                let table = self.get_table(TableKind::Notes, LeafRange { end, ..range })?;
+                let unpacked = (table.matches_root())
+                    .then(|| unpack_batches(&table.rows, &index))
+                    .flatten()
+                    .ok_or_else(|| create_corruption_error(key))?;
                 batches = unpacked.into_iter().map(Arc::new).collect();
             }
             let batches = batches.iter().take((range.end - range.start) as usize);

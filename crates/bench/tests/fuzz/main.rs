@@ -93,6 +93,11 @@ fn retrieval_decoders_survive_mutations() {
 }
 
 #[test]
+fn stored_retrieval_records_survive_mutations() {
+    assert_no_failure(retrieval::list_record_targets());
+}
+
+#[test]
 fn fuzzer_finds_planted_bugs() {
     let seeds = || vec![vec![2, 0, 0, 0, 7, 7]];
     let read_length = |bytes: &[u8]| {

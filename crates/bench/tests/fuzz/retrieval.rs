@@ -1,10 +1,12 @@
-//! What light wallets and gateways send each other.
+//! What light wallets and gateways send each other, and the records that gateways store for it.
+
+use std::sync::Arc;
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use shardnote_pir::{
-    Geometry, LeafRange, MemoryStorage, Query, Retrieval, Share, TableKind, Tables, WatchList,
-    WatchedKey,
+    DirectoryStorage, Geometry, LeafRange, MemoryStorage, Query, RecordKey, Retrieval, Share,
+    Storage, TableKind, Tables, WatchList, WatchedKey,
     testing::{Commitments, SyntheticLedger, check_note_row},
 };
 use shardnote_protocol::{request::TagKey, tree::Frontier};
@@ -42,10 +44,10 @@ fn run_retrieval(ledger: &SyntheticLedger, mut retrieval: Retrieval) -> Option<V
     retrieval.finish().ok().map(|_| first_queries)
 }
 
-pub fn list_targets() -> Vec<Target> {
+/// Returns a ledger of one complete generation and half a page.
+fn generate_ledger(storage: impl Storage + 'static) -> SyntheticLedger {
     let rng = &mut ChaCha20Rng::seed_from_u64(0);
-    let mut ledger =
-        SyntheticLedger::new(Tables::open(GEOMETRY, MemoryStorage::default()).unwrap());
+    let mut ledger = SyntheticLedger::new(Tables::open(GEOMETRY, storage).unwrap());
     let batches = (0..40).map(|index| {
         Commitments::generate(2, rng).create_batch(
             1000 * index,
@@ -54,7 +56,66 @@ pub fn list_targets() -> Vec<Target> {
         )
     });
     ledger.append_batches(batches.collect());
-    let ledger: &SyntheticLedger = Box::leak(Box::new(ledger));
+    ledger
+}
+
+/// Returns whether a gateway serves every kind of table from the two pages in `storage`.
+fn serve_stored_tables(storage: MemoryStorage) -> bool {
+    let Ok(tables) = Tables::open(GEOMETRY, storage) else {
+        return false;
+    };
+    // A range that ends inside a stored page makes the gateway unpack that page's rows.
+    let manifests = [(0, 32), (5, 10), (15, 20), (31, 32)]
+        .map(|(start, end)| tables.build_manifest(LeafRange { start, end }));
+    let queries = [TableKind::Tags, TableKind::Notes].map(|kind| Query {
+        kind,
+        range: LeafRange { start: 0, end: 32 },
+        shares: vec![Share::Seed(Default::default())],
+    });
+    tables.answer_queries(&queries).iter().all(Result::is_ok) && manifests.iter().all(Result::is_ok)
+}
+
+/// Returns one target for each stored record. An input replaces that record.
+pub fn list_record_targets() -> Vec<Target> {
+    let directory = tempfile::tempdir().unwrap();
+    let open_storage = || DirectoryStorage::open(directory.path().into(), 1 << 20).unwrap();
+    generate_ledger(open_storage());
+    let list_page_keys = |index| {
+        [
+            RecordKey::NoteRows,
+            RecordKey::PageIndex,
+            RecordKey::PageTags,
+            RecordKey::PageSummary,
+        ]
+        .map(|create_key| create_key(index))
+    };
+    let keys = (0..2)
+        .flat_map(list_page_keys)
+        .chain([RecordKey::TagRows(0)]);
+    let records: Vec<_> = keys
+        .map(|key| (key, open_storage().read_record(key).unwrap()))
+        .collect();
+    let create_target = |(mutated_key, seed): &(RecordKey, Arc<Vec<u8>>)| {
+        let (name, mutated_key) = (format!("pir_record_{mutated_key:?}"), *mutated_key);
+        let records = records.clone();
+        let target = Target::new(&name, vec![seed.to_vec()], move |bytes| {
+            let storage = MemoryStorage::default();
+            for (key, record) in records
+                .iter()
+                .cloned()
+                .chain([(mutated_key, Arc::new(bytes.to_vec()))])
+            {
+                storage.write_record(key, record).unwrap();
+            }
+            serve_stored_tables(storage)
+        });
+        target.with_cost(4)
+    };
+    records.iter().map(create_target).collect()
+}
+
+pub fn list_targets() -> Vec<Target> {
+    let ledger: &SyntheticLedger = Box::leak(Box::new(generate_ledger(MemoryStorage::default())));
     let range = ledger.get_range(&Frontier::default());
     let retrieval = ledger.start_retrieval(&Frontier::default(), create_watch_list());
     let queries = run_retrieval(ledger, retrieval.unwrap()).unwrap();

@@ -2,10 +2,12 @@
 
 use std::{fs, os::unix::fs::FileExt, path::Path, sync::Mutex};
 
+use clap::Parser;
+use shardnote::{Command, Descriptor};
 use shardnote_api::{ChainTip, NodeMode, NodeStatus, SubmitError, SubmitErrorCode, SubmitResult};
 use shardnote_bench::{faults::Schedule, network::Hosts, workload::Trace};
 use shardnote_gateway::GatewayConfig;
-use shardnote_node::{NodeConfig, testing::decoders};
+use shardnote_node::{NodeConfig, read_key_file, testing::decoders};
 use shardnote_protocol::{address::TextForm, chain::ChainId, encoding::encode, keys::Mnemonic};
 use shardnote_store::{
     Durability, MemoryStore, ScanLimit, Store, StoreReader, Table, WriteBatch,
@@ -19,6 +21,7 @@ use crate::formats::{Fixture, SHARD, Target};
 
 const NODE_CONFIG: &str = "network_file = 'a'\nkey_file = 'b'\ndata_directory = 'c'\n\
     peer_listen_address = '127.0.0.1:1'\napi_listen_address = '[::1]:2'\nworker_thread_count = 2\n";
+const NODE_DESCRIPTOR: &str = include_str!("../../../cli/tests/fixtures/v1/node.descriptor.toml");
 
 pub fn list_targets(fixture: &'static Fixture) -> Vec<Target> {
     let chain = ChainId::Shard(SHARD);
@@ -57,6 +60,15 @@ pub fn list_targets(fixture: &'static Fixture) -> Vec<Target> {
         create_file_target("node_config", &[NODE_CONFIG], |path| {
             NodeConfig::load(path).is_ok()
         }),
+        create_file_target(
+            "node_key_file",
+            &[&format!("{}\n", "a7".repeat(32))],
+            |path| read_key_file(path).is_ok(),
+        ),
+        create_file_target("node_descriptor", &[NODE_DESCRIPTOR], |path| {
+            Descriptor::read(path).is_ok()
+        }),
+        create_key_change_target(fixture),
         Target::from_texts(
             "gateway_config",
             &[&toml::to_string(&gateway_config).unwrap()],
@@ -99,7 +111,11 @@ fn create_text_form_target<T: TextForm>(
     })
 }
 
-fn create_file_target(name: &str, texts: &[&str], read: fn(&Path) -> bool) -> Target {
+fn create_file_target(
+    name: &str,
+    texts: &[&str],
+    read: impl Fn(&Path) -> bool + Send + Sync + 'static,
+) -> Target {
     let file = tempfile::NamedTempFile::new().unwrap();
     let seeds = texts.iter().map(|text| text.as_bytes().to_vec()).collect();
     Target::new(name, seeds, move |bytes| {
@@ -108,6 +124,35 @@ fn create_file_target(name: &str, texts: &[&str], read: fn(&Path) -> bool) -> Ta
         file.as_file().set_len(bytes.len() as u64).unwrap();
         read(file.path())
     })
+}
+
+/// An input is the proposal file of `shardnote committee apply`.
+fn create_key_change_target(fixture: &Fixture) -> Target {
+    let change = (fixture.ledger.network.clone()).replace_key(ChainId::Root, 0, [1; 32], 1);
+    let proposal = toml::toml! {
+        format_version = 1
+        peer_address = "127.0.0.1:1"
+        api_url = "http://127.0.0.1:1"
+        change = (toml::Value::try_from(change).unwrap())
+    };
+    let directory = tempfile::tempdir().unwrap();
+    let network_text = fixture.create_network().to_toml();
+    let target = create_file_target("key_change_file", &[&proposal.to_string()], move |path| {
+        // The command rewrites the network file when it accepts the proposal.
+        let network_file = directory.path().join("network.toml");
+        fs::write(&network_file, &network_text).unwrap();
+        let paths = [&network_file, path].map(|path| path.to_str().unwrap());
+        let arguments = ["shardnote", "committee", "apply", "--network"];
+        let command = Command::try_parse_from(arguments.into_iter().chain(paths));
+        let is_accepted = command.unwrap().run().is_ok();
+        assert_eq!(
+            fs::read_to_string(&network_file).unwrap() != network_text,
+            is_accepted
+        );
+        fs::remove_file(network_file).unwrap();
+        is_accepted
+    });
+    target.with_cost(4)
 }
 
 /// The message types are private, so the seeds spell out their variant indexes and fields.

@@ -19,7 +19,7 @@ const SIGNATURE_NAMESPACE: &[u8] = b"shardnote 1 node descriptor";
 /// A node's seat and addresses, signed by its key so that nobody else can claim or edit them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(super) struct Descriptor {
+pub struct Descriptor {
     format_version: u32,
     pub operator: String,
     pub chain: ChainId,
@@ -32,7 +32,7 @@ pub(super) struct Descriptor {
 }
 
 impl Descriptor {
-    pub fn new(
+    pub(super) fn new(
         key: &SigningKey,
         operator: String,
         chain: ChainId,
@@ -57,6 +57,7 @@ impl Descriptor {
         Ok(descriptor)
     }
 
+    /// Reads a descriptor, and checks its fields and its signature.
     pub fn read(path: &Path) -> Result<Self> {
         let descriptor: Self = read_toml(path)?;
         descriptor
@@ -65,7 +66,7 @@ impl Descriptor {
         Ok(descriptor)
     }
 
-    pub fn to_endpoint(&self) -> NodeEndpoint {
+    pub(super) fn to_endpoint(&self) -> NodeEndpoint {
         let host = if self.host.contains(':') {
             format!("[{}]", self.host)
         } else {

@@ -9,6 +9,7 @@ use clap::Subcommand;
 use serde_json::json;
 use shardnote_protocol::keys::{Mnemonic, SpendingKey};
 
+pub use self::descriptor::Descriptor;
 use crate::output::Report;
 
 /// The steps that create a network of independent operators.
