@@ -1,5 +1,7 @@
 //! Submissions under node faults and floods of invalid proofs.
 
+use std::time::Duration;
+
 use futures::future::join_all;
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
@@ -129,6 +131,39 @@ async fn faulty_nodes_can_neither_block_nor_reject_a_transaction() {
         );
     });
     join_all(checks).await;
+}
+
+#[tokio::test]
+async fn answers_overloaded_only_after_every_asked_node_has_answered() {
+    for (last_behavior, expected) in [(Correct, None), (Refusing(Overloaded), Some(Overloaded))] {
+        // No hedge timer fires within an epoch this long.
+        let mut network = MockNetwork::start_with(1, 1, |parameters| {
+            parameters.timing = Timing::from_epoch_ms(100_000)
+        });
+        network.set_chain_behavior(SHARD_CHAIN, Refusing(Overloaded));
+        network.set_behavior(SHARD_CHAIN, [0], Silent);
+        let gateway = network
+            .start_gateway_with(|config| config.forward_node_count = 5)
+            .await;
+        let transactions = network.generate_payments(SHARD, 1);
+        let mut submission = std::pin::pin!(submit(&gateway, &transactions));
+        // 4 refusals make any other error final.
+        let wait_for_refusals = async {
+            let mut refusal_count = 0;
+            wait_until(async || {
+                refusal_count += take_requests(&network, SHARD).len();
+                (refusal_count >= 4).then_some(())
+            })
+            .await;
+            tokio::time::sleep(Duration::from_millis(300)).await;
+        };
+        tokio::select! {
+            results = &mut submission => panic!("results={results:?} arrived before node 0 answered"),
+            () = wait_for_refusals => {}
+        }
+        network.set_behavior(SHARD_CHAIN, [0], last_behavior);
+        assert_eq!(submission.await, [expected]);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
