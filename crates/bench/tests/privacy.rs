@@ -5,7 +5,7 @@ mod support;
 #[test]
 fn recordings_hold_no_private_value_and_link_no_payment() {
     let report = support::run_command("privacy --quick --epoch-ms 2500");
-    assert_eq!(report["searches"].as_array().unwrap().len(), 6, "{report}");
+    assert_eq!(report["searches"].as_array().unwrap().len(), 7, "{report}");
     let runs = report["linkage"].as_array().unwrap();
     assert!(runs.iter().any(|run| run["is_control"] == true), "{report}");
     for run in runs {

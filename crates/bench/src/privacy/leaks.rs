@@ -1,6 +1,10 @@
 //! Real wallets pay on real processes, and everything that operators can see is searched.
 
-use std::{fs, path::Path, time::Duration};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
@@ -13,6 +17,8 @@ use shardnote::{
 use shardnote_api::{ClientOptions, GatewayClient};
 use shardnote_gateway::GatewayConfig;
 use shardnote_protocol::{
+    address::TextForm,
+    amount::Amount,
     builder::PlannedOutput,
     chain::{ChainId, ShardId},
     encryption::OutputRole,
@@ -28,6 +34,7 @@ use shardnote_wallet::{
 use walkdir::WalkDir;
 
 use super::{
+    commands::WalletCommands,
     recorder::{MessageLog, fetch_page, record_log},
     search::{Findings, Label, Patterns},
 };
@@ -73,10 +80,11 @@ pub(super) fn search_processes(epoch_ms: Option<u64>) -> Result<LeakResult> {
     }
     let _guard = devnet.create_stop_guard(true)?;
     let (node_log, gateway_log) = (MessageLog::default(), MessageLog::default());
-    let (patterns, pages) = block_on(cancel_on_signal(async {
+    let (patterns, pages, commands) = block_on(cancel_on_signal(async {
         let gateway_urls = install_proxies(&devnet, &node_log, &gateway_log).await?;
         devnet.start().await?;
-        let patterns = make_payments(&devnet, gateway_urls).await?;
+        let mut commands = WalletCommands::new(&devnet, gateway_urls.clone());
+        let patterns = make_payments(&devnet, gateway_urls, &mut commands).await?;
         let mut pages = Vec::new();
         for process in devnet.list_processes() {
             pages.push(fetch_page(process.port, "/metrics").await?);
@@ -84,7 +92,7 @@ pub(super) fn search_processes(epoch_ms: Option<u64>) -> Result<LeakResult> {
                 pages.push(fetch_page(process.port, "/status.json").await?);
             }
         }
-        Ok((patterns, pages))
+        Ok((patterns, pages, commands))
     }))?;
     devnet.stop()?;
     for thread in log_threads {
@@ -92,6 +100,7 @@ pub(super) fn search_processes(epoch_ms: Option<u64>) -> Result<LeakResult> {
     }
 
     print_progress("Searching the recordings");
+    let wallet_log_findings = commands.search_logs(patterns.clone());
     let searcher = patterns.into_searcher();
     let search_files = |source, name| {
         let mut failure = Ok(());
@@ -107,6 +116,7 @@ pub(super) fn search_processes(epoch_ms: Option<u64>) -> Result<LeakResult> {
             searcher.search_records("metrics", pages),
             search_files("data_directories", "data")?,
             search_files("logs", "logs")?,
+            wallet_log_findings,
         ],
         wallet_findings: search_files("wallet_directories", "wallets")?,
     })
@@ -193,7 +203,11 @@ fn plan_output(payee: &Wallet, amount: u64, part_index: u32) -> PlannedOutput {
 }
 
 /// Makes payments of every shape within and across shards, and returns all their values.
-async fn make_payments(devnet: &Devnet, gateways: Vec<String>) -> Result<Patterns> {
+async fn make_payments(
+    devnet: &Devnet,
+    gateways: Vec<String>,
+    commands: &mut WalletCommands,
+) -> Result<Patterns> {
     print_progress("Paying with real proofs");
     let options = WalletOptions {
         gateways,
@@ -202,7 +216,7 @@ async fn make_payments(devnet: &Devnet, gateways: Vec<String>) -> Result<Pattern
     let mut patterns = Patterns::default();
     let mut wallets = Vec::new();
     for (shard, is_light) in [(ShardId(0), false), (ShardId(1), false), (ShardId(1), true)] {
-        let directory = devnet.get_wallet_directory(&format!("member-{}", wallets.len()));
+        let directory = get_member_directory(devnet, wallets.len());
         let setup = WalletSetup {
             key_derivation: KeyDerivation::Minimal,
             allow_benchmark_network: true,
@@ -259,6 +273,8 @@ async fn make_payments(devnet: &Devnet, gateways: Vec<String>) -> Result<Pattern
     )
     .await?;
 
+    pay_with_commands(devnet, &wallets, commands, &mut patterns).await?;
+
     let genesis = &devnet.get_network().genesis;
     patterns.add_amount(Label::Public("unshielded_amount"), public_amount);
     patterns.add_amount(Label::Public("supply"), genesis.get_supply());
@@ -269,6 +285,70 @@ async fn make_payments(devnet: &Devnet, gateways: Vec<String>) -> Result<Pattern
     wallets.push(treasury);
     add_outputs(devnet, &wallets, &mut patterns).await?;
     Ok(patterns)
+}
+
+fn get_member_directory(devnet: &Devnet, member_index: usize) -> PathBuf {
+    devnet.get_wallet_directory(&format!("member-{member_index}"))
+}
+
+/// Runs `wallet payroll` and `wallet send`, and then `wallet history` for each of `wallets`.
+async fn pay_with_commands(
+    devnet: &Devnet,
+    wallets: &[Wallet],
+    commands: &mut WalletCommands,
+    patterns: &mut Patterns,
+) -> Result<()> {
+    let network_id = devnet.get_network().genesis.get_id();
+    let generate_row = |payee: &Wallet| {
+        let amount = Amount(rand::random_range(WAGE_RANGE) / 4);
+        (
+            payee.generate_address().to_text(network_id),
+            amount,
+            generate_memo().to_string(),
+        )
+    };
+    let (mut csv, mut total) = (String::from("address,amount,memo\n"), 0);
+    for (address, amount, memo) in [0, 1, 1].map(|index| generate_row(&wallets[index])) {
+        csv += &format!("{address},{amount},{memo}\n");
+        total += amount.0;
+    }
+    patterns.add_amount(Label::Private("amount"), total);
+    let payroll_file = devnet.get_directory().join("payroll.csv");
+    fs::write(&payroll_file, csv)?;
+    let payroll_file = payroll_file.to_string_lossy();
+    let payroll = [
+        "payroll",
+        &payroll_file,
+        "--memo-column",
+        "memo",
+        "--yes",
+        "--allow-delay",
+    ];
+    commands
+        .run_command(&get_member_directory(devnet, 0), &payroll)
+        .await?;
+
+    let (address, amount, memo) = generate_row(&wallets[0]);
+    let amount = amount.to_string();
+    let send = [
+        "send",
+        "--to",
+        &address,
+        "--amount",
+        &amount,
+        "--memo",
+        &memo,
+        "--allow-delay",
+    ];
+    commands
+        .run_command(&get_member_directory(devnet, 1), &send)
+        .await?;
+    for member_index in 0..wallets.len() {
+        commands
+            .run_command(&get_member_directory(devnet, member_index), &["history"])
+            .await?;
+    }
+    Ok(())
 }
 
 /// Opens every output of a transaction without a clear debit with the key of its payer.

@@ -3,6 +3,7 @@
 //! `docs/privacy.md` has the results.
 
 mod classifier;
+mod commands;
 mod drivers;
 mod leaks;
 mod linkage;

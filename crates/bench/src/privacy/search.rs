@@ -21,7 +21,7 @@ pub enum Label {
 }
 
 /// Values in every encoding. Each needs about 32 random bits, or it is found by chance.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Patterns(BTreeMap<Vec<u8>, (Label, &'static str)>);
 
 /// Finds [`Patterns`].
