@@ -14,6 +14,10 @@ that `Debug` is redacted and that outputs have one size. Nothing had looked at w
 
 No private value was found in 132 MB. The wallets' own files are the control, since they hold the same values.
 
+`wallet payroll`, `send` and `history` later joined the run as processes, and their 3.8 MB of stderr at `trace` held no private value.
+The wallet crate logs nothing itself, so this tests its libraries and progress lines. The three lines in which `payroll` shows its id
+and total for confirmation are left out; whoever stores its stderr stores those.
+
 Two mistakes. The first simulated run recorded 0 bytes, because starting 70 nodes used up the simulated duration; it found no leak,
 and only the rule that each recording must hold a public value failed it. And a node that exited at once hung the test, because
 the devnet opened the pipe to quote its log.
@@ -63,3 +67,9 @@ instrumented, to keep that build small.
 Neither fuzzer found a failure. Reading the workbook parser for targets did: nested `<si>` elements each copied the innermost text,
 so 60 KB of XML allocated 50 MB, and the product of depth and size had no useful bound. A match inside another match is now
 skipped. Mutations do not build deep nesting, so that input is a test of its own.
+
+Twelve later targets cover node descriptors, key change files, node key files and the gateway's 9 stored PIR records. Six of the
+record targets failed within 500 inputs: four panics, and allocations of 2 and 4 GiB from a page summary's row size. The gateway
+used stored fields as indexes and sizes unchecked. Summaries, indexes and tags now end in a BLAKE3 checksum, and a page's rows are
+checked against their root before they are unpacked, so corruption is a storage error. Rows that are only served stay unchecked,
+because wallets verify them. These records are not mutated inside their checksum: only the gateway writes them.

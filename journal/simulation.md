@@ -51,6 +51,15 @@ Each bug was planted in a scratch build and run on seeds 0 to 7.
 | The source bit can be cleared | 1 | A note with two spenders |
 | Reports are buffered unverified | 0 | Only a unit test. The ledger rejects the report later, and other leaders hold the true one |
 
+## Review of the quick test's seeds
+
+Commit a368710 raised the quick test from 6 seeds of 20 s to 8 of 30 s, because no run had a rolled-back disk any more. A second
+reader confirmed that it is at least as strict: no assertion changed, all 16 required counts remain, seeds 0 to 5 are still among
+those run, and the replay test sets its own duration. The test passes. Its coverage still depends on what these seeds draw, so a
+change to the scenario generator can fail it again; the remedy is more seeds, not a shorter list.
+
+`.ci/run` checks that every patch in `crates/bench/planted-bugs/` still applies. It does not build or run them.
+
 ## Cost
 
 15 CPU-seconds a seed on a machine at a load average of 60 to 100; the aim was 10. The profile is flat: Ed25519 about 25%, scalar field
