@@ -30,6 +30,8 @@ slowest of 900 transfers took 2.37 s: an invalid block is nullified faster than 
 1.35 s, and a transfer needs four blocks. This is not fixed. Voters that refuse the next proposals of a leader whose last view timed
 out would cut a view to the 250 ms leader timeout, but under overload they would refuse honest leaders too.
 
+The timeouts were later shortened; `scale.md` has the figures and the bound.
+
 ## What it found
 
 A wiped node stayed out for 60 s (first in 1 of 220 seeds). It waited for the chain to pass the highest view that the first six peers
