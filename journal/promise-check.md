@@ -50,8 +50,9 @@ replies by 4 s, dropped an entry from a restored history and wrote an amount to 
    network with light wallets needs more than 4.
 4. **`history` and the payroll's result file show a light payee's bare address. Fixed.** A payer who copied it paid
    without a tag, and the payee saw the money only after a restore. Both now abbreviate it, so it does not parse. The history does
-   so for every outgoing private payment, because a restore cannot tell which payee was light; recording that would change the
-   payer's ciphertext. `verify-disclosure` still prints the whole address, which is what it proves.
+   so for every private payment, because a restore cannot tell which payee was light; recording that would change the
+   payer's ciphertext. A first version kept a scan wallet's own addresses whole, and the repeated check caught it: a light wallet
+   restored as a scan wallet had another history. `verify-disclosure` still prints the whole address, which is what it proves.
 5. **A light wallet's default address is one request for all payers. Open.** Their tags are equal within a day, which shows that
    two outputs have one payee. docs/privacy.md says so.
 6. **`send --id` accepts the id of a payroll. Fixed.** It paid once, but the payroll's next run was then refused. Found by reading.

@@ -13,7 +13,7 @@ use shardnote::{
     get_core_count, get_unix_time_ms,
 };
 use shardnote_protocol::{address::TextForm, amount::Amount, chain::ShardId};
-use shardnote_wallet::{Direction, HistoryQuery, Wallet, WalletOptions};
+use shardnote_wallet::{Direction, HistoryQuery, Payee, Wallet, WalletOptions};
 
 use crate::network::open_devnet;
 
@@ -128,10 +128,10 @@ impl Run {
         let mut wages = HashMap::new();
         let mut csv = String::from("address,amount\n");
         for payee in payees.iter().cycle().take(self.payment_count as usize) {
-            let address = payee.generate_address().to_text(genesis.get_id());
+            let address = Payee::Private(payee.generate_address());
             let amount = Amount(rng.random_range(amounts.clone()));
-            csv += &format!("{address},{amount}\n");
-            wages.insert(address, amount);
+            csv += &format!("{},{amount}\n", address.to_text(genesis.get_id(), false));
+            wages.insert(address.to_text(genesis.get_id(), true), amount);
         }
         let employer = self.create_wallet("employer", ShardId(0)).await?;
         let funds = wages.values().map(|amount| amount.0 + genesis.fee.0).sum();

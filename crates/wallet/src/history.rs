@@ -32,7 +32,7 @@ pub struct HistoryEntry {
     pub amount: Amount,
     pub fee: Amount,
     pub status: PaymentStatus,
-    /// A private address is abbreviated, except in the incoming entries of a scan wallet.
+    /// A private address is abbreviated.
     pub to: Option<String>,
     pub memo: String,
     /// The wallet's request that an incoming payment pays.
@@ -67,12 +67,8 @@ impl Wallet {
                 amount: Amount(payment.amount),
                 fee: Amount(payment.fee),
                 status: payment.status,
-                to: payment.payee.map(|payee| {
-                    // The ledger does not record whether an outgoing payment's tag was requested.
-                    let may_need_tag =
-                        store.account.is_light || payment.direction == Direction::Outgoing;
-                    payee.to_text(network_id, may_need_tag)
-                }),
+                // The ledger does not record whether the payee's address needs a tag.
+                to: payment.payee.map(|payee| payee.to_text(network_id, true)),
                 memo: payment.memo.to_string(),
                 request_id: request_id.map(|id| id.to_string()),
                 height: payment.height,
