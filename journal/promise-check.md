@@ -80,8 +80,9 @@ after the restart of all.
 | Before the fixes | 2 | 100/s | 153 | 2.98, 2.49, 2.43 | Finding 2, twice; the wrong check |
 | After the fixes | 1 | 100/s | 257 | 2.11, 2.13, 2.20 | None, in 1,037 commands |
 
-In the last run the load had 15,404 settled, 355 refunded and 741 unsent transfers. The defaults, an epoch of 1,000 ms and 200
-transfers/s, were not run here.
+In the last run the load had 15,404 settled, 355 refunded and 741 unsent transfers. The check was repeated with the defaults, an
+epoch of 1,000 ms and 200 transfers/s. At 2425ef8 it failed `restore` (see finding 4). At e0421f6 it passed, with 220 payments, 901
+commands and 68 faults, and the slowest payment took 2.31 epochs.
 
 A second model reviewed the change to the load's check by reading, and accepts it with a limit. The generator cannot open the
 wallets' outputs, so its sums cannot hold, and it prints only 5 details of a property, so filtering by message could not tell the

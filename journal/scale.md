@@ -46,5 +46,5 @@ The second pass over the 2,000 seeds found a safety fault that the first had mis
 
 With 312 million nullifiers the p99 is 17 to 22% above an empty store's at the peak rate, against a target of 10%. The state scan
 after a start, 6% of a core for hours at that size, and 11 GB of tables under 4 GiB of page cache are the likely causes; neither
-was isolated. On one machine the cost for each block, not verification, sets the limit: the profile of a shard node is flat, with
+was isolated. On one machine with IFMA the cost for each block, not verification, takes most of the CPU: the profile of a shard node is flat, with
 28% in the kernel for context switches and page faults. Another allocator and fewer hops to blocking threads were not tried.
