@@ -17,6 +17,7 @@ use shardnote_proof::{KeyError, Verifier};
 use shardnote_protocol::{
     amount::Amount,
     chain::{ChainId, ShardId},
+    committee_tracker::CommitteeTracker,
     genesis::Genesis,
     header::ShardStatus,
 };
@@ -61,9 +62,9 @@ struct Context<'a> {
     workspace: Workspace<'a>,
 }
 
-/// Audits the network of `genesis`. `store` must be empty and receives the state of all chains.
+/// Audits the network of `committees`. `store` must be empty and receives the state of all chains.
 pub fn audit_network(
-    genesis: &Genesis,
+    committees: &CommitteeTracker,
     sources: &[&dyn BlockSource],
     store: &dyn Store,
     options: &AuditOptions<'_>,
@@ -71,6 +72,7 @@ pub fn audit_network(
     if sources.is_empty() {
         return Err(AuditError::NoSource);
     }
+    let genesis = committees.get_genesis();
     let chains = select_chains(genesis, options.shards)?;
     let context = Context {
         genesis,
@@ -80,7 +82,7 @@ pub fn audit_network(
     };
     let mut audits = Vec::new();
     for (index, &chain) in chains.iter().enumerate() {
-        let downloader = Downloader::new(genesis, chain, sources, index);
+        let downloader = Downloader::new(committees, chain, sources, index);
         audits.push(ChainAudit::new(&context, chain, downloader)?);
     }
     extend_to_consistent_cut(&mut audits)?;

@@ -3,7 +3,10 @@
 use std::time::{Duration, Instant};
 
 use shardnote_api::{ApiError, ClientOptions, GatewayClient};
-use shardnote_protocol::{block::Block, certificate::Segment, chain::ChainId, genesis::Genesis};
+use shardnote_protocol::{
+    block::Block, certificate::Segment, chain::ChainId, committee_tracker::CommitteeTracker,
+    genesis::Genesis,
+};
 use tokio::runtime::Handle;
 
 /// How long one request waits for a new block, and the least time for a round of failed requests.
@@ -64,7 +67,7 @@ impl BlockSource for GatewaySource {
 
 /// Downloads one chain, and moves to the next source whenever one fails or has no new block.
 pub(crate) struct Downloader<'a> {
-    genesis: &'a Genesis,
+    committees: &'a CommitteeTracker,
     chain: ChainId,
     sources: &'a [&'a dyn BlockSource],
     source_index: usize,
@@ -73,13 +76,13 @@ pub(crate) struct Downloader<'a> {
 impl<'a> Downloader<'a> {
     /// `chain_index` spreads the chains over the sources.
     pub fn new(
-        genesis: &'a Genesis,
+        committees: &'a CommitteeTracker,
         chain: ChainId,
         sources: &'a [&'a dyn BlockSource],
         chain_index: usize,
     ) -> Self {
         Self {
-            genesis,
+            committees,
             chain,
             sources,
             source_index: chain_index % sources.len(),
@@ -111,7 +114,7 @@ impl<'a> Downloader<'a> {
         }
     }
 
-    /// Rules CERT-1 to CERT-4. A forged segment is the source's fault, not the chain's.
+    /// Rules CERT-1 to CERT-4 and SEAT-4 to SEAT-6. A forged segment is the source's fault, not the chain's.
     fn request_blocks(
         &self,
         source: &dyn BlockSource,
@@ -121,7 +124,7 @@ impl<'a> Downloader<'a> {
         let segment = (source.fetch_blocks(self.chain, start_height, wait))
             .map_err(|error| error.to_string())?
             .ok_or("no later block")?;
-        match segment.verify(self.genesis, self.chain, start_height) {
+        match segment.verify(self.committees, self.chain, start_height) {
             Ok(segment) => Ok(segment.into_inner().blocks),
             Err(error) => {
                 let (gateway, chain) = (source.get_name(), self.chain);

@@ -15,6 +15,7 @@ use shardnote_protocol::{
     builder::{ClearLeg, TransactionPlan, build_clear_transfer},
     certificate::Segment,
     chain::{ChainId, ShardId, ZoneId},
+    committee_tracker::CommitteeTracker,
     genesis::NetworkKind,
     header::{ShardSummary, Summary},
     keys::Diversifier,
@@ -34,6 +35,8 @@ const SHIELDED_AMOUNT: u64 = 5000;
 struct LedgerSource {
     ledger: TestLedger,
     signer_count: u8,
+    /// Signs the block at one height in place of the ledger's network.
+    other_signers: Option<(u64, TestNetwork)>,
 }
 
 impl BlockSource for LedgerSource {
@@ -53,8 +56,13 @@ impl BlockSource for LedgerSource {
             .take(2)
             .cloned()
             .collect();
-        let sign =
-            |block: &Block| (self.ledger.network).sign_header(&block.header, 0..self.signer_count);
+        let sign = |block: &Block| {
+            let signers = match &self.other_signers {
+                Some((height, network)) if *height == block.header.height => network,
+                _ => &self.ledger.network,
+            };
+            signers.sign_header(&block.header, 0..self.signer_count)
+        };
         Ok(blocks.last().map(sign).map(|certificate| Segment {
             blocks,
             descendants: Vec::new(),
@@ -138,6 +146,7 @@ fn create_source(ledger: &TestLedger) -> LedgerSource {
     LedgerSource {
         ledger: ledger.clone(),
         signer_count: 7,
+        other_signers: None,
     }
 }
 
@@ -152,12 +161,12 @@ fn audit_sources(
         stall_timeout: Duration::ZERO,
         report_progress: &|_, _| {},
     };
-    let genesis = &sources[0].ledger.network.genesis;
+    let committees = CommitteeTracker::new(sources[0].ledger.network.genesis.clone(), &[]);
     let sources: Vec<_> = sources
         .iter()
         .map(|&source| source as &dyn BlockSource)
         .collect();
-    audit_network(genesis, &sources, &MemoryStore::default(), &options)
+    audit_network(&committees, &sources, &MemoryStore::default(), &options)
 }
 
 fn audit_ledger(ledger: &TestLedger) -> AuditReport {
@@ -419,4 +428,22 @@ fn checks_the_pinned_hash_of_a_checkpoint() {
         ledger.advance_epoch(&[]);
         assert_eq!(audit_ledger(&ledger).violations, expected);
     }
+}
+
+/// Rule SEAT-5: the new key signs height 4, and the replaced one the blocks before and after it.
+#[test]
+fn refuses_the_blocks_of_a_replaced_key_after_its_change() {
+    let mut ledger = create_ledger();
+    (0..5).for_each(|_| ledger.advance_epoch(&[]));
+    let mut changed = ledger.network.clone();
+    changed.replace_key(CHAIN, 0, [1; 32], 3);
+    let mut source = create_source(&ledger);
+    source.other_signers = Some((4, changed));
+    let report = audit_sources(&[&source], ledger.now_ms, &[]).unwrap();
+    let messages: Vec<_> = report.stale_chains.iter().map(|c| c.to_string()).collect();
+    assert_eq!(messages.len(), 1);
+    assert!(
+        messages[0].contains("SEAT-5: signer_index=0 signed height=6"),
+        "{messages:?}"
+    );
 }

@@ -11,7 +11,9 @@ use clap::Args;
 use indicatif::ProgressBar;
 use serde_json::json;
 use shardnote_audit::{AuditOptions, AuditReport, BlockSource, GatewaySource, audit_network};
-use shardnote_protocol::{chain::ShardId, genesis::NetworkKind, network::Network};
+use shardnote_protocol::{
+    chain::ShardId, committee_tracker::CommitteeTracker, genesis::NetworkKind, network::Network,
+};
 use shardnote_store::FjallStore;
 use tokio::runtime::Handle;
 
@@ -117,7 +119,8 @@ fn audit_through_gateways(
             ));
         },
     };
-    let report = audit_network(genesis, &sources, store, &options);
+    let committees = CommitteeTracker::new(genesis.clone(), &network.key_changes);
+    let report = audit_network(&committees, &sources, store, &options);
     spinner.finish_and_clear();
     Ok(report?)
 }

@@ -9,7 +9,8 @@ use serde::Serialize;
 use serde_json::json;
 use shardnote_api::{ApiError, ClientOptions, GatewayClient, NodeClient, NodeMode, NodeStatus};
 use shardnote_protocol::{
-    chain::ChainId, compact::NetworkStatus, genesis::COMMITTEE_SIZE, network::Network,
+    chain::ChainId, committee_tracker::CommitteeTracker, compact::NetworkStatus,
+    genesis::COMMITTEE_SIZE, network::Network,
 };
 
 use crate::{
@@ -146,7 +147,10 @@ pub(crate) async fn fetch_network_status(
     let status = GatewayClient::new(url, network.genesis.get_id(), &shorten_timeouts(options))?
         .get_network_status()
         .await?;
-    status.verify(&network.genesis)?;
+    status.verify(&CommitteeTracker::new(
+        network.genesis.clone(),
+        &network.key_changes,
+    ))?;
     Ok(status)
 }
 

@@ -2,16 +2,18 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use shardnote_api::ChainTip;
 use shardnote_protocol::block::{Block, Body};
 use shardnote_protocol::certificate::{Certified, Segment};
 use shardnote_protocol::chain::{ChainId, NetworkId};
+use shardnote_protocol::committee_tracker::{CommitteeTracker, KnownChange};
 use shardnote_protocol::encoding::encode;
 use shardnote_protocol::genesis::Genesis;
 use shardnote_protocol::header::Header;
+use shardnote_protocol::network::Network;
 use shardnote_protocol::settlement::Leaf;
 use shardnote_protocol::tree::Frontier;
 use shardnote_store::archive::{ArchiveReader, put_segment, read_metadata};
@@ -31,6 +33,7 @@ enum MetadataKey {
     ReceiptFrontier {
         leaf_count: u64,
     },
+    KeyChanges,
 }
 
 /// One chain after its newest archived block.
@@ -61,6 +64,10 @@ impl ChainState {
 /// Verified blocks without gaps from height 1, for every followed chain.
 pub struct Archive {
     pub genesis: Arc<Genesis>,
+    /// Verifies the blocks that enter the archive.
+    pub committees: CommitteeTracker,
+    /// Keeps an older list of key changes from overwriting a newer one.
+    key_change_lock: Mutex<()>,
     store: FjallStore,
     states: BTreeMap<ChainId, watch::Sender<Arc<ChainState>>>,
 }
@@ -69,11 +76,11 @@ impl Archive {
     /// Opens the archive. A corrupt one is renamed, and the gateway then downloads all blocks again.
     pub fn open(
         data_directory: &Path,
-        genesis: Arc<Genesis>,
+        network: &Network,
         chains: &[ChainId],
     ) -> Result<Self, GatewayError> {
         let directory = data_directory.join("archive");
-        let result = Self::load_archive(&directory, genesis.clone(), chains);
+        let result = Self::load_archive(&directory, network, chains);
         let Err(GatewayError::Store(StoreError::Corrupt { detail })) = result else {
             return result;
         };
@@ -84,15 +91,16 @@ impl Archive {
             "the archive is corrupt; moving it aside and starting from height 1"
         );
         quarantine_store(&directory).map_err(|source| GatewayError::File { path, source })?;
-        Self::load_archive(&directory, genesis, chains)
+        Self::load_archive(&directory, network, chains)
     }
 
     fn load_archive(
         directory: &Path,
-        genesis: Arc<Genesis>,
+        network: &Network,
         chains: &[ChainId],
     ) -> Result<Self, GatewayError> {
         let store = FjallStore::open(directory)?;
+        let genesis = network.genesis.clone();
         let network_id = *genesis.get_id();
         match read_metadata::<NetworkId>(&store, &encode(&MetadataKey::NetworkId))? {
             Some(stored_id) if stored_id != network_id => {
@@ -119,11 +127,27 @@ impl Archive {
                 .unwrap_or_default();
             states.insert(chain, watch::Sender::new(Arc::new(state)));
         }
+        let committees = CommitteeTracker::new(genesis.clone(), &network.key_changes);
+        let stored = read_metadata::<Vec<KnownChange>>(&store, &encode(&MetadataKey::KeyChanges))?;
+        committees.restore_changes(&stored.unwrap_or_default());
         Ok(Self {
             genesis,
+            committees,
+            key_change_lock: Mutex::new(()),
             store,
             states,
         })
+    }
+
+    /// Stores the key changes that `self.committees` has learned.
+    pub fn save_key_changes(&self) -> Result<(), StoreError> {
+        let _guard = self.key_change_lock.lock();
+        let Some(changes) = self.committees.take_update() else {
+            return Ok(());
+        };
+        let mut batch = WriteBatch::new();
+        put_metadata(&mut batch, MetadataKey::KeyChanges, &changes);
+        self.store.write(batch, Durability::Synced)
     }
 
     /// Returns the followed chains: the root, then zones, then shards.

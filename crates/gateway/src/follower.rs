@@ -70,7 +70,7 @@ impl Follower {
         }
     }
 
-    /// Rules CERT-1 to CERT-4 and BLOCK-1: only verified blocks enter the archive.
+    /// Rules CERT-1 to CERT-4, SEAT-4 to SEAT-6 and BLOCK-1: only verified blocks enter the archive.
     async fn archive_segment(
         &mut self,
         segment: Segment<Block>,
@@ -82,10 +82,11 @@ impl Follower {
         );
         let verify_and_append = move || {
             let first_height = archive.get_state(chain).get_height() + 1;
-            let segment = match segment.verify(&archive.genesis, chain, first_height) {
+            let segment = match segment.verify(&archive.committees, chain, first_height) {
                 Ok(segment) => segment,
                 Err(error) => return Ok(Err(error)),
             };
+            archive.save_key_changes()?;
             archive.append_segment(chain, &segment)?;
             monitor.record_blocks(&segment.blocks);
             Ok(Ok(()))

@@ -108,11 +108,7 @@ impl Gateway {
             .await
             .map_err(|source| GatewayError::Listen { address, source })?;
         let chains = config.list_followed_chains(&network.genesis)?;
-        let archive = Arc::new(Archive::open(
-            &config.data_directory,
-            network.genesis.clone(),
-            &chains,
-        )?);
+        let archive = Arc::new(Archive::open(&config.data_directory, &network, &chains)?);
         Ok(Self {
             config,
             network,

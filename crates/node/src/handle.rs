@@ -36,6 +36,7 @@ pub fn start_services<E: Runtime>(
 ) -> Result<(Arc<dyn EntrySource>, NodeHandle), KeyError> {
     let ServiceInputs {
         genesis,
+        committees,
         local_peer,
         chain,
         worker_count,
@@ -44,7 +45,7 @@ pub fn start_services<E: Runtime>(
     } = inputs;
     let (seal, mut source) = start_delivery(
         context.child("delivery"),
-        &genesis,
+        &committees,
         local_peer,
         &chain,
         delivery,

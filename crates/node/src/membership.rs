@@ -1,11 +1,15 @@
 //! Who this node is and which peers it talks to.
 
-use crate::NodeError;
+use crate::{NodeError, watch::Watch};
 use commonware_codec::{Copying, DecodeExt};
-use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
+use commonware_cryptography::{
+    Signer,
+    ed25519::{PrivateKey, PublicKey},
+};
 use commonware_utils::ordered::Set;
 use shardnote_protocol::{
     chain::ChainId,
+    committee_tracker::KnownChange,
     genesis::Genesis,
     key_change::{KeyChange, Seats},
     network::NetworkError,
@@ -33,7 +37,9 @@ pub(crate) fn convert_key(key: &signature::PublicKey) -> PublicKey {
 }
 
 /// A set of remote peers with their current keys.
-pub(crate) struct PeerDirectory {
+pub(crate) struct PeerDirectory(Watch<PeerKeys>);
+
+struct PeerKeys {
     keys: BTreeMap<PeerId, PublicKey>,
     peers: BTreeMap<PublicKey, PeerId>,
 }
@@ -52,22 +58,43 @@ impl PeerDirectory {
             .filter(|(peer, _)| *peer != local)
             .collect();
         let peers = keys.iter().map(|(peer, key)| (key.clone(), *peer));
-        Self {
+        Self(Watch::new(PeerKeys {
             peers: peers.collect(),
             keys,
-        }
+        }))
     }
 
-    pub fn get_key(&self, peer: PeerId) -> Option<&PublicKey> {
-        self.keys.get(&peer)
+    pub fn get_key(&self, peer: PeerId) -> Option<PublicKey> {
+        self.0.read(|directory| directory.keys.get(&peer).cloned())
     }
 
     pub fn find_peer(&self, key: &PublicKey) -> Option<PeerId> {
-        self.peers.get(key).copied()
+        self.0.read(|directory| directory.peers.get(key).copied())
     }
 
-    pub fn list_peers(&self) -> impl Iterator<Item = PeerId> {
-        self.keys.keys().copied()
+    pub fn list_peers(&self) -> Vec<PeerId> {
+        self.0
+            .read(|directory| directory.keys.keys().copied().collect())
+    }
+
+    /// Returns the key of each peer once that differs from `previous`.
+    pub async fn wait_for_keys(
+        &self,
+        previous: &BTreeMap<PeerId, PublicKey>,
+    ) -> BTreeMap<PeerId, PublicKey> {
+        let select_keys = |d: &PeerKeys| (d.keys != *previous).then(|| d.keys.clone());
+        self.0.wait_for(select_keys).await
+    }
+
+    /// Does nothing if `peer` is not in the directory, or if `key` already names a peer.
+    fn replace_key(&self, peer: PeerId, key: PublicKey) {
+        self.0.update(|PeerKeys { keys, peers }| {
+            if let Some(slot) = keys.get_mut(&peer).filter(|_| !peers.contains_key(&key)) {
+                tracing::info!(%peer, %key, "SEAT-7: a neighbor has a new key");
+                peers.remove(&std::mem::replace(slot, key.clone()));
+                peers.insert(key, peer);
+            }
+        });
     }
 }
 
@@ -79,6 +106,8 @@ pub struct Membership {
     /// The genesis keys of the own committee by signer index, by which Commonware knows the seats.
     pub(crate) committee_keys: Arc<Set<PublicKey>>,
     pub(crate) committee_version: u64,
+    /// The changes of all chains in the network file.
+    pub(crate) network_key_changes: Vec<KeyChange>,
     /// The changes of the own committee.
     pub(crate) key_changes: Vec<KeyChange>,
     /// The other members of the own committee.
@@ -116,6 +145,7 @@ impl Membership {
             private_key: PrivateKey::decode(Copying(seed)).expect("every 32-byte seed is a key"),
             committee_keys: Arc::new(Set::from_iter_dedup(committee_keys)),
             committee_version: committee.version,
+            network_key_changes: key_changes.to_vec(),
             key_changes: own_changes.cloned().collect(),
             committee: Arc::new(PeerDirectory::new(&seats, [chain], local_peer)),
             neighbors: Arc::new(PeerDirectory::new(&seats, neighbor_chains, local_peer)),
@@ -134,6 +164,23 @@ impl Membership {
     pub(crate) fn find_connection_key(&self, genesis_key: &PublicKey) -> Option<PublicKey> {
         let index = self.committee_keys.position(genesis_key)? as u8;
         let chain = self.local_peer.chain;
-        self.committee.get_key(PeerId { chain, index }).cloned()
+        self.committee.get_key(PeerId { chain, index })
+    }
+
+    /// Rule SEAT-7: gives each seat of the parent and child committees its last key in `changes`.
+    /// Consensus fixes the keys of the own committee, so those come only from the network file.
+    pub(crate) fn replace_neighbor_keys(&self, changes: &[KnownChange]) {
+        let newest_keys: BTreeMap<_, _> = (changes.iter())
+            .map(|KnownChange { change, .. }| {
+                let (chain, index) = (change.chain, change.member_index);
+                (PeerId { chain, index }, convert_key(&change.public_key))
+            })
+            .collect();
+        let own_key = self.private_key.public_key();
+        for (peer, key) in newest_keys {
+            if peer.chain != self.local_peer.chain && key != own_key {
+                self.neighbors.replace_key(peer, key);
+            }
+        }
     }
 }

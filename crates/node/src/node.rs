@@ -13,7 +13,7 @@ use crate::{
 };
 use commonware_runtime::Handle;
 use shardnote_ledger::ExecutedBlock;
-use shardnote_protocol::{digest::Digest, genesis::Genesis};
+use shardnote_protocol::{committee_tracker::CommitteeTracker, digest::Digest, genesis::Genesis};
 use shardnote_store::{Store, StoreError};
 use std::{convert::Infallible, fmt::Display, sync::Arc};
 
@@ -37,6 +37,8 @@ pub struct NodeInputs {
 /// What the mempool and the delivery between chains get from the node.
 pub struct ServiceInputs {
     pub genesis: Arc<Genesis>,
+    /// Verifies the certificates of other chains.
+    pub committees: Arc<CommitteeTracker>,
     pub local_peer: PeerId,
     pub chain: FinalizedChain,
     /// How many verification jobs may run in parallel.
@@ -71,6 +73,7 @@ impl NodeTask {
 /// The parts that recovery and consensus share.
 pub(crate) struct Replica {
     pub membership: Arc<Membership>,
+    pub committees: Arc<CommitteeTracker>,
     pub timeouts: Timeouts,
     pub chain: FinalizedChain,
     pub source: Arc<dyn EntrySource>,
@@ -91,12 +94,17 @@ pub fn start_node<E: Runtime, S, F: Display>(
     let votes = Arc::new(VoteRecorder::new(inputs.mark_storage).map_err(NodeError::VoteMark)?);
     let is_new_node = votes.get_mark().is_some_and(|mark| mark.reserved_view == 0);
     let chain = FinalizedChain::open(genesis, local_peer.chain, inputs.store, is_new_node)?;
+    let committees = CommitteeTracker::new(genesis.clone(), &membership.network_key_changes);
+    let committees = Arc::new(committees);
+    committees.restore_changes(&chain.read_key_changes()?);
+    membership.replace_neighbor_keys(&committees.list_changes());
 
     let committee = &membership.committee;
     let mut open_channel = |id, peers| Channel::new(transport.take_channel(id), peers);
-    let recovery_channel = open_channel(ChannelId::Recovery, committee);
+    let recovery_channel = open_channel(ChannelId::Recovery, &membership.neighbors);
     let service_inputs = ServiceInputs {
         genesis: genesis.clone(),
+        committees: committees.clone(),
         local_peer,
         chain: chain.clone(),
         worker_count: inputs.worker_count,
@@ -129,6 +137,7 @@ pub fn start_node<E: Runtime, S, F: Display>(
         has_free_space: inputs.has_free_space,
         distrusts_consensus_files: inputs.distrusts_consensus_files,
         membership,
+        committees,
     });
     let task = (context.child("replica"))
         .spawn(move |context| run_replica(context, replica, network, recovery_channel));

@@ -132,6 +132,15 @@ pub(crate) fn compute_shard_body_digest<'a>(
 }
 
 impl Body {
+    /// Returns the proofs of other chains' blocks: the mint or the reports.
+    pub fn list_cited_proofs(&self) -> Vec<&HeaderProof> {
+        match self {
+            Self::Shard(body) => body.mint.iter().map(Arc::as_ref).collect(),
+            Self::Zone(reports) => reports.iter().map(|report| &report.proof).collect(),
+            Self::Root(body) => body.reports.iter().map(Arc::as_ref).collect(),
+        }
+    }
+
     /// Rule BLOCK-1: the header's `body_digest` commits to every byte of the body.
     pub fn compute_digest(&self) -> Digest {
         match self {

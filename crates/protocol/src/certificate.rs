@@ -1,6 +1,6 @@
 //! Finalization certificates, and the proofs that headers and blocks are final.
 
-use std::ops::Deref;
+use std::{ops::Deref, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_codec::{Write, varint::UInt};
@@ -59,6 +59,53 @@ pub trait Linked {
     fn matches_header(&self) -> bool;
 }
 
+/// Where in the network a certified block claims to be.
+#[derive(Clone, Copy, Debug)]
+pub struct Position {
+    pub chain: ChainId,
+    /// The greatest height that the certificate covers.
+    pub height: u64,
+    /// Whether the block is presented as the current state of its chain.
+    pub is_tip: bool,
+}
+
+/// What certificates are verified against.
+///
+/// A [`Genesis`] gives every verifier the same verdict, as block execution needs. Data from an untrusted
+/// source needs a [`CommitteeTracker`](crate::committee_tracker::CommitteeTracker), which also refuses
+/// replaced keys.
+pub trait CertificateVerifier {
+    /// Checks that `certificate` finalizes the block with `block_digest` at `position`.
+    fn verify_certificate(
+        &self,
+        certificate: &Certificate,
+        block_digest: &Digest,
+        position: Position,
+    ) -> Result<(), CertificateError>;
+}
+
+impl CertificateVerifier for Genesis {
+    fn verify_certificate(
+        &self,
+        certificate: &Certificate,
+        block_digest: &Digest,
+        position: Position,
+    ) -> Result<(), CertificateError> {
+        certificate.verify(self, position.chain, block_digest)
+    }
+}
+
+impl<V: CertificateVerifier> CertificateVerifier for Arc<V> {
+    fn verify_certificate(
+        &self,
+        certificate: &Certificate,
+        block_digest: &Digest,
+        position: Position,
+    ) -> Result<(), CertificateError> {
+        V::verify_certificate(self, certificate, block_digest, position)
+    }
+}
+
 /// A value that a verified certificate covers. Only this crate's verification constructs one.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Certified<T>(T);
@@ -90,6 +137,20 @@ pub enum CertificateError {
     InvalidKeyChange { cause: &'static str },
     #[error("SEAT-3: view={view} is below the first_view={first_view} of a key change")]
     EarlyKeyChange { view: u64, first_view: u64 },
+    #[error(
+        "SEAT-4: the key change at change_index={change_index} of chain={chain} differs from the known one"
+    )]
+    ConflictingKeyChange { chain: ChainId, change_index: usize },
+    #[error(
+        "SEAT-5: signer_index={signer_index} signed height={height} with a key that was replaced by change_height={change_height}"
+    )]
+    ReplacedKey {
+        signer_index: u8,
+        height: u64,
+        change_height: u64,
+    },
+    #[error("SEAT-6: replaced_count={replaced_count} signers used keys that have been replaced")]
+    ReplacedCommittee { replaced_count: usize },
     #[error("CERT-4: the header at height={height} does not follow the previous one")]
     BrokenLink { height: u64 },
     #[error("CERT-4: the segment is empty or does not start at expected_height={expected_height}")]
@@ -166,11 +227,12 @@ impl Certificate {
     /// Rule CERT-4: `first` and `rest` are a hash chain whose last header this certifies.
     fn verify_chain<'a>(
         &self,
-        genesis: &Genesis,
-        expected_chain: ChainId,
+        verifier: &impl CertificateVerifier,
+        position: Position,
         first: &Header,
         rest: impl Iterator<Item = &'a Header>,
     ) -> Result<(), CertificateError> {
+        let expected_chain = position.chain;
         if first.chain != expected_chain {
             return Err(CertificateError::WrongChain {
                 chain: first.chain,
@@ -186,7 +248,18 @@ impl Certificate {
             }
             digest = header.compute_digest();
         }
-        self.verify(genesis, expected_chain, &digest)
+        verifier.verify_certificate(self, &digest, position)
+    }
+}
+
+impl Position {
+    /// A forger need not increase the heights along a hash chain, so the greatest one counts.
+    fn from_headers<'a>(chain: ChainId, headers: impl Iterator<Item = &'a Header>) -> Self {
+        Self {
+            chain,
+            height: headers.map(|header| header.height).max().unwrap_or(0),
+            is_tip: false,
+        }
     }
 }
 
@@ -222,12 +295,35 @@ impl HeaderProof {
     /// Checks that the header is a final header of `chain`.
     pub fn verify(
         &self,
-        genesis: &Genesis,
+        verifier: &impl CertificateVerifier,
         chain: ChainId,
     ) -> Result<Certified<&Header>, CertificateError> {
+        self.verify_position(verifier, self.get_position(chain))
+    }
+
+    /// Rule SEAT-6: like [`Self::verify`], for a header that is presented as the newest of `chain`.
+    pub fn verify_tip(
+        &self,
+        verifier: &impl CertificateVerifier,
+        chain: ChainId,
+    ) -> Result<Certified<&Header>, CertificateError> {
+        let mut position = self.get_position(chain);
+        position.is_tip = true;
+        self.verify_position(verifier, position)
+    }
+
+    fn verify_position(
+        &self,
+        verifier: &impl CertificateVerifier,
+        position: Position,
+    ) -> Result<Certified<&Header>, CertificateError> {
         self.certificate
-            .verify_chain(genesis, chain, &self.header, self.descendants.iter())?;
+            .verify_chain(verifier, position, &self.header, self.descendants.iter())?;
         Ok(Certified(&self.header))
+    }
+
+    pub(crate) fn get_position(&self, chain: ChainId) -> Position {
+        Position::from_headers(chain, self.descendants.iter().chain([&self.header]))
     }
 }
 
@@ -245,7 +341,7 @@ impl<T: Linked> Segment<T> {
     /// Checks that the blocks are the final blocks of `chain` from `first_height`, unaltered.
     pub fn verify(
         self,
-        genesis: &Genesis,
+        verifier: &impl CertificateVerifier,
         chain: ChainId,
         first_height: u64,
     ) -> Result<Certified<Self>, CertificateError> {
@@ -253,15 +349,16 @@ impl<T: Linked> Segment<T> {
         if header_count > MAX_SEGMENT_HEADER_COUNT {
             return Err(CertificateError::SegmentTooLong { header_count });
         }
-        let mut headers = self.blocks.iter().map(T::get_header);
+        let mut headers = (self.blocks.iter().map(T::get_header)).chain(&self.descendants);
+        let position = Position::from_headers(chain, headers.clone());
         let first = headers
             .next()
-            .filter(|header| header.height == first_height)
+            .filter(|header| header.height == first_height && !self.blocks.is_empty())
             .ok_or(CertificateError::WrongStart {
                 expected_height: first_height,
             })?;
         self.certificate
-            .verify_chain(genesis, chain, first, headers.chain(&self.descendants))?;
+            .verify_chain(verifier, position, first, headers)?;
         match self.blocks.iter().find(|block| !block.matches_header()) {
             Some(block) => Err(CertificateError::ContentsMismatch {
                 height: block.get_header().height,

@@ -7,11 +7,10 @@ use crate::{
         Block, Body, RootBody, RootBodyDigests, compute_decisions_digest,
         compute_shard_body_digest, compute_statuses_digest,
     },
-    certificate::{CertificateError, HeaderProof, Linked},
+    certificate::{CertificateError, CertificateVerifier, HeaderProof, Linked},
     chain::{ChainId, ShardId},
     digest::Digest,
     encryption::CompactOutput,
-    genesis::Genesis,
     header::{Header, ShardStatus},
     settlement::Decision,
     transaction::Effects,
@@ -125,8 +124,8 @@ impl NetworkStatus {
     }
 
     /// Checks that the root finalized these statuses.
-    pub fn verify(&self, genesis: &Genesis) -> Result<(), CertificateError> {
-        let header = self.proof.verify(genesis, ChainId::Root)?;
+    pub fn verify(&self, verifier: &impl CertificateVerifier) -> Result<(), CertificateError> {
+        let header = self.proof.verify_tip(verifier, ChainId::Root)?;
         if self.digests.compute_body_digest() != header.body_digest
             || compute_statuses_digest(&self.shards) != self.digests.shards
         {
@@ -140,8 +139,12 @@ impl NetworkStatus {
 
 impl Checkpoint {
     /// Checks that `shard` finalized the block and that both frontiers are its trees.
-    pub fn verify(&self, genesis: &Genesis, shard: ShardId) -> Result<(), CertificateError> {
-        let header = self.proof.verify(genesis, ChainId::Shard(shard))?;
+    pub fn verify(
+        &self,
+        verifier: &impl CertificateVerifier,
+        shard: ShardId,
+    ) -> Result<(), CertificateError> {
+        let header = self.proof.verify_tip(verifier, ChainId::Shard(shard))?;
         let is_match = header.get_shard_summary().is_some_and(|(_, summary)| {
             self.local_frontier
                 .matches(summary.local_root, summary.batch_count)

@@ -43,6 +43,14 @@ pub struct Seats {
     change_count: usize,
 }
 
+impl KeyChange {
+    /// Tells whether both are equal apart from their approvals.
+    pub fn is_same_replacement(&self, other: &Self) -> bool {
+        let get_terms = |c: &Self| (c.chain, c.member_index, c.public_key, c.first_view);
+        get_terms(self) == get_terms(other)
+    }
+}
+
 impl Seats {
     /// Returns the seats of `chain` after those of `changes` that belong to it.
     pub fn new(

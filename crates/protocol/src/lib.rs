@@ -8,6 +8,7 @@ pub mod block;
 pub mod builder;
 pub mod certificate;
 pub mod chain;
+pub mod committee_tracker;
 pub mod compact;
 pub mod digest;
 pub mod encoding;

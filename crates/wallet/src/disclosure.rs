@@ -11,9 +11,9 @@ use shardnote_protocol::{
     address::{Address, TextForm},
     amount::Amount,
     chain::ChainId,
+    committee_tracker::CommitteeTracker,
     encryption::{CompactOutput, NoteSeed},
     field::FieldElement,
-    genesis::Genesis,
     network::Network,
     settlement::Decision,
     text::PaymentId,
@@ -101,8 +101,9 @@ impl Disclosure {
         options: &WalletOptions,
     ) -> Result<DisclosedPayment> {
         let genesis = &*network.genesis;
+        let committees = CommitteeTracker::new(network.genesis.clone(), &network.key_changes);
         let evidence = create_gateways(network, options)?
-            .request_from_any(|client| self.fetch_output(client, genesis))
+            .request_from_any(|client| self.fetch_output(client, &committees))
             .await?;
         let reject = |cause| WalletError::InvalidDisclosure { cause };
         let (decision, output) = evidence.ok_or(reject("the ledger does not hold its output"))?;
@@ -125,10 +126,10 @@ impl Disclosure {
     async fn fetch_output(
         &self,
         client: GatewayClient,
-        genesis: &Genesis,
+        committees: &CommitteeTracker,
     ) -> std::result::Result<Option<(Decision, CompactOutput)>, GatewayFault> {
         let status = retry_while_overloaded(|| client.get_network_status()).await?;
-        status.verify(genesis)?;
+        status.verify(committees)?;
         let statuses = ShardStatuses::new(status);
         let mut window = self.get_window(statuses.epoch);
         let mut found = None;
@@ -142,7 +143,7 @@ impl Disclosure {
                 height,
             })?;
             let epochs = segment
-                .verify(genesis, ChainId::Root, height)?
+                .verify(committees, ChainId::Root, height)?
                 .into_inner()
                 .blocks;
             window.start += epochs.len() as u64;

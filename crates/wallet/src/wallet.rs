@@ -12,6 +12,7 @@ use shardnote_api::ClientOptions;
 use shardnote_protocol::{
     address::{Address, ClearAddress},
     chain::ShardId,
+    committee_tracker::CommitteeTracker,
     genesis::Genesis,
     keys::{Diversifier, Mnemonic, SpendingKey, ViewingKey},
     network::Network,
@@ -78,6 +79,8 @@ pub(crate) struct WalletInner {
 pub(crate) struct Account {
     pub directory: PathBuf,
     pub genesis: Arc<Genesis>,
+    /// Verifies everything that gateways send. Each write of the store saves what it has learned.
+    pub committees: CommitteeTracker,
     pub shard: ShardId,
     pub viewing_key: ViewingKey,
     pub clear_account: PublicKey,
@@ -170,8 +173,11 @@ impl Wallet {
                 .unwrap_or(stored_network);
             let gateways = create_gateways(&network, &options)?;
             let (key, spending_key) = secret.derive_keys(identity.shard);
+            let committees = CommitteeTracker::new(network.genesis.clone(), &network.key_changes);
+            committees.restore_changes(&database.read_key_changes()?);
             let account = Account {
                 directory,
+                committees,
                 genesis: network.genesis,
                 shard: identity.shard,
                 is_light: identity.is_light,
@@ -212,10 +218,11 @@ impl Wallet {
         if is_light {
             check_gateway_count(gateways.list_by_preference().len())?;
         }
+        let committees = &CommitteeTracker::new(genesis.clone(), &network.key_changes);
         let mut cursor = if is_key_new {
             let checkpoint = gateways.request_from_any(|client| async move {
                 let checkpoint = client.get_checkpoint(shard).await?;
-                checkpoint.verify(genesis, shard)?;
+                checkpoint.verify(committees, shard)?;
                 Ok(checkpoint)
             });
             Cursor::from_checkpoint(checkpoint.await?)
@@ -223,6 +230,7 @@ impl Wallet {
             Cursor::from_genesis(genesis, shard, secret.derive_keys(shard).0.clear_account)
         };
         cursor.light = is_light.then(|| LightState::new(!is_key_new));
+        let key_changes = committees.list_changes();
         let (owned_passphrase, key_derivation) =
             (Zeroizing::new(passphrase.to_owned()), setup.key_derivation);
         run_blocking(move || {
@@ -237,7 +245,7 @@ impl Wallet {
                     key_derivation,
                 ),
             };
-            Database::create(&directory, &identity, &cursor)
+            Database::create(&directory, &identity, &cursor, &key_changes)
         })
         .await?;
         Self::open(&setup.directory, passphrase, options).await
@@ -251,6 +259,10 @@ impl Wallet {
     /// Returns the genesis of the wallet's network.
     pub fn get_genesis(&self) -> &Arc<Genesis> {
         &self.0.account.genesis
+    }
+
+    pub(crate) fn get_committees(&self) -> &CommitteeTracker {
+        &self.0.account.committees
     }
 
     /// Returns the wallet's home shard.

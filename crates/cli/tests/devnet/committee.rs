@@ -1,8 +1,15 @@
 //! The replacement of a node's key on a running network.
 
-use std::{fs, thread, time::Duration};
+use std::{
+    fs,
+    io::{Read, Write},
+    net::TcpStream,
+    thread,
+    time::Duration,
+};
 
-use shardnote_protocol::signature::SigningKey;
+use shardnote_node::NodeConfig;
+use shardnote_protocol::signature::{PublicKey, SigningKey};
 
 use crate::support::{TestDevnet, assert_error};
 
@@ -27,7 +34,21 @@ fn start_root_node(devnet: &TestDevnet, index: u8) {
     panic!("node={name} does not vote");
 }
 
-/// Rules SEAT-1 to SEAT-3. Every shard, gateway, wallet and audit verifies the root's certificates, and
+/// Tells whether the node in the devnet's directory `name` has a connection with `key`.
+fn is_connected(devnet: &TestDevnet, name: &str, key: &PublicKey) -> bool {
+    let mut stream = TcpStream::connect(read_node_config(devnet, name).api_listen_address).unwrap();
+    stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+    let mut metrics = String::new();
+    stream.read_to_string(&mut metrics).unwrap();
+    metrics.contains(&format!("_connected{{peer=\"{key:?}\"}}"))
+}
+
+fn read_node_config(devnet: &TestDevnet, name: &str) -> NodeConfig {
+    let directory = devnet.root.path().join("net/processes").join(name);
+    NodeConfig::load(&directory.join("config.toml")).unwrap()
+}
+
+/// Rules SEAT-1 to SEAT-3 and SEAT-7. Every shard, gateway, wallet and audit verifies the root's certificates, and
 /// none of them gets the new network file.
 #[test]
 fn a_replaced_root_key_seals_a_payment_that_everyone_accepts() {
@@ -63,7 +84,21 @@ fn a_replaced_root_key_seals_a_payment_that_everyone_accepts() {
     let node_directory = root.join("net/processes/root-9");
     fs::write(node_directory.join("node.key"), hex::encode(NEW_SEED)).unwrap();
     fs::remove_file(node_directory.join("node.key.votes")).unwrap();
+    // No network file has the new address, so every connection of this node is one that it dials.
+    let old_address = read_node_config(&devnet, "root-9").peer_listen_address;
+    let config_path = node_directory.join("config.toml");
+    let config_text = fs::read_to_string(&config_path).unwrap();
+    fs::write(
+        config_path,
+        config_text.replace(&old_address.to_string(), "127.0.0.1:0"),
+    )
+    .unwrap();
     start_root_node(&devnet, 9);
+    let is_followed = (0..600).any(|_| {
+        thread::sleep(Duration::from_millis(200));
+        is_connected(&devnet, "zone-0-0", &new_key)
+    });
+    assert!(is_followed, "the zone does not accept the new key");
 
     // Every quorum now includes the new key.
     kill_root_nodes(&devnet, &[0, 1, 2]);

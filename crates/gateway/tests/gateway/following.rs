@@ -185,3 +185,24 @@ async fn follows_only_the_configured_shards() {
         Ok(vec![Ok(())])
     );
 }
+
+/// Rule SEAT-5: the gateway remembers a key change across a restart.
+#[tokio::test]
+async fn refuses_a_replaced_key_after_a_restart() {
+    let mut network = MockNetwork::start();
+    let old_signers = network.ledger.network.clone();
+    (network.ledger.network).replace_key(SHARD_CHAIN, 0, [1; 32], 1);
+    network.run_epochs(1);
+    let gateway = network.start_gateway().await;
+    network.assert_follows(&gateway, SHARD_CHAIN).await;
+    drop(gateway);
+
+    let height = network.get_height(SHARD_CHAIN) + 1;
+    network.ledger.network = old_signers;
+    network.run_epochs(1);
+    let gateway = network.start_gateway().await;
+    (network.assert_follows(&gateway, ChainId::Shard(OTHER_SHARD))).await;
+    let wait = Duration::from_millis(3 * EPOCH_MS);
+    let blocks = gateway.client.get_blocks(SHARD_CHAIN, height, wait).await;
+    assert_eq!(blocks, Ok(None));
+}

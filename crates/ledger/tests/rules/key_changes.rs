@@ -1,7 +1,9 @@
 use shardnote_protocol::{
-    certificate::Certificate,
+    certificate::{Certificate, HeaderProof},
+    committee_tracker::CommitteeTracker,
     key_change::{KeyChange, MAX_KEY_CHANGE_COUNT, Seats},
     signature::SigningKey,
+    testing::TestNetwork,
 };
 
 use super::*;
@@ -74,4 +76,89 @@ fn rejects_a_change_that_breaks_the_committee_or_passes_the_limit() {
         ..change
     });
     assert!(result.unwrap_err().to_string().contains("most changes"));
+}
+
+/// Returns the root's signers at genesis and after each of 7 changes, of seats 0 to 6 from view 100 on.
+fn list_root_versions() -> Vec<TestNetwork> {
+    let mut versions = vec![create_ledger().network];
+    for index in 0..7 {
+        let mut network = versions[usize::from(index)].clone();
+        let first_view = 100 + u64::from(index);
+        network.replace_key(ChainId::Root, index, [index; 32], first_view);
+        versions.push(network);
+    }
+    versions
+}
+
+/// Returns a root header that seats 0 to 6 of `signers` have signed.
+fn certify_position(signers: &TestNetwork, height: u64, view: u64) -> HeaderProof {
+    let genesis_block = shardnote_ledger::create_genesis_block(&signers.genesis, ChainId::Root);
+    let mut header = genesis_block.block.header;
+    (header.height, header.context.view) = (height, view);
+    signers.certify_header(&header)
+}
+
+/// Rules SEAT-4 and SEAT-5. The tracker has seen all changes at height 50, and has been restored.
+#[test]
+fn a_tracker_refuses_replaced_keys_above_the_height_of_their_change() {
+    let versions = list_root_versions();
+    let genesis = &versions[0].genesis;
+    let observer = CommitteeTracker::new(genesis.clone(), &[]);
+    for height in [60, 50, 70] {
+        let proof = certify_position(&versions[7], height, 200);
+        proof.verify(&observer, ChainId::Root).unwrap();
+    }
+    let tracker = CommitteeTracker::new(genesis.clone(), &[]);
+    tracker.restore_changes(&observer.take_update().unwrap());
+    assert_eq!(observer.take_update(), None);
+    let verify = |proof: HeaderProof| {
+        proof.verify(genesis, ChainId::Root).unwrap();
+        let result = proof.verify(&tracker, ChainId::Root).map(drop);
+        assert_eq!(tracker.check_signers(&proof), result);
+        result
+    };
+
+    verify(certify_position(&versions[0], 50, 99)).unwrap();
+    verify(certify_position(&versions[6], 50, 199)).unwrap();
+    assert_breaks_rule(verify(certify_position(&versions[0], 51, 99)), "SEAT-5");
+    assert_breaks_rule(verify(certify_position(&versions[6], 51, 201)), "SEAT-5");
+
+    let header = certify_position(&versions[0], 51, 99).header;
+    let mut descendant = certify_position(&versions[0], 1, 99).header;
+    descendant.parent = header.compute_digest();
+    let mut proof = versions[0].certify_header(&descendant);
+    (proof.header, proof.descendants) = (header, vec![descendant]);
+    assert_breaks_rule(verify(proof), "SEAT-5");
+
+    let mut fork = versions[0].clone();
+    fork.replace_key(ChainId::Root, 0, [99; 32], 100);
+    assert_breaks_rule(verify(certify_position(&fork, 51, 201)), "SEAT-4");
+
+    // A certificate may omit the changes of seats that did not sign.
+    let mut proof = certify_position(&versions[6], 51, 201);
+    proof.certificate = versions[6].sign_header(&proof.header, [0, 1, 2, 3, 7, 8, 9]);
+    verify(proof).unwrap();
+}
+
+/// Rule SEAT-6. The tracker has the changes from its network file, and has seen no certificate.
+#[test]
+fn a_network_file_refuses_four_replaced_signers_from_their_views_and_at_a_tip() {
+    let versions = list_root_versions();
+    let rows = [
+        (0, 50, 99, false, true),
+        (0, 50, 99, true, false),
+        (0, 50, 200, false, false),
+        (0, 200, 99, false, false),
+        (3, 50, 200, false, false),
+        (4, 50, 200, true, true),
+    ];
+    for row @ (version, height, view, is_tip, expected) in rows {
+        let tracker = CommitteeTracker::new(versions[0].genesis.clone(), &versions[7].key_changes);
+        let proof = certify_position(&versions[version], height, view);
+        let result = match is_tip {
+            true => proof.verify_tip(&tracker, ChainId::Root),
+            false => proof.verify(&tracker, ChainId::Root),
+        };
+        assert_eq!(result.is_ok(), expected, "row={row:?}");
+    }
 }

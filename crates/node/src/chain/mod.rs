@@ -37,6 +37,7 @@ const HEAD_KEY: &[u8] = b"head";
 /// Present while the state table is a mix of the head's entries and a snapshot's.
 const INSTALLING_KEY: &[u8] = b"installing";
 const HISTORY_GAPS_KEY: &[u8] = b"history_gaps";
+const KEY_CHANGES_KEY: &[u8] = b"key_changes";
 
 /// A finalized block, and the certificate of that very block if there is one.
 pub(crate) type StoredBlock = (Arc<Block>, Option<Certificate>);

@@ -1,11 +1,17 @@
 //! Every write to the store after block 0.
 
 use super::{
-    FinalizedChain, HEAD_KEY, HISTORY_GAPS_KEY, Head, HeadRecord, INSTALLING_KEY, StoredBlock,
+    FinalizedChain, HEAD_KEY, HISTORY_GAPS_KEY, Head, HeadRecord, INSTALLING_KEY, KEY_CHANGES_KEY,
+    StoredBlock,
 };
 use shardnote_ledger::{ExecutedBlock, StateWrites};
-use shardnote_protocol::{block::Block, certificate::Certificate, encoding::encode};
-use shardnote_store::{Durability, Store, StoreError, Table, WriteBatch, archive::put_block};
+use shardnote_protocol::{
+    block::Block, certificate::Certificate, committee_tracker::KnownChange, encoding::encode,
+};
+use shardnote_store::{
+    Durability, Store, StoreError, Table, WriteBatch,
+    archive::{put_block, read_metadata},
+};
 use std::ops::Range;
 
 pub(super) fn put_writes(batch: &mut WriteBatch, writes: &StateWrites) {
@@ -29,6 +35,19 @@ impl FinalizedChain {
         }
         gaps.retain(|gap| !gap.is_empty());
         self.write_with_gaps(batch, gaps)
+    }
+
+    /// Returns what [`Self::write_key_changes`] last stored.
+    pub(crate) fn read_key_changes(&self) -> Result<Vec<KnownChange>, StoreError> {
+        Ok(read_metadata(&*self.0.store, KEY_CHANGES_KEY)?.unwrap_or_default())
+    }
+
+    /// Stores what the node knows of key changes. That is local, and no part of the chain's state.
+    pub(crate) fn write_key_changes(&self, changes: &[KnownChange]) -> Result<(), StoreError> {
+        let _writer = self.0.has_state.lock();
+        let mut batch = WriteBatch::new();
+        batch.put(Table::Metadata, KEY_CHANGES_KEY, encode(&changes));
+        self.0.store.write(batch, Durability::Synced)
     }
 
     fn write_with_gaps(

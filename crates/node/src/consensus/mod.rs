@@ -143,6 +143,7 @@ pub(crate) async fn run_consensus<E: Runtime>(
             automaton: deferred.clone(),
             marshal,
             timeouts,
+            committees: replica.committees.clone(),
         },
         relay: deferred.clone(),
         reporter: Reporters::from((deferred, ViewReporter(replica.chain.clone()))),

@@ -1,8 +1,9 @@
-//! Withholds the notarize vote from a block whose timestamp disagrees with the local clock.
+//! Withholds the notarize vote from a block whose timestamp disagrees with the local clock, or that
+//! cites a certificate with a key that this node knows to be replaced.
 //!
 //! `Deferred` runs the application's checks during certification, where all honest nodes must agree,
-//! however late they are. A clock comparison therefore belongs before the notarize vote. A notarized
-//! block has passed it on at least four honest nodes.
+//! however late they are. Checks against local knowledge therefore belong before the notarize vote. A
+//! notarized block has passed them on at least four honest nodes.
 
 use super::{Digest, MarshalMailbox, ViewContext};
 use crate::{
@@ -14,6 +15,7 @@ use commonware_consensus::{
 };
 use commonware_macros::select;
 use commonware_utils::channel::oneshot;
+use shardnote_protocol::committee_tracker::CommitteeTracker;
 use std::{sync::Arc, time::Duration};
 
 pub(super) struct TimestampCheck<E, A> {
@@ -21,6 +23,7 @@ pub(super) struct TimestampCheck<E, A> {
     pub automaton: A,
     pub marshal: MarshalMailbox,
     pub timeouts: Timeouts,
+    pub committees: Arc<CommitteeTracker>,
 }
 
 impl<E, A: Clone> Clone for TimestampCheck<E, A> {
@@ -30,6 +33,7 @@ impl<E, A: Clone> Clone for TimestampCheck<E, A> {
             automaton: self.automaton.clone(),
             marshal: self.marshal.clone(),
             timeouts: self.timeouts,
+            committees: self.committees.clone(),
         }
     }
 }
@@ -58,7 +62,7 @@ impl<E: Runtime, A: Automaton<Context = ViewContext, Digest = Digest>> Automaton
         let block = (self.marshal).subscribe_by_digest(digest, DigestFallback::Wait);
         let verdict = self.automaton.verify(view, digest).await;
         let (mut sender, receiver) = oneshot::channel();
-        let timeouts = self.timeouts;
+        let (timeouts, committees) = (self.timeouts, self.committees.clone());
         let context = self.context.child("timestamp_check");
         context.spawn(move |context| async move {
             let results = select! {
@@ -79,7 +83,12 @@ impl<E: Runtime, A: Automaton<Context = ViewContext, Digest = Digest>> Automaton
                     "BLOCK-2: the proposed timestamp is too far from the local clock"
                 );
             }
-            sender.send(is_valid && is_current).ok();
+            let mut proofs = block.inner().block.body.list_cited_proofs().into_iter();
+            let signers = proofs.try_for_each(|proof| committees.check_signers(proof));
+            if let Err(error) = &signers {
+                tracing::warn!(proposed.leader_index, %error, "the proposal cites a replaced key");
+            }
+            sender.send(is_valid && is_current && signers.is_ok()).ok();
         });
         receiver
     }

@@ -33,7 +33,7 @@ use buffer::ReportBuffer;
 use message::list_recipients;
 use reporter::{Demand, Reporter};
 use router::Router;
-use shardnote_protocol::{chain::ChainId, genesis::Genesis};
+use shardnote_protocol::{chain::ChainId, committee_tracker::CommitteeTracker};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use subscription::Subscription;
 
@@ -70,11 +70,12 @@ impl DeliveryTimeouts {
 /// source of child reports, from which a zone or the root builds blocks.
 pub(crate) fn start_delivery(
     context: impl Runtime,
-    genesis: &Arc<Genesis>,
+    committees: &Arc<CommitteeTracker>,
     local_peer: PeerId,
     chain: &FinalizedChain,
     Channel { sender, receiver }: Channel,
 ) -> (Arc<NewestSeal>, Arc<dyn EntrySource>) {
+    let genesis = committees.get_genesis();
     let timeouts = DeliveryTimeouts::new(genesis.timing.epoch_ms);
     let children: Vec<_> = genesis.list_children(local_peer.chain).collect();
     let list_served_peers = |chain| list_recipients(local_peer.index, chain);
@@ -119,7 +120,7 @@ pub(crate) fn start_delivery(
     let buffer = Arc::new(ReportBuffer::new(&chain.get_head().state));
     let create_subscription = |child| (child, Subscription::new(local_peer.index, timeouts));
     let router = Router {
-        genesis: genesis.clone(),
+        committees: committees.clone(),
         local_peer,
         chain: chain.clone(),
         sender,

@@ -21,8 +21,8 @@ use commonware_macros::select;
 use shardnote_protocol::{
     certificate::{CertificateError, HeaderProof},
     chain::ChainId,
+    committee_tracker::CommitteeTracker,
     encoding::{DecodeError, decode, get_encoded_size},
-    genesis::Genesis,
 };
 use std::{collections::BTreeMap, sync::Arc, time::SystemTime};
 
@@ -42,7 +42,7 @@ pub(super) enum InvalidMessage {
 }
 
 pub(super) struct Router {
-    pub genesis: Arc<Genesis>,
+    pub committees: Arc<CommitteeTracker>,
     pub local_peer: PeerId,
     pub chain: FinalizedChain,
     pub sender: ChannelSender,
@@ -118,7 +118,12 @@ impl Router {
     }
 
     fn handle_seal(&self, peer: PeerId, proof: Arc<HeaderProof>) -> Result<(), InvalidMessage> {
-        if self.genesis.get_parent(self.local_peer.chain) != Some(peer.chain) {
+        if self
+            .committees
+            .get_genesis()
+            .get_parent(self.local_peer.chain)
+            != Some(peer.chain)
+        {
             return Err(InvalidMessage::WrongLink);
         }
         // A head has its own certificate. Padding with descendants could overfill a shard block.
@@ -126,7 +131,7 @@ impl Router {
             return Err(InvalidMessage::Oversized);
         }
         if proof.header.height > self.seal.get_epoch() {
-            proof.verify(&self.genesis, ChainId::Root)?;
+            proof.verify(&self.committees, ChainId::Root)?;
             self.seal.replace_seal(proof);
         }
         Ok(())
@@ -148,8 +153,8 @@ impl Router {
         let received_count = reports.len();
         let mut outcome = Outcome::Announced;
         if received_count > 0 {
-            let (genesis, buffer) = (self.genesis.clone(), self.buffer.clone());
-            let append = move || append_reports(&genesis, &buffer, peer.chain, reports);
+            let (committees, buffer) = (self.committees.clone(), self.buffer.clone());
+            let append = move || append_reports(&committees, &buffer, peer.chain, reports);
             let new_count = run_blocking(context, append).await?;
             self.metrics.received_reports.inc_by(received_count as u64);
             self.metrics.new_reports.inc_by(new_count);
@@ -181,7 +186,7 @@ impl Router {
 
 /// Verifies and buffers the reports that continue the buffer of `child`. Returns their number.
 pub(super) fn append_reports(
-    genesis: &Genesis,
+    committees: &CommitteeTracker,
     buffer: &ReportBuffer,
     child: ChainId,
     reports: Vec<Arc<Report>>,
@@ -193,19 +198,23 @@ pub(super) fn append_reports(
     for report in reports {
         let cursor = buffer.get_open_cursor(child);
         if cursor.is_some_and(|cursor| cursor.is_continued_by(&report.proof.header)) {
-            verify_report(genesis, child, &report)?;
+            verify_report(committees, child, &report)?;
             new_count += u64::from(buffer.append_report(report));
         }
     }
     Ok(new_count)
 }
 
-/// Rules CERT-1 to CERT-4 and REPORT-3.
-fn verify_report(genesis: &Genesis, child: ChainId, report: &Report) -> Result<(), InvalidMessage> {
+/// Rules CERT-1 to CERT-4, SEAT-4 to SEAT-6 and REPORT-3.
+fn verify_report(
+    committees: &CommitteeTracker,
+    child: ChainId,
+    report: &Report,
+) -> Result<(), InvalidMessage> {
     if get_encoded_size(report) > MAX_REPORT_SIZE {
         return Err(InvalidMessage::Oversized);
     }
-    let header = report.proof.verify(genesis, child)?;
+    let header = report.proof.verify(committees, child)?;
     let has_expected_outputs = match header.get_batch_header() {
         Some(batch) => batch.contents.matches(&report.outputs),
         None => report.outputs.is_empty(),

@@ -11,6 +11,7 @@ use shardnote_ledger::testing::TestLedger;
 use shardnote_protocol::{
     certificate::CertificateError,
     chain::{ChainId, ShardId, ZoneId},
+    committee_tracker::CommitteeTracker,
     encryption::CompactOutput,
     header::Summary,
     settlement::{BatchContents, compute_outputs_digest},
@@ -29,13 +30,19 @@ const ZONE: ChainId = ChainId::Zone(ZoneId(0));
 struct Zone {
     ledger: TestLedger,
     buffer: ReportBuffer,
+    committees: CommitteeTracker,
 }
 
 impl Zone {
     fn new() -> Self {
         let ledger = TestLedger::new(TestNetwork::new(1, 2, 1));
         let buffer = ReportBuffer::new(&ledger.chains[&ZONE].state);
-        Self { ledger, buffer }
+        let committees = CommitteeTracker::new(ledger.network.genesis.clone(), &[]);
+        Self {
+            ledger,
+            buffer,
+            committees,
+        }
     }
 
     /// Certifies a block of `chain` that ends at `batch_count`.
@@ -66,7 +73,7 @@ impl Zone {
 
     fn append_report(&self, chain: ChainId, report: Report) -> Result<u64, InvalidMessage> {
         append_reports(
-            &self.ledger.network.genesis,
+            &self.committees,
             &self.buffer,
             chain,
             vec![Arc::new(report)],

@@ -67,11 +67,11 @@ impl<E: Runtime> Recovery<E> {
         let Some(Response::Blocks(segments)) = self.client.send_request(peer, request).await else {
             return false;
         };
-        let genesis = self.replica.membership.genesis.clone();
+        let committees = self.replica.committees.clone();
         let verified = run_blocking(&self.context, move || {
             let mut height = first_height;
             let verify_segment = |segment: Segment<Block>| {
-                let segment = segment.verify(&genesis, peer.chain, height)?;
+                let segment = segment.verify(&committees, peer.chain, height)?;
                 height += segment.blocks.len() as u64;
                 Ok(segment)
             };

@@ -32,7 +32,7 @@ impl<E: Runtime> RecoveryClient<E> {
             next_id: AtomicU64::new(context.next_u64()),
             context,
             sender,
-            peers: replica.membership.committee.list_peers().collect(),
+            peers: replica.membership.committee.list_peers(),
             timeouts: replica.timeouts,
             waiters: Mutex::default(),
         }

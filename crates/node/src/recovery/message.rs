@@ -1,14 +1,22 @@
-//! The messages of the recovery channel, between members of one committee.
+//! The messages of the recovery channel, between members of one committee unless stated otherwise.
 
 use crate::chain::HeadRecord;
 use borsh::{BorshDeserialize, BorshSerialize};
-use shardnote_protocol::{block::Block, certificate::Segment};
+use shardnote_protocol::{block::Block, certificate::Segment, key_change::KeyChange};
 use shardnote_store::Entry;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum Message {
-    Request { id: u64, request: Request },
-    Response { id: u64, response: Response },
+    Request {
+        id: u64,
+        request: Request,
+    },
+    Response {
+        id: u64,
+        response: Response,
+    },
+    /// To the parent and child committees: all changes of the sender's committee, oldest first.
+    KeyChanges(Vec<KeyChange>),
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]

@@ -5,6 +5,7 @@
 
 mod blocks;
 mod client;
+mod key_changes;
 pub(crate) mod message;
 mod rejoin;
 mod scrub;
@@ -76,9 +77,11 @@ pub(crate) async fn run_replica<E: Runtime>(
         client,
         ..
     } = &recovery;
+    let sender = channel.sender.clone();
     select! {
         error = replica.chain.wait_for_failure() => Err(error.into()),
         result = server::run_server(context, replica, client, channel) => result,
+        result = key_changes::follow_key_changes(context, replica, sender) => result,
         result = scrub::scrub_state(context, &replica.chain) => result,
         result = recovery.run_phases(Arc::new(network)) => result,
         result = recovery.backfill_history() => result,

@@ -2,6 +2,7 @@
 
 use super::{
     client::RecoveryClient,
+    key_changes::Announcements,
     message::{Message, PeerStatus, Request, Response},
     snapshot::{MAX_ENTRY_SIZE, MIN_CHUNK_ENTRY_COUNT},
 };
@@ -50,9 +51,14 @@ pub(super) async fn run_server<E: Runtime>(
         mut receiver,
     } = channel;
     let (queue, requests) = mpsc::channel(2 * COMMITTEE_SIZE);
+    let mut announcements = Announcements::default();
     let dispatch_messages = async {
         while let Some((peer, message)) = receiver.receive().await {
             match decode(&message) {
+                Ok(Message::KeyChanges(changes)) => {
+                    announcements.add_announcement(&replica.committees, peer, changes);
+                }
+                Ok(_) if peer.chain != replica.membership.local_peer.chain => {}
                 Ok(Message::Response { id, response }) => {
                     client.deliver_response(peer, id, response);
                 }

@@ -16,7 +16,10 @@ use crate::{
 };
 use futures::future::join_all;
 use shardnote_ledger::EntriesHash;
-use shardnote_protocol::{block::Block, certificate::Linked};
+use shardnote_protocol::{
+    block::Block,
+    certificate::{HeaderProof, Linked},
+};
 use shardnote_store::{Durability, Entry, ScanLimit, Store, StoreError, Table, WriteBatch};
 use std::{ops::Bound, sync::Arc};
 
@@ -110,13 +113,17 @@ impl<E: Runtime> Recovery<E> {
         let Response::SnapshotHead(record, block) = response.await? else {
             return None;
         };
-        let (header, genesis) = (&record.state.header, &self.replica.membership.genesis);
-        let certificate = record.certificate.as_ref()?;
+        let header = &record.state.header;
+        let proof = HeaderProof {
+            header: header.clone(),
+            descendants: Vec::new(),
+            certificate: record.certificate.clone()?,
+        };
         let is_valid = header.height >= min_height.max(self.replica.chain.get_head().get_height())
             && block.header == *header
             && block.matches_header()
             && record.state.matches_header()
-            && (certificate.verify(genesis, source.chain, &header.compute_digest())).is_ok();
+            && (proof.verify_tip(&self.replica.committees, source.chain)).is_ok();
         is_valid.then_some((*record, *block))
     }
 

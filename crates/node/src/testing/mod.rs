@@ -68,7 +68,16 @@ pub type ServiceFactory<S> =
 pub struct LiveNode<S> {
     pub chain: FinalizedChain,
     pub services: S,
+    membership: Arc<Membership>,
     task: Handle<()>,
+}
+
+impl<S> LiveNode<S> {
+    /// Returns the neighbor that the node accepts under the key of `seed`.
+    pub fn find_neighbor(&self, seed: &[u8; 32]) -> Option<PeerId> {
+        let key = convert_key(&SigningKey::from_seed(seed).get_public_key());
+        self.membership.neighbors.find_peer(&key)
+    }
 }
 
 /// The nodes of a network. None runs until it is started.
@@ -123,7 +132,7 @@ impl<S: Send + 'static> Cluster<S> {
 
     /// Returns the peers that `peer` is connected to.
     pub fn list_neighbors(&self, peer: PeerId) -> Vec<PeerId> {
-        self.memberships[&peer].neighbors.list_peers().collect()
+        self.memberships[&peer].neighbors.list_peers()
     }
 
     /// Replaces the link from `sender` to `receiver`. `None` cuts it.
@@ -169,6 +178,7 @@ impl<S: Send + 'static> Cluster<S> {
             distrusts_consensus_files: false,
         };
         modify(&mut inputs);
+        let membership = inputs.membership.clone();
         let start_services = self.start_services.clone();
         let (sender, receiver) = oneshot::channel();
         let context = self.context.child("node").with_attribute("peer", peer);
@@ -182,6 +192,7 @@ impl<S: Send + 'static> Cluster<S> {
         let node = LiveNode {
             chain,
             services,
+            membership,
             task,
         };
         self.nodes.insert(peer, node);

@@ -3,11 +3,11 @@
 use super::{ChannelId, MAX_MESSAGE_SIZE, RawChannel, Transport};
 use crate::{
     NodeError,
-    membership::{Membership, convert_key},
+    membership::{Membership, PeerDirectory, PeerId},
 };
-use commonware_cryptography::ChaCha20Poly1305;
+use commonware_cryptography::{ChaCha20Poly1305, ed25519::PublicKey};
 use commonware_p2p::{Address, AddressableManager, Ingress, authenticated::lookup};
-use commonware_runtime::{Handle, Quota, tokio::Context};
+use commonware_runtime::{Handle, Quota, Spawner, Supervisor, tokio::Context};
 use commonware_stream::{
     cups::{self, Cups},
     sake::{self, Sake},
@@ -15,8 +15,10 @@ use commonware_stream::{
 use commonware_utils::{Hostname, NZU32, NZUsize, ordered::Map};
 use shardnote_protocol::{encoding::encode, network::Network};
 use std::{
+    collections::BTreeMap,
     net::{Ipv4Addr, SocketAddr},
     num::NonZeroUsize,
+    sync::Arc,
     time::Duration,
 };
 
@@ -33,13 +35,13 @@ pub(crate) fn start_network(
     membership: &Membership,
     listen_address: SocketAddr,
 ) -> Result<(Transport, Handle<()>), NodeError> {
-    let mut addresses = Vec::new();
-    for node in &network.nodes {
-        if node.public_key.is_valid() {
-            let key = convert_key(&node.public_key);
-            if membership.neighbors.find_peer(&key).is_some() {
-                addresses.push((key, parse_address(&node.peer_address)?));
-            }
+    let mut addresses = BTreeMap::new();
+    let neighbors = membership.neighbors.clone();
+    for peers in neighbors.list_peers().chunk_by(|a, b| a.chain == b.chain) {
+        let endpoints = network.list_endpoints(peers[0].chain);
+        for peer in peers {
+            let endpoint = endpoints[usize::from(peer.index)];
+            addresses.insert(*peer, parse_address(&endpoint.peer_address)?);
         }
     }
     let handshake = Sake {
@@ -73,8 +75,10 @@ pub(crate) fn start_network(
         tracked_peer_sets: NZUsize!(1),
         block_duration: epoch * 30,
     };
-    let (mut peer_network, mut oracle) = lookup::Network::new(context, config);
-    oracle.track(0, Map::from_iter_dedup(addresses));
+    let peer_set_context = context.child("peer_set");
+    let (mut peer_network, oracle) = lookup::Network::new(context, config);
+    let peer_set = oracle.clone();
+    peer_set_context.spawn(|_| track_neighbors(peer_set, neighbors, addresses));
     let channels = ChannelId::ALL.map(|id| {
         let channel = peer_network.register(id as u64, id.get_quota());
         (id, RawChannel::new(channel))
@@ -83,6 +87,21 @@ pub(crate) fn start_network(
         Transport::new(channels.into(), oracle),
         peer_network.start(),
     ))
+}
+
+/// Rule SEAT-7: a replaced key loses its connection. Its successor is dialed at the seat's address, and
+/// accepted from any address.
+async fn track_neighbors(
+    mut peer_set: lookup::Oracle<PublicKey>,
+    neighbors: Arc<PeerDirectory>,
+    addresses: BTreeMap<PeerId, Address>,
+) {
+    let mut keys = BTreeMap::new();
+    for set_index in 0.. {
+        keys = neighbors.wait_for_keys(&keys).await;
+        let peers = (keys.iter()).map(|(peer, key)| (key.clone(), addresses[peer].clone()));
+        peer_set.track(set_index, Map::from_iter_dedup(peers));
+    }
 }
 
 fn parse_address(text: &str) -> Result<Address, NodeError> {

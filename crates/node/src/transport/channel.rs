@@ -49,7 +49,7 @@ impl ChannelSender {
         }
         let keys = recipients
             .iter()
-            .filter_map(|peer| self.directory.get_key(*peer).cloned());
+            .filter_map(|peer| self.directory.get_key(*peer));
         (self.send)(keys.collect(), message, false);
     }
 }

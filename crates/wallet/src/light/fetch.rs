@@ -168,7 +168,7 @@ impl Wallet {
     ) -> std::result::Result<NetworkStatus, GatewayFault> {
         let request = retry_while_overloaded(|| client.get_network_status());
         let status = await_with_timeout(PROBE_TIMEOUT, request).await?;
-        status.verify(self.get_genesis())?;
+        status.verify(self.get_committees())?;
         Ok(status)
     }
 
@@ -177,7 +177,7 @@ impl Wallet {
         let checkpoints = request_from_all(gateways, |_, client| async move {
             let request = retry_while_overloaded(|| client.get_checkpoint(self.get_shard()));
             let checkpoint = await_with_timeout(PROBE_TIMEOUT, request).await?;
-            checkpoint.verify(self.get_genesis(), self.get_shard())?;
+            checkpoint.verify(self.get_committees(), self.get_shard())?;
             Ok::<_, GatewayFault>(checkpoint)
         });
         let newest = (checkpoints.await?.into_iter())

@@ -1,6 +1,7 @@
 //! The wallet's SQLite database. `schema.sql` describes the tables.
 
 mod cursor;
+mod key_changes;
 mod notes;
 mod payments;
 mod requests;
@@ -26,6 +27,7 @@ use rusqlite::{
 };
 use shardnote_protocol::{
     chain::ShardId,
+    committee_tracker::KnownChange,
     encoding::{decode, encode},
 };
 
@@ -125,7 +127,12 @@ fn read_schema_version(connection: &Connection) -> Result<u32> {
 
 impl Database {
     /// Creates the wallet in one transaction, so that it exists either completely or not at all.
-    pub fn create(directory: &Path, identity: &Identity, cursor: &Cursor) -> Result<()> {
+    pub fn create(
+        directory: &Path,
+        identity: &Identity,
+        cursor: &Cursor,
+        key_changes: &[KnownChange],
+    ) -> Result<()> {
         create_private_directory(directory)?;
         let path = directory.join(DATABASE_FILE_NAME);
         // SQLite gives its journal files the mode of the database file. An existing file is not
@@ -144,6 +151,7 @@ impl Database {
         transaction.execute_batch(include_str!("schema.sql"))?;
         transaction.execute("INSERT INTO wallet VALUES (?1)", [Blob(identity)])?;
         transaction.execute("INSERT INTO sync_state VALUES (?1, NULL)", [Blob(cursor)])?;
+        key_changes::write_key_changes(&transaction, key_changes)?;
         transaction.pragma_update(None, "user_version", SCHEMA_VERSION)?;
         Ok(transaction.commit()?)
     }
@@ -181,7 +189,10 @@ impl Database {
         account: &Account,
         write: impl FnOnce(&Store) -> Result<T>,
     ) -> Result<T> {
-        self.run_transaction(account, TransactionBehavior::Immediate, write)
+        self.run_transaction(account, TransactionBehavior::Immediate, |store| {
+            store.save_key_changes()?;
+            write(store)
+        })
     }
 
     fn run_transaction<T>(

@@ -88,7 +88,7 @@ impl Wallet {
             if segment_index == 1 {
                 let segment = self.fetch_blocks(source, target_height).await?;
                 segment.verify(
-                    self.get_genesis(),
+                    self.get_committees(),
                     ChainId::Shard(self.get_shard()),
                     target_height,
                 )?;

@@ -271,7 +271,7 @@ impl Wallet {
         // Without the root, a gateway still serves same-shard payments.
         let status = status.ok();
         if let Some(status) = &status {
-            status.verify(self.get_genesis())?;
+            status.verify(self.get_committees())?;
         }
         let home_tip = home_tip.ok_or(GatewayFault::Withheld {
             kind: "block",

@@ -62,7 +62,7 @@ pub(super) fn scan_blocks(
     first_height: u64,
 ) -> Result<Vec<ScannedBlock>, CertificateError> {
     let segment = segment.verify(
-        &account.genesis,
+        &account.committees,
         ChainId::Shard(account.shard),
         first_height,
     )?;
@@ -88,7 +88,7 @@ pub(super) fn scan_epochs(
     first_epoch: u64,
     last_epoch: u64,
 ) -> Result<Vec<ScannedEpoch>, CertificateError> {
-    let segment = segment.verify(&account.genesis, ChainId::Root, first_epoch)?;
+    let segment = segment.verify(&account.committees, ChainId::Root, first_epoch)?;
     let scanner = OutputScanner::new(&account.viewing_key);
     let scan_batch = |(&decision, outputs): (&Decision, &Vec<CompactOutput>)| {
         // Rule WALLET-1: a receipt counts only under a set bit. The notes that the home shard

@@ -187,3 +187,21 @@ async fn hanging_gateway_is_replaced() {
     let state = tokio::time::timeout(Duration::from_secs(300), wallet.sync()).await;
     assert!(state.unwrap().unwrap().height >= 10);
 }
+
+/// Rule SEAT-5: the wallet remembers a key change, and another process refuses the replaced key.
+#[tokio::test]
+async fn replaced_key_is_refused_after_reopening() {
+    let harness = Harness::start().await;
+    let (wallet, _) = harness.create_wallet("member", 1).await;
+    let old_signers = harness.lock_chains().ledger.network.clone();
+    let chain = shardnote_protocol::chain::ChainId::Shard(wallet.get_shard());
+    (harness.lock_chains().ledger.network).replace_key(chain, 0, [1; 32], 1);
+    harness.lock_chains().advance_epochs(1);
+    wallet.sync().await.unwrap();
+
+    harness.lock_chains().ledger.network = old_signers;
+    harness.lock_chains().advance_epochs(1);
+    let wallet = harness.open_wallet("member", &[]).await;
+    let error = wallet.sync().await.unwrap_err();
+    assert!(error.to_string().contains("SEAT-5"), "{error}");
+}

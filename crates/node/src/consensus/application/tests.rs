@@ -15,6 +15,7 @@ use shardnote_ledger::{ChainState, testing::TestLedger};
 use shardnote_proof::testing::generate_transaction;
 use shardnote_protocol::{
     chain::ShardId,
+    committee_tracker::CommitteeTracker,
     field::FieldElement,
     note::Nullifier,
     testing::TestNetwork,
@@ -82,6 +83,7 @@ impl Fixture {
             Membership::new(network.genesis.clone(), &[], &network.node_seeds[&SHARD][1]);
         let replica = Replica {
             membership: Arc::new(membership.unwrap()),
+            committees: Arc::new(CommitteeTracker::new(network.genesis.clone(), &[])),
             timeouts: Timeouts::new(1000),
             chain: FinalizedChain::open(&network.genesis, SHARD, self.store.clone(), true).unwrap(),
             source: Arc::new(AcceptingSource::default()),
