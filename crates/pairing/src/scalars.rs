@@ -34,13 +34,15 @@ impl Weight {
     }
 }
 
-/// Points of G1, other than the identity, that are multiplied many times. The IFMA kernel caches
+/// Points of G1, other than the identity, that are multiplied many times. A kernel caches
 /// a table of 24 KiB for each on first use.
 #[derive(Clone)]
 pub struct FixedBases {
     points: Vec<G1Affine>,
     #[cfg(target_arch = "x86_64")]
-    pub(crate) tables: std::sync::OnceLock<Vec<crate::ifma::WindowTable>>,
+    pub(crate) ifma_tables: std::sync::OnceLock<Vec<crate::ifma::kernel::windows::WindowTable>>,
+    #[cfg(target_arch = "x86_64")]
+    pub(crate) avx2_tables: std::sync::OnceLock<Vec<crate::avx2::kernel::windows::WindowTable>>,
 }
 
 impl FromIterator<G1Affine> for FixedBases {
@@ -48,7 +50,9 @@ impl FromIterator<G1Affine> for FixedBases {
         Self {
             points: points.into_iter().collect(),
             #[cfg(target_arch = "x86_64")]
-            tables: Default::default(),
+            ifma_tables: Default::default(),
+            #[cfg(target_arch = "x86_64")]
+            avx2_tables: Default::default(),
         }
     }
 }

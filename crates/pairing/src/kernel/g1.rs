@@ -9,22 +9,23 @@ use group::Group;
 
 use super::{
     constants::{BETA, ONE},
+    enable_target_features,
     fp::Fp,
-    product::{square_each, sum_products},
-    vector::{LANE_COUNT, LaneMask},
+    lanes::{LANE_COUNT, LaneMask},
+    wide_sum::{square_each, sum_products},
 };
 use crate::CURVE_PARAMETER;
 
 /// The points `(x / z, y / z)`. The identity has `x = z = 0` and a nonzero `y`.
 #[derive(Clone, Copy)]
-pub(super) struct G1Lanes {
+pub struct G1Lanes {
     pub x: Fp,
     pub y: Fp,
     z: Fp,
 }
 
 impl G1Lanes {
-    #[target_feature(enable = "avx512ifma")]
+    #[enable_target_features]
     pub fn identity() -> Self {
         Self {
             x: Fp::zero(),
@@ -33,14 +34,14 @@ impl G1Lanes {
         }
     }
 
-    #[target_feature(enable = "avx512ifma")]
+    #[enable_target_features]
     pub fn from_coordinates(x: Fp, y: Fp) -> Self {
         let z = Fp::splat(&ONE);
         Self { x, y, z }
     }
 
     /// None of `points` is the identity.
-    #[target_feature(enable = "avx512ifma")]
+    #[enable_target_features]
     pub fn from_affine(points: &[G1Affine; LANE_COUNT]) -> Self {
         let points: [&blst_p1_affine; LANE_COUNT] = points.each_ref().map(AsRef::as_ref);
         Self::from_coordinates(
@@ -50,7 +51,7 @@ impl G1Lanes {
     }
 
     /// Converts to the Jacobian coordinates of blst.
-    #[target_feature(enable = "avx512ifma")]
+    #[enable_target_features]
     pub fn to_projective(self) -> [G1Projective; LANE_COUNT] {
         let x = self.x.multiply(&self.z).to_blst();
         let y = self.y.multiply(&self.z.square()).to_blst();
@@ -63,7 +64,7 @@ impl G1Lanes {
         })
     }
 
-    #[target_feature(enable = "avx512ifma")]
+    #[enable_target_features]
     pub fn double(&self) -> Self {
         let Self { x, y, z } = self;
         let [yy, zz] = &square_each([y, z]);
@@ -76,7 +77,7 @@ impl G1Lanes {
         Self { x, y, z }
     }
 
-    #[target_feature(enable = "avx512ifma")]
+    #[enable_target_features]
     pub fn add(&self, other: &Self) -> Self {
         let add_coordinates =
             |Self { x, y, z }: &Self| [x.add_unreduced(y), y.add_unreduced(z), x.add_unreduced(z)];
@@ -97,7 +98,7 @@ impl G1Lanes {
     }
 
     /// Multiplies points of G1 by the square of the curve parameter.
-    #[target_feature(enable = "avx512ifma")]
+    #[enable_target_features]
     pub fn apply_endomorphism(&self) -> Self {
         Self {
             x: self.x.multiply(&Fp::splat(&BETA)),
@@ -108,7 +109,7 @@ impl G1Lanes {
 
     /// Returns the lanes that are in G1, for points of the curve with `z = 1`. These are exactly
     /// the points on which the endomorphism equals the multiplication (Scott, ePrint 2021/1130).
-    #[target_feature(enable = "avx512ifma")]
+    #[enable_target_features]
     pub fn find_subgroup_members(&self) -> LaneMask {
         let multiple = self.multiply_by_parameter().multiply_by_parameter();
         let image = self.apply_endomorphism();
@@ -126,7 +127,7 @@ impl G1Lanes {
         }
     }
 
-    #[target_feature(enable = "avx512ifma")]
+    #[enable_target_features]
     fn multiply_by_parameter(&self) -> Self {
         let mut multiple = *self;
         for bit_index in (0..CURVE_PARAMETER.ilog2()).rev() {

@@ -7,8 +7,10 @@ use group::Group;
 
 use super::{
     convert::{collect_mask, fill_lanes},
+    enable_target_features,
     g1::G1Lanes,
-    vector::LANE_COUNT,
+    get_window_tables,
+    lanes::LANE_COUNT,
 };
 use crate::{FixedBases, Weight};
 
@@ -20,11 +22,11 @@ const SEGMENT_BITS: usize = 256 / LANE_COUNT;
 
 /// The points that each digit selects.
 #[derive(Clone)]
-pub(crate) struct WindowTable(Vec<G1Lanes>);
+pub struct WindowTable(Vec<G1Lanes>);
 
 impl WindowTable {
     /// The digit `4 * high + low` selects `(low + high * z^2) * points`.
-    #[target_feature(enable = "avx512ifma")]
+    #[enable_target_features]
     fn from_weighted_points(points: &G1Lanes) -> Self {
         let doubled = points.double();
         let mut entries = Vec::with_capacity(16);
@@ -40,7 +42,7 @@ impl WindowTable {
     }
 
     /// In lane `i`, the digit `d` selects `d * 2^(32 * i) * base`.
-    #[target_feature(enable = "avx512ifma")]
+    #[enable_target_features]
     fn from_fixed_base(base: &G1Affine) -> Self {
         let mut points = G1Lanes::from_affine(&[*base; LANE_COUNT]);
         for bit_index in 0..SEGMENT_BITS * (LANE_COUNT - 1) {
@@ -54,7 +56,7 @@ impl WindowTable {
         Self(entries)
     }
 
-    #[target_feature(enable = "avx512ifma")]
+    #[enable_target_features]
     fn select(&self, digits: [usize; LANE_COUNT]) -> G1Lanes {
         let mut points = self.0[digits[0]];
         for (lane, digit) in digits.into_iter().enumerate().skip(1) {
@@ -65,26 +67,26 @@ impl WindowTable {
 }
 
 /// See [`crate::Backend::multiply_weighted`].
-#[target_feature(enable = "avx512ifma")]
-pub(super) fn multiply_weighted(terms: &[(G1Affine, Weight)]) -> Vec<G1Projective> {
+#[enable_target_features]
+pub fn multiply_weighted(terms: &[(G1Affine, Weight)]) -> Vec<G1Projective> {
     (terms.chunks(LANE_COUNT))
         .flat_map(|terms| sum_weighted_by_lane(terms).into_iter().take(terms.len()))
         .collect()
 }
 
 /// See [`crate::Backend::sum_weighted`].
-#[target_feature(enable = "avx512ifma")]
-pub(super) fn sum_weighted(terms: &[(G1Affine, Weight)]) -> G1Projective {
+#[enable_target_features]
+pub fn sum_weighted(terms: &[(G1Affine, Weight)]) -> G1Projective {
     (terms.chunks(MAX_SHARED_TERM_COUNT))
         .flat_map(|terms| sum_weighted_by_lane(terms))
         .sum()
 }
 
 /// See [`crate::Backend::sum_fixed_products`].
-#[target_feature(enable = "avx512ifma")]
-pub(super) fn sum_fixed_products(bases: &FixedBases, scalars: &[Scalar]) -> G1Projective {
+#[enable_target_features]
+pub fn sum_fixed_products(bases: &FixedBases, scalars: &[Scalar]) -> G1Projective {
     assert_eq!(bases.len(), scalars.len());
-    let tables = bases.tables.get_or_init(|| {
+    let tables = get_window_tables(bases).get_or_init(|| {
         let tables = bases.iter().map(|base| WindowTable::from_fixed_base(base));
         tables.collect()
     });
@@ -97,7 +99,7 @@ pub(super) fn sum_fixed_products(bases: &FixedBases, scalars: &[Scalar]) -> G1Pr
 }
 
 /// Entry `lane` of the result is the sum of the terms whose index is `lane` modulo 8.
-#[target_feature(enable = "avx512ifma")]
+#[enable_target_features]
 fn sum_weighted_by_lane(terms: &[(G1Affine, Weight)]) -> [G1Projective; LANE_COUNT] {
     let tables: Vec<_> = (terms.chunks(LANE_COUNT))
         .map(|terms| G1Lanes::from_affine(&fill_lanes(terms, |term| term.0)))
@@ -112,7 +114,7 @@ fn sum_weighted_by_lane(terms: &[(G1Affine, Weight)]) -> [G1Projective; LANE_COU
 
 /// For each lane, sums `2^shift * tables[table_index][get_digit(table_index, lane, shift)]` over
 /// all tables and over the multiples `shift` of `window_bits` below `scalar_bits`.
-#[target_feature(enable = "avx512ifma")]
+#[enable_target_features]
 fn sum_windows(
     tables: &[WindowTable],
     scalar_bits: usize,

@@ -4,9 +4,10 @@ use std::ops::{Add, Mul, Sub};
 
 use super::{
     constants::Limbs,
+    enable_target_features,
     fp::{Fp, FpSum},
-    product::{WideSum, reduce_karatsuba, sum_products},
-    vector::LaneMask,
+    lanes::LaneMask,
+    wide_sum::{WideSum, reduce_karatsuba, sum_products},
 };
 
 /// The real and imaginary components.
@@ -19,14 +20,14 @@ pub struct Fp2Sum([FpSum; 2]);
 
 impl Fp2 {
     /// Sets every lane to the components `limbs`.
-    #[target_feature(enable = "avx512ifma")]
-    pub(super) fn splat(limbs: &[Limbs; 2]) -> Self {
+    #[enable_target_features]
+    pub fn splat(limbs: &[Limbs; 2]) -> Self {
         Self([Fp::splat(&limbs[0]), Fp::splat(&limbs[1])])
     }
 
     /// Returns the product.
     #[inline(never)]
-    #[target_feature(enable = "avx512ifma")]
+    #[enable_target_features]
     pub fn multiply(&self, other: &Self) -> Self {
         let ([a0, a1], [b0, b1]) = (&self.0, &other.0);
         let (left_sum, right_sum) = (a0.add_unreduced(a1), b0.add_unreduced(b1));
@@ -39,7 +40,7 @@ impl Fp2 {
 
     /// Returns the square.
     #[inline(never)]
-    #[target_feature(enable = "avx512ifma")]
+    #[enable_target_features]
     pub fn square(&self) -> Self {
         let [real, imaginary] = &self.0;
         let sum = real.add_unreduced(imaginary);
@@ -53,7 +54,7 @@ impl Fp2 {
 
     /// Multiplies by an element of the base field.
     #[inline]
-    #[target_feature(enable = "avx512ifma")]
+    #[enable_target_features]
     pub fn scale(&self, factor: &Fp) -> Self {
         Self(sum_products([
             [(&self.0[0], factor)],
@@ -63,19 +64,19 @@ impl Fp2 {
 
     /// Multiplies by `1 + u`, which doubles the total of the coefficients.
     #[inline(always)]
-    pub(super) fn multiply_by_nonresidue(&self) -> Fp2Sum {
+    pub fn multiply_by_nonresidue(&self) -> Fp2Sum {
         Fp2Sum([self.0[0] - self.0[1], self.0[0] + self.0[1]])
     }
 
     /// Returns the additive inverse.
-    #[target_feature(enable = "avx512ifma")]
+    #[enable_target_features]
     pub fn negate(&self) -> Self {
         Self([self.0[0].negate(), self.0[1].negate()])
     }
 
     /// Raises to the power `p`.
-    #[target_feature(enable = "avx512ifma")]
-    pub(super) fn conjugate(&self) -> Self {
+    #[enable_target_features]
+    pub fn conjugate(&self) -> Self {
         Self([self.0[0], self.0[1].negate()])
     }
 
@@ -87,13 +88,13 @@ impl Fp2 {
     }
 
     /// Returns the lanes that are 0.
-    #[target_feature(enable = "avx512ifma")]
+    #[enable_target_features]
     pub fn find_zeros(&self) -> LaneMask {
         self.0[0].find_zeros() & self.0[1].find_zeros()
     }
 
     /// Returns the lanes that are equal.
-    #[target_feature(enable = "avx512ifma")]
+    #[enable_target_features]
     pub fn find_equal(&self, other: &Self) -> LaneMask {
         (*self - *other).reduce().find_zeros()
     }
@@ -102,7 +103,7 @@ impl Fp2 {
 impl Fp2Sum {
     /// See [`FpSum::reduce`].
     #[inline]
-    #[target_feature(enable = "avx512ifma")]
+    #[enable_target_features]
     pub fn reduce(self) -> Fp2 {
         Fp2([self.0[0].reduce(), self.0[1].reduce()])
     }
