@@ -1,13 +1,11 @@
-//! The BLS12-381 operations of proving and verification, on blst or on an 8-lane vector kernel.
+//! The BLS12-381 operations of proving and verification, on blst or on an 8-lane AVX-512 IFMA kernel.
 //!
-//! All backends return equal results for every input, so nodes on different CPUs agree. Running
+//! Both backends return equal results for every input, so nodes on different CPUs agree. Running
 //! time depends on the operands. `journal/verifier-speed.md` has the roofline and measurements.
 
-#[cfg(target_arch = "x86_64")]
-mod avx2;
 mod group_sums;
 #[cfg(target_arch = "x86_64")]
-mod ifma;
+pub mod ifma;
 mod portable;
 mod scalars;
 
@@ -58,19 +56,16 @@ pub trait Backend: Sync {
     ) -> Result<blst_fp12, PairsOutsideSubgroup>;
 }
 
-/// Returns the name and the entry point of each backend that this CPU supports, fastest first.
-pub fn list_backends() -> impl Iterator<Item = (&'static str, &'static dyn Backend)> {
-    let backends: [(_, Option<&dyn Backend>); _] = [
-        #[cfg(target_arch = "x86_64")]
-        ("ifma", ifma::kernel::KernelBackend::detect()),
-        #[cfg(target_arch = "x86_64")]
-        ("avx2", avx2::kernel::KernelBackend::detect()),
-        ("blst", Some(&BlstBackend)),
-    ];
-    (backends.into_iter()).filter_map(|(name, backend)| Some((name, backend?)))
+/// Returns the IFMA kernel if this CPU supports it.
+pub fn detect_ifma_backend() -> Option<&'static dyn Backend> {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(backend) = ifma::IfmaBackend::detect() {
+        return Some(backend);
+    }
+    None
 }
 
-/// Returns the fastest backend of this CPU.
+/// Returns the fastest backend of this CPU. The kernel is faster at every batch size, even 1.
 pub fn select_backend() -> &'static dyn Backend {
-    (list_backends().next().expect("blst runs on every CPU")).1
+    detect_ifma_backend().unwrap_or(&BlstBackend)
 }

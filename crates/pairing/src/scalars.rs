@@ -34,15 +34,13 @@ impl Weight {
     }
 }
 
-/// Points of G1, other than the identity, that are multiplied many times. A kernel caches
+/// Points of G1, other than the identity, that are multiplied many times. The IFMA kernel caches
 /// a table of 24 KiB for each on first use.
 #[derive(Clone)]
 pub struct FixedBases {
     points: Vec<G1Affine>,
     #[cfg(target_arch = "x86_64")]
-    pub(crate) ifma_tables: std::sync::OnceLock<Vec<crate::ifma::kernel::windows::WindowTable>>,
-    #[cfg(target_arch = "x86_64")]
-    pub(crate) avx2_tables: std::sync::OnceLock<Vec<crate::avx2::kernel::windows::WindowTable>>,
+    pub(crate) tables: std::sync::OnceLock<Vec<crate::ifma::WindowTable>>,
 }
 
 impl FromIterator<G1Affine> for FixedBases {
@@ -50,9 +48,7 @@ impl FromIterator<G1Affine> for FixedBases {
         Self {
             points: points.into_iter().collect(),
             #[cfg(target_arch = "x86_64")]
-            ifma_tables: Default::default(),
-            #[cfg(target_arch = "x86_64")]
-            avx2_tables: Default::default(),
+            tables: Default::default(),
         }
     }
 }

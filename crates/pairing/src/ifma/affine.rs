@@ -10,15 +10,12 @@ use blstrs::G1Affine;
 use ff::BatchInvert;
 
 use super::{
-    kernel::{
-        constants::Limbs,
-        convert::fill_lanes,
-        fp::Fp,
-        fp2::Fp2,
-        lanes::{LANE_COUNT, LaneMask, map_limbs},
-    },
-    vector::Vector,
-    wide_sum::{square_each, sum_products},
+    constants::Limbs,
+    convert::fill_lanes,
+    fp::Fp,
+    fp2::Fp2,
+    product::{square_each, sum_products},
+    vector::{LANE_COUNT, LaneMask, Vector, map_limbs},
 };
 use crate::Term;
 

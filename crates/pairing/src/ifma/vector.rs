@@ -9,10 +9,13 @@ use std::arch::x86_64::*;
 use std::mem::transmute;
 use std::ops::{Add, BitAnd, BitOr, Sub};
 
-use super::kernel::{
-    constants::LIMB_BITS,
-    lanes::{LANE_COUNT, LaneMask, map_limbs},
-};
+use super::constants::LIMB_BITS;
+
+/// The number of independent values in each vector.
+pub const LANE_COUNT: usize = 8;
+
+/// Bit `i` refers to lane `i`.
+pub type LaneMask = u8;
 
 /// Eight integers with wrapping arithmetic.
 #[derive(Clone, Copy)]
@@ -68,17 +71,17 @@ impl Vector {
         Self(unsafe { _mm512_mask_blend_epi64(mask, self.0, other.0) })
     }
 
-    /// Sets lane `i` to lane `indexes[i]` of `self`. The indexes 8 to 15 select the lanes of `other`.
+    /// Sets lane `i` to lane `indexes[i]` of `self`.
+    #[inline(always)]
+    pub fn permute(self, indexes: Self) -> Self {
+        Self(unsafe { _mm512_permutexvar_epi64(indexes.0, self.0) })
+    }
+
+    /// Like [`Self::permute`], where the indexes 8 to 15 select the lanes of `other`.
     #[inline(always)]
     pub fn permute_with(self, other: Self, indexes: Self) -> Self {
         Self(unsafe { _mm512_permutex2var_epi64(self.0, indexes.0, other.0) })
     }
-}
-
-/// Sets lane `i` of each limb to lane `indexes[i]` of that limb in the concatenation of `sources`.
-#[inline(always)]
-pub fn gather_lanes(sources: [&[Vector; 8]; 2], indexes: Vector) -> [Vector; 8] {
-    map_limbs!(index => sources[0][index].permute_with(sources[1][index], indexes))
 }
 
 macro_rules! impl_operator {
@@ -98,3 +101,31 @@ impl_operator!(Add, add, _mm512_add_epi64);
 impl_operator!(Sub, sub, _mm512_sub_epi64);
 impl_operator!(BitAnd, bitand, _mm512_and_si512);
 impl_operator!(BitOr, bitor, _mm512_or_si512);
+
+/// Repeats `$body` for each limb index, so that arrays of vectors stay in registers.
+macro_rules! for_each_limb {
+    ($index:ident => $body:expr) => {
+        for_each_limb!($index => $body; 0 1 2 3 4 5 6 7)
+    };
+    ($index:ident => $body:expr; $($value:literal)*) => {{
+        $({
+            let $index: usize = $value;
+            $body;
+        })*
+    }};
+}
+
+/// Returns the array of `$body` for each limb index.
+macro_rules! map_limbs {
+    ($index:ident => $body:expr) => {
+        map_limbs!($index => $body; 0 1 2 3 4 5 6 7)
+    };
+    ($index:ident => $body:expr; $($value:literal)*) => {
+        [$({
+            let $index: usize = $value;
+            $body
+        }),*]
+    };
+}
+
+pub(super) use {for_each_limb, map_limbs};

@@ -9,23 +9,22 @@ use group::Group;
 
 use super::{
     constants::{BETA, ONE},
-    enable_target_features,
     fp::Fp,
-    lanes::{LANE_COUNT, LaneMask},
-    wide_sum::{square_each, sum_products},
+    product::{square_each, sum_products},
+    vector::{LANE_COUNT, LaneMask},
 };
 use crate::CURVE_PARAMETER;
 
 /// The points `(x / z, y / z)`. The identity has `x = z = 0` and a nonzero `y`.
 #[derive(Clone, Copy)]
-pub struct G1Lanes {
+pub(super) struct G1Lanes {
     pub x: Fp,
     pub y: Fp,
     z: Fp,
 }
 
 impl G1Lanes {
-    #[enable_target_features]
+    #[target_feature(enable = "avx512ifma")]
     pub fn identity() -> Self {
         Self {
             x: Fp::zero(),
@@ -34,14 +33,14 @@ impl G1Lanes {
         }
     }
 
-    #[enable_target_features]
+    #[target_feature(enable = "avx512ifma")]
     pub fn from_coordinates(x: Fp, y: Fp) -> Self {
         let z = Fp::splat(&ONE);
         Self { x, y, z }
     }
 
     /// None of `points` is the identity.
-    #[enable_target_features]
+    #[target_feature(enable = "avx512ifma")]
     pub fn from_affine(points: &[G1Affine; LANE_COUNT]) -> Self {
         let points: [&blst_p1_affine; LANE_COUNT] = points.each_ref().map(AsRef::as_ref);
         Self::from_coordinates(
@@ -51,7 +50,7 @@ impl G1Lanes {
     }
 
     /// Converts to the Jacobian coordinates of blst.
-    #[enable_target_features]
+    #[target_feature(enable = "avx512ifma")]
     pub fn to_projective(self) -> [G1Projective; LANE_COUNT] {
         let x = self.x.multiply(&self.z).to_blst();
         let y = self.y.multiply(&self.z.square()).to_blst();
@@ -64,7 +63,7 @@ impl G1Lanes {
         })
     }
 
-    #[enable_target_features]
+    #[target_feature(enable = "avx512ifma")]
     pub fn double(&self) -> Self {
         let Self { x, y, z } = self;
         let [yy, zz] = &square_each([y, z]);
@@ -77,7 +76,7 @@ impl G1Lanes {
         Self { x, y, z }
     }
 
-    #[enable_target_features]
+    #[target_feature(enable = "avx512ifma")]
     pub fn add(&self, other: &Self) -> Self {
         let add_coordinates =
             |Self { x, y, z }: &Self| [x.add_unreduced(y), y.add_unreduced(z), x.add_unreduced(z)];
@@ -98,7 +97,7 @@ impl G1Lanes {
     }
 
     /// Multiplies points of G1 by the square of the curve parameter.
-    #[enable_target_features]
+    #[target_feature(enable = "avx512ifma")]
     pub fn apply_endomorphism(&self) -> Self {
         Self {
             x: self.x.multiply(&Fp::splat(&BETA)),
@@ -109,7 +108,7 @@ impl G1Lanes {
 
     /// Returns the lanes that are in G1, for points of the curve with `z = 1`. These are exactly
     /// the points on which the endomorphism equals the multiplication (Scott, ePrint 2021/1130).
-    #[enable_target_features]
+    #[target_feature(enable = "avx512ifma")]
     pub fn find_subgroup_members(&self) -> LaneMask {
         let multiple = self.multiply_by_parameter().multiply_by_parameter();
         let image = self.apply_endomorphism();
@@ -127,7 +126,7 @@ impl G1Lanes {
         }
     }
 
-    #[enable_target_features]
+    #[target_feature(enable = "avx512ifma")]
     fn multiply_by_parameter(&self) -> Self {
         let mut multiple = *self;
         for bit_index in (0..CURVE_PARAMETER.ilog2()).rev() {

@@ -4,10 +4,9 @@ use std::ops::{Add, Mul, Sub};
 
 use super::{
     constants::Limbs,
-    enable_target_features,
     fp::{Fp, FpSum},
-    lanes::LaneMask,
-    wide_sum::{WideSum, reduce_karatsuba, sum_products},
+    product::{WideSum, reduce_karatsuba, sum_products},
+    vector::LaneMask,
 };
 
 /// The real and imaginary components.
@@ -20,14 +19,14 @@ pub struct Fp2Sum([FpSum; 2]);
 
 impl Fp2 {
     /// Sets every lane to the components `limbs`.
-    #[enable_target_features]
-    pub fn splat(limbs: &[Limbs; 2]) -> Self {
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn splat(limbs: &[Limbs; 2]) -> Self {
         Self([Fp::splat(&limbs[0]), Fp::splat(&limbs[1])])
     }
 
     /// Returns the product.
     #[inline(never)]
-    #[enable_target_features]
+    #[target_feature(enable = "avx512ifma")]
     pub fn multiply(&self, other: &Self) -> Self {
         let ([a0, a1], [b0, b1]) = (&self.0, &other.0);
         let (left_sum, right_sum) = (a0.add_unreduced(a1), b0.add_unreduced(b1));
@@ -40,7 +39,7 @@ impl Fp2 {
 
     /// Returns the square.
     #[inline(never)]
-    #[enable_target_features]
+    #[target_feature(enable = "avx512ifma")]
     pub fn square(&self) -> Self {
         let [real, imaginary] = &self.0;
         let sum = real.add_unreduced(imaginary);
@@ -54,7 +53,7 @@ impl Fp2 {
 
     /// Multiplies by an element of the base field.
     #[inline]
-    #[enable_target_features]
+    #[target_feature(enable = "avx512ifma")]
     pub fn scale(&self, factor: &Fp) -> Self {
         Self(sum_products([
             [(&self.0[0], factor)],
@@ -64,19 +63,19 @@ impl Fp2 {
 
     /// Multiplies by `1 + u`, which doubles the total of the coefficients.
     #[inline(always)]
-    pub fn multiply_by_nonresidue(&self) -> Fp2Sum {
+    pub(super) fn multiply_by_nonresidue(&self) -> Fp2Sum {
         Fp2Sum([self.0[0] - self.0[1], self.0[0] + self.0[1]])
     }
 
     /// Returns the additive inverse.
-    #[enable_target_features]
+    #[target_feature(enable = "avx512ifma")]
     pub fn negate(&self) -> Self {
         Self([self.0[0].negate(), self.0[1].negate()])
     }
 
     /// Raises to the power `p`.
-    #[enable_target_features]
-    pub fn conjugate(&self) -> Self {
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn conjugate(&self) -> Self {
         Self([self.0[0], self.0[1].negate()])
     }
 
@@ -88,13 +87,13 @@ impl Fp2 {
     }
 
     /// Returns the lanes that are 0.
-    #[enable_target_features]
+    #[target_feature(enable = "avx512ifma")]
     pub fn find_zeros(&self) -> LaneMask {
         self.0[0].find_zeros() & self.0[1].find_zeros()
     }
 
     /// Returns the lanes that are equal.
-    #[enable_target_features]
+    #[target_feature(enable = "avx512ifma")]
     pub fn find_equal(&self, other: &Self) -> LaneMask {
         (*self - *other).reduce().find_zeros()
     }
@@ -103,7 +102,7 @@ impl Fp2 {
 impl Fp2Sum {
     /// See [`FpSum::reduce`].
     #[inline]
-    #[enable_target_features]
+    #[target_feature(enable = "avx512ifma")]
     pub fn reduce(self) -> Fp2 {
         Fp2([self.0[0].reduce(), self.0[1].reduce()])
     }

@@ -9,13 +9,11 @@ use group::CurveAffine;
 use super::{
     constants::{HALF, MODULUS_WORDS, ONE},
     convert::{Words, collect_mask, fill_lanes},
-    enable_target_features,
     fp::Fp,
     fp2::Fp2,
     g1::G1Lanes,
-    lanes::{LANE_COUNT, LaneMask},
-    product::compute_inverse_roots,
-    wide_sum::sum_products,
+    product::{compute_inverse_roots, sum_products},
+    vector::{LANE_COUNT, LaneMask},
 };
 
 const COMPRESSED_FLAG: u8 = 0x80;
@@ -32,8 +30,8 @@ struct CompressedLanes<const N: usize> {
 }
 
 /// See [`crate::Backend::decode_g1`].
-#[enable_target_features]
-pub fn decode_g1(encodings: &[[u8; 48]]) -> Vec<Option<G1Affine>> {
+#[target_feature(enable = "avx512ifma")]
+pub(super) fn decode_g1(encodings: &[[u8; 48]]) -> Vec<Option<G1Affine>> {
     let groups = parse_encodings::<1, 48>(encodings);
     let y_squares: Vec<_> = (groups.iter())
         .map(|CompressedLanes { x: [x], .. }| {
@@ -54,8 +52,8 @@ pub fn decode_g1(encodings: &[[u8; 48]]) -> Vec<Option<G1Affine>> {
 }
 
 /// Returns points of the twist `y^2 = x^3 + 4 * (1 + u)`, which may be outside G2.
-#[enable_target_features]
-pub fn decompress_g2(encodings: &[[u8; 96]]) -> Vec<Option<G2Affine>> {
+#[target_feature(enable = "avx512ifma")]
+pub(super) fn decompress_g2(encodings: &[[u8; 96]]) -> Vec<Option<G2Affine>> {
     let groups = parse_encodings::<2, 96>(encodings);
     let y_squares: Vec<_> = (groups.iter().map(|group| Fp2(group.x)))
         .map(|x| (x.square().multiply(&x) + Fp2::splat(&[ONE, ONE]) * 4).reduce())
@@ -75,7 +73,7 @@ pub fn decompress_g2(encodings: &[[u8; 96]]) -> Vec<Option<G2Affine>> {
 
 /// Returns a root of each of `values`, and the lanes in which one exists. In the other lanes, the
 /// result is a root of the negation.
-#[enable_target_features]
+#[target_feature(enable = "avx512ifma")]
 fn compute_roots(values: &[Fp]) -> Vec<(Fp, LaneMask)> {
     (values.iter().zip(compute_inverse_roots(values)))
         .map(|(value, inverse_root)| {
@@ -89,8 +87,8 @@ fn compute_roots(values: &[Fp]) -> Vec<(Fp, LaneMask)> {
 ///
 /// With `n` a root of the norm of `a + b * u` and `d = (a + n) / 2`, a root is `s + b / (2s) * u`
 /// if `s^2 = d`, and `b / (2s) + s * u` if `s^2 = -d`.
-#[enable_target_features]
-pub fn compute_fp2_roots(values: &[Fp2]) -> Vec<(Fp2, LaneMask)> {
+#[target_feature(enable = "avx512ifma")]
+pub(super) fn compute_fp2_roots(values: &[Fp2]) -> Vec<(Fp2, LaneMask)> {
     let half = Fp::splat(&HALF);
     let norms: Vec<_> = (values.iter())
         .map(|Fp2([a, b])| sum_products([[(a, a), (b, b)]])[0])
@@ -115,7 +113,7 @@ pub fn compute_fp2_roots(values: &[Fp2]) -> Vec<(Fp2, LaneMask)> {
         .collect()
 }
 
-#[enable_target_features]
+#[target_feature(enable = "avx512ifma")]
 fn parse_encodings<const N: usize, const SIZE: usize>(
     encodings: &[[u8; SIZE]],
 ) -> Vec<CompressedLanes<N>> {

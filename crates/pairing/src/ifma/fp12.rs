@@ -7,12 +7,10 @@ use blst::blst_fp12;
 
 use super::{
     convert::fill_lanes,
-    enable_target_features,
     fp::Fp,
     fp2::Fp2,
-    lanes::{LANE_COUNT, map_limbs},
-    vector::{Vector, gather_lanes},
-    wide_sum::{WideSum, reduce_karatsuba},
+    product::{WideSum, reduce_karatsuba},
+    vector::{LANE_COUNT, Vector, map_limbs},
 };
 use crate::CURVE_PARAMETER;
 
@@ -20,11 +18,11 @@ use crate::CURVE_PARAMETER;
 const WRAPPED: u64 = LANE_COUNT as u64;
 
 #[derive(Clone, Copy)]
-pub struct Fp12(pub Fp2);
+pub(super) struct Fp12(pub Fp2);
 
 /// Eight Fp2 values prepared as right factors: the Karatsuba operands of each value and of the
 /// value multiplied by `w^6`.
-pub struct Multiplier {
+pub(super) struct Multiplier {
     plain: [Fp; 3],
     wrapped: [Fp; 3],
 }
@@ -37,7 +35,7 @@ struct Term<'a> {
 }
 
 impl Multiplier {
-    #[enable_target_features]
+    #[target_feature(enable = "avx512ifma")]
     pub fn new(values: &Fp2) -> Self {
         Self {
             plain: expand_operands(values),
@@ -47,7 +45,7 @@ impl Multiplier {
 
     /// Returns the term that multiplies by `w^power` and by the value in `lane`.
     #[inline]
-    #[enable_target_features]
+    #[target_feature(enable = "avx512ifma")]
     fn select_monomial(&self, lane: u64, power: u64) -> Term<'_> {
         let offsets = map_limbs!(index => if (index as u64) < power { WRAPPED } else { 0 });
         Term {
@@ -59,13 +57,13 @@ impl Multiplier {
 }
 
 impl Fp12 {
-    #[enable_target_features]
+    #[target_feature(enable = "avx512ifma")]
     pub fn from_blst(element: &blst_fp12) -> Self {
         let coefficients = fill_lanes(&[0, 1, 2, 3, 4, 5], |k| element.fp6[k % 2].fp2[k / 2]);
         Self(Fp2::from_blst(&coefficients))
     }
 
-    #[enable_target_features]
+    #[target_feature(enable = "avx512ifma")]
     pub fn to_blst(self) -> blst_fp12 {
         let mut element = blst_fp12::default();
         for (k, coefficient) in self.0.to_blst().into_iter().take(6).enumerate() {
@@ -74,7 +72,7 @@ impl Fp12 {
         element
     }
 
-    #[enable_target_features]
+    #[target_feature(enable = "avx512ifma")]
     pub fn multiply(&self, other: &Self) -> Self {
         let right = Multiplier::new(&other.0);
         let terms = [0, 1, 2, 3, 4, 5].map(|power| right.select_monomial(power, power));
@@ -82,7 +80,7 @@ impl Fp12 {
     }
 
     /// Multiplies by `line[0] + line[1] * w^2 + line[2] * w^3`, read from `lane`.
-    #[enable_target_features]
+    #[target_feature(enable = "avx512ifma")]
     pub fn multiply_by_line(&self, line: &[Multiplier; 3], lane: usize) -> Self {
         let terms = [
             line[0].select_monomial(lane as u64, 0),
@@ -93,13 +91,13 @@ impl Fp12 {
     }
 
     /// Raises to the power `p^6`, which inverts an element of the cyclotomic subgroup.
-    #[enable_target_features]
+    #[target_feature(enable = "avx512ifma")]
     pub fn conjugate(&self) -> Self {
         Self(self.0.blend(0b10_1010, &self.0.negate()))
     }
 
     /// Raises to `3 * (p^12 - 1) / r` for the group order `r`, as blst does.
-    #[enable_target_features]
+    #[target_feature(enable = "avx512ifma")]
     pub fn compute_final_exponentiation(&self) -> Self {
         let unitary = self.conjugate().multiply(&self.invert());
         let base = unitary.apply_frobenius(2).multiply(&unitary);
@@ -117,7 +115,7 @@ impl Fp12 {
     }
 
     /// Raises an element of the cyclotomic subgroup to `z`.
-    #[enable_target_features]
+    #[target_feature(enable = "avx512ifma")]
     fn raise_to_parameter(&self) -> Self {
         let mut power = *self;
         for bit_index in (0..CURVE_PARAMETER.ilog2()).rev() {
@@ -131,7 +129,7 @@ impl Fp12 {
 
     /// Granger-Scott squaring: 3 times the squares of three Fp4 elements, whose coefficients are
     /// `k` and `k + 3`, minus 2 times the conjugate.
-    #[enable_target_features]
+    #[target_feature(enable = "avx512ifma")]
     fn square_cyclotomic(&self) -> Self {
         let right = Multiplier::new(&self.0);
         let create_term = |left_lanes, right_lanes| Term {
@@ -149,7 +147,7 @@ impl Fp12 {
     }
 
     #[allow(unsafe_code)]
-    #[enable_target_features]
+    #[target_feature(enable = "avx512ifma")]
     fn invert(&self) -> Self {
         let mut inverse = blst_fp12::default();
         // SAFETY: both pointers come from references to initialized elements.
@@ -159,7 +157,7 @@ impl Fp12 {
 
     /// Raises to `p^power`.
     #[allow(unsafe_code)]
-    #[enable_target_features]
+    #[target_feature(enable = "avx512ifma")]
     fn apply_frobenius(&self, power: usize) -> Self {
         assert!((1..=3).contains(&power));
         let mut image = blst_fp12::default();
@@ -171,22 +169,24 @@ impl Fp12 {
 
 /// Returns the two components and their sum.
 #[inline]
-#[enable_target_features]
+#[target_feature(enable = "avx512ifma")]
 fn expand_operands(Fp2([real, imaginary]): &Fp2) -> [Fp; 3] {
     [*real, *imaginary, real.add_unreduced(imaginary)]
 }
 
 /// Adds at most 6 `terms`, with one reduction for each component.
 #[inline(never)]
-#[enable_target_features]
+#[target_feature(enable = "avx512ifma")]
 fn sum_terms(left: &[Fp; 3], terms: &[Term<'_>]) -> Fp2 {
     let sum_operand = |operand: usize| {
         let mut sum = WideSum::zero();
         for term in terms {
             let (plain, wrapped) = (&term.right.plain[operand], &term.right.wrapped[operand]);
             sum.add_product(
-                &Fp(gather_lanes([&left[operand].0; 2], term.left_lanes)),
-                &Fp(gather_lanes([&plain.0, &wrapped.0], term.right_lanes)),
+                &Fp(map_limbs!(index => left[operand].0[index].permute(term.left_lanes))),
+                &Fp(map_limbs!(index => {
+                    plain.0[index].permute_with(wrapped.0[index], term.right_lanes)
+                })),
             );
         }
         sum

@@ -9,17 +9,13 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
 use super::{
-    KernelBackend,
+    Fp, Fp2, IfmaBackend, LANE_COUNT,
     constants::{LEAST_NEGATIVE, LIMB_BITS, LIMB_MASK, Limbs, MODULUS},
     convert::collect_mask,
     decode::{compute_fp2_roots, decompress_g2},
-    enable_target_features,
-    fp::Fp,
-    fp2::Fp2,
     fp12::{Fp12, Multiplier},
-    lanes::LANE_COUNT,
+    sum_products,
     vector::Vector,
-    wide_sum::sum_products,
 };
 
 /// Defines a test that repeats `$body` with a seeded generator if the CPU supports the kernel.
@@ -28,11 +24,11 @@ macro_rules! kernel_test {
         #[test]
         #[allow(unsafe_code)]
         fn $name() {
-            #[enable_target_features]
+            #[target_feature(enable = "avx512ifma")]
             fn check_once($rng: &mut ChaCha20Rng) $body
 
-            if KernelBackend::detect().is_none() {
-                return eprintln!("skipped: the CPU lacks the target features of {}", module_path!());
+            if IfmaBackend::detect().is_none() {
+                return eprintln!("skipped: the CPU lacks avx512ifma");
             }
             let mut rng = ChaCha20Rng::seed_from_u64(0);
             for _ in 0..1000 {
@@ -67,7 +63,7 @@ fn generate_limbs(rng: &mut ChaCha20Rng) -> Limbs {
     limbs
 }
 
-#[enable_target_features]
+#[target_feature(enable = "avx512ifma")]
 fn generate_fp(rng: &mut ChaCha20Rng) -> Fp {
     let lanes: [Limbs; LANE_COUNT] = from_fn(|_| generate_limbs(rng));
     Fp(from_fn(|index| {
@@ -75,7 +71,7 @@ fn generate_fp(rng: &mut ChaCha20Rng) -> Fp {
     }))
 }
 
-#[enable_target_features]
+#[target_feature(enable = "avx512ifma")]
 fn generate_fp2(rng: &mut ChaCha20Rng) -> Fp2 {
     Fp2([generate_fp(rng), generate_fp(rng)])
 }

@@ -7,10 +7,8 @@ use group::Group;
 
 use super::{
     convert::{collect_mask, fill_lanes},
-    enable_target_features,
     g1::G1Lanes,
-    get_window_tables,
-    lanes::LANE_COUNT,
+    vector::LANE_COUNT,
 };
 use crate::{FixedBases, Weight};
 
@@ -22,11 +20,11 @@ const SEGMENT_BITS: usize = 256 / LANE_COUNT;
 
 /// The points that each digit selects.
 #[derive(Clone)]
-pub struct WindowTable(Vec<G1Lanes>);
+pub(crate) struct WindowTable(Vec<G1Lanes>);
 
 impl WindowTable {
     /// The digit `4 * high + low` selects `(low + high * z^2) * points`.
-    #[enable_target_features]
+    #[target_feature(enable = "avx512ifma")]
     fn from_weighted_points(points: &G1Lanes) -> Self {
         let doubled = points.double();
         let mut entries = Vec::with_capacity(16);
@@ -42,7 +40,7 @@ impl WindowTable {
     }
 
     /// In lane `i`, the digit `d` selects `d * 2^(32 * i) * base`.
-    #[enable_target_features]
+    #[target_feature(enable = "avx512ifma")]
     fn from_fixed_base(base: &G1Affine) -> Self {
         let mut points = G1Lanes::from_affine(&[*base; LANE_COUNT]);
         for bit_index in 0..SEGMENT_BITS * (LANE_COUNT - 1) {
@@ -56,7 +54,7 @@ impl WindowTable {
         Self(entries)
     }
 
-    #[enable_target_features]
+    #[target_feature(enable = "avx512ifma")]
     fn select(&self, digits: [usize; LANE_COUNT]) -> G1Lanes {
         let mut points = self.0[digits[0]];
         for (lane, digit) in digits.into_iter().enumerate().skip(1) {
@@ -67,26 +65,26 @@ impl WindowTable {
 }
 
 /// See [`crate::Backend::multiply_weighted`].
-#[enable_target_features]
-pub fn multiply_weighted(terms: &[(G1Affine, Weight)]) -> Vec<G1Projective> {
+#[target_feature(enable = "avx512ifma")]
+pub(super) fn multiply_weighted(terms: &[(G1Affine, Weight)]) -> Vec<G1Projective> {
     (terms.chunks(LANE_COUNT))
         .flat_map(|terms| sum_weighted_by_lane(terms).into_iter().take(terms.len()))
         .collect()
 }
 
 /// See [`crate::Backend::sum_weighted`].
-#[enable_target_features]
-pub fn sum_weighted(terms: &[(G1Affine, Weight)]) -> G1Projective {
+#[target_feature(enable = "avx512ifma")]
+pub(super) fn sum_weighted(terms: &[(G1Affine, Weight)]) -> G1Projective {
     (terms.chunks(MAX_SHARED_TERM_COUNT))
         .flat_map(|terms| sum_weighted_by_lane(terms))
         .sum()
 }
 
 /// See [`crate::Backend::sum_fixed_products`].
-#[enable_target_features]
-pub fn sum_fixed_products(bases: &FixedBases, scalars: &[Scalar]) -> G1Projective {
+#[target_feature(enable = "avx512ifma")]
+pub(super) fn sum_fixed_products(bases: &FixedBases, scalars: &[Scalar]) -> G1Projective {
     assert_eq!(bases.len(), scalars.len());
-    let tables = get_window_tables(bases).get_or_init(|| {
+    let tables = bases.tables.get_or_init(|| {
         let tables = bases.iter().map(|base| WindowTable::from_fixed_base(base));
         tables.collect()
     });
@@ -99,7 +97,7 @@ pub fn sum_fixed_products(bases: &FixedBases, scalars: &[Scalar]) -> G1Projectiv
 }
 
 /// Entry `lane` of the result is the sum of the terms whose index is `lane` modulo 8.
-#[enable_target_features]
+#[target_feature(enable = "avx512ifma")]
 fn sum_weighted_by_lane(terms: &[(G1Affine, Weight)]) -> [G1Projective; LANE_COUNT] {
     let tables: Vec<_> = (terms.chunks(LANE_COUNT))
         .map(|terms| G1Lanes::from_affine(&fill_lanes(terms, |term| term.0)))
@@ -114,7 +112,7 @@ fn sum_weighted_by_lane(terms: &[(G1Affine, Weight)]) -> [G1Projective; LANE_COU
 
 /// For each lane, sums `2^shift * tables[table_index][get_digit(table_index, lane, shift)]` over
 /// all tables and over the multiples `shift` of `window_bits` below `scalar_bits`.
-#[enable_target_features]
+#[target_feature(enable = "avx512ifma")]
 fn sum_windows(
     tables: &[WindowTable],
     scalar_bits: usize,

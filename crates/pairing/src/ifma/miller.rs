@@ -9,12 +9,11 @@ use blstrs::{G1Affine, G2Affine};
 use super::{
     constants::{ONE, PSI_X, PSI_Y},
     convert::fill_lanes,
-    enable_target_features,
     fp::Fp,
     fp2::Fp2,
     fp12::{Fp12, Multiplier},
     g1::G1Lanes,
-    lanes::{LANE_COUNT, LaneMask},
+    vector::{LANE_COUNT, LaneMask},
 };
 use crate::{CURVE_PARAMETER, PairsOutsideSubgroup};
 
@@ -33,8 +32,8 @@ struct PairLanes {
 }
 
 /// See [`crate::Backend::compute_pairing_product`].
-#[enable_target_features]
-pub fn compute_pairing_product(
+#[target_feature(enable = "avx512ifma")]
+pub(super) fn compute_pairing_product(
     pairs: &[(G1Affine, G2Affine)],
 ) -> Result<blst_fp12, PairsOutsideSubgroup> {
     let mut groups: Vec<_> = (pairs.chunks(LANE_COUNT))
@@ -60,7 +59,7 @@ pub fn compute_pairing_product(
     Ok(product.conjugate().compute_final_exponentiation().to_blst())
 }
 
-#[enable_target_features]
+#[target_feature(enable = "avx512ifma")]
 fn multiply_by_lines(product: &mut Fp12, line: &Line, pair_count: usize) {
     for lane in 0..pair_count {
         *product = product.multiply_by_line(line, lane);
@@ -68,7 +67,7 @@ fn multiply_by_lines(product: &mut Fp12, line: &Line, pair_count: usize) {
 }
 
 impl PairLanes {
-    #[enable_target_features]
+    #[target_feature(enable = "avx512ifma")]
     fn new(pairs: &[(G1Affine, G2Affine)]) -> Self {
         let g1_points = G1Lanes::from_affine(&fill_lanes(pairs, |pair| pair.0));
         let g2_points: [blst_p2_affine; LANE_COUNT] = fill_lanes(pairs, |pair| *pair.1.as_ref());
@@ -86,7 +85,7 @@ impl PairLanes {
 
     /// Doubles the multiple and returns its tangent. The twist has odd order, so the formula is
     /// correct for every point, and it preserves `z = 0`.
-    #[enable_target_features]
+    #[target_feature(enable = "avx512ifma")]
     fn double(&mut self) -> Line {
         let [x, y, z] = &self.multiple;
         let (xx, yy) = (x.square(), y.square());
@@ -104,7 +103,7 @@ impl PairLanes {
 
     /// Adds the G2 point to the multiple and returns their chord. If the multiple is the identity,
     /// the point or its negation, the result has `z = 0`; a point of G2 reaches none of these.
-    #[enable_target_features]
+    #[target_feature(enable = "avx512ifma")]
     fn add_base(&mut self) -> Line {
         let [x, y, z] = &self.multiple;
         let dy = (*y - self.g2_y.multiply(z)).reduce();
@@ -123,7 +122,7 @@ impl PairLanes {
 
     /// Evaluates the line with slope `dy / dx` at the G1 point, up to a factor in Fp4, which the
     /// final exponentiation removes.
-    #[enable_target_features]
+    #[target_feature(enable = "avx512ifma")]
     fn evaluate_line(&self, constant: &Fp2, dy: &Fp2, dx: &Fp2) -> Line {
         [
             Multiplier::new(constant),
@@ -134,7 +133,7 @@ impl PairLanes {
 
     /// After the loop, returns the lanes whose point `Q` is in G2, which is equivalent to
     /// `psi(Q) = z * Q` (Scott, ePrint 2021/1130). Every exceptional addition leaves `z = 0`.
-    #[enable_target_features]
+    #[target_feature(enable = "avx512ifma")]
     fn find_subgroup_members(&self) -> LaneMask {
         let [x, y, z] = &self.multiple;
         let image_x = self.g2_x.conjugate().multiply(&Fp2::splat(&PSI_X));

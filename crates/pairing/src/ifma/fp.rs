@@ -1,17 +1,15 @@
-//! Eight elements of the base field, with lazy addition. The products are in `wide_sum.rs`.
+//! Eight elements of the base field, with lazy addition. The products are in `product.rs`.
 
 use std::ops::{Add, Mul, Sub};
 
 use super::{
     constants::{LIMB_BITS, LIMB_MASK, Limbs, MODULUS, NEGATED_MODULUS, SUM_OFFSET},
-    enable_target_features,
-    lanes::{LaneMask, for_each_limb, map_limbs},
-    vector::Vector,
+    vector::{LaneMask, Vector, for_each_limb, map_limbs},
 };
 
 /// Eight field elements in Montgomery form. Each is less than `2p`, in limbs less than `2^52`.
 #[derive(Clone, Copy)]
-pub struct Fp(pub [Vector; 8]);
+pub struct Fp(pub(super) [Vector; 8]);
 
 /// A linear combination of [`Fp`] values, in signed limbs without carry propagation. The absolute
 /// values of its coefficients must total at most 1024; no formula in this crate exceeds 100.
@@ -21,14 +19,14 @@ pub struct FpSum([Vector; 8]);
 impl Fp {
     /// Sets every lane to `limbs`.
     #[inline]
-    #[enable_target_features]
-    pub fn splat(limbs: &Limbs) -> Self {
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn splat(limbs: &Limbs) -> Self {
         Self(map_limbs!(index => Vector::splat(limbs[index])))
     }
 
     /// Returns 0 in every lane.
     #[inline]
-    #[enable_target_features]
+    #[target_feature(enable = "avx512ifma")]
     pub fn zero() -> Self {
         Self::splat(&[0; 8])
     }
@@ -41,13 +39,13 @@ impl Fp {
 
     /// Returns the additive inverse.
     #[inline]
-    #[enable_target_features]
+    #[target_feature(enable = "avx512ifma")]
     pub fn negate(&self) -> Self {
         (Self::zero() - *self).reduce()
     }
 
     /// Returns the lanes that are 0 modulo `p`.
-    #[enable_target_features]
+    #[target_feature(enable = "avx512ifma")]
     pub fn find_zeros(&self) -> LaneMask {
         let limbs = self.canonicalize().0;
         let mut bits = limbs[0];
@@ -56,21 +54,21 @@ impl Fp {
     }
 
     /// Returns the lanes that are equal modulo `p`.
-    #[enable_target_features]
+    #[target_feature(enable = "avx512ifma")]
     pub fn find_equal(&self, other: &Self) -> LaneMask {
         (*self - *other).reduce().find_zeros()
     }
 
     /// Returns the representative that is less than `p`.
-    #[enable_target_features]
-    pub fn canonicalize(&self) -> Self {
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn canonicalize(&self) -> Self {
         let (difference, borrows) = self.subtract_integer(&MODULUS);
         difference.blend(borrows, self)
     }
 
     /// Returns the integer difference, and the lanes in which it is negative and so invalid.
-    #[enable_target_features]
-    pub fn subtract_integer(&self, limbs: &Limbs) -> (Self, LaneMask) {
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn subtract_integer(&self, limbs: &Limbs) -> (Self, LaneMask) {
         let difference = propagate_carries((*self - Self::splat(limbs)).0);
         let borrows = difference.0[7].test_bits(Vector::splat(1 << 63));
         (difference, borrows)
@@ -78,15 +76,15 @@ impl Fp {
 
     /// Returns the integer sum. It is less than `4p`, so it is valid only as a factor.
     #[inline]
-    #[enable_target_features]
-    pub fn add_unreduced(&self, other: &Self) -> Self {
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn add_unreduced(&self, other: &Self) -> Self {
         propagate_carries((*self + *other).0)
     }
 
     /// Returns the integer `self + 2p - other`, which is valid only as a factor.
     #[inline]
-    #[enable_target_features]
-    pub fn subtract_unreduced(&self, other: &Self) -> Self {
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn subtract_unreduced(&self, other: &Self) -> Self {
         propagate_carries((Self::splat(&MODULUS) * 2 + *self - *other).0)
     }
 }
@@ -94,7 +92,7 @@ impl Fp {
 impl FpSum {
     /// Subtracts a multiple of `p`, estimated from the top limb, and propagates the carries.
     #[inline]
-    #[enable_target_features]
+    #[target_feature(enable = "avx512ifma")]
     pub fn reduce(self) -> Fp {
         // The lower limbs carry at most 2^10 + 1 into the top limb in either direction. With this
         // margin and a rounded-up divisor, `value / p - quotient` is in [0, 1.2).
@@ -119,8 +117,8 @@ impl FpSum {
 
 /// Brings the lower 7 signed limbs into `[0, 2^52)`. The top limb has the sign of the value.
 #[inline]
-#[enable_target_features]
-pub fn propagate_carries(mut limbs: [Vector; 8]) -> Fp {
+#[target_feature(enable = "avx512ifma")]
+pub(super) fn propagate_carries(mut limbs: [Vector; 8]) -> Fp {
     for index in 0..7 {
         limbs[index + 1] = limbs[index + 1] + limbs[index].get_carry();
         limbs[index] = limbs[index] & Vector::splat(LIMB_MASK);
