@@ -1,4 +1,4 @@
-//! Prints the thread CPU time of each operation on both backends, which run alternately.
+//! Prints the thread CPU time of each operation on all backends of this CPU, which run alternately.
 
 use std::hint::black_box;
 use std::time::Duration;
@@ -7,7 +7,7 @@ use blstrs::{G1Affine, G1Projective, G2Affine, G2Projective, Scalar};
 use ff::Field;
 use group::Group;
 use nix::time::{ClockId, clock_gettime};
-use shardnote_pairing::{Backend, BlstBackend, FixedBases, Weight, select_backend};
+use shardnote_pairing::{Backend, FixedBases, Weight, list_backends};
 
 const SAMPLE_COUNT: usize = 31;
 
@@ -18,26 +18,25 @@ fn read_cpu_time() -> Duration {
 }
 
 fn print_timing<T>(name: &str, item_count: usize, operation: impl Fn(&dyn Backend) -> T) {
-    let mut samples = [const { Vec::new() }; 2];
+    let mut samples = vec![Vec::new(); list_backends().count()];
     for _ in 0..SAMPLE_COUNT {
-        for (samples, backend) in samples.iter_mut().zip([&BlstBackend, select_backend()]) {
+        for (samples, (_, backend)) in samples.iter_mut().zip(list_backends()) {
             let start_time = read_cpu_time();
             black_box(operation(backend));
-            samples.push((read_cpu_time() - start_time).as_secs_f64() * 1e6);
+            samples.push((read_cpu_time() - start_time).as_micros());
         }
     }
-    let [blst, selected] = samples.map(|mut samples| {
-        samples.sort_by(f64::total_cmp);
-        format!("{:8.1} ({:8.1})", samples[SAMPLE_COUNT / 2], samples[0])
-    });
-    println!("{name:20} {item_count:4} {blst} {selected}");
+    print!("{name:18} {item_count:2}");
+    for (mut samples, (name, _)) in samples.into_iter().zip(list_backends()) {
+        samples.sort();
+        print!(" {name}={:5} ({:5})", samples[SAMPLE_COUNT / 2], samples[0]);
+    }
+    println!();
 }
 
 fn main() {
     let rng = &mut rand::rng();
-    println!(
-        "operation, item count, median (minimum) microseconds on blst and on this CPU's backend"
-    );
+    println!("operation, item count, median (minimum) microseconds on each backend");
     for count in [1, 8, 64] {
         let pairs: Vec<(G1Affine, G2Affine)> = (0..count)
             .map(|_| {

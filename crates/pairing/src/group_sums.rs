@@ -235,7 +235,7 @@ mod tests {
     use rand_chacha::ChaCha20Rng;
 
     use super::*;
-    use crate::{Backend, detect_ifma_backend};
+    use crate::list_backends;
 
     fn check_sums<P: CurveAffine>(prepare: impl Fn(&[P]) -> Box<dyn PointSet<P>>) {
         let rng = &mut ChaCha20Rng::seed_from_u64(1);
@@ -277,8 +277,7 @@ mod tests {
 
     #[test]
     fn group_sums_equal_projective_sums_on_each_backend() {
-        let portable: &dyn Backend = &BlstBackend;
-        for backend in [portable].into_iter().chain(detect_ifma_backend()) {
+        for (_, backend) in list_backends() {
             check_sums(|points| backend.prepare_g1_sums(points));
             check_sums(|points| backend.prepare_g2_sums(points));
         }

@@ -1,19 +1,20 @@
 //! The BLS12-381 operations of proving and verification, on blst or on an 8-lane AVX-512 IFMA kernel.
 //!
-//! Both backends return equal results for every input, so nodes on different CPUs agree. Running
+//! All backends return equal results for every input, so nodes on different CPUs agree. Running
 //! time depends on the operands. `journal/verifier-speed.md` has the roofline and measurements.
 
 mod group_sums;
 #[cfg(target_arch = "x86_64")]
 pub mod ifma;
 mod portable;
+mod reference;
 mod scalars;
 
 use blst::blst_fp12;
 use blstrs::{G1Affine, G1Projective, G2Affine, Scalar};
 
 pub use group_sums::{PointSet, Term};
-pub use portable::BlstBackend;
+pub use reference::BlstBackend;
 pub use scalars::{FixedBases, Weight};
 
 /// The absolute value of the curve parameter `z`, which is negative.
@@ -56,16 +57,21 @@ pub trait Backend: Sync {
     ) -> Result<blst_fp12, PairsOutsideSubgroup>;
 }
 
-/// Returns the IFMA kernel if this CPU supports it.
-pub fn detect_ifma_backend() -> Option<&'static dyn Backend> {
-    #[cfg(target_arch = "x86_64")]
-    if let Some(backend) = ifma::IfmaBackend::detect() {
-        return Some(backend);
-    }
-    None
+/// Returns the name and the entry point of each backend that this CPU supports, fastest first.
+pub fn list_backends() -> impl Iterator<Item = (&'static str, &'static dyn Backend)> {
+    let backends: [(_, Option<&dyn Backend>); _] = [
+        #[cfg(target_arch = "x86_64")]
+        (
+            "ifma",
+            ifma::IfmaBackend::detect().map(|backend| backend as _),
+        ),
+        ("portable", Some(&portable::PortableBackend)),
+        ("blst", Some(&BlstBackend)),
+    ];
+    (backends.into_iter()).filter_map(|(name, backend)| Some((name, backend?)))
 }
 
-/// Returns the fastest backend of this CPU. The kernel is faster at every batch size, even 1.
+/// Returns the fastest backend of this CPU, which is the same for every batch size.
 pub fn select_backend() -> &'static dyn Backend {
-    detect_ifma_backend().unwrap_or(&BlstBackend)
+    (list_backends().next().expect("blst runs on every CPU")).1
 }

@@ -1,11 +1,15 @@
 //! The operands of scalar multiplications: batch weights and fixed bases.
 
-use std::{fmt, ops::Deref};
+use std::{
+    fmt,
+    ops::Deref,
+    sync::{Arc, OnceLock},
+};
 
 use blstrs::{G1Affine, Scalar};
 use rand::{CryptoRng, RngExt};
 
-use crate::CURVE_PARAMETER;
+use crate::{CURVE_PARAMETER, PointSet};
 
 /// The nonzero scalar `low + high * z^2`. Multiplication by `z^2` is an endomorphism of G1 that
 /// costs one field multiplication, so a weight needs 64 doublings.
@@ -34,21 +38,23 @@ impl Weight {
     }
 }
 
-/// Points of G1, other than the identity, that are multiplied many times. The IFMA kernel caches
-/// a table of 24 KiB for each on first use.
+/// Points of G1, other than the identity, that are multiplied many times. On first use, a
+/// backend caches a table of up to 24 KiB for each.
 #[derive(Clone)]
 pub struct FixedBases {
     points: Vec<G1Affine>,
+    pub(crate) portable_tables: OnceLock<Arc<dyn PointSet<G1Affine>>>,
     #[cfg(target_arch = "x86_64")]
-    pub(crate) tables: std::sync::OnceLock<Vec<crate::ifma::WindowTable>>,
+    pub(crate) ifma_tables: OnceLock<Vec<crate::ifma::WindowTable>>,
 }
 
 impl FromIterator<G1Affine> for FixedBases {
     fn from_iter<I: IntoIterator<Item = G1Affine>>(points: I) -> Self {
         Self {
             points: points.into_iter().collect(),
+            portable_tables: OnceLock::new(),
             #[cfg(target_arch = "x86_64")]
-            tables: Default::default(),
+            ifma_tables: OnceLock::new(),
         }
     }
 }

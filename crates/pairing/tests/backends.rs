@@ -1,4 +1,4 @@
-//! Differential tests of the backends. Without IFMA, only blst is checked against the definitions.
+//! Differential tests of the backends. Each one that the CPU supports is checked.
 
 use blst::blst_fp12;
 use blstrs::{G1Affine, G1Projective, G2Affine, G2Projective, Scalar};
@@ -7,7 +7,7 @@ use group::{CurveAffine, Group, GroupEncoding};
 use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use shardnote_pairing::{
-    Backend, BlstBackend, FixedBases, PairsOutsideSubgroup, Weight, detect_ifma_backend,
+    Backend, BlstBackend, FixedBases, PairsOutsideSubgroup, Weight, list_backends,
 };
 
 const G1_COFACTOR: &str = "396c8c005555e1568c00aaab0000aaab";
@@ -16,12 +16,6 @@ const G2_COFACTOR: &str = "05d543a95414e7f1091d50792876a202cd91de4547085abaa68a2
 
 /// Covers empty, partial and full vectors, and odd and even vector counts.
 const BATCH_SIZES: [usize; 8] = [0, 1, 2, 7, 8, 9, 24, 131];
-
-fn list_backends() -> impl Iterator<Item = &'static dyn Backend> {
-    [Some(&BlstBackend as _), detect_ifma_backend()]
-        .into_iter()
-        .flatten()
-}
 
 /// Multiplies by a big-endian integer. The multiplication of blst is wrong outside the subgroup.
 fn multiply_by_integer<G: Group>(point: G, bytes: &[u8]) -> G {
@@ -145,7 +139,7 @@ fn g1_decoding_agrees_on_valid_and_malformed_encodings() {
     let encodings = generate_encodings(&outside_points, rng);
     let expected = BlstBackend.decode_g1(&encodings);
     assert_eq!(expected.iter().flatten().count(), outside_points.len() + 2);
-    for backend in list_backends() {
+    for (_, backend) in list_backends() {
         assert_eq!(backend.decode_g1(&encodings), expected);
         for size in BATCH_SIZES {
             assert_eq!(backend.decode_g1(&encodings[..size]), expected[..size]);
@@ -161,7 +155,7 @@ fn g2_decoding_and_pairing_reject_the_same_encodings() {
     let encodings = generate_encodings(&outside_points, rng);
     let expected = BlstBackend.decode_g2(&encodings);
     assert_eq!(expected.iter().flatten().count(), outside_points.len() + 2);
-    for backend in list_backends() {
+    for (_, backend) in list_backends() {
         let mut points = backend.decode_g2(&encodings);
         let (indexes, pairs): (Vec<_>, Vec<_>) = (points.iter().enumerate())
             .filter_map(|(index, point)| Some((index, (G1Affine::generator(), (*point)?))))
@@ -186,7 +180,7 @@ fn weighted_products_equal_scalar_multiplication() {
         let expected: Vec<_> = (terms.iter())
             .map(|(point, weight)| point * weight.to_scalar())
             .collect();
-        for backend in list_backends() {
+        for (_, backend) in list_backends() {
             assert_eq!(backend.multiply_weighted(&terms), expected);
             assert_eq!(backend.sum_weighted(&terms), expected.iter().sum());
         }
@@ -200,7 +194,7 @@ fn weighted_sums_handle_equal_and_opposite_points() {
         G1Affine::from(G1Projective::random(rng)),
         Weight::generate(rng),
     );
-    for backend in list_backends() {
+    for (_, backend) in list_backends() {
         let mut terms = [(point, weight); 16];
         let expected = point * (weight.to_scalar() * Scalar::from(16));
         assert_eq!(backend.sum_weighted(&terms), expected);
@@ -218,7 +212,7 @@ fn fixed_products_equal_scalar_multiplication() {
     for combination in 0..256 {
         let scalars = [0, 2, 4, 6].map(|shift| values[combination >> shift & 3]);
         let expected = first * (scalars[0] + scalars[1] - scalars[2]) + second * scalars[3];
-        for backend in list_backends() {
+        for (_, backend) in list_backends() {
             assert_eq!(backend.sum_fixed_products(&bases, &scalars), expected);
         }
     }
@@ -234,7 +228,7 @@ fn pairing_products_are_equal_and_cancel() {
         let cancelling: Vec<_> = (pairs.iter())
             .flat_map(|pair| [*pair, (-pair.0, pair.1)])
             .collect();
-        for backend in list_backends() {
+        for (_, backend) in list_backends() {
             assert_eq!(backend.compute_pairing_product(&pairs), expected);
             assert_eq!(
                 backend.compute_pairing_product(&cancelling),

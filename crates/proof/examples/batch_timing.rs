@@ -1,9 +1,9 @@
-//! Prints the thread CPU time of verifying real proofs on both backends, which run alternately.
+//! Prints the thread CPU time of verifying real proofs on all backends of this CPU, which run alternately.
 
 use std::time::Duration;
 
 use nix::time::{ClockId, clock_gettime};
-use shardnote_pairing::{BlstBackend, select_backend};
+use shardnote_pairing::list_backends;
 use shardnote_proof::{
     Claim,
     testing::{TestKeys, generate_transaction},
@@ -25,9 +25,9 @@ fn print_timing(claims: &[Claim<'_>], invalid_count: usize) {
     for claim in &mut claims[..invalid_count] {
         claim.public_inputs.reverse();
     }
-    let mut samples = [const { Vec::new() }; 2];
+    let mut samples = vec![Vec::new(); list_backends().count()];
     for _ in 0..SAMPLE_COUNT {
-        for (samples, backend) in samples.iter_mut().zip([&BlstBackend, select_backend()]) {
+        for (samples, (_, backend)) in samples.iter_mut().zip(list_backends()) {
             let start_time = read_cpu_time();
             let results = verify_claims_with(backend, &claims, &mut rand::rng());
             samples.push((read_cpu_time() - start_time) / claims.len() as u32);
@@ -37,14 +37,14 @@ fn print_timing(claims: &[Claim<'_>], invalid_count: usize) {
             );
         }
     }
-    let [blst, selected] = samples.map(|mut samples| {
+    print!("batch_size={} invalid_count={invalid_count}", claims.len());
+    for (mut samples, (name, _)) in samples.into_iter().zip(list_backends()) {
         samples.sort();
-        [0, SAMPLE_COUNT / 2, SAMPLE_COUNT - 1].map(|index| samples[index].as_micros())
-    });
-    let batch_size = claims.len();
-    println!(
-        "batch_size={batch_size} invalid_count={invalid_count} blst={blst:?} selected={selected:?}"
-    );
+        let spread =
+            [0, SAMPLE_COUNT / 2, SAMPLE_COUNT - 1].map(|index| samples[index].as_micros());
+        print!(" {name}={spread:?}");
+    }
+    println!();
 }
 
 fn main() {

@@ -84,7 +84,7 @@ pub(super) fn sum_weighted(terms: &[(G1Affine, Weight)]) -> G1Projective {
 #[target_feature(enable = "avx512ifma")]
 pub(super) fn sum_fixed_products(bases: &FixedBases, scalars: &[Scalar]) -> G1Projective {
     assert_eq!(bases.len(), scalars.len());
-    let tables = bases.tables.get_or_init(|| {
+    let tables = bases.ifma_tables.get_or_init(|| {
         let tables = bases.iter().map(|base| WindowTable::from_fixed_base(base));
         tables.collect()
     });

@@ -4,7 +4,7 @@ use blstrs::G2Projective;
 use group::Group;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
-use shardnote_pairing::{BlstBackend, FixedBases, detect_ifma_backend};
+use shardnote_pairing::{FixedBases, list_backends};
 use shardnote_protocol::transaction::Shape;
 
 use super::*;
@@ -48,10 +48,7 @@ fn assert_results(
     expected: &[Result<(), VerifyError>],
     rng: &mut ChaCha20Rng,
 ) {
-    for backend in [Some(&BlstBackend as _), detect_ifma_backend()]
-        .into_iter()
-        .flatten()
-    {
+    for (_, backend) in list_backends() {
         assert_eq!(verify_claims_with(backend, claims, rng), expected);
     }
 }

@@ -1,4 +1,4 @@
-//! The backend for every CPU, and the oracle of the kernel's tests.
+//! The oracle of the differential tests. It uses only the high-level routines of blst.
 
 use blst::{MultiPoint, blst_fp12};
 use blstrs::{G1Affine, G1Projective, G2Affine, Scalar};
@@ -65,7 +65,7 @@ impl Backend for BlstBackend {
     }
 }
 
-fn reject_identity<P: CurveAffine>(point: Option<P>) -> Option<P> {
+pub(crate) fn reject_identity<P: CurveAffine>(point: Option<P>) -> Option<P> {
     point.filter(|point| !bool::from(point.is_identity()))
 }
 
