@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use rayon::prelude::*;
 use shardnote_ledger::{
-    ChainState, LedgerError, create_checkpoint, create_genesis_block, execute_block,
-    list_checkpoint_entries,
+    ChainState, Citation, LedgerError, create_checkpoint, create_genesis_block, execute_block,
+    execute_pruned_block, list_checkpoint_entries,
 };
 use shardnote_protocol::{
     block::{Block, Body},
@@ -28,6 +28,7 @@ pub(crate) struct ChainAudit<'a> {
     /// The greatest height of each other chain that an executed block cites.
     pub cited_heights: BTreeMap<ChainId, u64>,
     transaction_count: u64,
+    pruned_block_count: u64,
     failure: Option<Failure>,
 }
 
@@ -53,6 +54,7 @@ impl<'a> ChainAudit<'a> {
             state: executed.state,
             cited_heights: BTreeMap::new(),
             transaction_count: 0,
+            pruned_block_count: 0,
             failure,
         })
     }
@@ -106,6 +108,7 @@ impl<'a> ChainAudit<'a> {
             height: self.state.header.height,
             timestamp_ms: self.state.header.context.timestamp_ms,
             transaction_count: self.transaction_count,
+            pruned_block_count: self.pruned_block_count,
         }
     }
 
@@ -163,8 +166,20 @@ impl<'a> ChainAudit<'a> {
         } = self.context;
         let entries = workspace.get_entries(self.chain);
         for block in blocks {
-            let executed = match execute_block(genesis, &self.state, &entries, block) {
-                Ok(executed) => executed,
+            let result = match &block.body {
+                Body::Pruned(body) => {
+                    execute_pruned_block(genesis, &self.state, &entries, &block.header, body)
+                }
+                body => execute_block(genesis, &self.state, &entries, block).map(|executed| {
+                    let headers = body
+                        .list_cited_proofs()
+                        .into_iter()
+                        .map(|proof| &proof.header);
+                    (executed, headers.map(Citation::from_header).collect())
+                }),
+            };
+            let (executed, citations) = match result {
+                Ok(result) => result,
                 Err(LedgerError::Read(error)) => return Err(error.into()),
                 Err(cause) => {
                     return Ok(Some(Violation::InvalidBlock {
@@ -174,15 +189,11 @@ impl<'a> ChainAudit<'a> {
                     }));
                 }
             };
-            let cited_headers = list_cited_headers(&block.body);
-            workspace.save_block(&executed, &cited_headers)?;
+            workspace.save_block(&executed, &citations)?;
             // Rules REPORT-1 and MINT-1: the cited heights of each chain increase.
-            (self.cited_heights).extend(
-                cited_headers
-                    .iter()
-                    .map(|cited| (cited.chain, cited.height)),
-            );
+            (self.cited_heights).extend(citations.iter().map(|cited| (cited.chain, cited.height)));
             self.transaction_count += block.body.get_transactions().len() as u64;
+            self.pruned_block_count += u64::from(block.body.is_pruned());
             self.state = executed.state;
         }
         Ok(None)
@@ -200,12 +211,4 @@ fn load_checkpoint(context: &Context<'_>, chain: ChainId) -> Result<Option<Viola
     (context.workspace).load_entries(chain, list_checkpoint_entries(context.genesis, chain))?;
     let expected = create_checkpoint(shard, pinned.nullifier_count, pinned.account_count);
     Ok((expected != *pinned).then_some(Violation::Checkpoint { chain }))
-}
-
-fn list_cited_headers(body: &Body) -> Vec<&Header> {
-    match body {
-        Body::Shard(body) => body.mint.iter().map(|proof| &proof.header).collect(),
-        Body::Zone(reports) => reports.iter().map(|report| &report.proof.header).collect(),
-        Body::Root(body) => body.reports.iter().map(|proof| &proof.header).collect(),
-    }
 }

@@ -33,6 +33,8 @@ pub struct AuditOptions<'a> {
     pub shards: &'a [ShardId],
     /// Each chain must have a certified block from this time or later, normally the current time.
     pub start_timestamp_ms: u64,
+    /// The current Unix time in milliseconds, which decides how young a pruned block may be.
+    pub now_ms: u64,
     /// How long to wait for the next block of a chain before it counts as stale.
     pub stall_timeout: Duration,
     /// Receives the block count and the transaction count of each verified run of blocks.
@@ -82,7 +84,7 @@ pub fn audit_network(
     };
     let mut audits = Vec::new();
     for (index, &chain) in chains.iter().enumerate() {
-        let downloader = Downloader::new(committees, chain, sources, index);
+        let downloader = Downloader::new(committees, chain, sources, index, options.now_ms);
         audits.push(ChainAudit::new(&context, chain, downloader)?);
     }
     extend_to_consistent_cut(&mut audits)?;

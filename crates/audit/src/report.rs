@@ -27,6 +27,8 @@ pub struct ChainReport {
     pub height: u64,
     pub timestamp_ms: u64,
     pub transaction_count: u64,
+    /// The idle blocks that were checked without their reports or mint (rule PRUNE-3).
+    pub pruned_block_count: u64,
 }
 
 /// Evidence that a committee certified something invalid.
@@ -45,8 +47,9 @@ pub enum Violation {
         id: TransactionId,
         cause: VerifyError,
     },
+    /// If the citing block is pruned, the fault may instead be that of `citing_chain`.
     #[error(
-        "chain={chain} certified two blocks at height={height}: chain={citing_chain} recorded one that is not in its chain"
+        "chain={citing_chain} recorded a block at height={height} of chain={chain} that is not in that chain"
     )]
     Fork {
         chain: ChainId,

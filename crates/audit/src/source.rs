@@ -71,6 +71,7 @@ pub(crate) struct Downloader<'a> {
     chain: ChainId,
     sources: &'a [&'a dyn BlockSource],
     source_index: usize,
+    now_ms: u64,
 }
 
 impl<'a> Downloader<'a> {
@@ -80,12 +81,14 @@ impl<'a> Downloader<'a> {
         chain: ChainId,
         sources: &'a [&'a dyn BlockSource],
         chain_index: usize,
+        now_ms: u64,
     ) -> Self {
         Self {
             committees,
             chain,
             sources,
             source_index: chain_index % sources.len(),
+            now_ms,
         }
     }
 
@@ -114,7 +117,8 @@ impl<'a> Downloader<'a> {
         }
     }
 
-    /// Rules CERT-1 to CERT-4 and SEAT-4 to SEAT-6. A forged segment is the source's fault, not the chain's.
+    /// Rules CERT-1 to CERT-4, SEAT-4 to SEAT-6, PRUNE-1 and PRUNE-2. A forged segment is
+    /// the source's fault, not the chain's.
     fn request_blocks(
         &self,
         source: &dyn BlockSource,
@@ -124,7 +128,7 @@ impl<'a> Downloader<'a> {
         let segment = (source.fetch_blocks(self.chain, start_height, wait))
             .map_err(|error| error.to_string())?
             .ok_or("no later block")?;
-        match segment.verify(self.committees, self.chain, start_height) {
+        match segment.verify_history(self.committees, self.chain, start_height, self.now_ms) {
             Ok(segment) => Ok(segment.into_inner().blocks),
             Err(error) => {
                 let (gateway, chain) = (source.get_name(), self.chain);

@@ -3,16 +3,13 @@
 //! | Table | Rest of the key | Value |
 //! |---|---|---|
 //! | `State` | the ledger's key | the ledger's value |
-//! | `Headers` | height | the digest of the executed block |
+//! | `Headers` | height | the digests of both citations of the executed block |
 //! | `Metadata` | height, citing chain | the digest that the citing chain recorded |
 
 use std::ops::Bound;
 
-use shardnote_ledger::{ExecutedBlock, ReadError, StateReader};
-use shardnote_protocol::{
-    chain::{ChainId, ShardId, ZoneId},
-    header::Header,
-};
+use shardnote_ledger::{Citation, ExecutedBlock, ReadError, StateReader};
+use shardnote_protocol::chain::{ChainId, ShardId, ZoneId};
 use shardnote_store::{Durability, Entry, ScanLimit, Store, StoreError, Table, WriteBatch};
 
 use crate::Violation;
@@ -50,11 +47,11 @@ impl Workspace<'_> {
         self.0.ingest(Table::State, &mut entries)
     }
 
-    /// Applies `executed`, and records the headers of other chains that it cites.
+    /// Applies `executed`, and records the blocks of other chains that it cites.
     pub fn save_block(
         &self,
         executed: &ExecutedBlock,
-        cited_headers: &[&Header],
+        citations: &[Citation],
     ) -> Result<(), StoreError> {
         let header = &executed.block.header;
         let mut batch = WriteBatch::new();
@@ -65,14 +62,17 @@ impl Workspace<'_> {
                 None => batch.delete(Table::State, key),
             }
         }
+        let own = Citation::from_header(header);
+        let digests = [Some(own), Citation::from_summary(header)].into_iter();
+        let digests = digests.flatten().flat_map(|citation| citation.digest.0);
         batch.put(
             Table::Headers,
-            build_block_key(header),
-            header.compute_digest().0,
+            build_block_key(&own),
+            Vec::from_iter(digests),
         );
-        for cited in cited_headers {
+        for cited in citations {
             let key = [&build_block_key(cited)[..], &encode_chain(header.chain)].concat();
-            batch.put(Table::Metadata, key, cited.compute_digest().0);
+            batch.put(Table::Metadata, key, cited.digest.0);
         }
         self.0.write(batch, Durability::Buffered)
     }
@@ -95,8 +95,14 @@ impl Workspace<'_> {
             }
             for (key, cited_digest) in citations {
                 let (block_key, citing_prefix) = key.split_at(BLOCK_KEY_SIZE);
-                let digest = self.0.get(Table::Headers, block_key)?;
-                if digest.is_some_and(|digest| digest != cited_digest) {
+                let is_conflict = |digests: Vec<u8>| {
+                    (digests.chunks(cited_digest.len())).all(|digest| digest != cited_digest)
+                };
+                if self
+                    .0
+                    .get(Table::Headers, block_key)?
+                    .is_some_and(is_conflict)
+                {
                     let height = block_key.last_chunk().expect("the key ends with a height");
                     first_heights
                         .entry((decode_chain(block_key), decode_chain(citing_prefix)))
@@ -127,8 +133,8 @@ fn build_key(chain: ChainId, rest: &[u8]) -> Vec<u8> {
     [&encode_chain(chain), rest].concat()
 }
 
-fn build_block_key(header: &Header) -> Vec<u8> {
-    build_key(header.chain, &header.height.to_be_bytes())
+fn build_block_key(citation: &Citation) -> Vec<u8> {
+    build_key(citation.chain, &citation.height.to_be_bytes())
 }
 
 fn encode_chain(chain: ChainId) -> [u8; PREFIX_SIZE] {

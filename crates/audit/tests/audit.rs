@@ -17,8 +17,9 @@ use shardnote_protocol::{
     chain::{ChainId, ShardId, ZoneId},
     committee_tracker::CommitteeTracker,
     genesis::NetworkKind,
-    header::{ShardSummary, Summary},
+    header::{ShardStatus, ShardSummary, Summary},
     keys::Diversifier,
+    pruning::{PRUNING_AGE_EPOCHS, PrunedBody},
     settlement::{AcceptMask, AnchorOpening},
     testing::TestNetwork,
     text::PaymentId,
@@ -158,6 +159,7 @@ fn audit_sources(
     let options = AuditOptions {
         shards,
         start_timestamp_ms,
+        now_ms: sources[0].ledger.now_ms,
         stall_timeout: Duration::ZERO,
         report_progress: &|_, _| {},
     };
@@ -446,4 +448,198 @@ fn refuses_the_blocks_of_a_replaced_key_after_its_change() {
         messages[0].contains("SEAT-5: signer_index=0 signed height=6"),
         "{messages:?}"
     );
+}
+
+/// Returns `ledger` as an archive serves it after it has pruned every idle block.
+fn prune_ledger(ledger: &TestLedger) -> TestLedger {
+    let mut pruned = ledger.clone();
+    for (&chain, test_chain) in &mut pruned.chains {
+        test_chain.blocks = ledger.prune_chain(chain);
+    }
+    pruned
+}
+
+/// Audits `ledger` up to its last blocks, once they are old enough to be pruned.
+fn audit_old_ledger(ledger: &TestLedger) -> AuditReport {
+    let mut source = create_source(ledger);
+    source.ledger.now_ms += PRUNING_AGE_EPOCHS * ledger.network.genesis.timing.epoch_ms;
+    audit_sources(&[&source], ledger.now_ms, &[]).unwrap()
+}
+
+/// Returns a ledger whose last epochs are idle, some of them with a chain cut off.
+fn create_idle_ledger() -> TestLedger {
+    let mut ledger = create_settled_ledger();
+    for cut_off_chains in [&[][..], &[ZONE], &[CHAIN], &[], &[]] {
+        ledger.advance_epoch(cut_off_chains);
+    }
+    ledger
+}
+
+fn get_last_block(ledger: &mut TestLedger, chain: ChainId) -> &mut Block {
+    let blocks = &mut ledger.chains.get_mut(&chain).unwrap().blocks;
+    blocks.last_mut().unwrap()
+}
+
+/// Rule PRUNE-3.
+#[test]
+fn reaches_the_same_totals_through_pruned_blocks() {
+    let mut ledger = create_idle_ledger();
+    let transfer = build_transfer(&ledger, 2, 30);
+    save_transaction(&mut ledger, transfer);
+    ledger.advance_epoch(&[]);
+    let (expected, report) = (
+        audit_ledger(&ledger),
+        audit_old_ledger(&prune_ledger(&ledger)),
+    );
+    assert!(report.is_ok(), "{report:?}");
+    assert_eq!(
+        (report.supply, report.clear_total, report.transaction_count),
+        (expected.supply, expected.clear_total, 3)
+    );
+    // The root and zone 0 each have one block with a batch, and shard 0 has 3 with a transaction.
+    let whole_counts = (report.chains.iter()).map(|chain| chain.height - chain.pruned_block_count);
+    assert_eq!(Vec::from_iter(whole_counts), [1, 1, 0, 3, 0]);
+}
+
+/// Rules PRUNE-1 and PRUNE-2: the fault is the gateway's, so it is no violation.
+#[test]
+fn refuses_a_block_that_is_pruned_early_or_not_idle() {
+    let ledger = create_idle_ledger();
+    let report = audit_ledger(&prune_ledger(&ledger));
+    assert_eq!((report.stale_chains.len(), report.violations.len()), (5, 0));
+    assert!(report.stale_chains[0].cause.contains("PRUNE-2"));
+
+    type Tamper = fn(&mut Block);
+    let hide_body: Tamper = |block| {
+        let body_digest = block.header.body_digest;
+        block.body = Body::Pruned(PrunedBody::Zone { body_digest });
+    };
+    let change_zone_height: Tamper = |block| match &mut block.body {
+        Body::Pruned(PrunedBody::Root(body)) => body.zones[0].height += 1,
+        _ => unreachable!(),
+    };
+    // Block 3 of the shard has a clear transfer, and block 2 of its parents has a batch.
+    for (chain, height, tamper) in [
+        (CHAIN, 3, hide_body),
+        (ZONE, 2, hide_body),
+        (ChainId::Root, 2, hide_body),
+        (ChainId::Root, 3, change_zone_height),
+    ] {
+        let mut pruned = prune_ledger(&ledger);
+        tamper(&mut pruned.chains.get_mut(&chain).unwrap().blocks[height]);
+        let report = audit_old_ledger(&pruned);
+        assert_eq!(report.violations, []);
+        assert!(
+            matches!(&report.stale_chains[..], [stale] if stale.chain == chain && stale.cause.contains("BLOCK-1")),
+            "{report:?}"
+        );
+    }
+}
+
+/// Rule PRUNE-3.
+#[test]
+fn finds_each_tampered_field_of_a_pruned_block() {
+    fn get_zone_status(block: &mut Block) -> &mut ShardStatus {
+        match &mut block.header.summary {
+            Summary::Zone(summary) => &mut summary.shards[0],
+            _ => unreachable!(),
+        }
+    }
+    type Tamper = fn(&mut Block);
+    let rows: [(ChainId, &str, Tamper); 8] = [
+        (CHAIN, "BLOCK-1", |block| {
+            get_shard_summary(block).clear_total += 1
+        }),
+        (CHAIN, "BLOCK-1", |block| {
+            block.header.state_digest.0[0] ^= 1
+        }),
+        (CHAIN, "MINT-1", |block| {
+            get_shard_summary(block).minted_epoch -= 2
+        }),
+        (ZONE, "REPORT-1", |block| get_zone_status(block).height -= 1),
+        (ZONE, "REPORT-2", |block| {
+            get_zone_status(block).batch_count += 1
+        }),
+        (ZONE, "SUPPLY-2", |block| {
+            get_zone_status(block).clear_total += 1
+        }),
+        (ChainId::Root, "SEAL-1", |block| {
+            block.header.context.timestamp_ms -= 1
+        }),
+        (ChainId::Root, "BLOCK-1", |block| {
+            let Summary::Root(seal) = &mut block.header.summary else {
+                unreachable!()
+            };
+            seal.receipt_root = 1u64.into();
+        }),
+    ];
+    let valid_ledger = prune_ledger(&create_idle_ledger());
+    for (chain, rule, tamper) in rows {
+        let mut ledger = valid_ledger.clone();
+        assert!(get_last_block(&mut ledger, chain).body.is_pruned());
+        tamper(get_last_block(&mut ledger, chain));
+        assert_violation(&audit_old_ledger(&ledger), chain, rule);
+    }
+}
+
+/// Each citing chain is valid alone, but has adopted values that the cited chain never had.
+#[test]
+fn finds_a_false_citation_in_a_pruned_block() {
+    type Forge = fn(&mut Summary);
+    let rows: [(ChainId, ChainId, Forge); 3] = [
+        (CHAIN, ChainId::Root, |summary| match summary {
+            Summary::Root(seal) => seal.receipt_root = 1u64.into(),
+            _ => unreachable!(),
+        }),
+        (ZONE, CHAIN, |summary| match summary {
+            Summary::Shard(summary) => summary.minted_seal.active_time_ms += 1,
+            _ => unreachable!(),
+        }),
+        (ChainId::Root, ZONE, |summary| match summary {
+            Summary::Zone(summary) => summary.shards[0].minted_active_time_ms += 1,
+            _ => unreachable!(),
+        }),
+    ];
+    for (citing_chain, chain, forge) in rows {
+        let mut ledger = create_idle_ledger();
+        ledger.advance_epoch(&[ChainId::Root, CHAIN]);
+        ledger.advance_epoch(&[ZONE]);
+        let mut forged = get_last_block(&mut ledger, chain).clone();
+        forge(&mut forged.header.summary);
+        ledger.now_ms += ledger.network.genesis.timing.epoch_ms;
+        for other_chain in Vec::from_iter(ledger.chains.keys().copied()) {
+            let executed = ledger.build_block(other_chain, |builder| match other_chain {
+                _ if other_chain != citing_chain => Ok(()),
+                ChainId::Shard(_) => builder.set_mint(&ledger.certify_block(&forged)),
+                ChainId::Zone(_) => builder.add_shard_report(&ledger.create_shard_report(&forged)),
+                ChainId::Root => builder.add_zone_report(&ledger.certify_block(&forged)),
+            });
+            ledger.finalize_block(executed.unwrap());
+        }
+        let mut ledger = prune_ledger(&ledger);
+        assert!(get_last_block(&mut ledger, citing_chain).body.is_pruned());
+        let expected = Violation::Fork {
+            chain,
+            height: forged.header.height,
+            citing_chain,
+        };
+        assert_eq!(audit_old_ledger(&ledger).violations, [expected]);
+    }
+}
+
+#[test]
+fn an_idle_block_with_an_invalid_certificate_inside_stays_whole() {
+    for chain in [CHAIN, ZONE, ChainId::Root] {
+        let mut ledger = create_idle_ledger();
+        let block = get_last_block(&mut ledger, chain);
+        let proof = match &mut block.body {
+            Body::Shard(body) => Arc::make_mut(body.mint.as_mut().unwrap()),
+            Body::Zone(reports) => &mut Arc::make_mut(&mut reports[0]).proof,
+            Body::Root(body) => Arc::make_mut(&mut body.reports[0]),
+            Body::Pruned(_) => unreachable!(),
+        };
+        proof.certificate.signatures.pop();
+        block.header.body_digest = block.body.compute_digest();
+        assert_violation(&audit_old_ledger(&prune_ledger(&ledger)), chain, "CERT-2");
+    }
 }

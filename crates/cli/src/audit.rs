@@ -109,6 +109,7 @@ fn audit_through_gateways(
     let options = AuditOptions {
         shards: &Vec::from_iter(settings.shard_indexes.iter().copied().map(ShardId)),
         start_timestamp_ms: settings.until_ms.unwrap_or_else(get_unix_time_ms),
+        now_ms: get_unix_time_ms(),
         stall_timeout: Duration::from_millis(STALL_TIMEOUT_EPOCH_COUNT * genesis.timing.epoch_ms),
         report_progress: &|block_count, transaction_count| {
             let add = |total: &AtomicU64, count| total.fetch_add(count, Ordering::Relaxed) + count;
@@ -139,6 +140,14 @@ pub fn describe_report(report: &AuditReport) -> String {
             report.supply, report.clear_total
         ),
     ];
+    let pruned_block_count: u64 = (report.chains.iter())
+        .map(|chain| chain.pruned_block_count)
+        .sum();
+    if pruned_block_count > 0 {
+        lines.push(format!(
+            "{pruned_block_count} old idle blocks were pruned, and were checked against the chains that they cite."
+        ));
+    }
     lines.extend(list_messages(&report.violations));
     lines.extend(list_messages(&report.stale_chains));
     let verdict = match (report.is_ok(), report.covers_all_shards) {

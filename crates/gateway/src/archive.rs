@@ -16,7 +16,7 @@ use shardnote_protocol::header::Header;
 use shardnote_protocol::network::Network;
 use shardnote_protocol::settlement::Leaf;
 use shardnote_protocol::tree::Frontier;
-use shardnote_store::archive::{ArchiveReader, put_segment, read_metadata};
+use shardnote_store::archive::{ArchiveReader, prune_next_range, put_segment, read_metadata};
 use shardnote_store::{
     Durability, FjallStore, Store, StoreError, Table, WriteBatch, quarantine_store,
 };
@@ -222,6 +222,14 @@ impl Archive {
         self.store.write(batch, Durability::Buffered)?;
         self.states[&chain].send_replace(Arc::new(state));
         Ok(())
+    }
+
+    /// Prunes the next range of old blocks of `chain`, and returns whether there was one.
+    pub fn prune_next_range(&self, chain: ChainId) -> Result<bool, StoreError> {
+        match &self.get_state(chain).header {
+            Some(head) => prune_next_range(&self.store, &self.genesis, head),
+            None => Ok(false),
+        }
     }
 
     /// Costs about 2 Poseidon hashes for each batch, and none for an output.

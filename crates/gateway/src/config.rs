@@ -39,6 +39,11 @@ pub struct GatewayConfig {
     /// With 0, or with `followed_shards`, the gateway builds none and serves no light wallet.
     #[serde(default = "get_default_table_cache_bytes")]
     pub table_cache_bytes: u64,
+    /// Prunes no block, so that a later audit can verify the certificates inside old idle blocks
+    /// too. It is off because an idle chain then takes over 20 times the disk. Turn it on for an
+    /// auditor's gateway if audits are more than a day apart. See `journal/retention.md`.
+    #[serde(default)]
+    pub keep_whole_blocks: bool,
     /// Serves TLS with this identity.
     pub tls: Option<TlsFiles>,
     /// Rate and size limits.
@@ -67,6 +72,7 @@ impl GatewayConfig {
             forward_node_count: get_default_forward_node_count(),
             followed_shards: None,
             table_cache_bytes: get_default_table_cache_bytes(),
+            keep_whole_blocks: false,
             tls: None,
             limits: Limits::default(),
         }

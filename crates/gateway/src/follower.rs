@@ -70,7 +70,8 @@ impl Follower {
         }
     }
 
-    /// Rules CERT-1 to CERT-4, SEAT-4 to SEAT-6 and BLOCK-1: only verified blocks enter the archive.
+    /// Rules CERT-1 to CERT-4, SEAT-4 to SEAT-6, BLOCK-1, PRUNE-1 and PRUNE-2: only
+    /// verified blocks enter the archive.
     async fn archive_segment(
         &mut self,
         segment: Segment<Block>,
@@ -82,10 +83,13 @@ impl Follower {
         );
         let verify_and_append = move || {
             let first_height = archive.get_state(chain).get_height() + 1;
-            let segment = match segment.verify(&archive.committees, chain, first_height) {
-                Ok(segment) => segment,
-                Err(error) => return Ok(Err(error)),
-            };
+            // The age of the Unix epoch is the current time.
+            let now_ms = get_age_ms(0);
+            let segment =
+                match segment.verify_history(&archive.committees, chain, first_height, now_ms) {
+                    Ok(segment) => segment,
+                    Err(error) => return Ok(Err(error)),
+                };
             archive.save_key_changes()?;
             archive.append_segment(chain, &segment)?;
             monitor.record_blocks(&segment.blocks);

@@ -15,6 +15,7 @@ mod follower;
 mod forwarder;
 mod monitoring;
 mod pir;
+mod pruning;
 mod reads;
 mod screening;
 mod service;
@@ -149,6 +150,9 @@ impl Gateway {
                 )
                 .follow_chain(),
             );
+        }
+        if !config.keep_whole_blocks {
+            tasks.spawn(pruning::prune_archive(archive.clone()));
         }
         let screen = ProofScreen::new(&genesis);
         let mut forwarders = Vec::new();

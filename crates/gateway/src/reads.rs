@@ -15,6 +15,7 @@ use shardnote_protocol::chain::{ChainId, ShardId};
 use shardnote_protocol::compact::{Checkpoint, CompactBlock, CompactEpoch, NetworkStatus};
 use shardnote_protocol::encoding::get_encoded_size;
 use shardnote_protocol::encryption::CompactOutput;
+use shardnote_protocol::pruning::PrunedBody;
 use shardnote_store::archive::SEGMENT_LIMIT;
 use shardnote_store::{ScanLimit, StoreError};
 use tokio::time::{Instant, sleep_until};
@@ -186,6 +187,10 @@ impl SegmentReader {
         let mut epochs = Vec::new();
         let mut byte_count = 0;
         for block in &segment.blocks {
+            if let Body::Pruned(PrunedBody::Root(body)) = &block.body {
+                epochs.push(CompactEpoch::from_pruned(block.header.clone(), body));
+                continue;
+            }
             let body = get_root_body(block)?;
             let outputs = match self.collect_outputs(body)? {
                 Ok(outputs) => outputs,
@@ -296,10 +301,11 @@ pub async fn read_checkpoint(
 pub fn read_network_status(archive: &Archive) -> Result<NetworkStatus, ApiError> {
     let height = archive.get_state(ChainId::Root).get_height();
     let block = require_record(archive.get_reader(ChainId::Root).get_block(height))?;
-    Ok(NetworkStatus::new(
-        read_header_proof(archive, ChainId::Root, height)?,
-        get_root_body(&block)?,
-    ))
+    let proof = read_header_proof(archive, ChainId::Root, height)?;
+    Ok(match &block.body {
+        Body::Pruned(PrunedBody::Root(body)) => NetworkStatus::from_pruned(proof, body),
+        _ => NetworkStatus::new(proof, get_root_body(&block)?),
+    })
 }
 
 fn read_header_proof(
@@ -313,7 +319,7 @@ fn read_header_proof(
 fn get_root_body(block: &Block) -> Result<&RootBody, ApiError> {
     require_record(Ok(match &block.body {
         Body::Root(body) => Some(body),
-        Body::Shard(_) | Body::Zone(_) => None,
+        Body::Shard(_) | Body::Zone(_) | Body::Pruned(_) => None,
     }))
 }
 
@@ -323,7 +329,7 @@ pub fn get_read_failure_count() -> u64 {
 }
 
 /// Unwraps a record that the archive must hold. A failure sends the client to another gateway.
-fn require_record<T>(record: Result<Option<T>, StoreError>) -> Result<T, ApiError> {
+pub fn require_record<T>(record: Result<Option<T>, StoreError>) -> Result<T, ApiError> {
     let error = match record {
         Ok(Some(record)) => return Ok(record),
         Ok(None) => StoreError::Corrupt {

@@ -191,6 +191,7 @@ impl<'a> BlockBuilder<'a> {
             Body::Root(body) => {
                 (body.reports.iter()).try_for_each(|proof| self.add_zone_report(proof))
             }
+            Body::Pruned(_) => Err(LedgerError::WrongTier { chain: self.chain }),
         }
     }
 
@@ -280,11 +281,7 @@ pub fn create_genesis_block(genesis: &Genesis, chain: ChainId) -> ExecutedBlock 
     let data = StateData {
         children: genesis
             .list_children(chain)
-            .map(|chain| ChildProgress {
-                chain,
-                height: 0,
-                batch_count: 0,
-            })
+            .map(ChildProgress::at_genesis)
             .collect(),
         shards: shards
             .map(|(shard, shard_genesis)| ShardStatus {

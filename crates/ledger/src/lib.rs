@@ -8,6 +8,7 @@ mod builder;
 mod checkpoint;
 mod entries;
 mod error;
+mod pruned;
 mod root;
 mod shard;
 mod state;
@@ -21,6 +22,7 @@ pub use entries::{
     Account, EntriesHash, MemoryState, ReadError, StateReader, StateWrites, is_spent, read_account,
 };
 pub use error::LedgerError;
+pub use pruned::{Citation, execute_pruned_block};
 pub use root::{EARLY_SEAL_TRANSFER_COUNT, compute_accept_mask, is_seal_due};
 pub use shard::check_transaction;
 pub use state::{ChainState, ChildProgress};

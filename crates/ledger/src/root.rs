@@ -63,6 +63,18 @@ pub fn compute_accept_mask(
         .with_shard(batch.source_shard)
 }
 
+/// Rule SUPPLY-3: more money cannot leave the private pool than has entered it.
+pub(crate) fn check_private_pool(shards: &[ShardStatus]) -> Result<(), LedgerError> {
+    let pool: i128 = shards
+        .iter()
+        .map(|status| i128::from(status.net_shielded))
+        .sum();
+    if pool < 0 {
+        return Err(LedgerError::NegativePool { pool });
+    }
+    Ok(())
+}
+
 pub(crate) fn create_genesis_seal() -> Seal {
     Seal {
         receipt_root: Frontier::default().compute_root(),
@@ -116,14 +128,7 @@ impl<'a> RootBuilder<'a> {
         check_limit(output_count, MAX_SEAL_OUTPUT_COUNT, "decided outputs")?;
         proof.verify(genesis, zone)?;
         let shards = self.merge_statuses(zone, summary)?;
-        // Rule SUPPLY-3: more money cannot leave the private pool than has entered it.
-        let pool: i128 = shards
-            .iter()
-            .map(|status| i128::from(status.net_shielded))
-            .sum();
-        if pool < 0 {
-            return Err(LedgerError::NegativePool { pool });
-        }
+        check_private_pool(&shards)?;
 
         self.data.children[child_index] = progress;
         self.data.shards = shards;

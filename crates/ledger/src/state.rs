@@ -4,9 +4,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use shardnote_protocol::{
     chain::ChainId,
     digest::Digest,
-    header::{Header, ShardStatus},
+    header::{Header, ShardStatus, compute_state_digest},
     tree::Frontier,
 };
+
+pub use shardnote_protocol::header::ChildProgress;
 
 use crate::{entries::EntriesHash, error::LedgerError};
 
@@ -17,17 +19,9 @@ pub struct ChainState {
     pub(crate) data: StateData,
 }
 
-/// How much of a child chain its parent has recorded.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct ChildProgress {
-    pub chain: ChainId,
-    /// The height of the newest reported block.
-    pub height: u64,
-    /// The number of batches up to that block.
-    pub batch_count: u64,
-}
-
 /// What `Header::state_digest` commits to. A field that a tier does not use stays empty.
+///
+/// `PrunedRootBody` reproduces the encoding of the root's.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct StateData {
     /// The local tree of a shard, or the receipt tree of the root.
@@ -72,7 +66,7 @@ impl ChainState {
 
 impl StateData {
     pub fn compute_digest(&self) -> Digest {
-        Digest::from_value("shardnote 1 state", self)
+        compute_state_digest(self)
     }
 
     /// Rules REPORT-1 and REPORT-2: a report is newer than the last one, and skips or repeats no

@@ -7,6 +7,7 @@ use shardnote_protocol::{
     certificate::HeaderProof,
     chain::{ChainId, ShardId},
     header::BlockContext,
+    pruning::Pruner,
     testing::TestNetwork,
     transaction::Transaction,
 };
@@ -148,6 +149,19 @@ impl TestLedger {
             });
             self.finalize_block(executed.expect("the mint is new"));
         }
+    }
+
+    /// Returns the blocks of `chain` by height, with every idle one after block 0 pruned.
+    pub fn prune_chain(&self, chain: ChainId) -> Vec<Block> {
+        let genesis = &self.network.genesis;
+        let mut pruner = Pruner::new(genesis);
+        let mut blocks = self.chains[&chain].blocks.clone();
+        for block in &mut blocks[1..] {
+            if let Some(pruned) = pruner.prune_block(genesis, block) {
+                *block = pruned;
+            }
+        }
+        blocks
     }
 
     /// Signs `block` with a quorum.

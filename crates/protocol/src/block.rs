@@ -9,6 +9,7 @@ use crate::{
     digest::Digest,
     encryption::CompactOutput,
     header::{Header, ShardStatus},
+    pruning::PrunedBody,
     settlement::Decision,
     transaction::{Effects, Transaction},
 };
@@ -39,6 +40,8 @@ pub enum Body {
     Shard(ShardBody),
     Zone(Vec<Arc<ShardReport>>),
     Root(RootBody),
+    /// Only archives hold this form. Consensus refuses it (rule PRUNE-1).
+    Pruned(PrunedBody),
 }
 
 /// The entries of a shard block.
@@ -138,6 +141,7 @@ impl Body {
             Self::Shard(body) => body.mint.iter().map(Arc::as_ref).collect(),
             Self::Zone(reports) => reports.iter().map(|report| &report.proof).collect(),
             Self::Root(body) => body.reports.iter().map(Arc::as_ref).collect(),
+            Self::Pruned(_) => Vec::new(),
         }
     }
 
@@ -152,14 +156,20 @@ impl Body {
             ),
             Self::Zone(reports) => Digest::from_value("shardnote 1 zone body", reports),
             Self::Root(body) => body.compute_digests().compute_body_digest(),
+            Self::Pruned(body) => body.compute_digest(),
         }
+    }
+
+    /// Tells whether an archive has removed the reports or the mint.
+    pub fn is_pruned(&self) -> bool {
+        matches!(self, Self::Pruned(_))
     }
 
     /// Returns the transactions of a shard block; other tiers have none.
     pub fn get_transactions(&self) -> &[Arc<Transaction>] {
         match self {
             Self::Shard(body) => &body.transactions,
-            Self::Zone(_) | Self::Root(_) => &[],
+            Self::Zone(_) | Self::Root(_) | Self::Pruned(_) => &[],
         }
     }
 }
@@ -169,7 +179,9 @@ impl Linked for Block {
         &self.header
     }
 
+    /// Rule PRUNE-1: false for a pruned block, which could otherwise displace the whole one under
+    /// the same digest. [`crate::certificate::Segment::verify_history`] accepts it.
     fn matches_header(&self) -> bool {
-        self.body.compute_digest() == self.header.body_digest
+        !self.body.is_pruned() && self.body.compute_digest() == self.header.body_digest
     }
 }

@@ -161,6 +161,10 @@ pub enum CertificateError {
     SegmentTooLong { header_count: usize },
     #[error("BLOCK-1: the contents at height={height} do not match their header")]
     ContentsMismatch { height: u64 },
+    #[error(
+        "PRUNE-2: the block at height={height} is pruned, but younger than min_age_epochs={min_age_epochs} by the local clock"
+    )]
+    PrunedTooEarly { height: u64, min_age_epochs: u64 },
 }
 
 impl Certificate {
@@ -345,6 +349,16 @@ impl<T: Linked> Segment<T> {
         chain: ChainId,
         first_height: u64,
     ) -> Result<Certified<Self>, CertificateError> {
+        self.verify_with(verifier, chain, first_height, T::matches_header)
+    }
+
+    pub(crate) fn verify_with(
+        self,
+        verifier: &impl CertificateVerifier,
+        chain: ChainId,
+        first_height: u64,
+        matches_header: impl Fn(&T) -> bool,
+    ) -> Result<Certified<Self>, CertificateError> {
         let header_count = self.blocks.len() + self.descendants.len();
         if header_count > MAX_SEGMENT_HEADER_COUNT {
             return Err(CertificateError::SegmentTooLong { header_count });
@@ -359,7 +373,7 @@ impl<T: Linked> Segment<T> {
             })?;
         self.certificate
             .verify_chain(verifier, position, first, headers)?;
-        match self.blocks.iter().find(|block| !block.matches_header()) {
+        match self.blocks.iter().find(|block| !matches_header(block)) {
             Some(block) => Err(CertificateError::ContentsMismatch {
                 height: block.get_header().height,
             }),

@@ -12,6 +12,7 @@ use crate::{
     digest::Digest,
     encryption::CompactOutput,
     header::{Header, ShardStatus},
+    pruning::{PrunedBody, PrunedRootBody},
     settlement::Decision,
     transaction::Effects,
     tree::Frontier,
@@ -58,17 +59,17 @@ pub struct Checkpoint {
 impl CompactBlock {
     /// Returns `None` if `block` is not a shard block.
     pub fn from_block(block: &Block) -> Option<Self> {
-        let Body::Shard(body) = &block.body else {
-            return None;
+        let evidence_digest = match &block.body {
+            Body::Shard(body) => body.compute_evidence_digest(),
+            Body::Pruned(PrunedBody::Shard { evidence_digest }) => *evidence_digest,
+            _ => return None,
         };
         Some(Self {
             header: block.header.clone(),
-            transactions: body
-                .transactions
-                .iter()
+            transactions: (block.body.get_transactions().iter())
                 .map(|transaction| transaction.effects.clone())
                 .collect(),
-            evidence_digest: body.compute_evidence_digest(),
+            evidence_digest,
         })
     }
 }
@@ -94,6 +95,16 @@ impl CompactEpoch {
             digests: body.compute_digests(),
         }
     }
+
+    /// Returns what [`Self::new`] returned before the block was pruned.
+    pub fn from_pruned(header: Header, body: &PrunedRootBody) -> Self {
+        Self {
+            header,
+            decisions: Vec::new(),
+            outputs: Vec::new(),
+            digests: body.compute_digests(),
+        }
+    }
 }
 
 impl Linked for CompactEpoch {
@@ -116,6 +127,15 @@ impl Linked for CompactEpoch {
 impl NetworkStatus {
     /// `body` is that of the root block in `proof`.
     pub fn new(proof: HeaderProof, body: &RootBody) -> Self {
+        Self {
+            proof,
+            shards: body.shards.clone(),
+            digests: body.compute_digests(),
+        }
+    }
+
+    /// Returns what [`Self::new`] returned before the block was pruned.
+    pub fn from_pruned(proof: HeaderProof, body: &PrunedRootBody) -> Self {
         Self {
             proof,
             shards: body.shards.clone(),

@@ -97,6 +97,32 @@ pub struct ShardStatus {
     pub net_shielded: i64,
 }
 
+/// How much of a child chain its parent has recorded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ChildProgress {
+    pub chain: ChainId,
+    /// The height of the newest reported block.
+    pub height: u64,
+    /// The number of batches up to that block.
+    pub batch_count: u64,
+}
+
+/// Rule BLOCK-4: returns the `state_digest` of a chain whose state is `state`.
+pub fn compute_state_digest(state: &impl BorshSerialize) -> Digest {
+    Digest::from_value("shardnote 1 state", state)
+}
+
+impl ChildProgress {
+    /// Returns the progress of `chain` before its first report.
+    pub fn at_genesis(chain: ChainId) -> Self {
+        Self {
+            chain,
+            height: 0,
+            batch_count: 0,
+        }
+    }
+}
+
 impl ShardStatus {
     /// Returns how far the shard's reported mint is behind the root at `active_time_ms`.
     pub fn get_mint_lag_ms(&self, active_time_ms: u64) -> u64 {

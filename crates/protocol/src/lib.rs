@@ -21,6 +21,7 @@ pub mod keys;
 pub mod network;
 pub mod note;
 pub mod poseidon;
+pub mod pruning;
 pub mod request;
 pub mod settlement;
 pub mod signature;

@@ -75,7 +75,8 @@ impl CheckedSegment {
                     let effects = body.transactions.iter().map(|entry| entry.effects.clone());
                     collect_transactions(genesis, effects.collect())
                 }
-                Body::Zone(_) => Contents::None,
+                // No run is long enough to prune, so `is_match` is false for a pruned block.
+                Body::Zone(_) | Body::Pruned(_) => Contents::None,
                 Body::Root(body) => Contents::Decisions(body.decisions),
             };
             (block.header, contents, is_match)

@@ -82,6 +82,7 @@ fn check_stores(devnet: &TestDevnet) {
                         .count();
                 }
                 Body::Root(body) => decision_count += body.decisions.len(),
+                Body::Pruned(_) => unreachable!("`Segment::verify` refuses a pruned block"),
             }
         }
     }

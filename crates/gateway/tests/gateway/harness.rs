@@ -47,7 +47,7 @@ pub struct MockNetwork {
     pub nodes: BTreeMap<ChainId, Vec<Arc<MockNode>>>,
     /// The height up to which the nodes of each chain deliver blocks.
     pub heights: BTreeMap<ChainId, watch::Sender<u64>>,
-    store: Arc<MemoryStore>,
+    pub store: Arc<MemoryStore>,
     rng: ChaCha20Rng,
     tasks: JoinSet<()>,
 }

@@ -9,5 +9,6 @@ mod measurements;
 mod mock_node;
 mod monitoring;
 mod pir;
+mod pruning;
 mod transport;
 mod wallet_reads;

@@ -1,10 +1,12 @@
 //! The local copy of the finalized chain: its head and its archive.
 
 mod head;
+mod pruning;
 mod writer;
 
 pub use head::Head;
 pub(crate) use head::{HeadRecord, get_lower_bound};
+pub(crate) use pruning::prune_history;
 
 use crate::{NodeError, watch::Watch};
 use commonware_utils::sync::Mutex;

@@ -248,6 +248,7 @@ fn has_entries(block: &Block) -> bool {
         Body::Shard(body) => body.mint.is_some() || !body.transactions.is_empty(),
         Body::Zone(reports) => !reports.is_empty(),
         Body::Root(body) => !body.reports.is_empty(),
+        Body::Pruned(_) => false,
     }
 }
 

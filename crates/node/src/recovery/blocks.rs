@@ -8,7 +8,7 @@ use crate::{
     NodeError,
     chain::StoredBlock,
     membership::PeerId,
-    runtime::{Runtime, run_blocking},
+    runtime::{Runtime, get_time_ms, run_blocking},
 };
 use shardnote_protocol::{
     block::Block,
@@ -68,10 +68,11 @@ impl<E: Runtime> Recovery<E> {
             return false;
         };
         let committees = self.replica.committees.clone();
+        let now_ms = get_time_ms(&self.context);
         let verified = run_blocking(&self.context, move || {
             let mut height = first_height;
             let verify_segment = |segment: Segment<Block>| {
-                let segment = segment.verify(&committees, peer.chain, height)?;
+                let segment = segment.verify_history(&committees, peer.chain, height, now_ms)?;
                 height += segment.blocks.len() as u64;
                 Ok(segment)
             };
@@ -101,6 +102,12 @@ impl<E: Runtime> Recovery<E> {
                 return Ok(false);
             };
             if !self.fetch_blocks(source, &mut run).await {
+                sources.remove(0);
+                continue;
+            }
+            // A pruned block cannot be executed, so the caller installs a snapshot instead.
+            if run.blocks.iter().any(|block| block.body.is_pruned()) {
+                run = BlockRun::new(height + 1);
                 sources.remove(0);
                 continue;
             }

@@ -21,6 +21,7 @@ pub(crate) use vote_recorder::VoteRecorder;
 
 use crate::{
     NodeError, Phase,
+    chain::prune_history,
     consensus::{ConsensusNetwork, Digest, Scheme, Vote, run_consensus},
     membership::PeerId,
     node::Replica,
@@ -85,6 +86,7 @@ pub(crate) async fn run_replica<E: Runtime>(
         result = scrub::scrub_state(context, &replica.chain) => result,
         result = recovery.run_phases(Arc::new(network)) => result,
         result = recovery.backfill_history() => result,
+        result = prune_history(context, replica) => result,
     }
 }
 

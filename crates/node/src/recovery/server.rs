@@ -23,6 +23,7 @@ use shardnote_store::{ScanLimit, StoreError};
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::SystemTime};
 use tokio::sync::mpsc;
 
+/// A response ends at the first certificate after this many blocks.
 const MAX_RESPONSE_BLOCK_COUNT: u64 = 64;
 /// A response stays below this size unless its only block is larger.
 const TARGET_RESPONSE_SIZE: usize = 1 << 20;
@@ -153,20 +154,28 @@ fn read_response(
     })
 }
 
+/// Returns one segment for each stored certificate, so that the requester gets them all.
 fn read_blocks(replica: &Replica, first_height: u64) -> Result<Option<Response>, StoreError> {
+    let read_segment = |height, block_count| {
+        (replica.chain).read_segment(height, block_count, TARGET_RESPONSE_SIZE)
+    };
     let mut segments = Vec::new();
-    let mut response_size = 0;
-    for height in first_height..first_height.saturating_add(MAX_RESPONSE_BLOCK_COUNT) {
-        let Some(segment) = replica
-            .chain
-            .read_segment(height, 1, TARGET_RESPONSE_SIZE)?
-        else {
+    let (mut height, mut response_size) = (first_height, 0);
+    while height - first_height < MAX_RESPONSE_BLOCK_COUNT {
+        let segment = match read_segment(height, 1)? {
+            Some(segment) if !segment.descendants.is_empty() => {
+                read_segment(height, 1 + segment.descendants.len())?
+            }
+            segment => segment,
+        };
+        let Some(segment) = segment else {
             break;
         };
         response_size += get_encoded_size(&segment);
         if response_size > TARGET_RESPONSE_SIZE && !segments.is_empty() {
             break;
         }
+        height += segment.blocks.len() as u64;
         segments.push(segment);
     }
     Ok((!segments.is_empty()).then_some(Response::Blocks(segments)))

@@ -49,9 +49,14 @@ const MAX_SIMULATED_TIME: Duration = Duration::from_secs(600);
 
 /// Returns a runtime whose clock starts at the genesis of a [`TestNetwork`].
 pub fn create_runner(seed: u64) -> deterministic::Runner {
+    create_long_runner(seed, Duration::ZERO)
+}
+
+/// Like [`create_runner`], for a test that stops all nodes for `downtime`.
+pub fn create_long_runner(seed: u64, downtime: Duration) -> deterministic::Runner {
     let start_time = UNIX_EPOCH + Duration::from_millis(GENESIS_TIMESTAMP_MS);
     let config = deterministic::Config::new().with_seed(seed);
-    let config = config.with_timeout(Some(MAX_SIMULATED_TIME));
+    let config = config.with_timeout(Some(MAX_SIMULATED_TIME + downtime));
     deterministic::Runner::new(config.with_start_time(start_time))
 }
 

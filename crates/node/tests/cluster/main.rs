@@ -2,5 +2,6 @@
 
 mod consensus;
 mod key_change;
+mod pruning;
 mod recovery;
 mod support;

@@ -97,12 +97,22 @@ pub fn run_stopped_shard<T>(
     genesis_delay_ms: u64,
     test: impl AsyncFnOnce(&mut Shard) -> T,
 ) -> T {
+    run_stopped_shard_on(create_runner(seed), seed, genesis_delay_ms, test)
+}
+
+/// Like [`run_stopped_shard`], on the caller's `runner`.
+pub fn run_stopped_shard_on<T>(
+    runner: commonware_runtime::deterministic::Runner,
+    seed: u64,
+    genesis_delay_ms: u64,
+    test: impl AsyncFnOnce(&mut Shard) -> T,
+) -> T {
     let filter = tracing_subscriber::EnvFilter::try_from_default_env();
     if let Ok(filter) = filter {
         let subscriber = tracing_subscriber::fmt().with_env_filter(filter);
         subscriber.with_test_writer().try_init().ok();
     }
-    create_runner(seed).start(|mut context: Context| async move {
+    runner.start(|mut context: Context| async move {
         // SUPPLY-1 admits the fees of made-up notes only if another shard holds money too.
         let network = TestNetwork::with_parameters(seed, 2, 1, |parameters| {
             parameters.timestamp_ms += genesis_delay_ms;

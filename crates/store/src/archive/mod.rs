@@ -3,19 +3,28 @@
 //! Writes go into the caller's batch, so they are atomic with its state. The archive verifies
 //! nothing. Heights may have gaps, as after a snapshot, and not every block needs a certificate:
 //! a later certificate covers it through the headers in between.
+//!
+//! [`prune_next_range`] moves old idle blocks into compressed packs. Reads return them with a
+//! pruned body.
+
+mod pack;
+mod pruning;
 
 use std::ops::Bound::{Excluded, Included};
 
-use borsh::BorshDeserialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use shardnote_protocol::block::Block;
 use shardnote_protocol::certificate::{
     Certificate, HeaderProof, Linked, MAX_SEGMENT_HEADER_COUNT, Segment,
 };
 use shardnote_protocol::chain::ChainId;
-use shardnote_protocol::encoding::{decode, encode};
+use shardnote_protocol::encoding::{decode, encode, get_encoded_size};
 use shardnote_protocol::header::Header;
 
 use crate::{Entry, ScanLimit, StoreError, StoreReader, Table, WriteBatch};
+pub use pack::PACK_HEIGHT_COUNT;
+use pack::{decode_pack, get_range_start};
+pub use pruning::{PRUNING_INTERVAL_EPOCHS, prune_next_range};
 
 /// The size of a segment that suits one network message.
 pub const SEGMENT_LIMIT: ScanLimit = ScanLimit {
@@ -35,13 +44,40 @@ enum Record {
     Block,
     Header,
     Certificate,
+    /// The pruned blocks of one range, under its first height.
+    Pack,
+    /// How far the chain is pruned, under height 0.
+    PruningCursor,
+}
+
+/// A part of a block that has its own record until the block is pruned.
+trait BlockPart: BorshDeserialize + BorshSerialize + Linked {
+    const RECORD: Record;
+
+    fn from_block(block: Block) -> Self;
+}
+
+impl BlockPart for Block {
+    const RECORD: Record = Record::Block;
+
+    fn from_block(block: Block) -> Self {
+        block
+    }
+}
+
+impl BlockPart for Header {
+    const RECORD: Record = Record::Header;
+
+    fn from_block(block: Block) -> Self {
+        block.header
+    }
 }
 
 impl Record {
     fn get_table(self) -> Table {
         match self {
             Self::Block => Table::Blocks,
-            Self::Header | Self::Certificate => Table::Headers,
+            Self::Header | Self::Certificate | Self::Pack | Self::PruningCursor => Table::Headers,
         }
     }
 
@@ -121,6 +157,12 @@ pub fn put_segment(batch: &mut WriteBatch, segment: &Segment<Block>) {
     }
 }
 
+type PackedBlocks = std::iter::Peekable<std::vec::IntoIter<Block>>;
+
+fn has_height(height: u64) -> impl Fn(&Block) -> bool {
+    move |block| block.header.height == height
+}
+
 /// Reads the archive of one chain.
 #[derive(Clone, Copy)]
 pub struct ArchiveReader<'a> {
@@ -136,17 +178,17 @@ impl<'a> ArchiveReader<'a> {
 
     /// Returns the block at `height`.
     pub fn get_block(&self, height: u64) -> Result<Option<Block>, StoreError> {
-        self.get_record(Record::Block, height)
+        self.read_part(height)
     }
 
     /// Returns the header at `height`.
     pub fn get_header(&self, height: u64) -> Result<Option<Header>, StoreError> {
-        self.get_record(Record::Header, height)
+        self.read_part(height)
     }
 
     /// Returns the certificate of the block at `height` itself.
     fn get_certificate(&self, height: u64) -> Result<Option<Certificate>, StoreError> {
-        self.get_record(Record::Certificate, height)
+        self.read_record(Record::Certificate, height)
     }
 
     /// Returns the header at `height` with the headers up to the nearest certified descendant,
@@ -171,7 +213,7 @@ impl<'a> ArchiveReader<'a> {
         start_height: u64,
         limit: ScanLimit,
     ) -> Result<Option<Segment<Block>>, StoreError> {
-        self.read_records(Record::Block, start_height, limit)
+        self.read_parts(start_height, limit)
     }
 
     /// Like [`Self::read_segment`], without reading any body.
@@ -180,16 +222,15 @@ impl<'a> ArchiveReader<'a> {
         start_height: u64,
         limit: ScanLimit,
     ) -> Result<Option<Segment<Header>>, StoreError> {
-        self.read_records(Record::Header, start_height, limit)
+        self.read_parts(start_height, limit)
     }
 
-    fn read_records<T: BorshDeserialize + Linked>(
+    fn read_parts<T: BlockPart>(
         &self,
-        record: Record,
         start_height: u64,
         limit: ScanLimit,
     ) -> Result<Option<Segment<T>>, StoreError> {
-        let mut blocks: Vec<T> = self.scan_consecutive(record, start_height, u64::MAX, limit)?;
+        let mut blocks: Vec<T> = self.scan_consecutive(start_height, u64::MAX, limit)?;
         let Some(last_height) = blocks.last().map(|block| block.get_header().height) else {
             return Ok(None);
         };
@@ -234,17 +275,34 @@ impl<'a> ArchiveReader<'a> {
             return Ok(None);
         };
         let (certified_height, certificate) = decode_entry(entry)?;
-        let descendants = self.scan_consecutive(
-            Record::Header,
-            height + 1,
-            certified_height,
-            DESCENDANT_LIMIT,
-        )?;
+        let descendants = self.scan_consecutive(height + 1, certified_height, DESCENDANT_LIMIT)?;
         Ok((descendants.len() as u64 == certified_height - height)
             .then_some((descendants, certificate)))
     }
 
-    fn get_record<T: BorshDeserialize>(
+    fn read_part<T: BlockPart>(&self, height: u64) -> Result<Option<T>, StoreError> {
+        match self.read_record(T::RECORD, height)? {
+            Some(part) => Ok(Some(part)),
+            None => Ok((self.read_pack(height)?.next_if(has_height(height))).map(T::from_block)),
+        }
+    }
+
+    /// Returns the pruned blocks from `height` to the end of its range.
+    fn read_pack(&self, height: u64) -> Result<PackedBlocks, StoreError> {
+        let mut blocks = Vec::new();
+        if let Some(start) = get_range_start(height)
+            && let Some(pack) = (self.store).get(
+                Record::Pack.get_table(),
+                &Record::Pack.build_key(self.chain, start),
+            )?
+        {
+            blocks = decode_pack(&pack)?;
+            blocks.retain(|block| block.header.height >= height);
+        }
+        Ok(blocks.into_iter().peekable())
+    }
+
+    fn read_record<T: BorshDeserialize>(
         &self,
         record: Record,
         height: u64,
@@ -269,26 +327,41 @@ impl<'a> ArchiveReader<'a> {
         entry.map(decode_entry).transpose()
     }
 
-    /// Returns the records from `first_height` up to the first gap, `last_height` or `limit`.
-    fn scan_consecutive<T: BorshDeserialize>(
+    /// Returns the parts from `first_height` up to the first gap, `last_height` or `limit`.
+    fn scan_consecutive<T: BlockPart>(
         &self,
-        record: Record,
         first_height: u64,
         last_height: u64,
         limit: ScanLimit,
     ) -> Result<Vec<T>, StoreError> {
+        let heights = (first_height..=last_height).take(limit.max_count);
+        let last_height = last_height.min(first_height.saturating_add(limit.max_count as u64));
         let [start, end] =
-            [first_height, last_height].map(|height| record.build_key(self.chain, height));
-        let entries = self.store.scan(
-            record.get_table(),
-            (Included(&start), Included(&end)),
-            limit,
-        )?;
-        entries
-            .iter()
-            .zip(first_height..=last_height)
-            .take_while(|((key, _), height)| key.ends_with(&height.to_be_bytes()))
-            .map(|((_, value), _)| decode_value(value))
-            .collect()
+            [first_height, last_height].map(|height| T::RECORD.build_key(self.chain, height));
+        let range = (Included(&start[..]), Included(&end[..]));
+        let entries = self.store.scan(T::RECORD.get_table(), range, limit)?;
+        let mut entries = entries.into_iter().peekable();
+        let mut packed: PackedBlocks = Vec::new().into_iter().peekable();
+        let (mut parts, mut byte_count) = (Vec::new(), 0);
+        for height in heights {
+            // While its range is being pruned, a block is in both places.
+            let mut pruned = packed.next_if(has_height(height));
+            let entry = entries.next_if(|(key, _)| key.ends_with(&height.to_be_bytes()));
+            if entry.is_none() && pruned.is_none() && packed.peek().is_none() {
+                packed = self.read_pack(height)?;
+                pruned = packed.next_if(has_height(height));
+            }
+            let part = match (entry, pruned) {
+                (Some((_, value)), _) => decode_value(&value)?,
+                (None, Some(block)) => T::from_block(block),
+                (None, None) => break,
+            };
+            byte_count += start.len() + get_encoded_size(&part);
+            if byte_count > limit.max_bytes && !parts.is_empty() {
+                break;
+            }
+            parts.push(part);
+        }
+        Ok(parts)
     }
 }
