@@ -28,5 +28,15 @@ fn every_kind_of_fault_leaves_the_history_valid() {
     };
     let fault_counts = report["fault_counts"].as_object().unwrap();
     assert_eq!(fault_counts.len(), expected_kind_count, "{fault_counts:?}");
+    let flows = &report["wallet_flows"];
+    for (name, key, min_count) in [
+        ("payroll", "payment_count", 20),
+        ("shop", "payment_count", 3),
+        ("shop", "sweep_count", 1),
+        ("light", "payment_count", 3),
+        ("light", "kill_count", 1),
+    ] {
+        assert!(flows[name][key].as_u64() >= Some(min_count), "{flows}");
+    }
     assert!(report["outcomes"]["settled"].as_u64() > Some(0), "{report}");
 }

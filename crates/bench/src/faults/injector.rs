@@ -30,7 +30,7 @@ use super::{
     proxy::Proxy,
     schedule::{Fault, FaultKind, Selector},
     shim::{set_clock_offset, set_disk_full},
-    wallets::WalletVictim,
+    wallets::FaultWallets,
 };
 
 /// A process that recovers more slowly no longer excuses late transfers.
@@ -61,7 +61,7 @@ pub(super) struct FaultEvent {
 pub(super) struct Injector<'a> {
     pub devnet: &'a Devnet,
     pub proxy: Option<&'a Proxy>,
-    pub wallet_victim: Option<&'a WalletVictim>,
+    pub wallets: &'a FaultWallets,
     pub seed: u64,
     /// When the first transfer is due, and when the faults without a duration end.
     pub start_ms: u64,
@@ -99,8 +99,8 @@ impl<'a> Injector<'a> {
 
         let mut violations = Vec::new();
         let mut details = Vec::new();
-        if let Some(victim) = self.wallet_victim.filter(|_| kind == FaultKind::KillWallet) {
-            let interruption = victim.interrupt_payment(self.devnet, fault_index, &mut rng);
+        if kind == FaultKind::KillWallet {
+            let interruption = (self.wallets).interrupt_payment(self.devnet, self.end_ms, &mut rng);
             let Some(description) = interruption.await? else {
                 return Ok(None);
             };

@@ -38,7 +38,7 @@ use self::{
     proxy::Proxy,
     schedule::FaultKind,
     shim::Shim,
-    wallets::WalletVictim,
+    wallets::FaultWallets,
 };
 use crate::{
     load::{LoadOptions, LoadResult, LoadRun, Measurement},
@@ -51,7 +51,8 @@ use crate::{
 
 const DEFAULT_SHARD_COUNT: usize = 4;
 const DEFAULT_ZONE_COUNT: usize = 2;
-const DEFAULT_GATEWAY_COUNT: usize = 2;
+/// As many as a light wallet needs.
+const DEFAULT_GATEWAY_COUNT: usize = shardnote_pir::GATEWAY_COUNT;
 const DEFAULT_RATE: u64 = 1000;
 /// With fewer cores the default rate shrinks in proportion.
 const FULL_RATE_CORE_COUNT: u64 = 32;
@@ -66,7 +67,7 @@ const DRAIN_TIMEOUT_EPOCH_COUNT: u64 = 40;
 #[derive(Args)]
 #[command(mut_arg("shard_count", |argument| argument.help("The number of shards, from 1 to 128 [default: 4]")))]
 #[command(mut_arg("zone_count", |argument| argument.help("The number of zones [default: 2]")))]
-#[command(mut_arg("gateway_count", |argument| argument.help("The number of gateways [default: 2]")))]
+#[command(mut_arg("gateway_count", |argument| argument.help("The number of gateways; with fewer than 4, no light wallet takes part [default: 4]")))]
 pub struct FaultsCommand {
     /// Seeds the schedule and the traffic
     #[arg(long, default_value_t = 0)]
@@ -185,19 +186,12 @@ impl FaultsCommand {
 impl FaultRun {
     async fn inject_faults_under_load(&self, seed: u64, rate: u64) -> Result<Value> {
         let devnet = &self.devnet;
-        let victim = match self.schedule.has_kind(|kind| kind == FaultKind::KillWallet) {
-            true => Some(WalletVictim::create(devnet).await?),
-            false => None,
-        };
+        let wallets = FaultWallets::create(devnet).await?;
         let traffic = Traffic::Synthetic(SyntheticTraffic::new(rate as f64, self.duration_ms));
         let options = LoadOptions {
             seed,
             drain_timeout_epoch_count: DRAIN_TIMEOUT_EPOCH_COUNT,
-            external_wallets: victim
-                .iter()
-                .flat_map(WalletVictim::list_wallets)
-                .cloned()
-                .collect(),
+            external_wallets: wallets.list_wallets().cloned().collect(),
             ..LoadOptions::new(traffic)
         };
         let load =
@@ -206,7 +200,7 @@ impl FaultRun {
         let injector = Injector {
             devnet,
             proxy: self.proxy.as_ref(),
-            wallet_victim: victim.as_ref(),
+            wallets: &wallets,
             seed,
             start_ms: load.get_start_ms(),
             end_ms: load.get_start_ms() + self.duration_ms + SETTLEMENT_EPOCH_COUNT * epoch_ms,
@@ -214,7 +208,10 @@ impl FaultRun {
         };
         // A task of its own, so that a blocking step of a fault does not delay the load.
         let load = tokio::spawn(load.run(None));
-        let events = injector.inject_faults(&self.schedule.faults).await?;
+        let (events, ()) = tokio::try_join!(
+            injector.inject_faults(&self.schedule.faults),
+            wallets.run_flows(devnet, seed, injector.end_ms)
+        )?;
         let result = load.await??;
 
         let mut violations: Vec<_> = events
@@ -226,8 +223,10 @@ impl FaultRun {
                 .list_processes()
                 .filter_map(|process| injector.find_exit(process)),
         );
-        if let Some(victim) = &victim {
-            violations.extend(victim.list_violations().await?);
+        let wallet_reports = wallets.check_groups(devnet).await?;
+        for (name, report) in &wallet_reports {
+            violations
+                .extend((report.violations.iter()).map(|text| format!("{name} wallets: {text}")));
         }
         print_progress("Auditing");
         let audit = run_audit(devnet.get_network().clone(), AuditSettings::default()).await?;
@@ -244,6 +243,7 @@ impl FaultRun {
                 .map(|chain| format!("audit: {chain}")),
         );
         let mut report = self.build_report(&result, &events, violations);
+        report["wallet_flows"] = json!(wallet_reports);
         report["seed"] = seed.into();
         report["rate"] = rate.into();
         report["audited_transaction_count"] = audit.transaction_count.into();

@@ -26,8 +26,12 @@ impl WalletCommands {
         }
     }
 
-    /// Runs one command of the wallet in `wallet_directory`, and records its stderr.
-    pub async fn run_command(&mut self, wallet_directory: &Path, arguments: &[&str]) -> Result<()> {
+    /// Runs one command of the wallet in `wallet_directory`, records its stderr and returns its stdout.
+    pub async fn run_command(
+        &mut self,
+        wallet_directory: &Path,
+        arguments: &[&str],
+    ) -> Result<String> {
         let output = Command::new(&self.executable)
             .args(["wallet", "--dir"])
             .arg(wallet_directory)
@@ -59,7 +63,7 @@ impl WalletCommands {
                 .filter(|line| !is_summary(line))
                 .collect(),
         );
-        Ok(())
+        Ok(String::from_utf8(output.stdout)?)
     }
 
     /// Searches the recorded logs for `patterns`, and for the gateways' addresses as a control.

@@ -291,7 +291,8 @@ fn get_member_directory(devnet: &Devnet, member_index: usize) -> PathBuf {
     devnet.get_wallet_directory(&format!("member-{member_index}"))
 }
 
-/// Runs `wallet payroll` and `wallet send`, and then `wallet history` for each of `wallets`.
+/// Runs the commands of an employer, a shop and a member with a light wallet, and then
+/// `wallet history` for each of `wallets`.
 async fn pay_with_commands(
     devnet: &Devnet,
     wallets: &[Wallet],
@@ -343,6 +344,29 @@ async fn pay_with_commands(
     commands
         .run_command(&get_member_directory(devnet, 1), &send)
         .await?;
+
+    let [shop, light] = [1, 2].map(|index| get_member_directory(devnet, index));
+    for (payer, payee) in [(&light, &shop), (&shop, &light)] {
+        let amount = Amount(rand::random_range(WAGE_RANGE) / 8).to_string();
+        let memo = generate_memo().to_string();
+        let request = ["request", "--amount", &amount, "--memo", &memo];
+        let invoice = commands.run_command(payee, &request).await?;
+        let invoice = invoice.trim();
+        if let Some(tag_key) = PaymentUri::parse_payee(invoice, network_id)?.tag_key {
+            patterns.add_bytes(Label::Private("key"), &tag_key.0);
+        }
+        let send = [
+            "send",
+            "--to",
+            invoice,
+            "--amount",
+            &amount,
+            "--allow-delay",
+        ];
+        commands.run_command(payer, &send).await?;
+        commands.run_command(payee, &["requests"]).await?;
+    }
+    (commands.run_command(&shop, &["sweep", "--allow-delay"])).await?;
     for member_index in 0..wallets.len() {
         commands
             .run_command(&get_member_directory(devnet, member_index), &["history"])
