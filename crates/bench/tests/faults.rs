@@ -1,26 +1,12 @@
-//! A short seeded run of `shardnote-bench faults`. It needs `cargo test --workspace`, which also
-//! builds the `shardnote` binary.
+//! A short seeded run of `shardnote-bench faults`.
 
-use std::process::Command;
-
-use serde_json::Value;
+mod support;
 
 #[test]
 fn every_kind_of_fault_leaves_the_history_valid() {
-    let arguments =
-        "faults --json --seed 1 --seconds 75 --epoch-ms 2500 --shards 2 --zones 1 --rate 20";
-    let output = Command::new(std::env::var("CARGO_BIN_EXE_shardnote-bench").unwrap())
-        .args(arguments.split(' '))
-        .output()
-        .unwrap();
-    let log = String::from_utf8_lossy(&output.stderr);
-    let report: Value = serde_json::from_slice(&output.stdout).expect(&log);
-    // Settlement times depend on the load of the machine, so a test does not assert on them.
-    let violations = report["violations"].as_array().expect(&log).iter();
-    let violations: Vec<_> = violations
-        .filter(|violation| !violation.as_str().unwrap().starts_with("settlement_time:"))
-        .collect();
-    assert!(violations.is_empty(), "{violations:#?}\n{log}");
+    let report = support::run_command(
+        "faults --seed 1 --seconds 75 --epoch-ms 2500 --shards 2 --zones 1 --rate 20",
+    );
     let expected_kind_count = if report["unavailable_faults"].is_null() {
         11
     } else {
