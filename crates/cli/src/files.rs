@@ -46,16 +46,22 @@ pub(crate) fn write_secret(path: &Path, contents: &(impl AsRef<[u8]> + ?Sized)) 
     write_atomically(path, contents, 0o600)
 }
 
-/// Creates `directory` unless it exists and is empty, so that no key is ever overwritten.
-pub(crate) fn create_empty_directory(directory: &Path) -> Result<()> {
-    let mut entries = fs::create_dir_all(directory)
-        .and_then(|()| fs::read_dir(directory))
-        .with_context(|| format!("cannot create {directory:?}"))?;
-    ensure!(
-        entries.next().is_none(),
-        "directory={directory:?} is not empty; use an empty or new one"
-    );
+/// Creates `directory` unless it exists. It may hold only `allowed_names`, so that no key is ever
+/// overwritten.
+pub(crate) fn create_empty_directory(directory: &Path, allowed_names: &[&str]) -> Result<()> {
+    create_directory(directory)?;
+    for entry in fs::read_dir(directory).with_context(|| format!("cannot read {directory:?}"))? {
+        let name = entry?.file_name();
+        ensure!(
+            allowed_names.iter().any(|allowed| name == *allowed),
+            "directory={directory:?} is not empty; use an empty or new one"
+        );
+    }
     Ok(())
+}
+
+pub(crate) fn create_directory(directory: &Path) -> Result<()> {
+    fs::create_dir_all(directory).with_context(|| format!("cannot create {directory:?}"))
 }
 
 pub(crate) fn read_text(path: &Path) -> Result<String> {

@@ -13,16 +13,12 @@ use shardnote_protocol::{amount::Amount, request::PaymentUri};
 use shardnote_wallet::{PaymentOutcome, WalletError, WalletOptions};
 
 use super::{
-    Devnet, Manifest, NetworkPlan, Placement, Process, ProcessStatus,
-    generate::{check_directory_is_empty, create_directory},
-    generate_network,
-    guard::run_guard,
-    layout::LOCK_FILE_NAME,
-    pay_address,
+    Devnet, Manifest, NetworkPlan, Placement, Process, ProcessStatus, generate_network,
+    guard::run_guard, layout::LOCK_FILE_NAME, pay_address,
 };
 use crate::{
     block_on, cancel_on_signal,
-    files::lock_file,
+    files::{create_empty_directory, lock_file},
     output::{Report, print_progress},
     status::STATUS_CONCURRENCY,
 };
@@ -247,8 +243,7 @@ fn create_if_missing(directory: &Path, plan: &NetworkPlan<'_>) -> Result<std::fs
     let lock_path = directory.join(LOCK_FILE_NAME);
     if !lock_path.exists() && !Manifest::exists_in(directory) {
         plan.validate()?;
-        check_directory_is_empty(directory)?;
-        create_directory(directory)?;
+        create_empty_directory(directory, &[LOCK_FILE_NAME])?;
     }
     let lock = lock_file(&lock_path)?;
     if !Manifest::exists_in(directory) {

@@ -2,14 +2,13 @@
 
 use std::{
     collections::BTreeMap,
-    fs,
     net::{Ipv4Addr, SocketAddr},
     ops::RangeInclusive,
     path::Path,
     sync::Arc,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use rayon::prelude::*;
 use shardnote_api::Limits;
 use shardnote_gateway::GatewayConfig;
@@ -36,7 +35,7 @@ use super::{
     ports::{PORTS_PER_PROCESS, reserve_free_ports},
 };
 use crate::{
-    files::{write_secret, write_toml},
+    files::{create_directory, create_empty_directory, write_secret, write_toml},
     get_core_count, get_unix_time_ms,
 };
 
@@ -198,7 +197,7 @@ pub fn generate_network(
     proving_keys: &[ProvingKey; 3],
 ) -> Result<Manifest> {
     plan.validate()?;
-    check_directory_is_empty(directory)?;
+    create_empty_directory(directory, &[LOCK_FILE_NAME])?;
     let treasury_mnemonic = Mnemonic::generate(&mut rand::rng());
     let keys = generate_committee_keys(plan);
     let genesis = build_genesis(plan, &keys, &treasury_mnemonic, proving_keys)?;
@@ -222,19 +221,6 @@ pub fn generate_network(
         .try_for_each(|process| write_process_files(directory, plan, &keys, process))?;
     manifest.write(directory)?;
     Ok(manifest)
-}
-
-pub(super) fn check_directory_is_empty(directory: &Path) -> Result<()> {
-    let mut entries = fs::read_dir(directory).into_iter().flatten().flatten();
-    ensure!(
-        entries.all(|entry| entry.file_name() == LOCK_FILE_NAME),
-        "directory={directory:?} is not empty and holds no complete devnet; use an empty or new one"
-    );
-    Ok(())
-}
-
-pub(super) fn create_directory(directory: &Path) -> Result<()> {
-    fs::create_dir_all(directory).with_context(|| format!("cannot create {directory:?}"))
 }
 
 fn choose_epoch_ms(node_count: usize, core_count: usize) -> u64 {

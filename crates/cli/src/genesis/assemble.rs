@@ -200,7 +200,7 @@ impl Assemble {
             nodes: descriptors.iter().map(Descriptor::to_endpoint).collect(),
             genesis: Arc::new(genesis),
         };
-        create_empty_directory(&self.output_directory)?;
+        create_empty_directory(&self.output_directory, &[])?;
         write_key_files(
             &self.output_directory.join(KEY_DIRECTORY_NAME),
             &proving_keys,

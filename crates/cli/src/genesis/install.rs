@@ -3,7 +3,7 @@
 use std::{
     ffi::OsStr,
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
-    path::{self, Path, PathBuf},
+    path::{self, Component, Path, PathBuf},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -25,6 +25,9 @@ use crate::{
 
 const KEY_FILE_NAME: &str = "node.key";
 const DATA_DIRECTORY_NAME: &str = "data";
+const MAX_ACCOUNT_NAME_SIZE: usize = 31;
+/// Binding a lower port needs a capability.
+const MIN_UNPRIVILEGED_PORT: u16 = 1024;
 
 /// Where a process lives and who runs it.
 #[derive(Args)]
@@ -102,7 +105,9 @@ impl InitNode {
             worker_thread_count: get_core_count(),
             allow_benchmark_network: false,
         };
-        let unit_path = self.installation.write_files("node", &config)?;
+        let unit_path =
+            self.installation
+                .write_files("node", &config, self.peer_port.min(self.api_port))?;
         let directory = &self.installation.directory;
         write_secret(
             &directory.join(KEY_FILE_NAME),
@@ -138,7 +143,9 @@ impl InitGateway {
                 self.listen_address,
             )
         };
-        let unit_path = self.installation.write_files("gateway", &config)?;
+        let unit_path =
+            self.installation
+                .write_files("gateway", &config, self.listen_address.port())?;
         Ok(Report::new(
             json!({ "unit": unit_path }),
             format!("The systemd unit is {unit_path:?}."),
@@ -148,13 +155,23 @@ impl InitGateway {
 
 impl Installation {
     /// Writes `<subcommand>.toml` and the unit, and returns the unit's path.
-    fn write_files(&self, subcommand: &str, config: &impl serde::Serialize) -> Result<PathBuf> {
+    fn write_files(
+        &self,
+        subcommand: &str,
+        config: &impl serde::Serialize,
+        lowest_port: u16,
+    ) -> Result<PathBuf> {
         let user = &self.user;
         ensure!(
-            is_systemd_name(user),
+            is_account_name(user),
             "user={user:?} is not a system account name"
         );
         let directory = path::absolute(&self.directory)?;
+        // systemd would ignore it in `ReadWritePaths`, and the process could then write nothing.
+        ensure!(
+            !(directory.components()).any(|component| component == Component::ParentDir),
+            "directory={directory:?} has a \"..\" component, which a systemd unit cannot hold"
+        );
         // One machine can hold several seats of a chain, so the chain does not identify a unit.
         let name = directory.file_name().and_then(OsStr::to_str);
         let name = name.filter(|name| is_systemd_name(name)).with_context(|| {
@@ -167,10 +184,14 @@ impl Installation {
             user = user,
             executable = quote_path(&std::env::current_exe()?)?,
             subcommand = subcommand,
+            capabilities = match lowest_port < MIN_UNPRIVILEGED_PORT {
+                true => "CAP_NET_BIND_SERVICE",
+                false => "",
+            },
             config_path = quote_path(&config_path)?,
             directory = quote_path(&directory)?,
         );
-        create_empty_directory(&directory)?;
+        create_empty_directory(&directory, &[])?;
         write_toml(&config_path, config)?;
         let unit_path = self.directory.join(format!("shardnote-{name}.service"));
         write_bytes(&unit_path, unit.as_bytes())?;
@@ -183,9 +204,18 @@ fn is_systemd_name(name: &str) -> bool {
     !name.is_empty() && name.bytes().all(is_allowed)
 }
 
-/// Quotes a path for a unit file. Characters that systemd would expand are refused.
+/// Tells whether systemd accepts `name` for `User` without a warning.
+fn is_account_name(name: &str) -> bool {
+    is_systemd_name(name)
+        && name.len() <= MAX_ACCOUNT_NAME_SIZE
+        && name.starts_with(|first: char| first.is_ascii_alphabetic() || first == '_')
+        && !name.contains('.')
+        && name != "nobody"
+}
+
+/// Quotes a path for a unit file. Characters that systemd would expand or refuse are refused.
 fn quote_path(path: &Path) -> Result<String> {
-    let is_special = |character: char| character.is_control() || "\"\\%$".contains(character);
+    let is_special = |character: char| character.is_control() || "\"'\\%$".contains(character);
     let text = path.to_str().filter(|text| !text.contains(is_special));
     Ok(format!(
         "\"{}\"",

@@ -102,11 +102,22 @@ fn assembles_a_network_in_which_a_node_initializes() {
         "is not empty",
     );
     assert_eq!(fs::read(&key_path).unwrap(), key);
-    assert_error(
-        directory,
-        "genesis init-node --dir root@1 --chain root --operator a --host b",
-        "names the systemd unit",
-    );
+    let init_node = "genesis init-node --chain root --operator a --host b";
+    for (options, expected) in [
+        ("--dir root@1", "names the systemd unit"),
+        ("--dir ../root-1", "a systemd unit cannot hold"),
+        ("--dir it's/root-1", "a systemd unit cannot hold"),
+        ("--dir other --user 1a", "not a system account name"),
+        ("--dir other --user a.b", "not a system account name"),
+        ("--dir other --user nobody", "not a system account name"),
+    ] {
+        assert_error(directory, &format!("{init_node} {options}"), expected);
+    }
+    let arguments = format!("{init_node} --dir low --api-port 443");
+    run_command(directory, &arguments, true);
+    let low_unit = fs::read_to_string(directory.join("low/shardnote-low.service")).unwrap();
+    let capability = "AmbientCapabilities=CAP_NET_BIND_SERVICE";
+    assert!(low_unit.contains(capability) && !unit.contains(capability));
 
     let assemble_again = format!("{ASSEMBLE} --test-network --output-dir again");
     let descriptor_path = directory.join("descriptors/root-0.descriptor.toml");
