@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    path::{Path, PathBuf},
+    path::PathBuf,
     time::{Duration, Instant},
 };
 
@@ -20,7 +20,7 @@ const BATCH_KEY_COUNT: usize = 256;
 /// The arguments of `shardnote-bench store`.
 #[derive(Args)]
 pub struct StoreCommand {
-    /// The nullifiers to load first; each takes 37 bytes of disk
+    /// The nullifiers to load first; each takes 38 bytes of disk
     #[arg(long = "nullifiers", value_name = "N")]
     nullifier_count: u32,
     /// How long to check and insert new ones, as fast as the store allows
@@ -42,12 +42,9 @@ impl StoreCommand {
         let start = Instant::now();
         let mut entries =
             (0..self.nullifier_count.into()).map(|index| (create_loaded_key(index), Vec::new()));
-        store.ingest(Table::State, &mut entries)?;
-        // fjall pins the filters of ingested tables only when it opens them, as a node does.
-        drop(store);
-        let store = FjallStore::open(directory.path())?;
+        store.ingest_aged_state(self.nullifier_count.into(), &mut entries)?;
         let load_seconds = start.elapsed().as_secs_f64();
-        let loaded_files = list_table_files(directory.path())?;
+        let loaded_levels = store.list_state_levels();
 
         print_progress("Checking and inserting");
         let mut rng = ChaCha8Rng::seed_from_u64(0);
@@ -77,6 +74,9 @@ impl StoreCommand {
         let get_percentile_ms = |percent: usize| {
             batch_times[(batch_times.len() - 1) * percent / 100].as_secs_f64() * 1000.0
         };
+        let levels = store.list_state_levels();
+        let (files, bottom_files) = (levels.concat(), loaded_levels.last().into_iter().flatten());
+        let rewritten_files = bottom_files.filter(|file| !files.contains(file));
         let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
         Ok(json!({
             "load_seconds": load_seconds,
@@ -85,9 +85,12 @@ impl StoreCommand {
             "batch_p50_ms": get_percentile_ms(50),
             "batch_p99_ms": get_percentile_ms(99),
             "batch_max_ms": get_percentile_ms(100),
-            "loaded_table_count": loaded_files.len(),
-            // Above 0 only if a compaction has reached the level of the loaded keys.
-            "rewritten_table_count": loaded_files.iter().filter(|path| !path.exists()).count(),
+            "loaded_table_count": loaded_levels.concat().len(),
+            "loaded_level_table_counts": loaded_levels.iter().map(Vec::len).collect::<Vec<_>>(),
+            "final_level_table_counts": levels.iter().map(Vec::len).collect::<Vec<_>>(),
+            // Of the bottom level only.
+            "rewritten_table_count": rewritten_files.clone().count(),
+            "rewritten_entry_count": rewritten_files.map(|file| file.entry_count).sum::<u64>(),
             "peak_memory": status.lines().find_map(|line| line.strip_prefix("VmHWM:")).map(str::trim),
         }))
     }
@@ -101,17 +104,4 @@ fn create_key(order: u64, filler: u64) -> Vec<u8> {
         &filler.to_le_bytes().repeat(3),
     ]
     .concat()
-}
-
-fn list_table_files(directory: &Path) -> Result<Vec<PathBuf>> {
-    let mut paths = Vec::new();
-    for entry in fs::read_dir(directory)? {
-        let entry = entry?;
-        if entry.file_type()?.is_dir() {
-            paths.extend(list_table_files(&entry.path())?);
-        } else if directory.ends_with("tables") {
-            paths.push(entry.path());
-        }
-    }
-    Ok(paths)
 }

@@ -42,8 +42,6 @@ pub enum NodeError {
     ConsensusFiles(#[from] commonware_runtime::Error),
     #[error("the wall clock has stepped back by step={step:?}")]
     ClockStepped { step: Duration },
-    #[error("the store must be reopened after a snapshot of entry_count={entry_count}")]
-    ReopenNeeded { entry_count: u64 },
     #[error("task={task:?} stopped unexpectedly")]
     TaskStopped { task: &'static str },
 }
@@ -56,7 +54,6 @@ impl NodeError {
             Self::Store(_)
             | Self::ConsensusFiles(_)
             | Self::TaskStopped { .. }
-            | Self::ReopenNeeded { .. }
             | Self::ClockStepped { .. } => true,
             Self::VoteMark(cause) | Self::File { cause, .. } => {
                 cause.kind() == io::ErrorKind::StorageFull

@@ -76,10 +76,6 @@ pub fn run(config: NodeConfig) -> Result<(), NodeError> {
         if !error.is_recoverable() {
             return Err(error);
         }
-        if matches!(error, NodeError::ReopenNeeded { .. }) {
-            tracing::info!(cause = %error, "restarting");
-            continue;
-        }
         tracing::error!(%error, "the node failed: not signing until it has restarted");
         if matches!(error, NodeError::ClockStepped { .. }) {
             continue;
@@ -173,7 +169,8 @@ async fn wait_for_clock_step(epoch_ms: u64) -> NodeError {
     }
 }
 
-fn open_store(data_directory: &Path) -> Result<Arc<FjallStore>, NodeError> {
+/// Opens or creates the store of a node that is not running.
+pub fn open_store(data_directory: &Path) -> Result<Arc<FjallStore>, NodeError> {
     fs::create_dir_all(data_directory).map_err(NodeError::from_file_error(data_directory))?;
     let store = FjallStore::open(&data_directory.join(STORE_DIRECTORY))?;
     Ok(Arc::new(store))

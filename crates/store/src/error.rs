@@ -49,6 +49,12 @@ impl From<std::io::Error> for StoreError {
     }
 }
 
+impl From<fjall::LsmError> for StoreError {
+    fn from(error: fjall::LsmError) -> Self {
+        fjall::Error::from(error).into()
+    }
+}
+
 impl From<fjall::Error> for StoreError {
     fn from(error: fjall::Error) -> Self {
         match error {

@@ -2,16 +2,26 @@
 
 use std::panic::catch_unwind;
 use std::path::Path;
+use std::sync::Arc;
 
-use fjall::config::{CompressionPolicy, PinningPolicy};
+use fjall::config::{
+    BloomConstructionPolicy, CompressionPolicy, FilterPolicy, FilterPolicyEntry, PinningPolicy,
+    RestartIntervalPolicy,
+};
 use fjall::{
     AbstractTree, CompressionType, Database, Guard, Keyspace, KeyspaceCreateOptions,
-    KvSeparationOptions, PersistMode, Readable,
+    KvSeparationOptions, PersistMode, Readable, SeqNo,
 };
 
-use crate::key_value::{check_key_order, is_range_empty};
+use crate::background::BackgroundThreads;
+use crate::compaction::{Compactor, PacingFilterFactory, build_fallback_strategy, list_levels};
+use crate::file_checks::check_files;
+use crate::ingestion::{ingest_aged_entries, ingest_entries};
+use crate::key_value::is_range_empty;
+use crate::scrub::start_scrub;
 use crate::{
-    Durability, Entry, KeyRange, ScanLimit, Store, StoreError, StoreReader, Table, WriteBatch,
+    Durability, Entry, KeyRange, ScanLimit, Scrub, Store, StoreError, StoreReader, Table,
+    TableFile, WriteBatch,
 };
 
 /// The version of the table layout and of the keys that this crate defines.
@@ -19,12 +29,19 @@ pub const FORMAT_VERSION: u32 = 1;
 
 const FORMAT_VERSION_KEY: &[u8] = b"store_format_version";
 const CACHE_BYTES: u64 = 64 << 20;
+/// fjall's default of 900 would leave too few of a process's usual 1,024 file descriptors.
+const MAX_OPEN_FILE_COUNT: usize = 256;
+/// An absent key costs a disk read in 0.12% of the levels that it is looked up in.
+const FILTER_BITS_PER_KEY: f32 = 14.0;
 const MAX_JOURNAL_BYTES: u64 = 64 << 20;
 /// The size at which [`FjallStore::seal_full_memtables`] seals a memtable.
 const MAX_MEMTABLE_BYTES: u64 = 16 << 20;
 
 /// A [`Store`] in a directory, on the fjall LSM engine.
 pub struct FjallStore {
+    // The threads must end before the database closes, so this field is first.
+    threads: BackgroundThreads,
+    compactor: Arc<Compactor>,
     database: Database,
     keyspaces: Vec<Keyspace>,
 }
@@ -40,12 +57,24 @@ impl FjallStore {
     }
 
     fn open_database(directory: &Path) -> Result<Self, StoreError> {
+        let torn_seqno = check_files(directory)?;
         let database = Database::builder(directory)
+            .max_cached_files(Some(MAX_OPEN_FILE_COUNT))
+            .with_compaction_filter_factories(Arc::new(|name| {
+                (name == get_keyspace_name(Table::State))
+                    .then(|| Arc::new(PacingFilterFactory) as _)
+            }))
             .cache_size(CACHE_BYTES)
             .worker_threads(1)
             .max_journaling_size(MAX_JOURNAL_BYTES)
             .journal_compression(CompressionType::None)
             .open()?;
+        // The state is created first. fjall would replace a lost keyspace with an empty one.
+        let has_table = |table| database.keyspace_exists(get_keyspace_name(table));
+        if has_table(Table::Metadata) && !has_table(Table::State) {
+            let detail = "the state table is missing".to_owned();
+            return Err(StoreError::Corrupt { detail });
+        }
         let keyspaces = Table::ALL
             .iter()
             .map(|&table| {
@@ -53,11 +82,50 @@ impl FjallStore {
             })
             .collect::<Result<_, _>>()?;
         let store = Self {
+            threads: BackgroundThreads::default(),
+            compactor: Arc::default(),
             database,
             keyspaces,
         };
+        torn_seqno.map_or(Ok(()), |seqno| store.check_batch_is_unflushed(seqno))?;
         store.check_format_version()?;
+        let (compactor, database) = (store.compactor.clone(), store.database.clone());
+        let keyspace = store.get_keyspace(Table::State).clone();
+        store.threads.spawn_thread("store:compact", move |pacer| {
+            compactor.run_compactions(&database, &keyspace, pacer);
+        })?;
         Ok(store)
+    }
+
+    /// Returns the files of each level of the state table. The last level is the bottom.
+    pub fn list_state_levels(&self) -> Vec<Vec<TableFile>> {
+        list_levels(self.get_keyspace(Table::State))
+    }
+
+    /// For benchmarks: loads about `entry_count` ascending nullifiers into an empty state table, in
+    /// the levels that years of inserts would have put them in.
+    ///
+    /// The level above the bottom is left 25% over its threshold, so compactions into the bottom
+    /// level start at once. After an error, some of the entries are loaded.
+    pub fn ingest_aged_state(
+        &self,
+        entry_count: u64,
+        entries: &mut dyn Iterator<Item = Entry>,
+    ) -> Result<(), StoreError> {
+        let _guard = self.compactor.lock.lock();
+        let keyspace = self.get_keyspace(Table::State);
+        ingest_aged_entries(&self.database, keyspace, entry_count, entries)
+    }
+
+    /// Fails if a file shows that the journal's batch `seqno` had been synced before its damage.
+    fn check_batch_is_unflushed(&self, seqno: SeqNo) -> Result<(), StoreError> {
+        let has_flushed =
+            |keyspace: &Keyspace| keyspace.tree.get_highest_persisted_seqno() >= Some(seqno);
+        if self.keyspaces.iter().any(has_flushed) {
+            let detail = format!("the journal is damaged in the synced batch with seqno={seqno}");
+            return Err(StoreError::Corrupt { detail });
+        }
+        Ok(())
     }
 
     fn check_format_version(&self) -> Result<(), StoreError> {
@@ -118,8 +186,14 @@ fn build_keyspace_options(table: Table) -> KeyspaceCreateOptions {
         .max_memtable_size(u64::MAX)
         .data_block_compression_policy(CompressionPolicy::all(CompressionType::None));
     match table {
-        // Ingestion writes unpartitioned filters, which the defaults would read again on every lookup.
+        // Nearly every lookup is for an absent random key, so all filters must be in memory.
         Table::State => options
+            .compaction_strategy(Arc::new(build_fallback_strategy()))
+            .filter_policy(FilterPolicy::all(FilterPolicyEntry::Bloom(
+                BloomConstructionPolicy::BitsPerKey(FILTER_BITS_PER_KEY),
+            )))
+            // Ingestion has the settings of level 0, whose default is 10.
+            .data_block_restart_interval_policy(RestartIntervalPolicy::all(16))
             .filter_block_pinning_policy(PinningPolicy::all(true))
             .index_block_pinning_policy(PinningPolicy::all(true))
             .filter_block_partitioning_policy(PinningPolicy::all(false))
@@ -168,6 +242,9 @@ impl StoreReader for FjallStore {
 
 impl Store for FjallStore {
     fn write(&self, batch: WriteBatch, durability: Durability) -> Result<(), StoreError> {
+        if let Some(error) = self.compactor.failure.get() {
+            return Err(error.clone());
+        }
         let persist_mode = match durability {
             Durability::Buffered => PersistMode::Buffer,
             Durability::Synced => PersistMode::SyncData,
@@ -199,14 +276,13 @@ impl Store for FjallStore {
         table: Table,
         entries: &mut dyn Iterator<Item = Entry>,
     ) -> Result<(), StoreError> {
-        // Earlier batches must not be lost while the ingested entries survive.
-        self.database.persist(PersistMode::SyncData)?;
-        let mut ingestion = self.get_keyspace(table).start_ingestion()?;
-        for entry in check_key_order(entries) {
-            let (key, value) = entry?;
-            ingestion.write(key, value)?;
-        }
-        Ok(ingestion.finish()?)
+        ingest_entries(&self.database, self.get_keyspace(table), entries)?;
+        self.threads.wake_threads();
+        Ok(())
+    }
+
+    fn start_scrub(&self, table: Table) -> Result<Scrub, StoreError> {
+        start_scrub(&self.threads, &self.database, self.get_keyspace(table))
     }
 }
 
@@ -261,6 +337,20 @@ impl StoreReader for FjallSnapshot {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn ingestion_pins_filters_and_indexes_and_a_scrub_holds_no_snapshot() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = FjallStore::open(directory.path()).unwrap();
+        let mut entries = (0..100_000u32).map(|index| (index.to_be_bytes().into(), Vec::new()));
+        store.ingest(Table::State, &mut entries).unwrap();
+        let tree = &store.get_keyspace(Table::State).tree;
+        assert!(tree.pinned_filter_size() >= 100_000 * FILTER_BITS_PER_KEY as usize / 8);
+        assert!(tree.pinned_block_index_size() > 0);
+        store.start_scrub(Table::State).unwrap();
+        let tracker = &store.database.supervisor.snapshot_tracker;
+        assert_eq!(tracker.open_snapshots(), 0);
+    }
 
     #[test]
     fn memtables_stay_bounded_when_writes_outpace_flushes() {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
-use crate::StoreError;
+use crate::{Scrub, StoreError};
 
 /// A key and its value.
 pub type Entry = (Vec<u8>, Vec<u8>);
@@ -129,12 +129,15 @@ pub trait Store: StoreReader {
     /// Durably loads `entries`, whose keys must be strictly ascending, into `table`.
     ///
     /// This bypasses the journal, so it suits millions of entries. An entry replaces an existing one
-    /// with the same key. On an error none is loaded.
+    /// with the same key. On an error none is loaded. No concurrent call may write the same keys.
     fn ingest(
         &self,
         table: Table,
         entries: &mut dyn Iterator<Item = Entry>,
     ) -> Result<(), StoreError>;
+
+    /// Starts to read and count the entries that `table` has now, with at most 6% of a core.
+    fn start_scrub(&self, table: Table) -> Result<Scrub, StoreError>;
 }
 
 /// Yields `entries`, with an error in place of each one whose key does not ascend.

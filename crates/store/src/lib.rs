@@ -5,12 +5,18 @@
 //! [`archive`] keeps finalized blocks in either.
 
 pub mod archive;
+mod background;
+mod compaction;
 mod error;
+mod file_checks;
 mod fjall_store;
+mod ingestion;
 mod key_value;
 mod memory_store;
 mod quarantine;
+mod scrub;
 
+pub use compaction::TableFile;
 pub use error::StoreError;
 pub use fjall_store::{FORMAT_VERSION, FjallStore};
 pub use key_value::{
@@ -18,3 +24,4 @@ pub use key_value::{
 };
 pub use memory_store::MemoryStore;
 pub use quarantine::quarantine_store;
+pub use scrub::Scrub;

@@ -5,7 +5,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use crate::key_value::{check_key_order, is_range_empty};
 use crate::{
-    Durability, Entry, KeyRange, ScanLimit, Store, StoreError, StoreReader, Table, WriteBatch,
+    Durability, Entry, KeyRange, ScanLimit, Scrub, Store, StoreError, StoreReader, Table,
+    WriteBatch,
 };
 
 /// A deterministic [`Store`] that needs no files or threads.
@@ -178,5 +179,10 @@ impl Store for MemoryStore {
             batch.put(table, key, value);
         }
         self.write(batch, Durability::Synced)
+    }
+
+    fn start_scrub(&self, table: Table) -> Result<Scrub, StoreError> {
+        let entry_count = self.lock_state().tables.0[table as usize].len() as u64;
+        Ok(Scrub(Arc::new(Ok(entry_count).into())))
     }
 }

@@ -13,9 +13,10 @@ use shardnote::{
     block_on,
     devnet::{Devnet, MANIFEST_FILE_NAME, Manifest, NETWORK_FILE_NAME, Process},
 };
-use shardnote_node::{NodeConfig, load_checkpoint};
+use shardnote_ledger::list_checkpoint_entries;
+use shardnote_node::{NodeConfig, load_checkpoint, open_store};
 use shardnote_proof::{KEY_DIRECTORY_NAME, get_key_path};
-use shardnote_protocol::transaction::Shape;
+use shardnote_protocol::{chain::ChainId, genesis::Genesis, transaction::Shape};
 
 use super::{Hosts, NetworkSettings, generate_benchmark_network, open_devnet};
 
@@ -50,6 +51,9 @@ pub enum NetworkCommand {
         /// This host replaces a lost one: its nodes catch up before they vote
         #[arg(long)]
         rejoin: bool,
+        /// Lay out the checkpoint like a store of many years, with compactions into its bottom level due
+        #[arg(long, conflicts_with = "rejoin")]
+        aged: bool,
     },
 }
 
@@ -79,10 +83,11 @@ impl NetworkCommand {
                 host,
                 data_directory,
                 rejoin,
+                aged,
             } => {
                 let template = Devnet::open(&directory)?.with_host(&host)?;
                 if !Manifest::exists_in(&data_directory) {
-                    install_host(&template, &data_directory, rejoin).with_context(|| {
+                    install_host(&template, &data_directory, rejoin, aged).with_context(|| {
                         format!("cannot fill data_directory={data_directory:?}")
                     })?;
                 }
@@ -102,7 +107,12 @@ impl NetworkCommand {
 /// Copies the files of the host's processes, durably, loads their genesis checkpoints, and copies the
 /// manifest last. A node without its
 /// vote mark does not assume that it has never voted.
-fn install_host(template: &Devnet, data_directory: &Path, is_rejoin: bool) -> Result<()> {
+fn install_host(
+    template: &Devnet,
+    data_directory: &Path,
+    is_rejoin: bool,
+    is_aged: bool,
+) -> Result<()> {
     let directory = template.get_directory();
     for process in template.list_processes() {
         fs::create_dir_all(process.get_data_directory(data_directory))?;
@@ -132,9 +142,30 @@ fn install_host(template: &Devnet, data_directory: &Path, is_rejoin: bool) -> Re
         .collect::<Vec<_>>()
         .into_par_iter()
         .try_for_each(|node| {
-            load_checkpoint(&NodeConfig::load(&node.get_config_path(data_directory))?)
+            let config = NodeConfig::load(&node.get_config_path(data_directory))?;
+            if let Some(member) = node.member.as_ref().filter(|_| is_aged) {
+                load_aged_checkpoint(&template.get_network().genesis, member.chain, &config)?;
+            }
+            anyhow::Ok(load_checkpoint(&config)?)
         })?;
     copy_file(directory, data_directory, Path::new(MANIFEST_FILE_NAME))
+}
+
+fn load_aged_checkpoint(genesis: &Genesis, chain: ChainId, config: &NodeConfig) -> Result<()> {
+    let ChainId::Shard(shard) = chain else {
+        return Ok(());
+    };
+    let checkpoint = genesis
+        .get_shard(shard)
+        .and_then(|shard| shard.checkpoint.as_ref());
+    let checkpoint = checkpoint.context("--aged needs a network with --checkpoint-nullifiers")?;
+    let store = open_store(&config.data_directory)?;
+    ensure!(
+        store.list_state_levels().concat().is_empty(),
+        "an earlier load was interrupted; use an empty or new data directory"
+    );
+    let mut entries = list_checkpoint_entries(genesis, chain);
+    Ok(store.ingest_aged_state(checkpoint.nullifier_count.into(), &mut entries)?)
 }
 
 /// The copy is private to its owner, whatever the transfer to this host did to the mode.

@@ -21,7 +21,7 @@ use shardnote_protocol::{
     genesis::{COMMITTEE_SIZE, Genesis},
 };
 use shardnote_store::{
-    Durability, ScanLimit, Store, StoreError, Table, WriteBatch,
+    Durability, ScanLimit, Scrub, Store, StoreError, Table, WriteBatch,
     archive::{ArchiveReader, put_block, read_metadata},
 };
 use std::{
@@ -99,6 +99,8 @@ impl FinalizedChain {
                 let mut batch = WriteBatch::new();
                 let mut entries = list_checkpoint_entries(genesis, chain).peekable();
                 match entries.peek() {
+                    // An interrupted start, or the benchmark, has loaded them.
+                    Some((key, _)) if is_new_node && store.get(Table::State, key)?.is_some() => {}
                     Some(_) if is_new_node => store.ingest(Table::State, &mut entries)?,
                     Some(_) => batch.put(Table::Metadata, INSTALLING_KEY, encode(&())),
                     None => {}
@@ -220,6 +222,15 @@ impl FinalizedChain {
 
     pub(crate) fn has_state(&self) -> bool {
         *self.0.has_state.lock()
+    }
+
+    /// Starts a scrub of the state table, unless a snapshot is partly installed, and returns it with
+    /// the entry count that it must find.
+    pub(crate) fn start_scrub(&self) -> Result<Option<(Scrub, u64)>, StoreError> {
+        let has_state = self.0.has_state.lock();
+        let expected_count = self.get_head().state.get_entries_hash().get_entry_count();
+        let scrub = has_state.then(|| self.0.store.start_scrub(Table::State));
+        Ok(scrub.transpose()?.map(|scrub| (scrub, expected_count)))
     }
 
     pub(crate) fn report_failure(&self, error: StoreError) {

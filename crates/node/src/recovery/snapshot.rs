@@ -33,9 +33,6 @@ const HASH_TASK_ENTRY_COUNT: usize = PART_ENTRY_COUNT / 4;
 pub(super) const MIN_CHUNK_ENTRY_COUNT: usize = 16 << 10;
 /// No entry of the ledger has more bytes of key and value.
 pub(super) const MAX_ENTRY_SIZE: usize = 128;
-/// fjall pins the filters of ingested tables only when it opens them, and a lookup in a large state
-/// is hundreds of times slower without. So the node restarts after a snapshot of this size.
-const REOPEN_ENTRY_COUNT: u64 = 1 << 20;
 const LOCAL_SCAN_LIMIT: ScanLimit = ScanLimit {
     max_count: 16 << 10,
     max_bytes: 4 << 20,
@@ -97,9 +94,6 @@ impl<E: Runtime> Recovery<E> {
         })
         .await?;
         tracing::info!(height, entry_count, "installed the snapshot");
-        if entry_count >= REOPEN_ENTRY_COUNT {
-            return Err(NodeError::ReopenNeeded { entry_count });
-        }
         Ok(true)
     }
 
