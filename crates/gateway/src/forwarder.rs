@@ -2,6 +2,9 @@
 //!
 //! A batch goes to `forward_node_count` nodes at once. Its undecided transactions go to further
 //! nodes when one fails, refuses them or is silent for a quarter of an epoch.
+//!
+//! Payouts and sweeps have their own queue and batches, so that a payroll neither fills the queue
+//! of retail payments nor delays their replies. Their batches go to one node at a time.
 
 use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
@@ -24,6 +27,8 @@ use crate::verdict::Verdict;
 /// The encoded size of the transactions in progress for all shards. Each has an equal share.
 const MAX_PENDING_BYTES: usize = 256 << 20;
 const MAX_PENDING_BYTES_PER_SHARD: usize = 16 << 20;
+/// Payouts and sweeps get one part in this many of a shard's share.
+const BULK_SHARE_DIVISOR: usize = 8;
 /// What a transaction costs in memory beyond its encoding.
 const SUBMISSION_OVERHEAD_BYTES: usize = 512;
 const BATCHES_PER_EPOCH: u32 = 100;
@@ -38,22 +43,26 @@ struct Submission {
     permit: OwnedSemaphorePermit,
 }
 
-/// The queue of one shard.
-pub struct Forwarder {
+struct Queue {
     /// Bounded by `capacity`.
-    queue: mpsc::UnboundedSender<Submission>,
+    sender: mpsc::UnboundedSender<Submission>,
     capacity: Arc<Semaphore>,
 }
 
+/// The queues of one shard.
+pub struct Forwarder {
+    retail: Queue,
+    bulk: Queue,
+}
+
 impl Forwarder {
-    /// Returns the queue and the task that drains it.
+    /// Returns the queues and the task that drains them.
     pub fn new(
         committee: Arc<Committee>,
         genesis: &Genesis,
         screen: ProofScreen,
         forward_node_count: usize,
     ) -> (Self, impl Future<Output = Infallible> + use<>) {
-        let (queue, receiver) = mpsc::unbounded_channel();
         let capacity = (MAX_PENDING_BYTES / genesis.shards.len()).min(MAX_PENDING_BYTES_PER_SHARD);
         let penalty_ends = Mutex::new(vec![Instant::now(); committee.clients.len()]);
         let dispatcher = Arc::new(Dispatcher {
@@ -62,13 +71,19 @@ impl Forwarder {
             forward_node_count,
             penalty_ends,
         });
-        (
-            Self {
-                queue,
-                capacity: Arc::new(Semaphore::new(capacity)),
-            },
-            dispatcher.drain_queue(receiver),
-        )
+        let create_queue = |capacity| {
+            let (sender, receiver) = mpsc::unbounded_channel();
+            let capacity = Arc::new(Semaphore::new(capacity));
+            (
+                Queue { sender, capacity },
+                dispatcher.clone().drain_queue(receiver),
+            )
+        };
+        let bulk_capacity = capacity / BULK_SHARE_DIVISOR;
+        let (retail, drain_retail) = create_queue(capacity - bulk_capacity);
+        let (bulk, drain_bulk) = create_queue(bulk_capacity);
+        let drain_queues = async { tokio::join!(drain_retail, drain_bulk).0 };
+        (Self { retail, bulk }, drain_queues)
     }
 
     /// Queues `transaction` and returns the receiver of its result, or refuses it at once.
@@ -78,19 +93,23 @@ impl Forwarder {
     ) -> Result<oneshot::Receiver<SubmitResult>, SubmitError> {
         let size = get_encoded_size(&transaction) + SUBMISSION_OVERHEAD_BYTES;
         let shard = transaction.effects.shard;
-        let permit = self
+        let (queue, class) = match transaction.effects.is_bulk() {
+            true => (&self.bulk, "payouts and sweeps"),
+            false => (&self.retail, "payments"),
+        };
+        let permit = queue
             .capacity
             .clone()
             .try_acquire_many_owned(size as u32)
             .map_err(|_| {
                 SubmitError::new(
                     SubmitErrorCode::Overloaded,
-                    format!("the gateway's queue for shard={shard} is full"),
+                    format!("the gateway's queue of {class} for shard={shard} is full"),
                 )
             })?;
         let (reply, receiver) = oneshot::channel();
         // A failed send drops `reply`, which the receiver reports.
-        drop(self.queue.send(Submission {
+        drop(queue.sender.send(Submission {
             transaction,
             reply,
             permit,
@@ -222,6 +241,8 @@ impl Dispatcher {
         // The nodes whose request is open and not yet overdue.
         let mut awaited_nodes = Vec::new();
         let mut hedge_time = deadline;
+        let is_bulk = (transactions.iter()).any(|transaction| transaction.effects.is_bulk());
+        let max_request_count = if is_bulk { 1 } else { usize::MAX };
         let mut expected_request_count = self.forward_node_count;
         loop {
             let open_indexes: Vec<_> = (0..open.len())
@@ -232,9 +253,10 @@ impl Dispatcher {
                 })
                 .collect();
             if !open_indexes.is_empty() {
+                let request_count = expected_request_count.min(max_request_count);
                 for node_index in unused_nodes
                     .by_ref()
-                    .take(expected_request_count.saturating_sub(awaited_nodes.len()))
+                    .take(request_count.saturating_sub(awaited_nodes.len()))
                 {
                     requests.push(self.ask_node(
                         node_index,

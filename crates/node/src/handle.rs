@@ -43,7 +43,7 @@ pub fn start_services<E: Runtime>(
         gossip,
         delivery,
     } = inputs;
-    let (seal, mut source) = start_delivery(
+    let (parent_feed, mut source) = start_delivery(
         context.child("delivery"),
         &committees,
         local_peer,
@@ -53,7 +53,7 @@ pub fn start_services<E: Runtime>(
     let mut mempool = None;
     if let ChainId::Shard(_) = local_peer.chain {
         let context = context.child("mempool");
-        let started = start_mempool(context, &genesis, &chain, seal, gossip, worker_count)?;
+        let started = start_mempool(context, &genesis, &chain, parent_feed, gossip, worker_count)?;
         (mempool, source) = (Some(started.0), started.1);
     }
     let height = context.gauge("height", "The height of the newest finalized block");

@@ -8,6 +8,9 @@ use commonware_runtime::{
 pub(crate) struct MempoolMetrics {
     pub pooled_transactions: Gauge,
     pub queued_transactions: Gauge,
+    pub zone_backlog_age_ms: Gauge,
+    pub root_backlog_age_ms: Gauge,
+    pub backpressure_refusals: Counter,
     pub accepted_submissions: Counter,
     pub refused_submissions: Counter,
     pub rejected_submissions: Counter,
@@ -31,6 +34,18 @@ impl MempoolMetrics {
         Self {
             pooled_transactions: context.gauge("pooled_transactions", "Verified and not final"),
             queued_transactions: context.gauge("queued_transactions", "Waiting for verification"),
+            zone_backlog_age_ms: context.gauge(
+                "zone_backlog_age_ms",
+                "Of the oldest batch that the zone has not certified",
+            ),
+            root_backlog_age_ms: context.gauge(
+                "root_backlog_age_ms",
+                "Of the oldest certified batch that the root has not decided",
+            ),
+            backpressure_refusals: counter(
+                "backpressure_refusals",
+                "Refused because the zone or the root is overloaded",
+            ),
             accepted_submissions: counter("accepted_submissions", "Acknowledged to a client"),
             refused_submissions: counter("refused_submissions", "Failed with a retryable error"),
             rejected_submissions: counter("rejected_submissions", "Failed with a final error"),

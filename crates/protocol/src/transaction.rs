@@ -163,6 +163,12 @@ impl Effects {
         })
     }
 
+    /// Tells whether this is a payout or a sweep, which yields to *retail* transactions under load.
+    /// A shield is retail in any shape, because it has to keep its turn among its account's debits.
+    pub fn is_bulk(&self) -> bool {
+        self.debit.is_none() && self.get_shape().is_some_and(|shape| shape != Shape::Pay)
+    }
+
     /// Returns the debited amount, or 0.
     pub fn get_debit_amount(&self) -> u64 {
         self.debit.map_or(0, |debit| debit.amount)

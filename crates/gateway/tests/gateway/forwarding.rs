@@ -186,6 +186,46 @@ async fn full_queue_refuses_only_its_own_shard() {
     );
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn payroll_that_fills_its_queue_leaves_room_for_payments() {
+    let mut network = MockNetwork::start_with(1, 1, |parameters| {
+        parameters.timing = Timing::from_epoch_ms(100_000)
+    });
+    network.set_chain_behavior(SHARD_CHAIN, Silent);
+    let gateway = network
+        .start_gateway_with(|config| config.limits = Limits::for_bulk_clients())
+        .await;
+    let payment = network.generate_payment(SHARD);
+    let mut payout = payment.clone();
+    let outputs = &mut payout.effects.outputs;
+    outputs.resize(Shape::Payout.get_output_count(), outputs[0].clone());
+    let payouts = vec![payout; 256];
+    // 10 batches exceed the 16 MiB of the shard.
+    let flood = futures::future::select_all((0..10).map(|_| Box::pin(submit(&gateway, &payouts))));
+    let (results, _, _pending) = flood.await;
+    assert_eq!(results, [Some(Overloaded); 256]);
+    let payments = vec![payment; 256];
+    let recover_nodes = async {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        network.set_chain_behavior(SHARD_CHAIN, Correct);
+    };
+    let (results, ()) = tokio::join!(submit(&gateway, &payments), recover_nodes);
+    assert_eq!(results, [None; 256]);
+}
+
+/// This is why `Overloaded` does not free a transaction's notes.
+#[tokio::test]
+async fn answers_overloaded_without_the_answer_of_a_slow_node() {
+    let mut network = MockNetwork::start_with(1, 1, |parameters| {
+        parameters.timing = Timing::from_epoch_ms(4000)
+    });
+    network.set_chain_behavior(SHARD_CHAIN, Refusing(Overloaded));
+    network.set_behavior(SHARD_CHAIN, [0], Silent);
+    let gateway = network.start_gateway().await;
+    let results = submit(&gateway, &network.generate_payments(SHARD, 1)).await;
+    assert_eq!(results, [Some(Overloaded)]);
+}
+
 #[tokio::test]
 async fn keeps_a_flood_of_invalid_proofs_away_from_the_nodes() {
     let keys = TestKeys::load(env!("CARGO_TARGET_TMPDIR"));

@@ -1,5 +1,6 @@
 //! The messages between a chain and its parent, and who sends them to whom.
 
+use super::ParentProgress;
 use crate::{PeerId, transport::ChannelSender};
 use borsh::{BorshDeserialize, BorshSerialize};
 use shardnote_protocol::{
@@ -36,6 +37,8 @@ pub(crate) enum Message {
     Subscription(bool),
     /// Parent to child: the newest root header.
     Seal(Arc<HeaderProof>),
+    /// Parent to child: the parts that are new since the sender's last such message.
+    Progress(ParentProgress),
 }
 
 /// A position in a child chain: a block and the number of batches up to it.

@@ -13,9 +13,12 @@
 //!   previous one when that next pushes a duplicate.
 //! - **The root finalizes a block.** Its nodes push the header to all their recipients in every
 //!   zone, which relay it to the shards without waiting for a zone block.
+//! - **A zone or the root has finalized new batches.** Its nodes push the certified shard statuses
+//!   the same way, at a limited rate. Shards derive backpressure from them.
 
 mod buffer;
 pub(crate) mod message;
+mod progress;
 mod reporter;
 mod router;
 mod seals;
@@ -23,6 +26,7 @@ mod subscription;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use progress::ParentProgress;
 pub(crate) use seals::NewestSeal;
 
 use crate::{
@@ -31,6 +35,7 @@ use crate::{
 };
 use buffer::ReportBuffer;
 use message::list_recipients;
+use progress::ProgressPublisher;
 use reporter::{Demand, Reporter};
 use router::Router;
 use shardnote_protocol::{chain::ChainId, committee_tracker::CommitteeTracker};
@@ -47,6 +52,8 @@ struct DeliveryTimeouts {
     resend: Duration,
     /// How long the sender of an invalid message is ignored.
     ban: Duration,
+    /// The shortest time between two progress messages of one sender.
+    progress: Duration,
 }
 
 impl DeliveryTimeouts {
@@ -57,6 +64,7 @@ impl DeliveryTimeouts {
             request: epoch / 5,
             resend: epoch * 3 / 4,
             ban: epoch * 5,
+            progress: epoch / 8,
         }
     }
 
@@ -66,15 +74,22 @@ impl DeliveryTimeouts {
     }
 }
 
-/// Starts delivery for one node. Returns the newest root header, which a shard mints, and the
-/// source of child reports, from which a zone or the root builds blocks.
+/// What a node has received from its parent chain and verified.
+#[derive(Clone, Default)]
+pub(crate) struct ParentFeed {
+    pub seal: Arc<NewestSeal>,
+    pub progress: Arc<Watch<ParentProgress>>,
+}
+
+/// Starts delivery for one node. Returns what a shard needs of its parents, and the source of
+/// child reports, from which a zone or the root builds blocks.
 pub(crate) fn start_delivery(
     context: impl Runtime,
     committees: &Arc<CommitteeTracker>,
     local_peer: PeerId,
     chain: &FinalizedChain,
     Channel { sender, receiver }: Channel,
-) -> (Arc<NewestSeal>, Arc<dyn EntrySource>) {
+) -> (ParentFeed, Arc<dyn EntrySource>) {
     let genesis = committees.get_genesis();
     let timeouts = DeliveryTimeouts::new(genesis.timing.epoch_ms);
     let children: Vec<_> = genesis.list_children(local_peer.chain).collect();
@@ -98,18 +113,26 @@ pub(crate) fn start_delivery(
         (context.child("reporter")).spawn(|context| reporter.run(context));
     }
 
-    let seal = Arc::new(NewestSeal::default());
+    let ParentFeed { seal, progress } = ParentFeed::default();
     if local_peer.chain == ChainId::Root {
         let (seal, chain) = (seal.clone(), chain.clone());
         (context.child("seal_follower")).spawn(|_| async move { seal.follow_chain(chain).await });
     }
     if !children.is_empty() {
         let (seal, sender) = (seal.clone(), sender.clone());
-        let recipients = children
+        let recipients: Vec<_> = children
             .iter()
             .copied()
             .flat_map(list_served_peers)
             .collect();
+        let publisher = ProgressPublisher {
+            chain: chain.clone(),
+            sender: sender.clone(),
+            recipients: recipients.clone(),
+            received: progress.clone(),
+            interval: timeouts.progress,
+        };
+        (context.child("progress")).spawn(|context| publisher.run(context));
         context
             .child("seal_relay")
             .spawn(move |context| async move {
@@ -127,11 +150,12 @@ pub(crate) fn start_delivery(
         timeouts,
         metrics: DeliveryMetrics::register(&context),
         seal: seal.clone(),
+        progress: progress.clone(),
         buffer: buffer.clone(),
         demands,
         subscriptions: children.into_iter().map(create_subscription).collect(),
         ban_deadlines: BTreeMap::new(),
     };
     (context.child("router")).spawn(|context| router.run(context, receiver));
-    (seal, buffer)
+    (ParentFeed { seal, progress }, buffer)
 }

@@ -1,7 +1,7 @@
 //! Receives the messages of adjacent chains, verifies them and sends the pulls that are due.
 
 use super::{
-    DeliveryTimeouts, NewestSeal,
+    DeliveryTimeouts, NewestSeal, ParentProgress,
     buffer::ReportBuffer,
     message::{
         Cursor, MAX_MESSAGE_REPORT_COUNT, MAX_REPORT_SIZE, Message, Report, TARGET_MESSAGE_SIZE,
@@ -49,6 +49,7 @@ pub(super) struct Router {
     pub timeouts: DeliveryTimeouts,
     pub metrics: DeliveryMetrics,
     pub seal: Arc<NewestSeal>,
+    pub progress: Arc<Watch<ParentProgress>>,
     pub buffer: Arc<ReportBuffer>,
     /// By parent node.
     pub demands: BTreeMap<PeerId, Arc<Watch<Demand>>>,
@@ -113,19 +114,25 @@ impl Router {
                 get_demand()?.update(|demand| demand.is_subscribed = is_subscribed);
             }
             Message::Seal(proof) => self.handle_seal(peer, proof)?,
+            Message::Progress(progress) => {
+                self.check_is_parent(peer)?;
+                adopt_progress(&self.committees, peer.chain, &self.progress, &progress)?;
+            }
         }
         Ok(())
     }
 
-    fn handle_seal(&self, peer: PeerId, proof: Arc<HeaderProof>) -> Result<(), InvalidMessage> {
-        if self
+    fn check_is_parent(&self, peer: PeerId) -> Result<(), InvalidMessage> {
+        let is_parent = self
             .committees
             .get_genesis()
             .get_parent(self.local_peer.chain)
-            != Some(peer.chain)
-        {
-            return Err(InvalidMessage::WrongLink);
-        }
+            == Some(peer.chain);
+        is_parent.then_some(()).ok_or(InvalidMessage::WrongLink)
+    }
+
+    fn handle_seal(&self, peer: PeerId, proof: Arc<HeaderProof>) -> Result<(), InvalidMessage> {
+        self.check_is_parent(peer)?;
         // A head has its own certificate. Padding with descendants could overfill a shard block.
         if !proof.descendants.is_empty() {
             return Err(InvalidMessage::Oversized);
@@ -182,6 +189,36 @@ impl Router {
             }
         }
     }
+}
+
+/// Verifies the parts of `received`, from a node of `parent`, that are newer than `known`, and
+/// adopts them.
+pub(super) fn adopt_progress(
+    committees: &CommitteeTracker,
+    parent: ChainId,
+    known: &Watch<ParentProgress>,
+    received: &ParentProgress,
+) -> Result<(), InvalidMessage> {
+    let Some(newer) = known.read(|known| received.select_newer(known)) else {
+        return Ok(());
+    };
+    let root_proof = newer.root.as_ref().map(|status| &status.proof);
+    let mut proofs = newer.zone.as_deref().into_iter().chain(root_proof);
+    // A zone node relays what it adopts, so padding would cost it bandwidth.
+    if proofs.any(|proof| !proof.descendants.is_empty()) {
+        return Err(InvalidMessage::Oversized);
+    }
+    if let Some(proof) = &newer.zone {
+        if parent == ChainId::Root {
+            return Err(InvalidMessage::WrongLink);
+        }
+        proof.verify(committees, parent)?;
+    }
+    if let Some(status) = &newer.root {
+        status.verify(committees)?;
+    }
+    known.update(|known| known.merge_newer(newer));
+    Ok(())
 }
 
 /// Verifies and buffers the reports that continue the buffer of `child`. Returns their number.

@@ -1,17 +1,19 @@
 use super::{
-    DeliveryTimeouts,
+    DeliveryTimeouts, ParentProgress,
     buffer::{MAX_CHILD_REPORT_COUNT, ReportBuffer},
     message::{Cursor, Message, Report},
     reporter::find_first_height,
-    router::{InvalidMessage, append_reports},
+    router::{InvalidMessage, adopt_progress, append_reports},
     subscription::{Outcome, Subscription},
 };
-use crate::{Backlog, EntrySource, Parent};
+use crate::{Backlog, EntrySource, Parent, watch::Watch};
 use shardnote_ledger::testing::TestLedger;
 use shardnote_protocol::{
+    block::Body,
     certificate::CertificateError,
     chain::{ChainId, ShardId, ZoneId},
     committee_tracker::CommitteeTracker,
+    compact::NetworkStatus,
     encryption::CompactOutput,
     header::Summary,
     settlement::{BatchContents, compute_outputs_digest},
@@ -267,5 +269,58 @@ fn finds_the_next_batch_with_few_reads() {
         });
         assert_eq!(height.unwrap(), expected_height);
         assert!(probe_count <= max_probe_count, "probe_count={probe_count}");
+    }
+}
+
+#[test]
+fn adopts_only_newer_and_certified_progress() {
+    let mut ledger = TestLedger::new(TestNetwork::new(1, 2, 2));
+    let [older, newer] = [(); 2].map(|()| {
+        ledger.advance_epoch(&[]);
+        let get_block = |chain| ledger.chains[&chain].blocks.last().unwrap();
+        let root_block = get_block(ChainId::Root);
+        let Body::Root(body) = &root_block.body else {
+            panic!("the root has a block of another tier");
+        };
+        let proof = ledger.network.certify_header(&root_block.header);
+        ParentProgress {
+            zone: Some(ledger.certify_block(get_block(ZONE))),
+            root: Some(Arc::new(NetworkStatus::new(proof, body))),
+        }
+    });
+    let committees = CommitteeTracker::new(ledger.network.genesis.clone(), &[]);
+    let known = Watch::new(older.clone());
+    let adopt = |parent, progress: &_| adopt_progress(&committees, parent, &known, progress);
+    let forgeries: [fn(&mut ParentProgress); 3] = [
+        |progress| Arc::make_mut(progress.root.as_mut().unwrap()).shards[0].height -= 1,
+        |progress| {
+            Arc::make_mut(progress.zone.as_mut().unwrap())
+                .header
+                .context
+                .leader_index += 1
+        },
+        |progress| {
+            drop(
+                Arc::make_mut(progress.zone.as_mut().unwrap())
+                    .certificate
+                    .signatures
+                    .split_off(3),
+            )
+        },
+    ];
+    for forge in forgeries {
+        let mut forged = newer.clone();
+        forge(&mut forged);
+        assert!(matches!(
+            adopt(ZONE, &forged),
+            Err(InvalidMessage::Certificate(_))
+        ));
+    }
+    assert!(adopt(ChainId::Zone(ZoneId(1)), &newer).is_err());
+    assert_eq!(adopt(ChainId::Root, &newer), Err(InvalidMessage::WrongLink));
+    assert_eq!(known.read(Clone::clone), older);
+    for progress in [&newer, &older] {
+        assert_eq!(adopt(ZONE, progress), Ok(()));
+        assert_eq!(known.read(Clone::clone), newer);
     }
 }

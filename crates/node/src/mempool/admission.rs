@@ -2,10 +2,11 @@
 
 use super::{
     Mempool,
+    class::ByClass,
     gossip::RelayState,
-    overload::Overload,
+    overload::{Overload, Waiting},
     pool::{Entry, MAX_POOL_SIZE, Pool, PoolRefusal},
-    queue::{FairQueue, QueueRefusal, Source},
+    queue::{QueueRefusal, Source},
 };
 use crate::{
     Head,
@@ -14,7 +15,10 @@ use crate::{
 use commonware_macros::select;
 use shardnote_api::{SubmitError, SubmitErrorCode, SubmitResult};
 use shardnote_ledger::{LedgerError, check_transaction, read_account};
-use shardnote_protocol::transaction::{Transaction, TransactionId};
+use shardnote_protocol::{
+    genesis::COMMITTEE_SIZE,
+    transaction::{Effects, Transaction, TransactionId},
+};
 use std::{sync::Arc, time::SystemTime};
 use tokio::sync::oneshot;
 
@@ -41,6 +45,8 @@ pub(super) struct Client {
     /// Whether another node got the same transaction and is expected to gossip it.
     pub is_backup: bool,
     pub reply: oneshot::Sender<SubmitResult>,
+    /// Counts a bulk transaction in [`Mempool::bulk_permits`] until it is pooled or has failed.
+    pub bulk_permit: Option<Arc<()>>,
 }
 
 impl Candidate {
@@ -68,29 +74,51 @@ impl Mempool {
         if candidates.is_empty() {
             return;
         }
-        if let Source::Connection(_) = source
-            && let Err(overload) = self.check_backlog(now_ms)
-        {
-            let error = SubmitError::new(SubmitErrorCode::Overloaded, overload);
-            (candidates.into_iter())
-                .for_each(|candidate| candidate.send_result(Err(error.clone())));
-            return;
-        }
+        let mut waiting = self.pool.lock().measure_waiting(now_ms);
         self.queue.update(|queue| {
-            for candidate in candidates {
-                match queue.check_vacancy(source, now_ms) {
-                    Ok(()) => queue.push_item(source, candidate),
-                    Err(refusal) => candidate.send_result(Err(refusal.into())),
+            waiting.retail.count += queue.get_length();
+            for mut candidate in candidates {
+                let effects = &candidate.transaction.effects;
+                let is_bulk = effects.is_bulk();
+                let mut result = queue.check_vacancy(source, now_ms).map_err(Into::into);
+                if let Some(client) = &mut candidate.client {
+                    result = result.and_then(|()| Ok(self.check_load(effects, waiting, now_ms)?));
+                    client.bulk_permit = is_bulk.then(|| self.bulk_permits.clone());
+                }
+                match result {
+                    Ok(()) => queue.push_item(source, is_bulk, candidate),
+                    Err(_) => candidate.send_result(result),
                 }
             }
         });
     }
 
-    fn check_backlog(&self, now_ms: u64) -> Result<(), Overload> {
-        let (pooled_count, first_arrival_ms) = self.pool.lock().measure_backlog();
-        let waiting_count = pooled_count + self.queue.read(FairQueue::get_length);
-        let wait_ms = first_arrival_ms.map_or(0, |time_ms| now_ms.saturating_sub(time_ms));
-        self.overload.lock().check_backlog(waiting_count, wait_ms)
+    /// Fails if a client's new transaction would wait too long in the shard or above it.
+    fn check_load(
+        &self,
+        effects: &Effects,
+        mut waiting: ByClass<Waiting>,
+        now_ms: u64,
+    ) -> Result<(), Overload> {
+        let is_bulk = effects.is_bulk();
+        if is_bulk {
+            // All nodes see a vacancy at the same time, so each of the others is assumed to be
+            // verifying as many as this one.
+            let unverified_count = (Arc::strong_count(&self.bulk_permits) - 1) * COMMITTEE_SIZE;
+            waiting.bulk.count += unverified_count;
+            waiting.bulk.output_count += unverified_count * effects.outputs.len();
+            self.overload.lock().check_bulk(waiting)?;
+        } else {
+            self.overload.lock().check_retail(waiting.retail)?;
+        }
+        let result = self
+            .backpressure
+            .lock()
+            .check_window(now_ms, is_bulk, waiting);
+        self.metrics
+            .backpressure_refusals
+            .inc_by(result.is_err().into());
+        result
     }
 
     /// Verifies batches. A batch that is not full starts one `batch_interval` after the previous
@@ -292,6 +320,12 @@ fn convert_ledger_error(error: LedgerError) -> SubmitError {
         _ => SubmitErrorCode::Invalid,
     };
     SubmitError::new(code, error)
+}
+
+impl From<Overload> for SubmitError {
+    fn from(overload: Overload) -> Self {
+        Self::new(SubmitErrorCode::Overloaded, overload)
+    }
 }
 
 impl From<QueueRefusal> for SubmitError {

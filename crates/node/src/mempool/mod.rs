@@ -1,14 +1,18 @@
 //! A shard's pending transactions.
 //!
 //! - **A client or a peer sends a transaction.** If it is well formed, new and free of conflicts, it
-//!   enters its source's queue. A full queue refuses it at once.
+//!   enters its source's queue. A full queue refuses it at once, and so does a client's node if the
+//!   transaction would settle late.
 //! - **A worker takes a batch**, in turn from all sources. It checks the batch against the finalized
 //!   state, verifies the proofs, pools the valid transactions, gossips those of clients and replies.
-//! - **A leader proposes** the pooled transactions that its parent block allows.
+//! - **A leader proposes** the pooled transactions that its parent block allows, retail before bulk.
 //! - **A voter verifies a block** through the same cache as the workers, so usually without a pairing.
 //! - **A block is finalized.** Its transactions, their conflicts and expired ones leave the pool.
+//! - **The zone or the root reports progress.** If it is overloaded, clients are limited to its rate.
 
 mod admission;
+mod backpressure;
+mod class;
 mod gossip;
 mod overload;
 mod pool;
@@ -19,12 +23,13 @@ mod verification;
 
 use crate::{
     Channel, ChannelSender, EntrySource, FinalizedChain, PeerId,
-    delivery::NewestSeal,
+    delivery::{NewestSeal, ParentFeed, ParentProgress},
     metrics::MempoolMetrics,
     runtime::{Runtime, get_time_ms},
     watch::Watch,
 };
 use admission::{Candidate, Client};
+use backpressure::Backpressure;
 use commonware_utils::sync::Mutex;
 use overload::OverloadDetector;
 use pool::Pool;
@@ -32,6 +37,7 @@ use queue::{FairQueue, Source};
 use shardnote_api::{SubmitError, SubmitErrorCode, SubmitOrigin, SubmitResult};
 use shardnote_proof::{KeyError, Verifier};
 use shardnote_protocol::{
+    chain::ChainId,
     genesis::{COMMITTEE_SIZE, Genesis},
     transaction::Transaction,
 };
@@ -57,6 +63,9 @@ pub(crate) struct Mempool {
     deferred: Mutex<Vec<(Source, Candidate)>>,
     pool: Mutex<Pool>,
     overload: Mutex<OverloadDetector>,
+    backpressure: Mutex<Backpressure>,
+    /// Has one more reference for each bulk transaction of a client that is queued or being verified.
+    bulk_permits: Arc<()>,
     /// Notified when the pool or the newest root header gains an entry.
     change_signal: Notify,
 }
@@ -66,7 +75,7 @@ pub(crate) fn start_mempool(
     context: impl Runtime,
     genesis: &Arc<Genesis>,
     chain: &FinalizedChain,
-    seal: Arc<NewestSeal>,
+    ParentFeed { seal, progress }: ParentFeed,
     Channel { sender, receiver }: Channel,
     worker_count: usize,
 ) -> Result<(Arc<Mempool>, Arc<dyn EntrySource>), KeyError> {
@@ -92,6 +101,8 @@ pub(crate) fn start_mempool(
         deferred: Mutex::default(),
         pool: Mutex::new(Pool::new()),
         overload: Mutex::new(OverloadDetector::new(epoch_ms)),
+        backpressure: Mutex::new(Backpressure::new(epoch_ms)),
+        bulk_permits: Arc::default(),
         change_signal: Notify::new(),
     });
     for _ in 0..worker_count {
@@ -106,6 +117,8 @@ pub(crate) fn start_mempool(
     context.child("relay").spawn(|_| relay);
     let signal_seals = mempool.clone().signal_seals(seal.clone());
     context.child("mints").spawn(|_| signal_seals);
+    let follow_parents = mempool.clone().follow_parents(progress);
+    context.child("parents").spawn(|_| follow_parents);
     let source = ShardSource {
         context,
         mempool: mempool.clone(),
@@ -131,7 +144,11 @@ impl Mempool {
                 id: transaction.effects.compute_id(self.genesis.get_id()),
                 transaction: Arc::new(transaction),
                 arrival_ms,
-                client: Some(Client { is_backup, reply }),
+                client: Some(Client {
+                    is_backup,
+                    reply,
+                    bulk_permit: None,
+                }),
             };
             (candidate, receiver)
         };
@@ -160,6 +177,40 @@ impl Mempool {
         let queue_length = self.queue.read(FairQueue::get_length);
         self.metrics.queued_transactions.set(queue_length as i64);
         (self.metrics.pooled_transactions).set(self.pool.lock().get_size() as i64);
+        let [zone_age_ms, root_age_ms] = self.backpressure.lock().get_ages_ms((self.get_time_ms)());
+        self.metrics.zone_backlog_age_ms.set(zone_age_ms as i64);
+        self.metrics.root_backlog_age_ms.set(root_age_ms as i64);
+    }
+
+    /// Passes each new status of this shard in its zone and in the root to the backpressure.
+    async fn follow_parents(self: Arc<Self>, progress: Arc<Watch<ParentProgress>>) {
+        let chain = self.chain.get_head().state.header.chain;
+        let mut known = ParentProgress::default();
+        loop {
+            let newer = progress
+                .wait_for(|newest| newest.select_newer(&known))
+                .await;
+            let zone = newer
+                .zone
+                .as_ref()
+                .and_then(|proof| Some((&proof.header, &proof.header.get_zone_summary()?.shards)));
+            let root = (newer.root.as_ref()).map(|status| (&status.proof.header, &status.shards));
+            for (header, statuses) in zone.into_iter().chain(root) {
+                let mut statuses = statuses.iter();
+                if let Some(status) = statuses.find(|status| ChainId::Shard(status.shard) == chain)
+                {
+                    let (now_ms, leader_index) =
+                        ((self.get_time_ms)(), header.context.leader_index);
+                    (self.backpressure.lock()).record_progress(
+                        now_ms,
+                        header.chain,
+                        leader_index,
+                        status.height,
+                    );
+                }
+            }
+            known.merge_newer(newer);
+        }
     }
 
     async fn signal_seals(self: Arc<Self>, seal: Arc<NewestSeal>) {

@@ -1,23 +1,51 @@
 //! Decides when the shard cannot finalize new transactions in time, so that clients are refused.
+//!
+//! Gossip is never refused for these reasons. Another node has acknowledged it, so nodes with
+//! different views of the load still hold the same transactions.
 
+use super::class::ByClass;
 use std::collections::VecDeque;
 
-/// This many transactions fit one quick block, however long they have waited for a leader.
-const MIN_WAITING_LIMIT: usize = 512;
+/// This many retail transactions fit one quick block, however long they have waited for a leader.
+const MIN_RETAIL_LIMIT: usize = 512;
+/// The limit of waiting bulk transactions while nothing has waited: six blocks of them.
+const MAX_BULK_LIMIT: usize = 384;
+/// The limit under any load, and so the share of bulk transactions beside saturating retail.
+const MIN_BULK_LIMIT: usize = 48;
+/// The bulk limit falls linearly, towards 0 at a wait of this percentage of an epoch.
+const MAX_BULK_WAIT_PERCENT: u64 = 80;
 
-/// The shard is behind.
+/// The transactions of one class that a node holds and that are not final.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Waiting {
+    pub count: usize,
+    pub output_count: usize,
+    /// Of the oldest.
+    pub wait_ms: u64,
+}
+
+/// Why a new transaction would settle late.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error(
-    "the shard is overloaded: waiting_count={waiting_count} transactions have waited up to wait_ms={wait_ms}"
-)]
-pub(super) struct Overload {
-    waiting_count: usize,
-    wait_ms: u64,
+pub(super) enum Overload {
+    #[error(
+        "the shard is overloaded: waiting_count={waiting_count} transactions have waited up to wait_ms={wait_ms}"
+    )]
+    Retail { waiting_count: usize, wait_ms: u64 },
+    #[error("the shard has reached its limit={limit} of waiting payouts and sweeps")]
+    Bulk { limit: usize },
+    #[error(
+        "the {tier} is overloaded: output_count={output_count} outputs of the shard wait for it, and limit={limit}"
+    )]
+    Parent {
+        tier: &'static str,
+        output_count: usize,
+        limit: usize,
+    },
 }
 
 pub(super) struct OverloadDetector {
     epoch_ms: u64,
-    /// The time and transaction count of each block of the epoch that ends at the newest block.
+    /// The time and retail count of each block of the epoch that ends at the newest block.
     /// It does not age during a stall, so a change of leader leaves the measured rate as it was.
     blocks: VecDeque<(u64, usize)>,
 }
@@ -30,22 +58,34 @@ impl OverloadDetector {
         }
     }
 
-    pub fn record_block(&mut self, now_ms: u64, transaction_count: usize) {
+    pub fn record_block(&mut self, now_ms: u64, retail_count: usize) {
         let is_old = |(time_ms, _): &mut (u64, usize)| *time_ms + self.epoch_ms <= now_ms;
         while self.blocks.pop_front_if(is_old).is_some() {}
-        self.blocks.push_back((now_ms, transaction_count));
+        self.blocks.push_back((now_ms, retail_count));
     }
 
-    /// Fails if the oldest transaction has waited for half an epoch, and the waiting ones are more
-    /// than the shard finalizes in three quarters of one.
-    pub fn check_backlog(&self, waiting_count: usize, wait_ms: u64) -> Result<(), Overload> {
+    /// Fails if the oldest retail transaction has waited for half an epoch, and the waiting ones
+    /// are more than the shard finalizes in three quarters of one.
+    pub fn check_retail(&self, retail: Waiting) -> Result<(), Overload> {
         let count_per_epoch: usize = self.blocks.iter().map(|(_, count)| count).sum();
-        let limit = MIN_WAITING_LIMIT.max(count_per_epoch * 3 / 4);
-        if wait_ms > self.epoch_ms / 2 && waiting_count > limit {
-            return Err(Overload {
-                waiting_count,
-                wait_ms,
+        let limit = MIN_RETAIL_LIMIT.max(count_per_epoch * 3 / 4);
+        if retail.wait_ms > self.epoch_ms / 2 && retail.count > limit {
+            return Err(Overload::Retail {
+                waiting_count: retail.count,
+                wait_ms: retail.wait_ms,
             });
+        }
+        Ok(())
+    }
+
+    /// Fails if the waiting bulk transactions have reached a limit that shrinks as either class
+    /// waits longer. The queue is thus at the sender, where it delays no accepted transaction.
+    pub fn check_bulk(&self, waiting: ByClass<Waiting>) -> Result<(), Overload> {
+        let max_wait_ms = (self.epoch_ms * MAX_BULK_WAIT_PERCENT).div_ceil(100);
+        let spare_ms = max_wait_ms.saturating_sub(waiting.retail.wait_ms.max(waiting.bulk.wait_ms));
+        let limit = MIN_BULK_LIMIT.max(MAX_BULK_LIMIT * spare_ms as usize / max_wait_ms as usize);
+        if waiting.bulk.count >= limit {
+            return Err(Overload::Bulk { limit });
         }
         Ok(())
     }
@@ -54,6 +94,14 @@ impl OverloadDetector {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn create_waiting(count: usize, wait_ms: u64) -> Waiting {
+        Waiting {
+            count,
+            output_count: 0,
+            wait_ms,
+        }
+    }
 
     #[test]
     fn refuses_only_a_backlog_that_is_both_old_and_large_for_the_recent_rate() {
@@ -68,8 +116,23 @@ mod tests {
         for (name, block_size, waiting_count, wait_ms, is_expected_to_pass) in rows {
             let mut detector = OverloadDetector::new(1000);
             (0..30).for_each(|index| detector.record_block(index * 100, block_size));
-            let result = detector.check_backlog(waiting_count, wait_ms);
+            let result = detector.check_retail(create_waiting(waiting_count, wait_ms));
             assert_eq!(result.is_ok(), is_expected_to_pass, "{name}");
+        }
+    }
+
+    #[test]
+    fn bulk_limit_shrinks_with_the_wait_of_either_class_but_never_to_zero() {
+        let detector = OverloadDetector::new(1000);
+        let rows = [(0, 0, 384), (400, 0, 192), (100, 600, 96), (9000, 9000, 48)];
+        for (retail_wait_ms, bulk_wait_ms, limit) in rows {
+            let results = [limit - 1, limit].map(|count| {
+                detector.check_bulk(ByClass {
+                    retail: create_waiting(8000, retail_wait_ms),
+                    bulk: create_waiting(count, bulk_wait_ms),
+                })
+            });
+            assert_eq!(results, [Ok(()), Err(Overload::Bulk { limit })]);
         }
     }
 }

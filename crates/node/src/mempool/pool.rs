@@ -1,6 +1,6 @@
 //! The verified transactions that wait for a block. No two of them conflict.
 
-use super::{gossip::RelayState, recent::RecentMap};
+use super::{class::ByClass, gossip::RelayState, overload::Waiting, recent::RecentMap};
 use shardnote_protocol::{
     block::Block,
     note::Nullifier,
@@ -43,6 +43,13 @@ struct Debits {
     sequences: BTreeMap<u64, u64>,
 }
 
+/// The entries of one class that have no debit. A debit may wait for its nonce on an idle shard.
+#[derive(Default)]
+struct ClassIndex {
+    sequences: BTreeSet<u64>,
+    output_count: usize,
+}
+
 /// The indexes map to an entry's sequence number, which is its order of arrival.
 pub(super) struct Pool {
     entries: BTreeMap<u64, Entry>,
@@ -51,6 +58,7 @@ pub(super) struct Pool {
     nullifiers: HashMap<Nullifier, u64>,
     accounts: BTreeMap<PublicKey, Debits>,
     debit_count: usize,
+    classes: ByClass<ClassIndex>,
     anchor_heights: BTreeSet<(u64, u64)>,
     finalized_ids: RecentMap<()>,
 }
@@ -64,6 +72,7 @@ impl Pool {
             nullifiers: HashMap::new(),
             accounts: BTreeMap::new(),
             debit_count: 0,
+            classes: ByClass::default(),
             anchor_heights: BTreeSet::new(),
             finalized_ids: RecentMap::new(FINALIZED_ID_COUNT),
         }
@@ -73,15 +82,19 @@ impl Pool {
         self.entries.len()
     }
 
-    /// Returns the number of entries and the arrival time of the first. Debits are left out,
-    /// because one may wait for its nonce on an idle shard.
-    pub fn measure_backlog(&self) -> (usize, Option<u64>) {
-        let mut entries = self.entries.values();
-        let first = entries.find(|entry| entry.transaction.effects.debit.is_none());
-        (
-            self.get_size() - self.debit_count,
-            first.map(|entry| entry.arrival_ms),
-        )
+    /// Describes the entries without a debit.
+    pub fn measure_waiting(&self, now_ms: u64) -> ByClass<Waiting> {
+        let measure = |class: &ClassIndex| Waiting {
+            count: class.sequences.len(),
+            output_count: class.output_count,
+            wait_ms: (class.sequences.first()).map_or(0, |first| {
+                now_ms.saturating_sub(self.entries[first].arrival_ms)
+            }),
+        };
+        ByClass {
+            retail: measure(&self.classes.retail),
+            bulk: measure(&self.classes.bulk),
+        }
     }
 
     /// Returns the entry whose anchor expires first.
@@ -135,6 +148,10 @@ impl Pool {
             debits.next_nonce = debits.next_nonce.max(next_nonce);
             debits.sequences.insert(debit.nonce, sequence);
             self.debit_count += 1;
+        } else {
+            let class = self.classes.get_mut(effects.is_bulk());
+            class.sequences.insert(sequence);
+            class.output_count += effects.outputs.len();
         }
         let nullifiers = effects.nullifiers.iter();
         (self.nullifiers).extend(nullifiers.map(|nullifier| (*nullifier, sequence)));
@@ -219,6 +236,10 @@ impl Pool {
         (self.anchor_heights).remove(&(effects.anchor_height, sequence));
         for nullifier in &effects.nullifiers {
             self.nullifiers.remove(nullifier);
+        }
+        let class = self.classes.get_mut(effects.is_bulk());
+        if class.sequences.remove(&sequence) {
+            class.output_count -= effects.outputs.len();
         }
         if let Some(debit) = &effects.debit
             && let Some(debits) = self.accounts.get_mut(&debit.account)

@@ -1,5 +1,6 @@
 //! The transactions that wait for verification, with one queue and one budget for each source.
 
+use super::class::ByClass;
 use std::{
     collections::{BTreeMap, VecDeque},
     ops::Bound,
@@ -11,6 +12,8 @@ pub(super) const MIN_BATCH_SHARE: usize = 8;
 /// A source may send this many invalid proofs at once, and again in each epoch. Isolating one
 /// takes about 2 ms, so a flood from one source costs a tenth of a core.
 pub(super) const INVALID_PROOF_BUDGET: u64 = 50;
+/// While retail items wait, bulk items get one index of a batch in this many.
+const BULK_INDEX_PERIOD: usize = 4;
 const MAX_RECORD_COUNT: usize = 16_384;
 
 /// Who sent a transaction to this node.
@@ -40,11 +43,19 @@ struct Record {
     recovery_time_us: u64,
 }
 
+type SourceQueue<T> = ByClass<VecDeque<T>>;
+
+impl<T> SourceQueue<T> {
+    fn get_length(&self) -> usize {
+        self.retail.len() + self.bulk.len()
+    }
+}
+
 pub(super) struct FairQueue<T> {
     capacity: usize,
     epoch_us: u64,
     /// No queue is empty.
-    queues: BTreeMap<Source, VecDeque<T>>,
+    queues: BTreeMap<Source, SourceQueue<T>>,
     length: usize,
     records: BTreeMap<Source, Record>,
     last_served_source: Source,
@@ -74,7 +85,7 @@ impl<T> FairQueue<T> {
         if self.is_over_budget(source, now_ms) {
             return Err(QueueRefusal::BudgetExceeded);
         }
-        let own_length = self.queues.get(&source).map_or(0, VecDeque::len);
+        let own_length = self.queues.get(&source).map_or(0, SourceQueue::get_length);
         let source_count = self.queues.len() + usize::from(own_length == 0);
         let limit = match source {
             Source::Connection(_) if self.length >= self.capacity => self.capacity / source_count,
@@ -87,12 +98,13 @@ impl<T> FairQueue<T> {
     }
 
     /// Queues `item` after [`Self::check_vacancy`] has passed.
-    pub fn push_item(&mut self, source: Source, item: T) {
-        self.queues.entry(source).or_default().push_back(item);
+    pub fn push_item(&mut self, source: Source, is_bulk: bool, item: T) {
+        let queue = self.queues.entry(source).or_default();
+        queue.get_mut(is_bulk).push_back(item);
         self.length += 1;
     }
 
-    /// Takes up to [`MAX_BATCH_SIZE`] items, one from each source in turn.
+    /// Takes up to [`MAX_BATCH_SIZE`] items, one from each source in turn, and retail first.
     pub fn take_batch(&mut self) -> Vec<(Source, T)> {
         let later = (Bound::Excluded(self.last_served_source), Bound::Unbounded);
         let mut turns: VecDeque<_> = (self.queues.range(later))
@@ -105,14 +117,17 @@ impl<T> FairQueue<T> {
                 )
             })
             .collect();
-        let mut batch = Vec::new();
+        let (mut batch, mut bulk_count) = (Vec::new(), 0);
         while batch.len() < MAX_BATCH_SIZE
             && let Some((source, share)) = turns.pop_front()
         {
             let queue = self.queues.get_mut(&source).expect("a turn has a queue");
-            batch.extend(queue.pop_front().map(|item| (source, item)));
+            let is_bulk_due = (bulk_count + 1) * BULK_INDEX_PERIOD <= batch.len() + 1;
+            let is_bulk = queue.retail.is_empty() || (is_bulk_due && !queue.bulk.is_empty());
+            bulk_count += usize::from(is_bulk);
+            batch.extend((queue.get_mut(is_bulk).pop_front()).map(|item| (source, item)));
             self.last_served_source = source;
-            if queue.is_empty() {
+            if queue.get_length() == 0 {
                 self.queues.remove(&source);
             } else if share > 1 {
                 turns.push_back((source, share - 1));
@@ -140,9 +155,10 @@ impl<T> FairQueue<T> {
         if !self.is_over_budget(source, now_ms) {
             return VecDeque::new();
         }
-        let items = self.queues.remove(&source).unwrap_or_default();
-        self.length -= items.len();
-        items
+        let mut queue = self.queues.remove(&source).unwrap_or_default();
+        self.length -= queue.get_length();
+        queue.retail.append(&mut queue.bulk);
+        queue.retail
     }
 
     fn get_record(&self, source: Source) -> Record {
@@ -165,7 +181,7 @@ mod tests {
     fn fill_queue(queue: &mut FairQueue<()>, source: Source) -> usize {
         let start_length = queue.get_length();
         while queue.check_vacancy(source, 0).is_ok() {
-            queue.push_item(source, ());
+            queue.push_item(source, false, ());
         }
         queue.get_length() - start_length
     }
@@ -205,10 +221,21 @@ mod tests {
     fn every_source_is_served_when_there_are_more_than_fit_a_batch() {
         let mut queue = FairQueue::new(1000, 1000);
         for connection_id in (0..200).chain(0..200) {
-            queue.push_item(Source::Connection(connection_id), ());
+            queue.push_item(Source::Connection(connection_id), false, ());
         }
         let served = [queue.take_batch(), queue.take_batch()].concat();
         assert!((0..200).all(|id| count_items(&served, Source::Connection(id)) >= 1));
+    }
+
+    #[test]
+    fn retail_overtakes_bulk_and_leaves_it_a_quarter_of_each_batch() {
+        let mut queue = FairQueue::new(1000, 1000);
+        for is_bulk in [[true; 200], [false; 200]].concat() {
+            queue.push_item(CLIENT, is_bulk, is_bulk);
+            queue.record_verdict(CLIENT, true, 0);
+        }
+        let bulk_counts = [(); 4].map(|()| queue.take_batch().iter().filter(|item| item.1).count());
+        assert_eq!(bulk_counts, [32, 32, 120, 16]);
     }
 
     #[test]

@@ -1,6 +1,11 @@
 //! The contents of a shard's blocks: pooled transactions and the newest root header.
 
-use super::{Mempool, pool::Pool, queue::MAX_BATCH_SIZE};
+use super::{
+    Mempool,
+    class::{ByClass, order_entries},
+    pool::Pool,
+    queue::MAX_BATCH_SIZE,
+};
 use crate::{
     Backlog, EntrySource, Parent,
     delivery::NewestSeal,
@@ -55,10 +60,13 @@ impl<E: Runtime> EntrySource for ShardSource<E> {
             tracing::error!(%error, "a certified root header cannot be minted");
         }
         let mempool = &self.mempool;
-        let selected: Vec<_> = (mempool.pool.lock().list_ready(&parent.unfinalized_blocks))
+        let pool = mempool.pool.lock();
+        let ready = pool.list_ready(&parent.unfinalized_blocks);
+        let selected: Vec<_> = order_entries(ready, mempool.genesis.timing.epoch_ms)
             .take(MAX_BLOCK_TRANSACTION_COUNT)
             .map(|entry| (entry.id, entry.transaction.clone()))
             .collect();
+        drop(pool);
         for (id, transaction) in selected {
             match builder.add_transaction(&transaction) {
                 Ok(()) => {}
@@ -119,7 +127,14 @@ impl<E: Runtime> EntrySource for ShardSource<E> {
             pool.remove_entry(&id);
         }
         drop(pool);
-        (mempool.overload.lock()).record_block((mempool.get_time_ms)(), transactions.len());
+        let now_ms = (mempool.get_time_ms)();
+        let retail = (transactions.iter()).filter(|transaction| !transaction.effects.is_bulk());
+        mempool.overload.lock().record_block(now_ms, retail.count());
+        let mut output_counts = ByClass::default();
+        for effects in transactions.iter().map(|transaction| &transaction.effects) {
+            *output_counts.get_mut(effects.is_bulk()) += effects.outputs.len();
+        }
+        (mempool.backpressure.lock()).record_block(now_ms, height, output_counts);
         mempool.release_deferred(height);
     }
 }

@@ -33,6 +33,10 @@ pub fn check_delivery_message(genesis: &Genesis, bytes: &[u8]) -> bool {
             Cursor::default().is_continued_by(&report.proof.header) & is_certified(&report.proof)
         }),
         delivery::Message::Seal(proof) => is_certified(&proof),
+        delivery::Message::Progress(progress) => {
+            progress.zone.is_none_or(|proof| is_certified(&proof))
+                && (progress.root).is_none_or(|status| status.verify(genesis).is_ok())
+        }
         _ => true,
     })
 }

@@ -70,6 +70,8 @@ pub enum Fault {
     DropSubmissions,
     /// Answers with a rejection, but forwards the transaction.
     RejectSubmissions,
+    /// Answers `Overloaded` to every submission, and forwards only a transaction's fifth.
+    RefuseSubmissions,
     Unavailable,
     /// Answers probes, but no request for a segment.
     HangOnSegments,
@@ -81,6 +83,7 @@ pub struct MockGateway {
     chains: Arc<Mutex<Chains>>,
     fault: Arc<Mutex<Option<Fault>>>,
     requests: Arc<Mutex<Vec<String>>>,
+    refused_transactions: Arc<Mutex<Vec<Transaction>>>,
 }
 
 impl Chains {
@@ -148,6 +151,7 @@ impl MockGateway {
             chains,
             fault: Arc::default(),
             requests: Arc::default(),
+            refused_transactions: Arc::default(),
         };
         let router = Routes::new(GatewayServer::new(gateway.clone()))
             .add_service(PirServer::new(gateway.clone()))
@@ -237,6 +241,22 @@ impl Gateway for MockGateway {
             let verifier = Verifier::new(&chains.ledger.network.genesis).unwrap();
             let verdicts = verifier.verify_transactions(&transactions.iter().collect::<Vec<_>>());
             assert!(verdicts.iter().all(Result::is_ok), "{verdicts:?}");
+            if self.has_fault(Fault::RefuseSubmissions) {
+                let mut refused = self.refused_transactions.lock().unwrap();
+                for transaction in transactions {
+                    if refused
+                        .iter()
+                        .filter(|other| **other == transaction)
+                        .count()
+                        == 4
+                    {
+                        chains.mempool.push(transaction.clone());
+                    }
+                    refused.push(transaction);
+                }
+                let error = SubmitError::new(SubmitErrorCode::Overloaded, "the shard is busy");
+                return std::future::ready(vec![Err(error); verdicts.len()]);
+            }
             let result = match self.has_fault(Fault::RejectSubmissions) {
                 true => Err(SubmitError::new(
                     SubmitErrorCode::Invalid,

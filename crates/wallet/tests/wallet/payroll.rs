@@ -8,7 +8,7 @@ use shardnote_wallet::{
 };
 use tokio::sync::Notify;
 
-use crate::harness::*;
+use crate::{harness::*, mock_gateway::Fault};
 
 async fn plan_wages(
     wallet: &Wallet,
@@ -81,6 +81,25 @@ async fn interrupted_and_restored_payroll_pays_once_at_quoted_fees() {
     assert_eq!(pay_wages(&restored, None, &wages).await, 0);
     assert_eq!(fetch_private_balance(&workers).await, total);
     assert_eq!(fetch_private_balance(&employer).await, 0);
+}
+
+/// Rule WALLET-2. The balances leave nothing for a second transaction with the same notes.
+#[tokio::test]
+async fn payroll_and_sweep_outlast_overloaded_replies() {
+    let harness = Harness::start().await;
+    let (workers, _) = harness.create_wallet("workers", 1).await;
+    let wages = build_wages(&workers, 100..116);
+    let total: u64 = (100..116).sum();
+    let employer = harness.create_founder(total + 3 * FEE).await;
+    harness.gateway.set_fault(Some(Fault::RefuseSubmissions));
+    assert_eq!(pay_wages(&employer, None, &wages).await, 16);
+    assert_eq!(fetch_private_balance(&employer).await, 0);
+    assert_eq!(fetch_private_balance(&workers).await, total);
+
+    let options = PaymentOptions::default();
+    let quote = workers.sweep_notes(NonZeroUsize::new(2).unwrap(), &options);
+    assert_eq!(quote.await.unwrap().transaction_count, 2);
+    assert_eq!(fetch_private_balance(&workers).await, total - 2 * FEE);
 }
 
 #[tokio::test]
