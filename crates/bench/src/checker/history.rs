@@ -42,6 +42,8 @@ pub struct TransferRecord {
     /// When the proven transaction was due for submission.
     pub scheduled_ms: u64,
     pub submit_delay_ms: u32,
+    /// Until the last submission before which every one was refused as overloaded.
+    pub retry_delay_ms: u32,
     pub save_delay_ms: u32,
     /// The settlement latency.
     pub settle_delay_ms: u32,
@@ -92,6 +94,7 @@ impl TransferRecord {
         Self {
             scheduled_ms,
             submit_delay_ms: NEVER,
+            retry_delay_ms: 0,
             save_delay_ms: NEVER,
             settle_delay_ms: NEVER,
             source,
@@ -103,6 +106,16 @@ impl TransferRecord {
 
     pub(super) fn get_delay_ms(&self, now_ms: u64) -> u32 {
         (now_ms.saturating_sub(self.scheduled_ms)).min(u64::from(NEVER - 1)) as u32
+    }
+
+    /// Returns when the promised settlement time starts. A refused submission starts none, but a
+    /// transfer that is retried and never saved counts from its first, so starvation is found.
+    fn get_promise_start_ms(&self) -> u64 {
+        let delay_ms = match self.save_delay_ms {
+            NEVER => self.submit_delay_ms,
+            _ => self.submit_delay_ms.max(self.retry_delay_ms),
+        };
+        self.scheduled_ms + u64::from(delay_ms)
     }
 
     pub(super) fn set_saved(&mut self, now_ms: u64) {
@@ -135,7 +148,7 @@ impl History {
         intervals: &[UnhealthyInterval],
         record: &TransferRecord,
     ) -> bool {
-        let submitted_ms = record.scheduled_ms + u64::from(record.submit_delay_ms);
+        let submitted_ms = record.get_promise_start_ms();
         let deadline_ms = submitted_ms + SETTLEMENT_EPOCH_COUNT * self.genesis.timing.epoch_ms;
         let shards = [record.source, record.destination];
         let is_cross_shard = record.source != record.destination;
@@ -178,8 +191,7 @@ impl History {
         let limit_ms = SETTLEMENT_EPOCH_COUNT * self.genesis.timing.epoch_ms;
         let mut late_transfers = BTreeMap::<String, (u64, &TransferRecord)>::new();
         for record in &self.transfers {
-            let submitted_ms = record.scheduled_ms + u64::from(record.submit_delay_ms);
-            let deadline_ms = submitted_ms + limit_ms;
+            let deadline_ms = record.get_promise_start_ms() + limit_ms;
             let is_late = match record.outcome {
                 Outcome::Unsent | Outcome::Refused(SubmitErrorCode::Overloaded) => false,
                 Outcome::Settled => {

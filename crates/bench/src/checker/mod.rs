@@ -253,6 +253,13 @@ impl Checker {
         self.set_outcome(id, Outcome::Refused(code));
     }
 
+    /// Records a submission of a transaction whose earlier ones were all refused as overloaded.
+    pub fn record_retry(&mut self, now_ms: u64, id: &TransactionId) {
+        self.update_transfers(id, |record| {
+            record.retry_delay_ms = record.get_delay_ms(now_ms)
+        });
+    }
+
     /// Records finalized blocks from any source. Blocks that were observed before are compared
     /// with the earlier ones, and blocks after a gap are ignored.
     pub fn observe_segment(&mut self, now_ms: u64, segment: CheckedSegment) {
@@ -369,12 +376,17 @@ impl Checker {
     }
 
     fn set_outcome(&mut self, id: &TransactionId, outcome: Outcome) {
-        let outputs = self.requests.get(id).map(|request| &request.outputs);
-        for index in outputs.into_iter().flatten().filter_map(|output| output.1) {
-            let record = &mut self.transfers[index];
+        self.update_transfers(id, |record| {
             if record.outcome == Outcome::Pending {
                 record.outcome = outcome;
             }
+        });
+    }
+
+    fn update_transfers(&mut self, id: &TransactionId, update: impl Fn(&mut TransferRecord)) {
+        let outputs = self.requests.get(id).map(|request| &request.outputs);
+        for index in outputs.into_iter().flatten().filter_map(|output| output.1) {
+            update(&mut self.transfers[index]);
         }
     }
 

@@ -125,6 +125,10 @@ fn collect_latencies(result: &LoadResult) -> BTreeMap<String, Histogram> {
             add_value(name, record.settle_delay_ms);
         }
         add_value("until_saved", record.save_delay_ms);
+        if record.retry_delay_ms > 0 && record.outcome == Outcome::Settled {
+            let latency_ms = record.settle_delay_ms.saturating_sub(record.retry_delay_ms);
+            add_value("after_last_refusal", latency_ms);
+        }
         if record.submit_delay_ms != NEVER {
             add_value("generator_lag", record.submit_delay_ms);
         }
@@ -153,6 +157,7 @@ fn collect_counts(result: &LoadResult) -> BTreeMap<String, BTreeMap<String, u64>
         (counters.refusal_counts.iter()).map(|(code, count)| (to_snake_case(code), *count));
     let workload = [
         ("resubmissions", counters.resubmission_count),
+        ("saved_after_refusal", counters.saved_after_refusal_count),
         ("probes", counters.probe_count),
         ("circuit_checks", counters.circuit_check_count),
         ("received_notes_spent", counters.respent_note_count),

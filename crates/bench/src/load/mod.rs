@@ -50,7 +50,8 @@ use crate::{
     checker::{CheckedSegment, Checker, History, Origin, Property},
     network::{BenchmarkNetwork, list_interleaved_shards},
     workload::{
-        BuiltTransaction, Traffic, TransactionFactory, Workload, WorkloadCounters, WorkloadOptions,
+        BuiltTransaction, Order, Traffic, TransactionFactory, Workload, WorkloadCounters,
+        WorkloadOptions,
     },
 };
 
@@ -122,7 +123,8 @@ pub struct LoadRun {
     clock: Clock,
     workload: Workload,
     factory: Arc<TransactionFactory>,
-    build_pool: rayon::ThreadPool,
+    /// The second builds payouts, so that a payroll does not delay the payers of other transfers.
+    build_pools: [rayon::ThreadPool; 2],
     gateways: Arc<Gateways>,
     /// Until the run starts.
     wallets: Option<RealWallets>,
@@ -302,7 +304,10 @@ impl LoadRun {
                 network.members.clone(),
                 simulator,
             )),
-            build_pool: rayon::ThreadPoolBuilder::new().build()?,
+            build_pools: [
+                rayon::ThreadPoolBuilder::new().build()?,
+                rayon::ThreadPoolBuilder::new().build()?,
+            ],
             network,
             clock,
             gateways,
@@ -466,11 +471,19 @@ impl LoadRun {
     }
 
     fn build_transactions(&mut self, now_ms: u64) {
-        let mut orders = self.workload.plan_orders(now_ms).into_iter().peekable();
+        let orders = self.workload.plan_orders(now_ms).into_iter();
+        let (payouts, others) = orders.partition(Order::is_payout);
+        for (pool, orders) in self.build_pools.iter().zip([others, payouts]) {
+            self.spawn_builds(pool, orders);
+        }
+    }
+
+    fn spawn_builds(&self, pool: &rayon::ThreadPool, orders: Vec<Order>) {
+        let mut orders = orders.into_iter().peekable();
         while orders.peek().is_some() {
             let chunk: Vec<_> = orders.by_ref().take(ORDERS_PER_BUILD_TASK).collect();
             let (factory, sender) = (Arc::clone(&self.factory), self.sender.clone());
-            self.build_pool.spawn_fifo(move || {
+            pool.spawn_fifo(move || {
                 let built = chunk
                     .into_iter()
                     .map(|order| factory.build_transaction(order));
@@ -480,13 +493,14 @@ impl LoadRun {
         }
     }
 
-    /// Each shard gets its own requests, so that a slow one delays no other's replies.
+    /// Each shard and class gets its own requests, so that a slow one delays no other's replies.
     fn submit_transactions(&mut self, now_ms: u64) {
         let mut entries_by_shard = BTreeMap::<_, Vec<_>>::new();
         for entry in self.workload.take_due_transactions(now_ms) {
-            (entries_by_shard.entry(entry.1.effects.shard).or_default()).push(entry);
+            let key = (entry.1.effects.shard, entry.1.effects.is_bulk());
+            entries_by_shard.entry(key).or_default().push(entry);
         }
-        for (shard, entries) in entries_by_shard {
+        for ((shard, _), entries) in entries_by_shard {
             for chunk in entries.chunks(MAX_SUBMIT_COUNT).map(<[_]>::to_vec) {
                 let (gateways, sender) = (Arc::clone(&self.gateways), self.sender.clone());
                 self.tasks.spawn(async move {

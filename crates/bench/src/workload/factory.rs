@@ -57,6 +57,13 @@ pub struct TransactionFactory {
     addresses: Vec<Mutex<Option<(u64, Address)>>>,
 }
 
+impl Order {
+    /// Tells whether it is part of a payroll, a trace or the opening notes and has many outputs.
+    pub fn is_payout(&self) -> bool {
+        self.job.payments.len() >= Shape::Pay.get_output_count()
+    }
+}
+
 impl TransactionFactory {
     /// `simulator` must hold the trapdoor of the keys in `genesis`.
     pub fn new(genesis: Arc<Genesis>, members: Members, simulator: Arc<Simulator>) -> Self {

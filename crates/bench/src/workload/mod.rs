@@ -74,6 +74,8 @@ pub struct WorkloadCounters {
     /// For each measured transaction that was given up, the time from its due time to the reply.
     pub refusal_delays_ms: Vec<u32>,
     pub resubmission_count: u64,
+    /// Transactions that a block saved after their payer had given up.
+    pub saved_after_refusal_count: u64,
     /// Transactions of double spends and forgeries.
     pub probe_count: u64,
     pub circuit_check_count: u64,
@@ -224,17 +226,8 @@ impl Workload {
         self.checker.observe_segment(now_ms, segment);
         for event in self.checker.take_events() {
             match event {
-                Event::Saved(id) => {
-                    if let Some(submission) = self.queue.remove_submission(&id) {
-                        self.expect_outputs(submission.built);
-                    }
-                }
-                Event::Expired(id) => {
-                    let submission = self.queue.remove_submission(&id);
-                    if let Some(submission) = submission.filter(|found| !found.is_abandoned) {
-                        self.recover_job(now_ms, submission.built.job);
-                    }
-                }
+                Event::Saved(id) => self.handle_saved(&id),
+                Event::Expired(id) => self.handle_expired(now_ms, &id),
                 Event::Spendable(spendable) => self.receive_note(now_ms, *spendable),
             }
         }
@@ -349,16 +342,22 @@ impl Workload {
             return;
         };
         let elapsed_ms = now_ms - start_ms;
+        let first_due_ms = start_ms + self.options.proving_delays_ms[Shape::Pay as usize];
+        let max_age_ms = self.checker.get_genesis().timing.anchor_window_ms / 2;
+        let repeat_refused = |shard, offset_ms| {
+            (self.queue).repeat_refused(shard, first_due_ms + offset_ms, max_age_ms)
+        };
         let arrivals = match &mut self.source {
-            Source::Synthetic(source) => source.take_arrivals(elapsed_ms, &mut self.holdings),
+            Source::Synthetic(source) => {
+                source.take_arrivals(elapsed_ms, &mut self.holdings, repeat_refused)
+            }
             Source::Trace(source) => {
                 let jobs = source.take_jobs(elapsed_ms, &mut self.holdings);
                 return (self.ready_jobs).extend(jobs.into_iter().map(|job| (now_ms, job)));
             }
         };
-        let proving_delay_ms = self.options.proving_delays_ms[Shape::Pay as usize];
         for (offset_ms, arrival) in arrivals {
-            let due_ms = start_ms + offset_ms + proving_delay_ms;
+            let due_ms = first_due_ms + offset_ms;
             match arrival {
                 Arrival::Job(job)
                     if self.building_count + self.ready_jobs.len() < MAX_BUILDING_COUNT =>
@@ -453,14 +452,6 @@ impl Workload {
         };
         if is_admitted {
             self.holdings.add_note(member, held);
-        }
-    }
-
-    /// Handles a job whose transaction has expired.
-    fn recover_job(&mut self, now_ms: u64, job: Job) {
-        match job.purpose {
-            Purpose::Funding | Purpose::Rows => self.ready_jobs.push_back((now_ms, job)),
-            _ => self.return_inputs(job),
         }
     }
 

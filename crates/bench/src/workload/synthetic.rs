@@ -186,17 +186,25 @@ impl SyntheticSource {
         self.get_transfer_offset_ms().is_none()
     }
 
-    /// Returns what is due by `elapsed_ms`, each with its offset from the start.
+    /// Returns what is due by `elapsed_ms`, each with its offset from the start. A transfer is
+    /// left out if `repeat_refused`, given its source and offset, has made it from a refused one.
     pub fn take_arrivals(
         &mut self,
         elapsed_ms: u64,
         holdings: &mut Holdings,
+        mut repeat_refused: impl FnMut(ShardId, u64) -> bool,
     ) -> Vec<(u64, Arrival)> {
         let mut arrivals = Vec::new();
         let is_due = |offset_ms: &u64| *offset_ms <= elapsed_ms;
         while let Some(offset_ms) = self.get_transfer_offset_ms().filter(is_due) {
             self.transfer_count += 1;
-            arrivals.push((offset_ms, self.draw_transfer(holdings, Purpose::Retail)));
+            let source = self.draw_source();
+            if !repeat_refused(source, offset_ms) {
+                arrivals.push((
+                    offset_ms,
+                    self.draw_transfer(source, holdings, Purpose::Retail),
+                ));
+            }
         }
         while let Some(offset_ms) = self
             .get_offset_ms(self.probe_count, self.traffic.probes_per_second)
@@ -234,8 +242,12 @@ impl SyntheticSource {
         }
     }
 
-    fn draw_transfer(&mut self, holdings: &mut Holdings, purpose: Purpose) -> Arrival {
-        let source = self.draw_source();
+    fn draw_transfer(
+        &mut self,
+        source: ShardId,
+        holdings: &mut Holdings,
+        purpose: Purpose,
+    ) -> Arrival {
         let payee = self.draw_payee(source);
         let payers = &mut self.pools.get_mut(&source).expect("it is owned").payers;
         while !payers.is_empty() {
@@ -262,7 +274,8 @@ impl SyntheticSource {
         else {
             return vec![(0, self.draw_forgery())];
         };
-        match self.draw_transfer(holdings, Purpose::DoubleSpend) {
+        let source = self.draw_source();
+        match self.draw_transfer(source, holdings, Purpose::DoubleSpend) {
             Arrival::Job(job) => vec![(0, job.clone()), (delay_ms, job)],
             Arrival::Unfunded(..) => Vec::new(),
         }

@@ -1,6 +1,7 @@
 //! The workload against the real verifier and the in-memory ledger.
 
 use std::{
+    collections::HashMap,
     fs,
     sync::{Arc, LazyLock},
 };
@@ -24,6 +25,7 @@ use shardnote_protocol::{
     chain::{ChainId, ShardId},
     genesis::CircuitKeys,
     testing::TestNetwork,
+    transaction::Transaction,
 };
 
 use crate::scenario::read_new_blocks;
@@ -49,6 +51,8 @@ struct Driver {
     cut_off_chains: Vec<ChainId>,
     /// Replaces every reply; `Some(Ok(()))` loses the transactions.
     forced_reply: Option<Result<(), SubmitErrorCode>>,
+    /// Those that got `forced_reply`.
+    dropped_transactions: Vec<Arc<Transaction>>,
 }
 
 impl Driver {
@@ -78,6 +82,7 @@ impl Driver {
             start_ms: 0,
             cut_off_chains: Vec::new(),
             forced_reply: None,
+            dropped_transactions: Vec::new(),
         };
         driver.run_until(Workload::is_funded);
         driver.start_ms = driver.ledger.now_ms;
@@ -96,7 +101,16 @@ impl Driver {
             workload.add_transaction(transaction);
         }
         for (id, transaction) in workload.take_due_transactions(now_ms) {
+            (self.dropped_transactions).extend(self.forced_reply.map(|_| transaction.clone()));
             let reply = self.forced_reply.unwrap_or_else(|| {
+                // Like a node, the ledger acknowledges a transaction that it has saved.
+                let blocks = &ledger.chains[&ChainId::Shard(transaction.effects.shard)].blocks;
+                let mut saved = blocks
+                    .iter()
+                    .flat_map(|block| block.body.get_transactions());
+                if saved.any(|saved| *saved == transaction) {
+                    return Ok(());
+                }
                 let result = self.verifier.verify_transactions(&[&transaction]).remove(0);
                 result.map_err(|_| SubmitErrorCode::Invalid)?;
                 (ledger.save_transactions(transaction.effects.shard, &[transaction]))
@@ -254,6 +268,77 @@ fn lost_transactions_are_resubmitted_and_refused_or_expired_ones_free_their_note
         assert_eq!(history.transfers.len(), 128);
         assert_eq!(history.transfers[0].outcome, expected_outcome);
         assert_eq!(history.transfers[127].outcome, Outcome::Settled);
+    }
+}
+
+/// Rule WALLET-2: a node that the gateway did not wait for saves the refused transactions.
+#[test]
+fn notes_of_a_refused_transaction_are_not_spent_by_another() {
+    let traffic = SyntheticTraffic {
+        probes_per_second: 0.0,
+        ..SyntheticTraffic::new(40.0, 5000)
+    };
+    let mut driver = Driver::start(Traffic::Synthetic(traffic), &[0, 1], 1000);
+    driver.forced_reply = Some(Err(SubmitErrorCode::Overloaded));
+    driver.run_seconds(2);
+    driver.forced_reply = None;
+    let mut spenders = HashMap::new();
+    for transaction in std::mem::take(&mut driver.dropped_transactions) {
+        let nullifiers = &transaction.effects.nullifiers;
+        let known: Vec<_> = (nullifiers.iter())
+            .filter_map(|nullifier| spenders.insert(*nullifier, transaction.clone()))
+            .collect();
+        assert!(known.iter().all(|spender| *spender == transaction));
+        if known.is_empty() {
+            let shard = transaction.effects.shard;
+            driver
+                .ledger
+                .save_transactions(shard, &[transaction])
+                .unwrap();
+        }
+    }
+    let LoadResult {
+        history, counters, ..
+    } = driver.finish();
+    assert_eq!(history.list_violations(&[]), [""; 0]);
+    assert_eq!(history.transfers.len(), 200);
+    assert!(counters.saved_after_refusal_count > 0);
+}
+
+#[test]
+fn promise_of_a_retried_row_starts_after_its_last_refusal_as_overloaded() {
+    use SubmitErrorCode::{Overloaded, Unavailable};
+    // The reply in the first second and in the next four, and whether the row is then late.
+    let rows = [
+        ([Err(Overloaded), Err(Overloaded)], false),
+        ([Err(Overloaded), Ok(())], true),
+        ([Err(Unavailable), Err(Overloaded)], true),
+    ];
+    for (replies, is_expected_late) in rows {
+        let trace = Trace {
+            rows: vec![TraceRow {
+                offset_ms: 0,
+                sender: 0,
+                recipient: 2,
+                amount: 5,
+            }],
+            opening_balances: None,
+        };
+        let mut driver = Driver::start(Traffic::Trace(trace), &[0, 1], 1000);
+        for (reply, second_count) in replies.into_iter().zip([1, 4]) {
+            driver.forced_reply = Some(reply);
+            driver.run_seconds(second_count);
+        }
+        driver.forced_reply = None;
+        let history = driver.finish().history;
+        let record = history.transfers[0];
+        assert!(record.outcome == Outcome::Settled && record.settle_delay_ms > 4000);
+        let violations = history.list_violations(&[]);
+        assert_eq!(
+            violations.len(),
+            usize::from(is_expected_late),
+            "replies={replies:?}"
+        );
     }
 }
 
