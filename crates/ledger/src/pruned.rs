@@ -154,11 +154,7 @@ fn adopt_shard_statuses(
         if data.shards.contains(status) {
             continue;
         }
-        let progress = ChildProgress {
-            chain: ChainId::Shard(status.shard),
-            height: status.height,
-            batch_count: status.batch_count,
-        };
+        let progress = status.get_progress();
         let child_index = data.check_progress(chain, &progress, 0)?;
         check_shard_supply(genesis, status)?;
         (data.children[child_index], data.shards[child_index]) = (progress, *status);

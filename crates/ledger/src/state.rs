@@ -21,7 +21,7 @@ pub struct ChainState {
 
 /// What `Header::state_digest` commits to. A field that a tier does not use stays empty.
 ///
-/// `PrunedRootBody` reproduces the encoding of the root's.
+/// `PrunedBody::derive_state_digest` reproduces its encoding on a zone and the root.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct StateData {
     /// The local tree of a shard, or the receipt tree of the root.

@@ -13,7 +13,7 @@ use crate::{
     builder::{ExecutedBlock, Slot, check_limit},
     entries::StateWrites,
     error::LedgerError,
-    state::{ChildProgress, StateData},
+    state::StateData,
 };
 
 pub(crate) struct ZoneBuilder<'a> {
@@ -43,11 +43,7 @@ impl<'a> ZoneBuilder<'a> {
             chain,
         })?;
         let batch = header.get_batch_header();
-        let progress = ChildProgress {
-            chain: header.chain,
-            height: header.height,
-            batch_count: status.batch_count,
-        };
+        let progress = status.get_progress();
         let child_index = self
             .data
             .check_progress(chain, &progress, batch.iter().len())?;

@@ -124,6 +124,15 @@ impl ChildProgress {
 }
 
 impl ShardStatus {
+    /// Returns what the zone records of the shard's chain with this status.
+    pub fn get_progress(&self) -> ChildProgress {
+        ChildProgress {
+            chain: ChainId::Shard(self.shard),
+            height: self.height,
+            batch_count: self.batch_count,
+        }
+    }
+
     /// Returns how far the shard's reported mint is behind the root at `active_time_ms`.
     pub fn get_mint_lag_ms(&self, active_time_ms: u64) -> u64 {
         active_time_ms.saturating_sub(self.minted_active_time_ms)

@@ -16,7 +16,7 @@ use crate::{
     committee_tracker::CommitteeTracker,
     digest::Digest,
     genesis::{Genesis, MULTISET_HASH_SIZE, Timing},
-    header::{ChildProgress, Header, ShardStatus, Summary, compute_state_digest},
+    header::{ChildProgress, Header, ShardStatus, Summary, ZoneSummary, compute_state_digest},
     tree::Frontier,
 };
 
@@ -87,19 +87,16 @@ impl PrunedRootBody {
             shards: compute_statuses_digest(&self.shards),
         }
     }
+}
 
-    /// Rule BLOCK-4. The root has no entries and no anchors, so their fields are zero.
-    fn compute_state_digest(&self) -> Digest {
-        let (entries_hash, entry_count, oldest_anchor_height) =
-            ([0u8; MULTISET_HASH_SIZE], 0u64, 0u64);
-        compute_state_digest(&(
-            &self.receipt_frontier,
-            (entries_hash, entry_count),
-            oldest_anchor_height,
-            &self.zones,
-            &self.shards,
-        ))
-    }
+/// Rule BLOCK-4 on a zone or the root, which have no entries and no anchors.
+fn compute_parent_state_digest(
+    tree: &Frontier,
+    children: &[ChildProgress],
+    shards: &[ShardStatus],
+) -> Digest {
+    let (entries_hash, oldest_anchor_height) = (([0u8; MULTISET_HASH_SIZE], 0u64), 0u64);
+    compute_state_digest(&(tree, entries_hash, oldest_anchor_height, children, shards))
 }
 
 impl PrunedBody {
@@ -114,11 +111,34 @@ impl PrunedBody {
         }
     }
 
+    /// Returns the `state_digest` that a valid block with this body and `summary` has. A shard's
+    /// depends on its entries, so it is `None`.
+    pub fn derive_state_digest(&self, summary: &Summary) -> Option<Digest> {
+        match (self, summary) {
+            (Self::Root(body), _) => Some(compute_parent_state_digest(
+                &body.receipt_frontier,
+                &body.zones,
+                &body.shards,
+            )),
+            (Self::Zone { .. }, Summary::Zone(ZoneSummary { shards, .. })) => {
+                let children = Vec::from_iter(shards.iter().map(ShardStatus::get_progress));
+                Some(compute_parent_state_digest(
+                    &Frontier::default(),
+                    &children,
+                    shards,
+                ))
+            }
+            _ => None,
+        }
+    }
+
     /// Rule PRUNE-1: tells whether `header` is that of an idle block and commits to every field.
     pub fn matches_header(&self, header: &Header) -> bool {
         let matches_tier = match (self, header.chain) {
             (Self::Shard { .. }, ChainId::Shard(_)) | (Self::Zone { .. }, ChainId::Zone(_)) => true,
-            (Self::Root(body), ChainId::Root) => body.compute_state_digest() == header.state_digest,
+            (Self::Root(_), ChainId::Root) => {
+                self.derive_state_digest(&header.summary) == Some(header.state_digest)
+            }
             _ => false,
         };
         matches_tier && !has_batch(header) && self.compute_digest() == header.body_digest

@@ -1,15 +1,17 @@
 //! Packs of old idle blocks (rules PRUNE-1 and PRUNE-2).
 
 use std::ops::Bound::Unbounded;
+use std::path::PathBuf;
 use std::sync::{Arc, LazyLock};
 
 use shardnote_ledger::testing::TestLedger;
 use shardnote_protocol::block::Block;
 use shardnote_protocol::builder::build_clear_transfer;
 use shardnote_protocol::certificate::{Certificate, Linked};
-use shardnote_protocol::chain::{ChainId, ShardId};
+use shardnote_protocol::chain::{ChainId, ShardId, ZoneId};
 use shardnote_protocol::committee_tracker::CommitteeTracker;
 use shardnote_protocol::compact::CompactBlock;
+use shardnote_protocol::encoding::{FORMAT_VERSION, decode, encode};
 use shardnote_protocol::pruning::PRUNING_AGE_EPOCHS;
 use shardnote_protocol::testing::TestNetwork;
 use shardnote_store::archive::{
@@ -164,6 +166,18 @@ fn every_block_stays_provable_in_a_twentieth_of_the_bytes() {
     assert!(20 * after < before, "before={before} after={after}");
 }
 
+/// A digest that the pack could derive but stores instead would add 32 bytes.
+#[test]
+fn a_pack_holds_only_the_digests_that_cannot_be_derived() {
+    let zone = ChainId::Zone(ZoneId(0));
+    for (chain, digest_count) in [(CHAIN, 2), (zone, 1), (ChainId::Root, 1)] {
+        let store = create_store();
+        prune_range(&store, chain).unwrap();
+        let block_size = find_pack(&store).1.len() / PACK_HEIGHT_COUNT as usize;
+        assert_eq!(block_size / 32, digest_count, "block_size={block_size}");
+    }
+}
+
 /// Rule PRUNE-1.
 #[test]
 fn a_pruned_block_is_no_consensus_block_and_has_the_same_compact_form() {
@@ -251,4 +265,57 @@ fn an_undecodable_pack_is_corruption() {
             "{result:?}"
         );
     }
+}
+
+/// `fixtures/packs.v1` has the records of each chain's first range, after it was pruned.
+#[test]
+fn packs_and_cursors_of_version_1_resume() {
+    let (store, mut batch) = (MemoryStore::new(), WriteBatch::new());
+    let entries: Vec<(bool, Entry)> = decode(&std::fs::read(get_fixture_path(1)).unwrap()).unwrap();
+    for (is_block, (key, value)) in entries {
+        batch.put(
+            [Table::Headers, Table::Blocks][usize::from(is_block)],
+            key,
+            value,
+        );
+    }
+    store.write(batch, Durability::Synced).unwrap();
+    write_blocks(&store, |height| {
+        (height as u64 > PACK_HEIGHT_COUNT).then_some(true)
+    });
+    for chain in FIXTURE.ledger.network.genesis.list_chains() {
+        assert_eq!(prune_chain(&store, chain), 1);
+        assert!(read_blocks(&store, chain, SEGMENT_LIMIT) == list_expected_blocks(chain));
+    }
+}
+
+/// Writes the fixture of the current format, unless it exists.
+#[test]
+#[ignore = "run it once for each new format version"]
+fn write_pack_fixture() {
+    let store = MemoryStore::new();
+    write_blocks(&store, |height| {
+        (height as u64 <= PACK_HEIGHT_COUNT).then_some(true)
+    });
+    for chain in FIXTURE.ledger.network.genesis.list_chains() {
+        assert_eq!(prune_chain(&store, chain), 1);
+    }
+    let mut entries = Vec::new();
+    for table in [Table::Headers, Table::Blocks] {
+        let is_block = table == Table::Blocks;
+        entries.extend(
+            list_entries(&store, table)
+                .into_iter()
+                .map(|entry| (is_block, entry)),
+        );
+    }
+    let path = get_fixture_path(FORMAT_VERSION);
+    if !path.exists() {
+        std::fs::write(path, encode(&entries)).unwrap();
+    }
+}
+
+fn get_fixture_path(format_version: u8) -> PathBuf {
+    let name = format!("tests/fixtures/packs.v{format_version}");
+    PathBuf::from(env!("CARGO_MANIFEST_DIR")).join(name)
 }

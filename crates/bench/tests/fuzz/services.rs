@@ -7,11 +7,18 @@ use shardnote::{Command, Descriptor};
 use shardnote_api::{ChainTip, NodeMode, NodeStatus, SubmitError, SubmitErrorCode, SubmitResult};
 use shardnote_bench::{faults::Schedule, network::Hosts, workload::Trace};
 use shardnote_gateway::GatewayConfig;
+use shardnote_ledger::{execute_pruned_block, testing::TestLedger};
 use shardnote_node::{NodeConfig, read_key_file, testing::decoders};
-use shardnote_protocol::{address::TextForm, chain::ChainId, encoding::encode, keys::Mnemonic};
+use shardnote_protocol::{
+    address::TextForm,
+    block::{Block, Body},
+    chain::ChainId,
+    encoding::encode,
+    keys::Mnemonic,
+};
 use shardnote_store::{
     Durability, MemoryStore, ScanLimit, Store, StoreReader, Table, WriteBatch,
-    archive::{ArchiveReader, SEGMENT_LIMIT, put_segment},
+    archive::{ArchiveReader, SEGMENT_LIMIT, decode_pack, encode_pack, put_segment},
 };
 use shardnote_wallet::{
     Disclosure, KeyDerivation, ViewOnlyKey, Wallet, WalletOptions, WalletSetup,
@@ -57,6 +64,8 @@ pub fn list_targets(fixture: &'static Fixture) -> Vec<Target> {
         create_text_form_target::<ViewOnlyKey>(fixture, "view_only_key", &[1; 193]),
         create_text_form_target::<Disclosure>(fixture, "disclosure", &[1; 153]),
         create_archive_target(fixture),
+        create_pack_target(fixture),
+        create_pruned_block_target(fixture),
         create_file_target("node_config", &[NODE_CONFIG], |path| {
             NodeConfig::load(path).is_ok()
         }),
@@ -207,6 +216,41 @@ fn list_node_targets(fixture: &'static Fixture) -> Vec<Target> {
             decoders::check_vote_journal,
         ),
     ]
+}
+
+/// Returns, for each chain, the pruned blocks of `epoch_count` idle epochs after `ledger`.
+fn list_pruned_blocks(ledger: &TestLedger, epoch_count: usize) -> Vec<Vec<Block>> {
+    let mut later = ledger.clone();
+    (0..epoch_count).for_each(|_| later.advance_epoch(&[]));
+    let chains = ledger.chains.iter();
+    let new_blocks = chains.map(|(&id, chain)| later.prune_chain(id).split_off(chain.blocks.len()));
+    let mut new_blocks = Vec::from_iter(new_blocks);
+    for blocks in &mut new_blocks {
+        blocks.retain(|block| block.body.is_pruned());
+    }
+    new_blocks.retain(|blocks| !blocks.is_empty());
+    new_blocks
+}
+
+fn create_pack_target(fixture: &'static Fixture) -> Target {
+    let chains = list_pruned_blocks(&fixture.ledger, 4);
+    let seeds = chains.iter().map(|blocks| encode_pack(blocks).unwrap());
+    Target::new("archive_pack", seeds.collect(), |bytes| {
+        decode_pack(bytes).is_ok()
+    })
+}
+
+fn create_pruned_block_target(fixture: &'static Fixture) -> Target {
+    let mut ledger = fixture.ledger.clone();
+    ledger.advance_epoch(&[]);
+    let blocks = list_pruned_blocks(&ledger, 1).concat();
+    Target::from_values("pruned_block", blocks, move |Block { header, body }| {
+        let (Some(parent), Body::Pruned(body)) = (ledger.chains.get(&header.chain), body) else {
+            return false;
+        };
+        let genesis = &ledger.network.genesis;
+        execute_pruned_block(genesis, &parent.state, &parent.entries, &header, &body).is_ok()
+    })
 }
 
 /// An input is the index of a record of the archive, followed by its new value.

@@ -22,8 +22,8 @@ use shardnote_protocol::encoding::{decode, encode, get_encoded_size};
 use shardnote_protocol::header::Header;
 
 use crate::{Entry, ScanLimit, StoreError, StoreReader, Table, WriteBatch};
-pub use pack::PACK_HEIGHT_COUNT;
-use pack::{decode_pack, get_range_start};
+use pack::get_range_start;
+pub use pack::{PACK_HEIGHT_COUNT, decode_pack, encode_pack};
 pub use pruning::{PRUNING_INTERVAL_EPOCHS, prune_next_range};
 
 /// The size of a segment that suits one network message.

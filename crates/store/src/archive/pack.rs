@@ -5,7 +5,12 @@
 //! equal or small bytes for zstd. `journal/retention.md` has the gain of each step.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use shardnote_protocol::{block::Block, digest::Digest, encoding::encode, header::Header};
+use shardnote_protocol::{
+    block::{Block, Body},
+    digest::Digest,
+    encoding::encode,
+    header::Header,
+};
 
 use super::decode_value;
 use crate::StoreError;
@@ -34,12 +39,25 @@ fn predict_parent(previous: Option<&Block>, header: &Header) -> Option<Digest> {
         .map(|previous| previous.header.compute_digest())
 }
 
+/// XORs `state_digest` with the one that `body` implies. That makes it zero in a valid block of a
+/// zone or the root, and a second call restores it in any block.
+fn mask_state_digest(header: &mut Header, body: &Body) {
+    if let Body::Pruned(body) = body
+        && let Some(derived) = body.derive_state_digest(&header.summary)
+    {
+        for (byte, derived_byte) in header.state_digest.0.iter_mut().zip(derived.0) {
+            *byte ^= derived_byte;
+        }
+    }
+}
+
 /// Encodes 1 to [`PACK_HEIGHT_COUNT`] pruned blocks of one chain, whose heights ascend.
-pub(super) fn encode_pack(blocks: &[Block]) -> Result<Vec<u8>, StoreError> {
+pub fn encode_pack(blocks: &[Block]) -> Result<Vec<u8>, StoreError> {
     let mut rows = Vec::new();
     for (index, block) in blocks.iter().enumerate() {
         let mut header = block.header.clone();
         header.body_digest = Digest::default();
+        mask_state_digest(&mut header, &block.body);
         if predict_parent(blocks[..index].last(), &header).is_some() {
             header.parent = Digest::default();
         }
@@ -65,7 +83,7 @@ pub(super) fn encode_pack(blocks: &[Block]) -> Result<Vec<u8>, StoreError> {
 }
 
 /// Reverses [`encode_pack`].
-pub(super) fn decode_pack(bytes: &[u8]) -> Result<Vec<Block>, StoreError> {
+pub fn decode_pack(bytes: &[u8]) -> Result<Vec<Block>, StoreError> {
     let Pack { row_size, columns } = decode_value(bytes)?;
     let row_size = row_size as usize;
     if !(1..=MAX_ROW_SIZE).contains(&row_size) {
@@ -84,6 +102,7 @@ pub(super) fn decode_pack(bytes: &[u8]) -> Result<Vec<Block>, StoreError> {
         }
         let mut block = Block::deserialize(&mut &row[..])?;
         block.header.body_digest = block.body.compute_digest();
+        mask_state_digest(&mut block.header, &block.body);
         if let Some(parent) = predict_parent(blocks.last(), &block.header) {
             block.header.parent = parent;
         }
