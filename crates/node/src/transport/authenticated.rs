@@ -1,13 +1,18 @@
 //! The production network: Commonware's authenticated and encrypted TCP connections.
 
-use super::{ChannelId, MAX_MESSAGE_SIZE, RawChannel, Transport};
+use super::{
+    ChannelId, MAX_MESSAGE_SIZE, RawChannel, Transport,
+    budget::{BudgetedUpgrader, Budgets},
+};
 use crate::{
     NodeError,
     membership::{Membership, PeerDirectory, PeerId},
 };
 use commonware_cryptography::{ChaCha20Poly1305, ed25519::PublicKey};
 use commonware_p2p::{Address, AddressableManager, Ingress, authenticated::lookup};
-use commonware_runtime::{Handle, Quota, Spawner, Supervisor, tokio::Context};
+use commonware_runtime::{
+    Handle, Quota, Spawner, Supervisor, telemetry::metrics::MetricsExt, tokio::Context,
+};
 use commonware_stream::{
     cups::{self, Cups},
     sake::{self, Sake},
@@ -51,8 +56,17 @@ pub(crate) fn start_network(
         version: sake::Version::V1,
     };
     let epoch = Duration::from_millis(network.genesis.timing.epoch_ms);
+    let budgets = Arc::new(Budgets::new(
+        membership.local_peer,
+        neighbors.clone(),
+        epoch / 50,
+        context.counter("dropped_messages", "Exceeded the byte budget of their peer"),
+    ));
     let config = lookup::Config {
-        handshake: Cups::<_, ChaCha20Poly1305>::new(handshake, cups::Version::V1),
+        handshake: BudgetedUpgrader {
+            upgrader: Cups::<_, ChaCha20Poly1305>::new(handshake, cups::Version::V1),
+            budgets: budgets.clone(),
+        },
         namespace: encode(&("shardnote peers", network.genesis.get_id())),
         listen: listen_address,
         allow_private_ips: true,
@@ -81,7 +95,7 @@ pub(crate) fn start_network(
     peer_set_context.spawn(|_| track_neighbors(peer_set, neighbors, addresses));
     let channels = ChannelId::ALL.map(|id| {
         let channel = peer_network.register(id as u64, id.get_quota());
-        (id, RawChannel::new(channel))
+        (id, budgets.wrap_channel(RawChannel::new(channel)))
     });
     Ok((
         Transport::new(channels.into(), oracle),

@@ -4,8 +4,11 @@
 //! delivery channel leaves the own committee.
 
 mod authenticated;
+mod budget;
 mod channel;
 mod committee;
+#[cfg(test)]
+mod tests;
 
 pub(crate) use authenticated::{CONNECTION_TIMEOUT, start_network};
 pub use channel::{Channel, ChannelReceiver, ChannelSender};
@@ -54,6 +57,17 @@ impl ChannelId {
             _ => NZU32!(64),
         };
         Quota::per_second(NZU32!(1000)).allow_burst(burst_size)
+    }
+
+    /// Returns how many bytes of one peer's messages may wait for the channel's reader.
+    const fn get_max_inbound_byte_count(self, is_own_committee: bool) -> usize {
+        match (self, is_own_committee) {
+            (Self::Votes | Self::Certificates | Self::CertificateRequests, true) => 256 << 10,
+            (Self::Delivery, _) | (_, true) => 8 << 20,
+            // The announcement of 32 key changes.
+            (Self::Recovery, false) => 64 << 10,
+            (_, false) => 0,
+        }
     }
 }
 

@@ -1,0 +1,26 @@
+# Bounding peer queues in bytes
+
+## Problem
+
+Commonware gives each channel one inbound queue, of 64 messages for each configured peer, shared by all peers. On a zone node with
+100 neighbors, one peer could put 6,400 messages of 5 MiB into a channel whose reader was behind, and others' messages were then
+dropped. Outbound, a peer that requested blocks and read slowly could hold 256 responses.
+
+## Options
+
+| Option | Finding |
+|---|---|
+| A smaller burst | Also throttles honest peers, and the queue stays shared |
+| A task that moves messages into per-peer queues | The library's queue still fills whenever that task is not scheduled |
+| Count on arrival, and subtract on reading | The library drops messages silently, which would leak the budget |
+| **Wrap each connection, and let the frame's buffer own a permit** | The bound holds wherever the buffer is. **Chosen** |
+
+A message costs at least 1/64 of its budget, so one semaphore bounds bytes and count, and the shared queue is never full. The reader
+gets a copy, because block caches keep slices of their message. An empty payload keeps no reference to its frame, so it is dropped.
+
+Dropping at once would lose honest traffic: after a stall of the process, a connection reads its whole TCP backlog before the channel's
+reader runs. Waiting without a limit would let one stuck channel block that peer's votes. So a frame waits for 1/50 epoch, and later
+ones do not wait until one has fitted.
+
+The wrapper reads the first two bytes of Commonware's frame, which is not a public format. The tests in `transport/tests.rs` use real
+connections, and fail if it changes.
