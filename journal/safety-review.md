@@ -45,6 +45,37 @@ modules: no other code is conditional on it, and `nm` finds no symbol of them or
 | groth16 | | Only tests use it, as an independent verifier |
 | tonic 0.14 | The default limit of 4 MiB on a received message | Clients raise it to 64 MiB, above the largest epoch (18 MB); requests stay near 2 MiB. Timeouts are the caller's own |
 
+## blst, tonic, hyper and h2
+
+A second reading, against the sources of blst 0.3.17, tonic 0.14.11, hyper 1.13.1 and h2 0.4.21.
+
+| blst | Our use |
+|---|---|
+| Decompression accepts the identity; blstrs adds the subgroup check | Proofs and verifying keys reject the identity. Ceremony lists allow it on purpose. Proving keys are read unchecked, after their digest |
+| `miller_loop_n` panics on no pairs, and unlike the single loop has no case for the identity | Empty input returns 1. A weighted point is never the identity, and key terms that are get filtered |
+| `mult` and `p1_affines::from` index element 0 | Every call checks for an empty input |
+| Below 32 points, `mult` inverts a table in one batch, which one identity would spoil | Terms are filtered, or are decoded points that exclude it |
+| `p1_affines::from` maps the identity to zeros | That is blstrs's identity too |
+| `mult` reads `ceil(bits / 8)` bytes for each scalar and sizes its own scratch | 24 bytes for weights below 2^192, 32 for 255 bits |
+| `no-threads` gives a pool of one; `portable` defines `__BLST_PORTABLE__` | Both crates that name blst set both, and features are additive |
+
+No mismatch was found in blst.
+
+| tonic, hyper, h2 | Result |
+|---|---|
+| A reset stream drops its handler, but not a blocking task | **Mismatch.** The client's read permit was released and the server's was not, so one client that cancelled requests could occupy all 16 readers, in place of 4. Fixed; `cancelled_reads_count_against_their_client_until_they_end` |
+| A message above the decoding limit is `OUT_OF_RANGE`, made by the receiver | **Mismatch.** An oversized response was reported as a rejected request. It is now `InvalidResponse` |
+| Cancellation during a write | No handler writes. A submission runs on its own task |
+| Sending has no size limit, and a server decodes 4 MiB | Request bodies are cut off at 2 MiB before tonic sees them |
+| The connect timeout covers neither DNS nor, without a proxy, TLS | TLS has its own timeout, and every call is inside one |
+| A client pings only while a stream is open; a server always | A dead idle connection costs one request and is closed within 25 s |
+| A server has no timeout for TLS or the HTTP/2 preface | Ours: 10 s each, off the accept loop. HTTP/1 headers get hyper's 30 s, because a timer is set |
+| 1,024 streams for each connection | A client queues the rest, inside their timeouts |
+| h2 closes a connection after 20 resets of unaccepted streams, or after too many small unread frames | The first can hit a gateway after a node's pause; the error is retryable. The second allows half the connection window, and exempts final frames |
+
+Not fixed: only response frames of 16 KiB or more have a send timeout, and an idle connection that answers pings stays open. Both are
+within each client's limits, but about 64 addresses can hold the server's unsent bytes, and 128 its connections.
+
 ## Open
 
 - fjall reports a torn last batch as corrupt if its end marker reached the disk before its middle. Such a power loss costs the
@@ -53,5 +84,3 @@ modules: no other code is conditional on it, and `nm` finds no symbol of them or
 - The fallback after 60 epochs, for a node without a vote mark, trusts the node's clock to be less than 60 epochs behind.
 - Voters do not enforce the delay after 32 unfinalized blocks, so Byzantine leaders can ignore it.
 - If the clocks of 7 nodes jump forward together and are then corrected, their chain waits until the time of its last block.
-- Inbound queues are bounded in messages, not bytes. A Byzantine peer that sends 5 MiB messages faster than they are decoded
-  can make a node hold gigabytes.

@@ -65,10 +65,11 @@ impl From<Status> for ApiError {
         match status.code() {
             Code::ResourceExhausted => Self::Overloaded { detail },
             Code::NotFound => Self::NotFound { detail },
-            Code::InvalidArgument
-            | Code::FailedPrecondition
-            | Code::OutOfRange
-            | Code::Unimplemented => Self::Rejected { detail },
+            // tonic's code for a message above the decoding limit. No request reaches that limit.
+            Code::OutOfRange => Self::InvalidResponse { detail },
+            Code::InvalidArgument | Code::FailedPrecondition | Code::Unimplemented => {
+                Self::Rejected { detail }
+            }
             _ => Self::Unreachable { detail },
         }
     }
@@ -85,5 +86,16 @@ impl From<ApiError> for Status {
                 Self::internal(detail)
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_oversized_response_is_the_fault_of_the_server() {
+        let error = ApiError::from(Status::out_of_range("decoded message length too large"));
+        assert!(matches!(error, ApiError::InvalidResponse { .. }));
     }
 }

@@ -151,7 +151,7 @@ pub struct ClientQuota {
     pub(super) request_byte_rate: TokenBucket,
     transaction_rate: TokenBucket,
     response_byte_rate: TokenBucket,
-    reads: Semaphore,
+    reads: Arc<Semaphore>,
     unsent_bytes: watch::Sender<usize>,
 }
 
@@ -166,7 +166,7 @@ impl ClientQuota {
             request_byte_rate: TokenBucket::new(limits.client_bytes_per_second),
             transaction_rate: TokenBucket::new(limits.client_transactions_per_second),
             response_byte_rate: TokenBucket::new(limits.client_bytes_per_second),
-            reads: Semaphore::new(CONCURRENT_READS_PER_CLIENT),
+            reads: Arc::new(Semaphore::new(CONCURRENT_READS_PER_CLIENT)),
             unsent_bytes: watch::Sender::new(0),
             shared,
         }
@@ -189,7 +189,7 @@ impl ClientQuota {
         &self,
         read: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
     ) -> Result<T, ApiError> {
-        let _client_permit = self.reads.acquire().await;
+        let client_permit = self.reads.clone().acquire_owned().await;
         let delay = self.response_byte_rate.get_repayment_delay();
         if !delay.is_zero() {
             tokio::time::sleep(delay).await;
@@ -206,9 +206,9 @@ impl ClientQuota {
         {
             return Err(build_limit_error("max_buffered_bytes", max_buffered_bytes));
         }
-        // The closure owns the permit, because a cancelled request does not stop a blocking task.
+        // The closure owns both permits, because a cancelled request does not stop a blocking task.
         let task = tokio::task::spawn_blocking(move || {
-            let _permit = permit;
+            let _permits = (client_permit, permit);
             read()
         });
         task.await.map_err(|error| ApiError::Unreachable {
@@ -307,5 +307,28 @@ impl ClientTable {
             .lock()
             .expect("table updates do not panic")
             .retain(|_, quota| !quota.is_idle());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    /// hyper drops a handler when its client resets the stream.
+    #[tokio::test]
+    async fn cancelled_reads_count_against_their_client_until_they_end() {
+        let clients = ClientTable::new(Limits::default(), Arc::default());
+        let quota = clients.get_quota([127, 0, 0, 1].into());
+        let mut blockers = Vec::new();
+        for _ in 0..CONCURRENT_READS {
+            let (blocker, receiver) = std::sync::mpsc::channel::<()>();
+            blockers.push(blocker);
+            let read = quota.run_read(move || Ok(receiver.recv()));
+            assert!(read.now_or_never().is_none());
+        }
+        let running_count = CONCURRENT_READS - clients.shared.reads.available_permits();
+        assert_eq!(running_count, CONCURRENT_READS_PER_CLIENT);
     }
 }
