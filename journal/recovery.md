@@ -56,7 +56,51 @@ A second run, with 2.6 million entries when the machine was less busy, took 2.2 
 pins the filters of ingested tables only on opening, so after a large snapshot the node restarts, which took 0.08 s of that.
 
 The target is 120 s for 31 million. The CPU time suggests that one free core meets it; that has not been measured. The download uses one peer
-and one request at a time, and a peer that answers just within the timeout can slow it down without bound.
+and one request at a time.
+
+## Slow sources
+
+Sources took turns, in index order. A peer that answered just within the timeout thus added 2 s to every round of catching up. A
+busy chain grows by 30 blocks in that time, and the node must get within 8, so it never voted. Backfill kept a source that sent one
+block every 2 s, and a snapshot source could take 6 s for every 16,384 entries: 3 hours for 31 million.
+
+| Option | Finding |
+|---|---|
+| A fixed minimum rate | A node on a slow link abandons every honest source too, and never finishes |
+| Ask two peers and take the first answer | Doubles the traffic, and a peer wins by sending one block at once |
+| **Blocks: rank peers by their time per block** | Needs no threshold. Measurements expire after 30 epochs; otherwise one timeout of each honest peer would leave a slow one first for good. **Chosen** |
+| **Snapshots: a minimum rate that halves after every 4 failures** | Ranking cannot work, because a change of source starts again. 3 Byzantine peers cannot lower the rate. **Chosen** |
+
+A snapshot keeps no verified progress: only the hash of all entries is certified, and two peers hold different heights. The merge
+does keep the written entries. The worst case is 3 sources that stay just above the rate and fail at the end, 16 minutes at 31 million
+entries.
+
+## The reservation
+
+The mark also reserved 16 views beyond each vote. That had saved 15 of 16 syncs, and none since every new vote is synced. It only
+kept a node out for longer, and stopped a chain whose wiped nodes had voted in nothing but final views. It is gone, with the
+`Durability` of `MarkStorage`. An old record holds a higher bound in the same field, which is still true.
+
+## Resuming after 4 or more lost journals
+
+| Option | Finding |
+|---|---|
+| Run `--initialize` again | The nodes vote from their head. They can nullify a view whose finalization only they had seen, and the chain then skips a saved block |
+| A new genesis from a snapshot | Changes the network id, and with it every address and every other chain's trust |
+| Operators agree on a view | A typing error forks the chain |
+| **The node asks all 9 peers for a resume view V** | **Chosen** |
+
+V is above every finalize vote of the voting peers, and not below any of their votes. With at most 6 nodes lost, every old
+certificate has a signer among those peers. So no finalization exists at V or above, and no certificate above V. A resumed node signs
+nothing below V, which leaves the old certificates as the only ones there: no view with a finalization can be nullified. In V an old
+notarization or nullification may exist, so the node only nullifies. Lost votes in V or V + 1 could still complete a certificate if
+a peer held them in memory. Hence all nodes restart, and a node refuses to resume while a peer holds a vote of it.
+
+That restart also erases the peers' evidence that a mark was rolled back, and the node would then have trusted its old journal. So a
+node erases its mark as soon as it knows that it is out of date.
+
+Filtering the vote channel would not be enough, because a node's own vote also leaves inside certificates. The signing scheme refuses
+instead. V is in the vote mark, since simplex signs a late finalize vote for an old view, even after a restart.
 
 ## Damaged files
 

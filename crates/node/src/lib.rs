@@ -31,7 +31,7 @@ pub use error::NodeError;
 pub use handle::{NodeHandle, start_services};
 pub use membership::{Membership, PeerId};
 pub use node::{NodeInputs, NodeTask, RunningNode, ServiceInputs, start_node};
-pub use process::{initialize, load_checkpoint, open_store, run};
+pub use process::{allow_resume, initialize, load_checkpoint, open_store, run};
 pub use recovery::MarkStorage;
 pub use runtime::Runtime;
 pub use source::{Backlog, EntrySource, Parent};

@@ -15,7 +15,11 @@ use commonware_runtime::Handle;
 use shardnote_ledger::ExecutedBlock;
 use shardnote_protocol::{committee_tracker::CommitteeTracker, digest::Digest, genesis::Genesis};
 use shardnote_store::{Store, StoreError};
-use std::{convert::Infallible, fmt::Display, sync::Arc};
+use std::{
+    convert::Infallible,
+    fmt::Display,
+    sync::{Arc, atomic::AtomicBool},
+};
 
 /// Everything that a node takes from its environment, besides the runtime.
 pub struct NodeInputs {
@@ -32,6 +36,8 @@ pub struct NodeInputs {
     /// Set after repeated failures. The node then deletes its vote journal and block cache if the
     /// committee moves past its last vote without it.
     pub distrusts_consensus_files: bool,
+    /// Rule RESUME-1: the operator lets the node give up lost votes. The node clears it when it votes.
+    pub may_resume: Arc<AtomicBool>,
 }
 
 /// What the mempool and the delivery between chains get from the node.
@@ -81,6 +87,7 @@ pub(crate) struct Replica {
     pub partitions: Partitions,
     pub has_free_space: Arc<dyn Fn() -> bool + Send + Sync>,
     pub distrusts_consensus_files: bool,
+    pub may_resume: Arc<AtomicBool>,
 }
 
 /// Starts a node of any tier. `start_services` supplies the contents of its blocks.
@@ -92,7 +99,7 @@ pub fn start_node<E: Runtime, S, F: Display>(
     let (membership, mut transport) = (inputs.membership, inputs.transport);
     let (genesis, local_peer) = (&membership.genesis, membership.local_peer);
     let votes = Arc::new(VoteRecorder::new(inputs.mark_storage).map_err(NodeError::VoteMark)?);
-    let is_new_node = votes.get_mark().is_some_and(|mark| mark.reserved_view == 0);
+    let is_new_node = votes.get_mark().is_some_and(|mark| mark.marked_view == 0);
     let chain = FinalizedChain::open(genesis, local_peer.chain, inputs.store, is_new_node)?;
     let committees = CommitteeTracker::new(genesis.clone(), &membership.network_key_changes);
     let committees = Arc::new(committees);
@@ -136,6 +143,7 @@ pub fn start_node<E: Runtime, S, F: Display>(
         partitions: Partitions::new(inputs.partition_prefix),
         has_free_space: inputs.has_free_space,
         distrusts_consensus_files: inputs.distrusts_consensus_files,
+        may_resume: inputs.may_resume,
         membership,
         committees,
     });

@@ -15,14 +15,14 @@ use commonware_macros::select;
 use commonware_runtime::{Runner, Supervisor, tokio as runtime};
 use shardnote_ledger::list_checkpoint_entries;
 use shardnote_protocol::network::Network;
-use shardnote_store::{Durability, FjallStore, StoreError, quarantine_store};
+use shardnote_store::{FjallStore, StoreError, quarantine_store};
 use std::{
     convert::Infallible,
-    fs,
+    fs, io,
     net::{SocketAddr, TcpListener},
     panic::{AssertUnwindSafe, catch_unwind},
-    path::Path,
-    sync::Arc,
+    path::{Path, PathBuf},
+    sync::{Arc, atomic::AtomicBool},
     thread,
     time::{Duration, Instant, SystemTime},
 };
@@ -46,7 +46,28 @@ pub fn initialize(config: &NodeConfig) -> Result<(), NodeError> {
         let path = file.get_path().to_owned();
         return Err(NodeError::AlreadyInitialized { path });
     }
-    (VoteMark::new(0).save(&file, Durability::Synced)).map_err(NodeError::VoteMark)
+    (VoteMark::new(0).save(&file)).map_err(NodeError::VoteMark)
+}
+
+/// Rule RESUME-1: lets the node's next run restart a chain that has lost the votes of 4 or more nodes.
+pub fn allow_resume(config: &NodeConfig) -> Result<(), NodeError> {
+    config.load_membership(&config.load_network()?)?;
+    let path = get_resume_path(config);
+    fs::write(&path, []).map_err(NodeError::from_file_error(path))
+}
+
+fn get_resume_path(config: &NodeConfig) -> PathBuf {
+    config.key_file.with_added_extension("resume")
+}
+
+/// Tells whether [`allow_resume`] was called, and withdraws that from later runs.
+fn take_resume_permission(config: &NodeConfig) -> Result<bool, NodeError> {
+    let path = get_resume_path(config);
+    match fs::remove_file(&path) {
+        Ok(()) => Ok(true),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+        Err(cause) => Err(NodeError::File { path, cause }),
+    }
 }
 
 /// Fills the data directory with the genesis checkpoint of the node's chain, if it has one.
@@ -66,11 +87,20 @@ pub fn run(config: NodeConfig) -> Result<(), NodeError> {
     let network = config.load_network()?;
     let membership = Arc::new(config.load_membership(&network)?);
     tracing::info!(node = %membership.local_peer, "starting");
+    let may_resume = Arc::new(AtomicBool::new(take_resume_permission(&config)?));
     let mut failure_count = 0;
     let mut has_failed_while_full = false;
     loop {
         let start_time = Instant::now();
-        let attempt = || run_until_failure(&config, &network, &membership, failure_count >= 2);
+        let attempt = || {
+            run_until_failure(
+                &config,
+                &network,
+                &membership,
+                &may_resume,
+                failure_count >= 2,
+            )
+        };
         let Err(error) = catch_unwind(AssertUnwindSafe(attempt))
             .unwrap_or(Err(NodeError::TaskStopped { task: "runtime" }));
         if !error.is_recoverable() {
@@ -104,6 +134,7 @@ fn run_until_failure(
     config: &NodeConfig,
     network: &Network,
     membership: &Arc<Membership>,
+    may_resume: &Arc<AtomicBool>,
     distrusts_consensus_files: bool,
 ) -> Result<Infallible, NodeError> {
     let directory = config.data_directory.clone();
@@ -133,6 +164,7 @@ fn run_until_failure(
             worker_count: config.worker_thread_count.max(1),
             has_free_space: Arc::new(move || has_free_space(&directory)),
             distrusts_consensus_files,
+            may_resume: may_resume.clone(),
         };
         let node = start_node(context.child("node"), inputs, start_services)?;
         let api_listener = tokio::net::TcpListener::from_std(api_listener).map_err(|cause| {

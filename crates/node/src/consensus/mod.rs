@@ -112,7 +112,8 @@ pub(crate) async fn run_consensus<E: Runtime>(
     let (membership, timeouts) = (&replica.membership, replica.timeouts);
     let context = RoutedContext::open(context, &replica.partitions).await?;
     let head = replica.chain.get_head();
-    let scheme = Scheme::new(membership, head.state.header.context.view);
+    let mut scheme = Scheme::new(membership, head.state.header.context.view);
+    scheme.resume_view = replica.votes.get_mark().map_or(0, |mark| mark.resume_view);
     let head_digest = convert_digest(head.digest);
     let floor = (head.certificate.as_ref()).map(|c| convert_to_finalization(c, head_digest));
     let archive = MarshalArchive::new(

@@ -39,6 +39,8 @@ pub(crate) struct Scheme {
     changes: Arc<[KeyChange]>,
     /// A certificate up to this view may have been stored before the node learned of a change.
     stored_view: u64,
+    /// From the vote mark; 0 unless the node has given up lost votes.
+    pub(super) resume_view: u64,
 }
 
 impl Scheme {
@@ -69,6 +71,7 @@ impl Scheme {
             key_sets: key_sets.into(),
             changes: membership.key_changes.clone().into(),
             stored_view,
+            resume_view: 0,
         }
     }
 
@@ -181,8 +184,13 @@ impl certificate::Scheme for Scheme {
         &self.signer.participants
     }
 
+    /// Rule RESUME-1. Simplex treats a missing signature as that of a node without a seat.
     fn sign<D: Digest>(&self, subject: Subject<'_, D>) -> Option<Attestation<Self>> {
-        self.signer.sign(subject)
+        let is_allowed = match subject {
+            Subject::Nullify { .. } => subject.view().get() >= self.resume_view,
+            _ => subject.view().get() > self.resume_view,
+        };
+        is_allowed.then(|| self.signer.sign(subject))?
     }
 
     fn verify_attestation<R: CryptoRng, D: Digest>(
@@ -236,6 +244,32 @@ mod tests {
     use rand::{SeedableRng, rngs::StdRng};
     use shardnote_ledger::create_genesis_block;
     use shardnote_protocol::{chain::ChainId, testing::TestNetwork};
+
+    /// Rule RESUME-1.
+    #[test]
+    fn a_resumed_node_only_nullifies_its_resume_view_and_signs_nothing_below() {
+        use commonware_consensus::{
+            simplex::types::Proposal,
+            types::{Epoch, Round, View},
+        };
+        let network = TestNetwork::new(0, 1, 1);
+        let seed = &network.node_seeds[&ChainId::Root][0];
+        let membership = Membership::new(network.genesis.clone(), &[], seed).unwrap();
+        let mut scheme = Scheme::new(&membership, 0);
+        scheme.resume_view = 10;
+        for (view, expected) in [(9, [false; 3]), (10, [false, true, false]), (11, [true; 3])] {
+            let round = Round::new(Epoch::new(0), View::new(view));
+            let digest = convert_digest(*network.genesis.get_id());
+            let proposal = &Proposal::new(round, View::new(0), digest);
+            let subjects = [
+                Subject::Notarize { proposal },
+                Subject::Nullify { round },
+                Subject::Finalize { proposal },
+            ];
+            let is_signed = subjects.map(|s| certificate::Scheme::sign(&scheme, s).is_some());
+            assert_eq!(is_signed, expected, "view={view}");
+        }
+    }
 
     /// Rules CERT-2 and SEAT-3. Seat 0 has a new key from view 10.
     #[test]

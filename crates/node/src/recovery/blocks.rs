@@ -3,6 +3,7 @@
 use super::{
     Recovery,
     message::{Request, Response},
+    sources::BlockSources,
 };
 use crate::{
     NodeError,
@@ -61,12 +62,26 @@ impl BlockRun {
 
 impl<E: Runtime> Recovery<E> {
     /// Extends `run` with one response of `peer`, and returns whether it had a valid block.
-    async fn fetch_blocks(&self, peer: PeerId, run: &mut BlockRun) -> bool {
+    async fn fetch_blocks(&self, sources: &BlockSources, peer: PeerId, run: &mut BlockRun) -> bool {
         let first_height = run.next_height;
         let request = Request::Blocks { first_height };
-        let Some(Response::Blocks(segments)) = self.client.send_request(peer, request).await else {
-            return false;
-        };
+        let (response, wait) = self.client.send_timed_request(peer, request).await;
+        if let Some(Response::Blocks(segments)) = response {
+            self.verify_segments(peer, segments, run).await;
+        }
+        let block_count = run.next_height - first_height;
+        sources.record_response(peer, wait, block_count, self.context.current());
+        block_count > 0
+    }
+
+    /// Extends `run` with `segments` if all of them are valid.
+    async fn verify_segments(
+        &self,
+        peer: PeerId,
+        segments: Vec<Segment<Block>>,
+        run: &mut BlockRun,
+    ) {
+        let first_height = run.next_height;
         let committees = self.replica.committees.clone();
         let now_ms = get_time_ms(&self.context);
         let verified = run_blocking(&self.context, move || {
@@ -84,34 +99,31 @@ impl<E: Runtime> Recovery<E> {
             }
             Err(error) => tracing::warn!(%peer, %error, "a peer sent blocks that are not final"),
         }
-        run.next_height > first_height
     }
 
-    /// Executes the blocks up to at least `target_height`, and returns whether `sources` had them.
-    ///
-    /// The sources take turns, so that a slow one delays only its share.
+    /// Executes the blocks up to at least `target_height`, and returns whether `candidates` had them.
     pub(super) async fn replay_blocks(
         &self,
-        mut sources: Vec<PeerId>,
+        mut candidates: Vec<PeerId>,
         target_height: u64,
     ) -> Result<bool, NodeError> {
         let mut height = self.replica.chain.get_head().get_height();
         let mut run = BlockRun::new(height + 1);
         while height < target_height {
-            let Some(&source) = sources.first() else {
+            let sources = &self.replay_sources;
+            let Some(source) = sources.select_source(&candidates, self.context.current()) else {
                 return Ok(false);
             };
-            if !self.fetch_blocks(source, &mut run).await {
-                sources.remove(0);
+            if !self.fetch_blocks(sources, source, &mut run).await {
+                candidates.retain(|candidate| *candidate != source);
                 continue;
             }
             // A pruned block cannot be executed, so the caller installs a snapshot instead.
             if run.blocks.iter().any(|block| block.body.is_pruned()) {
                 run = BlockRun::new(height + 1);
-                sources.remove(0);
+                candidates.retain(|candidate| *candidate != source);
                 continue;
             }
-            sources.rotate_left(1);
             let (replica, blocks) = (self.replica.clone(), run.take_certified_blocks());
             let append = move || replica.append_blocks(blocks, |_| None);
             height = run_blocking(&self.context, append).await?;
@@ -122,14 +134,15 @@ impl<E: Runtime> Recovery<E> {
     /// Downloads the blocks that installed snapshots skipped, which gateways and audits read.
     pub(super) async fn backfill_history(&self) -> Result<Infallible, NodeError> {
         let timeouts = self.replica.timeouts;
-        let mut sources = self.client.peers.clone();
+        let sources = BlockSources::new(&timeouts);
         loop {
             let gap = self.replica.chain.wait_for_history_gap().await;
             let mut run = BlockRun::new(gap.start);
             while run.next_height < gap.end {
                 let start_time = self.context.current();
-                if !self.fetch_blocks(sources[0], &mut run).await {
-                    sources.rotate_left(1);
+                let source = sources.select_source(&self.client.peers, start_time);
+                let source = source.expect("a committee has other members");
+                if !self.fetch_blocks(&sources, source, &mut run).await {
                     self.context.sleep(timeouts.fetch).await;
                     continue;
                 }

@@ -11,6 +11,7 @@ use shardnote_protocol::{encoding::encode, genesis::QUORUM_SIZE};
 use std::{
     collections::BTreeMap,
     sync::atomic::{AtomicU64, Ordering},
+    time::Duration,
 };
 
 /// With the local node, this many peers are a quorum.
@@ -47,7 +48,7 @@ impl<E: Runtime> RecoveryClient<E> {
     /// Returns `None` on a timeout.
     pub async fn send_request(&self, peer: PeerId, request: Request) -> Option<Response> {
         let timeout = match request {
-            Request::Status => self.timeouts.fetch,
+            Request::Status | Request::Progress => self.timeouts.fetch,
             _ => self.timeouts.bulk_fetch,
         };
         let id = self.next_id.fetch_add(1, Ordering::Relaxed);
@@ -63,6 +64,18 @@ impl<E: Runtime> RecoveryClient<E> {
             response = response => response.ok(),
             _ = self.context.sleep(timeout) => None,
         }
+    }
+
+    /// Like [`Self::send_request`], and also returns how long it waited.
+    pub async fn send_timed_request(
+        &self,
+        peer: PeerId,
+        request: Request,
+    ) -> (Option<Response>, Duration) {
+        let start_time = self.context.current();
+        let response = self.send_request(peer, request).await;
+        let wait = self.context.current().duration_since(start_time);
+        (response, wait.unwrap_or_default())
     }
 
     /// Waits until `QUORUM_PEER_COUNT` peers have reported their status. The fastest comes first.

@@ -32,6 +32,7 @@ pub(crate) enum Request {
         height: u64,
         previous_key: Vec<u8>,
     },
+    Progress,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -43,6 +44,7 @@ pub(crate) enum Response {
     /// Empty at the end of the state.
     SnapshotChunk(Vec<Entry>),
     Unavailable,
+    Progress(PeerProgress),
 }
 
 /// What a peer claims about itself and the requester.
@@ -50,7 +52,18 @@ pub(crate) enum Response {
 pub(crate) struct PeerStatus {
     pub height: u64,
     /// From the peer's vote mark, if it has one.
-    pub reserved_view: Option<u64>,
+    pub marked_view: Option<u64>,
     /// The last vote that the peer received from the requester.
     pub held_vote: Option<Vec<u8>>,
+}
+
+/// What a resuming node needs to know of each peer (rule RESUME-1).
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct PeerProgress {
+    pub is_voting: bool,
+    pub height: u64,
+    /// The peer knows of no vote above this view, and of no finalize vote in it.
+    pub open_view: u64,
+    /// Whether the peer has received a vote from the requester since its own start.
+    pub holds_vote: bool,
 }

@@ -8,9 +8,11 @@ mod client;
 mod key_changes;
 pub(crate) mod message;
 mod rejoin;
+mod resume;
 mod scrub;
 mod server;
 mod snapshot;
+mod sources;
 mod vote_mark;
 mod vote_recorder;
 
@@ -34,9 +36,13 @@ use commonware_consensus::simplex::types::Attributable;
 use commonware_macros::select;
 use commonware_parallel::Sequential;
 use message::PeerStatus;
-use rejoin::{PeerEvidence, ReservedViews, VoteHistory, assess_vote_history};
+use rejoin::{MarkedViews, PeerEvidence, VoteHistory, assess_vote_history};
 use shardnote_protocol::genesis::{COMMITTEE_SIZE, QUORUM_SIZE};
-use std::{convert::Infallible, sync::Arc};
+use sources::{BlockSources, SnapshotSources};
+use std::{
+    convert::Infallible,
+    sync::{Arc, atomic::Ordering},
+};
 
 /// A node this many blocks behind counts as caught up. Marshal fetches the rest.
 const CAUGHT_UP_BLOCK_COUNT: u64 = 8;
@@ -56,6 +62,8 @@ struct Recovery<E> {
     context: E,
     replica: Arc<Replica>,
     client: RecoveryClient<E>,
+    replay_sources: BlockSources,
+    snapshot_sources: SnapshotSources,
     start_time_ms: u64,
 }
 
@@ -68,6 +76,8 @@ pub(crate) async fn run_replica<E: Runtime>(
 ) -> Result<Infallible, NodeError> {
     let recovery = Recovery {
         client: RecoveryClient::new(context.child("client"), channel.sender.clone(), &replica),
+        replay_sources: BlockSources::new(&replica.timeouts),
+        snapshot_sources: SnapshotSources::default(),
         start_time_ms: get_time_ms(&context),
         context,
         replica,
@@ -129,6 +139,7 @@ impl<E: Runtime> Recovery<E> {
             result = self.prepare_to_vote() => result?,
             result = network.discard_messages() => return result,
         }
+        self.replica.may_resume.store(false, Ordering::Relaxed);
         self.replica.chain.set_phase(Phase::Voting);
         let (replica, network) = (self.replica.clone(), network.clone());
         let consensus = (self.context.child("consensus"))
@@ -166,49 +177,59 @@ impl<E: Runtime> Recovery<E> {
 
     /// Follows the chain until a quorum's statuses show it close to the tip, and returns those.
     async fn catch_up(&self) -> Result<Statuses, NodeError> {
-        let chain = &self.replica.chain;
-        for attempt in 0.. {
+        loop {
             let statuses = self.client.poll_statuses().await;
-            let target_height = get_honest_height(&statuses);
-            let head = chain.get_head();
-            let lag = target_height.saturating_sub(head.get_height());
-            let prefers_snapshot =
-                !chain.has_state() || snapshot::is_faster_than_replay(&head, lag);
-            drop(head);
-            let ahead = (statuses.iter()).filter(|(_, status)| status.height >= target_height);
-            let mut sources: Vec<_> = ahead.map(|(peer, _)| *peer).collect();
-            sources.sort();
-            let snapshot_source = sources[attempt % sources.len()];
-            if !prefers_snapshot && self.replay_blocks(sources, target_height).await? {
-                if lag <= CAUGHT_UP_BLOCK_COUNT {
-                    return Ok(statuses);
-                }
-            } else if !(prefers_snapshot || lag > MAX_LAG_BLOCK_COUNT)
-                || !self
-                    .install_snapshot(snapshot_source, target_height)
-                    .await?
-            {
-                self.context.sleep(self.replica.timeouts.fetch).await;
+            let heights = statuses.iter().map(|(peer, status)| (*peer, status.height));
+            if (self.download_chain(heights, get_honest_height(&statuses))).await? {
+                return Ok(statuses);
             }
         }
-        unreachable!("the attempts are unbounded")
+    }
+
+    /// Makes one attempt to reach `target_height` from the peers that claim it, and returns whether the
+    /// node was already close to it and has reached it.
+    async fn download_chain(
+        &self,
+        peer_heights: impl Iterator<Item = (PeerId, u64)>,
+        target_height: u64,
+    ) -> Result<bool, NodeError> {
+        let chain = &self.replica.chain;
+        let head = chain.get_head();
+        let lag = target_height.saturating_sub(head.get_height());
+        let prefers_snapshot = !chain.has_state() || snapshot::is_faster_than_replay(&head, lag);
+        drop(head);
+        let ahead = peer_heights.filter(|(_, height)| *height >= target_height);
+        let mut sources: Vec<_> = ahead.map(|(peer, _)| peer).collect();
+        sources.sort();
+        if !prefers_snapshot && self.replay_blocks(sources.clone(), target_height).await? {
+            return Ok(lag <= CAUGHT_UP_BLOCK_COUNT);
+        }
+        let needs_snapshot = prefers_snapshot || lag > MAX_LAG_BLOCK_COUNT;
+        if !(needs_snapshot && self.install_snapshot(&sources, target_height).await?) {
+            self.context.sleep(self.replica.timeouts.fetch).await;
+        }
+        Ok(false)
     }
 
     /// Follows the chain until the engine can start without contradicting an earlier vote.
     async fn prepare_to_vote(&self) -> Result<(), NodeError> {
         let replica = &self.replica;
         let epoch_ms = replica.membership.genesis.timing.epoch_ms;
-        let mut reserved_views = ReservedViews::default();
+        let mut marked_views = MarkedViews::default();
         loop {
             let statuses = self.catch_up().await?;
-            reserved_views.add_statuses(&statuses);
+            marked_views.add_statuses(&statuses);
             let evidence = PeerEvidence {
                 held_votes: self.collect_held_votes(&statuses),
-                reserved_view: reserved_views.get_bound(),
+                marked_view: marked_views.get_bound(),
             };
             let mark = replica.votes.get_mark();
             let journal = self.read_journal().await;
             let history = assess_vote_history(mark.as_ref(), journal.as_ref(), &evidence);
+            if let VoteHistory::Unknown { .. } = history {
+                // The evidence of a rollback is in the peers' memory, and ends with their restart.
+                replica.votes.erase_mark().map_err(NodeError::VoteMark)?;
+            }
 
             let head = replica.chain.get_head().state.header.context;
             let is_final = |view: u64| view <= head.view;
@@ -225,8 +246,7 @@ impl<E: Runtime> Recovery<E> {
             // Rule SEAT-3: a replacement key signs nothing below its first view.
             let is_key_valid = head.view + 1 >= replica.membership.get_first_view();
             if can_start_afresh && is_key_valid {
-                replica.partitions.remove_all(&self.context).await?;
-                return (replica.votes.reset_mark(head.view)).map_err(NodeError::VoteMark);
+                return self.reset_votes(VoteMark::new(head.view)).await;
             }
             let is_distrusted = replica.distrusts_consensus_files
                 && get_time_ms(&self.context)
@@ -242,11 +262,25 @@ impl<E: Runtime> Recovery<E> {
                 );
                 replica.chain.set_phase(Phase::Rejoining);
             }
+            if replica.may_resume.load(Ordering::Relaxed)
+                && !matches!(history, VoteHistory::Intact { .. })
+                && let Some(resume_view) = self.find_resume_view().await?
+                && resume_view >= replica.membership.get_first_view()
+            {
+                tracing::warn!(resume_view, "RESUME-1: voting again without the lost votes");
+                return self.reset_votes(VoteMark::for_resume(resume_view)).await;
+            }
             if let VoteHistory::Unknown { .. } = history {
-                reserved_views.add_statuses(&self.client.poll_all_statuses().await);
+                marked_views.add_statuses(&self.client.poll_all_statuses().await);
             }
             self.context.sleep(replica.timeouts.fetch).await;
         }
+    }
+
+    /// Deletes the consensus files, and then replaces the vote mark.
+    async fn reset_votes(&self, mark: VoteMark) -> Result<(), NodeError> {
+        self.replica.partitions.remove_all(&self.context).await?;
+        (self.replica.votes.replace_mark(mark)).map_err(NodeError::VoteMark)
     }
 
     async fn read_journal(&self) -> Option<JournalSummary> {

@@ -21,19 +21,19 @@ pub(crate) struct JournalSummary {
 pub(crate) struct PeerEvidence {
     /// This node's votes that peers hold, with verified signatures.
     pub held_votes: Vec<VoteId>,
-    /// See [`ReservedViews::get_bound`].
-    pub reserved_view: Option<u64>,
+    /// See [`MarkedViews::get_bound`].
+    pub marked_view: Option<u64>,
 }
 
-/// The reserved view that each peer first reported after this node started. Later reports keep
+/// The marked view that each peer first reported after this node started. Later reports keep
 /// rising, so the chain would never pass them.
 #[derive(Default)]
-pub(super) struct ReservedViews(BTreeMap<PeerId, u64>);
+pub(super) struct MarkedViews(BTreeMap<PeerId, u64>);
 
-impl ReservedViews {
+impl MarkedViews {
     pub fn add_statuses(&mut self, statuses: &[(PeerId, PeerStatus)]) {
         for (peer, status) in statuses {
-            if let Some(view) = status.reserved_view {
+            if let Some(view) = status.marked_view {
                 self.0.entry(*peer).or_insert(view);
             }
         }
@@ -70,7 +70,7 @@ pub(crate) fn assess_vote_history(
 ) -> VoteHistory {
     let held_votes = || evidence.held_votes.iter().copied();
     if let Some(mark) = mark {
-        let last_view = mark.reserved_view;
+        let last_view = mark.marked_view;
         let is_journal_current = journal.is_some_and(|journal| {
             let recent_votes = mark.recent_votes.iter().copied();
             (recent_votes.chain(held_votes()))
@@ -91,7 +91,7 @@ pub(crate) fn assess_vote_history(
     // share an honest member, whose mark covers v - 1.
     let last_held_view = held_votes().map(|vote| vote.view).max().unwrap_or(0);
     VoteHistory::Unknown {
-        last_view: (evidence.reserved_view).map(|view| view.saturating_add(1).max(last_held_view)),
+        last_view: (evidence.marked_view).map(|view| view.saturating_add(1).max(last_held_view)),
     }
 }
 
@@ -110,23 +110,23 @@ mod tests {
     use super::{VoteHistory::*, *};
     use crate::recovery::vote_mark::VoteKind::{Finalize, Notarize};
 
-    /// Returns the bound after each (peer index, reserved view) of `reports`.
+    /// Returns the bound after each (peer index, marked view) of `reports`.
     fn list_bounds<const N: usize>(reports: [(u8, u64); N]) -> [Option<u64>; N] {
-        let mut reserved_views = ReservedViews::default();
+        let mut marked_views = MarkedViews::default();
         reports.map(|(index, view)| {
             let status = PeerStatus {
                 height: 0,
-                reserved_view: Some(view),
+                marked_view: Some(view),
                 held_vote: None,
             };
             let chain = shardnote_protocol::chain::ChainId::Root;
-            reserved_views.add_statuses(&[(PeerId { chain, index }, status)]);
-            reserved_views.get_bound()
+            marked_views.add_statuses(&[(PeerId { chain, index }, status)]);
+            marked_views.get_bound()
         })
     }
 
     #[test]
-    fn inflated_reserved_views_count_only_until_a_quorum_without_them_has_answered() {
+    fn inflated_marked_views_count_only_until_a_quorum_without_them_has_answered() {
         let bounds = list_bounds([
             (0, u64::MAX),
             (1, 900),
@@ -159,10 +159,10 @@ mod tests {
             last_view: Some(31),
         };
         let rows = [
-            ("restart", Some(4), Some(4), 4, Intact { last_view: 25 }),
-            ("power loss", Some(1), Some(4), 4, Intact { last_view: 25 }),
-            ("empty disk", Some(4), None, 4, Lost { last_view: 25 }),
-            ("old disk", Some(4), Some(3), 0, Lost { last_view: 25 }),
+            ("restart", Some(4), Some(4), 4, Intact { last_view: 10 }),
+            ("power loss", Some(1), Some(4), 4, Intact { last_view: 10 }),
+            ("empty disk", Some(4), None, 4, Lost { last_view: 10 }),
+            ("old disk", Some(4), Some(3), 0, Lost { last_view: 10 }),
             ("old disk and mark", Some(3), Some(3), 4, unknown),
             ("empty disk, old mark", Some(3), None, 4, unknown),
             ("no mark", None, Some(4), 4, unknown),
@@ -182,7 +182,7 @@ mod tests {
             });
             let evidence = PeerEvidence {
                 held_votes: votes[..held_count].last().copied().into_iter().collect(),
-                reserved_view: Some(30),
+                marked_view: Some(30),
             };
             let history = assess_vote_history(mark.as_ref(), journal.as_ref(), &evidence);
             assert_eq!(history, expected, "{name}");

@@ -4,6 +4,7 @@ use super::{
     client::RecoveryClient,
     key_changes::Announcements,
     message::{Message, PeerStatus, Request, Response},
+    resume::get_progress,
     snapshot::{MAX_ENTRY_SIZE, MIN_CHUNK_ENTRY_COUNT},
 };
 use crate::{
@@ -67,6 +68,13 @@ pub(super) async fn run_server<E: Runtime>(
                     id,
                     request: Request::Status,
                 }) => send_response(&sender, peer, id, get_status(replica, peer)),
+                Ok(Message::Request {
+                    id,
+                    request: Request::Progress,
+                }) => {
+                    let progress = get_progress(replica, peer).map(Response::Progress);
+                    send_response(&sender, peer, id, progress.unwrap_or(Response::Unavailable));
+                }
                 Ok(Message::Request { id, request }) => {
                     queue.try_send(QueuedRequest { peer, id, request }).ok();
                 }
@@ -87,7 +95,7 @@ fn send_response(sender: &ChannelSender, peer: PeerId, id: u64, response: Respon
 fn get_status(replica: &Replica, requester: PeerId) -> Response {
     Response::Status(PeerStatus {
         height: replica.chain.get_head().get_height(),
-        reserved_view: replica.votes.get_mark().map(|mark| mark.reserved_view),
+        marked_view: replica.votes.get_mark().map(|mark| mark.marked_view),
         held_vote: replica.votes.get_latest_vote(requester),
     })
 }

@@ -21,7 +21,7 @@ use shardnote_protocol::{
     certificate::{HeaderProof, Linked},
 };
 use shardnote_store::{Durability, Entry, ScanLimit, Store, StoreError, Table, WriteBatch};
-use std::{ops::Bound, sync::Arc};
+use std::{ops::Bound, sync::Arc, time::Duration};
 
 /// Replay is preferred for this many blocks, and for one more per `ENTRIES_PER_REPLAYED_BLOCK`.
 const MIN_SNAPSHOT_LAG: u64 = 256;
@@ -33,6 +33,8 @@ const HASH_TASK_ENTRY_COUNT: usize = PART_ENTRY_COUNT / 4;
 pub(super) const MIN_CHUNK_ENTRY_COUNT: usize = 16 << 10;
 /// No entry of the ledger has more bytes of key and value.
 pub(super) const MAX_ENTRY_SIZE: usize = 128;
+/// One lost message must not restart a long download.
+const MAX_CHUNK_ATTEMPT_COUNT: u32 = 3;
 const LOCAL_SCAN_LIMIT: ScanLimit = ScanLimit {
     max_count: 16 << 10,
     max_bytes: 4 << 20,
@@ -50,6 +52,10 @@ struct Cursor {
     previous_key: Vec<u8>,
     /// From the certified state, so a peer cannot fill the disk.
     remaining_count: u64,
+    /// In entries per second.
+    min_rate: u64,
+    /// How much longer the node waits for the source. Each entry adds `1 / min_rate` seconds.
+    wait_budget: Duration,
 }
 
 /// Consecutive entries of a snapshot.
@@ -61,8 +67,22 @@ struct Part {
 }
 
 impl<E: Runtime> Recovery<E> {
-    /// Installs the state of `source`, and returns whether it was valid and at `min_height` or above.
+    /// Tries the state of one of `candidates`, and returns whether it is installed.
     pub(super) async fn install_snapshot(
+        &self,
+        candidates: &[PeerId],
+        min_height: u64,
+    ) -> Result<bool, NodeError> {
+        let Some(source) = self.snapshot_sources.select_source(candidates) else {
+            return Ok(false);
+        };
+        let is_installed = self.install_from_source(source, min_height).await?;
+        self.snapshot_sources.record_result(source, is_installed);
+        Ok(is_installed)
+    }
+
+    /// Installs the state of `source`, and returns whether it was valid and at `min_height` or above.
+    async fn install_from_source(
         &self,
         source: PeerId,
         min_height: u64,
@@ -78,6 +98,8 @@ impl<E: Runtime> Recovery<E> {
             height,
             previous_key: Vec::new(),
             remaining_count: entry_count,
+            min_rate: self.snapshot_sources.get_min_rate(),
+            wait_budget: self.replica.timeouts.bulk_fetch * MAX_CHUNK_ATTEMPT_COUNT,
         };
         if self.download_entries(cursor).await?.as_ref() != Some(expected_hash) {
             tracing::warn!(%source, height, "BLOCK-4: the snapshot is incomplete or invalid");
@@ -159,19 +181,31 @@ impl<E: Runtime> Recovery<E> {
         })
     }
 
-    async fn fetch_chunk(&self, cursor: &Cursor) -> Option<Vec<Entry>> {
+    /// Returns `None` if the source fails or has used up `cursor.wait_budget`.
+    async fn fetch_chunk(&self, cursor: &mut Cursor) -> Option<Vec<Entry>> {
         let request = Request::SnapshotChunk {
             height: cursor.height,
             previous_key: cursor.previous_key.clone(),
         };
-        // One lost message must not restart a long download.
-        for _ in 0..3 {
-            match self
+        let Cursor {
+            source, min_rate, ..
+        } = *cursor;
+        for _ in 0..MAX_CHUNK_ATTEMPT_COUNT {
+            let (response, wait) = self
                 .client
-                .send_request(cursor.source, request.clone())
-                .await
-            {
-                Some(Response::SnapshotChunk(entries)) => return Some(entries),
+                .send_timed_request(source, request.clone())
+                .await;
+            let Some(wait_budget) = cursor.wait_budget.checked_sub(wait) else {
+                tracing::warn!(%source, min_rate, "the snapshot source is too slow");
+                return None;
+            };
+            cursor.wait_budget = wait_budget;
+            match response {
+                Some(Response::SnapshotChunk(entries)) => {
+                    cursor.wait_budget +=
+                        Duration::from_secs(entries.len() as u64) / min_rate as u32;
+                    return Some(entries);
+                }
                 Some(_) => return None,
                 None => {}
             }

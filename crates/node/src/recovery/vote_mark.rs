@@ -4,7 +4,6 @@ use crate::consensus::Vote;
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_consensus::Viewable;
 use commonware_utils::sync::Mutex;
-use shardnote_store::Durability;
 use std::{
     collections::VecDeque,
     fs::{self, File},
@@ -13,9 +12,6 @@ use std::{
     path::{Path, PathBuf},
 };
 
-/// How far beyond a vote the mark reserves views. A node that lost its journal stays silent for
-/// at most this many views more than it must.
-const RESERVED_VIEW_COUNT: u64 = 16;
 const MAX_RECENT_VOTE_COUNT: usize = 48;
 /// One disk sector, so that an overwrite is atomic.
 const RECORD_SIZE: usize = 512;
@@ -50,22 +46,40 @@ impl From<&Vote> for VoteId {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct VoteMark {
-    /// No vote above this view has left the node.
-    pub reserved_view: u64,
+    /// No vote above this view has left the node. Release 0.1.0 stored a bound up to 16 views higher.
+    pub marked_view: u64,
     /// Every vote above this view that has left the node is in `recent_votes`.
     pub evicted_view: u64,
     /// The newest votes, oldest first.
     pub recent_votes: VecDeque<VoteId>,
+    /// Rule RESUME-1: the node signs nothing below this view, and only a nullify vote in it. In a record
+    /// without this field, the padding reads as 0.
+    pub resume_view: u64,
 }
 
 impl VoteMark {
     /// Returns the mark of a node that has not voted above `view`.
     pub fn new(view: u64) -> Self {
         Self {
-            reserved_view: view,
+            marked_view: view,
             evicted_view: view,
             recent_votes: VecDeque::new(),
+            resume_view: 0,
         }
+    }
+
+    /// Returns the mark of a node that gives up its lost votes, and resumes in `resume_view`.
+    pub fn for_resume(resume_view: u64) -> Self {
+        Self {
+            resume_view,
+            ..Self::new(resume_view)
+        }
+    }
+
+    /// Returns the lowest view with no vote above it and no finalize vote in it.
+    pub fn get_open_view(&self) -> u64 {
+        let get_view = |vote: &VoteId| vote.view + u64::from(vote.kind == VoteKind::Finalize);
+        (self.recent_votes.iter().map(get_view)).fold(self.evicted_view, u64::max)
     }
 
     /// Whether this mark was written after `vote` was sent.
@@ -84,9 +98,7 @@ impl VoteMark {
             self.evicted_view = self.evicted_view.max(evicted.view);
         }
         self.recent_votes.push_back(vote);
-        if vote.view > self.reserved_view {
-            self.reserved_view = vote.view + RESERVED_VIEW_COUNT;
-        }
+        self.marked_view = self.marked_view.max(vote.view);
         true
     }
 
@@ -102,12 +114,17 @@ impl VoteMark {
         }))
     }
 
-    pub fn save(&self, storage: &dyn MarkStorage, durability: Durability) -> io::Result<()> {
+    /// Overwrites the record with one that [`Self::load`] reads as damaged.
+    pub fn erase(storage: &dyn MarkStorage) -> io::Result<()> {
+        storage.write_record(&[0; RECORD_SIZE])
+    }
+
+    pub fn save(&self, storage: &dyn MarkStorage) -> io::Result<()> {
         let mut record = [0; RECORD_SIZE];
         let (checksum, payload) = record.split_at_mut(CHECKSUM_SIZE);
         borsh::to_writer(&mut *payload, &(FORMAT_VERSION, self))?;
         checksum.copy_from_slice(blake3::hash(payload).as_bytes());
-        storage.write_record(&record, durability)
+        storage.write_record(&record)
     }
 }
 
@@ -115,8 +132,8 @@ impl VoteMark {
 pub trait MarkStorage: Send + Sync {
     /// Returns the record, or `None` if none was ever written.
     fn read_record(&self) -> io::Result<Option<Vec<u8>>>;
-    /// Replaces the record. Its size never changes.
-    fn write_record(&self, record: &[u8], durability: Durability) -> io::Result<()>;
+    /// Replaces and syncs the record. Its size never changes.
+    fn write_record(&self, record: &[u8]) -> io::Result<()>;
 }
 
 /// The file `<key_file>.votes`. It is overwritten in place, which also works on a full disk.
@@ -156,17 +173,14 @@ impl MarkStorage for MarkFile {
         }
     }
 
-    fn write_record(&self, record: &[u8], durability: Durability) -> io::Result<()> {
+    fn write_record(&self, record: &[u8]) -> io::Result<()> {
         let mut slot = self.file.lock();
         let file = match &mut *slot {
             Some(file) => file,
             None => slot.insert(self.open_file()?),
         };
         file.write_all_at(record, 0)?;
-        match durability {
-            Durability::Buffered => Ok(()),
-            Durability::Synced => file.sync_data(),
-        }
+        file.sync_data()
     }
 }
 
@@ -185,8 +199,40 @@ mod tests {
         let rows = [(1, true), (1, false), (17, true), (18, true), (900, true)];
         for (view, expected) in rows {
             assert_eq!(mark.add_vote(create_vote(view)), expected, "view={view}");
-            assert!(mark.reserved_view >= view);
+            assert_eq!(mark.marked_view, view);
         }
+    }
+
+    #[test]
+    fn the_open_view_is_above_every_finalize_vote() {
+        let mut mark = VoteMark::for_resume(5);
+        assert_eq!(mark.get_open_view(), 5);
+        let rows = [
+            (7, VoteKind::Notarize, 7),
+            (7, VoteKind::Finalize, 8),
+            (6, VoteKind::Nullify, 8),
+        ];
+        for (view, kind, expected) in rows {
+            mark.add_vote(VoteId { view, kind });
+            assert_eq!(mark.get_open_view(), expected);
+        }
+    }
+
+    #[test]
+    fn reads_a_full_record_of_the_first_release() {
+        let recent_votes: VecDeque<_> = (53..=100).map(create_vote).collect();
+        let mut payload = borsh::to_vec(&(1_u8, 116_u64, 52_u64, &recent_votes)).unwrap();
+        payload.resize(RECORD_SIZE - CHECKSUM_SIZE, 0);
+        let storage = crate::testing::MemoryMark::default();
+        let record = [blake3::hash(&payload).as_bytes(), &payload[..]].concat();
+        storage.write_record(&record).unwrap();
+        let expected = VoteMark {
+            marked_view: 116,
+            evicted_view: 52,
+            recent_votes,
+            resume_view: 0,
+        };
+        assert_eq!(VoteMark::load(&storage).unwrap(), Some(expected));
     }
 
     #[test]
@@ -194,13 +240,13 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let file = MarkFile::new(&directory.path().join("node.key"));
         assert_eq!(VoteMark::load(&file).unwrap(), None);
-        let mut mark = VoteMark::new(0);
+        let mut mark = VoteMark::for_resume(1);
         for view in 1..200 {
             mark.add_vote(create_vote(view));
         }
         assert!((1..200).all(|view| mark.covers_vote(create_vote(view))));
         assert!(!mark.covers_vote(create_vote(200)));
-        mark.save(&file, Durability::Synced).unwrap();
+        mark.save(&file).unwrap();
         assert_eq!(VoteMark::load(&file).unwrap(), Some(mark));
 
         let record = fs::read(file.get_path()).unwrap();

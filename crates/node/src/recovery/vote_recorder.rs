@@ -5,7 +5,6 @@ use crate::{consensus::Vote, membership::PeerId, transport::Tap};
 use bytes::Bytes;
 use commonware_codec::DecodeExt;
 use commonware_utils::sync::Mutex;
-use shardnote_store::Durability;
 use std::{collections::BTreeMap, io, sync::Arc};
 
 /// An encoded vote has at most 132 bytes.
@@ -30,12 +29,18 @@ impl VoteRecorder {
         self.mark.lock().clone()
     }
 
-    /// Records that the node has not voted above `view`.
-    pub fn reset_mark(&self, view: u64) -> io::Result<()> {
-        let mark = VoteMark::new(view);
-        mark.save(&*self.storage, Durability::Synced)?;
+    pub fn replace_mark(&self, mark: VoteMark) -> io::Result<()> {
+        mark.save(&*self.storage)?;
         *self.mark.lock() = Some(mark);
         Ok(())
+    }
+
+    /// Erases a mark that has proved to be out of date.
+    pub fn erase_mark(&self) -> io::Result<()> {
+        match self.mark.lock().take() {
+            Some(_) => VoteMark::erase(&*self.storage),
+            None => Ok(()),
+        }
     }
 
     /// Returns the last vote received from `peer`, still encoded and unverified.
@@ -57,7 +62,7 @@ impl Tap for VoteRecorder {
         let mark = slot.as_mut().expect("a node votes only with a mark");
         // Unsynced, a power loss could hide this vote from a node whose disk is then rolled back.
         if mark.add_vote(VoteId::from(&vote))
-            && let Err(error) = mark.save(&*self.storage, Durability::Synced)
+            && let Err(error) = mark.save(&*self.storage)
         {
             panic!("cannot write the vote mark: {error}");
         }

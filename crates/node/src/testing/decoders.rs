@@ -22,7 +22,6 @@ use shardnote_protocol::{
     encoding::decode,
     genesis::Genesis,
 };
-use shardnote_store::Durability;
 use std::sync::Arc;
 
 /// Decodes a message between a chain and its parent.
@@ -72,8 +71,7 @@ pub fn check_consensus_block(genesis: &Genesis, bytes: &[u8]) -> bool {
 pub fn check_vote_mark(payload: &[u8]) -> bool {
     let load_record = |record: &[u8]| {
         let storage = MemoryMark::default();
-        let mark = (storage.write_record(record, Durability::Synced))
-            .and_then(|()| VoteMark::load(&storage));
+        let mark = (storage.write_record(record)).and_then(|()| VoteMark::load(&storage));
         mark.is_ok_and(|mark| mark.is_some())
     };
     load_record(payload) | load_record(&[blake3::hash(payload).as_bytes(), payload].concat())

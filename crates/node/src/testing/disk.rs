@@ -5,7 +5,7 @@ use commonware_runtime::{
     Blob, BlobVersion, ReadOptions, Storage, WriteOptions, deterministic::Context,
 };
 use commonware_utils::sync::Mutex;
-use shardnote_store::{Durability, MemoryStore};
+use shardnote_store::MemoryStore;
 use std::{
     io,
     sync::{Arc, atomic::AtomicBool},
@@ -13,13 +13,7 @@ use std::{
 
 /// A vote mark in memory. A clone is an independent copy.
 #[derive(Default)]
-pub struct MemoryMark(Mutex<MarkRecords>);
-
-#[derive(Clone, Default)]
-struct MarkRecords {
-    current: Option<Vec<u8>>,
-    synced: Option<Vec<u8>>,
-}
+pub struct MemoryMark(Mutex<Option<Vec<u8>>>);
 
 impl Clone for MemoryMark {
     fn clone(&self) -> Self {
@@ -27,25 +21,13 @@ impl Clone for MemoryMark {
     }
 }
 
-impl MemoryMark {
-    /// Reverts to the last synced record, as a power loss does.
-    pub fn drop_unsynced_writes(&self) {
-        let mut records = self.0.lock();
-        records.current = records.synced.clone();
-    }
-}
-
 impl MarkStorage for MemoryMark {
     fn read_record(&self) -> io::Result<Option<Vec<u8>>> {
-        Ok(self.0.lock().current.clone())
+        Ok(self.0.lock().clone())
     }
 
-    fn write_record(&self, record: &[u8], durability: Durability) -> io::Result<()> {
-        let mut records = self.0.lock();
-        records.current = Some(record.to_vec());
-        if durability == Durability::Synced {
-            records.synced = records.current.clone();
-        }
+    fn write_record(&self, record: &[u8]) -> io::Result<()> {
+        *self.0.lock() = Some(record.to_vec());
         Ok(())
     }
 }
@@ -79,7 +61,7 @@ impl Disk {
     /// Returns the disk of a node that has been initialized.
     pub(super) fn new(partition_prefix: String) -> Self {
         let mark = MemoryMark::default();
-        VoteMark::new(0).save(&mark, Durability::Synced).unwrap();
+        VoteMark::new(0).save(&mark).unwrap();
         Self {
             store: Arc::default(),
             mark: Arc::new(mark),

@@ -181,6 +181,7 @@ impl<S: Send + 'static> Cluster<S> {
             worker_count: 1,
             has_free_space: Arc::new(move || has_free_space.load(Ordering::Relaxed)),
             distrusts_consensus_files: false,
+            may_resume: Arc::default(),
         };
         modify(&mut inputs);
         let membership = inputs.membership.clone();
@@ -232,7 +233,6 @@ impl<S: Send + 'static> Cluster<S> {
         self.context.sleep(Duration::from_millis(2)).await;
         for disk in peers.iter().map(|peer| &self.disks[peer]) {
             disk.store.drop_unsynced_writes();
-            disk.mark.drop_unsynced_writes();
         }
     }
 

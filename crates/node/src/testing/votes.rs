@@ -53,6 +53,11 @@ impl VoteLog {
         conflicts.map(|(key, _)| *key).collect()
     }
 
+    /// Forgets the votes above `view`, for a test in which every node has lost them.
+    pub fn forget_votes_after(&self, view: u64) {
+        self.0.lock().retain(|(_, other), _| *other <= view);
+    }
+
     /// Returns the views in which `signer` has voted, in order.
     pub fn list_views(&self, signer: PeerId) -> Vec<u64> {
         let log = self.0.lock();

@@ -4,4 +4,6 @@ mod consensus;
 mod key_change;
 mod pruning;
 mod recovery;
+mod resume;
+mod slow_sources;
 mod support;

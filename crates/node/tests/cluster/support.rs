@@ -14,6 +14,7 @@ use shardnote_protocol::{
     block::Block,
     chain::{ChainId, ShardId},
     field::FieldElement,
+    genesis::GenesisParameters,
     note::Nullifier,
     testing::TestNetwork,
     transaction::{ProofBytes, Shape, Transaction},
@@ -107,6 +108,21 @@ pub fn run_stopped_shard_on<T>(
     genesis_delay_ms: u64,
     test: impl AsyncFnOnce(&mut Shard) -> T,
 ) -> T {
+    run_customized_shard(
+        runner,
+        seed,
+        |genesis| genesis.timestamp_ms += genesis_delay_ms,
+        test,
+    )
+}
+
+/// Like [`run_stopped_shard_on`], with any change to the genesis.
+pub fn run_customized_shard<T>(
+    runner: commonware_runtime::deterministic::Runner,
+    seed: u64,
+    customize: impl FnOnce(&mut GenesisParameters),
+    test: impl AsyncFnOnce(&mut Shard) -> T,
+) -> T {
     let filter = tracing_subscriber::EnvFilter::try_from_default_env();
     if let Ok(filter) = filter {
         let subscriber = tracing_subscriber::fmt().with_env_filter(filter);
@@ -114,9 +130,7 @@ pub fn run_stopped_shard_on<T>(
     }
     runner.start(|mut context: Context| async move {
         // SUPPLY-1 admits the fees of made-up notes only if another shard holds money too.
-        let network = TestNetwork::with_parameters(seed, 2, 1, |parameters| {
-            parameters.timestamp_ms += genesis_delay_ms;
-        });
+        let network = TestNetwork::with_parameters(seed, 2, 1, customize);
         let template = generate_transaction(&network, Shape::Pay, &mut context);
         let source = Arc::new(SharedSource::default());
         let shared = source.clone();

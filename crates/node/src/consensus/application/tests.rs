@@ -91,6 +91,7 @@ impl Fixture {
             partitions: Partitions::new(String::new()),
             has_free_space: Arc::new(|| true),
             distrusts_consensus_files: false,
+            may_resume: Arc::default(),
         };
         LedgerApplication::new(Arc::new(replica), Arc::default())
     }

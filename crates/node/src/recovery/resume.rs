@@ -1,0 +1,83 @@
+//! Restarts a chain on which 4 or more nodes have lost their votes, at the operators' request.
+//!
+//! A rejoin waits for the chain to pass the lost votes, which now cannot happen. So the node asks all
+//! nine peers for the last view that they have reached, the *resume view*. It signs nothing below that
+//! view and only a nullify vote in it (rule RESUME-1). `journal/recovery.md` has the argument.
+
+use super::{
+    Recovery,
+    message::{PeerProgress, Request, Response},
+};
+use crate::{NodeError, Phase, membership::PeerId, node::Replica, runtime::Runtime};
+use shardnote_protocol::genesis::QUORUM_SIZE;
+
+/// Why the node does not resume yet.
+#[derive(Debug, thiserror::Error)]
+enum Obstacle {
+    #[error("peer={peer} does not answer, is catching up or has a full disk")]
+    UnavailablePeer { peer: PeerId },
+    #[error("peer={peer} still holds a lost vote of this node; restart it")]
+    HeldVote { peer: PeerId },
+    #[error("voter_count={voter_count} peers vote, which is enough for an ordinary rejoin")]
+    QuorumVotes { voter_count: usize },
+}
+
+/// Returns `None` in a phase in which the node does not know whether its votes are intact.
+pub(super) fn get_progress(replica: &Replica, requester: PeerId) -> Option<PeerProgress> {
+    let is_voting = match replica.chain.get_phase() {
+        Phase::Voting => true,
+        Phase::Rejoining => false,
+        Phase::CatchingUp | Phase::DiskFull => return None,
+    };
+    let mark = replica.votes.get_mark().filter(|_| is_voting);
+    let head = replica.chain.get_head();
+    let voted_view = mark.map_or(0, |mark| mark.get_open_view());
+    Some(PeerProgress {
+        is_voting,
+        height: head.get_height(),
+        open_view: voted_view.max(head.state.header.context.view + 1),
+        holds_vote: replica.votes.get_latest_vote(requester).is_some(),
+    })
+}
+
+impl<E: Runtime> Recovery<E> {
+    /// Downloads every block that a peer holds. Returns the resume view if the node may use it now.
+    pub(super) async fn find_resume_view(&self) -> Result<Option<u64>, NodeError> {
+        let peers = match self.poll_progress().await {
+            Ok(peers) => peers,
+            Err(obstacle) => {
+                tracing::warn!(%obstacle, "RESUME-1: not resuming yet");
+                self.context.sleep(self.replica.timeouts.epoch).await;
+                return Ok(None);
+            }
+        };
+        let heights = || {
+            peers
+                .iter()
+                .map(|(peer, progress)| (*peer, progress.height))
+        };
+        let target_height = heights().map(|(_, height)| height).max().unwrap_or(0);
+        self.download_chain(heights(), target_height).await?;
+        let head = self.replica.chain.get_head();
+        let views = peers.iter().map(|(_, progress)| progress.open_view);
+        let resume_view = views.fold(head.state.header.context.view + 1, u64::max);
+        let is_current = head.get_height() >= target_height && self.replica.chain.has_state();
+        Ok(is_current.then_some(resume_view))
+    }
+
+    async fn poll_progress(&self) -> Result<Vec<(PeerId, PeerProgress)>, Obstacle> {
+        let poll_peer =
+            async |&peer: &PeerId| match self.client.send_request(peer, Request::Progress).await {
+                Some(Response::Progress(progress)) if progress.holds_vote => {
+                    Err(Obstacle::HeldVote { peer })
+                }
+                Some(Response::Progress(progress)) => Ok((peer, progress)),
+                _ => Err(Obstacle::UnavailablePeer { peer }),
+            };
+        let peers = futures::future::try_join_all(self.client.peers.iter().map(poll_peer)).await?;
+        match peers.iter().filter(|(_, peer)| peer.is_voting).count() {
+            voter_count if voter_count >= QUORUM_SIZE => Err(Obstacle::QuorumVotes { voter_count }),
+            _ => Ok(peers),
+        }
+    }
+}

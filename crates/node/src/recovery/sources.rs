@@ -1,0 +1,114 @@
+//! Chooses the peers to download from, so that a slow one delays recovery only by a bounded time.
+
+use crate::{membership::PeerId, timing::Timeouts};
+use commonware_utils::sync::Mutex;
+use shardnote_protocol::genesis::{COMMITTEE_SIZE, QUORUM_SIZE};
+use std::{
+    collections::BTreeMap,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+
+/// After this many epochs a peer is measured again, so that one failure does not exclude it for good.
+const MEASUREMENT_LIFETIME_EPOCH_COUNT: u32 = 30;
+/// About 4 MB/s. A source that only just meets it sends 31 million entries in 5 minutes.
+const MIN_SNAPSHOT_ENTRIES_PER_SECOND: u64 = 100_000;
+
+/// Ranks peers by the time for each block in their last response.
+pub(super) struct BlockSources {
+    lifetime: Duration,
+    /// The time for each block, and when it was measured.
+    measurements: Mutex<BTreeMap<PeerId, (Duration, SystemTime)>>,
+}
+
+impl BlockSources {
+    pub fn new(timeouts: &Timeouts) -> Self {
+        Self {
+            lifetime: timeouts.epoch * MEASUREMENT_LIFETIME_EPOCH_COUNT,
+            measurements: Mutex::default(),
+        }
+    }
+
+    /// Returns a candidate without a recent measurement, or else the fastest one.
+    pub fn select_source(&self, candidates: &[PeerId], now: SystemTime) -> Option<PeerId> {
+        let mut measurements = self.measurements.lock();
+        measurements.retain(|_, (_, time)| now < *time + self.lifetime);
+        let get_rank = |peer: &PeerId| {
+            let unmeasured = (Duration::ZERO, UNIX_EPOCH);
+            measurements.get(peer).copied().unwrap_or(unmeasured)
+        };
+        candidates.iter().copied().min_by_key(get_rank)
+    }
+
+    /// `block_count` is 0 for a failure, which ranks last.
+    pub fn record_response(&self, peer: PeerId, wait: Duration, block_count: u64, now: SystemTime) {
+        let time_per_block = wait.checked_div(block_count as u32);
+        let measurement = (time_per_block.unwrap_or(Duration::MAX), now);
+        self.measurements.lock().insert(peer, measurement);
+    }
+}
+
+/// The failed snapshot downloads since the last successful one.
+#[derive(Default)]
+pub(super) struct SnapshotSources(Mutex<BTreeMap<PeerId, u32>>);
+
+impl SnapshotSources {
+    /// Returns the candidate with the fewest failures.
+    pub fn select_source(&self, candidates: &[PeerId]) -> Option<PeerId> {
+        let failure_counts = self.0.lock();
+        (candidates.iter().copied()).min_by_key(|peer| failure_counts.get(peer).copied())
+    }
+
+    /// Returns the entries per second that a source must average. Of 4 failed sources one is honest,
+    /// and the local link may be the cause, so every 4 failures halve the rate.
+    pub fn get_min_rate(&self) -> u64 {
+        let failure_count: u32 = self.0.lock().values().sum();
+        let halving_count = failure_count / (COMMITTEE_SIZE - QUORUM_SIZE + 1) as u32;
+        let rate = MIN_SNAPSHOT_ENTRIES_PER_SECOND.checked_shr(halving_count);
+        rate.unwrap_or(0).max(1)
+    }
+
+    pub fn record_result(&self, peer: PeerId, is_installed: bool) {
+        let mut failure_counts = self.0.lock();
+        match is_installed {
+            true => failure_counts.clear(),
+            false => *failure_counts.entry(peer).or_default() += 1,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use shardnote_protocol::chain::ChainId;
+
+    fn list_peers() -> [PeerId; 4] {
+        let chain = ChainId::Root;
+        [0, 1, 2, 3].map(|index| PeerId { chain, index })
+    }
+
+    #[test]
+    fn a_failed_block_source_is_tried_again_after_30_epochs() {
+        let [slow, failed, ..] = list_peers();
+        let sources = BlockSources::new(&Timeouts::new(1000));
+        let get_time = |seconds| UNIX_EPOCH + Duration::from_secs(seconds);
+        sources.record_response(failed, Duration::ZERO, 0, get_time(100));
+        sources.record_response(slow, Duration::from_secs(2), 1, get_time(129));
+        for (seconds, expected) in [(129, slow), (130, failed)] {
+            let source = sources.select_source(&[slow, failed], get_time(seconds));
+            assert_eq!(source, Some(expected));
+        }
+    }
+
+    #[test]
+    fn three_failed_snapshot_sources_do_not_lower_the_rate_but_four_do() {
+        let (peers, sources) = (list_peers(), SnapshotSources::default());
+        for peer in peers {
+            assert_eq!(sources.get_min_rate(), 100_000);
+            assert_eq!(sources.select_source(&peers), Some(peer));
+            sources.record_result(peer, false);
+        }
+        assert_eq!(sources.get_min_rate(), 50_000);
+        sources.record_result(peers[0], true);
+        assert_eq!(sources.get_min_rate(), 100_000);
+    }
+}

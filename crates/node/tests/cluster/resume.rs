@@ -1,0 +1,178 @@
+//! Rule RESUME-1: the way back after 4 or more nodes have lost their votes.
+
+use crate::support::{Shard, get_peer, run_shard};
+use futures::StreamExt;
+use shardnote_node::{ChannelId, NodeInputs, Phase, testing::DataImage};
+use std::{
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+/// The first byte of a finalize vote and of a finalization.
+const FINALIZE_TAG: u8 = 2;
+
+async fn start_resuming_nodes(shard: &mut Shard, indexes: Range<u8>) {
+    for index in indexes {
+        let allow_resume = |inputs: &mut NodeInputs| inputs.may_resume = Arc::new(true.into());
+        (shard
+            .cluster
+            .start_modified_node(get_peer(index), allow_resume))
+        .await;
+    }
+}
+
+/// Wipes the data directories, and every second vote mark too.
+async fn wipe_nodes(shard: &mut Shard, indexes: Range<u8>) {
+    for peer in indexes.map(get_peer) {
+        shard.cluster.restore_data(peer, DataImage::default()).await;
+        if peer.index % 2 == 0 {
+            shard.cluster.disks.get_mut(&peer).unwrap().mark = Arc::default();
+        }
+    }
+}
+
+async fn assert_rejoining(shard: &mut Shard, indexes: Range<u8>) {
+    shard.sleep_ms(4000).await;
+    for index in indexes {
+        assert_eq!(shard.get_chain(index).get_phase(), Phase::Rejoining);
+    }
+}
+
+/// Restarts the nodes so that they receive no finalize vote and no finalization once `is_hidden` is set.
+async fn hide_finalizations(shard: &mut Shard, indexes: Range<u8>, is_hidden: &Arc<AtomicBool>) {
+    let filter_channels = |inputs: &mut NodeInputs| {
+        for id in [ChannelId::Votes, ChannelId::Certificates] {
+            let mut channel = inputs.transport.channels.remove(&id).unwrap();
+            let is_hidden = is_hidden.clone();
+            let messages = channel.messages.filter(move |(_, message)| {
+                std::future::ready(message[0] != FINALIZE_TAG || !is_hidden.load(Ordering::Relaxed))
+            });
+            channel.messages = messages.boxed();
+            inputs.transport.channels.insert(id, channel);
+        }
+    };
+    shard.crash_nodes(indexes.clone()).await;
+    for peer in indexes.map(get_peer) {
+        (shard.cluster.start_modified_node(peer, filter_channels)).await;
+    }
+    shard.wait_until_voting().await;
+    shard.wait_for_progress().await;
+}
+
+/// Only the wiped nodes knew that the last blocks were final. The others hold them as notarized.
+#[test]
+fn resumes_without_losing_a_block_that_only_the_wiped_nodes_had_finalized() {
+    for (seed, lost_count) in [(40, 4), (41, 6), (42, 9)] {
+        run_shard(seed, async |shard| {
+            let is_hidden = Arc::default();
+            hide_finalizations(shard, lost_count..10, &is_hidden).await;
+            is_hidden.store(true, Ordering::Relaxed);
+            shard.run_load(400).await;
+            let saved = shard.get_chain(0).get_head();
+            assert!(shard.get_height(9) + 2 < saved.get_height());
+            let peers: Vec<_> = (0..10).map(get_peer).collect();
+            shard.cluster.crash_nodes(&peers).await;
+            wipe_nodes(shard, 0..lost_count).await;
+
+            shard.start_nodes(0..10).await;
+            assert_rejoining(shard, 0..lost_count).await;
+            shard.crash_nodes(0..lost_count).await;
+            start_resuming_nodes(shard, 0..lost_count).await;
+            shard.wait_until_voting().await;
+            shard.wait_for_progress().await;
+            let blocks = shard.assert_chains_agree().await;
+            let header = &blocks[saved.get_height() as usize - 1].header;
+            assert_eq!(*header, saved.state.header, "lost_count={lost_count}");
+        });
+    }
+}
+
+#[test]
+fn resumes_from_one_store_when_every_vote_is_lost() {
+    run_shard(43, async |shard| {
+        shard.run_load(1000).await;
+        shard.sleep_ms(500).await;
+        let saved = shard.get_chain(9).get_head();
+        shard.crash_nodes(0..10).await;
+        let store = (*shard.cluster.disks[&get_peer(9)].store).clone();
+        wipe_nodes(shard, 0..10).await;
+        shard.cluster.disks.get_mut(&get_peer(9)).unwrap().store = Arc::new(store);
+        shard
+            .cluster
+            .votes
+            .forget_votes_after(saved.state.header.context.view);
+        start_resuming_nodes(shard, 0..10).await;
+        shard.wait_until_voting().await;
+        shard.wait_for_progress().await;
+        let blocks = shard.assert_chains_agree().await;
+        assert_eq!(
+            blocks[saved.get_height() as usize - 1].header,
+            saved.state.header
+        );
+    });
+}
+
+#[test]
+fn does_not_resume_while_a_peer_is_missing_or_holds_a_lost_vote() {
+    run_shard(44, async |shard| {
+        shard.run_load(500).await;
+        shard.crash_nodes(0..4).await;
+        wipe_nodes(shard, 0..4).await;
+        // With its mark, a node whose last vote is final would rejoin in the ordinary way.
+        for peer in (0..4).map(get_peer) {
+            shard.cluster.disks.get_mut(&peer).unwrap().mark = Arc::default();
+        }
+        shard.crash_nodes(4..9).await;
+        shard.start_nodes(4..9).await;
+        start_resuming_nodes(shard, 0..4).await;
+        assert_rejoining(shard, 0..4).await;
+        shard.crash_nodes([9]).await;
+        assert_rejoining(shard, 0..4).await;
+        shard.start_nodes([9]).await;
+        shard.assert_node_votes(0).await;
+    });
+}
+
+/// The restart of all nodes clears the votes by which the peers had revealed the rollback.
+#[test]
+fn rolled_back_nodes_still_distrust_their_votes_after_the_restart_and_resume() {
+    run_shard(45, async |shard| {
+        shard.run_load(500).await;
+        shard.crash_nodes(0..4).await;
+        let mut backups = Vec::new();
+        for peer in (0..4).map(get_peer) {
+            let disk = &shard.cluster.disks[&peer];
+            backups.push((
+                peer,
+                disk.copy_data(&shard.cluster.context).await,
+                (*disk.mark).clone(),
+            ));
+        }
+        shard.start_nodes(0..4).await;
+        shard.wait_for_progress().await;
+        let saved = shard.get_chain(0).get_head();
+        shard.crash_nodes(0..4).await;
+        for (peer, image, mark) in backups {
+            shard.cluster.restore_data(peer, image).await;
+            shard.cluster.disks.get_mut(&peer).unwrap().mark = Arc::new(mark);
+        }
+        shard.start_nodes(0..4).await;
+        assert_rejoining(shard, 0..4).await;
+        shard.crash_nodes(0..10).await;
+        shard.start_nodes(0..10).await;
+        assert_rejoining(shard, 0..4).await;
+
+        shard.crash_nodes(0..10).await;
+        start_resuming_nodes(shard, 0..10).await;
+        shard.wait_until_voting().await;
+        shard.wait_for_progress().await;
+        let blocks = shard.assert_chains_agree().await;
+        assert_eq!(
+            blocks[saved.get_height() as usize - 1].header,
+            saved.state.header
+        );
+    });
+}
