@@ -12,6 +12,7 @@ const OPTIONS: SimulationOptions = SimulationOptions {
     thread_count: 0,
     node_logs: false,
     stalling_leaders: false,
+    censoring_leaders: false,
 };
 
 #[test]
@@ -38,6 +39,22 @@ fn first_seeds_keep_every_promise_under_every_kind_of_fault() {
     ];
     for name in expected_names {
         assert!(result.counts.get(name) > Some(&0), "no run had name={name}");
+    }
+}
+
+#[test]
+fn transfers_settle_within_3_epochs_behind_three_hostile_leaders_in_every_committee() {
+    for (stalling_leaders, attack_name) in [(true, "withheld_block"), (false, "late_empty_block")] {
+        let options = SimulationOptions {
+            seed_count: 2,
+            stalling_leaders,
+            censoring_leaders: !stalling_leaders,
+            ..OPTIONS
+        };
+        let result = SETUP.simulate_seeds(&options).unwrap();
+        assert_eq!(result.violations, Vec::<String>::new());
+        assert!(result.counts[attack_name] > 50);
+        assert!(result.counts["deadline_checked_cross_shard_transfers"] > 50);
     }
 }
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use shardnote_api::server::ServerOptions;
 use shardnote_api::{Limits, TlsFiles};
 use shardnote_protocol::chain::{ChainId, ShardId};
-use shardnote_protocol::genesis::{COMMITTEE_SIZE, Genesis};
+use shardnote_protocol::genesis::{COMMITTEE_SIZE, Genesis, QUORUM_SIZE};
 use shardnote_protocol::network::Network;
 
 use crate::GatewayError;
@@ -51,9 +51,11 @@ pub struct GatewayConfig {
     pub limits: Limits,
 }
 
-/// One accepting node may fail before it has relayed the transactions to its committee.
+/// Up to three nodes may accept a transaction and then not relay it, so one more gets it.
+pub const DEFAULT_FORWARD_NODE_COUNT: usize = COMMITTEE_SIZE - QUORUM_SIZE + 1;
+
 fn get_default_forward_node_count() -> usize {
-    2
+    DEFAULT_FORWARD_NODE_COUNT
 }
 
 fn get_default_table_cache_bytes() -> u64 {

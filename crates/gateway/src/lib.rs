@@ -42,7 +42,7 @@ use tonic::service::Routes;
 
 use crate::archive::Archive;
 use crate::committee::Committees;
-pub use crate::config::GatewayConfig;
+pub use crate::config::{DEFAULT_FORWARD_NODE_COUNT, GatewayConfig};
 pub use crate::error::GatewayError;
 use crate::follower::Follower;
 use crate::forwarder::Forwarder;

@@ -195,7 +195,7 @@ impl<'a> BlockBuilder<'a> {
         }
     }
 
-    /// Completes the block. On the root it fails unless [`crate::is_seal_due`].
+    /// Completes the block. On the root it fails if rule SEAL-1 makes its batches wait.
     pub fn finish(self) -> Result<ExecutedBlock, LedgerError> {
         match self.tier {
             TierBuilder::Shard(builder) => builder.finish(),

@@ -72,11 +72,12 @@ pub enum LedgerError {
     #[error("REPORT-3: the outputs are not those of the block of shard={shard} at height={height}")]
     OutputsMismatch { shard: ShardId, height: u64 },
     #[error(
-        "SEAL-1: elapsed_ms={elapsed_ms} is less than an epoch, and transfer_count={transfer_count} is too low for an early seal"
+        "SEAL-1: elapsed_ms={elapsed_ms} is less than an epoch, and transfer_count={transfer_count} is too low for a seal before due_ms={due_ms}"
     )]
     SealNotDue {
         elapsed_ms: u64,
         transfer_count: u64,
+        due_ms: u64,
     },
     #[error("SUPPLY-1: the clear balances of shard={shard} would exceed the supply")]
     ClearTotalExceedsSupply { shard: ShardId },

@@ -23,6 +23,6 @@ pub use entries::{
 };
 pub use error::LedgerError;
 pub use pruned::{Citation, execute_pruned_block};
-pub use root::{EARLY_SEAL_TRANSFER_COUNT, compute_accept_mask, is_seal_due};
+pub use root::{compute_accept_mask, get_batch_due_ms};
 pub use shard::check_transaction;
 pub use state::{ChainState, ChildProgress};

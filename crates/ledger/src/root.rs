@@ -23,7 +23,7 @@ use crate::{
 };
 
 /// A seal that mixes this many transfers need not wait for the end of the epoch.
-pub const EARLY_SEAL_TRANSFER_COUNT: u64 = 2048;
+const EARLY_SEAL_TRANSFER_COUNT: u64 = 2048;
 /// A longer gap between two seals counts as a stall of the root.
 const MAX_ACTIVE_EPOCH_COUNT: u64 = 2;
 
@@ -37,9 +37,24 @@ pub(crate) struct RootBuilder<'a> {
     batches: Vec<BatchHeader>,
 }
 
-/// Rule SEAL-1: a seal comes one epoch after the last, or earlier if it mixes enough transfers.
-pub fn is_seal_due(timing: &Timing, elapsed_ms: u64, transfer_count: u64) -> bool {
-    elapsed_ms >= timing.epoch_ms || transfer_count >= EARLY_SEAL_TRANSFER_COUNT
+/// Rule SEAL-1: returns the timestamp from which `batches` may be sealed however recent the last
+/// seal is, or `None` if there are none. That is at once if they mix enough transfers, and otherwise
+/// half an epoch after the oldest.
+pub fn get_batch_due_ms<'a>(
+    epoch_ms: u64,
+    batches: impl Iterator<Item = &'a BatchHeader> + Clone,
+) -> Option<u64> {
+    let oldest_ms = batches.clone().map(|batch| batch.timestamp_ms).min()?;
+    Some(
+        match count_transfers(batches) >= EARLY_SEAL_TRANSFER_COUNT {
+            true => 0,
+            false => oldest_ms.saturating_add(epoch_ms / 2),
+        },
+    )
+}
+
+fn count_transfers<'a>(batches: impl Iterator<Item = &'a BatchHeader>) -> u64 {
+    (batches.map(|batch| u64::from(batch.contents.transfer_count))).sum()
 }
 
 /// Rules MASK-1 to MASK-3: returns the mask of `batch` in a seal at `timestamp_ms`.
@@ -137,17 +152,17 @@ impl<'a> RootBuilder<'a> {
         Ok(())
     }
 
+    /// Rule SEAL-1.
     pub fn finish(self) -> Result<ExecutedBlock, LedgerError> {
-        let elapsed_ms = self.elapsed_ms;
-        let transfer_count = self
-            .batches
-            .iter()
-            .map(|batch| u64::from(batch.contents.transfer_count))
-            .sum();
-        if !is_seal_due(&self.slot.genesis.timing, elapsed_ms, transfer_count) {
+        let (elapsed_ms, epoch_ms) = (self.elapsed_ms, self.slot.genesis.timing.epoch_ms);
+        if let Some(due_ms) = get_batch_due_ms(epoch_ms, self.batches.iter())
+            && self.slot.context.timestamp_ms < due_ms
+            && elapsed_ms < epoch_ms
+        {
             return Err(LedgerError::SealNotDue {
                 elapsed_ms,
-                transfer_count,
+                transfer_count: count_transfers(self.batches.iter()),
+                due_ms,
             });
         }
         self.seal_batches()

@@ -1,8 +1,8 @@
-//! The Prometheus metrics of the mempool and of delivery. None depends on a private value.
+//! The Prometheus metrics of the mempool, of delivery and of views. None depends on a private value.
 
 use commonware_runtime::{
     Metrics,
-    telemetry::metrics::{Counter, Gauge, MetricsExt},
+    telemetry::metrics::{Counter, Gauge, Histogram, MetricsExt},
 };
 
 pub(crate) struct MempoolMetrics {
@@ -68,6 +68,27 @@ impl DeliveryMetrics {
             new_reports: context.counter("new_reports", "Verified and buffered"),
             requests: context.counter("requests", "Pulls sent to child chains"),
             invalid_messages: context.counter("invalid_messages", "Caused a ban of their sender"),
+        }
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct ViewMetrics {
+    pub view_duration: Histogram,
+    pub view_timeout_ms: Gauge,
+    pub expired_views: Counter,
+}
+
+impl ViewMetrics {
+    pub fn register(context: &impl Metrics) -> Self {
+        Self {
+            view_duration: context.histogram(
+                "view_duration_seconds",
+                "From the proposal of a block to its certification",
+                [0.02, 0.04, 0.06, 0.08, 0.1, 0.15, 0.2, 0.3, 1.0],
+            ),
+            view_timeout_ms: context.gauge("view_timeout_ms", "Allowed once a block is due"),
+            expired_views: context.counter("expired_views", "Exceeded view_timeout_ms"),
         }
     }
 }

@@ -7,13 +7,15 @@ use std::sync::Arc;
 use tokio::sync::Notify;
 
 /// How soon the entries of an [`EntrySource`] need a block.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Backlog {
     /// Nothing can be added on top of the parent.
     Empty,
-    /// Only the status of a child chain is new, or the root has too few transfers for an early seal.
+    /// Only the status of a child chain is new to a zone.
     Status,
-    /// Transactions, a mint, a zone's batches or an early seal are waiting.
+    /// The root must seal its reports at `due_ms`.
+    Seal { due_ms: u64 },
+    /// Transactions, a mint or a zone's batches are waiting.
     Entries,
 }
 
@@ -39,6 +41,10 @@ pub trait EntrySource: Send + Sync + 'static {
 
     /// Adds entries to a block on top of `parent`. Runs on a thread that may block.
     fn fill_block(&self, parent: &Parent, builder: &mut BlockBuilder<'_>);
+
+    /// Sends a part of the backlog to the committee, whose leader may not know it. A source whose
+    /// entries reach every member by themselves does nothing.
+    fn share_backlog(&self, _parent: &Parent) {}
 
     /// Returns whether the stateless part (proofs, clear signatures) of a proposed block is valid.
     /// Every honest node must return the same verdict, so it may wait but never give up.

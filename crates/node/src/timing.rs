@@ -17,15 +17,14 @@ pub(crate) struct Timeouts {
     /// How long a leader waits for work before it nullifies its own view. The rest of `leader` is
     /// for building and sending the block.
     pub proposal_window: Duration,
-    /// Replaces `proposal_window` on the root. A late seal that misses its finalization has no
-    /// descendant until the next seal is due, so the root keeps a wider margin.
-    pub root_proposal_window: Duration,
-    /// How long voters wait for a proposal. One dead leader costs this much.
+    /// The shortest time that voters allow a view once a block is due. They allow more, up to
+    /// `certification`, while honest views are slow.
+    pub min_view: Duration,
+    /// How long voters wait for a proposal while they know of nothing that is due.
     pub leader: Duration,
     /// How long voters wait for a view to be certified.
     pub certification: Duration,
-    /// Leaders that were silent this long are skipped. It is below two `leader` timeouts, so any
-    /// number of consecutive dead leaders costs two.
+    /// Leaders that were silent this long are skipped.
     pub skip: Duration,
     pub nullify_retry: Duration,
     /// The timeout of one request for a block or certificate.
@@ -35,6 +34,8 @@ pub(crate) struct Timeouts {
     pub bulk_fetch: Duration,
     /// How far a proposed timestamp may be ahead of a voter's clock.
     pub max_timestamp_lead: Duration,
+    /// A voter delays its vote until the timestamp is at most this far ahead of its clock.
+    pub prompt_timestamp_lead: Duration,
     /// How far a proposed timestamp may be behind a voter's clock.
     pub max_timestamp_lag: Duration,
 }
@@ -50,7 +51,7 @@ impl Timeouts {
             heartbeat_interval: scale_epoch(110),
             zone_heartbeat_interval: scale_epoch(400),
             proposal_window: scale_epoch(16),
-            root_proposal_window: scale_epoch(12),
+            min_view: scale_epoch(10),
             leader: scale_epoch(22),
             certification: scale_epoch(31),
             skip: scale_epoch(34),
@@ -59,6 +60,7 @@ impl Timeouts {
             fetch_retry: scale_epoch(5),
             bulk_fetch: scale_epoch(200),
             max_timestamp_lead: scale_epoch(50),
+            prompt_timestamp_lead: scale_epoch(10),
             max_timestamp_lag: scale_epoch(200),
         }
     }

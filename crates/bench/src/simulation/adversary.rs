@@ -13,6 +13,7 @@ use commonware_consensus::{
     simplex::types::{Finalize, Notarize, Proposal},
     types::{Epoch, Round, View},
 };
+use commonware_runtime::deterministic::Context;
 use commonware_utils::sync::Mutex;
 use rand::{
     RngExt,
@@ -35,12 +36,22 @@ use std::{
 /// How many sent packets each Byzantine node keeps for replays.
 const HISTORY_SIZE: usize = 256;
 
-/// How often a Byzantine node misbehaves.
+/// What a Byzantine node tries to achieve.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Strategy {
+    /// To break any rule, with a random [`Attack`].
+    Forging,
+    /// To make each of its views last until a timeout: the node sends its block to three nodes, and
+    /// never votes to nullify.
+    Stalling,
+    /// To delay settlement by every means in `censor.rs`. The probabilities do not apply.
+    Censoring,
+}
+
+/// How a Byzantine node misbehaves, and how often.
 #[derive(Clone, Copy, Debug)]
 pub struct Tampering {
-    /// Whether every attack makes its view last until the certification timeout: the node sends its
-    /// block to three nodes, and never votes to nullify.
-    pub is_stalling: bool,
+    pub strategy: Strategy,
     /// For each view that it leads.
     pub attack_probability: f64,
     /// For each packet outside of attacks.
@@ -50,25 +61,28 @@ pub struct Tampering {
 }
 
 pub struct Adversary {
-    genesis: Arc<Genesis>,
-    network: Arc<Network>,
+    pub(super) context: Context,
+    pub(super) genesis: Arc<Genesis>,
+    pub(super) network: Arc<Network>,
     monitor: Arc<VoteMonitor>,
     nodes: BTreeMap<PeerId, (Scheme, Tampering)>,
-    state: Mutex<State>,
+    pub(super) state: Mutex<State>,
 }
 
-struct State {
-    rng: ChaCha20Rng,
-    chains: BTreeMap<PeerId, FinalizedChain>,
+pub(super) struct State {
+    pub rng: ChaCha20Rng,
+    pub chains: BTreeMap<PeerId, FinalizedChain>,
     histories: BTreeMap<PeerId, Vec<Packet>>,
     /// For each view of a Byzantine leader, whether it attacks.
     attack_plans: BTreeMap<(ChainId, u64), bool>,
-    attacked_views: BTreeSet<(ChainId, u64)>,
-    attack_counts: BTreeMap<Attack, u64>,
+    pub attacked_views: BTreeSet<(ChainId, u64)>,
+    /// By the name of the attack.
+    pub attack_counts: BTreeMap<&'static str, u64>,
 }
 
 impl Adversary {
     pub fn new(
+        context: Context,
         keys: &TestNetwork,
         network: Arc<Network>,
         monitor: Arc<VoteMonitor>,
@@ -76,6 +90,7 @@ impl Adversary {
         rng: ChaCha20Rng,
     ) -> Self {
         Self {
+            context,
             genesis: keys.genesis.clone(),
             network,
             monitor,
@@ -102,38 +117,35 @@ impl Adversary {
         self.state.lock().chains.insert(peer, chain.clone());
     }
 
-    pub fn get_attack_counts(&self) -> BTreeMap<Attack, u64> {
+    pub fn get_attack_counts(&self) -> BTreeMap<&'static str, u64> {
         self.state.lock().attack_counts.clone()
     }
 
     /// Handles one message of a Byzantine node.
-    pub fn rewrite_packets(&self, packets: Vec<Packet>) {
-        let state = &mut *self.state.lock();
+    pub fn rewrite_packets(self: &Arc<Self>, packets: Vec<Packet>) {
         let Some(first) = packets.first() else { return };
-        let (sender, message) = (first.sender, first.message.clone());
-        match first.channel {
-            // In an attack the adversary alone decides which block each node votes for.
-            ChannelId::Votes => {
-                let vote = WireVote::decode(message).expect("the node sends valid votes");
-                if (!matches!(vote, WireVote::Nullify(_)) || self.nodes[&sender].1.is_stalling)
-                    && self.is_attacked(state, sender.chain, vote.view().get())
-                {
-                    return;
-                }
+        let (sender, strategy) = (first.sender, self.nodes[&first.sender].1.strategy);
+        let block = decode_block(first);
+        if strategy == Strategy::Censoring {
+            return self.censor_packets(packets, block);
+        }
+        let state = &mut *self.state.lock();
+        // In an attack the adversary alone decides which block each node votes for.
+        if first.channel == ChannelId::Votes {
+            let vote = WireVote::decode(first.message.clone()).expect("the node sends valid votes");
+            if (!matches!(vote, WireVote::Nullify(_)) || strategy == Strategy::Stalling)
+                && self.is_attacked(state, sender.chain, vote.view().get())
+            {
+                return;
             }
-            ChannelId::Blocks => {
-                let encoding = Bytes::decode_cfg(message, &(..).into());
-                let block: Block = decode(&encoding.expect("a block has a length prefix"))
-                    .expect("the node sends valid blocks");
-                let view = block.header.context.view;
-                if self.is_attacked(state, sender.chain, view) {
-                    if state.attacked_views.insert((sender.chain, view)) {
-                        self.attack_view(state, sender, &block);
-                    }
-                    return;
-                }
+        }
+        if let Some(block) = block
+            && self.is_attacked(state, sender.chain, block.header.context.view)
+        {
+            if (state.attacked_views).insert((sender.chain, block.header.context.view)) {
+                self.attack_view(state, sender, &block);
             }
-            _ => {}
+            return;
         }
         for packet in packets {
             self.tamper_with_packet(state, packet);
@@ -183,10 +195,10 @@ impl Adversary {
         let attack = *Attack::list_applicable(block)
             .choose(rng)
             .expect("it has some");
-        let is_stalling = self.nodes[&leader].1.is_stalling;
+        let is_stalling = self.nodes[&leader].1.strategy == Strategy::Stalling;
         let forged = forger.forge_block(attack, rng).filter(|_| !is_stalling);
         let attack = forged.as_ref().map_or(Attack::WithheldBlock, |_| attack);
-        *state.attack_counts.entry(attack).or_default() += 1;
+        *state.attack_counts.entry(attack.get_name()).or_default() += 1;
 
         let (allies, mut victims): (Vec<_>, Vec<_>) =
             list_peers(leader.chain).partition(|peer| self.controls_node(*peer));
@@ -200,31 +212,37 @@ impl Adversary {
                     false => &victims[..rng.random_range(0..=4)],
                 };
                 self.send_block(leader, block, recipients);
-                self.send_votes(&allies, block, &victims);
+                self.send_votes(&allies, block, &victims, true);
             }
             (Attack::Equivocation, Some(forged)) => {
                 let mut variants = [block, forged];
                 variants.shuffle(rng);
                 for (variant, part) in variants.into_iter().zip([first_part, second_part]) {
                     self.send_block(leader, variant, part);
-                    self.send_votes(&allies, variant, part);
+                    self.send_votes(&allies, variant, part, true);
                 }
             }
             (_, Some(forged)) => {
                 (self.monitor).add_invalid_block(forged.header.compute_digest(), attack);
                 self.send_block(leader, forged, &victims);
-                self.send_votes(&allies, forged, &victims);
+                self.send_votes(&allies, forged, &victims, true);
             }
         }
     }
 
-    fn send_block(&self, leader: PeerId, block: &Block, recipients: &[PeerId]) {
+    pub(super) fn send_block(&self, leader: PeerId, block: &Block, recipients: &[PeerId]) {
         let message = Bytes::from(encode(block)).encode();
         self.send_message(leader, ChannelId::Blocks, message, recipients);
     }
 
-    /// Sends a notarize and a finalize vote for `block` from each of `signers`.
-    fn send_votes(&self, signers: &[PeerId], block: &Block, recipients: &[PeerId]) {
+    /// Sends a notarize vote for `block` from each of `signers`, and a finalize vote if `finalizes`.
+    pub(super) fn send_votes(
+        &self,
+        signers: &[PeerId],
+        block: &Block,
+        recipients: &[PeerId],
+        finalizes: bool,
+    ) {
         let context = block.header.context;
         let proposal = Proposal::new(
             Round::new(
@@ -238,7 +256,7 @@ impl Adversary {
             let scheme = &self.nodes[signer].0;
             let notarize = Notarize::sign(scheme, proposal.clone()).map(WireVote::Notarize);
             let finalize = Finalize::sign(scheme, proposal.clone()).map(WireVote::Finalize);
-            for vote in [notarize, finalize] {
+            for vote in [notarize].into_iter().chain(finalizes.then_some(finalize)) {
                 let message = vote.expect("the scheme has a private key").encode();
                 self.send_message(*signer, ChannelId::Votes, message, recipients);
             }
@@ -253,4 +271,11 @@ impl Adversary {
             message: message.clone(),
         }));
     }
+}
+
+/// Returns the block in `packet`. The channel of blocks also carries requests.
+fn decode_block(packet: &Packet) -> Option<Block> {
+    let message = (packet.channel == ChannelId::Blocks).then(|| packet.message.clone())?;
+    let encoding = Bytes::decode_cfg(message, &(..).into()).ok()?;
+    Some(decode(&encoding).expect("the node sends valid blocks"))
 }

@@ -134,6 +134,16 @@ impl Forger<'_> {
         Some(block)
     }
 
+    /// Returns a valid block without entries that is stamped `lead_ms` later, or `None` if the
+    /// leader has not finalized the parent.
+    pub fn forge_empty_block(&self, lead_ms: u64) -> Option<Block> {
+        let head = Some(self.chain.get_head()).filter(|h| h.digest == self.block.header.parent)?;
+        let mut context = self.block.header.context;
+        context.timestamp_ms += lead_ms;
+        let builder = BlockBuilder::new(self.genesis, &head.state, &*head, context).ok()?;
+        Some(builder.finish().ok()?.block)
+    }
+
     fn build_block(
         &self,
         state: &ChainState,

@@ -4,6 +4,7 @@
 //! real; proofs are simulated. `docs/simulation.md` lists the faults and the checks.
 
 mod adversary;
+mod censor;
 mod forgery;
 mod health;
 pub(crate) mod network;
@@ -44,10 +45,13 @@ pub struct SimulationOptions {
     /// Pass the logs of the simulated nodes to the log filter.
     #[arg(long)]
     pub node_logs: bool,
-    /// Replace the random faults with 3 stalling leaders in every committee. Some transfers then
-    /// miss the 3 epochs.
+    /// Replace the random faults with 3 stalling leaders in every committee.
     #[arg(long)]
     pub stalling_leaders: bool,
+    /// Replace the random faults with 3 nodes in every committee that withhold all they can, and
+    /// that propose late, empty or partly withheld blocks.
+    #[arg(long, conflicts_with = "stalling_leaders")]
+    pub censoring_leaders: bool,
 }
 
 /// The circuit keys and their trapdoor, which all runs share.

@@ -2,7 +2,7 @@
 
 use super::{
     SeedResult, Setup, SimulationOptions,
-    adversary::Adversary,
+    adversary::{Adversary, Strategy},
     health::HealthLog,
     network::{Network, collect_peers},
     nodes::Nodes,
@@ -19,6 +19,7 @@ use futures::future::join_all;
 use rand::{RngExt, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha20Rng;
 use shardnote_api::{NodeHandler, SubmitErrorCode, SubmitOrigin};
+use shardnote_gateway::DEFAULT_FORWARD_NODE_COUNT;
 use shardnote_node::{
     NodeHandle, start_services,
     testing::{Cluster, create_runner, list_peers},
@@ -26,7 +27,7 @@ use shardnote_node::{
 use shardnote_protocol::{
     chain::ChainId,
     digest::Digest,
-    genesis::{Genesis, NetworkKind},
+    genesis::{COMMITTEE_SIZE, Genesis, NetworkKind},
     testing::TestNetwork,
     transaction::{Transaction, TransactionId},
 };
@@ -43,8 +44,6 @@ const PROBES_PER_SECOND: f64 = 0.3;
 const PROVING_DELAY_MS: u64 = 300;
 /// How long funding may take, and how long the network may take to settle after the last fault.
 const PHASE_TIMEOUT_MS: u64 = 30_000;
-/// How many nodes get each submission, as from a gateway.
-const SUBMISSION_NODE_COUNT: usize = 2;
 const REPLY_TIMEOUT: Duration = Duration::from_millis(250);
 
 type Reply = (TransactionId, Result<(), SubmitErrorCode>);
@@ -74,9 +73,14 @@ pub fn run_seed(setup: &Setup, seed: u64, options: &SimulationOptions) -> SeedRe
         parameters.circuits = setup.circuits.clone();
         members.add_funders(parameters);
     });
-    let scenario = match options.stalling_leaders {
-        true => Scenario::with_stalling_leaders(&keys.genesis),
-        false => Scenario::generate(&keys.genesis, traffic_ms, &mut rng),
+    let genesis = &keys.genesis;
+    let scenario = if options.stalling_leaders {
+        Scenario::with_hostile_leaders(genesis, Strategy::Stalling, || 0)
+    } else if options.censoring_leaders {
+        let get_first_index = || rng.random_range(0..COMMITTEE_SIZE);
+        Scenario::with_hostile_leaders(genesis, Strategy::Censoring, get_first_index)
+    } else {
+        Scenario::generate(genesis, traffic_ms, &mut rng)
     };
     tracing::debug!(byzantine_nodes = ?scenario.byzantine_nodes, zone_count, "drew the scenario");
     create_runner(seed).start(|context| async move {
@@ -127,6 +131,7 @@ async fn start_nodes(
     context.child("packets").spawn(|_| delivery);
     let monitor = Arc::new(VoteMonitor::default());
     let adversary = Adversary::new(
+        context.child("adversary"),
         &keys,
         network.clone(),
         monitor.clone(),
@@ -179,7 +184,7 @@ fn create_workload(
     Workload::new(checker, Traffic::Synthetic(traffic), options)
 }
 
-/// Submits to a primary and a backup node, and returns the more favorable answer.
+/// Submits to a primary node and its backups, and returns the most favorable answer.
 async fn submit_transaction(
     context: &Context,
     handles: Vec<Arc<NodeHandle>>,
@@ -308,7 +313,7 @@ impl Run {
             .iter()
             .filter_map(|peer| self.nodes.cluster.nodes.get(peer)))
         .filter(|node| node.chain.is_caught_up())
-        .take(SUBMISSION_NODE_COUNT)
+        .take(DEFAULT_FORWARD_NODE_COUNT)
         .map(|node| node.services.clone())
         .collect();
         let replies = self.replies.0.clone();
@@ -374,7 +379,7 @@ impl Run {
         ]);
         counts.extend(self.nodes.fault_counts);
         let attack_counts = self.nodes.adversary.get_attack_counts().into_iter();
-        counts.extend(attack_counts.map(|(attack, count)| (attack.get_name().to_owned(), count)));
+        counts.extend(attack_counts.map(|(name, count)| (name.to_owned(), count)));
         SeedResult {
             fingerprint: self.context.auditor().state(),
             counts,

@@ -1,7 +1,7 @@
 //! Draws the topology, the Byzantine nodes and the faults of one run from its seed.
 
 use super::{
-    adversary::Tampering,
+    adversary::{Strategy, Tampering},
     network::{LinkFault, collect_peers},
 };
 use rand::{
@@ -126,17 +126,22 @@ impl Scenario {
         scenario
     }
 
-    /// Returns the worst known scenario for the settlement time: the first three nodes of every
-    /// committee stall all their views, and nothing else fails.
-    pub fn with_stalling_leaders(genesis: &Genesis) -> Self {
+    /// Returns a scenario in which three consecutive nodes of every committee follow `strategy` in all
+    /// their views, and nothing else fails. `get_first_index` chooses them for each committee.
+    pub fn with_hostile_leaders(
+        genesis: &Genesis,
+        strategy: Strategy,
+        mut get_first_index: impl FnMut() -> usize,
+    ) -> Self {
         let tampering = Tampering {
-            is_stalling: true,
+            strategy,
             attack_probability: 1.0,
             withhold_probability: 0.0,
             corrupt_probability: 0.0,
         };
-        let peers =
-            (genesis.list_chains()).flat_map(|chain| list_peers(chain).take(MAX_FAULTY_COUNT));
+        let peers = genesis.list_chains().flat_map(|chain| {
+            (list_peers(chain).cycle().skip(get_first_index())).take(MAX_FAULTY_COUNT)
+        });
         Self {
             byzantine_nodes: peers.map(|peer| (peer, tampering)).collect(),
             faults: Vec::new(),
@@ -153,7 +158,7 @@ impl Scenario {
         };
         for peer in nodes {
             let tampering = Tampering {
-                is_stalling: false,
+                strategy: Strategy::Forging,
                 attack_probability: choose_value(&[0.3, 1.0], rng),
                 withhold_probability: choose_value(&[0.0, 0.1, 0.5], rng),
                 corrupt_probability: choose_value(&[0.0, 0.02, 0.2], rng),

@@ -41,7 +41,7 @@ async fn submit(
 }
 
 #[tokio::test]
-async fn routes_each_transaction_to_two_nodes_of_its_shard() {
+async fn routes_each_transaction_to_four_nodes_of_its_shard() {
     // No hedge timer fires within an epoch this long.
     let mut network = MockNetwork::start_with(2, 1, |parameters| {
         parameters.timing = Timing::from_epoch_ms(100_000)
@@ -59,7 +59,7 @@ async fn routes_each_transaction_to_two_nodes_of_its_shard() {
         let mut requests = Vec::new();
         wait_until(async || {
             requests.extend(take_requests(&network, shard));
-            (requests.len() >= 2).then_some(())
+            (requests.len() >= 4).then_some(())
         })
         .await;
         let mut copies: Vec<_> = requests
@@ -69,7 +69,7 @@ async fn routes_each_transaction_to_two_nodes_of_its_shard() {
         copies.sort_by_key(|(is_backup, _)| *is_backup);
         assert_eq!(
             copies,
-            [(false, vec![expected.clone()]), (true, vec![expected])]
+            [false, true, true, true].map(|is_backup| (is_backup, vec![expected.clone()]))
         );
     }
 }

@@ -210,21 +210,24 @@ fn the_root_rejects_a_certified_zone_block_that_repeats_a_batch_or_changes_the_s
 }
 
 #[test]
-fn the_root_seals_early_only_with_enough_transfers() {
+fn the_root_seals_early_only_enough_transfers_an_old_batch_or_none() {
     let mut ledger = create_ledger();
     save_shield(&mut ledger, SHARD, 1);
     ledger.advance_epoch(&[ChainId::Root]);
     ledger.now_ms -= 1;
-    let seal = |transfer_count| {
+    let empty_seal = ledger.build_block(ChainId::Root, |_| Ok(())).unwrap();
+    let seal = |transfer_count, age_ms| {
         let mut block = ledger.chains[&ZONE_CHAIN].blocks[1].clone();
         let Summary::Zone(summary) = &mut block.header.summary else {
             unreachable!()
         };
         summary.batches[0].contents.transfer_count = transfer_count;
+        summary.batches[0].timestamp_ms = empty_seal.block.header.context.timestamp_ms - age_ms;
         ledger.build_block(ChainId::Root, |builder| {
             builder.add_zone_report(&ledger.certify_block(&block))
         })
     };
-    assert_breaks_rule(seal(2047), "SEAL-1");
-    seal(2048).unwrap();
+    assert_breaks_rule(seal(2047, 499), "SEAL-1");
+    seal(2048, 0).unwrap();
+    seal(1, 500).unwrap();
 }

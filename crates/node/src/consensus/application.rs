@@ -3,14 +3,16 @@
 use super::{
     Scheme, ViewContext,
     block::ConsensusBlock,
-    pacing::{ParentStatus, get_block_delay, get_size_limit},
+    pacing::{Schedule, get_size_limit, has_entries},
     pending::PendingBlocks,
+    progress::Progress,
 };
 use crate::{
-    Backlog, Parent,
+    Parent,
     branch::Branch,
     node::{Replica, describe_divergence},
     runtime::{Runtime, get_time_ms, run_blocking},
+    watch::Watch,
 };
 use commonware_consensus::{Application, marshal::ancestry::Ancestry};
 use commonware_cryptography::Digested;
@@ -18,31 +20,28 @@ use commonware_macros::select;
 use futures::{StreamExt, TryFutureExt};
 use shardnote_ledger::{BlockBuilder, ExecutedBlock, LedgerError};
 use shardnote_protocol::{
-    block::{Block, Body},
-    chain::ChainId,
-    digest::Digest,
-    encoding::get_encoded_size,
-    header::BlockContext,
+    block::Block, digest::Digest, encoding::get_encoded_size, header::BlockContext,
 };
-use std::{
-    future::pending,
-    sync::Arc,
-    time::{Duration, UNIX_EPOCH},
-};
-
-/// On top of this many unfinalized blocks a leader adds no entries, which bounds the overlay and
-/// lets an overloaded committee finalize.
-const MAX_UNFINALIZED_BLOCK_COUNT: usize = 8;
+use std::{future::pending, sync::Arc, time::Duration};
 
 #[derive(Clone)]
 pub(super) struct LedgerApplication {
     replica: Arc<Replica>,
     pending: Arc<PendingBlocks>,
+    progress: Arc<Watch<Progress>>,
 }
 
 impl LedgerApplication {
-    pub fn new(replica: Arc<Replica>, pending: Arc<PendingBlocks>) -> Self {
-        Self { replica, pending }
+    pub fn new(
+        replica: Arc<Replica>,
+        pending: Arc<PendingBlocks>,
+        progress: Arc<Watch<Progress>>,
+    ) -> Self {
+        Self {
+            replica,
+            pending,
+            progress,
+        }
     }
 
     /// Returns the state after the block with `digest`, which `ancestry` yields first. Returns `None`
@@ -53,11 +52,11 @@ impl LedgerApplication {
         mut digest: Digest,
         mut ancestry: impl Ancestry<ConsensusBlock>,
     ) -> Option<Branch> {
-        let mut branch = Branch::new(self.replica.chain.get_head());
-        if let Some(blocks) = self.find_executions(digest, &branch.head.digest) {
-            branch.blocks = blocks;
+        let head = self.replica.chain.get_head();
+        if let Some(branch) = self.pending.find_branch(head.clone(), digest) {
             return Some(branch);
         }
+        let mut branch = Branch::new(head);
         let mut blocks = Vec::new();
         while digest != branch.head.digest {
             let block = ancestry.next().await?.inner().block.clone();
@@ -81,22 +80,6 @@ impl LedgerApplication {
         })
         .await
         .ok()
-    }
-
-    /// Returns the cached executions after `head_digest` up to `digest`, if none is missing.
-    fn find_executions(
-        &self,
-        mut digest: Digest,
-        head_digest: &Digest,
-    ) -> Option<Vec<Arc<ExecutedBlock>>> {
-        let mut blocks = Vec::new();
-        while digest != *head_digest {
-            let executed = self.pending.get_execution(&digest)?;
-            digest = executed.block.header.parent;
-            blocks.push(executed);
-        }
-        blocks.reverse();
-        Some(blocks)
     }
 
     fn execute_once(
@@ -140,61 +123,37 @@ impl LedgerApplication {
         view: &ViewContext,
         branch: Branch,
     ) -> Option<ExecutedBlock> {
-        let (source, timeouts) = (&self.replica.source, &self.replica.timeouts);
-        let window_end = context.current()
-            + match branch.get_state().header.chain {
-                ChainId::Root => timeouts.root_proposal_window,
-                _ => timeouts.proposal_window,
-            };
-        let parent = Arc::new(Parent {
-            state: Arc::new(branch.get_state().clone()),
-            unfinalized_blocks: (branch.blocks.iter())
-                .map(|executed| Arc::new(executed.block.clone()))
-                .collect(),
-        });
-        let status = ParentStatus::new(&branch, view);
-        let accepts_entries = branch.blocks.len() < MAX_UNFINALIZED_BLOCK_COUNT;
-        let parent_timestamp_ms = parent.state.header.context.timestamp_ms;
-        let parent_time = UNIX_EPOCH + Duration::from_millis(parent_timestamp_ms);
-        // A leader whose clock is ahead must not delay the next block with entries.
-        let mut entries_time = parent_time.min(context.current());
-        let get_delay = |backlog| get_block_delay(status, backlog, timeouts);
-        let mandatory_time = parent_time + get_delay(Backlog::Empty);
+        let window_end = context.current() + self.replica.timeouts.proposal_window;
+        let parent_timestamp_ms = branch.get_state().header.context.timestamp_ms;
+        let view_number = view.round.view().get();
+        let mut schedule =
+            Schedule::new(&self.replica, &self.progress, &branch, view_number, context);
         loop {
-            let changed = source.get_change_signal().notified();
-            let backlog = match accepts_entries {
-                true => source.get_backlog(&parent),
-                false => Backlog::Empty,
+            let due_times = select! {
+                due_times = schedule.wait_until_due(context) => due_times,
+                _ = context.sleep_until(window_end) => return None,
             };
-            let due_time = mandatory_time.min(entries_time + get_delay(backlog));
-            let now = context.current();
-            if due_time <= now {
-                let block_context = self.create_block_context(context, view, parent_timestamp_ms);
-                let (replica, branch) = (self.replica.clone(), branch.clone());
-                let parent = accepts_entries.then(|| parent.clone());
-                let build = move || build_block(&replica, &branch, parent, block_context);
-                let is_mandatory = mandatory_time <= now;
-                match run_blocking(context, build).await {
-                    Ok(executed) if is_mandatory || has_entries(&executed.block) => {
-                        return Some(executed);
-                    }
-                    // The ledger rejected the whole backlog, or it is too small for an early seal.
-                    Ok(_) | Err(LedgerError::SealNotDue { .. }) if !is_mandatory => {
-                        entries_time = context.current();
-                        continue;
-                    }
-                    result => {
-                        tracing::warn!(error = ?result.err(), "cannot build a block");
-                        return None;
-                    }
+            let is_mandatory = due_times.empty_block <= context.current();
+            let block_context = self.create_block_context(context, view, parent_timestamp_ms);
+            let (replica, branch) = (self.replica.clone(), branch.clone());
+            let parent = schedule.get_parent().cloned();
+            let build = move || match build_block(&replica, &branch, parent, block_context) {
+                // Rule SEAL-1: the batches must wait, but a seal without any is always valid.
+                Err(LedgerError::SealNotDue { .. }) => {
+                    build_block(&replica, &branch, None, block_context)
                 }
-            }
-            if now >= window_end {
-                return None;
-            }
-            select! {
-                _ = changed => {},
-                _ = context.sleep_until(due_time.min(window_end)) => {},
+                result => result,
+            };
+            match run_blocking(context, build).await {
+                Ok(executed) if is_mandatory || has_entries(&executed.block) => {
+                    return Some(executed);
+                }
+                // The ledger has rejected the whole backlog.
+                Ok(_) => schedule.postpone_backlog(context.current()),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot build a block");
+                    return None;
+                }
             }
         }
     }
@@ -241,15 +200,6 @@ fn build_block(
         replica.source.fill_block(&parent, &mut builder);
     }
     builder.finish()
-}
-
-fn has_entries(block: &Block) -> bool {
-    match &block.body {
-        Body::Shard(body) => body.mint.is_some() || !body.transactions.is_empty(),
-        Body::Zone(reports) => !reports.is_empty(),
-        Body::Root(body) => !body.reports.is_empty(),
-        Body::Pruned(_) => false,
-    }
 }
 
 impl<E: Runtime> Application<E> for LedgerApplication {

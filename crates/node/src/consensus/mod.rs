@@ -6,48 +6,56 @@
 
 mod application;
 mod archive;
+pub(crate) mod availability;
 pub(crate) mod block;
+mod context;
+mod deadline;
 pub(crate) mod files;
 mod finalizer;
 mod pacing;
 mod pending;
+mod progress;
 mod scheme;
 mod timestamp;
+mod view_timeout;
 
 pub(crate) use files::Partitions;
 pub(crate) use scheme::Scheme;
 
 use crate::{
-    FinalizedChain, NodeError,
+    NodeError,
+    metrics::ViewMetrics,
     node::Replica,
     runtime::Runtime,
     transport::{CommitteeChannel, PeerBlocker},
+    watch::Watch,
 };
 use application::LedgerApplication;
 use archive::MarshalArchive;
+use availability::{BlockReceiver, BlockRequester, MAX_AWAITED_BLOCK_COUNT};
 use block::{ConsensusBlock, convert_digest, convert_to_finalization};
-use commonware_actor::Feedback;
 use commonware_broadcast::buffered;
 use commonware_consensus::{
-    Reporter, Reporters, Viewable,
+    Reporters,
     marshal::{
         self,
         standard::{Deferred, Standard},
     },
-    simplex::{
-        self, Floor, ForwardPolicy, SkipBudget, SkipPolicy, elector::RoundRobin, types::Activity,
-    },
+    simplex::{self, Floor, ForwardPolicy, SkipBudget, SkipPolicy, elector::RoundRobin},
     types::{Epoch, FixedEpocher, ViewDelta},
 };
 use commonware_cryptography::{Blake3, certificate::ConstantProvider, ed25519::PublicKey};
 use commonware_macros::select;
 use commonware_p2p::utils::StaticProvider;
 use commonware_parallel::Sequential;
-use commonware_runtime::{Handle, Supervisor};
+use commonware_runtime::{Clock, Handle, Supervisor};
 use commonware_utils::{NZU64, NZUsize, NonZeroDuration};
-use files::{BUFFER_SIZE, RoutedContext, create_page_cache};
+use context::RoutedContext;
+use deadline::DeadlineMonitor;
+use files::{BUFFER_SIZE, create_page_cache};
 use pending::PendingBlocks;
-use std::{num::NonZeroUsize, sync::Arc};
+use progress::{Progress, ProgressReporter, SharedReporter};
+use std::{collections::BTreeMap, num::NonZeroUsize, sync::Arc};
 use timestamp::TimestampCheck;
 
 pub(crate) type Digest = commonware_cryptography::blake3::Digest;
@@ -87,21 +95,6 @@ impl ConsensusNetwork {
     }
 }
 
-/// Publishes the current view.
-#[derive(Clone)]
-struct ViewReporter(FinalizedChain);
-
-impl Reporter for ViewReporter {
-    type Activity = Activity<Scheme, Digest>;
-
-    fn report(&mut self, activity: Self::Activity) -> Feedback {
-        if let Activity::Certification(_) | Activity::Nullification(_) = activity {
-            self.0.raise_view(activity.view().get() + 1);
-        }
-        Feedback::Ok
-    }
-}
-
 /// Votes on the chain from its current head until a component fails. Ending the task of `context`
 /// stops all components.
 pub(crate) async fn run_consensus<E: Runtime>(
@@ -114,6 +107,13 @@ pub(crate) async fn run_consensus<E: Runtime>(
     let head = replica.chain.get_head();
     let mut scheme = Scheme::new(membership, head.state.header.context.view);
     scheme.resume_view = replica.votes.get_mark().map_or(0, |mark| mark.resume_view);
+    let progress = Progress::new(
+        head.state.header.context.view,
+        head.digest,
+        context.current(),
+    );
+    let progress = Arc::new(Watch::new(progress));
+    let context = context.with_deadlines(progress.clone());
     let head_digest = convert_digest(head.digest);
     let floor = (head.certificate.as_ref()).map(|c| convert_to_finalization(c, head_digest));
     let archive = MarshalArchive::new(
@@ -126,9 +126,13 @@ pub(crate) async fn run_consensus<E: Runtime>(
 
     let pending = Arc::new(PendingBlocks::default());
     let (reporter, finalizer) = finalizer::create_finalizer(&replica, &archive, &pending);
-    let (marshal, mut tasks) =
-        start_marshal(&context, &replica, &network, archive, &floor, reporter).await;
-    let application = LedgerApplication::new(replica.clone(), pending);
+    let (marshal, mut tasks) = start_marshal(
+        &context, &replica, &network, &progress, archive, &floor, reporter,
+    )
+    .await;
+    let progress_reporter =
+        start_timers(&context, &replica, &network, &pending, &progress, &marshal);
+    let application = LedgerApplication::new(replica.clone(), pending, progress);
     let deferred = Deferred::new(
         context.child("application"),
         application,
@@ -147,7 +151,7 @@ pub(crate) async fn run_consensus<E: Runtime>(
             committees: replica.committees.clone(),
         },
         relay: deferred.clone(),
-        reporter: Reporters::from((deferred, ViewReporter(replica.chain.clone()))),
+        reporter: Reporters::from((deferred, progress_reporter)),
         track_historical_votes: false,
         strategy: Sequential,
         partition: replica.partitions.get_journal_name(),
@@ -183,10 +187,50 @@ pub(crate) async fn run_consensus<E: Runtime>(
     }
 }
 
+/// Starts the tasks that end a stalled view and request a withheld block. Returns the reporter that
+/// drives them.
+fn start_timers<E: Runtime>(
+    context: &E,
+    replica: &Arc<Replica>,
+    network: &ConsensusNetwork,
+    pending: &Arc<PendingBlocks>,
+    progress: &Arc<Watch<Progress>>,
+    marshal: &MarshalMailbox,
+) -> SharedReporter<E> {
+    let metrics = ViewMetrics::register(context);
+    let monitor = DeadlineMonitor {
+        replica: replica.clone(),
+        pending: pending.clone(),
+        progress: progress.clone(),
+        metrics: metrics.clone(),
+    };
+    context
+        .child("deadline")
+        .spawn(|context| monitor.run(context));
+    let requester = BlockRequester {
+        replica: replica.clone(),
+        pending: pending.clone(),
+        progress: progress.clone(),
+        marshal: marshal.clone(),
+        channel: network.blocks.clone(),
+    };
+    let (certificates, receiver) = tokio::sync::mpsc::channel(MAX_AWAITED_BLOCK_COUNT);
+    (context.child("availability")).spawn(|context| requester.run(context, receiver));
+    SharedReporter(Arc::new(ProgressReporter {
+        clock: context.child("progress"),
+        replica: replica.clone(),
+        pending: pending.clone(),
+        progress: progress.clone(),
+        certificates,
+        metrics,
+    }))
+}
+
 async fn start_marshal<E: Runtime>(
     context: &E,
-    replica: &Replica,
+    replica: &Arc<Replica>,
     network: &ConsensusNetwork,
+    progress: &Arc<Watch<Progress>>,
     archive: MarshalArchive,
     floor: &Option<Finalization>,
     reporter: finalizer::AcknowledgementQueue,
@@ -249,8 +293,15 @@ async fn start_marshal<E: Runtime>(
     let (actor, mailbox, _) =
         marshal::core::Actor::init(context.child("marshal"), archive.clone(), archive, config)
             .await;
+    let block_receiver = BlockReceiver {
+        replica: replica.clone(),
+        progress: progress.clone(),
+        marshal: mailbox.clone(),
+        channel: network.blocks.clone(),
+        requested_views: BTreeMap::new(),
+    };
     let tasks = vec![
-        broadcast.start(network.blocks.split_channel()),
+        broadcast.start((network.blocks.clone(), block_receiver)),
         actor.start(reporter, buffer, resolver),
     ];
     (mailbox, tasks)

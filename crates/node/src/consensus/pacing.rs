@@ -1,10 +1,23 @@
-//! When a leader proposes, and how much.
+//! When a block is due, and how large it may be.
 
-use super::ViewContext;
-use crate::{Backlog, branch::Branch, timing::Timeouts};
-use shardnote_protocol::{block::MAX_BLOCK_SIZE, chain::ChainId};
-use std::time::Duration;
+use super::progress::Progress;
+use crate::{
+    Backlog, Parent, branch::Branch, node::Replica, runtime::Runtime, timing::Timeouts,
+    watch::Watch,
+};
+use commonware_macros::select;
+use shardnote_protocol::{
+    block::{Block, Body, MAX_BLOCK_SIZE},
+    chain::ChainId,
+};
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
 
+/// On top of this many unfinalized blocks a leader adds no entries, which bounds the overlay and
+/// lets an overloaded committee finalize.
+const MAX_UNFINALIZED_BLOCK_COUNT: usize = 8;
 /// Each unfinalized block beyond this many delays the next one by `1 / BACKOFF_DIVISOR` epochs more.
 ///
 /// A committee can notarize without finalizing, as when one of 7 remaining nodes is slow. Every such
@@ -16,43 +29,145 @@ const BACKOFF_DIVISOR: u32 = 16;
 const INITIAL_SIZE_LIMIT: usize = 384 << 10;
 const MIN_SIZE_LIMIT: usize = 96 << 10;
 
-/// What a leader knows about the block it would extend.
-#[derive(Clone, Copy)]
-pub(super) struct ParentStatus {
-    chain: ChainId,
-    /// The parent has no finalization although a later view has ended. Only a descendant can get one.
-    needs_descendant: bool,
-    unfinalized_count: usize,
+/// When the block of one view is due. The leader and its voters compute the same, each from its own
+/// backlog and clock.
+pub(super) struct Schedule<'a> {
+    replica: &'a Replica,
+    progress: &'a Watch<Progress>,
+    parent: Arc<Parent>,
+    view: u64,
+    creation_time: SystemTime,
+    /// When the leader last found nothing in its backlog that it could propose.
+    failure_time: Option<SystemTime>,
 }
 
-impl ParentStatus {
-    pub fn new(branch: &Branch, view: &ViewContext) -> Self {
+#[derive(Clone, Copy)]
+pub(super) struct DueTimes {
+    pub block: SystemTime,
+    /// When even a block without entries is due.
+    pub empty_block: SystemTime,
+}
+
+impl<'a> Schedule<'a> {
+    pub fn new(
+        replica: &'a Replica,
+        progress: &'a Watch<Progress>,
+        branch: &Branch,
+        view: u64,
+        context: &impl Runtime,
+    ) -> Self {
+        let parent = Parent {
+            state: Arc::new(branch.get_state().clone()),
+            unfinalized_blocks: (branch.blocks.iter())
+                .map(|executed| Arc::new(executed.block.clone()))
+                .collect(),
+        };
         Self {
-            chain: branch.get_state().header.chain,
-            unfinalized_count: branch.blocks.len(),
-            needs_descendant: !branch.blocks.is_empty() && view.parent.0.next() < view.round.view(),
+            replica,
+            progress,
+            parent: Arc::new(parent),
+            view,
+            creation_time: context.current(),
+            failure_time: None,
+        }
+    }
+
+    /// Returns the parent to pass to the entry source, unless the block may have no entries.
+    pub fn get_parent(&self) -> Option<&Arc<Parent>> {
+        let unfinalized_count = self.parent.unfinalized_blocks.len();
+        (unfinalized_count < MAX_UNFINALIZED_BLOCK_COUNT).then_some(&self.parent)
+    }
+
+    /// Makes the backlog wait for another block interval.
+    pub fn postpone_backlog(&mut self, now: SystemTime) {
+        self.failure_time = Some(now);
+    }
+
+    pub fn get_due_times(&self) -> DueTimes {
+        let timeouts = &self.replica.timeouts;
+        let header = &self.parent.state.header;
+        let (position, grace_period) = (self.progress)
+            .read(|progress| (progress.position, progress.get_grace_period(timeouts)));
+        let parent_time = UNIX_EPOCH + Duration::from_millis(header.context.timestamp_ms);
+        // A leader that is late, or whose clock is ahead, must not delay the next block.
+        let interval_start = parent_time.min(match position.parent_view == header.context.view {
+            true => position.interval_start,
+            false => self.creation_time,
+        });
+        let earliest_time = interval_start + timeouts.block_interval;
+
+        // A block whose finalization does not come can get one only through a descendant.
+        let blocks = &self.parent.unfinalized_blocks;
+        let descendant_times = blocks.iter().filter_map(|block| {
+            let view = block.header.context.view;
+            match view + 1 < self.view {
+                _ if view <= position.finalized_view => None,
+                true => Some(earliest_time),
+                false if has_entries(block) => {
+                    Some(earliest_time.max(self.creation_time + grace_period))
+                }
+                false => None,
+            }
+        });
+        let heartbeat_time = parent_time + get_heartbeat_interval(header.chain, timeouts);
+        let empty_block = descendant_times.fold(heartbeat_time, SystemTime::min);
+
+        let backlog = (self.get_parent()).map(|parent| self.replica.source.get_backlog(parent));
+        let backlog_start = self.failure_time.unwrap_or(interval_start);
+        let entries_time = backlog_start + timeouts.block_interval;
+        let block = match backlog.unwrap_or(Backlog::Empty) {
+            Backlog::Empty => empty_block,
+            Backlog::Status => backlog_start + timeouts.status_block_interval,
+            Backlog::Seal { due_ms } => {
+                entries_time.max(UNIX_EPOCH + Duration::from_millis(due_ms))
+            }
+            Backlog::Entries => entries_time,
+        };
+        let backoff = get_backoff(blocks.len(), timeouts);
+        DueTimes {
+            block: block.min(empty_block) + backoff,
+            empty_block: empty_block + backoff,
+        }
+    }
+
+    pub async fn wait_until_due(&self, context: &impl Runtime) -> DueTimes {
+        loop {
+            let backlog_changed = self.replica.source.get_change_signal().notified();
+            let position = self.progress.read(|progress| progress.position);
+            let due_times = self.get_due_times();
+            if due_times.block <= context.current() {
+                return due_times;
+            }
+            let has_moved = |progress: &Progress| (progress.position != position).then_some(());
+            select! {
+                _ = backlog_changed => {},
+                _ = self.progress.wait_for(has_moved) => {},
+                _ = context.sleep_until(due_times.block) => {},
+            }
         }
     }
 }
 
-/// Returns how long after the parent a block is due.
-///
-/// The result for [`Backlog::Empty`] is when even a block without entries is due.
-pub(super) fn get_block_delay(
-    parent: ParentStatus,
-    backlog: Backlog,
-    timeouts: &Timeouts,
-) -> Duration {
-    let delay = match (parent.chain, backlog) {
-        (_, Backlog::Entries) => timeouts.block_interval,
-        (ChainId::Root, _) => timeouts.epoch,
-        _ if parent.needs_descendant => timeouts.block_interval,
-        (ChainId::Zone(_), Backlog::Status) => timeouts.status_block_interval,
-        (ChainId::Zone(_), Backlog::Empty) => timeouts.zone_heartbeat_interval,
-        (ChainId::Shard(_), _) => timeouts.heartbeat_interval,
-    };
-    let excess_count = parent.unfinalized_count.saturating_sub(BACKOFF_BLOCK_COUNT);
-    delay + timeouts.epoch * excess_count as u32 / BACKOFF_DIVISOR
+pub(super) fn has_entries(block: &Block) -> bool {
+    match &block.body {
+        Body::Shard(body) => body.mint.is_some() || !body.transactions.is_empty(),
+        Body::Zone(reports) => !reports.is_empty(),
+        Body::Root(body) => !body.reports.is_empty(),
+        Body::Pruned(_) => false,
+    }
+}
+
+fn get_heartbeat_interval(chain: ChainId, timeouts: &Timeouts) -> Duration {
+    match chain {
+        ChainId::Root => timeouts.epoch,
+        ChainId::Zone(_) => timeouts.zone_heartbeat_interval,
+        ChainId::Shard(_) => timeouts.heartbeat_interval,
+    }
+}
+
+fn get_backoff(unfinalized_count: usize, timeouts: &Timeouts) -> Duration {
+    let excess_count = unfinalized_count.saturating_sub(BACKOFF_BLOCK_COUNT);
+    timeouts.epoch * excess_count as u32 / BACKOFF_DIVISOR
 }
 
 /// Returns how many bytes of entries a block may have that is proposed `elapsed` after its parent.
@@ -67,7 +182,7 @@ pub(super) fn get_size_limit(
     timeouts: &Timeouts,
 ) -> usize {
     let (size, overdue) = match chain {
-        // What a seal leaves out can wait a whole epoch, so only a stalled root shrinks its blocks.
+        // What a seal leaves out can wait half an epoch, so only a stalled root shrinks its blocks.
         ChainId::Root => (MAX_BLOCK_SIZE, elapsed.saturating_sub(3 * timeouts.epoch)),
         _ => (INITIAL_SIZE_LIMIT.max(2 * parent_size), elapsed),
     };
@@ -78,19 +193,11 @@ pub(super) fn get_size_limit(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use shardnote_protocol::chain::ShardId;
 
     #[test]
     fn a_day_without_finalization_adds_fewer_than_2000_blocks() {
         let timeouts = Timeouts::new(1000);
-        let get_delay = |unfinalized_count| {
-            let parent = ParentStatus {
-                chain: ChainId::Shard(ShardId(0)),
-                needs_descendant: true,
-                unfinalized_count,
-            };
-            get_block_delay(parent, Backlog::Empty, &timeouts)
-        };
+        let get_delay = |count| timeouts.block_interval + get_backoff(count, &timeouts);
         assert_eq!(get_delay(BACKOFF_BLOCK_COUNT), timeouts.block_interval);
         assert!((0..2000).map(get_delay).sum::<Duration>() > Duration::from_hours(24));
     }

@@ -1,5 +1,6 @@
 //! The executions of unfinalized blocks. They are only a cache: a restart rebuilds them from marshal.
 
+use crate::{branch::Branch, chain::Head};
 use commonware_utils::sync::Mutex;
 use shardnote_ledger::ExecutedBlock;
 use shardnote_protocol::digest::Digest;
@@ -14,6 +15,18 @@ pub(super) struct PendingBlocks(Mutex<BTreeMap<Digest, Arc<ExecutedBlock>>>);
 impl PendingBlocks {
     pub fn get_execution(&self, digest: &Digest) -> Option<Arc<ExecutedBlock>> {
         self.0.lock().get(digest).cloned()
+    }
+
+    /// Returns the branch from `head` to the block with `digest`, if no execution is missing.
+    pub fn find_branch(&self, head: Arc<Head>, mut digest: Digest) -> Option<Branch> {
+        let mut blocks = Vec::new();
+        while digest != head.digest {
+            let executed = self.get_execution(&digest)?;
+            digest = executed.block.header.parent;
+            blocks.push(executed);
+        }
+        blocks.reverse();
+        Some(Branch { head, blocks })
     }
 
     pub fn insert_execution(&self, executed: Arc<ExecutedBlock>) {

@@ -83,6 +83,11 @@ impl<E: Runtime, A: Automaton<Context = ViewContext, Digest = Digest>> Automaton
                     "BLOCK-2: the proposed timestamp is too far from the local clock"
                 );
             }
+            // Later blocks inherit a timestamp from the future, and the root's seal waits for it.
+            let lead = Duration::from_millis(proposed.timestamp_ms.saturating_sub(now_ms));
+            if is_current && lead > timeouts.prompt_timestamp_lead {
+                context.sleep(lead - timeouts.prompt_timestamp_lead).await;
+            }
             let mut proofs = block.inner().block.body.list_cited_proofs().into_iter();
             let signers = proofs.try_for_each(|proof| committees.check_signers(proof));
             if let Err(error) = &signers {

@@ -4,7 +4,7 @@ use super::message::{Cursor, Report, count_batches};
 use crate::{Backlog, EntrySource, Parent};
 use commonware_utils::sync::Mutex;
 use futures::future::{BoxFuture, FutureExt, ready};
-use shardnote_ledger::{BlockBuilder, ChainState, EARLY_SEAL_TRANSFER_COUNT, LedgerError};
+use shardnote_ledger::{BlockBuilder, ChainState, LedgerError, get_batch_due_ms};
 use shardnote_protocol::{
     block::{Block, MAX_BLOCK_REPORT_COUNT},
     chain::ChainId,
@@ -23,15 +23,19 @@ pub(super) const MAX_CHILD_REPORT_COUNT: usize = 1024;
 pub(super) struct ReportBuffer {
     children: Mutex<BTreeMap<ChainId, ChildReports>>,
     change_signal: Notify,
+    epoch_ms: u64,
 }
 
 /// Reports that continue the finalized position without a gap. Only the last may lack batches.
 #[derive(Default)]
 struct ChildReports {
+    finalized_height: u64,
     /// The position after `reports`.
     cursor: Cursor,
     reports: VecDeque<Arc<Report>>,
     byte_count: usize,
+    /// The timestamp of the oldest report that is not finalized, even if it has been superseded.
+    oldest_timestamp_ms: u64,
 }
 
 impl ChildReports {
@@ -47,10 +51,11 @@ impl ChildReports {
 
 impl ReportBuffer {
     /// Starts at the positions that `state` has recorded.
-    pub fn new(state: &ChainState) -> Self {
+    pub fn new(state: &ChainState, epoch_ms: u64) -> Self {
         let buffer = Self {
             children: Mutex::default(),
             change_signal: Notify::new(),
+            epoch_ms,
         };
         buffer.remove_finalized(state);
         buffer
@@ -73,6 +78,9 @@ impl ReportBuffer {
         if !buffer.has_capacity() || !buffer.cursor.is_continued_by(header) {
             return false;
         }
+        if buffer.reports.is_empty() {
+            buffer.oldest_timestamp_ms = header.context.timestamp_ms;
+        }
         let is_status = |last: &mut Arc<Report>| count_batches(&last.proof.header) == 0;
         if let Some(superseded) = buffer.reports.pop_back_if(is_status) {
             buffer.byte_count -= get_encoded_size(&superseded);
@@ -91,6 +99,11 @@ impl ReportBuffer {
             let is_final = |first: &mut Arc<Report>| first.proof.header.height <= progress.height;
             while let Some(report) = buffer.reports.pop_front_if(is_final) {
                 buffer.byte_count -= get_encoded_size(&report);
+            }
+            if progress.height > buffer.finalized_height {
+                buffer.finalized_height = progress.height;
+                let oldest = buffer.reports.front().map(|report| &report.proof.header);
+                buffer.oldest_timestamp_ms = oldest.map_or(0, |header| header.context.timestamp_ms);
             }
             if progress.height > buffer.cursor.height {
                 buffer.cursor = Cursor {
@@ -120,6 +133,24 @@ impl ReportBuffer {
         }
         reports
     }
+
+    /// Returns when the root must seal `reports`: batches as soon as rule SEAL-1 allows, and statuses
+    /// after an epoch. Neither depends on the last seal, whose leader may have left them out.
+    fn get_seal_backlog(&self, state: &ChainState, reports: &[Arc<Report>]) -> Backlog {
+        let summaries =
+            (reports.iter()).filter_map(|report| report.proof.header.get_zone_summary());
+        let batches = summaries.flat_map(|summary| &summary.batches);
+        let due_ms = get_batch_due_ms(self.epoch_ms, batches).unwrap_or_else(|| {
+            let children = self.children.lock();
+            let waiting = (state.get_children().iter())
+                .map(|progress| (&children[&progress.chain], progress.height))
+                .filter(|(buffer, height)| buffer.cursor.height > *height);
+            let oldest_ms = waiting.map(|(buffer, _)| buffer.oldest_timestamp_ms).min();
+            let oldest_ms = oldest_ms.unwrap_or(state.header.context.timestamp_ms);
+            oldest_ms.saturating_add(self.epoch_ms)
+        });
+        Backlog::Seal { due_ms }
+    }
 }
 
 impl EntrySource for ReportBuffer {
@@ -127,22 +158,14 @@ impl EntrySource for ReportBuffer {
         &self.change_signal
     }
 
-    /// Batches make the root propose only if they allow an early seal (rule SEAL-1).
     fn get_backlog(&self, parent: &Parent) -> Backlog {
         let reports = self.select_reports(&parent.state);
         let mut headers = reports.iter().map(|report| &report.proof.header);
-        let needs_block = if parent.state.header.chain == ChainId::Root {
-            let summaries = headers.filter_map(|header| header.get_zone_summary());
-            let transfer_counts = (summaries.flat_map(|summary| &summary.batches))
-                .map(|batch| u64::from(batch.contents.transfer_count));
-            transfer_counts.sum::<u64>() >= EARLY_SEAL_TRANSFER_COUNT
-        } else {
-            headers.any(|header| count_batches(header) > 0)
-        };
-        match (needs_block, reports.is_empty()) {
-            (true, _) => Backlog::Entries,
-            (false, false) => Backlog::Status,
-            (false, true) => Backlog::Empty,
+        match parent.state.header.chain {
+            _ if reports.is_empty() => Backlog::Empty,
+            ChainId::Root => self.get_seal_backlog(&parent.state, &reports),
+            _ if headers.any(|header| count_batches(header) > 0) => Backlog::Entries,
+            _ => Backlog::Status,
         }
     }
 

@@ -140,7 +140,10 @@ pub(crate) fn start_delivery(
             });
     }
 
-    let buffer = Arc::new(ReportBuffer::new(&chain.get_head().state));
+    let buffer = Arc::new(ReportBuffer::new(
+        &chain.get_head().state,
+        genesis.timing.epoch_ms,
+    ));
     let create_subscription = |child| (child, Subscription::new(local_peer.index, timeouts));
     let router = Router {
         committees: committees.clone(),

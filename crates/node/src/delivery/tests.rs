@@ -16,7 +16,7 @@ use shardnote_protocol::{
     compact::NetworkStatus,
     encryption::CompactOutput,
     header::Summary,
-    settlement::{BatchContents, compute_outputs_digest},
+    settlement::{BatchContents, BatchHeader, compute_outputs_digest},
     testing::TestNetwork,
 };
 use std::{
@@ -38,7 +38,7 @@ struct Zone {
 impl Zone {
     fn new() -> Self {
         let ledger = TestLedger::new(TestNetwork::new(1, 2, 1));
-        let buffer = ReportBuffer::new(&ledger.chains[&ZONE].state);
+        let buffer = ReportBuffer::new(&ledger.chains[&ZONE].state, 1000);
         let committees = CommitteeTracker::new(ledger.network.genesis.clone(), &[]);
         Self {
             ledger,
@@ -116,6 +116,40 @@ fn get_cursor(height: u64) -> Option<Cursor> {
         height,
         batch_count,
     })
+}
+
+/// Rule SEAL-1. A seal that leaves a report out, or a newer status, does not postpone it.
+#[test]
+fn the_root_is_due_by_the_age_of_its_reports() {
+    let mut ledger = TestLedger::new(TestNetwork::new(1, 2, 1));
+    let buffer = ReportBuffer::new(&ledger.chains[&ChainId::Root].state, 1000);
+    let mut append_report = |batch: Option<BatchHeader>| {
+        ledger.advance_epoch(&[ZONE]);
+        let executed = ledger.build_block(ZONE, |_| Ok(())).unwrap();
+        let mut header = executed.block.header.clone();
+        ledger.finalize_block(executed);
+        let Summary::Zone(summary) = &mut header.summary else {
+            unreachable!()
+        };
+        summary.batches.extend(batch);
+        summary.batch_count = summary.batches.len() as u64;
+        let (proof, outputs) = (ledger.network.certify_header(&header), Vec::new());
+        assert!(buffer.append_report(Arc::new(Report { proof, outputs })));
+        let parent = Parent {
+            state: Arc::new(ledger.chains[&ChainId::Root].state.clone()),
+            unfinalized_blocks: Vec::new(),
+        };
+        (header.context.timestamp_ms, buffer.get_backlog(&parent))
+    };
+    let (first_ms, backlog) = append_report(None);
+    let due_ms = first_ms + 1000;
+    assert_eq!(backlog, Backlog::Seal { due_ms });
+    assert_eq!(append_report(None).1, Backlog::Seal { due_ms });
+
+    let mut batch: BatchHeader = borsh::BorshDeserialize::deserialize(&mut &[0; 1024][..]).unwrap();
+    batch.timestamp_ms = first_ms + 3000;
+    let due_ms = batch.timestamp_ms + 500;
+    assert_eq!(append_report(Some(batch)).1, Backlog::Seal { due_ms });
 }
 
 /// Rules REPORT-1 and REPORT-2.

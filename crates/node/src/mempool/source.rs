@@ -26,6 +26,9 @@ use std::sync::{
 };
 use tokio::sync::Notify;
 
+/// How many transactions a node sends to its committee when a view expires.
+const SHARED_TRANSACTION_COUNT: usize = 4;
+
 pub(super) struct ShardSource<E> {
     pub context: E,
     pub mempool: Arc<Mempool>,
@@ -79,6 +82,18 @@ impl<E: Runtime> EntrySource for ShardSource<E> {
                 }
             }
         }
+    }
+
+    fn share_backlog(&self, parent: &Parent) {
+        let oldest: Vec<_> = (self
+            .mempool
+            .pool
+            .lock()
+            .list_ready(&parent.unfinalized_blocks))
+        .take(SHARED_TRANSACTION_COUNT)
+        .map(|entry| entry.transaction.clone())
+        .collect();
+        self.mempool.gossip_transactions(&oldest);
     }
 
     /// Rules TX-4 and TX-5: a voter has verified every proof and signature of the block.

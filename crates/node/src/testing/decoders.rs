@@ -61,8 +61,11 @@ pub fn check_recovery_message(genesis: &Genesis, bytes: &[u8]) -> bool {
     })
 }
 
-/// Decodes a proposal.
+/// Decodes a message of the channel of blocks: a proposal or a request.
 pub fn check_consensus_block(genesis: &Genesis, bytes: &[u8]) -> bool {
+    if let Some(request) = crate::consensus::availability::decode_request(bytes) {
+        return request.is_ok();
+    }
     let committee = Set::from_iter_dedup(genesis.root.members.iter().map(convert_key));
     ConsensusBlock::decode_cfg(Copying(bytes), &Arc::new(committee)).is_ok()
 }

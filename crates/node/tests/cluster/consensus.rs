@@ -1,15 +1,19 @@
 //! Finalization, pacing and failover.
 
 use crate::support::{INVALID_PROOF, SHARD, Shard, get_peer, run_shard, run_stopped_shard};
+use commonware_p2p::simulated::Link;
 use commonware_runtime::Clock;
 use commonware_utils::{SystemTimeExt, sync::Mutex};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use shardnote_node::{ChannelId, SendFunction, testing::list_peers};
+use shardnote_node::{
+    ChannelId, SendFunction,
+    testing::{DEFAULT_LINK, list_peers},
+};
 use shardnote_protocol::{
     block::Block,
     chain::{ChainId, ZoneId},
 };
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 fn list_intervals_ms(blocks: &[Block]) -> Vec<u64> {
     let timestamps: Vec<_> = (blocks.iter().map(|b| b.header.context.timestamp_ms)).collect();
@@ -115,7 +119,7 @@ fn an_idle_shard_saves_a_transaction_without_waiting_for_a_timeout() {
 }
 
 #[test]
-fn three_consecutive_dead_leaders_cost_two_leader_timeouts_once() {
+fn three_consecutive_dead_leaders_cost_three_short_views_once() {
     run_shard(6, async |shard| {
         shard.run_load(1000).await;
         let (_, leader) = shard.get_chain(0).get_view();
@@ -127,7 +131,68 @@ fn three_consecutive_dead_leaders_cost_two_leader_timeouts_once() {
         blocks.retain(|block| block.header.context.timestamp_ms < end_ms);
         let mut stalls = list_intervals_ms(&blocks);
         stalls.retain(|interval_ms| *interval_ms > 150);
-        assert!(matches!(stalls[..], [250..650]), "stalls={stalls:?}");
+        assert!(matches!(stalls[..], [250..450]), "stalls={stalls:?}");
+    });
+}
+
+/// A view takes 160 ms, which is more than the shortest view timeout.
+#[test]
+fn voters_raise_the_view_timeout_on_slow_links() {
+    run_shard(26, async |shard| {
+        shard.run_load(1000).await;
+        for peer in list_peers(SHARD) {
+            let latency = Duration::from_millis(80);
+            let link = Link {
+                latency,
+                ..DEFAULT_LINK
+            };
+            shard.cluster.set_all_links(peer, Some(link)).await;
+        }
+        shard.run_load(2000).await;
+        let first_height = shard.get_height(0);
+        shard.run_load(4000).await;
+        let chain = shard.get_chain(0);
+        assert!(shard.get_height(0) >= first_height + 20);
+        for height in first_height..first_height + 20 {
+            let proof = chain.read_header_proof(height).unwrap().unwrap();
+            assert!(
+                proof.descendants.is_empty(),
+                "height={height} was not finalized in its view"
+            );
+        }
+    });
+}
+
+/// Three leaders never send node 0 a block, and marshal's own requests get no answer.
+#[test]
+fn a_node_gets_a_withheld_block_from_its_signers() {
+    run_stopped_shard(27, 0, async |shard| {
+        let victim = shard
+            .cluster
+            .network
+            .genesis
+            .get_committee(SHARD)
+            .unwrap()
+            .members[0];
+        for index in 0..10 {
+            let start = (shard.cluster).start_modified_node(get_peer(index), |inputs| {
+                let channels = &mut inputs.transport.channels;
+                channels.get_mut(&ChannelId::BlockRequests).unwrap().send = Arc::new(|_, _, _| {});
+                let slot = &mut channels.get_mut(&ChannelId::Blocks).unwrap().send;
+                let send = slot.clone();
+                *slot = Arc::new(move |mut recipients, message, is_priority| {
+                    recipients.retain(|key| !(1..4).contains(&index) || key[..] != victim.0);
+                    send(recipients, message, is_priority);
+                });
+            });
+            start.await;
+        }
+        shard.wait_for_progress().await;
+        let mut times_ms = Vec::new();
+        for _ in 0..20 {
+            times_ms.push(measure_save_time(shard).await);
+        }
+        assert!(times_ms.iter().all(|time| *time < 150), "{times_ms:?}");
     });
 }
 
@@ -187,7 +252,7 @@ fn a_timestamp_far_ahead_of_the_voters_clocks_gets_no_quorum() {
         shard.run_load_until("a block exists", has_block).await;
         let now_ms = shard.cluster.context.current().epoch_millis();
         let lead_ms = shard.cluster.network.genesis.timestamp_ms - now_ms;
-        assert!(lead_ms <= 500, "lead_ms={lead_ms}");
+        assert!(lead_ms <= 100, "lead_ms={lead_ms}");
     });
 }
 

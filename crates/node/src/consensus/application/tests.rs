@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::{
-    EntrySource, FinalizedChain, Membership,
+    Backlog, EntrySource, FinalizedChain, Membership,
     consensus::Partitions,
     recovery::VoteRecorder,
     testing::{MemoryMark, create_runner},
@@ -14,7 +14,8 @@ use futures::future::BoxFuture;
 use shardnote_ledger::{ChainState, testing::TestLedger};
 use shardnote_proof::testing::generate_transaction;
 use shardnote_protocol::{
-    chain::ShardId,
+    block::Body,
+    chain::{ChainId, ShardId},
     committee_tracker::CommitteeTracker,
     field::FieldElement,
     note::Nullifier,
@@ -93,7 +94,12 @@ impl Fixture {
             distrusts_consensus_files: false,
             may_resume: Arc::default(),
         };
-        LedgerApplication::new(Arc::new(replica), Arc::default())
+        let progress = Progress::new(0, replica.chain.get_head().digest, self.context.current());
+        LedgerApplication::new(
+            Arc::new(replica),
+            Arc::default(),
+            Arc::new(Watch::new(progress)),
+        )
     }
 
     /// Appends a block to the leader's chain. The leader first forgets all nullifiers, so the block

@@ -1,12 +1,9 @@
 //! The files of simplex and marshal: their names and placement, inspection and removal.
 
-mod context;
-mod storage;
+pub(super) mod storage;
 pub(crate) mod vote_log;
 
-pub(super) use context::RoutedContext;
-
-use super::{Digest, Scheme, Vote};
+use super::{Digest, Scheme, Vote, context::RoutedContext};
 use crate::{
     recovery::{JournalSummary, VoteId},
     runtime::Runtime,

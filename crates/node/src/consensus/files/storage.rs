@@ -13,7 +13,7 @@ type Contents = Arc<Mutex<Vec<u8>>>;
 type SharedLog<B> = Arc<tokio::sync::Mutex<VoteLog<B>>>;
 
 /// Routes each partition to the vote log, to memory or to the runtime's storage.
-pub(super) struct RoutedStorage<S: Storage> {
+pub(crate) struct RoutedStorage<S: Storage> {
     disk: S,
     log: SharedLog<S::Blob>,
     /// The volatile files and the current contents of the journal's, by partition and name.

@@ -1,10 +1,14 @@
-//! A runtime context whose storage is a [`RoutedStorage`]. Everything else is forwarded.
+//! The runtime context of simplex and marshal. Its storage is a [`RoutedStorage`], and the sleep of
+//! simplex's voter also ends at the early deadline. Everything else is forwarded.
 
 use super::{
     Partitions,
-    storage::{RoutedBlob, RoutedStorage},
+    deadline::wait_for_expiry,
+    files::storage::{RoutedBlob, RoutedStorage},
+    progress::Progress,
 };
-use crate::runtime::Runtime;
+use crate::{runtime::Runtime, watch::Watch};
+use commonware_macros::select;
 use commonware_runtime::{
     BlobVersion, Clock, Error, Handle, Metrics, Name, Spawner, Storage, Supervisor,
     signal::Signal,
@@ -18,16 +22,32 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+/// The label of simplex's voter, which sleeps only until the timeout of its view.
+const VOTER_LABEL: &str = "voter";
+
 pub(crate) struct RoutedContext<E: Storage> {
     runtime: E,
     storage: Arc<RoutedStorage<E>>,
+    progress: Option<Arc<Watch<Progress>>>,
+    is_voter: bool,
 }
 
 impl<E: Runtime> RoutedContext<E> {
     /// Loads the vote log. Only one such context may exist for `partitions`.
     pub async fn open(runtime: E, partitions: &Partitions) -> Result<Self, Error> {
         let storage = Arc::new(RoutedStorage::open(runtime.child("storage"), partitions).await?);
-        Ok(Self { runtime, storage })
+        Ok(Self {
+            runtime,
+            storage,
+            progress: None,
+            is_voter: false,
+        })
+    }
+
+    /// Makes a voter below this context follow the deadlines in `progress`.
+    pub(super) fn with_deadlines(self, progress: Arc<Watch<Progress>>) -> Self {
+        let progress = Some(progress);
+        Self { progress, ..self }
     }
 
     fn map_runtime(self, modify: impl FnOnce(E) -> E) -> Self {
@@ -63,8 +83,12 @@ impl<E: Runtime> Supervisor for RoutedContext<E> {
     }
 
     fn child(&self, label: &'static str) -> Self {
-        let (runtime, storage) = (self.runtime.child(label), self.storage.clone());
-        Self { runtime, storage }
+        Self {
+            runtime: self.runtime.child(label),
+            storage: self.storage.clone(),
+            progress: self.progress.clone(),
+            is_voter: label == VOTER_LABEL,
+        }
     }
 
     fn with_attribute(self, key: &'static str, value: impl Display) -> Self {
@@ -87,8 +111,20 @@ impl<E: Runtime> Spawner for RoutedContext<E> {
         Fut: Future<Output = T> + Send + 'static,
         T: Send + 'static,
     {
-        let storage = self.storage;
-        (self.runtime).spawn(move |runtime| task(Self { runtime, storage }))
+        let Self {
+            runtime,
+            storage,
+            progress,
+            is_voter,
+        } = self;
+        runtime.spawn(move |runtime| {
+            task(Self {
+                runtime,
+                storage,
+                progress,
+                is_voter,
+            })
+        })
     }
 
     async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {
@@ -125,7 +161,17 @@ impl<E: Runtime> Clock for RoutedContext<E> {
     }
 
     fn sleep_until(&self, time: SystemTime) -> impl Future<Output = ()> + Send + 'static + use<E> {
-        self.runtime.sleep_until(time)
+        let sleep = self.runtime.sleep_until(time);
+        let progress = self.progress.as_ref().filter(|_| self.is_voter).cloned();
+        async move {
+            let Some(progress) = progress else {
+                return sleep.await;
+            };
+            select! {
+                _ = sleep => {},
+                _ = wait_for_expiry(&progress) => {},
+            }
+        }
     }
 }
 

@@ -1,0 +1,104 @@
+//! Ends a view early if a block is due and its leader does not deliver one.
+//!
+//! Simplex's own timeouts are fixed, and must cover an idle leader's wait and an overloaded
+//! committee. Twelve Byzantine views of that length, three before each block of a cross-shard
+//! transfer, would exceed 3 epochs. So every voter works out when a block is due, as the leader
+//! does, and from then on allows only the view timeout. No timeout affects safety.
+
+use super::{
+    pacing::Schedule,
+    pending::PendingBlocks,
+    progress::{Deadline, Position, Progress},
+};
+use crate::{metrics::ViewMetrics, node::Replica, runtime::Runtime, watch::Watch};
+use commonware_macros::select;
+use std::{future::pending, sync::Arc};
+
+pub(super) struct DeadlineMonitor {
+    pub replica: Arc<Replica>,
+    pub pending: Arc<PendingBlocks>,
+    pub progress: Arc<Watch<Progress>>,
+    pub metrics: ViewMetrics,
+}
+
+impl DeadlineMonitor {
+    /// Watches one view after another.
+    pub async fn run(self, context: impl Runtime) {
+        loop {
+            let position = self.progress.read(|progress| progress.position);
+            let get_key = |position: &Position| (position.view, position.parent_view);
+            let has_changed = |progress: &Progress| {
+                (get_key(&progress.position) != get_key(&position)).then_some(())
+            };
+            let watch_view = async {
+                self.enforce_deadline(&context, &position).await;
+                pending::<()>().await
+            };
+            select! {
+                _ = self.progress.wait_for(has_changed) => {},
+                _ = watch_view => {},
+            }
+        }
+    }
+
+    async fn enforce_deadline(&self, context: &impl Runtime, position: &Position) {
+        let replica = &self.replica;
+        // A parent that this node has not executed becomes known when it is finalized.
+        let branch = loop {
+            let head = replica.chain.get_head();
+            let next_height = head.get_height() + 1;
+            match self.pending.find_branch(head, position.parent_digest) {
+                Some(branch) => break branch,
+                None => replica.chain.wait_for_height(next_height).await,
+            };
+        };
+        let schedule = Schedule::new(replica, &self.progress, &branch, position.view, context);
+        drop(branch);
+        loop {
+            schedule.wait_until_due(context).await;
+            let now = context.current();
+            let Some(view_timeout) = self.update_view(position, |progress| {
+                progress.due_time = Some(now);
+                progress.estimator.get_view_timeout(&replica.timeouts)
+            }) else {
+                return;
+            };
+            (self.metrics.view_timeout_ms).set(view_timeout.as_millis() as i64);
+            context.sleep_until(now + view_timeout).await;
+            // A late finalization can remove the reason for a block.
+            if schedule.get_due_times().block <= context.current() {
+                break;
+            }
+        }
+        let has_expired = self.update_view(position, |progress| {
+            progress.deadline = Deadline::Expired;
+            progress.estimator.record_expiry(position.view);
+        });
+        if has_expired.is_some() {
+            self.metrics.expired_views.inc();
+            if let Some(parent) = schedule.get_parent() {
+                replica.source.share_backlog(parent);
+            }
+        }
+    }
+
+    /// Applies `writer` if the view of `position` is still current and has not expired.
+    fn update_view<R>(
+        &self,
+        position: &Position,
+        writer: impl FnOnce(&mut Progress) -> R,
+    ) -> Option<R> {
+        self.progress.update(|progress| {
+            let is_open =
+                progress.position.view == position.view && progress.deadline == Deadline::Open;
+            is_open.then(|| writer(progress))
+        })
+    }
+}
+
+/// Returns once for each view whose deadline expires.
+pub(super) async fn wait_for_expiry(progress: &Watch<Progress>) {
+    let is_expired = |progress: &Progress| (progress.deadline == Deadline::Expired).then_some(());
+    progress.wait_for(is_expired).await;
+    progress.update(|progress| progress.deadline = Deadline::Delivered);
+}

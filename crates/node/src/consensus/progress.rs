@@ -1,0 +1,162 @@
+//! How far simplex has come, for the parts of the adapter that act on time.
+
+use super::{
+    Digest, Scheme, availability::BlockCertificate, pending::PendingBlocks,
+    view_timeout::TimeoutEstimator,
+};
+use crate::{metrics::ViewMetrics, node::Replica, timing::Timeouts, watch::Watch};
+use commonware_actor::Feedback;
+use commonware_consensus::{Reporter, Viewable, simplex::types::Activity};
+use commonware_runtime::Clock;
+use shardnote_protocol::digest;
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+use tokio::sync::mpsc;
+
+/// The current view, and the blocks that precede it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Position {
+    pub view: u64,
+    /// When this node entered `view`.
+    pub view_start: SystemTime,
+    /// The view of the newest certified or finalized block.
+    pub parent_view: u64,
+    pub parent_digest: digest::Digest,
+    /// When the parent was due on this node's clock. The block interval counts from then, so that a
+    /// leader that proposes late does not also delay its successor.
+    pub interval_start: SystemTime,
+    pub finalized_view: u64,
+}
+
+/// The state of the early deadline of the current view.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Deadline {
+    Open,
+    /// Simplex has yet to notice.
+    Expired,
+    Delivered,
+}
+
+pub(super) struct Progress {
+    pub position: Position,
+    /// When a block became due in the current view.
+    pub due_time: Option<SystemTime>,
+    pub deadline: Deadline,
+    pub estimator: TimeoutEstimator,
+}
+
+impl Progress {
+    /// Starts after the finalized block of `parent_view`.
+    pub fn new(parent_view: u64, parent_digest: digest::Digest, now: SystemTime) -> Self {
+        Self {
+            position: Position {
+                view: parent_view + 1,
+                view_start: now,
+                parent_view,
+                parent_digest,
+                interval_start: now,
+                finalized_view: parent_view,
+            },
+            due_time: None,
+            deadline: Deadline::Open,
+            estimator: TimeoutEstimator::default(),
+        }
+    }
+
+    /// Returns how long to wait for a message that is probably on its way.
+    pub fn get_grace_period(&self, timeouts: &Timeouts) -> Duration {
+        self.estimator.get_view_timeout(timeouts) / 3
+    }
+
+    /// Returns how long the block of the current view took, given the time that its leader claims.
+    fn measure_view(&self, proposal_time: Option<SystemTime>, now: SystemTime) -> Duration {
+        let start = self.due_time.unwrap_or(self.position.view_start);
+        let proposal_time = proposal_time.filter(|time| (start..now).contains(time));
+        (now.duration_since(proposal_time.unwrap_or(start))).unwrap_or_default()
+    }
+
+    /// Records that `view` has ended, with the block `digest` unless it was nullified.
+    fn end_view(&mut self, view: u64, digest: Option<digest::Digest>, now: SystemTime) {
+        let position = &mut self.position;
+        if let Some(digest) = digest.filter(|_| view > position.parent_view) {
+            let due_time = self.due_time.filter(|_| view == position.view);
+            (position.parent_view, position.parent_digest) = (view, digest);
+            position.interval_start = due_time.unwrap_or(now);
+        }
+        if view >= position.view {
+            (position.view, position.view_start) = (view + 1, now);
+            (self.due_time, self.deadline) = (None, Deadline::Open);
+        }
+    }
+}
+
+/// Updates a [`Progress`], and publishes the view. Simplex calls it before it next sleeps, so the
+/// deadline of one view never ends another.
+pub(super) struct ProgressReporter<E> {
+    pub clock: E,
+    pub replica: Arc<Replica>,
+    pub pending: Arc<PendingBlocks>,
+    pub progress: Arc<Watch<Progress>>,
+    pub certificates: mpsc::Sender<BlockCertificate>,
+    pub metrics: ViewMetrics,
+}
+
+/// The [`Reporter`] trait needs a type that can be cloned.
+pub(super) struct SharedReporter<E>(pub Arc<ProgressReporter<E>>);
+
+impl<E> Clone for SharedReporter<E> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+impl<E: Clock> ProgressReporter<E> {
+    fn end_view(&self, view: u64, digest: Option<Digest>, is_finalized: bool) {
+        let (digest, now) = (digest.map(|d| digest::Digest(d.0)), self.clock.current());
+        let executed = digest.and_then(|digest| self.pending.get_execution(&digest));
+        let timestamp_ms = executed.map(|executed| executed.block.header.context.timestamp_ms);
+        let proposal_time = timestamp_ms.map(|ms| UNIX_EPOCH + Duration::from_millis(ms));
+        self.progress.update(|progress| {
+            if digest.is_some() && view == progress.position.view {
+                let duration = progress.measure_view(proposal_time, now);
+                progress.estimator.record_duration(view, duration);
+                self.metrics.view_duration.observe(duration.as_secs_f64());
+            }
+            progress.end_view(view, digest, now);
+            if is_finalized && view > progress.position.finalized_view {
+                progress.position.finalized_view = view;
+                progress.estimator.record_finalization();
+            }
+        });
+        self.replica.chain.raise_view(view + 1);
+    }
+}
+
+impl<E: Clock> Reporter for SharedReporter<E> {
+    type Activity = Activity<Scheme, Digest>;
+
+    fn report(&mut self, activity: Self::Activity) -> Feedback {
+        let (reporter, view) = (&self.0, activity.view().get());
+        let certificate = match activity {
+            Activity::Nullification(_) => {
+                reporter.end_view(view, None, false);
+                return Feedback::Ok;
+            }
+            Activity::Certification(notarization) => {
+                reporter.end_view(view, Some(notarization.proposal.payload), false);
+                return Feedback::Ok;
+            }
+            Activity::Notarization(notarization) => BlockCertificate::Notarization(notarization),
+            Activity::Finalization(finalization) => {
+                reporter.end_view(view, Some(finalization.proposal.payload), true);
+                BlockCertificate::Finalization(finalization)
+            }
+            _ => return Feedback::Ok,
+        };
+        // Marshal fetches the block as well, so a full queue loses nothing.
+        reporter.certificates.try_send(certificate).ok();
+        Feedback::Ok
+    }
+}
