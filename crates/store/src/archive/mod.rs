@@ -208,6 +208,9 @@ impl<'a> ArchiveReader<'a> {
 
     /// Returns consecutive blocks from `start_height`: at least one, and otherwise within `limit`.
     /// Returns `None` if that block is missing or no certificate covers it yet.
+    ///
+    /// The body of a packed block, which has at most 12 KiB, does not count towards `max_bytes`.
+    /// A pack is decoded as a whole, so each further segment within it would repeat that work.
     pub fn read_segment(
         &self,
         start_height: u64,
@@ -351,12 +354,12 @@ impl<'a> ArchiveReader<'a> {
                 packed = self.read_pack(height)?;
                 pruned = packed.next_if(has_height(height));
             }
-            let part = match (entry, pruned) {
-                (Some((_, value)), _) => decode_value(&value)?,
-                (None, Some(block)) => T::from_block(block),
+            let (size, part) = match (entry, pruned) {
+                (Some((_, value)), _) => (value.len(), decode_value(&value)?),
+                (None, Some(block)) => (get_encoded_size(&block.header), T::from_block(block)),
                 (None, None) => break,
             };
-            byte_count += start.len() + get_encoded_size(&part);
+            byte_count += start.len() + size;
             if byte_count > limit.max_bytes && !parts.is_empty() {
                 break;
             }

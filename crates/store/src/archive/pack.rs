@@ -93,14 +93,18 @@ pub fn decode_pack(bytes: &[u8]) -> Result<Vec<Block>, StoreError> {
     // These errors have no error code, so they convert to `StoreError::Corrupt`.
     let columns = zstd::bulk::decompress(&columns, row_size * PACK_HEIGHT_COUNT as usize)?;
     let row_count = columns.len() / row_size;
-    let (mut blocks, mut row) = (Vec::new(), vec![0u8; row_size]);
-    for row_index in 0..row_count {
-        let mut carry = false;
-        for (column_index, byte) in row.iter_mut().enumerate() {
-            (*byte, carry) =
-                byte.carrying_add(columns[column_index * row_count + row_index], carry);
+    let (mut rows, mut carries) = (vec![0; row_size * row_count], vec![false; row_count]);
+    // Reading a row at a time would step by 256 bytes, which uses few sets of the CPU's cache.
+    for column_index in 0..row_size {
+        let (column, mut byte) = (&columns[column_index * row_count..], 0u8);
+        for (row_index, (cell, carry)) in column.iter().zip(&mut carries).enumerate() {
+            (byte, *carry) = byte.carrying_add(*cell, *carry);
+            rows[row_index * row_size + column_index] = byte;
         }
-        let mut block = Block::deserialize(&mut &row[..])?;
+    }
+    let mut blocks = Vec::new();
+    for mut row in rows.chunks_exact(row_size) {
+        let mut block = Block::deserialize(&mut row)?;
         block.header.body_digest = block.body.compute_digest();
         mask_state_digest(&mut block.header, &block.body);
         if let Some(parent) = predict_parent(blocks.last(), &block.header) {
