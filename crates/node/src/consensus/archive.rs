@@ -168,7 +168,9 @@ impl Blocks for MarshalArchive {
         let Some(height) = stored_height else {
             return Ok(pending_block);
         };
-        let block = self.chain.read_block(height)?;
+        // Rule PRUNE-1. Backfill after a long outage can store a pruned block this close to the
+        // head, and a peer would block the node that sent it.
+        let block = (self.chain.read_block(height)?).filter(|block| !block.body.is_pruned());
         Ok(block.map(|block| Arc::new(ConsensusBlock::new(Arc::new(block), &self.committee))))
     }
 
