@@ -24,3 +24,9 @@ ones do not wait until one has fitted.
 
 The wrapper reads the first two bytes of Commonware's frame, which is not a public format. The tests in `transport/tests.rs` use real
 connections, and fail if it changes.
+
+## Measured
+
+`shardnote-bench load --shards 2 --zones 1 --rate 2000 --seconds 30`, with simulated proofs, on a 32-core machine at a load average of
+about 125: the 40 nodes had received 554,000 messages at the last reading and dropped none. The 20 MB/s of a zone at 150,000 transfers/s was
+not run; a test sends bursts of 7 MiB from one peer without a loss.
