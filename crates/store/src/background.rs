@@ -13,8 +13,6 @@ use std::{fs, io};
 const TIME_SLICE: Duration = Duration::from_micros(500);
 /// The pause that limits a thread to 6% of a core.
 pub(crate) const FULL_PAUSE: Duration = Duration::from_millis(8);
-/// A pause repeats while no core is idle, up to this count, so a thread gets at least 1.5% of a core.
-const MAX_PAUSE_COUNT: u32 = 4;
 /// The entries between two reads of the clock.
 const CLOCK_INTERVAL: u64 = 128;
 
@@ -27,14 +25,19 @@ pub(crate) struct BackgroundThreads {
 
 impl BackgroundThreads {
     /// Runs `job` on a new thread. It must return once its pacer reports [`Stopped`].
+    ///
+    /// While no core is idle, the thread takes up to `max_pause_count` pauses in a row, each twice
+    /// as long as the previous one.
     pub fn spawn_thread(
         &self,
         name: &str,
+        max_pause_count: u32,
         job: impl FnOnce(Pacer) + Send + 'static,
     ) -> io::Result<()> {
         let pacer = Pacer {
             is_stopping: self.is_stopping.clone(),
             core_count: thread::available_parallelism().map_or(1, usize::from),
+            max_pause_count,
             slice_start: Instant::now(),
             entry_count: 0,
         };
@@ -73,6 +76,7 @@ pub(crate) struct Stopped;
 pub(crate) struct Pacer {
     is_stopping: Arc<AtomicBool>,
     core_count: usize,
+    max_pause_count: u32,
     slice_start: Instant,
     entry_count: u64,
 }
@@ -87,8 +91,8 @@ impl Pacer {
             return Ok(());
         }
         let pause = get_pause();
-        for _ in 0..MAX_PAUSE_COUNT {
-            self.pause_for(pause)?;
+        for pause_index in 0..self.max_pause_count {
+            self.pause_for(pause * (1 << pause_index))?;
             if pause.is_zero() || self.has_idle_core() {
                 break;
             }
@@ -138,7 +142,7 @@ mod tests {
             while pacer.record_entry(|| Duration::from_secs(3600)).is_ok() {}
             sender.send(()).unwrap();
         };
-        threads.spawn_thread("test", job).unwrap();
+        threads.spawn_thread("test", 1, job).unwrap();
         drop(threads);
         assert_eq!(receiver.try_recv(), Ok(()));
     }

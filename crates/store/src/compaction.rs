@@ -67,6 +67,9 @@ pub(crate) struct Compactor {
 }
 
 impl Compactor {
+    /// On a busy core the thread gets at least 2%.
+    pub const MAX_PAUSE_COUNT: u32 = 2;
+
     /// Compacts `keyspace` until the store closes or a compaction fails.
     pub fn run_compactions(&self, database: &Database, keyspace: &Keyspace, mut pacer: Pacer) {
         let mut pause = Duration::ZERO;
@@ -124,10 +127,11 @@ struct PacingFilter(Option<(Pacer, Keyspace)>);
 
 impl CompactionFilter for PacingFilter {
     fn filter_item(&mut self, _: ItemAccessor<'_>, _: &Context) -> CompactionFilterResult {
-        if let Some((pacer, keyspace)) = &mut self.0 {
-            // The error abandons the compaction. The next open deletes its output.
-            (pacer.record_entry(|| compute_pause(keyspace.tree.l0_run_count())))
-                .map_err(|Stopped| std::io::Error::other("the store is closing"))?;
+        if let Some((pacer, keyspace)) = &mut self.0
+            && let Err(Stopped) = pacer.record_entry(|| compute_pause(keyspace.tree.l0_run_count()))
+        {
+            // The store closes after this compaction, which continues without pauses.
+            self.0 = None;
         }
         Ok(Verdict::Keep)
     }

@@ -13,6 +13,7 @@ use fjall::{
     KvSeparationOptions, PersistMode, Readable, SeqNo,
 };
 
+use crate::absence_cache::AbsenceCache;
 use crate::background::BackgroundThreads;
 use crate::compaction::{Compactor, PacingFilterFactory, build_fallback_strategy, list_levels};
 use crate::file_checks::check_files;
@@ -42,6 +43,8 @@ pub struct FjallStore {
     // The threads must end before the database closes, so this field is first.
     threads: BackgroundThreads,
     compactor: Arc<Compactor>,
+    /// For lookups of the state through snapshots.
+    absence_cache: Arc<AbsenceCache>,
     database: Database,
     keyspaces: Vec<Keyspace>,
 }
@@ -84,6 +87,7 @@ impl FjallStore {
         let store = Self {
             threads: BackgroundThreads::default(),
             compactor: Arc::default(),
+            absence_cache: Arc::default(),
             database,
             keyspaces,
         };
@@ -91,9 +95,11 @@ impl FjallStore {
         store.check_format_version()?;
         let (compactor, database) = (store.compactor.clone(), store.database.clone());
         let keyspace = store.get_keyspace(Table::State).clone();
-        store.threads.spawn_thread("store:compact", move |pacer| {
-            compactor.run_compactions(&database, &keyspace, pacer);
-        })?;
+        store
+            .threads
+            .spawn_thread("store:compact", Compactor::MAX_PAUSE_COUNT, move |pacer| {
+                compactor.run_compactions(&database, &keyspace, pacer);
+            })?;
         Ok(store)
     }
 
@@ -114,7 +120,10 @@ impl FjallStore {
     ) -> Result<(), StoreError> {
         let _guard = self.compactor.lock.lock();
         let keyspace = self.get_keyspace(Table::State);
-        ingest_aged_entries(&self.database, keyspace, entry_count, entries)
+        self.absence_cache
+            .track_write(AbsenceCache::list_all_slots(), || {
+                ingest_aged_entries(&self.database, keyspace, entry_count, entries)
+            })
     }
 
     /// Fails if a file shows that the journal's batch `seqno` had been synced before its damage.
@@ -254,18 +263,26 @@ impl Store for FjallStore {
             return Ok(self.database.persist(persist_mode)?);
         }
         let mut fjall_batch = self.database.batch().durability(Some(persist_mode));
+        let mut slot_indexes = Vec::new();
         for ((table, key), value) in batch.operations {
+            if table == Table::State {
+                slot_indexes.push(AbsenceCache::get_slot_index(&key));
+            }
             match value {
                 Some(value) => fjall_batch.insert(self.get_keyspace(table), key, value),
                 None => fjall_batch.remove(self.get_keyspace(table), key),
             }
         }
-        fjall_batch.commit()?;
+        self.absence_cache
+            .track_write(slot_indexes, || fjall_batch.commit())?;
         self.seal_full_memtables()
     }
 
     fn create_snapshot(&self) -> Box<dyn StoreReader> {
+        let finished_write_number = self.absence_cache.get_finished_write_number();
         Box::new(FjallSnapshot {
+            finished_write_number,
+            absence_cache: self.absence_cache.clone(),
             snapshot: self.database.snapshot(),
             keyspaces: self.keyspaces.clone(),
         })
@@ -276,7 +293,10 @@ impl Store for FjallStore {
         table: Table,
         entries: &mut dyn Iterator<Item = Entry>,
     ) -> Result<(), StoreError> {
-        ingest_entries(&self.database, self.get_keyspace(table), entries)?;
+        self.absence_cache
+            .track_write(AbsenceCache::list_all_slots(), || {
+                ingest_entries(&self.database, self.get_keyspace(table), entries)
+            })?;
         self.threads.wake_threads();
         Ok(())
     }
@@ -287,6 +307,9 @@ impl Store for FjallStore {
 }
 
 struct FjallSnapshot {
+    /// Read before `snapshot` was created.
+    finished_write_number: u64,
+    absence_cache: Arc<AbsenceCache>,
     snapshot: fjall::Snapshot,
     keyspaces: Vec<Keyspace>,
 }
@@ -309,7 +332,13 @@ impl FjallSnapshot {
 
 impl StoreReader for FjallSnapshot {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
-        let value = self.snapshot.get(&self.keyspaces[table as usize], key)?;
+        let look_up = || self.snapshot.get(&self.keyspaces[table as usize], key);
+        let value = match table {
+            Table::State => {
+                (self.absence_cache).get_value(key, self.finished_write_number, look_up)?
+            }
+            _ => look_up()?,
+        };
         Ok(value.map(|value| value.to_vec()))
     }
 

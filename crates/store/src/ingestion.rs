@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use fjall::{AbstractTree, Database, Keyspace};
 use lsm_tree::compaction::MoveDown;
 use lsm_tree::{InternalValue, ValueType};
@@ -12,6 +13,8 @@ use crate::{Entry, StoreError};
 
 /// What a nullifier takes in the data blocks of a file.
 const NULLIFIER_BYTES: u64 = 36;
+/// A key of 33 bytes and two lengths.
+const ENCODED_NULLIFIER_BYTES: u64 = 41;
 const BOTTOM_LEVEL: u8 = 6;
 /// The size of an aged tree's upper levels, in percent of their thresholds.
 const UPPER_LEVEL_PERCENT: u64 = 80;
@@ -58,12 +61,15 @@ pub(crate) fn ingest_aged_entries(
     entries: &mut dyn Iterator<Item = Entry>,
 ) -> Result<(), StoreError> {
     let upper_counts = compute_upper_level_counts(entry_count);
-    let write_file = |height: usize, buffer: &mut Vec<Entry>| {
-        ingest_entries(database, keyspace, &mut buffer.drain(..))?;
+    let write_file = |height: usize, buffer: &mut Vec<u8>| {
+        let mut bytes = &buffer[..];
+        let mut entries = std::iter::from_fn(|| Entry::deserialize(&mut bytes).ok());
+        ingest_entries(database, keyspace, &mut entries)?;
+        buffer.clear();
         let strategy = MoveDown(0, BOTTOM_LEVEL - height as u8);
         Ok::<_, StoreError>(keyspace.tree.compact(Arc::new(strategy), 0)?)
     };
-    // By height above the bottom level.
+    // Encoded entries, by height above the bottom level.
     let mut buffers = vec![Vec::new(); upper_counts.len() + 1];
     let mut credits = vec![0; upper_counts.len()];
     for entry in check_key_order(entries) {
@@ -74,8 +80,8 @@ pub(crate) fn ingest_aged_entries(
             credits[index] -= entry_count;
             upper_counts.len() - index
         });
-        buffers[height].push(entry?);
-        if buffers[height].len() as u64 == TABLE_BYTES / NULLIFIER_BYTES {
+        entry?.serialize(&mut buffers[height])?;
+        if buffers[height].len() as u64 >= TABLE_BYTES / NULLIFIER_BYTES * ENCODED_NULLIFIER_BYTES {
             write_file(height, &mut buffers[height])?;
         }
     }

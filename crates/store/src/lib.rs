@@ -4,6 +4,7 @@
 //! implements it on disk, and [`MemoryStore`] in memory for simulations.
 //! [`archive`] keeps finalized blocks in either.
 
+mod absence_cache;
 pub mod archive;
 mod background;
 mod compaction;

@@ -10,6 +10,9 @@ use lsm_tree::Guard;
 use crate::StoreError;
 use crate::background::{BackgroundThreads, FULL_PAUSE};
 
+/// On a busy core the scrub gets at least 0.2%.
+const MAX_PAUSE_COUNT: u32 = 5;
+
 /// A handle on the result of [`Store::start_scrub`](crate::Store::start_scrub).
 #[derive(Clone, Default)]
 pub struct Scrub(pub(crate) Arc<OnceLock<Result<u64, StoreError>>>);
@@ -36,7 +39,7 @@ pub(crate) fn start_scrub(
     unread_files.sort_unstable_by(|a, b| b.cmp(a));
     let scrub = Scrub::default();
     let result = scrub.0.clone();
-    threads.spawn_thread("store:scrub", move |mut pacer| {
+    threads.spawn_thread("store:scrub", MAX_PAUSE_COUNT, move |mut pacer| {
         let count_entries = AssertUnwindSafe(|| {
             let mut entry_count = 0;
             for entry in entries {

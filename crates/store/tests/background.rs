@@ -30,7 +30,6 @@ fn an_aged_state_is_compacted_into_its_bottom_level_across_a_reopen() {
     store.ingest_aged_state(ENTRY_COUNT, &mut entries).unwrap();
     let levels = store.list_state_levels();
     assert!(levels[..5].concat().is_empty() && !levels[5].is_empty());
-    // This abandons the compaction that has just started.
     drop(store);
 
     let store = FjallStore::open(directory.path()).unwrap();

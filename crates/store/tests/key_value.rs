@@ -88,6 +88,28 @@ fn snapshot_ignores_later_writes() {
 }
 
 #[test]
+fn each_snapshot_keeps_its_answer_while_a_key_comes_and_goes() {
+    check_both_stores(|store| {
+        let mut snapshots = Vec::new();
+        for step in 0..9 {
+            let mut deletion = WriteBatch::new();
+            deletion.delete(Table::State, [1]);
+            match step % 4 {
+                1 => put_keys(store, &[1], 1, Durability::Buffered),
+                3 => (store.ingest(Table::State, &mut [(vec![1], vec![])].into_iter())).unwrap(),
+                _ => store.write(deletion, Durability::Buffered).unwrap(),
+            }
+            snapshots.push((store.create_snapshot(), step % 2 == 1));
+            for (snapshot, is_present) in snapshots.iter().chain(snapshots.iter().rev()) {
+                let value = snapshot.get(Table::State, &[1]).unwrap();
+                assert_eq!(value.is_some(), *is_present, "step={step}");
+            }
+            snapshots[step].0.get(Table::State, &[1]).unwrap();
+        }
+    });
+}
+
+#[test]
 fn ingestion_loads_sorted_keys_or_nothing() {
     check_both_stores(|store| {
         let ingest = |keys: [u8; 3]| {
