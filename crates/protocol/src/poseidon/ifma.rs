@@ -15,17 +15,12 @@ use std::sync::LazyLock;
 use blstrs::Scalar;
 use ff::Field;
 
-use super::{OUTPUT_INDEX, PARAMETERS, State, WIDTH};
+use super::{MODULUS_WORDS, OUTPUT_INDEX, PARAMETERS, State, WIDTH, convert_to_words};
 
 const LIMB_COUNT: usize = 5;
 const LIMB_BITS: usize = 52;
 const LIMB_MASK: u64 = (1 << LIMB_BITS) - 1;
-const MODULUS: [u64; LIMB_COUNT] = split_words([
-    0xffff_ffff_0000_0001,
-    0x53bd_a402_fffe_5bfe,
-    0x3339_d808_09a1_d805,
-    0x73ed_a753_299d_7d48,
-]);
+const MODULUS: [u64; LIMB_COUNT] = split_words(MODULUS_WORDS);
 /// -1 / p modulo 2^52.
 const NEGATED_INVERSE: u64 = 0xffff_fffe_ffff_ffff & LIMB_MASK;
 /// A partial round adds less than 1.1 * p to the tail, which is reduced this often.
@@ -90,8 +85,7 @@ const fn split_words([a, b, c, d]: [u64; 4]) -> [u64; LIMB_COUNT] {
 fn load_integers(elements: &State) -> Vector {
     let mut vector = [_mm512_setzero_si512(); LIMB_COUNT];
     for (lane, element) in elements.iter().enumerate() {
-        let bytes = element.to_bytes_le();
-        let words = from_fn(|index| u64::from_le_bytes(bytes.as_chunks().0[index]));
+        let words = convert_to_words(element);
         for (limbs, limb) in vector.iter_mut().zip(split_words(words)) {
             *limbs = _mm512_mask_set1_epi64(*limbs, 1 << lane, limb as i64);
         }

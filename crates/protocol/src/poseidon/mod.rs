@@ -7,6 +7,7 @@ mod grain;
 #[cfg(target_arch = "x86_64")]
 mod ifma;
 mod parameters;
+mod portable;
 
 use std::array::from_fn;
 use std::sync::LazyLock;
@@ -25,6 +26,13 @@ pub const SBOX_COUNT: usize = FULL_ROUND_COUNT * WIDTH + PARTIAL_ROUND_COUNT;
 
 const FULL_ROUND_COUNT: usize = 8;
 const PARTIAL_ROUND_COUNT: usize = 60;
+/// The modulus p, least significant word first.
+const MODULUS_WORDS: [u64; 4] = [
+    0xffff_ffff_0000_0001,
+    0x53bd_a402_fffe_5bfe,
+    0x3339_d808_09a1_d805,
+    0x73ed_a753_299d_7d48,
+];
 
 /// The state of the permutation.
 pub type State = [Scalar; WIDTH];
@@ -74,7 +82,7 @@ pub fn hash<const N: usize>(domain: Domain, inputs: [Scalar; N]) -> Scalar {
     if let Some(output) = ifma::compute_output(&state) {
         return output;
     }
-    permute_with_sbox(state, apply_sbox)[OUTPUT_INDEX]
+    portable::compute_output(&state)
 }
 
 /// Runs the linear layers of the permutation and calls `sbox` for each of the [`SBOX_COUNT`]
@@ -103,6 +111,12 @@ pub fn permute_with_sbox(mut state: State, mut sbox: impl FnMut(Scalar) -> Scala
 #[inline]
 fn apply_sbox(input: Scalar) -> Scalar {
     input.square().square() * input
+}
+
+/// Returns the integer value of `element`, least significant word first.
+fn convert_to_words(element: &Scalar) -> [u64; 4] {
+    let bytes = element.to_bytes_le();
+    from_fn(|index| u64::from_le_bytes(bytes.as_chunks().0[index]))
 }
 
 #[cfg(test)]
@@ -152,9 +166,8 @@ mod tests {
         }
     }
 
-    /// On a CPU without IFMA both sides run the same code.
     #[test]
-    fn hash_equals_portable_permutation() {
+    fn both_implementations_equal_the_permutation_on_blst() {
         let edge_values = [
             Scalar::ZERO,
             Scalar::ONE,
@@ -172,7 +185,9 @@ mod tests {
             })
         });
         for [a, b, c, d] in inputs {
-            let expected = permute_with_sbox([Domain::Leaf.to_tag(), a, b, c, d], apply_sbox);
+            let state = [Domain::Leaf.to_tag(), a, b, c, d];
+            let expected = permute_with_sbox(state, apply_sbox);
+            assert_eq!(portable::compute_output(&state), expected[OUTPUT_INDEX]);
             assert_eq!(hash(Domain::Leaf, [a, b, c, d]), expected[OUTPUT_INDEX]);
         }
     }

@@ -110,22 +110,22 @@ pub(super) fn multiply_vector<const N: usize>(
     from_fn(|row| compute_dot_product(&matrix[row], vector))
 }
 
-fn transpose_matrix(matrix: &Matrix<TAIL>) -> Matrix<TAIL> {
+pub(super) fn transpose_matrix<const N: usize>(matrix: &Matrix<N>) -> Matrix<N> {
     from_fn(|row| from_fn(|column| matrix[column][row]))
 }
 
-fn build_identity() -> Matrix<TAIL> {
+fn build_identity<const N: usize>() -> Matrix<N> {
     from_fn(|row| from_fn(|column| Scalar::from(u64::from(row == column))))
 }
 
-/// Gauss-Jordan elimination. No pivot is zero, because every minor of an MDS matrix is nonzero.
-fn invert_matrix(mut matrix: Matrix<TAIL>) -> Matrix<TAIL> {
+/// Gauss-Jordan elimination. The matrices are constants, and none of them has a zero pivot.
+pub(super) fn invert_matrix<const N: usize>(mut matrix: Matrix<N>) -> Matrix<N> {
     let mut inverse = build_identity();
-    for pivot in 0..TAIL {
+    for pivot in 0..N {
         let scale = invert_nonzero(matrix[pivot][pivot]);
         matrix[pivot] = matrix[pivot].map(|entry| entry * scale);
         inverse[pivot] = inverse[pivot].map(|entry| entry * scale);
-        for row in (0..TAIL).filter(|row| *row != pivot) {
+        for row in (0..N).filter(|row| *row != pivot) {
             let factor = matrix[row][pivot];
             matrix[row] = from_fn(|i| matrix[row][i] - factor * matrix[pivot][i]);
             inverse[row] = from_fn(|i| inverse[row][i] - factor * inverse[pivot][i]);
