@@ -36,6 +36,9 @@ pub(crate) struct Timeouts {
     pub max_timestamp_lead: Duration,
     /// A voter delays its vote until the timestamp is at most this far ahead of its clock.
     pub prompt_timestamp_lead: Duration,
+    /// The limit of that delay. It exceeds `min_view`, and leaves time within `certification`, so a
+    /// committee with skewed clocks still makes progress.
+    pub max_vote_delay: Duration,
     /// How far a proposed timestamp may be behind a voter's clock.
     pub max_timestamp_lag: Duration,
 }
@@ -61,6 +64,7 @@ impl Timeouts {
             bulk_fetch: scale_epoch(200),
             max_timestamp_lead: scale_epoch(50),
             prompt_timestamp_lead: scale_epoch(10),
+            max_vote_delay: scale_epoch(12),
             max_timestamp_lag: scale_epoch(200),
         }
     }

@@ -47,6 +47,13 @@ fn is_timestamp_current(timestamp_ms: u64, now_ms: u64, timeouts: &Timeouts) -> 
     Duration::from_millis(timestamp_ms.abs_diff(now_ms)) <= bound
 }
 
+/// Later blocks inherit a timestamp from the future, and the root's seal waits for it, so such a
+/// proposal should miss the view timeout.
+fn get_vote_delay(timestamp_ms: u64, now_ms: u64, timeouts: &Timeouts) -> Duration {
+    let lead = Duration::from_millis(timestamp_ms.saturating_sub(now_ms));
+    (lead.saturating_sub(timeouts.prompt_timestamp_lead)).min(timeouts.max_vote_delay)
+}
+
 #[allow(clippy::async_yields_async)]
 impl<E: Runtime, A: Automaton<Context = ViewContext, Digest = Digest>> Automaton
     for TimestampCheck<E, A>
@@ -83,10 +90,9 @@ impl<E: Runtime, A: Automaton<Context = ViewContext, Digest = Digest>> Automaton
                     "BLOCK-2: the proposed timestamp is too far from the local clock"
                 );
             }
-            // Later blocks inherit a timestamp from the future, and the root's seal waits for it.
-            let lead = Duration::from_millis(proposed.timestamp_ms.saturating_sub(now_ms));
-            if is_current && lead > timeouts.prompt_timestamp_lead {
-                context.sleep(lead - timeouts.prompt_timestamp_lead).await;
+            let delay = get_vote_delay(proposed.timestamp_ms, now_ms, &timeouts);
+            if is_current && !delay.is_zero() {
+                context.sleep(delay).await;
             }
             let mut proofs = block.inner().block.body.list_cited_proofs().into_iter();
             let signers = proofs.try_for_each(|proof| committees.check_signers(proof));
@@ -118,6 +124,19 @@ mod tests {
         for (timestamp_ms, expected) in rows {
             let is_current = is_timestamp_current(timestamp_ms, 10_000, &Timeouts::new(1000));
             assert_eq!(is_current, expected, "timestamp_ms={timestamp_ms}");
+        }
+    }
+
+    #[test]
+    fn delays_the_vote_for_a_future_timestamp_up_to_a_limit() {
+        let rows = [(9000, 0), (10_100, 0), (10_150, 50), (10_500, 120)];
+        for (timestamp_ms, expected_ms) in rows {
+            let delay = get_vote_delay(timestamp_ms, 10_000, &Timeouts::new(1000));
+            assert_eq!(
+                delay.as_millis(),
+                expected_ms,
+                "timestamp_ms={timestamp_ms}"
+            );
         }
     }
 }

@@ -29,12 +29,12 @@ pub(super) struct RelayState {
 
 impl RelayState {
     /// Tells whether to gossip now, and if so restarts the timer. A backup waits a tenth of an epoch
-    /// for the other node's gossip. A transaction that is not final after half an epoch is repeated,
-    /// and then every two epochs.
+    /// for the other node's gossip. A transaction that is not final after a quarter of an epoch is
+    /// repeated, because a faulty node may have sent it to the backups only, and then every two epochs.
     pub fn poll_timer(&mut self, now_ms: u64, epoch_ms: u64, allows_repeat: bool) -> bool {
         let (delay_ms, backoff_ms) = match self.is_gossiped {
             false => (epoch_ms / 10, 0),
-            true if allows_repeat => (epoch_ms / 2, epoch_ms * 3 / 2),
+            true if allows_repeat => (epoch_ms / 4, epoch_ms * 7 / 4),
             true => return false,
         };
         let is_due = (self.timer_start_ms).is_some_and(|start_ms| start_ms + delay_ms <= now_ms);

@@ -19,6 +19,7 @@ use shardnote_ledger::{BlockBuilder, ChainState, LedgerError};
 use shardnote_protocol::{
     block::{Block, MAX_BLOCK_TRANSACTION_COUNT},
     certificate::HeaderProof,
+    transaction::{Transaction, TransactionId},
 };
 use std::sync::{
     Arc,
@@ -41,6 +42,16 @@ impl<E> ShardSource<E> {
     fn find_mint(&self, parent: &Parent) -> Option<Arc<HeaderProof>> {
         let (_, summary) = parent.state.header.get_shard_summary()?;
         self.seal.get_after(summary.minted_epoch)
+    }
+
+    /// Tells whether it evicted. A parent may be abandoned, so only the finalized state can evict.
+    fn evict_if_invalid(&self, id: &TransactionId, transaction: &Transaction) -> bool {
+        let mempool = &self.mempool;
+        let is_invalid = (mempool.check_state(&mempool.chain.get_head(), transaction)).is_err();
+        if is_invalid {
+            mempool.pool.lock().remove_entry(id);
+        }
+        is_invalid
     }
 }
 
@@ -74,26 +85,26 @@ impl<E: Runtime> EntrySource for ShardSource<E> {
             match builder.add_transaction(&transaction) {
                 Ok(()) => {}
                 Err(LedgerError::BlockFull { .. } | LedgerError::Read(_)) => break,
-                // The parent may be abandoned, so only the finalized state can evict.
                 Err(_) => {
-                    if (mempool.check_state(&mempool.chain.get_head(), &transaction)).is_err() {
-                        mempool.pool.lock().remove_entry(&id);
-                    }
+                    self.evict_if_invalid(&id, &transaction);
                 }
             }
         }
     }
 
     fn share_backlog(&self, parent: &Parent) {
-        let oldest: Vec<_> = (self
-            .mempool
-            .pool
-            .lock()
-            .list_ready(&parent.unfinalized_blocks))
-        .take(SHARED_TRANSACTION_COUNT)
-        .map(|entry| entry.transaction.clone())
-        .collect();
-        self.mempool.gossip_transactions(&oldest);
+        let pool = self.mempool.pool.lock();
+        let oldest: Vec<_> = (pool.list_ready(&parent.unfinalized_blocks))
+            .take(SHARED_TRANSACTION_COUNT)
+            .map(|entry| (entry.id, entry.transaction.clone()))
+            .collect();
+        drop(pool);
+        // An entry that no leader can include would keep a block due, and expire further views.
+        let valid: Vec<_> = (oldest.into_iter())
+            .filter(|(id, transaction)| !self.evict_if_invalid(id, transaction))
+            .map(|(_, transaction)| transaction)
+            .collect();
+        self.mempool.gossip_transactions(&valid);
     }
 
     /// Rules TX-4 and TX-5: a voter has verified every proof and signature of the block.
