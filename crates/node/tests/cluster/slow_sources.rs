@@ -48,6 +48,8 @@ async fn slow_down_sources(shard: &mut Shard, min_size: usize, period: usize) ->
         (shard.cluster.start_modified_node(peer, delay_messages)).await;
     }
     shard.wait_until_voting().await;
+    // The restarted nodes may have caught up from each other.
+    delivered_count.store(0, Ordering::Relaxed);
     for peer in (7..10).map(get_peer) {
         shard.cluster.set_link(peer, get_peer(NODE), None).await;
     }

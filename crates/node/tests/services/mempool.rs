@@ -166,6 +166,9 @@ fn evicts_conflicts_overdrafts_and_expired_transactions() {
 #[test]
 fn backup_gossips_only_if_the_primary_does_not() {
     run_network(&[SHARD], async |network| {
+        // A leader that has just started can miss its view, and then every node gossips its backlog.
+        let has_block = |network: &Network| network.get_header(SHARD).height > 0;
+        network.wait_until(3000, has_block).await;
         let transfers = build_transfers(network, 0..10);
         let (both, backup_only) = transfers.split_at(5);
         join(
