@@ -4,7 +4,9 @@
 //! nodes when one fails, refuses them or is silent for a quarter of an epoch.
 //!
 //! Payouts and sweeps have their own queue and batches, so that a payroll neither fills the queue
-//! of retail payments nor delays their replies. Their batches go to one node at a time.
+//! of retail payments nor delays their replies. Their batches go to one node at a time, so that the
+//! shard's limit applies once. What a node accepts then goes to further nodes as a backup, and the
+//! client gets `Ok` only if those accept too: a faulty node may accept what the others refuse.
 
 use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
@@ -20,7 +22,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::committee::Committee;
+use crate::committee::{Committee, SAMPLE_SIZE};
 use crate::screening::ProofScreen;
 use crate::verdict::Verdict;
 
@@ -126,6 +128,26 @@ struct Dispatcher {
     penalty_ends: Mutex<Vec<Instant>>,
 }
 
+struct Batch {
+    transactions: Arc<[Transaction]>,
+    /// When the remaining submissions get their reply.
+    deadline: Instant,
+}
+
+/// How the nodes are asked about a batch.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    /// `forward_node_count` nodes at once, all but the first as backups.
+    Retail,
+    /// One node at a time, until one accepts.
+    BulkPrimary,
+    /// As many backups at once as acceptances are missing.
+    BulkBackup,
+}
+
+/// By transaction index; `None` unless the transaction is undecided.
+type OpenSubmissions = Vec<Option<OpenSubmission>>;
+
 /// A transaction whose client waits for its verdict.
 struct OpenSubmission {
     verdict: Verdict,
@@ -220,7 +242,7 @@ impl Dispatcher {
                     (
                         transaction,
                         Some(OpenSubmission {
-                            verdict: Verdict::default(),
+                            verdict: Verdict::new(1),
                             reply,
                         }),
                         permit,
@@ -234,15 +256,91 @@ impl Dispatcher {
                 drop(submission.reply.send(result));
             }
         }
-        let hedge_delay = self.committee.epoch / HEDGES_PER_EPOCH;
         let deadline = Instant::now() + self.committee.epoch * BATCH_TIMEOUT_EPOCHS;
-        let mut unused_nodes = self.order_nodes(first_node_index).into_iter();
+        let batch = Batch {
+            transactions,
+            deadline,
+        };
+        let node_indexes = self.order_nodes(first_node_index);
+        if (batch.transactions.iter()).any(|transaction| transaction.effects.is_bulk()) {
+            self.forward_bulk_batch(&batch, open, node_indexes).await;
+        } else {
+            let reply = |_, decided| send_replies(decided);
+            self.collect_verdicts(&batch, Stage::Retail, open, node_indexes, reply)
+                .await;
+        }
+    }
+
+    /// Backs up each node's acceptances while further nodes are asked about its refusals.
+    async fn forward_bulk_batch(
+        &self,
+        batch: &Batch,
+        open: OpenSubmissions,
+        node_indexes: Vec<usize>,
+    ) {
+        // It carries at most one message for each node.
+        let (sender, mut receiver) = mpsc::unbounded_channel();
+        let queue_backups = move |node_index, decided| drop(sender.send((node_index, decided)));
+        let ask_primaries =
+            self.collect_verdicts(batch, Stage::BulkPrimary, open, node_indexes, queue_backups);
+        let ask_backups = async {
+            let mut backups = FuturesUnordered::new();
+            loop {
+                tokio::select! {
+                    Some((node_index, decided)) = receiver.recv() => {
+                        backups.push(self.send_backups(batch, node_index, decided));
+                    }
+                    Some(()) = backups.next() => {}
+                    else => break,
+                }
+            }
+        };
+        tokio::join!(ask_primaries, ask_backups);
+    }
+
+    /// Replies to the submissions that the node at `primary_index` has `decided`: at once to the
+    /// refused ones, and to the accepted ones once the backups have answered.
+    async fn send_backups(
+        &self,
+        batch: &Batch,
+        primary_index: usize,
+        mut decided: OpenSubmissions,
+    ) {
+        let backup_count = self.forward_node_count.min(SAMPLE_SIZE) - 1;
+        for slot in &mut decided {
+            match slot {
+                Some(submission) if submission.verdict.is_accepted() => {
+                    submission.verdict = Verdict::new(backup_count);
+                }
+                _ => send_replies([slot.take()]),
+            }
+        }
+        let mut node_indexes = self.order_nodes(primary_index);
+        node_indexes.retain(|&index| index != primary_index);
+        let reply = |_, decided| send_replies(decided);
+        self.collect_verdicts(batch, Stage::BulkBackup, decided, node_indexes, reply)
+            .await;
+    }
+
+    /// Asks the nodes of `node_indexes` in order, each at most once. `handle_decided` gets each
+    /// node's index with the submissions that its answer decided. The others get their reply at the end.
+    async fn collect_verdicts(
+        &self,
+        Batch {
+            transactions,
+            deadline,
+        }: &Batch,
+        stage: Stage,
+        mut open: OpenSubmissions,
+        node_indexes: Vec<usize>,
+        handle_decided: impl Fn(usize, OpenSubmissions),
+    ) {
+        let (hedge_delay, deadline) = (self.committee.epoch / HEDGES_PER_EPOCH, *deadline);
+        let mut unused_nodes = node_indexes.into_iter();
         let mut requests = FuturesUnordered::new();
         // The nodes whose request is open and not yet overdue.
         let mut awaited_nodes = Vec::new();
         let mut hedge_time = deadline;
-        let is_bulk = (transactions.iter()).any(|transaction| transaction.effects.is_bulk());
-        let max_request_count = if is_bulk { 1 } else { usize::MAX };
         let mut expected_request_count = self.forward_node_count;
         loop {
             let open_indexes: Vec<_> = (0..open.len())
@@ -253,6 +351,12 @@ impl Dispatcher {
                 })
                 .collect();
             if !open_indexes.is_empty() {
+                let max_request_count = match stage {
+                    Stage::Retail => usize::MAX,
+                    _ => list_verdicts(&open)
+                        .map(Verdict::count_missing_acceptances)
+                        .fold(0, usize::max),
+                };
                 let request_count = expected_request_count.min(max_request_count);
                 for node_index in unused_nodes
                     .by_ref()
@@ -260,9 +364,9 @@ impl Dispatcher {
                 {
                     requests.push(self.ask_node(
                         node_index,
-                        &transactions,
+                        transactions,
                         open_indexes.clone(),
-                        !awaited_nodes.is_empty(),
+                        stage == Stage::BulkBackup || !awaited_nodes.is_empty(),
                     ));
                     awaited_nodes.push(node_index);
                     hedge_time = deadline.min(Instant::now() + hedge_delay);
@@ -272,8 +376,9 @@ impl Dispatcher {
                 Ok(None) => break,
                 Ok(Some((node_index, answers))) => {
                     awaited_nodes.retain(|&index| index != node_index);
+                    handle_decided(node_index, apply_answers(&mut open, answers));
                     expected_request_count =
-                        apply_answers(&mut open, answers).unwrap_or(self.forward_node_count);
+                        count_disputed_answers(&open).unwrap_or(self.forward_node_count);
                 }
                 Err(_) => {
                     awaited_nodes
@@ -291,29 +396,38 @@ impl Dispatcher {
                 break;
             }
         }
-        open.into_iter()
-            .flatten()
-            .for_each(OpenSubmission::send_reply);
+        send_replies(open);
     }
 }
 
-/// Replies to each submission whose verdict is final. If a refusal still lacks confirmation,
-/// returns the number of further answers that it needs.
+fn send_replies(submissions: impl IntoIterator<Item = Option<OpenSubmission>>) {
+    (submissions.into_iter().flatten()).for_each(OpenSubmission::send_reply);
+}
+
+fn list_verdicts(open: &OpenSubmissions) -> impl Iterator<Item = &Verdict> {
+    open.iter().flatten().map(|submission| &submission.verdict)
+}
+
+/// Removes and returns the submissions whose verdict is final.
 fn apply_answers(
-    open: &mut [Option<OpenSubmission>],
+    open: &mut OpenSubmissions,
     answers: Vec<(usize, SubmitResult)>,
-) -> Option<usize> {
+) -> OpenSubmissions {
+    let mut decided: Vec<_> = open.iter().map(|_| None).collect();
     for (index, answer) in answers {
-        let decided = open[index].take_if(|submission| {
+        decided[index] = open[index].take_if(|submission| {
             submission.verdict.add_answer(answer);
             // A node refuses at once but accepts only after verifying, so `Overloaded` waits for
             // the nodes that have been asked.
             !submission.needs_answers() && !submission.verdict.is_overloaded()
         });
-        decided.into_iter().for_each(OpenSubmission::send_reply);
     }
-    let verdicts = open.iter().flatten().map(|submission| &submission.verdict);
-    verdicts
+    decided
+}
+
+/// If a refusal still lacks confirmation, returns the number of further answers that it needs.
+fn count_disputed_answers(open: &OpenSubmissions) -> Option<usize> {
+    list_verdicts(open)
         .filter(|verdict| verdict.is_disputed())
         .map(Verdict::count_missing_answers)
         .filter(|missing_count| *missing_count > 0)

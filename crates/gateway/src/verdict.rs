@@ -4,19 +4,38 @@ use shardnote_api::{SubmitError, SubmitErrorCode, SubmitResult};
 
 use crate::committee::SAMPLE_SIZE;
 
-/// The answers so far. One acceptance is final. A refusal is final only once so many nodes have
-/// refused that one of them is correct, so faulty nodes cannot make a wallet abandon a payment.
-#[derive(Default)]
+/// The answers so far. A refusal is final only once so many nodes have refused that one of them is
+/// correct, so faulty nodes cannot make a wallet abandon a payment.
 pub struct Verdict {
-    is_accepted: bool,
+    missing_acceptance_count: usize,
     refusals: Vec<SubmitError>,
 }
 
 impl Verdict {
+    /// The transaction is accepted once `acceptance_count` nodes have accepted it.
+    pub fn new(acceptance_count: usize) -> Self {
+        Self {
+            missing_acceptance_count: acceptance_count,
+            refusals: Vec::new(),
+        }
+    }
+
+    /// Returns how many more nodes must accept the transaction.
+    pub fn count_missing_acceptances(&self) -> usize {
+        self.missing_acceptance_count
+    }
+
+    /// Whether enough nodes have accepted the transaction.
+    pub fn is_accepted(&self) -> bool {
+        self.missing_acceptance_count == 0
+    }
+
     /// Adds one node's answer. `Unavailable` says nothing about the transaction and is ignored.
     pub fn add_answer(&mut self, answer: SubmitResult) {
         match answer {
-            Ok(()) => self.is_accepted = true,
+            Ok(()) => {
+                self.missing_acceptance_count = self.missing_acceptance_count.saturating_sub(1)
+            }
             Err(error) if error.code == SubmitErrorCode::Unavailable => {}
             Err(error) => self.refusals.push(error),
         }
@@ -24,30 +43,30 @@ impl Verdict {
 
     /// Returns how many more refusals make the verdict final; 0 if it is final.
     pub fn count_missing_answers(&self) -> usize {
-        if self.is_accepted {
+        if self.is_accepted() {
             0
         } else {
             SAMPLE_SIZE.saturating_sub(self.refusals.len())
         }
     }
 
-    /// Whether a node has refused the transaction and none has accepted it.
+    /// Whether a node has refused the transaction and too few have accepted it.
     pub fn is_disputed(&self) -> bool {
-        !self.is_accepted && !self.refusals.is_empty()
+        !self.is_accepted() && !self.refusals.is_empty()
     }
 
     /// Whether the refusals so far depend on the nodes' load, so that another node may still accept.
     pub fn is_overloaded(&self) -> bool {
         let mut codes = self.refusals.iter().map(|error| error.code);
-        !self.is_accepted && codes.any(|code| code == SubmitErrorCode::Overloaded)
+        !self.is_accepted() && codes.any(|code| code == SubmitErrorCode::Overloaded)
     }
 
     /// Returns the result for the client. It is retryable unless a correct node has rejected it.
     pub fn into_result(self) -> SubmitResult {
-        if self.is_accepted {
+        if self.is_accepted() {
             return Ok(());
         }
-        let answer_count = self.refusals.len();
+        let refusal_count = self.refusals.len();
         let (retryable, rejections): (Vec<_>, Vec<_>) = self
             .refusals
             .into_iter()
@@ -64,7 +83,7 @@ impl Verdict {
                 .count()
         };
         Err(refusals.iter().max_by_key(count_equal_codes).cloned().unwrap_or_else(|| {
-            SubmitError::new(SubmitErrorCode::Unavailable, format!("no node of the shard accepted the transaction, and only answer_count={answer_count} answered"))
+            SubmitError::new(SubmitErrorCode::Unavailable, format!("too few nodes of the shard accepted the transaction, and only refusal_count={refusal_count} refused it"))
         }))
     }
 }
@@ -120,7 +139,7 @@ mod tests {
             ),
         ];
         for (answers, expected) in rows {
-            let mut verdict = Verdict::default();
+            let mut verdict = Verdict::new(1);
             for answer in answers {
                 verdict
                     .add_answer(answer.map_or(Ok(()), |code| Err(SubmitError::new(code, "cause"))));

@@ -13,7 +13,7 @@ use shardnote_protocol::genesis::Timing;
 use shardnote_protocol::transaction::{Shape, Transaction};
 
 use crate::harness::*;
-use crate::mock_node::Behavior::{self, Correct, Dead, Refusing, Silent};
+use crate::mock_node::Behavior::{self, Correct, Dead, Limited, Refusing, Silent};
 
 /// Removes and returns the requests that the nodes of `shard` have answered.
 fn take_requests(network: &MockNetwork, shard: ShardId) -> Vec<(SubmitOrigin, Vec<Transaction>)> {
@@ -38,6 +38,32 @@ async fn submit(
         .into_iter()
         .map(|result| result.err().map(|error| error.code))
         .collect()
+}
+
+/// Submits one transaction to a new network whose nodes behave as `first_nodes`, then `other_nodes`.
+async fn submit_to_faulty_nodes(
+    first_nodes: &[Behavior],
+    other_nodes: Behavior,
+    generate_transaction: impl FnOnce(&mut MockNetwork) -> Transaction,
+) -> Vec<Option<SubmitErrorCode>> {
+    let mut network = MockNetwork::start_with(1, 1, |parameters| {
+        parameters.timing = Timing::from_epoch_ms(1500)
+    });
+    for node_index in 0..10 {
+        network.set_behavior(
+            SHARD_CHAIN,
+            [node_index],
+            *first_nodes.get(node_index).unwrap_or(&other_nodes),
+        );
+    }
+    let gateway = network.start_gateway().await;
+    submit(&gateway, &[generate_transaction(&mut network)]).await
+}
+
+fn convert_to_payout(mut payment: Transaction) -> Transaction {
+    let outputs = &mut payment.effects.outputs;
+    outputs.resize(Shape::Payout.get_output_count(), outputs[0].clone());
+    payment
 }
 
 #[tokio::test]
@@ -112,18 +138,8 @@ async fn faulty_nodes_can_neither_block_nor_reject_a_transaction() {
         (&[], Silent, Some(Unavailable)),
     ];
     let checks = rows.map(async |(first_nodes, other_nodes, expected)| {
-        let mut network = MockNetwork::start_with(1, 1, |parameters| {
-            parameters.timing = Timing::from_epoch_ms(1500)
-        });
-        for node_index in 0..10 {
-            network.set_behavior(
-                SHARD_CHAIN,
-                [node_index],
-                *first_nodes.get(node_index).unwrap_or(&other_nodes),
-            );
-        }
-        let gateway = network.start_gateway().await;
-        let results = submit(&gateway, &network.generate_payments(SHARD, 1)).await;
+        let generate_payment = |network: &mut MockNetwork| network.generate_payment(SHARD);
+        let results = submit_to_faulty_nodes(first_nodes, other_nodes, generate_payment).await;
         assert_eq!(
             results,
             [expected],
@@ -196,10 +212,7 @@ async fn payroll_that_fills_its_queue_leaves_room_for_payments() {
         .start_gateway_with(|config| config.limits = Limits::for_bulk_clients())
         .await;
     let payment = network.generate_payment(SHARD);
-    let mut payout = payment.clone();
-    let outputs = &mut payout.effects.outputs;
-    outputs.resize(Shape::Payout.get_output_count(), outputs[0].clone());
-    let payouts = vec![payout; 256];
+    let payouts = vec![convert_to_payout(payment.clone()); 256];
     // 10 batches exceed the 16 MiB of the shard.
     let flood = futures::future::select_all((0..10).map(|_| Box::pin(submit(&gateway, &payouts))));
     let (results, _, _pending) = flood.await;
@@ -211,6 +224,63 @@ async fn payroll_that_fills_its_queue_leaves_room_for_payments() {
     };
     let (results, ()) = tokio::join!(submit(&gateway, &payments), recover_nodes);
     assert_eq!(results, [None; 256]);
+}
+
+#[tokio::test]
+async fn sends_only_accepted_payouts_to_three_backups() {
+    // No hedge timer fires within an epoch this long.
+    let mut network = MockNetwork::start_with(1, 1, |parameters| {
+        parameters.timing = Timing::from_epoch_ms(100_000)
+    });
+    network.set_chain_behavior(SHARD_CHAIN, Limited(1));
+    let gateway = network.start_gateway().await;
+    let payments = network.generate_payments(SHARD, 6);
+    let payouts: Vec<_> = payments.into_iter().map(convert_to_payout).collect();
+    // Each of 4 nodes in turn accepts one, and so all 4 refuse the last two.
+    assert_eq!(
+        submit(&gateway, &payouts).await,
+        [None, None, None, None, Some(Overloaded), Some(Overloaded)]
+    );
+    for (index, payout) in payouts.iter().enumerate() {
+        let backup_nodes = (network.nodes[&SHARD_CHAIN].iter().enumerate()).filter(|(_, node)| {
+            let requests = node.submissions.lock().unwrap();
+            (requests.iter()).any(|(origin, batch)| origin.is_backup && batch.contains(payout))
+        });
+        let backup_indexes: Vec<_> = backup_nodes.map(|(node_index, _)| node_index).collect();
+        let expected_count = if index < 4 { 3 } else { 0 };
+        assert!(
+            backup_indexes.len() == expected_count && !backup_indexes.contains(&index),
+            "index={index}, backup_indexes={backup_indexes:?}"
+        );
+    }
+}
+
+/// A mock node that accepts is indistinguishable from a faulty one that accepts and drops.
+#[tokio::test]
+async fn acknowledges_a_payout_only_if_four_nodes_accept_it() {
+    // The first batch goes to the nodes in order.
+    let rows: [(&[Behavior], Behavior, _); 6] = [
+        (&[Correct], Refusing(Overloaded), Some(Overloaded)),
+        (&[Correct; 3], Refusing(Overloaded), Some(Overloaded)),
+        (&[Correct; 3], Dead, Some(Unavailable)),
+        (&[Correct; 4], Refusing(Overloaded), None),
+        (&[Correct, Refusing(Invalid), Silent, Dead], Correct, None),
+        (
+            &[Correct, Limited(0), Limited(0), Limited(0)],
+            Correct,
+            None,
+        ),
+    ];
+    let checks = rows.map(async |(first_nodes, other_nodes, expected)| {
+        let generate_payout =
+            |network: &mut MockNetwork| convert_to_payout(network.generate_payment(SHARD));
+        assert_eq!(
+            submit_to_faulty_nodes(first_nodes, other_nodes, generate_payout).await,
+            [expected],
+            "first_nodes={first_nodes:?}, other_nodes={other_nodes:?}"
+        );
+    });
+    join_all(checks).await;
 }
 
 /// This is why `Overloaded` does not free a transaction's notes.

@@ -26,6 +26,8 @@ pub enum Behavior {
     Slow,
     /// Refuses every submission with this code.
     Refusing(SubmitErrorCode),
+    /// Accepts this many transactions of each request, and refuses the others as overloaded.
+    Limited(usize),
     /// Removes a signature from each certificate.
     ShortCertificate,
     /// Empties the body of the first block of each segment.
@@ -117,11 +119,15 @@ impl NodeHandler for MockNode {
         origin: SubmitOrigin,
         transactions: Vec<Transaction>,
     ) -> Vec<SubmitResult> {
-        let result = match self.wait_while_silent().await {
+        let behavior = self.wait_while_silent().await;
+        let get_result = |index| match behavior {
             Behavior::Refusing(code) => Err(SubmitError::new(code, "mock refusal")),
+            Behavior::Limited(limit) if index >= limit => {
+                Err(SubmitError::new(SubmitErrorCode::Overloaded, "mock limit"))
+            }
             _ => Ok(()),
         };
-        let results = vec![result; transactions.len()];
+        let results = (0..transactions.len()).map(get_result).collect();
         self.submissions
             .lock()
             .unwrap()
