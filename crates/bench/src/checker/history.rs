@@ -16,6 +16,8 @@ pub const NEVER: u32 = u32::MAX;
 const SETTLEMENT_EPOCH_COUNT: u64 = 3;
 /// A receipt is stranded if it is still in flight after this many healthy epochs.
 const STRANDED_EPOCH_COUNT: u64 = 10;
+/// Retried transfers are starved if none of them is saved in this many healthy epochs.
+const STARVATION_EPOCH_COUNT: u64 = 10;
 
 /// How far a transfer got.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -109,7 +111,7 @@ impl TransferRecord {
     }
 
     /// Returns when the promised settlement time starts. A refused submission starts none, but a
-    /// transfer that is retried and never saved counts from its first, so starvation is found.
+    /// transfer that is retried and never saved counts from its first.
     fn get_promise_start_ms(&self) -> u64 {
         let delay_ms = match self.save_delay_ms {
             NEVER => self.submit_delay_ms,
@@ -138,6 +140,7 @@ impl History {
     pub fn list_violations(&self, unhealthy_intervals: &[UnhealthyInterval]) -> Vec<String> {
         let mut violations = self.safety_violations.clone();
         self.check_settlement_times(unhealthy_intervals, &mut violations);
+        self.check_starvation(unhealthy_intervals, &mut violations);
         self.check_receipts_in_flight(unhealthy_intervals, &mut violations);
         violations.to_lines()
     }
@@ -223,6 +226,69 @@ impl History {
                 ),
             );
         }
+    }
+
+    /// A retry restarts the promised settlement time, so this check bounds the refusals. A payroll
+    /// may be refused for long, but only while retried transfers of its shard and class are saved.
+    fn check_starvation(&self, intervals: &[UnhealthyInterval], violations: &mut Violations) {
+        let limit_ms = STARVATION_EPOCH_COUNT * self.genesis.timing.epoch_ms;
+        let mut retried = BTreeMap::<_, Vec<_>>::new();
+        for record in (self.transfers.iter()).filter(|record| record.retry_delay_ms > 0) {
+            retried
+                .entry((record.source, record.is_payout))
+                .or_default()
+                .push(record);
+        }
+        for ((shard, is_payout), records) in retried {
+            let get_time_ms =
+                |record: &TransferRecord, delay_ms| record.scheduled_ms + u64::from(delay_ms);
+            let saved = records
+                .iter()
+                .filter(|record| record.save_delay_ms != NEVER);
+            let save_times_ms = saved.map(|record| get_time_ms(record, record.save_delay_ms));
+            let mut progress_times_ms: Vec<_> = save_times_ms.chain([0, u64::MAX]).collect();
+            progress_times_ms.sort_unstable();
+            let stalls: Vec<_> = (progress_times_ms.windows(2))
+                .filter(|stall| stall[1] - stall[0] > limit_ms)
+                .collect();
+            let find_starvation_start_ms = |record: &&TransferRecord| {
+                stalls.iter().find_map(|stall| {
+                    let start_ms = stall[0].max(get_time_ms(record, record.submit_delay_ms));
+                    let end_ms = stall[1].min(get_time_ms(record, record.retry_delay_ms));
+                    self.find_healthy_start_ms(intervals, shard, (start_ms, end_ms), limit_ms)
+                })
+            };
+            let starts_ms: Vec<_> = records
+                .iter()
+                .filter_map(find_starvation_start_ms)
+                .collect();
+            if let Some(start_ms) = starts_ms.iter().min() {
+                let count = starts_ms.len();
+                violations.add(
+                    Property::Starvation,
+                    format!("{count} transfers from shard-{shard} with is_payout={is_payout} were refused as overloaded for limit_ms={limit_ms} while their committees were healthy and no retried transfer was saved, first from start_ms={start_ms}"),
+                );
+            }
+        }
+    }
+
+    /// Returns the start of `duration_ms` within `start_ms..end_ms` in which `shard` and its parents were healthy.
+    fn find_healthy_start_ms(
+        &self,
+        intervals: &[UnhealthyInterval],
+        shard: ShardId,
+        (start_ms, end_ms): (u64, u64),
+        duration_ms: u64,
+    ) -> Option<u64> {
+        let recovery_times_ms = intervals
+            .iter()
+            .map(|interval| interval.end_ms.saturating_add(1));
+        (recovery_times_ms.chain([start_ms]))
+            .filter(|time_ms| (start_ms..end_ms.saturating_sub(duration_ms)).contains(time_ms))
+            .filter(|&time_ms| {
+                self.is_healthy(intervals, &[shard], true, (time_ms, time_ms + duration_ms))
+            })
+            .min()
     }
 
     fn check_receipts_in_flight(

@@ -26,6 +26,8 @@ pub enum Property {
     ConflictingVotes,
     /// A transfer settles within 3 epochs while its committees are healthy.
     SettlementTime,
+    /// Retried transfers are not all refused for 10 epochs while their committees are healthy.
+    Starvation,
     /// The sampled transactions with simulated proofs satisfy the real circuit.
     Circuit,
 }
@@ -42,6 +44,7 @@ impl fmt::Display for Property {
             Self::WalletView => "wallet_view",
             Self::ConflictingVotes => "conflicting_votes",
             Self::SettlementTime => "settlement_time",
+            Self::Starvation => "starvation",
             Self::Circuit => "circuit",
         })
     }

@@ -11,7 +11,7 @@ use rand_chacha::ChaCha20Rng;
 use rayon::prelude::*;
 use shardnote_api::SubmitErrorCode;
 use shardnote_bench::{
-    checker::{Checker, History, Origin, Outcome},
+    checker::{Checker, History, Origin, Outcome, TransferRecord, UnhealthyInterval},
     load::{LoadResult, Measurement},
     simulator::Simulator,
     workload::{
@@ -58,10 +58,19 @@ struct Driver {
 impl Driver {
     /// Creates the opening notes and starts the traffic.
     fn start(traffic: Traffic, owned_shards: &[u8], circuit_check_period: u64) -> Self {
+        Self::start_with_anchor_window(traffic, owned_shards, circuit_check_period, 8000)
+    }
+
+    fn start_with_anchor_window(
+        traffic: Traffic,
+        owned_shards: &[u8],
+        circuit_check_period: u64,
+        anchor_window_ms: u64,
+    ) -> Self {
         let members = Members::new([7; 32], SHARD_COUNT.into());
         let network = TestNetwork::with_parameters(1, SHARD_COUNT, 1, |parameters| {
             parameters.circuits = SETUP.1.clone();
-            parameters.timing.anchor_window_ms = 8000;
+            parameters.timing.anchor_window_ms = anchor_window_ms;
             members.add_funders(parameters);
         });
         let genesis = Arc::clone(&network.genesis);
@@ -163,6 +172,18 @@ impl Driver {
 
 fn create_traffic(transfers_per_second: f64, duration_ms: u64) -> Traffic {
     Traffic::Synthetic(SyntheticTraffic::new(transfers_per_second, duration_ms))
+}
+
+fn create_single_row_trace() -> Traffic {
+    Traffic::Trace(Trace {
+        rows: vec![TraceRow {
+            offset_ms: 0,
+            sender: 0,
+            recipient: 2,
+            amount: 5,
+        }],
+        opening_balances: None,
+    })
 }
 
 fn count_outcomes(history: &History, outcome: Outcome) -> usize {
@@ -315,16 +336,7 @@ fn promise_of_a_retried_row_starts_after_its_last_refusal_as_overloaded() {
         ([Err(Unavailable), Err(Overloaded)], true),
     ];
     for (replies, is_expected_late) in rows {
-        let trace = Trace {
-            rows: vec![TraceRow {
-                offset_ms: 0,
-                sender: 0,
-                recipient: 2,
-                amount: 5,
-            }],
-            opening_balances: None,
-        };
-        let mut driver = Driver::start(Traffic::Trace(trace), &[0, 1], 1000);
+        let mut driver = Driver::start(create_single_row_trace(), &[0, 1], 1000);
         for (reply, second_count) in replies.into_iter().zip([1, 4]) {
             driver.forced_reply = Some(reply);
             driver.run_seconds(second_count);
@@ -339,6 +351,82 @@ fn promise_of_a_retried_row_starts_after_its_last_refusal_as_overloaded() {
             usize::from(is_expected_late),
             "replies={replies:?}"
         );
+    }
+}
+
+#[test]
+fn row_that_is_refused_for_ten_healthy_epochs_is_starved() {
+    let mut driver =
+        Driver::start_with_anchor_window(create_single_row_trace(), &[0, 1], 1000, 60_000);
+    driver.forced_reply = Some(Err(SubmitErrorCode::Overloaded));
+    driver.run_seconds(15);
+    driver.forced_reply = None;
+    let mut history = driver.finish().history;
+    let row = history.transfers[0];
+    assert_eq!(row.outcome, Outcome::Settled);
+    let is_starved = |history: &History, intervals: &[UnhealthyInterval]| match &history
+        .list_violations(intervals)[..]
+    {
+        [] => false,
+        [line] if line.starts_with("starvation: ") => true,
+        lines => panic!("violations={lines:?}"),
+    };
+    assert!(is_starved(&history, &[]));
+
+    // The chain that is unhealthy for 1 s, from when, and whether 10 healthy epochs remain.
+    let other_shard = ShardId(1 - row.source.0);
+    let faults = [
+        (ChainId::Shard(row.source), 1000, true),
+        (ChainId::Shard(row.source), 7000, false),
+        (ChainId::Shard(row.source), 12_000, true),
+        (ChainId::Root, 7000, false),
+        (ChainId::Shard(other_shard), 7000, true),
+    ];
+    for (chain, delay_ms, expected) in faults {
+        let start_ms = row.scheduled_ms + delay_ms;
+        let interval = UnhealthyInterval {
+            chain: Some(chain),
+            start_ms,
+            end_ms: start_ms + 1000,
+        };
+        assert_eq!(is_starved(&history, &[interval]), expected, "{interval:?}");
+    }
+
+    // Another transfer is saved halfway. Only a retried one of the same shard and class is progress.
+    let retried = TransferRecord {
+        retry_delay_ms: 7000,
+        save_delay_ms: 7100,
+        settle_delay_ms: 8000,
+        ..row
+    };
+    let other_rows = [
+        (retried, false),
+        (
+            TransferRecord {
+                source: other_shard,
+                ..retried
+            },
+            true,
+        ),
+        (
+            TransferRecord {
+                is_payout: !row.is_payout,
+                ..retried
+            },
+            true,
+        ),
+        (
+            TransferRecord {
+                submit_delay_ms: 7000,
+                retry_delay_ms: 0,
+                ..retried
+            },
+            true,
+        ),
+    ];
+    for (other_row, expected) in other_rows {
+        history.transfers = vec![row, other_row];
+        assert_eq!(is_starved(&history, &[]), expected, "{other_row:?}");
     }
 }
 
