@@ -21,7 +21,9 @@ pub enum StoreError {
     #[error("the store is locked by another process")]
     Locked,
     /// The store was written in a format that this build does not read.
-    #[error("store format_version={format_version} is not supported_version={supported_version}")]
+    #[error(
+        "store format_version={format_version} is outside 1 to supported_version={supported_version}"
+    )]
     UnsupportedVersion {
         format_version: u32,
         supported_version: u32,

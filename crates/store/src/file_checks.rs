@@ -5,17 +5,16 @@
 //! - It refuses a journal in which a power loss has left a hole inside a value.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{self, BufRead, BufReader, ErrorKind, Read};
+use std::io::{self, BufRead, BufReader, ErrorKind, Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use fjall::SeqNo;
+use fjall::{AbstractTree, KvSeparationOptions, SeqNo};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use crate::StoreError;
+use crate::sync_marker::{SECTOR_SIZE, SyncMarker, is_zero};
 
-/// The unit in which a disk keeps or loses a write.
-const SECTOR_SIZE: usize = 512;
 // The journal format of fjall 3. Integers are little-endian, and unwritten space is zero.
 const START_TAG: u8 = 1;
 const ITEM_TAG: u8 = 2;
@@ -23,17 +22,18 @@ const END_TAG: u8 = 3;
 const END_MAGIC: &[u8] = b"FJL\x03";
 /// The tag, the item count and the sequence number.
 const START_SIZE: usize = 13;
+/// The tag, the value type, the compression, the keyspace id and three lengths.
+const ITEM_HEADER_SIZE: usize = 21;
 /// How long a process that is exiting may keep the store's lock.
 const LOCK_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// Checks the store in `directory`, if there is one, and removes a torn batch from its journal.
 ///
-/// Returns the sequence number of that batch, if it is readable. fjall syncs the journal before
-/// each flush, so the store is corrupt if a file has an entry of that batch or a later one.
-pub(crate) fn check_files(directory: &Path) -> Result<Option<SeqNo>, StoreError> {
+/// It changes no journal of a store that it finds corrupt, so a later call has the same result.
+pub(crate) fn check_files(directory: &Path) -> Result<(), StoreError> {
     let lock_path = directory.join("lock");
     if !lock_path.try_exists()? {
-        return Ok(None);
+        return Ok(());
     }
     // Without fjall's lock, the batch that another process is writing would look torn.
     let (lock_file, deadline) = (File::open(lock_path)?, Instant::now() + LOCK_TIMEOUT);
@@ -54,12 +54,8 @@ pub(crate) fn check_files(directory: &Path) -> Result<Option<SeqNo>, StoreError>
 
 /// Fails unless the current manifest of each keyspace has the checksum that fjall recorded.
 fn check_manifests(directory: &Path) -> Result<(), StoreError> {
-    for keyspace_directory in list_directory(&directory.join("keyspaces"))? {
+    for keyspace_directory in list_keyspaces(directory)? {
         let pointer_path = keyspace_directory.join("current");
-        // A crash during the creation of a keyspace leaves none.
-        if !pointer_path.is_file() {
-            continue;
-        }
         let (version, checksum): (u64, u128) =
             borsh::BorshDeserialize::deserialize(&mut &fs::read(pointer_path)?[..])?;
         let path = keyspace_directory.join(format!("v{version}"));
@@ -72,7 +68,7 @@ fn check_manifests(directory: &Path) -> Result<(), StoreError> {
 }
 
 /// Truncates the newest journal at its first torn batch, and fails on any other damage.
-fn repair_journals(directory: &Path) -> Result<Option<SeqNo>, StoreError> {
+fn repair_journals(directory: &Path) -> Result<(), StoreError> {
     let parse_id = |path: &Path| {
         path.file_name()?
             .to_str()?
@@ -84,6 +80,7 @@ fn repair_journals(directory: &Path) -> Result<Option<SeqNo>, StoreError> {
         .filter_map(|path| Some((parse_id(&path)?, path)))
         .collect();
     journals.sort();
+    let marker = SyncMarker::load(directory)?;
     for (index, (_, path)) in journals.iter().enumerate() {
         let mut reader = JournalReader {
             file: BufReader::new(File::open(path)?),
@@ -92,22 +89,53 @@ fn repair_journals(directory: &Path) -> Result<Option<SeqNo>, StoreError> {
         };
         reader.skip_valid_batches()?;
         let offset = reader.offset;
-        if index + 1 == journals.len() {
-            if reader.is_batch_torn()? {
-                if reader.batch.len() > 1 {
-                    let file = File::options().write(true).open(path)?;
-                    file.set_len(offset as u64)?;
-                    file.sync_all()?;
-                }
-                return Ok(reader.get_seqno());
+        let cause = if index + 1 < journals.len() {
+            if reader.is_rest_unwritten()? {
+                continue;
             }
-        } else if reader.is_rest_unwritten()? {
-            continue;
-        }
-        let detail = format!("the journal at path={path:?} is damaged at offset={offset}");
+            "a later journal exists"
+        } else if !(reader.has_unwritten_end()? || marker.is_some() && reader.may_have_hole()) {
+            "no unwritten sector explains it"
+        } else if let Some(marker) = &marker
+            && reader.has_later_marker(marker)?
+        {
+            "a later marker shows that it was synced"
+        } else if let Some(seqno) = reader.get_seqno()
+            && has_flushed_batch(directory, seqno)?
+        {
+            "a flushed file shows that it was synced"
+        } else {
+            return Ok(reader.truncate_journal(path)?);
+        };
+        let detail = format!("the journal at path={path:?} is damaged at offset={offset}: {cause}");
         return Err(StoreError::Corrupt { detail });
     }
-    Ok(None)
+    Ok(())
+}
+
+/// Whether a file has an entry of batch `seqno` or a later one. fjall syncs the journal before each
+/// flush. This opens the trees alone, because opening the database would truncate the journal.
+fn has_flushed_batch(directory: &Path, seqno: SeqNo) -> Result<bool, StoreError> {
+    for path in list_keyspaces(directory)? {
+        let open_tree = |has_blobs: bool| {
+            lsm_tree::Config::new(&path, Default::default(), Default::default())
+                .with_kv_separation(has_blobs.then(KvSeparationOptions::default))
+                .open()
+        };
+        // A copy of a store may lack the directory `blobs` if that was empty.
+        let tree = open_tree(path.join("blobs").try_exists()?).or_else(|_| open_tree(true))?;
+        if tree.get_highest_persisted_seqno() >= Some(seqno) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+fn list_keyspaces(directory: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut paths = list_directory(&directory.join("keyspaces"))?;
+    // A crash during the creation of a keyspace leaves it without a manifest.
+    paths.retain(|path| path.join("current").is_file());
+    Ok(paths)
 }
 
 fn list_directory(directory: &Path) -> io::Result<Vec<PathBuf>> {
@@ -193,26 +221,57 @@ impl JournalReader {
         (rest.first() == Some(&ITEM_TAG)).then_some(seqno)
     }
 
-    /// Whether an unwritten sector, or the unwritten end of one, can explain the invalid batch.
-    fn is_batch_torn(&mut self) -> io::Result<bool> {
+    /// Whether the sector is zero from the last byte that was read of the invalid batch.
+    fn has_unwritten_end(&mut self) -> io::Result<bool> {
         let end = self.offset + self.batch.len();
         let mut last_bytes = self.batch[self.batch.len() - 1..].to_vec();
         let padding = end.next_multiple_of(SECTOR_SIZE) - end;
         ((&mut self.file).take(padding as u64)).read_to_end(&mut last_bytes)?;
-        let unaligned_count = self.offset.next_multiple_of(SECTOR_SIZE) - self.offset;
-        let sectors = self.batch.get(unaligned_count..).unwrap_or_default();
-        Ok(is_zero(&last_bytes) || sectors.chunks_exact(SECTOR_SIZE).any(is_zero))
+        Ok(is_zero(&last_bytes))
     }
 
+    /// Whether a sector of the invalid batch ends in a zero, as one does whose last write was lost.
+    /// Many synced batches have such a sector too, so only a journal with markers may rely on this.
+    fn may_have_hole(&self) -> bool {
+        let first_index = SECTOR_SIZE - 1 - self.offset % SECTOR_SIZE;
+        (self.batch.iter().skip(first_index).step_by(SECTOR_SIZE)).any(|&byte| byte == 0)
+    }
+
+    /// Whether a sync marker starts after the start of the invalid batch, which may itself be one.
+    fn has_later_marker(&mut self, marker: &SyncMarker) -> io::Result<bool> {
+        let own_token_offset =
+            self.offset + START_SIZE + ITEM_HEADER_SIZE + SyncMarker::PREFIX_SIZE;
+        self.file
+            .seek(SeekFrom::Start(own_token_offset as u64 + 1))?;
+        marker.is_in(&mut self.file)
+    }
+
+    /// Whether only zeros follow the last valid batch.
     fn is_rest_unwritten(&mut self) -> io::Result<bool> {
-        while is_zero(&self.batch) && !self.file.fill_buf()?.is_empty() {
-            self.batch = self.file.buffer().to_vec();
-            self.file.consume(self.batch.len());
+        self.file.seek(SeekFrom::Start(self.offset as u64))?;
+        while !self.file.fill_buf()?.is_empty() {
+            if !is_zero(self.file.buffer()) {
+                return Ok(false);
+            }
+            self.file.consume(self.file.buffer().len());
         }
-        Ok(is_zero(&self.batch))
+        Ok(true)
     }
-}
 
-fn is_zero(bytes: &[u8]) -> bool {
-    bytes.iter().all(|&byte| byte == 0)
+    /// Removes all written bytes after the last valid batch. fjall removes the unwritten ones.
+    fn truncate_journal(&mut self, path: &Path) -> io::Result<()> {
+        if self.is_rest_unwritten()? {
+            return Ok(());
+        }
+        let (offset, seqno) = (self.offset, self.get_seqno());
+        tracing::warn!(
+            ?path,
+            offset,
+            seqno,
+            "truncating the journal at a torn batch"
+        );
+        let file = File::options().write(true).open(path)?;
+        file.set_len(offset as u64)?;
+        file.sync_all()
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::panic::catch_unwind;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use fjall::config::{
     BloomConstructionPolicy, CompressionPolicy, FilterPolicy, FilterPolicyEntry, PinningPolicy,
@@ -10,7 +10,7 @@ use fjall::config::{
 };
 use fjall::{
     AbstractTree, CompressionType, Database, Guard, Keyspace, KeyspaceCreateOptions,
-    KvSeparationOptions, PersistMode, Readable, SeqNo,
+    KvSeparationOptions, PersistMode, Readable,
 };
 
 use crate::absence_cache::AbsenceCache;
@@ -20,13 +20,16 @@ use crate::file_checks::check_files;
 use crate::ingestion::{ingest_aged_entries, ingest_entries};
 use crate::key_value::is_range_empty;
 use crate::scrub::start_scrub;
+use crate::sync_marker::SyncMarker;
 use crate::{
     Durability, Entry, KeyRange, ScanLimit, Scrub, Store, StoreError, StoreReader, Table,
     TableFile, WriteBatch,
 };
 
 /// The version of the table layout and of the keys that this crate defines.
-pub const FORMAT_VERSION: u32 = 1;
+///
+/// Version 2 adds packs of pruned blocks and sync markers. Opening a store of version 1 upgrades it.
+pub const FORMAT_VERSION: u32 = 2;
 
 const FORMAT_VERSION_KEY: &[u8] = b"store_format_version";
 const CACHE_BYTES: u64 = 64 << 20;
@@ -45,6 +48,8 @@ pub struct FjallStore {
     compactor: Arc<Compactor>,
     /// For lookups of the state through snapshots.
     absence_cache: Arc<AbsenceCache>,
+    /// Held during each write, so that no batch gets between a sync and its marker.
+    sync_marker: Mutex<SyncMarker>,
     database: Database,
     keyspaces: Vec<Keyspace>,
 }
@@ -60,7 +65,7 @@ impl FjallStore {
     }
 
     fn open_database(directory: &Path) -> Result<Self, StoreError> {
-        let torn_seqno = check_files(directory)?;
+        check_files(directory)?;
         let database = Database::builder(directory)
             .max_cached_files(Some(MAX_OPEN_FILE_COUNT))
             .with_compaction_filter_factories(Arc::new(|name| {
@@ -88,11 +93,11 @@ impl FjallStore {
             threads: BackgroundThreads::default(),
             compactor: Arc::default(),
             absence_cache: Arc::default(),
+            sync_marker: Mutex::new(SyncMarker::load_or_create(directory)?),
             database,
             keyspaces,
         };
-        torn_seqno.map_or(Ok(()), |seqno| store.check_batch_is_unflushed(seqno))?;
-        store.check_format_version()?;
+        store.upgrade_format_version()?;
         let (compactor, database) = (store.compactor.clone(), store.database.clone());
         let keyspace = store.get_keyspace(Table::State).clone();
         store
@@ -126,39 +131,46 @@ impl FjallStore {
             })
     }
 
-    /// Fails if a file shows that the journal's batch `seqno` had been synced before its damage.
-    fn check_batch_is_unflushed(&self, seqno: SeqNo) -> Result<(), StoreError> {
-        let has_flushed =
-            |keyspace: &Keyspace| keyspace.tree.get_highest_persisted_seqno() >= Some(seqno);
-        if self.keyspaces.iter().any(has_flushed) {
-            let detail = format!("the journal is damaged in the synced batch with seqno={seqno}");
-            return Err(StoreError::Corrupt { detail });
-        }
-        Ok(())
-    }
-
-    fn check_format_version(&self) -> Result<(), StoreError> {
-        let Some(bytes) = self.get(Table::Metadata, FORMAT_VERSION_KEY)? else {
-            let mut batch = WriteBatch::new();
-            batch.put(
-                Table::Metadata,
-                FORMAT_VERSION_KEY,
-                FORMAT_VERSION.to_be_bytes(),
-            );
-            return self.write(batch, Durability::Synced);
-        };
-        let bytes = bytes
-            .try_into()
-            .map_err(|bytes: Vec<u8>| StoreError::Corrupt {
-                detail: format!("the format version has length={}, expected 4", bytes.len()),
-            })?;
-        match u32::from_be_bytes(bytes) {
-            FORMAT_VERSION => Ok(()),
-            format_version => Err(StoreError::UnsupportedVersion {
+    /// Gives a new or an older store [`FORMAT_VERSION`], so that an older release refuses it.
+    fn upgrade_format_version(&self) -> Result<(), StoreError> {
+        let bytes = self.get(Table::Metadata, FORMAT_VERSION_KEY)?;
+        let bytes = bytes.map(<[u8; 4]>::try_from).transpose();
+        let bytes = bytes.map_err(|bytes| StoreError::Corrupt {
+            detail: format!("the format version has length={}, expected 4", bytes.len()),
+        })?;
+        match bytes.map(u32::from_be_bytes) {
+            Some(FORMAT_VERSION) => Ok(()),
+            None | Some(1) => {
+                let mut batch = WriteBatch::new();
+                batch.put(
+                    Table::Metadata,
+                    FORMAT_VERSION_KEY,
+                    FORMAT_VERSION.to_be_bytes(),
+                );
+                self.write(batch, Durability::Synced)
+            }
+            Some(format_version) => Err(StoreError::UnsupportedVersion {
                 format_version,
                 supported_version: FORMAT_VERSION,
             }),
         }
+    }
+
+    fn lock_writes(&self) -> Result<MutexGuard<'_, SyncMarker>, StoreError> {
+        self.sync_marker.lock().map_err(|_| StoreError::Poisoned)
+    }
+
+    /// Syncs the journal, and then records that in it. `marker` comes from [`Self::lock_writes`].
+    fn sync_journal(&self, marker: &SyncMarker) -> Result<(), StoreError> {
+        self.database.persist(PersistMode::SyncData)?;
+        self.write_marker(marker)
+    }
+
+    fn write_marker(&self, marker: &SyncMarker) -> Result<(), StoreError> {
+        let mut batch = self.database.batch().durability(Some(PersistMode::Buffer));
+        let keyspace = self.get_keyspace(Table::Metadata);
+        batch.insert(keyspace, SyncMarker::KEY, marker.build_value());
+        Ok(batch.commit()?)
     }
 
     /// Queues each full memtable for its flush. fjall blocks writers while 4 are queued.
@@ -166,9 +178,11 @@ impl FjallStore {
     /// Left to itself, fjall sends its worker one rotation request for every write to a full
     /// memtable. If 1,000 arrive during a flush, the worker blocks on its own full queue for good,
     /// and the memtable grows without bound.
-    fn seal_full_memtables(&self) -> Result<(), StoreError> {
+    fn seal_full_memtables(&self, marker: &SyncMarker) -> Result<(), StoreError> {
         for keyspace in &self.keyspaces {
             if keyspace.tree.active_memtable().size() > MAX_MEMTABLE_BYTES {
+                // The flush syncs this marker, so every flushed batch has a durable one after it.
+                self.sync_journal(marker)?;
                 keyspace.rotate_memtable()?;
             }
         }
@@ -258,9 +272,13 @@ impl Store for FjallStore {
             Durability::Buffered => PersistMode::Buffer,
             Durability::Synced => PersistMode::SyncData,
         };
+        let is_synced = durability == Durability::Synced;
         if batch.is_empty() {
             // fjall returns from the commit of an empty batch without a sync.
-            return Ok(self.database.persist(persist_mode)?);
+            return match is_synced {
+                true => self.sync_journal(&*self.lock_writes()?),
+                false => Ok(self.database.persist(persist_mode)?),
+            };
         }
         let mut fjall_batch = self.database.batch().durability(Some(persist_mode));
         let mut slot_indexes = Vec::new();
@@ -273,9 +291,13 @@ impl Store for FjallStore {
                 None => fjall_batch.remove(self.get_keyspace(table), key),
             }
         }
+        let marker = self.lock_writes()?;
         self.absence_cache
             .track_write(slot_indexes, || fjall_batch.commit())?;
-        self.seal_full_memtables()
+        if is_synced {
+            self.write_marker(&marker)?;
+        }
+        self.seal_full_memtables(&marker)
     }
 
     fn create_snapshot(&self) -> Box<dyn StoreReader> {
@@ -293,6 +315,8 @@ impl Store for FjallStore {
         table: Table,
         entries: &mut dyn Iterator<Item = Entry>,
     ) -> Result<(), StoreError> {
+        // Ingestion flushes `table`: see `seal_full_memtables`.
+        self.sync_journal(&*self.lock_writes()?)?;
         self.absence_cache
             .track_write(AbsenceCache::list_all_slots(), || {
                 ingest_entries(&self.database, self.get_keyspace(table), entries)

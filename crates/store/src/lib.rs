@@ -16,6 +16,7 @@ mod key_value;
 mod memory_store;
 mod quarantine;
 mod scrub;
+mod sync_marker;
 
 pub use compaction::TableFile;
 pub use error::StoreError;

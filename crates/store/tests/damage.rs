@@ -122,6 +122,148 @@ fn a_hole_before_a_flushed_batch_is_corruption() {
     assert!(is_corrupt(&FjallStore::open(directory.path())));
 }
 
+/// Writes a value with whole sectors of zeros, like the state of a zone or the root.
+fn write_zeros(store: &FjallStore, durability: Durability) {
+    let mut batch = WriteBatch::new();
+    batch.put(Table::Metadata, *b"zeros", vec![0; 2048]);
+    store.write(batch, durability).unwrap();
+}
+
+/// Returns the offset after the last batch of `journal` that holds `key`.
+fn find_batch_end(journal: &[u8], key: &[u8]) -> usize {
+    let key_offset = (journal.windows(key.len()).rposition(|bytes| bytes == key)).unwrap();
+    let mut magics = journal[key_offset..].windows(4);
+    key_offset + magics.position(|bytes| bytes == b"FJL\x03").unwrap() + 4
+}
+
+/// Asserts that two opens in a row find the store corrupt, and that neither changes the journal.
+fn assert_stays_corrupt(directory: &Path, description: &str) {
+    let journal = fs::read(directory.join("0.jnl")).unwrap();
+    for open_index in 0..2 {
+        let result = FjallStore::open(directory);
+        assert!(
+            is_corrupt(&result),
+            "{description}, open_index={open_index}"
+        );
+    }
+    assert!(fs::read(directory.join("0.jnl")).unwrap() == journal);
+}
+
+#[test]
+fn a_flipped_bit_in_a_synced_batch_with_zero_sectors_is_corruption() {
+    for later_block_count in [0, 2] {
+        let image = Image::capture(|store| {
+            write_zeros(store, Durability::Synced);
+            (1..=later_block_count)
+                .for_each(|height| write_block(store, height, Durability::Synced));
+        });
+        let offset = find_batch_end(image.get_file("0.jnl"), b"zeros") - 1000;
+        let directory = image.restore_with("0.jnl", offset, &[1]);
+        assert_stays_corrupt(
+            directory.path(),
+            &format!("later_block_count={later_block_count}"),
+        );
+    }
+}
+
+/// A store of format version 1 has no token, so no marker can tell its zeros from a hole.
+#[test]
+fn a_flipped_bit_among_zero_sectors_is_corruption_without_a_token() {
+    let image = Image::capture(|store| write_zeros(store, Durability::Synced));
+    let offset = find_batch_end(image.get_file("0.jnl"), b"zeros") - 1000;
+    let directory = image.restore_with("0.jnl", offset, &[1]);
+    fs::remove_file(directory.path().join("sync_token")).unwrap();
+    assert_stays_corrupt(directory.path(), "no token");
+}
+
+#[test]
+fn a_zeroed_sector_anywhere_in_synced_batches_is_corruption() {
+    let image = Image::capture(|store| {
+        write_block(store, 1, Durability::Synced);
+        write_block(store, 2, Durability::Buffered);
+        write_block(store, 3, Durability::Synced);
+        write_block(store, 4, Durability::Buffered);
+        store.write(WriteBatch::new(), Durability::Synced).unwrap();
+    });
+    for offset in (0..find_batch_end(image.get_file("0.jnl"), b"head")).step_by(SECTOR_SIZE) {
+        let directory = image.restore_with("0.jnl", offset, &[0; SECTOR_SIZE]);
+        assert_stays_corrupt(directory.path(), &format!("offset={offset}"));
+    }
+}
+
+#[test]
+fn a_power_loss_just_after_a_sync_keeps_the_synced_batch() {
+    let image = Image::capture(|store| {
+        write_block(store, 1, Durability::Synced);
+        write_zeros(store, Durability::Buffered);
+    });
+    let journal = image.get_file("0.jnl");
+    for start in find_batch_end(journal, b"head")..journal.len() {
+        let length = SECTOR_SIZE - start % SECTOR_SIZE;
+        let directory = image.restore_with("0.jnl", start, &vec![0; length]);
+        let store = FjallStore::open(directory.path());
+        let store = store.unwrap_or_else(|error| panic!("start={start}: {error}"));
+        assert_eq!(check_blocks(&store), 1);
+    }
+}
+
+/// A client chooses the bytes of a ciphertext, and must not turn a power loss into corruption.
+#[test]
+fn the_journal_of_another_store_inside_a_torn_batch_proves_no_sync() {
+    let other = Image::capture(|store| write_zeros(store, Durability::Synced));
+    let image = Image::capture(|store| {
+        write_block(store, 1, Durability::Synced);
+        write_block(store, 2, Durability::Buffered);
+        let mut batch = WriteBatch::new();
+        batch.put(Table::Headers, [1], other.get_file("0.jnl"));
+        store.write(batch, Durability::Buffered).unwrap();
+    });
+    let offset = (find_batch_end(image.get_file("0.jnl"), b"head") / SECTOR_SIZE - 2) * SECTOR_SIZE;
+    let directory = image.restore_with("0.jnl", offset, &[0; SECTOR_SIZE]);
+    assert_eq!(
+        check_blocks(&FjallStore::open(directory.path()).unwrap()),
+        1
+    );
+}
+
+/// The journal ends at the hole, so only the flushed file shows that the batch was synced.
+#[test]
+fn a_store_with_a_torn_flushed_batch_is_corrupt_at_every_open() {
+    for table in [Table::State, Table::Blocks] {
+        let image = Image::capture(|store| {
+            write_block(store, 1, Durability::Buffered);
+            store.ingest(table, &mut [].into_iter()).unwrap();
+        });
+        let journal = image.get_file("0.jnl");
+        let offset = find_batch_end(journal, b"head") - 1000;
+        let directory = image.restore_with("0.jnl", offset, &vec![0; journal.len() - offset]);
+        assert_stays_corrupt(directory.path(), &format!("table={table:?}"));
+    }
+}
+
+/// A gateway never syncs its blocks, but each flush does.
+#[test]
+fn a_zeroed_start_of_a_flushed_batch_is_corruption() {
+    let flushes: [fn(&FjallStore); 2] = [
+        |store| store.ingest(Table::State, &mut [].into_iter()).unwrap(),
+        |store| {
+            let mut batch = WriteBatch::new();
+            batch.put(Table::Blocks, [9], vec![1; 17 << 20]);
+            store.write(batch, Durability::Buffered).unwrap();
+        },
+    ];
+    for (flush_index, flush) in flushes.into_iter().enumerate() {
+        let image = Image::capture(|store| {
+            write_zeros(store, Durability::Buffered);
+            write_block(store, 1, Durability::Buffered);
+            flush(store);
+        });
+        let offset = find_batch_end(image.get_file("0.jnl"), b"zeros");
+        let directory = image.restore_with("0.jnl", offset, &[0; SECTOR_SIZE]);
+        assert_stays_corrupt(directory.path(), &format!("flush_index={flush_index}"));
+    }
+}
+
 #[test]
 fn a_flipped_journal_bit_never_leaves_a_partial_history() {
     let image = Image::capture(|store| {
