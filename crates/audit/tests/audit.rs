@@ -508,6 +508,13 @@ fn refuses_a_block_that_is_pruned_early_or_not_idle() {
     let report = audit_ledger(&prune_ledger(&ledger));
     assert_eq!((report.stale_chains.len(), report.violations.len()), (5, 0));
     assert!(report.stale_chains[0].cause.contains("PRUNE-2"));
+    // The retention period has 172,800 epochs.
+    for (age_epochs, expected_stale_count) in [(172_700, 5), (172_800, 0)] {
+        let mut source = create_source(&prune_ledger(&ledger));
+        source.ledger.now_ms += age_epochs * ledger.network.genesis.timing.epoch_ms;
+        let report = audit_sources(&[&source], ledger.now_ms, &[]).unwrap();
+        assert_eq!(report.stale_chains.len(), expected_stale_count);
+    }
 
     type Tamper = fn(&mut Block);
     let hide_body: Tamper = |block| {

@@ -39,9 +39,10 @@ pub struct GatewayConfig {
     /// With 0, or with `followed_shards`, the gateway builds none and serves no light wallet.
     #[serde(default = "get_default_table_cache_bytes")]
     pub table_cache_bytes: u64,
-    /// Prunes no block, so that a later audit can verify the certificates inside old idle blocks
-    /// too. It is off because an idle chain then takes over 20 times the disk. Turn it on for an
-    /// auditor's gateway if audits are more than a day apart. See `journal/retention.md`.
+    /// Prunes no block and accepts no pruned one, so that a later audit can verify the certificates
+    /// inside old idle blocks too. It is off because an idle chain then takes over 20 times the disk,
+    /// and the gateway cannot catch up on heights that all nodes have pruned. Turn it on for an
+    /// auditor's gateway if audits are more than 2 days apart. See `journal/retention.md`.
     #[serde(default)]
     pub keep_whole_blocks: bool,
     /// Serves TLS with this identity.

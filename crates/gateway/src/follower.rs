@@ -11,7 +11,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt};
 use shardnote_api::{ApiError, SegmentStream};
 use shardnote_protocol::block::Block;
-use shardnote_protocol::certificate::{CertificateError, Segment};
+use shardnote_protocol::certificate::Segment;
 use tokio::time::{Instant, sleep_until};
 use tokio_stream::StreamMap;
 
@@ -29,6 +29,8 @@ pub struct Follower {
     committee: Arc<Committee>,
     archive: Arc<Archive>,
     monitor: Arc<Monitor>,
+    /// Refuses a pruned block of any age.
+    keep_whole_blocks: bool,
     /// By node index. Each one delivers the block after the archive's newest next.
     streams: StreamMap<usize, SegmentStream<Block>>,
     /// By node index, the time before which no stream is opened.
@@ -39,7 +41,12 @@ pub struct Follower {
 }
 
 impl Follower {
-    pub fn new(committee: Arc<Committee>, archive: Arc<Archive>, monitor: Arc<Monitor>) -> Self {
+    pub fn new(
+        committee: Arc<Committee>,
+        archive: Arc<Archive>,
+        monitor: Arc<Monitor>,
+        keep_whole_blocks: bool,
+    ) -> Self {
         let now = Instant::now();
         Self {
             retry_times: vec![now; committee.clients.len()],
@@ -50,6 +57,7 @@ impl Follower {
             committee,
             archive,
             monitor,
+            keep_whole_blocks,
         }
     }
 
@@ -61,7 +69,7 @@ impl Follower {
                 Some((node_index, item)) = self.streams.next() => match item {
                     Ok(segment) => match self.archive_segment(segment).await? {
                         Ok(()) => self.keep_only_stream(node_index),
-                        Err(error) => self.close_stream(node_index, &ApiError::InvalidResponse { detail: error.to_string() }),
+                        Err(detail) => self.close_stream(node_index, &ApiError::InvalidResponse { detail }),
                     },
                     Err(error) => self.close_stream(node_index, &error),
                 },
@@ -71,11 +79,19 @@ impl Follower {
     }
 
     /// Rules CERT-1 to CERT-4, SEAT-4 to SEAT-6, BLOCK-1, PRUNE-1 and PRUNE-2: only
-    /// verified blocks enter the archive.
+    /// verified blocks enter the archive. The inner error says why `segment` is refused.
     async fn archive_segment(
         &mut self,
         segment: Segment<Block>,
-    ) -> Result<Result<(), CertificateError>, GatewayError> {
+    ) -> Result<Result<(), String>, GatewayError> {
+        if self.keep_whole_blocks
+            && let Some(block) = segment.blocks.iter().find(|block| block.body.is_pruned())
+        {
+            let height = block.header.height;
+            return Ok(Err(format!(
+                "the block at height={height} is pruned, and keep_whole_blocks=true"
+            )));
+        }
         let (chain, archive, monitor) = (
             self.committee.chain,
             self.archive.clone(),
@@ -88,7 +104,7 @@ impl Follower {
             let segment =
                 match segment.verify_history(&archive.committees, chain, first_height, now_ms) {
                     Ok(segment) => segment,
-                    Err(error) => return Ok(Err(error)),
+                    Err(error) => return Ok(Err(error.to_string())),
                 };
             archive.save_key_changes()?;
             archive.append_segment(chain, &segment)?;

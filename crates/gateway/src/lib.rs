@@ -147,6 +147,7 @@ impl Gateway {
                     committees.get_committee(chain),
                     archive.clone(),
                     monitor.clone(),
+                    config.keep_whole_blocks,
                 )
                 .follow_chain(),
             );

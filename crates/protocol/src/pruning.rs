@@ -20,11 +20,11 @@ use crate::{
     tree::Frontier,
 };
 
-/// Rule PRUNE-2: a reader refuses a pruned block that is younger, so that an audit in this period
-/// sees every byte of it.
-const MIN_PRUNED_AGE_EPOCHS: u64 = 86_400;
+/// Rule PRUNE-2: the retention period. A reader refuses a pruned block that is younger, so that an
+/// audit in this period sees every byte of it.
+const MIN_PRUNED_AGE_EPOCHS: u64 = 172_800;
 /// Rule PRUNE-2: the age at which an archive prunes. The margin covers a reader's slow clock.
-pub const PRUNING_AGE_EPOCHS: u64 = 2 * MIN_PRUNED_AGE_EPOCHS;
+pub const PRUNING_AGE_EPOCHS: u64 = MIN_PRUNED_AGE_EPOCHS + 3_600;
 
 /// What remains of the body of a block without a transaction, a batch or a decision.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

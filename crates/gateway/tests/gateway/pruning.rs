@@ -101,15 +101,35 @@ async fn catches_up_from_nodes_that_have_pruned() {
     assert_serves_pruned_history(&network, &network.start_gateway().await).await;
 }
 
+/// Asserts that a gateway refuses block 1 of the shard from all 10 nodes once they have pruned it.
+async fn assert_refuses_pruned_blocks(age_ms: u64, keep_whole_blocks: bool) {
+    let network = create_network(age_ms);
+    prune_nodes(&network);
+    let gateway = network.start_gateway_with(|config| config.keep_whole_blocks = keep_whole_blocks);
+    let gateway = gateway.await;
+    let metric = "invalid_responses_total{chain=\"shard-0\"}";
+    wait_until(async || {
+        let refusal_count = gateway.get_metric(metric).await;
+        let segment = gateway
+            .client
+            .get_blocks(SHARD_CHAIN, 1, Default::default());
+        assert!(segment.await == Ok(None), "the gateway archived block 1");
+        refusal_count.filter(|&count| count >= 10.0)
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn archives_no_block_that_is_pruned_early() {
-    let network = create_network(0);
-    prune_nodes(&network);
-    let gateway = network.start_gateway().await;
-    let metric = "invalid_responses_total{chain=\"shard-0\"}";
-    wait_until(async || (gateway.get_metric(metric).await).filter(|&count| count >= 10.0)).await;
-    let segment = gateway
-        .client
-        .get_blocks(SHARD_CHAIN, 1, Default::default());
-    assert_eq!(segment.await, Ok(None));
+    assert_refuses_pruned_blocks(0, false).await;
+}
+
+#[tokio::test]
+async fn archives_no_pruned_block_near_the_end_of_the_retention_period() {
+    assert_refuses_pruned_blocks(170_000 * EPOCH_MS, false).await;
+}
+
+#[tokio::test]
+async fn archives_no_pruned_block_of_any_age_with_keep_whole_blocks() {
+    assert_refuses_pruned_blocks(PRUNING_AGE_MS, true).await;
 }
