@@ -8,7 +8,9 @@
 //!
 //! [`Tables`] is the gateway's side and [`Retrieval`] the wallet's. Neither uses the network.
 
+mod backlog;
 mod kernel;
+mod lookups;
 mod manifest;
 mod page;
 mod query;
@@ -23,10 +25,12 @@ pub mod testing;
 
 use std::io;
 
+pub use backlog::Backlog;
+pub use lookups::{WatchList, WatchedKey};
 pub use manifest::{Geometry, LeafRange, Manifest};
 pub use page::{BatchInfo, BatchSlice, SealedBatch};
 pub use query::{GATEWAY_COUNT, Query, Share, TableKind};
-pub use retrieval::{Retrieval, Retrieved, WatchList, WatchedKey};
+pub use retrieval::{Retrieval, Retrieved};
 pub use storage::{DirectoryStorage, MemoryStorage, RecordKey, Storage};
 pub use tables::{MAX_BATCH_QUERY_COUNT, Tables};
 

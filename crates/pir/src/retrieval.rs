@@ -1,11 +1,15 @@
 //! The wallet's side: a fixed schedule of queries that finds the outputs with the watched tags.
 //!
 //! Each tag table gets two passes of lookups, and each window of note tables one round of rows.
-//! Slots that no lookup needs hold dummies, which are sent and verified like the others. Only a
-//! wallet that was paid more than the schedule holds adds rounds (rule LIGHT-4).
+//! Slots that no lookup needs hold dummies, which are sent and verified like the others. Payments
+//! decide only what the slots select: what does not fit becomes a [`Backlog`] (rule LIGHT-4).
+//!
+//! The wallet's own transactions take the first slots and are always completed, so the time for
+//! which they stay pending does not depend on payments either.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap},
+    collections::{BTreeMap, BTreeSet},
+    num::NonZeroU8,
     ops::Range,
 };
 
@@ -13,54 +17,34 @@ use borsh::BorshDeserialize;
 use rand::CryptoRng;
 use shardnote_protocol::{
     encryption::Tag,
-    request::{TagKey, get_tag_period},
     tree::{Frontier, Group, GroupId},
 };
 
 use crate::{
-    BatchSlice, GATEWAY_COUNT, LeafRange, Manifest, Query, RetrievalError, TableKind,
+    Backlog, BatchSlice, GATEWAY_COUNT, LeafRange, Manifest, Query, RetrievalError, TableKind,
+    WatchList,
     kernel::WORD_ROW_COUNT,
+    lookups::{Lookups, TagSearch},
     page::decode_row,
     query::{combine_answers, split_query},
     table::{MAX_QUERY_ROW_COUNT, TableInfo},
-    tag_table::Entry,
 };
 
 /// The lookups of a round are a multiple of this, which hides the exact number of requests.
 const LOOKUP_COUNT_STEP: usize = 8;
 const NOTE_ROW_COUNT: usize = TableKind::Notes.get_max_share_count();
 
-/// A tag key that payers may use until `last_period`.
-#[derive(Clone, Copy)]
-pub struct WatchedKey {
-    pub key: TagKey,
-    pub last_period: u64,
-}
-
-/// What a wallet looks for.
-#[derive(Clone, Default)]
-pub struct WatchList {
-    pub keys: Vec<WatchedKey>,
-    /// Tags of the wallet's own submitted transactions.
-    pub own_tags: Vec<Tag>,
-    /// Tags that are on the ledger before the range. A sequence of counters continues past them.
-    pub known_tags: BTreeSet<Tag>,
-    /// By how much a batch may be newer than the anchor that chose the period of its tags.
-    pub anchor_window_ms: u64,
-    /// The periods in which the ledger has existed.
-    pub periods: Range<u64>,
-}
-
 /// What a retrieval found. All of it is under the certified receipt root.
 pub struct Retrieved {
-    /// The contents of the retrieved rows within the range, in ledger order.
+    /// The contents of the retrieved rows from the cursor or the backlog on, in ledger order.
+    /// Those before the cursor may repeat outputs of earlier retrievals.
     pub slices: Vec<BatchSlice>,
     /// The groups that the paths of `slices` need, and those that older paths lack.
     pub groups: BTreeMap<GroupId, Group>,
     /// The tags of the watched keys that are on the ledger.
     pub found_tags: BTreeSet<Tag>,
-    /// The rounds beyond the fixed schedule.
-    pub extra_round_count: usize,
+    /// `None` if no payment can be missing.
+    pub backlog: Option<Backlog>,
 }
 
 /// The tables of one query, with the rows that its shares select.
@@ -72,16 +56,6 @@ struct Round {
     targets: Vec<(usize, usize)>,
 }
 
-/// What the retrieved buckets of one tag table say about the watch list.
-#[derive(Default)]
-struct Lookups {
-    missing_buckets: Vec<usize>,
-    /// The key, period and next counter of each sequence whose end is not known yet.
-    open_sequences: Vec<(TagKey, u64, u64)>,
-    found_tags: Vec<Tag>,
-    row_distances: Vec<u32>,
-}
-
 /// One pass over a leaf range. Alternate [`Self::create_queries`] and [`Self::apply_answers`].
 pub struct Retrieval {
     manifest: Manifest,
@@ -91,12 +65,24 @@ pub struct Retrieval {
     /// For each page and the end, the number of note rows before it.
     row_offsets: Vec<usize>,
     tag_table_index: usize,
-    buckets: HashMap<usize, Vec<Entry>>,
+    /// How often the schedule is repeated.
+    scale: usize,
+    /// The first leaf that no earlier retrieval has covered, and its first row.
+    cursor: u64,
+    cursor_row_index: usize,
+    /// The buckets and note rows that need no further query.
+    cache: Backlog,
+    /// The buckets of the current tag table that were selected for `own_tags`.
+    own_buckets: BTreeSet<usize>,
+    /// The start of the first tag table whose lookups did not fit.
+    incomplete_table_start: Option<u64>,
     /// The pages of the current note query, as indexes into the manifest.
     window: Range<usize>,
     /// The rounds so far for the current tag table or window.
     round_count: usize,
     round: Option<Round>,
+    missing_own_rows: BTreeSet<usize>,
+    /// The note rows that the lookups have found and that are not retrieved yet.
     missing_rows: BTreeSet<usize>,
     payloads: BTreeMap<usize, Vec<u8>>,
     retrieved: Retrieved,
@@ -122,26 +108,63 @@ impl Retrieval {
         }
         let mut retrieval = Self {
             tag_ranges: manifest.geometry.list_tag_ranges(range),
+            scale: 1,
+            cursor: range.start,
+            cursor_row_index: manifest.first_row_index as usize,
+            cache: watch_list.backlog.clone().unwrap_or_default(),
             manifest,
             range,
             watch_list,
             row_offsets,
             tag_table_index: 0,
-            buckets: HashMap::new(),
+            own_buckets: BTreeSet::new(),
+            incomplete_table_start: None,
             window: 0..0,
             round_count: 0,
             round: None,
+            missing_own_rows: BTreeSet::new(),
             missing_rows: BTreeSet::new(),
             payloads: BTreeMap::new(),
             retrieved: Retrieved {
                 slices: Vec::new(),
                 groups: trees.iter().flat_map(|tree| tree.list_groups()).collect(),
                 found_tags: BTreeSet::new(),
-                extra_round_count: 0,
+                backlog: None,
             },
         };
         retrieval.advance_window();
         Ok(retrieval)
+    }
+
+    /// Repeats the schedule of each table `scale` times.
+    pub fn with_scale(mut self, scale: NonZeroU8) -> Self {
+        self.scale = scale.get().into();
+        self
+    }
+
+    /// Declares that earlier retrievals have covered the leaves up to `cursor_frontier`, which is
+    /// within the range. Only the backlog needs those, but the queries cover them in any case.
+    /// `manifest` is that of the remaining leaves, or `None` if there are none.
+    pub fn with_cursor(
+        mut self,
+        manifest: Option<Manifest>,
+        cursor_frontier: &Frontier,
+        end_frontier: &Frontier,
+    ) -> Result<Self, RetrievalError> {
+        self.cursor = cursor_frontier.get_leaf_count();
+        self.cursor_row_index = self.row_offsets[self.manifest.pages.len()];
+        if let Some(manifest) = manifest {
+            if manifest.geometry != self.manifest.geometry {
+                return Err(RetrievalError::InvalidManifest(
+                    "its geometry differs from that of the previous manifest",
+                ));
+            }
+            let trees = manifest.verify(cursor_frontier, end_frontier)?;
+            (self.retrieved.groups).extend(trees.iter().flat_map(|tree| tree.list_groups()));
+            self.cursor_row_index =
+                self.get_page_row_offset(self.cursor) + manifest.first_row_index as usize;
+        }
+        Ok(self)
     }
 
     /// Returns each gateway's next query, or `None` once the retrieval is complete.
@@ -174,7 +197,8 @@ impl Retrieval {
             let mut payload = round.tables[table_index].open_row(row_index, row)?;
             if round.kind == TableKind::Tags {
                 let entries = Vec::deserialize(&mut payload);
-                (self.buckets).insert(row_index, entries.map_err(|_| RetrievalError::CorruptRow)?);
+                let entries = entries.map_err(|_| RetrievalError::CorruptRow)?;
+                (self.cache).insert_bucket(&round.tables[0], row_index, entries);
                 continue;
             }
             let row_index = self.row_offsets[self.window.start + table_index] + row_index;
@@ -188,18 +212,68 @@ impl Retrieval {
     /// Rule LIGHT-3: hashes the retrieved rows up to the receipt root. Its time depends on their
     /// number, so it comes after the last query.
     pub fn finish(mut self) -> Result<Retrieved, RetrievalError> {
+        let search_start = self.get_search_start();
         for (row_index, payload) in std::mem::take(&mut self.payloads) {
             let page_index = self.find_page(row_index);
             let range = self.get_leaf_range(page_index..page_index + 1);
             let (slices, tree) = decode_row(self.manifest.geometry, range, &payload)
                 .filter(|(_, tree)| tree.root == self.manifest.pages[page_index].root)
                 .ok_or(RetrievalError::UncertifiedRow)?;
-            let new_slices =
-                (slices.into_iter()).filter(|slice| slice.position >= self.range.start);
-            self.retrieved.slices.extend(new_slices);
+            let slices = (slices.into_iter()).filter(|slice| slice.position >= search_start);
+            self.retrieved.slices.extend(slices);
             self.retrieved.groups.extend(tree.list_groups());
+            let (table, row_index) = self.locate_row(row_index);
+            self.cache.insert_note_row(&table, row_index);
         }
+        self.retrieved.backlog = self.find_backlog_start().map(|start| {
+            let note_tables = self.manifest.pages.iter().map(|page| page.table);
+            let tag_tables = (self.manifest.tag_tables.iter()).map(|entry| entry.info.table);
+            self.cache.retain_tables(note_tables.chain(tag_tables));
+            self.cache.start = start;
+            self.cache
+        });
         Ok(self.retrieved)
+    }
+
+    /// Returns the position before which every payment is retrieved, unless that is the end.
+    fn find_backlog_start(&self) -> Option<u64> {
+        let search_start = self.get_search_start();
+        if search_start < self.range.start {
+            return Some(search_start);
+        }
+        let incomplete_page_start = self.missing_rows.first().map(|&row_index| {
+            let page_index = self.find_page(row_index);
+            self.get_leaf_range(page_index..page_index + 1).start
+        });
+        let starts = (self.incomplete_table_start.into_iter()).chain(incomplete_page_start);
+        Some(starts.min()?.max(search_start))
+    }
+
+    /// Returns the first leaf that may hold a payment that was not retrieved before.
+    fn get_search_start(&self) -> u64 {
+        (self.watch_list.backlog.as_ref()).map_or(self.cursor, |backlog| backlog.start)
+    }
+
+    /// Returns the first row of the range that may hold a leaf from the search start on.
+    fn get_search_row_index(&self) -> usize {
+        match self.get_search_start() {
+            start if start >= self.cursor => self.cursor_row_index,
+            start => (self.get_page_row_offset(start.max(self.range.start)))
+                .max(self.manifest.first_row_index as usize),
+        }
+    }
+
+    /// Returns the first row of the page of `position`, which is within the range.
+    fn get_page_row_offset(&self, position: u64) -> usize {
+        let page_size = self.manifest.geometry.get_page_size();
+        self.row_offsets[(position / page_size - self.range.start / page_size) as usize]
+    }
+
+    /// Returns the note table of a row of the range, and the row's index there.
+    fn locate_row(&self, row_index: usize) -> (TableInfo, usize) {
+        let page_index = self.find_page(row_index);
+        let table = self.manifest.pages[page_index].table;
+        (table, row_index - self.row_offsets[page_index])
     }
 
     fn find_page(&self, row_index: usize) -> usize {
@@ -222,20 +296,29 @@ impl Retrieval {
         self.round_count = 0;
     }
 
-    /// Tells whether the current table gets another round.
-    fn admit_round(&mut self, fixed_round_count: usize, is_incomplete: bool) -> bool {
-        let is_fixed = self.round_count < fixed_round_count;
-        self.retrieved.extra_round_count += usize::from(!is_fixed && is_incomplete);
-        is_fixed || is_incomplete
-    }
-
     fn plan_tag_round(&mut self) -> Option<Round> {
         loop {
             let range = *self.tag_ranges.get(self.tag_table_index)?;
-            let table = self.manifest.tag_tables[self.tag_table_index].info.table;
-            let sequences = self.list_sequences();
-            let lookups = self.look_up_watch_list(&sequences);
-            let lookup_count = (sequences.len() + self.watch_list.own_tags.len())
+            let entry = self.manifest.tag_tables[self.tag_table_index];
+            let table = entry.info.table;
+            let pages = self.manifest.geometry.get_page_indexes(LeafRange {
+                start: self.range.start,
+                end: range.end,
+            });
+            let last_row_index = self.row_offsets[pages.count()] - 1;
+            let create_search = |first_row_index| TagSearch {
+                info: &entry.info,
+                cache: &self.cache,
+                max_row_distance: last_row_index.checked_sub(first_row_index),
+            };
+            let watch_list = &self.watch_list;
+            let own_lookups = create_search(self.cursor_row_index)
+                .look_up_own_tags(&watch_list.own_tags, &self.own_buckets);
+            let sequences = watch_list.list_sequences(&entry);
+            let search = create_search(self.get_search_row_index());
+            let lookups = search.look_up_sequences(&sequences, &watch_list.known_tags);
+
+            let lookup_count = (sequences.len() + watch_list.own_tags.len())
                 .max(1)
                 .next_multiple_of(LOOKUP_COUNT_STEP);
             let mut share_count = lookup_count.min(TableKind::Tags.get_max_share_count());
@@ -243,18 +326,27 @@ impl Retrieval {
             // The first pass finds the requests that were paid. The second, with half as many
             // lookups, finds their further payments.
             let pass_round_count = lookup_count.div_ceil(share_count);
-            if self.round_count >= pass_round_count {
+            if self.round_count / pass_round_count % 2 == 1 {
                 share_count /= 2;
             }
             let fixed_round_count = match is_read_whole {
                 true => 1,
-                false => 2 * pass_round_count,
+                false => 2 * pass_round_count * self.scale,
             };
-            if self.admit_round(fixed_round_count, !lookups.missing_buckets.is_empty()) {
-                let buckets = match is_read_whole {
-                    true => (0..table.get_row_count()).collect(),
-                    false => self.select_buckets(lookups, share_count),
+            if self.round_count < fixed_round_count || !own_lookups.missing_buckets.is_empty() {
+                let (buckets, own_buckets): (Vec<_>, Vec<_>) = if is_read_whole {
+                    (0..table.get_row_count()).map(|row| (row, row)).unzip()
+                } else {
+                    let own_buckets = own_lookups.missing_buckets.into_iter();
+                    let buckets = (own_buckets.clone())
+                        .chain(lookups.missing_buckets.iter().copied())
+                        .chain(search.list_later_buckets(&lookups, share_count));
+                    (
+                        fill_slots(buckets, 0, share_count),
+                        list_distinct(own_buckets).take(share_count).collect(),
+                    )
                 };
+                self.own_buckets.extend(own_buckets);
                 return Some(Round {
                     kind: TableKind::Tags,
                     range,
@@ -262,97 +354,31 @@ impl Retrieval {
                     targets: buckets.into_iter().map(|bucket| (0, bucket)).collect(),
                 });
             }
-            self.finish_tag_table(range, lookups);
+            self.finish_tag_table(last_row_index, own_lookups, lookups);
         }
     }
 
-    fn finish_tag_table(&mut self, range: LeafRange, lookups: Lookups) {
-        let pages = self.manifest.geometry.get_page_indexes(LeafRange {
-            start: self.range.start,
-            end: range.end,
-        });
-        let last_row_index = self.row_offsets[pages.count()] - 1;
-        let first_row_index = self.manifest.first_row_index as usize;
-        let row_indexes = (lookups.row_distances.into_iter())
-            .filter_map(|distance| last_row_index.checked_sub(distance as usize))
-            .filter(|&row_index| row_index >= first_row_index);
-        self.missing_rows.extend(row_indexes);
-        self.retrieved.found_tags.extend(lookups.found_tags);
-        self.buckets.clear();
-        self.tag_table_index += 1;
-        self.round_count = 0;
-    }
-
-    /// Returns every key and period whose tags the current table can hold (rule TAG-1).
-    fn list_sequences(&self) -> Vec<(TagKey, u64)> {
-        let (entry, watch_list) = (
-            &self.manifest.tag_tables[self.tag_table_index],
-            &self.watch_list,
-        );
-        let min_anchor_ms = (entry.min_timestamp_ms).saturating_sub(watch_list.anchor_window_ms);
-        let first_period = get_tag_period(min_anchor_ms).max(watch_list.periods.start);
-        let end_period = (get_tag_period(entry.max_timestamp_ms) + 1).min(watch_list.periods.end);
-        let sequences = watch_list.keys.iter().flat_map(|watched| {
-            (first_period..end_period)
-                .take_while(|&period| period <= watched.last_period)
-                .map(|period| (watched.key, period))
-        });
-        sequences.collect()
-    }
-
-    /// Follows each sequence up to its first counter that is not on the ledger (rule TAG-2).
-    fn look_up_watch_list(&self, sequences: &[(TagKey, u64)]) -> Lookups {
-        let info = &self.manifest.tag_tables[self.tag_table_index].info;
-        let mut lookups = Lookups::default();
-        let look_up_tag = |lookups: &mut Lookups, tag: &Tag| {
-            let lookup = info.look_up_tag(tag, |index| self.buckets.get(&index));
-            let outcome = (
-                !lookup.row_distances.is_empty(),
-                lookup.missing_bucket.is_some(),
-            );
-            lookups.missing_buckets.extend(lookup.missing_bucket);
-            lookups.row_distances.extend(lookup.row_distances);
-            outcome
-        };
-        for tag in &self.watch_list.own_tags {
-            look_up_tag(&mut lookups, tag);
+    fn finish_tag_table(&mut self, last_row_index: usize, own_lookups: Lookups, lookups: Lookups) {
+        if !lookups.missing_buckets.is_empty() {
+            let start = self.tag_ranges[self.tag_table_index].start;
+            self.incomplete_table_start.get_or_insert(start);
         }
-        for &(key, period) in sequences {
-            for counter in 0.. {
-                let tag = key.derive_tag(period, counter);
-                let (is_found, is_incomplete) = look_up_tag(&mut lookups, &tag);
-                if is_found {
-                    lookups.found_tags.push(tag);
-                } else if !self.watch_list.known_tags.contains(&tag)
-                    && !self.retrieved.found_tags.contains(&tag)
-                {
-                    (lookups.open_sequences).extend(is_incomplete.then_some((
-                        key,
-                        period,
-                        counter + 1,
-                    )));
-                    break;
-                }
+        let get_row_index = |distance: u32| last_row_index - distance as usize;
+        for row_index in own_lookups.row_distances.into_iter().map(get_row_index) {
+            self.missing_own_rows.insert(row_index);
+            self.missing_rows.insert(row_index);
+        }
+        for row_index in lookups.row_distances.into_iter().map(get_row_index) {
+            let (table, table_row_index) = self.locate_row(row_index);
+            if !self.cache.has_note_row(&table, table_row_index) {
+                self.missing_rows.insert(row_index);
             }
         }
-        lookups
-    }
-
-    /// Returns the missing buckets, then those of the next counters, then dummies.
-    fn select_buckets(&self, lookups: Lookups, share_count: usize) -> Vec<usize> {
-        let info = &self.manifest.tag_tables[self.tag_table_index].info;
-        let later_buckets = (0..share_count as u64).flat_map(|offset| {
-            (lookups.open_sequences.iter()).filter_map(move |(key, period, counter)| {
-                let tag = key.derive_tag(*period, counter + offset);
-                (info.look_up_tag(&tag, |index| self.buckets.get(&index))).missing_bucket
-            })
-        });
-        let mut selected = BTreeSet::new();
-        let buckets = lookups.missing_buckets.iter().copied().chain(later_buckets);
-        (buckets.filter(|&bucket| selected.insert(bucket)))
-            .chain(std::iter::repeat(0))
-            .take(share_count)
-            .collect()
+        self.watch_list.known_tags.extend(&lookups.found_tags);
+        self.retrieved.found_tags.extend(lookups.found_tags);
+        self.own_buckets.clear();
+        self.tag_table_index += 1;
+        self.round_count = 0;
     }
 
     fn plan_note_round(&mut self) -> Option<Round> {
@@ -362,16 +388,20 @@ impl Retrieval {
                 (self.manifest.first_row_index as usize).max(self.row_offsets[window.start]);
             let rows = first_row_index..self.row_offsets[window.end];
             let share_count = rows.len().min(NOTE_ROW_COUNT);
-            let fixed_round_count = (1 + self.watch_list.own_tags.len() / NOTE_ROW_COUNT)
+            let fixed_round_count = (self.scale + self.watch_list.own_tags.len() / NOTE_ROW_COUNT)
                 .min(rows.len().div_ceil(share_count));
-            let is_incomplete = self.missing_rows.range(rows.clone()).next().is_some();
-            if !self.admit_round(fixed_round_count, is_incomplete) {
+            let own_rows = self.missing_own_rows.range(rows.clone()).copied();
+            let own_rows: Vec<_> = own_rows.take(share_count).collect();
+            if self.round_count >= fixed_round_count && own_rows.is_empty() {
                 self.advance_window();
                 continue;
             }
+            self.missing_own_rows.retain(|row| !own_rows.contains(row));
+            // Newest first: an old row of a page that has grown may be a repetition.
             let row_indexes =
-                (self.missing_rows.range(rows).copied()).chain(std::iter::repeat(first_row_index));
-            let targets = row_indexes.take(share_count).map(|row_index| {
+                (own_rows.into_iter()).chain(self.missing_rows.range(rows).rev().copied());
+            let row_indexes = fill_slots(row_indexes, first_row_index, share_count);
+            let targets = row_indexes.into_iter().map(|row_index| {
                 let page_index = self.find_page(row_index);
                 (
                     page_index - window.start,
@@ -388,4 +418,19 @@ impl Retrieval {
         }
         None
     }
+}
+
+fn list_distinct(rows: impl Iterator<Item = usize>) -> impl Iterator<Item = usize> {
+    let mut selected = BTreeSet::new();
+    rows.filter(move |&row| selected.insert(row))
+}
+
+/// Returns the first `slot_count` distinct `rows`, padded with `dummy_row`.
+fn fill_slots(
+    rows: impl Iterator<Item = usize>,
+    dummy_row: usize,
+    slot_count: usize,
+) -> Vec<usize> {
+    let rows = list_distinct(rows).chain(std::iter::repeat(dummy_row));
+    rows.take(slot_count).collect()
 }

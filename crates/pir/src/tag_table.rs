@@ -33,6 +33,7 @@ pub(crate) struct TagTableInfo {
 struct Key(u64);
 
 /// The result of looking a tag up in the buckets that a wallet has.
+#[derive(Default)]
 pub(crate) struct Lookup {
     pub row_distances: Vec<u32>,
     /// The bucket that the lookup needs next, if it is incomplete.
@@ -112,9 +113,11 @@ impl TagTableBuilder {
 
 impl TagTableInfo {
     /// Finds `tag` in the buckets that `get_bucket` has. A result may be a false positive.
+    /// Occurrences are sorted by distance, so a group beyond `max_row_distance` ends the lookup.
     pub fn look_up_tag<'a>(
         &self,
         tag: &Tag,
+        max_row_distance: usize,
         get_bucket: impl Fn(usize) -> Option<&'a Vec<Entry>>,
     ) -> Lookup {
         let mut key = Key::derive(&self.salt, tag);
@@ -128,7 +131,10 @@ impl TagTableInfo {
             let entries =
                 (bucket.iter()).filter(|entry| entry.fingerprint == key.get_fingerprint());
             row_distances.extend(entries.map(|entry| entry.row_distance));
-            if row_distances.len() - earlier_count < MAX_OCCURRENCE_COUNT {
+            let group = &row_distances[earlier_count..];
+            if group.len() < MAX_OCCURRENCE_COUNT
+                || (group.iter()).all(|&distance| distance as usize > max_row_distance)
+            {
                 break None;
             }
             key = key.derive_next(&self.salt);

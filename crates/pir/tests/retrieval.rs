@@ -1,6 +1,6 @@
 //! Retrieval from synthetic ledgers: completeness, integrity, privacy and limits.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, num::NonZeroU8};
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -51,6 +51,12 @@ fn count_outputs(retrieved: &Retrieved, tags: &[Tag]) -> usize {
     outputs.filter(|output| tags.contains(&output.tag)).count()
 }
 
+/// Carries the state of `retrieved` to the next retrieval, as a wallet's store does.
+fn update_watch_list(watch_list: &mut WatchList, retrieved: &Retrieved) {
+    watch_list.known_tags.extend(&retrieved.found_tags);
+    watch_list.backlog = decode(&encode(&retrieved.backlog)).unwrap();
+}
+
 impl Fixture {
     fn new(seed: u64) -> Self {
         Self::with_tables(
@@ -91,9 +97,45 @@ impl Fixture {
         &mut self,
         start: &Frontier,
         watch_list: WatchList,
+        intercept: impl FnMut(&Queries, &mut Answers),
+    ) -> Result<Retrieved, RetrievalError> {
+        self.run_retrieval(self.ledger.start_retrieval(start, watch_list)?, intercept)
+    }
+
+    /// Starts a retrieval from `start` for a wallet that has already covered the leaves to `cursor`.
+    fn resume_retrieval(
+        &self,
+        start: &Frontier,
+        cursor: &Frontier,
+        watch_list: &WatchList,
+    ) -> Retrieval {
+        let ledger = &self.ledger;
+        let manifest = (*cursor != ledger.frontier).then(|| {
+            ledger
+                .tables
+                .build_manifest(ledger.get_range(cursor))
+                .unwrap()
+        });
+        let retrieval = ledger.start_retrieval(start, watch_list.clone()).unwrap();
+        retrieval
+            .with_cursor(manifest, cursor, &ledger.frontier)
+            .unwrap()
+    }
+
+    /// Pays `KEY` 40 times in different rows: 11 payers repeat counter 0, and one pays 30 times.
+    fn pay_burst(&mut self) -> Vec<Tag> {
+        let tags: Vec<_> = (0..30).map(|counter| KEY.derive_tag(0, counter)).collect();
+        for &tag in [tags[0]; 10].iter().chain(&tags) {
+            self.append_batch(40, &[tag]);
+        }
+        tags
+    }
+
+    fn run_retrieval(
+        &mut self,
+        mut retrieval: Retrieval,
         mut intercept: impl FnMut(&Queries, &mut Answers),
     ) -> Result<Retrieved, RetrievalError> {
-        let mut retrieval = self.ledger.start_retrieval(start, watch_list)?;
         while let Some(queries) = retrieval.create_queries(&mut self.rng) {
             let answers = self.ledger.tables.answer_queries(&queries).into_iter();
             let mut answers = answers
@@ -126,7 +168,7 @@ fn finds_each_payment_once_and_keeps_every_path_valid() {
         fixture.append_noise(noise_count - noise_count / 2);
         let retrieved = fixture.retrieve(&start, watch_list.clone());
         assert_eq!(count_outputs(&retrieved, &tags), 1);
-        assert_eq!(retrieved.extra_round_count, 0);
+        assert!(retrieved.backlog.is_none());
         for slice in &retrieved.slices {
             for (index, output) in slice.outputs.iter().enumerate() {
                 let root = (slice.get_batch_path(index))
@@ -180,23 +222,68 @@ fn finds_month_of_daily_payments_within_fixed_schedule() {
     assert_eq!(
         (
             count_outputs(&retrieved, &tags),
-            retrieved.extra_round_count
+            retrieved.backlog.is_some()
         ),
-        (31, 0)
+        (31, false)
     );
 }
 
-/// Rule LIGHT-4: 11 payers repeat counter 0, and one of them pays 30 times.
+/// Rule LIGHT-4: the ledger grows across pages and a generation while the backlog shrinks.
 #[test]
-fn adds_rounds_instead_of_missing_payments() {
+fn retrieves_backlog_in_later_slots_and_reports_it_until_then() {
     let mut fixture = Fixture::new(4);
-    let tags: Vec<_> = (0..30).map(|counter| KEY.derive_tag(0, counter)).collect();
-    for &tag in [tags[0]; 10].iter().chain(&tags) {
-        fixture.append_batch(40, &[tag]);
+    fixture.append_noise(35);
+    let start = fixture.ledger.frontier.clone();
+    let tags = fixture.pay_burst();
+    let (mut cursor, mut watch_list) = (start.clone(), build_watch_list(KEY));
+    let (mut positions, mut sync_count) = (BTreeSet::new(), 0);
+    while sync_count == 0 || watch_list.backlog.is_some() {
+        sync_count += 1;
+        assert!(sync_count <= 30, "found_count={}", positions.len());
+        let retrieval = fixture.resume_retrieval(&start, &cursor, &watch_list);
+        let retrieved = fixture.run_retrieval(retrieval, |_, _| {}).unwrap();
+        update_watch_list(&mut watch_list, &retrieved);
+        let slices = (retrieved.slices.iter())
+            .filter(|slice| (slice.outputs.iter()).any(|output| tags.contains(&output.tag)));
+        positions.extend(slices.map(|slice| slice.position));
+        cursor = fixture.ledger.frontier.clone();
+        fixture.append_noise(if sync_count <= 8 { 7 } else { 0 });
     }
-    let retrieved = fixture.retrieve(&Frontier::default(), build_watch_list(KEY));
+    assert_eq!(positions.len(), 40);
+}
+
+#[test]
+fn retrieves_burst_at_once_with_larger_scale() {
+    let mut fixture = Fixture::new(4);
+    let tags = fixture.pay_burst();
+    let retrieval = (fixture.ledger).start_retrieval(&Frontier::default(), build_watch_list(KEY));
+    let retrieval = retrieval.unwrap().with_scale(NonZeroU8::new(7).unwrap());
+    let retrieved = fixture.run_retrieval(retrieval, |_, _| {}).unwrap();
     assert_eq!(count_outputs(&retrieved, &tags), 40);
-    assert!(retrieved.extra_round_count > 0);
+    assert!(retrieved.backlog.is_none());
+}
+
+/// Rule LIGHT-5 needs every own transaction. The second has a tag that others have repeated.
+#[test]
+fn finds_own_transactions_with_same_queries_whether_or_not_paid() {
+    let mut fixture = Fixture::new(11);
+    let own_tags = [[1; 16], [2; 16]];
+    fixture.append_batch(40, &own_tags[..1]);
+    (0..13).for_each(|_| fixture.append_batch(40, &own_tags[1..]));
+    fixture.pay_burst();
+    let [paid_shape, unpaid_shape] = [KEY, TagKey([8; 16])].map(|key| {
+        let watch_list = WatchList {
+            own_tags: own_tags.into(),
+            ..build_watch_list(key)
+        };
+        let mut shape = Vec::new();
+        let retrieved = fixture.retrieve_with(&Frontier::default(), watch_list, |queries, _| {
+            shape.push((queries[0].kind, queries[0].range, queries[0].shares.len()));
+        });
+        assert_eq!(count_outputs(&retrieved.unwrap(), &own_tags), 14);
+        shape
+    });
+    assert_eq!(paid_shape, unpaid_shape);
 }
 
 /// Rule LIGHT-2. Detection must not depend on being paid, or the wallet's reaction would leak it.
@@ -263,7 +350,7 @@ fn rejects_manifest_of_other_ledger_and_survives_any_changed_byte() {
     }
 }
 
-/// Returns, for each subset of the gateways and each selection bit of a whole retrieval, in how
+/// Returns, for each subset of the gateways and each selection bit of 3 retrievals, in how
 /// many trials the XOR of the subset's shares has that bit set. The second result is all that the
 /// gateways receive besides those bits.
 fn sample_views(
@@ -274,7 +361,7 @@ fn sample_views(
     let (mut counts, mut shapes) = (vec![Vec::new(); 1 << GATEWAY_COUNT], BTreeSet::new());
     for _ in 0..trial_count {
         let (mut selections, mut shape) = ([const { Vec::new() }; GATEWAY_COUNT], Vec::new());
-        let record_round = |queries: &Queries, _: &mut Answers| {
+        let mut record_round = |queries: &Queries, _: &mut Answers| {
             let Share::Words(words) = &queries[GATEWAY_COUNT - 1].shares[0] else {
                 panic!("the last gateway receives words")
             };
@@ -285,9 +372,14 @@ fn sample_views(
                     .extend(shares.flat_map(|share| share.expand_selection(words.len()).unwrap()));
             }
         };
-        fixture
-            .retrieve_with(&Frontier::default(), build_watch_list(key), record_round)
-            .unwrap();
+        let (start, mut watch_list) = (Frontier::default(), build_watch_list(key));
+        let mut cursor = start.clone();
+        for _ in 0..3 {
+            let retrieval = fixture.resume_retrieval(&start, &cursor, &watch_list);
+            let retrieved = fixture.run_retrieval(retrieval, &mut record_round).unwrap();
+            update_watch_list(&mut watch_list, &retrieved);
+            cursor = fixture.ledger.frontier.clone();
+        }
         shapes.insert(encode(&shape));
         for (subset, counts) in counts.iter_mut().enumerate() {
             counts.resize(selections[0].len() * 32, 0);
@@ -302,18 +394,31 @@ fn sample_views(
     (counts, shapes)
 }
 
-/// Rule LIGHT-1. Bits are jointly uniform exactly if the XOR of every subset of them is, so this
-/// covers all that 3 gateways see of one row. All 4 together are the control.
 #[test]
 fn any_three_gateways_see_same_distribution_whether_or_not_paid() {
-    const TRIAL_COUNT: usize = 400;
-    /// 6 standard deviations of the count of a uniform bit.
-    const MAX_DEVIATION: usize = 60;
     let mut fixture = Fixture::new(8);
     for counter in [0, 1, 0, 2] {
         fixture.append_noise(22);
         fixture.pay_tag(KEY.derive_tag(0, counter));
     }
+    assert_same_distribution(fixture);
+}
+
+/// Rule LIGHT-4.
+#[test]
+fn any_three_gateways_see_same_distribution_when_paid_beyond_schedule() {
+    let mut fixture = Fixture::new(12);
+    fixture.append_noise(45);
+    fixture.pay_burst();
+    assert_same_distribution(fixture);
+}
+
+/// Rule LIGHT-1. Bits are jointly uniform exactly if the XOR of every subset of them is, so this
+/// covers all that 3 gateways see of one row. All 4 together are the control.
+fn assert_same_distribution(mut fixture: Fixture) {
+    const TRIAL_COUNT: usize = 400;
+    /// 6 standard deviations of the count of a uniform bit.
+    const MAX_DEVIATION: usize = 60;
     let (paid_counts, paid_shapes) = sample_views(&mut fixture, KEY, TRIAL_COUNT);
     let (unpaid_counts, unpaid_shapes) = sample_views(&mut fixture, TagKey([8; 16]), TRIAL_COUNT);
     assert_eq!((paid_shapes.len(), &paid_shapes), (1, &unpaid_shapes));

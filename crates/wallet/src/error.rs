@@ -69,6 +69,8 @@ pub enum WalletError {
     RestoreIncomplete,
     #[error("a light wallet has no clear account; restore it as a scan wallet to use one")]
     LightClearAccount,
+    #[error("a scan wallet finds every payment at once; only a light wallet has a schedule")]
+    ScanSchedule,
     #[error("TAG-3: the payment request has expired (part_index={part_index}); ask for a new one")]
     RequestExpired { part_index: u32 },
     #[error("TAG-4: an invoice of a light wallet expires within max_day_count={max_day_count}")]

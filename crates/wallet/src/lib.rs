@@ -32,6 +32,7 @@ pub use disclosure::{DisclosedPayment, Disclosure};
 pub use error::WalletError;
 pub use history::{HistoryEntry, HistoryQuery, format_history_csv};
 pub use keystore::{KeyDerivation, ViewOnlyKey};
+pub use light::Schedule;
 pub use payment::{Balance, Direction, Payee, Payment, PaymentKind, PaymentStatus, RequestStatus};
 pub use payroll::{PayrollError, PayrollPlan, Wage, WageResult, format_payroll_csv};
 pub use proving_keys::ProvingKeyCache;

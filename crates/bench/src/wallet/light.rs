@@ -240,10 +240,10 @@ impl Day {
             let outputs = retrieved.slices.iter().flat_map(|slice| &slice.outputs);
             let found_count = outputs.filter(|output| tags.contains(&output.tag)).count();
             ensure!(
-                found_count == tags.len() && retrieved.extra_round_count == 0,
-                "a wallet has found_count={found_count} of {} payments after extra_round_count={}",
+                found_count == tags.len() && retrieved.backlog.is_none(),
+                "a wallet has found_count={found_count} of {} payments and has_backlog={}",
                 tags.len(),
-                retrieved.extra_round_count
+                retrieved.backlog.is_some()
             );
         }
         Ok(SyncCost {

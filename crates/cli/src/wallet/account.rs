@@ -8,6 +8,7 @@ use serde_json::{Value, json};
 use shardnote_protocol::{address::TextForm, request::PaymentUri};
 use shardnote_wallet::{Balance, HistoryQuery, Wallet, WalletError, format_history_csv};
 
+use super::schedule::BacklogWarning;
 use crate::{
     files::write_secret,
     output::{Report, print_progress},
@@ -60,11 +61,7 @@ pub(super) fn report_viewing_key(wallet: &Wallet) -> Report {
 /// Syncs, warns if the result is stale, and returns the JSON keys that say how new it is.
 pub(super) async fn sync_wallet(wallet: &Wallet) -> Result<Value> {
     let state = wallet.sync().await?;
-    if state.extra_round_count > 0 {
-        print_progress(
-            "warning: more payments arrived than one sync hides, so the gateways can tell that there were many; sync more often, or use a scan wallet",
-        );
-    }
+    (BacklogWarning::default().report_state(wallet, state)).await?;
     if state.is_stale {
         print_progress(&format!(
             "warning: the newest block that any gateway serves is {} s old, so newer payments may be missing",
@@ -72,7 +69,7 @@ pub(super) async fn sync_wallet(wallet: &Wallet) -> Result<Value> {
         ));
     }
     Ok(
-        json!({ "height": state.height, "timestamp_ms": state.timestamp_ms, "stale": state.is_stale }),
+        json!({ "height": state.height, "timestamp_ms": state.timestamp_ms, "stale": state.is_stale, "backlog": state.backlog_age_ms.is_some() }),
     )
 }
 
@@ -91,7 +88,7 @@ async fn sync_or_read_stored_state(wallet: &Wallet) -> Result<Value> {
             );
             print_progress(&format!("error: {error}"));
             Ok(
-                json!({ "height": state.height, "timestamp_ms": state.timestamp_ms, "stale": true, "error": error }),
+                json!({ "height": state.height, "timestamp_ms": state.timestamp_ms, "stale": true, "backlog": state.backlog_age_ms.is_some(), "error": error }),
             )
         }
         result => result,

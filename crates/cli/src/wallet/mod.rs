@@ -5,6 +5,7 @@ mod disclosure;
 mod payments;
 mod payroll;
 mod requests;
+mod schedule;
 mod secrets;
 mod serve;
 mod setup;
@@ -55,6 +56,8 @@ enum Action {
     Address(account::AddressArguments),
     /// Scan the ledger for new payments and resubmit pending ones
     Sync,
+    /// Print or change how much every sync of a light wallet queries
+    Schedule(schedule::ScheduleArguments),
     /// Sync and print the balances
     Balance,
     /// Sync and list all payments, oldest first
@@ -96,6 +99,9 @@ impl WalletCommand {
                 Action::ViewingKey => Ok(account::report_viewing_key(&open_wallet().await?)),
                 Action::Address(arguments) => arguments.report_address(&open_wallet().await?).await,
                 Action::Sync => account::report_sync(&open_wallet().await?).await,
+                Action::Schedule(arguments) => {
+                    arguments.update_schedule(&open_wallet().await?).await
+                }
                 Action::Balance => account::report_balance(&open_wallet().await?).await,
                 Action::History(arguments) => arguments.report_history(&open_wallet().await?).await,
                 Action::Send(arguments) => arguments.send_private(&open_wallet().await?).await,

@@ -13,7 +13,7 @@ use shardnote_protocol::{
 };
 use shardnote_wallet::{HistoryQuery, RequestTerms, Wallet, generate_payment_id};
 
-use super::account::sync_wallet;
+use super::{account::sync_wallet, schedule::BacklogWarning};
 use crate::{
     output::{Report, print_partial_result, print_progress},
     wait_for_signal,
@@ -115,14 +115,14 @@ pub(super) async fn watch_payments(wallet: &Wallet) -> Result<Report> {
     query.after_sequence =
         (wallet.list_history(query).await?.last()).map_or(0, |entry| entry.sequence);
     print_progress("Watching for payments; press Ctrl-C to stop.");
-    let mut payment_count = 0;
+    let (mut payment_count, mut backlog_warning) = (0, BacklogWarning::default());
     let print_payments = async {
         loop {
             match wallet.poll_chain().await {
                 Err(error) if error.is_gateway_failure() => {
                     print_progress(&format!("warning: {error}"))
                 }
-                result => result.map(drop)?,
+                result => backlog_warning.report_state(wallet, result?).await?,
             }
             for entry in wallet.list_history(query).await? {
                 let request = (entry.request_id.as_ref())

@@ -5,6 +5,7 @@ use std::collections::{HashMap, HashSet};
 use shardnote_pir::{BatchSlice, Retrieved};
 use shardnote_protocol::{
     compact::{Checkpoint, NetworkStatus},
+    encoding::encode,
     encryption::OutputScanner,
     field::FieldElement,
     keys::Diversifier,
@@ -17,16 +18,18 @@ use crate::{
     Payment, PaymentStatus,
     error::{Result, WalletError},
     payment::derive_own_payments,
-    store::{Cursor, NoteOpening, OwnedNote, ShardStatuses, Store},
+    store::{Cursor, NoteOpening, OwnedNote, RetrievalState, ShardStatuses, Store},
 };
 
 /// The verified result of one sync.
 pub(super) struct Update {
-    /// The size of the receipt tree at which the retrieval started.
-    pub start_leaf_count: u64,
+    /// [`RetrievalState::revision`] when the retrieval started.
+    pub revision: u64,
+    /// The size of the cursor's receipt tree then.
+    pub cursor_leaf_count: u64,
     pub checkpoint: Checkpoint,
     pub status: NetworkStatus,
-    /// `None` if the receipt tree has no new leaf.
+    /// `None` if the receipt tree has no new leaf, and the lookback covers none.
     pub retrieved: Option<Retrieved>,
 }
 
@@ -34,21 +37,21 @@ pub(super) struct Update {
 type Location<'a> = (&'a BatchSlice, usize);
 
 impl Update {
-    pub fn get_extra_round_count(&self) -> usize {
-        (self.retrieved.as_ref()).map_or(0, |retrieved| retrieved.extra_round_count)
-    }
-
-    /// Returns false, and changes nothing, if the update is newer than the cursor but no longer
-    /// starts there.
+    /// Returns false, and changes nothing, if the update is newer than the cursor but another
+    /// retrieval has been applied since it started.
     pub fn apply(self, store: &Store) -> Result<bool> {
-        let mut cursor = store.read_cursor()?;
-        if self.checkpoint.proof.header.height > cursor.get_height() {
-            if cursor.get_frontier(TreeKind::Receipt).get_leaf_count() != self.start_leaf_count {
+        let (mut cursor, state) = (store.read_cursor()?, store.read_retrieval_state()?);
+        let is_newer = self.checkpoint.proof.header.height > cursor.get_height();
+        let leaf_count = cursor.get_frontier(TreeKind::Receipt).get_leaf_count();
+        if (state.revision, leaf_count) != (self.revision, self.cursor_leaf_count) {
+            if is_newer {
                 return Ok(false);
             }
-            if let Some(retrieved) = &self.retrieved {
-                apply_retrieved(store, retrieved)?;
-            }
+        } else if let Some(retrieved) = self.retrieved {
+            store.insert_sync_point(&cursor)?;
+            apply_retrieved(store, retrieved, state)?;
+        }
+        if is_newer {
             cursor = Cursor {
                 light: cursor.light,
                 ..Cursor::from_checkpoint(self.checkpoint)
@@ -84,7 +87,7 @@ fn fail_expired_transactions(
     Ok(())
 }
 
-fn apply_retrieved(store: &Store, retrieved: &Retrieved) -> Result<()> {
+fn apply_retrieved(store: &Store, retrieved: Retrieved, mut state: RetrievalState) -> Result<()> {
     let account = store.account;
     let locations: Vec<Location> = (retrieved.slices.iter())
         .flat_map(|slice| (0..slice.outputs.len()).map(move |index| (slice, index)))
@@ -115,6 +118,9 @@ fn apply_retrieved(store: &Store, retrieved: &Retrieved) -> Result<()> {
                 && slice.leaf.accept_mask.accepts(account.shard)
         });
         let Some(opened) = opened else { continue };
+        if !mark_applied(&mut state, (slice, index)) {
+            continue;
+        }
         if !change_commitments.contains(&output.commitment) {
             let payment =
                 Payment::from_incoming_note(account, &opened, output.commitment, output.tag);
@@ -125,7 +131,18 @@ fn apply_retrieved(store: &Store, retrieved: &Retrieved) -> Result<()> {
     for (&id, &group) in &retrieved.groups {
         store.write_needed_group(TreeKind::Receipt, id, group)?;
     }
-    (retrieved.found_tags.iter()).try_for_each(|tag| store.insert_ledger_tag(tag))
+    (retrieved.found_tags.iter()).try_for_each(|tag| store.insert_ledger_tag(tag))?;
+    let backlog_start = (retrieved.backlog.as_ref()).map_or(u64::MAX, |backlog| backlog.start);
+    (state.applied_outputs).retain(|_, position| *position >= backlog_start);
+    state.backlog = retrieved.backlog;
+    state.revision += 1;
+    store.write_retrieval_state(&state)
+}
+
+/// Returns false if an earlier retrieval has applied the output.
+fn mark_applied(state: &mut RetrievalState, (slice, index): Location) -> bool {
+    let commitment = encode(&slice.outputs[index].commitment);
+    (state.applied_outputs.insert(commitment, slice.position)).is_none()
 }
 
 /// Records a transaction that the batch of `slice` holds, and returns its change commitments.

@@ -4,19 +4,22 @@ use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use shardnote_api::{ApiError, GatewayClient};
-use shardnote_pir::{GATEWAY_COUNT, LeafRange, Manifest, Retrieval, RetrievalError, WatchList};
+use shardnote_pir::{
+    GATEWAY_COUNT, LeafRange, Manifest, Retrieval, RetrievalError, Retrieved, WatchList,
+};
 use shardnote_protocol::{
     compact::{Checkpoint, NetworkStatus},
     request::get_tag_period,
+    tree::Frontier,
     witness::TreeKind,
 };
 
 use super::apply::Update;
 use crate::{
-    Wallet,
+    Schedule, Wallet,
     error::{Result, WalletError},
     gateways::{Gateway, GatewayFault, await_with_timeout, retry_while_overloaded},
-    store::{Cursor, Store},
+    store::Store,
     wallet::run_blocking,
 };
 
@@ -35,6 +38,16 @@ pub(super) enum FetchError {
     Retrieval(#[from] RetrievalError),
     #[error(transparent)]
     Wallet(#[from] WalletError),
+}
+
+/// What the store says about the next retrieval.
+struct RetrievalPlan {
+    /// Where the queries start. Rule LIGHT-4: it does not depend on the backlog.
+    start_frontier: Frontier,
+    cursor_frontier: Frontier,
+    schedule: Schedule,
+    revision: u64,
+    watch_list: WatchList,
 }
 
 fn attribute_fault<T>(
@@ -90,9 +103,10 @@ async fn fetch_manifest(gateways: &Quorum, range: LeafRange) -> FetchResult<Mani
     }
 }
 
-/// Returns the cursor with everything that the wallet looks for up to `timestamp_ms`.
-fn read_watch_list(store: &Store, timestamp_ms: u64) -> Result<(Cursor, WatchList)> {
+/// Plans the retrieval up to the block at `timestamp_ms`.
+fn plan_retrieval(store: &Store, timestamp_ms: u64) -> Result<RetrievalPlan> {
     let (cursor, genesis) = (store.read_cursor()?, &store.account.genesis);
+    let state = store.read_retrieval_state()?;
     let mut own_tags = Vec::new();
     for transaction in store.list_pending_transactions()? {
         // A transaction spans at most two rows.
@@ -109,12 +123,64 @@ fn read_watch_list(store: &Store, timestamp_ms: u64) -> Result<(Cursor, WatchLis
         anchor_window_ms: genesis.timing.anchor_window_ms,
         // Another shard's clock may be ahead of the home shard's.
         periods: get_tag_period(genesis.timestamp_ms)..get_tag_period(timestamp_ms) + 2,
+        backlog: state.backlog,
     };
-    Ok((cursor, watch_list))
+    let cursor_frontier = cursor.get_frontier(TreeKind::Receipt).clone();
+    let lookback_start_ms = timestamp_ms.saturating_sub(state.schedule.get_lookback_ms());
+    Ok(RetrievalPlan {
+        start_frontier: (store.find_sync_point(lookback_start_ms)?)
+            .unwrap_or_else(|| cursor_frontier.clone()),
+        cursor_frontier,
+        schedule: state.schedule,
+        revision: state.revision,
+        watch_list,
+    })
+}
+
+/// Runs `plan` up to `end_frontier`. Returns `None` if that leaves no leaf to query.
+async fn run_retrieval(
+    gateways: &Quorum,
+    plan: RetrievalPlan,
+    end_frontier: &Frontier,
+) -> FetchResult<Option<Retrieved>> {
+    let [start, cursor, end] =
+        [&plan.start_frontier, &plan.cursor_frontier, end_frontier].map(Frontier::get_leaf_count);
+    if start >= end || cursor > end {
+        return Ok(None);
+    }
+    let manifest = fetch_manifest(gateways, LeafRange { start, end }).await?;
+    let mut retrieval = Retrieval::new(
+        manifest,
+        &plan.start_frontier,
+        end_frontier,
+        plan.watch_list,
+    )?
+    .with_scale(plan.schedule.scale);
+    if start < cursor {
+        let manifest = match cursor < end {
+            true => Some(fetch_manifest(gateways, LeafRange { start: cursor, end }).await?),
+            false => None,
+        };
+        retrieval = retrieval.with_cursor(manifest, &plan.cursor_frontier, end_frontier)?;
+    }
+    loop {
+        let Some(queries) = retrieval.create_queries(&mut rand::rng()) else {
+            return Ok(Some(run_blocking(|| retrieval.finish()).await?));
+        };
+        let answers = request_from_all(gateways, |index, client| {
+            let query = &queries[index];
+            retry_while_overloaded(move || client.answer_query(query))
+        });
+        let answers = answers
+            .await?
+            .try_into()
+            .expect("each gateway has one answer");
+        retrieval.apply_answers(&answers)?;
+    }
 }
 
 impl Wallet {
-    /// Retrieves everything between the cursor and the newest checkpoint of `gateways`.
+    /// Runs the schedule up to the newest checkpoint of `gateways`.
     pub(super) async fn fetch_update(&self, gateways: &Quorum) -> FetchResult<Update> {
         let (status, checkpoint) = tokio::join!(
             self.fetch_status(&gateways[0].client),
@@ -123,42 +189,15 @@ impl Wallet {
         let (checkpoint, status) = (checkpoint?, attribute_fault(0, status)?);
         // Read after the checkpoint, so that a later request or transaction cannot be in its range.
         let timestamp_ms = checkpoint.proof.header.context.timestamp_ms;
-        let (cursor, watch_list) = self
-            .read_store(move |store| read_watch_list(store, timestamp_ms))
+        let plan = self
+            .read_store(move |store| plan_retrieval(store, timestamp_ms))
             .await?;
-        let (start_frontier, end_frontier) = (
-            cursor.get_frontier(TreeKind::Receipt),
-            &checkpoint.receipt_frontier,
-        );
-        let range = LeafRange {
-            start: start_frontier.get_leaf_count(),
-            end: end_frontier.get_leaf_count(),
-        };
-        let mut retrieved = None;
-        if range.start < range.end {
-            let manifest = fetch_manifest(gateways, range).await?;
-            let mut retrieval = Retrieval::new(manifest, start_frontier, end_frontier, watch_list)?;
-            loop {
-                let Some(queries) = retrieval.create_queries(&mut rand::rng()) else {
-                    break;
-                };
-                let answers = request_from_all(gateways, |index, client| {
-                    let query = &queries[index];
-                    retry_while_overloaded(move || client.answer_query(query))
-                });
-                let answers = answers
-                    .await?
-                    .try_into()
-                    .expect("each gateway has one answer");
-                retrieval.apply_answers(&answers)?;
-            }
-            retrieved = Some(run_blocking(|| retrieval.finish()).await?);
-        }
         Ok(Update {
-            start_leaf_count: range.start,
+            revision: plan.revision,
+            cursor_leaf_count: plan.cursor_frontier.get_leaf_count(),
+            retrieved: run_retrieval(gateways, plan, &checkpoint.receipt_frontier).await?,
             checkpoint,
             status,
-            retrieved,
         })
     }
 

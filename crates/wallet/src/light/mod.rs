@@ -8,11 +8,13 @@
 mod apply;
 mod fetch;
 mod requests;
+mod schedule;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use shardnote_pir::GATEWAY_COUNT;
 
 pub(crate) use self::requests::register_request;
+pub use self::schedule::Schedule;
 use self::{fetch::FetchError, requests::RequestKeys};
 use crate::{
     SyncState, Wallet,
@@ -95,13 +97,9 @@ impl Wallet {
         while let Some(quorum) = gateways.first_chunk() {
             match self.fetch_update(quorum).await {
                 Ok(update) => {
-                    let extra_round_count = update.get_extra_round_count();
                     // Another process may have moved the cursor, to which the update belongs.
                     if self.write_store(move |store| update.apply(store)).await? {
-                        return Ok(SyncState {
-                            extra_round_count,
-                            ..self.read_sync_state().await?
-                        });
+                        return self.read_sync_state().await;
                     }
                 }
                 Err(FetchError::Wallet(error)) => return Err(error),

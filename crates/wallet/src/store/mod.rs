@@ -1,4 +1,4 @@
-//! The wallet's SQLite database. `schema.sql` describes the tables.
+//! The wallet's SQLite database. `schema.sql` and `schema_2.sql` describe the tables.
 
 mod cursor;
 mod key_changes;
@@ -6,6 +6,7 @@ mod notes;
 mod payments;
 mod requests;
 mod reservations;
+mod retrieval;
 mod tags;
 
 use std::{
@@ -36,6 +37,7 @@ pub(crate) use self::{
     notes::{NoteOpening, OwnedNote},
     payments::UndecidedPayment,
     reservations::{Reservation, ReservationTerms, Resource},
+    retrieval::RetrievalState,
 };
 use crate::{
     error::{Result, WalletError},
@@ -44,7 +46,7 @@ use crate::{
 };
 
 const DATABASE_FILE_NAME: &str = "wallet.sqlite";
-const SCHEMA_VERSION: u32 = 1;
+const SCHEMA_VERSION: u32 = 2;
 /// How long a write waits for another process's write.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -125,6 +127,17 @@ fn read_schema_version(connection: &Connection) -> Result<u32> {
     Ok(connection.pragma_query_value(None, "user_version", |row| row.get(0))?)
 }
 
+/// Migrates a database of schema version 1, unless another process has. Version 1 would ignore
+/// a backlog, so it must not open the result.
+fn migrate_schema(connection: &mut Connection) -> Result<()> {
+    let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
+    if read_schema_version(&transaction)? == 1 {
+        transaction.execute_batch(include_str!("schema_2.sql"))?;
+        transaction.pragma_update(None, "user_version", 2)?;
+    }
+    Ok(transaction.commit()?)
+}
+
 impl Database {
     /// Creates the wallet in one transaction, so that it exists either completely or not at all.
     pub fn create(
@@ -149,6 +162,7 @@ impl Database {
             });
         }
         transaction.execute_batch(include_str!("schema.sql"))?;
+        transaction.execute_batch(include_str!("schema_2.sql"))?;
         transaction.execute("INSERT INTO wallet VALUES (?1)", [Blob(identity)])?;
         transaction.execute("INSERT INTO sync_state VALUES (?1, NULL)", [Blob(cursor)])?;
         key_changes::write_key_changes(&transaction, key_changes)?;
@@ -164,7 +178,10 @@ impl Database {
         if !path.try_exists().map_err(WalletError::from_path(&path))? {
             return Err(not_found);
         }
-        let connection = connect(&path)?;
+        let mut connection = connect(&path)?;
+        if read_schema_version(&connection)? == 1 {
+            migrate_schema(&mut connection)?;
+        }
         match read_schema_version(&connection)? {
             0 => Err(not_found),
             SCHEMA_VERSION => {

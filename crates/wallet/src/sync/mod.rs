@@ -11,7 +11,7 @@ mod scan;
 
 use std::{
     cmp::Reverse,
-    sync::Arc,
+    sync::{Arc, LazyLock},
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
@@ -53,9 +53,9 @@ pub struct SyncState {
     /// Whether that is more than `refund_timeout`: the shard or all gateways are stalled, and
     /// the balance may lack newer payments.
     pub is_stale: bool,
-    /// How many rounds beyond its fixed schedule a light wallet needed. Gateways can tell from
-    /// these that it received many payments (rule LIGHT-4).
-    pub extra_round_count: usize,
+    /// Set if more payments may be waiting than a light wallet's schedule has retrieved (rule
+    /// LIGHT-4). It is the age of the oldest block that [`crate::Schedule`]'s lookback must cover.
+    pub backlog_age_ms: Option<u64>,
 }
 
 /// Lets one task of a process download at a time. It holds the end of the last poll.
@@ -63,6 +63,14 @@ pub(crate) type SyncLock = tokio::sync::Mutex<Option<Instant>>;
 
 /// A gateway's claimed tip of the home shard, and its verified statuses.
 type Probe = (ChainTip, Option<ShardStatuses>);
+
+/// Returns the time until the next multiple of `interval` since the process's first call. A pause
+/// of fixed length would show gateways how long the previous sync took to apply its payments.
+fn get_delay_until_tick(interval: Duration) -> Duration {
+    static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+    let phase_ns = ORIGIN.elapsed().as_nanos() % interval.as_nanos().max(1);
+    interval - Duration::from_nanos(phase_ns as u64)
+}
 
 impl SyncState {
     pub(crate) fn new(genesis: &Genesis, cursor: &Cursor) -> Self {
@@ -76,7 +84,7 @@ impl SyncState {
             timestamp_ms,
             age_ms,
             is_stale: age_ms > genesis.timing.refund_timeout_ms,
-            extra_round_count: 0,
+            backlog_age_ms: None,
         }
     }
 }
@@ -99,7 +107,7 @@ impl Wallet {
         }
         let wait = self.get_epoch_duration(1) / 2;
         if self.is_light() {
-            tokio::time::sleep_until(called_at + wait).await;
+            tokio::time::sleep(get_delay_until_tick(wait)).await;
             let state = self.run_sync().await?;
             *last_poll_end = Some(Instant::now());
             return Ok(state);
@@ -290,9 +298,15 @@ impl Wallet {
 
     /// Returns the state as of the last [`Self::sync`], without a request.
     pub async fn read_sync_state(&self) -> Result<SyncState> {
-        Ok(SyncState::new(
-            self.get_genesis(),
-            &self.read_cursor().await?,
-        ))
+        self.read_store(|store| {
+            let state = SyncState::new(&store.account.genesis, &store.read_cursor()?);
+            let backlog_age_ms = (store.read_backlog_timestamp_ms()?)
+                .map(|timestamp_ms| state.timestamp_ms.saturating_sub(timestamp_ms));
+            Ok(SyncState {
+                backlog_age_ms,
+                ..state
+            })
+        })
+        .await
     }
 }

@@ -10,7 +10,8 @@ use shardnote_protocol::{
     request::{PaymentUri, RequestKind, TAG_PERIOD_MS},
 };
 use shardnote_wallet::{
-    HistoryQuery, Operation, PaymentOptions, PaymentRequest, Wallet, WalletError, WalletSetup,
+    HistoryQuery, Operation, PaymentOptions, PaymentRequest, Schedule, Wallet, WalletError,
+    WalletSetup,
 };
 
 use crate::{
@@ -123,6 +124,21 @@ impl LightHarness {
             requests
         });
         logs.collect()
+    }
+
+    /// Reopens and syncs the wallets `paid` and `unpaid`, and asserts that their requests are
+    /// equal. Returns the balance of `paid`, and whether it reports a backlog.
+    async fn sync_pair(&self) -> (u64, bool) {
+        let sync_wallet = async |name| {
+            let wallet = self.harness.open_wallet(name, &self.list_gateways(4)).await;
+            self.take_requests();
+            let has_backlog = wallet.sync().await.unwrap().backlog_age_ms.is_some();
+            let balance = wallet.get_balance().await.unwrap().private.0;
+            (self.take_requests(), (balance, has_backlog))
+        };
+        let (paid_requests, paid_state) = sync_wallet("paid").await;
+        assert_eq!(sync_wallet("unpaid").await, (paid_requests, (0, false)));
+        paid_state
     }
 
     fn assert_distinct_tags(&self) {
@@ -476,6 +492,74 @@ async fn paid_and_unpaid_wallets_make_same_requests() {
         );
     }
     assert_eq!(fetch_private_balance(&paid).await, 15);
+}
+
+/// Rule LIGHT-4, with a restart before each sync.
+#[tokio::test]
+async fn retrieves_payments_beyond_schedule_with_same_requests_as_unpaid_wallet() {
+    let light = LightHarness::start().await;
+    let request = light.create_wallet("paid", 1).await.0.get_default_request();
+    light.create_wallet("unpaid", 1).await;
+    // Each transaction fills most of a row. All are within the default lookback.
+    for _ in 0..10 {
+        submit_request(&light.founder, &build_payment(&request, &[1; 15])).await;
+        assert!(light.harness.lock_chains().save_mempool());
+    }
+    light.harness.lock_chains().advance_epochs(2);
+    let (first_balance, mut has_backlog) = light.sync_pair().await;
+    assert!(first_balance < 150 && has_backlog);
+    light.fund_request(&request, &[1000]).await;
+    let mut balance = first_balance;
+    for _ in 0..10 {
+        (balance, has_backlog) = light.sync_pair().await;
+        assert!(has_backlog || balance == 1150, "balance={balance}");
+    }
+    assert_eq!((balance, has_backlog), (1150, false));
+}
+
+/// Rule LIGHT-4: the backlog outlasts the lookback, and notes from its rows are spent meanwhile.
+#[tokio::test]
+async fn keeps_old_backlog_until_larger_schedule_and_applies_each_payment_once() {
+    let light = LightHarness::start().await;
+    let (paid, _) = light.create_wallet("paid", 1).await;
+    let (unpaid, _) = light.create_wallet("unpaid", 1).await;
+    let shop = light.founder.get_default_request();
+    for _ in 0..10 {
+        light
+            .fund_request(&paid.get_default_request(), &[10; 15])
+            .await;
+    }
+    light.skip_time(3_600_000);
+    let (first_balance, has_backlog) = light.sync_pair().await;
+    assert!(first_balance < 1500 && has_backlog);
+    light.skip_time(3 * TAG_PERIOD_MS);
+    light.fund_request(&paid.get_default_request(), &[7]).await;
+    assert_eq!(light.sync_pair().await, (first_balance + 7, true));
+
+    let age_ms = paid.read_sync_state().await.unwrap().backlog_age_ms;
+    let schedule = Schedule {
+        scale: 4.try_into().unwrap(),
+        lookback_minutes: (age_ms.unwrap() / 60_000 + 5) as u32,
+    };
+    light
+        .make_payment(&paid, &build_payment(&shop, &[70]))
+        .await;
+    assert_eq!(fetch_private_balance(&paid).await, first_balance + 7 - 71);
+    for wallet in [&paid, &unpaid] {
+        wallet.sync().await.unwrap();
+        wallet.set_schedule(schedule).await.unwrap();
+    }
+    assert_eq!(light.sync_pair().await, (1500 + 7 - 71, false));
+    assert_eq!(paid.list_payments().await.unwrap().len(), 152);
+    // These notes need paths from before and after the backlog was retrieved.
+    light
+        .make_payment(&paid, &build_payment(&shop, &[70]))
+        .await;
+    assert_eq!(fetch_private_balance(&paid).await, 1500 + 7 - 2 * 71);
+    assert!(matches!(
+        light.founder.set_schedule(schedule).await,
+        Err(WalletError::ScanSchedule)
+    ));
 }
 
 #[tokio::test]

@@ -12,6 +12,7 @@ use serde_json::json;
 use shardnote_wallet::{PaymentOptions, SyncState, Wallet, WalletError};
 use tokio::{net::TcpListener, sync::watch};
 
+use super::schedule::BacklogWarning;
 use crate::{
     files::{read_text, write_secret},
     output::{Report, print_progress},
@@ -21,6 +22,7 @@ use crate::{
 const TOKEN_VARIABLE: &str = "SHARDNOTE_API_TOKEN";
 const TOKEN_FILE_NAME: &str = "api-token";
 const MIN_TOKEN_BYTE_COUNT: usize = 16;
+const DEFAULT_MAX_NOTE_COUNT: usize = 64;
 /// One transaction spends this many notes, so any payment then needs no sweep.
 const SWEPT_NOTE_COUNT: NonZeroUsize = NonZeroUsize::new(8).unwrap();
 /// How often the notes are counted, so that a sweep does not mark the time of a payment.
@@ -35,9 +37,10 @@ pub(super) struct ServeArguments {
         default_value = "127.0.0.1:8650"
     )]
     listen_address: SocketAddr,
-    /// Merge notes in the background once there are more than this many; 0 never does
-    #[arg(long = "sweep-above", value_name = "COUNT", default_value_t = 64)]
-    max_note_count: usize,
+    /// Merge notes in the background once there are more than this many; 0 never does [default: 64, or
+    /// 0 for a light wallet, because a sweep shows the gateways that it was paid often]
+    #[arg(long = "sweep-above", value_name = "COUNT")]
+    max_note_count: Option<usize>,
 }
 
 impl ServeArguments {
@@ -54,12 +57,16 @@ impl ServeArguments {
         let router = routes::build_router(wallet.clone(), &token, sync_states);
         let url = format!("http://{}", listener.local_addr()?);
         print_progress(&format!("Listening on {url}"));
-        let is_sweeping = self.max_note_count > 0 && !wallet.is_view_only();
+        let max_note_count = self.max_note_count.unwrap_or(match wallet.is_light() {
+            true => 0,
+            false => DEFAULT_MAX_NOTE_COUNT,
+        });
+        let is_sweeping = max_note_count > 0 && !wallet.is_view_only();
         // Every payment is stored before it is submitted, so stopping at any point is safe.
         tokio::select! {
             result = axum::serve(listener, router) => result?,
             result = follow_chain(&wallet, state_sender) => result?,
-            () = sweep_periodically(&wallet, self.max_note_count), if is_sweeping => {}
+            () = sweep_periodically(&wallet, max_note_count), if is_sweeping => {}
             result = wait_for_signal() => result.map(drop)?,
         }
         Ok(Report::new(json!({ "url": url }), ""))
@@ -87,11 +94,12 @@ fn load_token(directory: &Path) -> Result<String> {
 }
 
 async fn follow_chain(wallet: &Wallet, states: watch::Sender<SyncState>) -> Result<()> {
-    let mut is_failing = false;
+    let (mut is_failing, mut backlog_warning) = (false, BacklogWarning::default());
     loop {
         match wallet.poll_chain().await {
             Ok(state) => {
                 states.send_replace(state);
+                backlog_warning.report_state(wallet, state).await?;
                 is_failing = false;
             }
             Err(error) if error.is_gateway_failure() => {

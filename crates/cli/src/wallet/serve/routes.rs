@@ -237,6 +237,7 @@ async fn get_balance(State(service): State<Service>) -> Reply {
     json["note_count"] = json!(wallet.count_notes().await?);
     json["height"] = json!(state.height);
     json["timestamp_ms"] = json!(state.timestamp_ms);
+    json["backlog"] = json!(state.backlog_age_ms.is_some());
     json["stale"] = json!(
         get_unix_time_ms().saturating_sub(state.timestamp_ms) > genesis.timing.refund_timeout_ms
     );
