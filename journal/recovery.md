@@ -117,3 +117,7 @@ The consensus files are bounded. Blocks of all three tiers are kept, because gat
 too. An idle epoch adds 1.7 kB on every tier, 53-54 GB a year, which is more than a shard's transactions at the
 target average rate. Two certificates are 60% of it: the block's own, and that of the mint or report in its body. Keeping
 only every 64th of the former would save 28%. Much more needs fewer blocks when idle, which is a change to the protocol.
+
+The argument counts every peer that does not vote as one that has lost its votes. That was wrong for a node that distrusts its consensus
+files: it is `Rejoining` for 20 epochs and then votes with its journal, so V could be below its finalize votes. It now reports no
+progress until it votes.

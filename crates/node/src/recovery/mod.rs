@@ -251,7 +251,9 @@ impl<E: Runtime> Recovery<E> {
             let is_distrusted = replica.distrusts_consensus_files
                 && get_time_ms(&self.context)
                     < self.start_time_ms + DISTRUST_EPOCH_COUNT * epoch_ms;
-            if matches!(history, VoteHistory::Intact { .. }) && !is_distrusted && is_key_valid {
+            let can_continue = matches!(history, VoteHistory::Intact { .. }) && is_key_valid;
+            replica.votes.set_journal_intact(can_continue);
+            if can_continue && !is_distrusted {
                 return Ok(());
             }
             if replica.chain.get_phase() != Phase::Rejoining {

@@ -14,7 +14,9 @@ use shardnote_protocol::genesis::QUORUM_SIZE;
 /// Why the node does not resume yet.
 #[derive(Debug, thiserror::Error)]
 enum Obstacle {
-    #[error("peer={peer} does not answer, is catching up or has a full disk")]
+    #[error(
+        "peer={peer} does not answer, is catching up, has a full disk or does not use its intact votes yet"
+    )]
     UnavailablePeer { peer: PeerId },
     #[error("peer={peer} still holds a lost vote of this node; restart it")]
     HeldVote { peer: PeerId },
@@ -22,10 +24,12 @@ enum Obstacle {
     QuorumVotes { voter_count: usize },
 }
 
-/// Returns `None` in a phase in which the node does not know whether its votes are intact.
+/// Returns `None` while the node does not know whether its votes are intact, or has intact votes but
+/// does not vote yet. A requester would take it for a node without votes, and resume below them.
 pub(super) fn get_progress(replica: &Replica, requester: PeerId) -> Option<PeerProgress> {
     let is_voting = match replica.chain.get_phase() {
         Phase::Voting => true,
+        Phase::Rejoining if replica.votes.has_intact_journal() => return None,
         Phase::Rejoining => false,
         Phase::CatchingUp | Phase::DiskFull => return None,
     };

@@ -5,7 +5,14 @@ use crate::{consensus::Vote, membership::PeerId, transport::Tap};
 use bytes::Bytes;
 use commonware_codec::DecodeExt;
 use commonware_utils::sync::Mutex;
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
 
 /// An encoded vote has at most 132 bytes.
 const MAX_VOTE_SIZE: usize = 256;
@@ -14,6 +21,7 @@ pub(crate) struct VoteRecorder {
     storage: Arc<dyn MarkStorage>,
     mark: Mutex<Option<VoteMark>>,
     latest_peer_votes: Mutex<BTreeMap<PeerId, Vec<u8>>>,
+    has_intact_journal: AtomicBool,
 }
 
 impl VoteRecorder {
@@ -22,6 +30,7 @@ impl VoteRecorder {
             mark: Mutex::new(VoteMark::load(&*storage)?),
             storage,
             latest_peer_votes: Mutex::default(),
+            has_intact_journal: AtomicBool::new(false),
         })
     }
 
@@ -41,6 +50,15 @@ impl VoteRecorder {
             Some(_) => VoteMark::erase(&*self.storage),
             None => Ok(()),
         }
+    }
+
+    /// Whether the last assessment found a vote journal that the node can continue with its key.
+    pub fn has_intact_journal(&self) -> bool {
+        self.has_intact_journal.load(Ordering::SeqCst)
+    }
+
+    pub fn set_journal_intact(&self, is_intact: bool) {
+        self.has_intact_journal.store(is_intact, Ordering::SeqCst);
     }
 
     /// Returns the last vote received from `peer`, still encoded and unverified.

@@ -3,6 +3,7 @@
 use crate::support::{Shard, get_peer, run_shard};
 use futures::StreamExt;
 use shardnote_node::{ChannelId, NodeInputs, Phase, testing::DataImage};
+use shardnote_protocol::header::Header;
 use std::{
     ops::Range,
     sync::{
@@ -62,32 +63,56 @@ async fn hide_finalizations(shard: &mut Shard, indexes: Range<u8>, is_hidden: &A
     shard.wait_for_progress().await;
 }
 
+/// Stops all nodes, and wipes the first `lost_count`. Returns a header that only those had finalized.
+async fn lose_finalizing_nodes(shard: &mut Shard, lost_count: u8) -> Header {
+    let is_hidden = Arc::default();
+    hide_finalizations(shard, lost_count..10, &is_hidden).await;
+    is_hidden.store(true, Ordering::Relaxed);
+    shard.run_load(400).await;
+    let saved = shard.get_chain(0).get_head();
+    assert!(shard.get_height(9) + 2 < saved.get_height());
+    let peers: Vec<_> = (0..10).map(get_peer).collect();
+    shard.cluster.crash_nodes(&peers).await;
+    wipe_nodes(shard, 0..lost_count).await;
+    saved.state.header.clone()
+}
+
+async fn assert_resumes_with_block(shard: &mut Shard, saved: &Header) {
+    shard.wait_until_voting().await;
+    shard.wait_for_progress().await;
+    let blocks = shard.assert_chains_agree().await;
+    assert_eq!(blocks[saved.height as usize - 1].header, *saved);
+}
+
 /// Only the wiped nodes knew that the last blocks were final. The others hold them as notarized.
 #[test]
 fn resumes_without_losing_a_block_that_only_the_wiped_nodes_had_finalized() {
     for (seed, lost_count) in [(40, 4), (41, 6), (42, 9)] {
         run_shard(seed, async |shard| {
-            let is_hidden = Arc::default();
-            hide_finalizations(shard, lost_count..10, &is_hidden).await;
-            is_hidden.store(true, Ordering::Relaxed);
-            shard.run_load(400).await;
-            let saved = shard.get_chain(0).get_head();
-            assert!(shard.get_height(9) + 2 < saved.get_height());
-            let peers: Vec<_> = (0..10).map(get_peer).collect();
-            shard.cluster.crash_nodes(&peers).await;
-            wipe_nodes(shard, 0..lost_count).await;
-
+            let saved = lose_finalizing_nodes(shard, lost_count).await;
             shard.start_nodes(0..10).await;
             assert_rejoining(shard, 0..lost_count).await;
             shard.crash_nodes(0..lost_count).await;
             start_resuming_nodes(shard, 0..lost_count).await;
-            shard.wait_until_voting().await;
-            shard.wait_for_progress().await;
-            let blocks = shard.assert_chains_agree().await;
-            let header = &blocks[saved.get_height() as usize - 1].header;
-            assert_eq!(*header, saved.state.header, "lost_count={lost_count}");
+            assert_resumes_with_block(shard, &saved).await;
         });
     }
+}
+
+/// A node that distrusts its consensus files is `Rejoining` for 20 epochs, and then votes with them.
+#[test]
+fn waits_for_peers_whose_intact_votes_are_not_in_use_yet() {
+    run_shard(46, async |shard| {
+        let saved = lose_finalizing_nodes(shard, 4).await;
+        for peer in (4..10).map(get_peer) {
+            let distrust_files = |inputs: &mut NodeInputs| inputs.distrusts_consensus_files = true;
+            (shard.cluster.start_modified_node(peer, distrust_files)).await;
+        }
+        start_resuming_nodes(shard, 0..4).await;
+        assert_rejoining(shard, 0..10).await;
+        shard.sleep_ms(16_000).await;
+        assert_resumes_with_block(shard, &saved).await;
+    });
 }
 
 #[test]
