@@ -20,6 +20,11 @@ and before its notarize vote. A forged report then needs 7 voters of which none 
 A change is carried only once its new key signs. A chain needs 7 signers, so at most 3 replaced seats can stay unseen, and with 3
 Byzantine members that is 6 keys. The network file adds a weaker rule that real history cannot break: at most 3 replaced signers.
 
+The first tracker recorded every change that a certificate carried, on the wrong assumption that the list is as nodes build it. The
+signatures do not cover the list. Anyone could append an approved but unapplied change of a seat that had not signed, and the verifier
+then refused that seat's active key for good. It now records only the changes up to the last one whose key has signed. Rejecting such a
+certificate instead would have changed block execution, which verifies certificates too.
+
 What is left is the long-range attack of any such chain, on a verifier whose position is before the change. Verifying backwards from
 a current certificate would close it, but a restoring wallet could then show nothing until it had read everything.
 

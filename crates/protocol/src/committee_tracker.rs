@@ -22,11 +22,11 @@ use crate::{
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct KnownChange {
     pub change: KeyChange,
-    /// The lowest height whose verified certificate carried the change.
+    /// The lowest height whose verified certificate was signed by its key or that of a later change.
     pub height: Option<u64>,
 }
 
-/// Verifies certificates, and learns the key changes that they carry.
+/// Verifies certificates, and learns the key changes that their signatures need.
 #[derive(Debug)]
 pub struct CommitteeTracker {
     genesis: Arc<Genesis>,
@@ -117,7 +117,7 @@ impl CertificateVerifier for CommitteeTracker {
         certificate.verify(&self.genesis, chain, block_digest)?;
         let mut state = self.lock_state();
         state.check_signers(certificate, position)?;
-        state.record_changes(chain, &certificate.key_changes, Some(height));
+        state.record_changes(chain, list_applied_changes(certificate), Some(height));
         Ok(())
     }
 }
@@ -169,6 +169,19 @@ impl State {
             self.has_update |= merge_changes(known, changes.iter().map(|change| (change, height)));
         }
     }
+}
+
+/// Rule SEAT-4: returns the changes up to the last one whose key has signed `certificate`. The
+/// signatures do not cover the list, so anyone can append a change that was approved but never applied.
+fn list_applied_changes(certificate: &Certificate) -> &[KeyChange] {
+    let changes = &certificate.key_changes;
+    let has_signed = |change: &KeyChange| {
+        (certificate.signatures.iter()).any(|(index, _)| *index == change.member_index)
+    };
+    &changes[..changes
+        .iter()
+        .rposition(has_signed)
+        .map_or(0, |index| index + 1)]
 }
 
 /// Merges another history from the genesis up to its first conflict, and tells whether `known` changed.

@@ -140,6 +140,35 @@ fn a_tracker_refuses_replaced_keys_above_the_height_of_their_change() {
     verify(proof).unwrap();
 }
 
+/// Rule SEAT-4. Anyone can attach an approved change to a certificate that its seat has not signed.
+#[test]
+fn a_tracker_learns_no_change_after_the_last_one_whose_key_has_signed() {
+    let versions = list_root_versions();
+    let genesis = &versions[0].genesis;
+    // The number of applied changes, and the signers. Seats 0 to 2 have approved changes.
+    let rows = [
+        (0, [3, 4, 5, 6, 7, 8, 9]),
+        (1, [0, 3, 4, 5, 6, 7, 8]),
+        (2, [1, 3, 4, 5, 6, 7, 8]),
+    ];
+    for (applied_count, signer_indexes) in rows {
+        let active = &versions[applied_count];
+        let tracker = CommitteeTracker::new(genesis.clone(), &[]);
+        let mut proof = certify_position(active, 50, 200);
+        proof.certificate = active.sign_header(&proof.header, signer_indexes);
+        proof.certificate.key_changes = versions[3].key_changes.clone();
+        proof.verify(&tracker, ChainId::Root).unwrap();
+
+        let next_proof = certify_position(active, 51, 201);
+        next_proof.verify_tip(&tracker, ChainId::Root).unwrap();
+        assert_eq!(tracker.count_changes(ChainId::Root), applied_count);
+        let mut other = active.clone();
+        other.replace_key(ChainId::Root, 2, [99; 32], 150);
+        let other_proof = certify_position(&other, 52, 202);
+        other_proof.verify(&tracker, ChainId::Root).unwrap();
+    }
+}
+
 /// Rule SEAT-6. The tracker has the changes from its network file, and has seen no certificate.
 #[test]
 fn a_network_file_refuses_four_replaced_signers_from_their_views_and_at_a_tip() {
