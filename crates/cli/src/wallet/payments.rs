@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use clap::{Args, ValueEnum};
 use serde_json::json;
 use shardnote_protocol::{
@@ -24,6 +24,7 @@ use shardnote_wallet::{
     generate_payment_id,
 };
 
+use super::schedule::BacklogWarning;
 use crate::output::{Report, print_progress};
 
 /// A long run prints one line for each of this many steps.
@@ -215,10 +216,24 @@ impl WaitArguments {
             operation,
         };
         let options = self.build_options(create_event_printer());
-        let (id, status, error) = match wallet.pay(&request, &options).await {
+        let outcome = wallet.pay(&request, &options).await;
+        let state = wallet.read_sync_state().await?;
+        (BacklogWarning::default().report_state(wallet, state)).await?;
+        let (id, status, error) = match outcome {
             Ok(PaymentOutcome { id, status }) => (id, status, describe_failure(status)),
             Err(ref error @ WalletError::WaitTimeout { ref id, status, .. }) => {
                 (id.clone(), status, Some(error.to_string()))
+            }
+            Err(error) if error.is_gateway_failure() => {
+                let parts = wallet.list_payment_parts(&request.id).await?;
+                let Some(part) = parts.iter().find(|part| part.status.is_live()) else {
+                    bail!("the payment was not submitted: {error}");
+                };
+                let error = format!(
+                    "the payment is stored with status={}, and any later sync continues it: {error}",
+                    part.status
+                );
+                (request.id, part.status, Some(error))
             }
             Err(error) => return Err(error.into()),
         };

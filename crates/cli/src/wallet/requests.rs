@@ -117,12 +117,18 @@ pub(super) async fn watch_payments(wallet: &Wallet) -> Result<Report> {
     print_progress("Watching for payments; press Ctrl-C to stop.");
     let (mut payment_count, mut backlog_warning) = (0, BacklogWarning::default());
     let print_payments = async {
+        let mut is_failing = false;
         loop {
             match wallet.poll_chain().await {
                 Err(error) if error.is_gateway_failure() => {
-                    print_progress(&format!("warning: {error}"))
+                    if !std::mem::replace(&mut is_failing, true) {
+                        print_progress(&format!("warning: {error}"));
+                    }
                 }
-                result => backlog_warning.report_state(wallet, result?).await?,
+                result => {
+                    backlog_warning.report_state(wallet, result?).await?;
+                    is_failing = false;
+                }
             }
             for entry in wallet.list_history(query).await? {
                 let request = (entry.request_id.as_ref())

@@ -60,7 +60,7 @@ impl BacklogWarning {
         let is_covered = age_ms < wallet.get_schedule().await?.get_lookback_ms();
         if self.was_covered.replace(is_covered) != Some(is_covered) {
             let advice = match is_covered {
-                true => "the next syncs retrieve them; `wallet schedule --scale 4` does so faster"
+                true => "further syncs within the lookback retrieve them; `wallet schedule --scale 4` does so faster"
                     .into(),
                 false => format!(
                     "nothing is lost: run `wallet schedule --scale 4 --lookback {}` and sync, or restore the wallet",

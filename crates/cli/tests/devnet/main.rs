@@ -6,5 +6,6 @@ mod fixtures;
 mod genesis;
 mod guides;
 mod lifecycle;
+mod light;
 mod payments;
 mod support;

@@ -33,7 +33,7 @@ struct Submissions {
 
 struct Attempts {
     count: usize,
-    /// The timestamp of the wallet's newest block at the last attempt.
+    /// The `timestamp_ms` of the last attempt.
     last_timestamp_ms: u64,
 }
 
@@ -92,7 +92,7 @@ impl Wallet {
     }
 
     /// Submits the pending transactions that this process has not submitted in the epoch before
-    /// `timestamp_ms`, the time of the newest block.
+    /// `timestamp_ms`, the time of the newest block or, after a failed sync, of the local clock.
     pub(crate) async fn resubmit_transactions(&self, timestamp_ms: u64) -> Result<()> {
         let mut ids = self
             .read_store(|store| store.list_pending_transaction_ids())
@@ -101,7 +101,7 @@ impl Wallet {
         {
             let epoch_ms = self.get_genesis().timing.epoch_ms;
             let is_recent =
-                |attempts: &Attempts| timestamp_ms < attempts.last_timestamp_ms + epoch_ms;
+                |attempts: &Attempts| timestamp_ms.abs_diff(attempts.last_timestamp_ms) < epoch_ms;
             let attempts = &mut self.0.submission_log.lock().attempts;
             attempts.retain(|id, attempts| is_recent(attempts) || ids.binary_search(id).is_ok());
             ids.retain(|id| !attempts.get(id).is_some_and(is_recent));

@@ -155,7 +155,15 @@ impl Wallet {
 
     async fn run_sync(&self) -> Result<SyncState> {
         let state = match self.is_light() {
-            true => self.run_light_sync().await?,
+            true => match self.run_light_sync().await {
+                // A submission needs only one gateway, and its anchor expires meanwhile.
+                Err(error) if error.is_gateway_failure() => {
+                    let state = self.read_sync_state().await?;
+                    (self.resubmit_transactions(state.timestamp_ms + state.age_ms)).await?;
+                    return Err(error);
+                }
+                result => result?,
+            },
             false => self.run_scan().await?,
         };
         self.resubmit_transactions(state.timestamp_ms).await?;

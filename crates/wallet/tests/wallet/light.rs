@@ -470,6 +470,33 @@ async fn detects_faulty_gateway_and_never_queries_fewer_than_four() {
     ));
 }
 
+/// Rule LIGHT-1 forbids queries, but a submission needs only one gateway.
+#[tokio::test]
+async fn resubmits_payment_while_one_of_four_gateways_is_down() {
+    let light = LightHarness::start().await;
+    let (payer, _) = light.create_wallet("payer", 1).await;
+    light
+        .fund_request(&payer.get_default_request(), &[100])
+        .await;
+    light.gateways[0].set_fault(Some(Fault::DropSubmissions));
+    let shop = light.founder.get_default_request();
+    submit_request(&payer, &build_payment(&shop, &[10])).await;
+    light.gateways[0].set_fault(Some(Fault::Unavailable));
+
+    let reopened = light
+        .harness
+        .open_wallet("payer", &light.list_gateways(4))
+        .await;
+    assert!(reopened.sync().await.unwrap_err().is_gateway_failure());
+    assert!(light.harness.lock_chains().save_mempool());
+    light.harness.lock_chains().advance_epochs(3);
+    light.gateways[0].set_fault(None);
+    assert_eq!(
+        fetch_history(&payer).await[1],
+        "outgoing private 10 settled"
+    );
+}
+
 /// Rule PRIV-3. The tests of `shardnote-pir` cover the contents of the queries.
 #[tokio::test]
 async fn paid_and_unpaid_wallets_make_same_requests() {
