@@ -264,6 +264,40 @@ fn a_zeroed_start_of_a_flushed_batch_is_corruption() {
     }
 }
 
+fn get_fixture_path(format_version: u32) -> String {
+    let directory = env!("CARGO_MANIFEST_DIR");
+    format!("{directory}/tests/fixtures/store.v{format_version}")
+}
+
+#[test]
+fn a_store_of_version_2_opens_and_its_markers_are_found() {
+    let bytes = zstd::decode_all(File::open(get_fixture_path(2)).unwrap()).unwrap();
+    let files: Vec<(String, Vec<u8>)> = borsh::from_slice(&bytes).unwrap();
+    let image = Image(Vec::from_iter(
+        files
+            .into_iter()
+            .map(|(path, contents)| (path.into(), contents)),
+    ));
+    let directory = image.restore_with("lock", 0, &[]);
+    assert_eq!(
+        check_blocks(&FjallStore::open(directory.path()).unwrap()),
+        1
+    );
+    let offset = find_batch_end(image.get_file("0.jnl"), b"head") - 1500;
+    let directory = image.restore_with("0.jnl", offset, &[0; 2 * SECTOR_SIZE]);
+    assert_stays_corrupt(directory.path(), "format_version=2");
+}
+
+#[test]
+#[ignore = "writes the fixture of a new format version"]
+fn write_store_fixture() {
+    let image = Image::capture(|store| write_block(store, 1, Durability::Synced));
+    let files = (image.0.iter()).map(|(path, contents)| (path.to_str().unwrap(), contents));
+    let bytes = borsh::to_vec(&Vec::from_iter(files)).unwrap();
+    let file = File::create_new(get_fixture_path(FORMAT_VERSION)).unwrap();
+    zstd::stream::copy_encode(&bytes[..], file, 0).unwrap();
+}
+
 #[test]
 fn a_flipped_journal_bit_never_leaves_a_partial_history() {
     let image = Image::capture(|store| {
