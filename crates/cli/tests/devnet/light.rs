@@ -1,10 +1,15 @@
 //! What a member with a light wallet sees when a gateway is down or many payments arrive.
 
-use std::fs;
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    process::Stdio,
+    thread,
+};
 
 use serde_json::{Value, json};
 
-use crate::support::{TestDevnet, assert_error, run_command};
+use crate::support::{TestDevnet, assert_error, build_command, run_command};
 
 /// Creates the light wallet `phone` and returns its standing request.
 fn create_light_wallet(devnet: &TestDevnet) -> String {
@@ -98,4 +103,20 @@ fn light_wallet_reports_backlog_and_retrieves_it_with_larger_schedule() {
         "wallet --dir employer schedule",
         "only a light wallet",
     );
+
+    // A scan wallet with 180 notes would start to sweep at once.
+    let mut server = build_command(
+        devnet.root.path(),
+        "wallet --dir phone serve --listen 127.0.0.1:0",
+    )
+    .stderr(Stdio::piped())
+    .spawn()
+    .unwrap();
+    let mut lines = BufReader::new(server.stderr.take().unwrap()).lines();
+    let is_listening = lines.any(|line| line.unwrap().starts_with("Listening"));
+    thread::sleep(15 * devnet.open().get_epoch());
+    server.kill().unwrap();
+    server.wait().unwrap();
+    assert!(is_listening);
+    assert_eq!(devnet.fetch_balance("phone"), "180.00");
 }
