@@ -70,8 +70,32 @@ touches one more generation.
 
 ## What a fixed schedule cannot do
 
-No schedule of bounded size retrieves an unbounded number of payments. Carrying a backlog to later syncs shows a wrong balance
-meanwhile, and leaks anyway once the backlog is older than the synced range. The wallet adds rounds instead and warns its user.
+No schedule of bounded size retrieves an unbounded number of payments. The first release added rounds and warned its user. That
+was a leak under default settings, and any payer could trigger it: pay a request 7 times and see which client asks for more.
+
+A backlog avoids the rounds, but asking for an old table only when something is missing there leaks just the same. So whatever
+retrieves a backlog on its own must be paid for by every wallet, and a normal day has 164 KB to spare.
+
+| Option | Cost on a normal day | Verdict |
+|---|---|---|
+| Add rounds | None | Leaks |
+| Every sync also covers the previous one | About 1.3 MB (estimate) | Over the budget, and only doubles the capacity |
+| Every sync revisits one old generation, in a public order | 106 KB for 4 lookups and 1 row (estimate) | The ledger grows by 2 generations a day, so each gains half a row on average; a burst of 40 would wait for years |
+| One note query over all of history | Gateway time grows by 0.1 core-seconds for each day of age (estimate) | Over the budget after a few days |
+| **A lookback in time, a stored backlog and a schedule that the user sets** | **835,526 bytes and 0.166 core-seconds, measured; 835,506 and 0.167 before** | Chosen |
+
+The lookback is free for a daily sync, which has no earlier sync in it, and nearly free for a poll: 289 KB for 38,000 outputs,
+against 287 KB for 10,000. It leaves one gap that we could not close within the budget: a daily wallet that was paid beyond its
+schedule needs its user to change the schedule, and gateways see that.
+
+Four things would have kept the leak or lost money:
+
+- An own transaction that shared its slots with payments would stay pending for longer, which shows in the polls and
+  resubmissions. It takes the first slots, and its lookups ignore buckets that were fetched for payments.
+- A row of the newest page has no stable index, so retrieved rows are remembered by table digest and may be fetched again. The
+  wallet remembers the outputs that it has applied, or a repeated row would bring back a spent note.
+- `serve` swept above 64 notes, which a payer can cause too.
+- A poll paused for half an epoch after the previous one had been applied, so its time showed the work. Polls now start on a grid.
 
 A restore by PIR would have to guess every request of every day, and could not learn which notes are spent without a nullifier
 table of 2 billion entries a year. So a restore scans once.
