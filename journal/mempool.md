@@ -56,7 +56,70 @@ One run afterwards, of one shard offered 5,000 transfers/s with simulated proofs
 19,401 were refused and none conflicted. 79 of 33,373 took longer than 3 s from their submission. The generator itself lagged by seconds,
 so this is no comparison with the first run.
 
+## Retail before bulk
+
+Admission treated all shapes alike. A burst of 100,000 wages filled the gateway's queue and the shard's backlog, so 375 of 12,500 retail
+transfers were refused with IFMA and 2,157 of 18,750 without, and accepted payouts settled late.
+
+e1bfd11 makes payouts and sweeps a class of their own, because they come in thousands from one sender who can retry. The queue moves to
+that sender, where it delays no accepted transaction. The steps landed together, and their separate gains were not measured.
+
+| Step | Why |
+|---|---|
+| An eighth of the gateway's queue, with its own batches | A payroll neither fills the queue of retail nor delays its replies |
+| At most 384 waiting in a shard, falling to 48 as either class waits longer | 384 is six blocks of them. The floor is their share beside saturating retail |
+| One that is being verified counts 10 times | All nodes see a vacancy at the same time |
+| Retail is verified first, and bulk keeps a quarter of a batch | Strict priority would starve bulk |
+| In a block, bulk counts as 0.4 s younger | The same: retail overtakes only by a bounded time |
+| At most 64 in a block | About 490 kB, which a one-core committee finalizes within its timeouts. It caps a shard at about 15,000 wages/s |
+
+### Backups for bulk
+
+That commit also sent a bulk batch to one node at a time, and that was a mistake: a Byzantine node could answer `Ok` and drop it.
+
+| Option | Finding |
+|---|---|
+| 4 nodes at once, as for retail | Each would count the same transactions 10 times against the limit. Not built |
+| Reply at the first `Ok`, then send backups | A Byzantine node accepts all 256 of a batch, the backups refuse most, and the client holds a false `Ok`. Not built |
+| **Send only what was accepted to 3 backups, and reply after 4 acceptances** | One of the 4 is correct, and each applies the limit. **Chosen** |
+
+`shardnote-bench load --shards 1 --zones 1 --rate 300 --cross-shard-percent 0 --payroll 100000 --seconds 20 --wallets 0 --epoch-ms 1000`,
+with simulated proofs, alternately without and with backups, on 32 AMD EPYC cores that other work shared. Every transfer settled.
+
+| Load average | Runs of each | Last wage without, s | With | Retail p99 without, ms | With |
+|---|---|---|---|---|---|
+| 24 to 41 | 4 | 7.2 to 7.4 | 7.0 to 7.6 | 353 to 734 | 232 to 553 |
+| 66 to 79 | 3 | 7.8 to 8.5 | 8.4 to 12.3 | 423 to 523 | 407 to 1,236 |
+| 26 to 73, pinned to 6 cores | 3 | 22.6 to 27.0 | 24.1 to 28.2 | 839 to 1,028 | 771 to 933 |
+
+In the 12.3 s run, one payout settled 3,156 ms after its last recorded retry, a `settlement_time` violation. The generator lagged by up to
+3.9 s in that run. The cause is unknown: the 7 later runs with backups logged every reply, and none repeated it.
+
+## Backpressure from zones and the root
+
+A shard judged only its own backlog, so saved batches queued without limit at a slower zone or root. Since e1bfd11, parents send their
+certified shard statuses down, and a shard limits its outputs in flight to a *window* while a parent is overloaded. The difficulty is to
+refuse nothing in the cases that look the same.
+
+| Signal | Why it is not enough |
+|---|---|
+| The age of the oldest waiting batch | It also grows while the parent is stalled or cut off. So ages are sampled only at parent blocks that take batches |
+| High samples | A parent that catches up has them too. They must also rise |
+| High and rising under 4 leaders | 3 may be Byzantine, and the first block after failed views is small. So it takes 5 |
+| A window only while the ages are high | Its success would end it. So it lasts 10 s longer, unless the parent stalls |
+
+The window is what the parent takes in 1 s (zone) or 1.75 s (root), so the parent's queue stays filled. 128 outputs are added, so that it
+can grow from nothing and shards converge to equal shares.
+
+The evidence is the bounds that tests assert. In a model offered 105% to 200% of a parent's capacity, the parent keeps 99% of its
+throughput and the delay stays within 2.2 s. On simulated nodes, a zone that takes 150 to 200 of 300 offered transfers/s settles every
+accepted one within 2.9 s, and the other zone's shard refuses none.
+
 ## Not solved
+
+Backpressure needs 5 blocks of the parent, so after a jump to several times its capacity, accepted transfers can miss the 3 epochs.
+
+A retail transaction is acknowledged after one acceptance. If the correct nodes refuse it as overloaded, that may be a Byzantine one.
 
 The budget belongs to a connection, so a client that reconnects gets a new one. Keying it on the address would make one flooding
 process on a gateway's host block that gateway. The node API is meant for gateways, which screen proofs themselves under a flood.
