@@ -137,11 +137,13 @@ impl LedgerApplication {
             let block_context = self.create_block_context(context, view, parent_timestamp_ms);
             let (replica, branch) = (self.replica.clone(), branch.clone());
             let parent = schedule.get_parent().cloned();
-            let build = move || match build_block(&replica, &branch, parent, block_context) {
+            let growth_percent = (self.progress)
+                .read(|progress| progress.estimator.get_growth_percent(&replica.timeouts));
+            let build_on =
+                move |parent| build_block(&replica, &branch, parent, block_context, growth_percent);
+            let build = move || match build_on(parent) {
                 // Rule SEAL-1: the batches must wait, but a seal without any is always valid.
-                Err(LedgerError::SealNotDue { .. }) => {
-                    build_block(&replica, &branch, None, block_context)
-                }
+                Err(LedgerError::SealNotDue { .. }) => build_on(None),
                 result => result,
             };
             match run_blocking(context, build).await {
@@ -180,6 +182,7 @@ fn build_block(
     branch: &Branch,
     parent: Option<Arc<Parent>>,
     block_context: BlockContext,
+    growth_percent: usize,
 ) -> Result<ExecutedBlock, LedgerError> {
     let genesis = &replica.membership.genesis;
     let mut builder = BlockBuilder::new(genesis, branch.get_state(), branch, block_context)?;
@@ -194,6 +197,7 @@ fn build_block(
         builder.limit_entries_size(get_size_limit(
             header.chain,
             parent_size,
+            growth_percent,
             elapsed,
             &replica.timeouts,
         ));

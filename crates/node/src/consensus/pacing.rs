@@ -173,18 +173,22 @@ fn get_backoff(unfinalized_count: usize, timeouts: &Timeouts) -> Duration {
 /// Returns how many bytes of entries a block may have that is proposed `elapsed` after its parent.
 ///
 /// A stall leaves a backlog. If a full block then takes longer than the timeouts to build, send and
-/// verify, every leader fails in the same way. So the size at most doubles from block to block, and
-/// halves with each leader timeout that passes without one.
+/// verify, every leader fails in the same way. So the size is at most `growth_percent` of the
+/// parent's, and halves with each leader timeout that passes without a block.
 pub(super) fn get_size_limit(
     chain: ChainId,
     parent_size: usize,
+    growth_percent: usize,
     elapsed: Duration,
     timeouts: &Timeouts,
 ) -> usize {
     let (size, overdue) = match chain {
         // What a seal leaves out can wait half an epoch, so only a stalled root shrinks its blocks.
         ChainId::Root => (MAX_BLOCK_SIZE, elapsed.saturating_sub(3 * timeouts.epoch)),
-        _ => (INITIAL_SIZE_LIMIT.max(2 * parent_size), elapsed),
+        _ => (
+            INITIAL_SIZE_LIMIT.max(parent_size * growth_percent / 100),
+            elapsed,
+        ),
     };
     let halving_count = (overdue.as_micros() / timeouts.leader.as_micros()).min(8);
     (size >> halving_count).max(MIN_SIZE_LIMIT)

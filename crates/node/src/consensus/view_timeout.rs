@@ -6,6 +6,11 @@ use std::time::Duration;
 
 /// The view timeout as a multiple of an honest view's duration.
 const TIMEOUT_FACTOR: u32 = 2;
+/// The share of the view timeout that a leader plans to use.
+const VIEW_BUDGET_PERCENT: u32 = 75;
+/// One slow view is often a pause of its leader, so it shrinks the next block only this far.
+const MIN_GROWTH_PERCENT: usize = 75;
+const MAX_GROWTH_PERCENT: usize = 200;
 
 /// Keeps one sample for each leader and ignores the three longest, so faulty leaders cannot raise
 /// the timeout above that of the slowest honest one.
@@ -13,6 +18,8 @@ const TIMEOUT_FACTOR: u32 = 2;
 pub(super) struct TimeoutEstimator {
     /// By leader, the time from the proposal to the certification of its newest block.
     durations: [Duration; COMMITTEE_SIZE],
+    /// That time for the newest block.
+    last_duration: Duration,
     /// By leader, whether one of its views has expired since the last finalization.
     has_expired: [bool; COMMITTEE_SIZE],
 }
@@ -28,7 +35,16 @@ impl TimeoutEstimator {
         timeout.clamp(timeouts.min_view, timeouts.certification)
     }
 
+    /// Returns the size that the next block may have, as a percentage of the newest block's, so that
+    /// its view takes at most three quarters of the timeout.
+    pub fn get_growth_percent(&self, timeouts: &Timeouts) -> usize {
+        let budget = self.get_view_timeout(timeouts) * VIEW_BUDGET_PERCENT;
+        let percent = budget.as_micros() / self.last_duration.as_micros().max(1);
+        (percent as usize).clamp(MIN_GROWTH_PERCENT, MAX_GROWTH_PERCENT)
+    }
+
     pub fn record_duration(&mut self, view: u64, duration: Duration) {
+        self.last_duration = duration;
         self.durations[get_rotation_index(view)] = duration;
         // An expired view often yields no sample, so the first view that completes supplies one.
         if self.has_honest_expiry() {
@@ -79,6 +95,17 @@ mod tests {
             }
         }
         assert_eq!(get_timeout_ms(&estimator), 120);
+    }
+
+    #[test]
+    fn a_block_grows_only_as_far_as_the_timeout_allows() {
+        let mut estimator = TimeoutEstimator::default();
+        (0..10).for_each(|view| estimator.record_duration(view, Duration::from_millis(60)));
+        for (duration_ms, expected) in [(30, 200), (60, 150), (90, 100), (300, 75)] {
+            estimator.record_duration(10, Duration::from_millis(duration_ms));
+            let percent = estimator.get_growth_percent(&Timeouts::new(1000));
+            assert_eq!(percent, expected, "duration_ms={duration_ms}");
+        }
     }
 
     #[test]
