@@ -9,7 +9,7 @@ use std::{
 use commonware_runtime::{Clock, Runner, Spawner, Supervisor, deterministic::Context};
 use commonware_utils::SystemTimeExt;
 use futures::future::BoxFuture;
-use rand::{RngExt, SeedableRng};
+use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use shardnote_api::{NodeHandler, SubmitErrorCode, SubmitOrigin};
 use shardnote_bench::simulator::Simulator;
@@ -23,11 +23,10 @@ use shardnote_protocol::{
     amount::Amount,
     block::{Block, Body},
     chain::{ChainId, ShardId, ZoneId},
-    encryption::{CompactOutput, Output},
     field::FieldElement,
     genesis::CircuitKeys,
     note::Nullifier,
-    testing::TestNetwork,
+    testing::{TestNetwork, generate_output},
     transaction::{Authorization, Effects, Shape, Transaction},
 };
 use tokio::sync::Notify;
@@ -215,20 +214,13 @@ fn generate_transaction(
     }]
         .chain;
     let header = chain.read_header_proof(1).unwrap().unwrap().header;
-    let generate_output = |_| Output {
-        compact: CompactOutput {
-            commitment: FieldElement::generate(rng),
-            ephemeral_key: rng.random(),
-            tag: rng.random(),
-            payee_ciphertext: rng.random(),
-        },
-        payer_ciphertext: rng.random(),
-    };
     let effects = Effects {
         shard,
         anchor_height: header.height,
         anchor: header.get_anchor_opening().unwrap().compute_anchor(),
-        outputs: (0..shape.get_output_count()).map(generate_output).collect(),
+        outputs: (0..shape.get_output_count())
+            .map(|_| generate_output(rng))
+            .collect(),
         nullifiers: (0..shape.get_input_count())
             .map(|_| Nullifier(FieldElement::generate(rng)))
             .collect(),

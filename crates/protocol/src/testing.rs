@@ -2,12 +2,16 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use rand::{CryptoRng, RngExt};
+
 use crate::{
     amount::Amount,
     certificate::{Certificate, HeaderProof, Linked, Segment},
     chain::{ChainId, ShardId, ZoneId},
     digest::{Digest, derive_secret},
     encoding::encode,
+    encryption::{CompactOutput, Output},
+    field::FieldElement,
     genesis::{
         COMMITTEE_SIZE, CircuitKeys, Committee, Genesis, GenesisAccount, GenesisParameters,
         NetworkKind, QUORUM_SIZE, ShardGenesis, Timing,
@@ -197,4 +201,17 @@ fn derive_treasury_key(seed: u64, shard: ShardId) -> SpendingKey {
         "shardnote test treasury",
         &[&encode(&(seed, shard))],
     ))
+}
+
+/// Returns an output of random bytes, which no key opens.
+pub fn generate_output(rng: &mut impl CryptoRng) -> Output {
+    Output {
+        compact: CompactOutput {
+            commitment: FieldElement::generate(rng),
+            ephemeral_key: rng.random(),
+            tag: rng.random(),
+            payee_ciphertext: rng.random(),
+        },
+        payer_ciphertext: rng.random(),
+    }
 }

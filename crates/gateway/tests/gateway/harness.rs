@@ -13,12 +13,12 @@ use shardnote_ledger::read_account;
 use shardnote_ledger::testing::TestLedger;
 use shardnote_protocol::certificate::{Linked, Segment};
 use shardnote_protocol::chain::{ChainId, ShardId, ZoneId};
-use shardnote_protocol::encryption::{CompactOutput, Output};
 use shardnote_protocol::field::FieldElement;
 use shardnote_protocol::genesis::{COMMITTEE_SIZE, Genesis, GenesisParameters, Timing};
 use shardnote_protocol::network::{NETWORK_FILE_VERSION, Network, NodeEndpoint};
 use shardnote_protocol::note::Nullifier;
 use shardnote_protocol::testing::TestNetwork;
+use shardnote_protocol::testing::generate_output;
 use shardnote_protocol::transaction::{
     Authorization, ClearDebit, Effects, ProofBytes, Transaction,
 };
@@ -146,16 +146,7 @@ impl MockNetwork {
         let nullifiers = (0..2)
             .map(|_| Nullifier(FieldElement::generate(rng)))
             .collect();
-        let generate_output = |_| Output {
-            compact: CompactOutput {
-                commitment: FieldElement::generate(rng),
-                ephemeral_key: rng.random(),
-                tag: rng.random(),
-                payee_ciphertext: rng.random(),
-            },
-            payer_ciphertext: rng.random(),
-        };
-        let outputs = (0..2).map(generate_output).collect();
+        let outputs = (0..2).map(|_| generate_output(rng)).collect();
         Transaction {
             effects: Effects {
                 shard,

@@ -35,6 +35,15 @@ async fn wipe_nodes(shard: &mut Shard, indexes: Range<u8>) {
     }
 }
 
+/// Resumes all nodes, and checks that the chain grows and still has the block of `header`.
+async fn assert_resume_keeps_block(shard: &mut Shard, header: &Header) {
+    start_resuming_nodes(shard, 0..10).await;
+    shard.wait_until_voting().await;
+    shard.wait_for_progress().await;
+    let blocks = shard.assert_chains_agree().await;
+    assert_eq!(blocks[header.height as usize - 1].header, *header);
+}
+
 async fn assert_rejoining(shard: &mut Shard, indexes: Range<u8>) {
     shard.sleep_ms(4000).await;
     for index in indexes {
@@ -129,14 +138,7 @@ fn resumes_from_one_store_when_every_vote_is_lost() {
             .cluster
             .votes
             .forget_votes_after(saved.state.header.context.view);
-        start_resuming_nodes(shard, 0..10).await;
-        shard.wait_until_voting().await;
-        shard.wait_for_progress().await;
-        let blocks = shard.assert_chains_agree().await;
-        assert_eq!(
-            blocks[saved.get_height() as usize - 1].header,
-            saved.state.header
-        );
+        assert_resume_keeps_block(shard, &saved.state.header).await;
     });
 }
 
@@ -191,13 +193,6 @@ fn rolled_back_nodes_still_distrust_their_votes_after_the_restart_and_resume() {
         assert_rejoining(shard, 0..4).await;
 
         shard.crash_nodes(0..10).await;
-        start_resuming_nodes(shard, 0..10).await;
-        shard.wait_until_voting().await;
-        shard.wait_for_progress().await;
-        let blocks = shard.assert_chains_agree().await;
-        assert_eq!(
-            blocks[saved.get_height() as usize - 1].header,
-            saved.state.header
-        );
+        assert_resume_keeps_block(shard, &saved.state.header).await;
     });
 }
