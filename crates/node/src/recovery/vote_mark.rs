@@ -236,6 +236,18 @@ mod tests {
     }
 
     #[test]
+    fn reads_a_file_that_the_first_release_wrote() {
+        let record = include_bytes!("../../../cli/tests/fixtures/v1/node.key.votes");
+        let storage = crate::testing::MemoryMark::default();
+        storage.write_record(record).unwrap();
+        let mark = VoteMark::load(&storage).unwrap().unwrap();
+        let views = [mark.marked_view, mark.evicted_view, mark.resume_view];
+        assert_eq!((views, mark.recent_votes.len()), ([51, 8, 0], 48));
+        let (view, kind) = (46, VoteKind::Finalize);
+        assert_eq!(mark.recent_votes.back(), Some(&VoteId { view, kind }));
+    }
+
+    #[test]
     fn full_mark_round_trips_and_any_damaged_byte_is_detected() {
         let directory = tempfile::tempdir().unwrap();
         let file = MarkFile::new(&directory.path().join("node.key"));
