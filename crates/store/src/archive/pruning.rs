@@ -42,7 +42,12 @@ pub fn prune_next_range(
         next_height: 1,
         pruner: Pruner::new(genesis),
     });
-    let heights = cursor.next_height..cursor.next_height + PACK_HEIGHT_COUNT;
+    let next_height = cursor.next_height;
+    if next_height > u64::MAX - PACK_HEIGHT_COUNT - WHOLE_BLOCK_COUNT {
+        let detail = format!("the pruning cursor has next_height={next_height}, which overflows");
+        return Err(StoreError::Corrupt { detail });
+    }
+    let heights = next_height..next_height + PACK_HEIGHT_COUNT;
     if heights.end + WHOLE_BLOCK_COUNT > head.height + 1
         || !(reader.get_header(heights.end - 1)?)
             .is_some_and(|header| has_pruning_age(&genesis.timing, &header, head))
