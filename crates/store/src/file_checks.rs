@@ -30,7 +30,7 @@ const LOCK_TIMEOUT: Duration = Duration::from_millis(200);
 /// Checks the store in `directory`, if there is one, and removes a torn batch from its journal.
 ///
 /// It changes no journal of a store that it finds corrupt, so a later call has the same result.
-pub(crate) fn check_files(directory: &Path) -> Result<(), StoreError> {
+pub fn check_files(directory: &Path) -> Result<(), StoreError> {
     let lock_path = directory.join("lock");
     if !lock_path.try_exists()? {
         return Ok(());

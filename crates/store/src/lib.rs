@@ -20,6 +20,7 @@ mod sync_marker;
 
 pub use compaction::TableFile;
 pub use error::StoreError;
+pub use file_checks::check_files;
 pub use fjall_store::{FORMAT_VERSION, FjallStore};
 pub use key_value::{
     Durability, Entry, KeyRange, ScanLimit, Store, StoreReader, Table, WriteBatch,

@@ -6,8 +6,11 @@
 mod allocator;
 mod formats;
 mod mutator;
+mod pairing;
 mod retrieval;
 mod services;
+mod store;
+mod wallet;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
@@ -85,6 +88,21 @@ fn key_and_transcript_decoders_survive_mutations() {
 #[test]
 fn message_and_file_decoders_survive_mutations() {
     assert_no_failure(services::list_targets(Fixture::get()));
+}
+
+#[test]
+fn store_decoders_survive_mutations() {
+    assert_no_failure(store::list_targets(Fixture::get()));
+}
+
+#[test]
+fn wallet_database_decoders_survive_mutations() {
+    assert_no_failure(wallet::list_targets(Fixture::get()));
+}
+
+#[test]
+fn point_decoders_of_all_backends_agree_on_mutations() {
+    assert_no_failure(vec![pairing::create_target(Fixture::get())]);
 }
 
 #[test]

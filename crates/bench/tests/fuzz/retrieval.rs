@@ -5,11 +5,15 @@ use std::sync::Arc;
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use shardnote_pir::{
-    DirectoryStorage, Geometry, LeafRange, MemoryStorage, Query, RecordKey, Retrieval, Share,
-    Storage, TableKind, Tables, WatchList, WatchedKey,
+    Backlog, DirectoryStorage, Geometry, LeafRange, MemoryStorage, Query, RecordKey, Retrieval,
+    Retrieved, Share, Storage, TableKind, Tables, WatchList, WatchedKey,
     testing::{Commitments, SyntheticLedger, check_note_row},
 };
-use shardnote_protocol::{request::TagKey, tree::Frontier};
+use shardnote_protocol::{
+    encoding::{decode, encode},
+    request::TagKey,
+    tree::Frontier,
+};
 
 use crate::formats::Target;
 
@@ -32,8 +36,11 @@ fn create_watch_list() -> WatchList {
     }
 }
 
-/// Runs `retrieval` against honest gateways. Returns the queries of one, if it completes.
-fn run_retrieval(ledger: &SyntheticLedger, mut retrieval: Retrieval) -> Option<Vec<Query>> {
+/// Runs `retrieval` against honest gateways. Returns the queries of two and the result, if it completes.
+fn run_retrieval(
+    ledger: &SyntheticLedger,
+    mut retrieval: Retrieval,
+) -> Option<(Vec<Query>, Retrieved)> {
     let mut first_queries = Vec::new();
     while let Some(queries) = retrieval.create_queries(&mut ChaCha20Rng::seed_from_u64(0)) {
         let answers = ledger.tables.answer_queries(&queries).into_iter();
@@ -41,7 +48,7 @@ fn run_retrieval(ledger: &SyntheticLedger, mut retrieval: Retrieval) -> Option<V
         retrieval.apply_answers(&answers.try_into().unwrap()).ok()?;
         first_queries.extend([queries[0].clone(), queries[3].clone()]);
     }
-    retrieval.finish().ok().map(|_| first_queries)
+    Some((first_queries, retrieval.finish().ok()?))
 }
 
 /// Returns a ledger of one complete generation and half a page.
@@ -118,7 +125,7 @@ pub fn list_targets() -> Vec<Target> {
     let ledger: &SyntheticLedger = Box::leak(Box::new(generate_ledger(MemoryStorage::default())));
     let range = ledger.get_range(&Frontier::default());
     let retrieval = ledger.start_retrieval(&Frontier::default(), create_watch_list());
-    let queries = run_retrieval(ledger, retrieval.unwrap()).unwrap();
+    let (queries, _) = run_retrieval(ledger, retrieval.unwrap()).unwrap();
     let first_row = Query {
         kind: TableKind::Notes,
         range: FIRST_PAGE,
@@ -150,8 +157,78 @@ pub fn list_targets() -> Vec<Target> {
             },
         )
         .with_cost(4),
+        create_backlog_target(),
+        create_sync_point_target(),
         Target::new("note_row", vec![first_row], |row| {
             check_note_row(GEOMETRY, FIRST_PAGE, row)
         }),
     ]
+}
+
+/// Returns a ledger with more payments than one retrieval finds, and its frontier after each half.
+fn generate_busy_ledger() -> (SyntheticLedger, [Frontier; 2]) {
+    let rng = &mut ChaCha20Rng::seed_from_u64(0);
+    let mut ledger =
+        SyntheticLedger::new(Tables::open(GEOMETRY, MemoryStorage::default()).unwrap());
+    let frontiers = [0..20, 20..40].map(|indexes| {
+        let batches = indexes.map(|index| {
+            let tags = [KEY.derive_tag(0, index)];
+            Commitments::generate(16, rng).create_batch(1000 * index, &tags, rng)
+        });
+        ledger.append_batches(batches.collect());
+        ledger.frontier.clone()
+    });
+    (ledger, frontiers)
+}
+
+/// Retrieves from `start` as a wallet does whose earlier retrievals have reached `cursor`.
+fn resume_retrieval(
+    ledger: &SyntheticLedger,
+    [start, cursor]: [&Frontier; 2],
+    backlog: Option<Backlog>,
+) -> Option<Retrieved> {
+    let build_manifest = |start| ledger.tables.build_manifest(ledger.get_range(start)).ok();
+    let watch_list = WatchList {
+        backlog,
+        ..create_watch_list()
+    };
+    let end = &ledger.frontier;
+    let mut retrieval = Retrieval::new(build_manifest(start)?, start, end, watch_list).ok()?;
+    if start.get_leaf_count() < cursor.get_leaf_count() {
+        retrieval = retrieval
+            .with_cursor(build_manifest(cursor), cursor, end)
+            .ok()?;
+    }
+    Some(run_retrieval(ledger, retrieval)?.1)
+}
+
+pub fn generate_backlog() -> Backlog {
+    let (ledger, start) = (generate_busy_ledger().0, &Frontier::default());
+    let retrieved = resume_retrieval(&ledger, [start, start], None).unwrap();
+    retrieved.backlog.expect("the payments exceed one schedule")
+}
+
+/// An input is the backlog within a light wallet's `retrieval_state`.
+fn create_backlog_target() -> Target {
+    let (ledger, cursors) = generate_busy_ledger();
+    // A backlog's maps decode in any order of keys, so rule ENC-2 does not apply.
+    let seeds = vec![encode(&generate_backlog())];
+    let target = Target::new("pir_backlog", seeds, move |bytes| {
+        decode(bytes).is_ok_and(|backlog: Backlog| {
+            cursors.iter().all(|cursor| {
+                let backlog = Some(backlog.clone());
+                resume_retrieval(&ledger, [&Frontier::default(), cursor], backlog).is_some()
+            })
+        })
+    });
+    target.with_cost(4)
+}
+
+/// An input is the frontier of a row of a light wallet's `sync_points`.
+fn create_sync_point_target() -> Target {
+    let (ledger, [middle, end]) = generate_busy_ledger();
+    Target::from_values("sync_point", [Frontier::default(), middle], move |start| {
+        resume_retrieval(&ledger, [&start, &end], None).is_some()
+    })
+    .with_cost(4)
 }

@@ -19,6 +19,7 @@ use commonware_codec::{Copying, Decode};
 use commonware_utils::ordered::Set;
 use shardnote_protocol::{
     certificate::{HeaderProof, Linked},
+    committee_tracker::CommitteeTracker,
     encoding::decode,
     genesis::Genesis,
 };
@@ -41,7 +42,7 @@ pub fn check_delivery_message(genesis: &Genesis, bytes: &[u8]) -> bool {
 }
 
 /// Decodes a request or response of the recovery channel.
-pub fn check_recovery_message(genesis: &Genesis, bytes: &[u8]) -> bool {
+pub fn check_recovery_message(genesis: &Arc<Genesis>, bytes: &[u8]) -> bool {
     decode(bytes).is_ok_and(|message| match message {
         recovery::Message::Response {
             response: Response::SnapshotHead(record, block),
@@ -57,6 +58,12 @@ pub fn check_recovery_message(genesis: &Genesis, bytes: &[u8]) -> bool {
                 .map(|block| (block.header.chain, block.header.height));
             first.is_some_and(|(chain, height)| segment.verify(genesis, chain, height).is_ok())
         }),
+        recovery::Message::KeyChanges(changes) => {
+            let committees = CommitteeTracker::new(genesis.clone(), &[]);
+            changes
+                .iter()
+                .all(|change| committees.add_change(change).is_ok())
+        }
         _ => true,
     })
 }
