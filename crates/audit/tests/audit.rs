@@ -553,7 +553,7 @@ fn finds_each_tampered_field_of_a_pruned_block() {
         }
     }
     type Tamper = fn(&mut Block);
-    let rows: [(ChainId, &str, Tamper); 8] = [
+    let rows: [(ChainId, &str, Tamper); 9] = [
         (CHAIN, "BLOCK-1", |block| {
             get_shard_summary(block).clear_total += 1
         }),
@@ -570,7 +570,11 @@ fn finds_each_tampered_field_of_a_pruned_block() {
         (ZONE, "SUPPLY-2", |block| {
             get_zone_status(block).clear_total += 1
         }),
-        (ChainId::Root, "SEAL-1", |block| {
+        (ChainId::Root, "BLOCK-2", |block| {
+            block.header.context.timestamp_ms = 0
+        }),
+        // Rule SEAL-1 allows an early seal without batches, but its active time would differ.
+        (ChainId::Root, "BLOCK-1", |block| {
             block.header.context.timestamp_ms -= 1
         }),
         (ChainId::Root, "BLOCK-1", |block| {
