@@ -92,3 +92,17 @@ impl ViewMetrics {
         }
     }
 }
+
+pub(crate) struct BlockMetrics {
+    pub expanded_blocks: Counter,
+    pub unexpanded_blocks: Counter,
+}
+
+impl BlockMetrics {
+    pub fn register(context: &impl Metrics) -> Self {
+        Self {
+            expanded_blocks: context.counter("expanded_blocks", "Restored from gossip"),
+            unexpanded_blocks: context.counter("unexpanded_blocks", "Requested whole"),
+        }
+    }
+}

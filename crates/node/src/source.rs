@@ -2,7 +2,7 @@
 
 use futures::future::BoxFuture;
 use shardnote_ledger::{BlockBuilder, ChainState};
-use shardnote_protocol::block::Block;
+use shardnote_protocol::{block::Block, digest::Digest, transaction::Transaction};
 use std::sync::Arc;
 use tokio::sync::Notify;
 
@@ -45,6 +45,16 @@ pub trait EntrySource: Send + Sync + 'static {
     /// Sends a part of the backlog to the committee, whose leader may not know it. A source whose
     /// entries reach every member by themselves does nothing.
     fn share_backlog(&self, _parent: &Parent) {}
+
+    /// Returns a digest for `transaction` if the other members can probably resolve it.
+    fn find_reference(&self, _transaction: &Transaction) -> Option<Digest> {
+        None
+    }
+
+    /// Returns the transaction for which some member's [`Self::find_reference`] returned `digest`.
+    fn resolve_reference(&self, _digest: &Digest) -> Option<Arc<Transaction>> {
+        None
+    }
 
     /// Returns whether the stateless part (proofs, clear signatures) of a proposed block is valid.
     /// Every honest node must return the same verdict, so it may wait but never give up.

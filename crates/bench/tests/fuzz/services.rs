@@ -223,6 +223,13 @@ fn list_node_targets(fixture: &'static Fixture) -> Vec<Target> {
         .blocks
         .iter()
         .map(|block| commonware_codec::Encode::encode(&encode(block)).to_vec());
+    let (header, transactions) = (&fixture.blocks[2].header, &fixture.transactions);
+    let entries = ((0u8, header.parent), (1u8, &transactions[0]));
+    let extensions = [
+        encode(&(0u8, 7u64, header.parent)),
+        encode(&(1u8, header, None::<u8>, 2u32, entries)),
+    ];
+    let blocks = blocks.chain(extensions.map(|extension| [vec![0], extension].concat()));
     let journal_record = encode(&(1u64, vec![vec![1u8]], vec![(vec![2u8], vec![3u8; 40])]));
     vec![
         Target::new("delivery_message", delivery_messages, |bytes| {

@@ -4,10 +4,12 @@
 //! finalize only a block that it has verified and synced. The finalizer writes each finalized block,
 //! its certificate and the state after it in one batch.
 
+mod abbreviation;
 mod application;
 mod archive;
-pub(crate) mod availability;
+mod availability;
 pub(crate) mod block;
+pub(crate) mod block_channel;
 mod context;
 mod deadline;
 pub(crate) mod files;
@@ -24,7 +26,7 @@ pub(crate) use scheme::Scheme;
 
 use crate::{
     NodeError,
-    metrics::ViewMetrics,
+    metrics::{BlockMetrics, ViewMetrics},
     node::Replica,
     runtime::Runtime,
     transport::{CommitteeChannel, PeerBlocker},
@@ -32,8 +34,9 @@ use crate::{
 };
 use application::LedgerApplication;
 use archive::MarshalArchive;
-use availability::{BlockReceiver, BlockRequester, MAX_AWAITED_BLOCK_COUNT};
+use availability::{BlockRequester, MAX_AWAITED_BLOCK_COUNT};
 use block::{ConsensusBlock, convert_digest, convert_to_finalization};
+use block_channel::BlockReceiver;
 use commonware_broadcast::buffered;
 use commonware_consensus::{
     Reporters,
@@ -55,7 +58,7 @@ use deadline::DeadlineMonitor;
 use files::{BUFFER_SIZE, create_page_cache};
 use pending::PendingBlocks;
 use progress::{Progress, ProgressReporter, SharedReporter};
-use std::{collections::BTreeMap, num::NonZeroUsize, sync::Arc};
+use std::{num::NonZeroUsize, sync::Arc};
 use timestamp::TimestampCheck;
 
 pub(crate) type Digest = commonware_cryptography::blake3::Digest;
@@ -298,10 +301,13 @@ async fn start_marshal<E: Runtime>(
         progress: progress.clone(),
         marshal: mailbox.clone(),
         channel: network.blocks.clone(),
-        requested_views: BTreeMap::new(),
+        metrics: BlockMetrics::register(context),
+        requests: Default::default(),
+        proposals: Default::default(),
     };
+    let block_sender = block_channel::create_sender(&network.blocks, replica);
     let tasks = vec![
-        broadcast.start((network.blocks.clone(), block_receiver)),
+        broadcast.start((block_sender, block_receiver)),
         actor.start(reporter, buffer, resolver),
     ];
     (mailbox, tasks)

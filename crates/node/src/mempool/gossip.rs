@@ -51,6 +51,8 @@ impl Mempool {
             self.sender.send(&self.committee, encode(chunk).into());
             (self.metrics.gossiped_transactions).inc_by(chunk.len() as u64);
         }
+        let now_ms = (self.get_time_ms)();
+        (self.gossip_cache.lock()).insert_transactions(transactions, now_ms);
     }
 
     pub(super) async fn receive_gossip(self: Arc<Self>, mut receiver: ChannelReceiver) {
@@ -68,6 +70,7 @@ impl Mempool {
                 (self.queue).update(|queue| queue.record_verdict(source, false, now_ms));
                 continue;
             };
+            (self.gossip_cache.lock()).insert_transactions(&transactions, now_ms);
             let candidates = transactions.into_iter().map(|transaction| Candidate {
                 id: transaction.effects.compute_id(self.genesis.get_id()),
                 transaction,

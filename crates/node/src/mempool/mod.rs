@@ -14,6 +14,7 @@ mod admission;
 mod backpressure;
 mod class;
 mod gossip;
+mod gossip_cache;
 mod overload;
 mod pool;
 mod queue;
@@ -31,6 +32,7 @@ use crate::{
 use admission::{Candidate, Client};
 use backpressure::Backpressure;
 use commonware_utils::sync::Mutex;
+use gossip_cache::GossipCache;
 use overload::OverloadDetector;
 use pool::Pool;
 use queue::{FairQueue, Source};
@@ -62,6 +64,7 @@ pub(crate) struct Mempool {
     /// Gossip whose anchor this node has not finalized yet.
     deferred: Mutex<Vec<(Source, Candidate)>>,
     pool: Mutex<Pool>,
+    gossip_cache: Mutex<GossipCache>,
     overload: Mutex<OverloadDetector>,
     backpressure: Mutex<Backpressure>,
     /// Has one more reference for each bulk transaction of a client that is queued or being verified.
@@ -100,6 +103,7 @@ pub(crate) fn start_mempool(
         queue: Watch::new(queue),
         deferred: Mutex::default(),
         pool: Mutex::new(Pool::new()),
+        gossip_cache: Mutex::new(GossipCache::new(epoch_ms)),
         overload: Mutex::new(OverloadDetector::new(epoch_ms)),
         backpressure: Mutex::new(Backpressure::new(epoch_ms)),
         bulk_permits: Arc::default(),

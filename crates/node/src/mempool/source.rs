@@ -19,6 +19,7 @@ use shardnote_ledger::{BlockBuilder, ChainState, LedgerError};
 use shardnote_protocol::{
     block::{Block, MAX_BLOCK_TRANSACTION_COUNT},
     certificate::HeaderProof,
+    digest::Digest,
     transaction::{Transaction, TransactionId},
 };
 use std::sync::{
@@ -105,6 +106,15 @@ impl<E: Runtime> EntrySource for ShardSource<E> {
             .map(|(_, transaction)| transaction)
             .collect();
         self.mempool.gossip_transactions(&valid);
+    }
+
+    fn find_reference(&self, transaction: &Transaction) -> Option<Digest> {
+        let now_ms = (self.mempool.get_time_ms)();
+        (self.mempool.gossip_cache.lock()).find_reference(transaction, now_ms)
+    }
+
+    fn resolve_reference(&self, digest: &Digest) -> Option<Arc<Transaction>> {
+        self.mempool.gossip_cache.lock().resolve_reference(digest)
     }
 
     /// Rules TX-4 and TX-5: a voter has verified every proof and signature of the block.

@@ -6,6 +6,7 @@ use crate::{
     MarkStorage,
     consensus::{
         block::ConsensusBlock,
+        block_channel::Extension,
         files::vote_log::{compute_checksum, replay_records},
     },
     delivery::message::{self as delivery, Cursor},
@@ -68,10 +69,10 @@ pub fn check_recovery_message(genesis: &Arc<Genesis>, bytes: &[u8]) -> bool {
     })
 }
 
-/// Decodes a message of the channel of blocks: a proposal or a request.
+/// Decodes a message of the channel of blocks: a block, an abbreviated block or a request.
 pub fn check_consensus_block(genesis: &Genesis, bytes: &[u8]) -> bool {
-    if let Some(request) = crate::consensus::availability::decode_request(bytes) {
-        return request.is_ok();
+    if let Some(extension) = Extension::decode_message(bytes) {
+        return extension.is_ok();
     }
     let committee = Set::from_iter_dedup(genesis.root.members.iter().map(convert_key));
     ConsensusBlock::decode_cfg(Copying(bytes), &Arc::new(committee)).is_ok()

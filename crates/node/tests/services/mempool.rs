@@ -188,6 +188,42 @@ fn backup_gossips_only_if_the_primary_does_not() {
     });
 }
 
+/// Gossips 400 transfers that wait for nonce 0. Returns all 401.
+async fn gossip_backlog(network: &Network) -> Vec<Transaction> {
+    let transfers = build_transfers(network, 0..401);
+    let results = (network.submit_transactions(0, PRIMARY, &transfers[1..])).await;
+    assert!(results.iter().all(Result::is_ok));
+    network.sleep(200).await;
+    transfers
+}
+
+#[test]
+fn large_block_refers_to_gossiped_transactions() {
+    run_network(&[SHARD], async |network| {
+        let transfers = gossip_backlog(network).await;
+        (network.submit_transactions(0, PRIMARY, &transfers[..1])).await;
+        network.wait_until_saved(&transfers[400..]).await;
+        assert_eq!(network.sum_metric("expanded_blocks_total"), 9);
+        assert_eq!(network.sum_metric("unexpanded_blocks_total"), 0);
+    });
+}
+
+/// The block needs the vote of a node that has missed the gossip.
+#[test]
+fn voter_requests_a_block_that_it_cannot_expand() {
+    run_network(&[SHARD], async |network| {
+        network.cluster.crash_node(get_shard_peer(9)).await;
+        let transfers = gossip_backlog(network).await;
+        network.cluster.start_node(get_shard_peer(9)).await;
+        network.sleep(2000).await;
+        (network.cluster.crash_nodes(&[1, 3, 5].map(get_shard_peer))).await;
+        (network.submit_transactions(0, PRIMARY, &transfers[..1])).await;
+        network.wait_until_saved(&transfers[400..]).await;
+        assert_eq!(network.sum_metric("expanded_blocks_total"), 5);
+        assert_eq!(network.sum_metric("unexpanded_blocks_total"), 1);
+    });
+}
+
 #[test]
 fn acknowledged_transaction_survives_the_crash_of_its_node() {
     run_network(&[SHARD], async |network| {
