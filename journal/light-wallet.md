@@ -97,5 +97,20 @@ Four things would have kept the leak or lost money:
 - `serve` swept above 64 notes, which a payer can cause too.
 - A poll paused for half an epoch after the previous one had been applied, so its time showed the work. Polls now start on a grid.
 
+A review found that rounds were still added in one case. Own transactions were looked up by their first and last tags and always
+completed, and one of those can be the payee's. Any holder of a shop's request could repeat the day's first tag and see who asks
+for more.
+
+| Option | Verdict |
+|---|---|
+| Ask a gateway for the position | Names the transaction in every sync |
+| Index commitments, which nobody can repeat | Doubles the tag tables and changes their stored format; not built |
+| Only switch to the random tag of the change | That tag is public once submitted, so it can be repeated too |
+| **The random tag, 3 rows for each transaction, and the backlog for the rest** | Chosen |
+
+A bounded search can end without an answer, so the store marks such transactions and they do not expire. A row with only part of
+a transaction counts as not retrieved. The same review found that the backlog and the known tags were loaded between two requests,
+a delay that grew with the payments; they are now loaded before the first.
+
 A restore by PIR would have to guess every request of every day, and could not learn which notes are spent without a nullifier
 table of 2 billion entries a year. So a restore scans once.

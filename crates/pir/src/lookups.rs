@@ -8,7 +8,7 @@ use shardnote_protocol::{
 };
 
 use crate::{
-    Backlog,
+    Backlog, OwnTransaction,
     manifest::TagTableEntry,
     tag_table::{Lookup, TagTableInfo},
 };
@@ -24,8 +24,7 @@ pub struct WatchedKey {
 #[derive(Clone, Default)]
 pub struct WatchList {
     pub keys: Vec<WatchedKey>,
-    /// Tags of the wallet's own submitted transactions.
-    pub own_tags: Vec<Tag>,
+    pub own_transactions: Vec<OwnTransaction>,
     /// Tags that are on the ledger before the range. A sequence of counters continues past them.
     pub known_tags: BTreeSet<Tag>,
     /// By how much a batch may be newer than the anchor that chose the period of its tags.
@@ -71,26 +70,15 @@ impl WatchList {
 }
 
 impl TagSearch<'_> {
-    fn look_up_tag(&self, tag: &Tag, is_usable: impl Fn(usize) -> bool) -> Lookup {
+    pub fn look_up_tag(&self, tag: &Tag) -> Lookup {
         let Some(max_row_distance) = self.max_row_distance else {
             return Lookup::default();
         };
         let mut lookup = self.info.look_up_tag(tag, max_row_distance, |index| {
-            (self.cache.get_bucket(&self.info.table, index)).filter(|_| is_usable(index))
+            self.cache.get_bucket(&self.info.table, index)
         });
         (lookup.row_distances).retain(|&distance| distance as usize <= max_row_distance);
         lookup
-    }
-
-    /// Uses only `own_buckets`, so that the progress does not depend on the lookups of payments.
-    pub fn look_up_own_tags(&self, tags: &[Tag], own_buckets: &BTreeSet<usize>) -> Lookups {
-        let mut lookups = Lookups::default();
-        for tag in tags {
-            let lookup = self.look_up_tag(tag, |index| own_buckets.contains(&index));
-            lookups.missing_buckets.extend(lookup.missing_bucket);
-            lookups.row_distances.extend(lookup.row_distances);
-        }
-        lookups
     }
 
     /// Follows each sequence up to its first counter that is not on the ledger (rule TAG-2).
@@ -103,7 +91,7 @@ impl TagSearch<'_> {
         for &(key, period) in sequences {
             for counter in 0.. {
                 let tag = key.derive_tag(period, counter);
-                let lookup = self.look_up_tag(&tag, |_| true);
+                let lookup = self.look_up_tag(&tag);
                 if lookup.row_distances.is_empty() && !known_tags.contains(&tag) {
                     if let Some(bucket) = lookup.missing_bucket {
                         lookups.missing_buckets.push(bucket);
@@ -129,7 +117,7 @@ impl TagSearch<'_> {
         (0..counter_count as u64).flat_map(move |offset| {
             (lookups.open_sequences.iter()).filter_map(move |(key, period, counter)| {
                 let tag = key.derive_tag(*period, counter + offset);
-                self.look_up_tag(&tag, |_| true).missing_bucket
+                self.look_up_tag(&tag).missing_bucket
             })
         })
     }

@@ -4,8 +4,8 @@
 //! Slots that no lookup needs hold dummies, which are sent and verified like the others. Payments
 //! decide only what the slots select: what does not fit becomes a [`Backlog`] (rule LIGHT-4).
 //!
-//! The wallet's own transactions take the first slots and are always completed, so the time for
-//! which they stay pending does not depend on payments either.
+//! The wallet's own transactions take the first slots, so the time for which they stay pending
+//! does not depend on payments either.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -25,9 +25,13 @@ use crate::{
     WatchList,
     kernel::WORD_ROW_COUNT,
     lookups::{Lookups, TagSearch},
+    own_transactions::{
+        OWN_TRANSACTION_ROW_COUNT, OwnSearch, interleave_candidate_rows, remove_partial_rows,
+    },
     page::decode_row,
     query::{combine_answers, split_query},
     table::{MAX_QUERY_ROW_COUNT, TableInfo},
+    tag_table::Lookup,
 };
 
 /// The lookups of a round are a multiple of this, which hides the exact number of requests.
@@ -43,6 +47,9 @@ pub struct Retrieved {
     pub groups: BTreeMap<GroupId, Group>,
     /// The tags of the watched keys that are on the ledger.
     pub found_tags: BTreeSet<Tag>,
+    /// The tags of the own transactions that may be in the backlog, and so must not expire
+    /// (rule LIGHT-5).
+    pub unresolved_tags: BTreeSet<Tag>,
     /// `None` if no payment can be missing.
     pub backlog: Option<Backlog>,
 }
@@ -72,8 +79,9 @@ pub struct Retrieval {
     cursor_row_index: usize,
     /// The buckets and note rows that need no further query.
     cache: Backlog,
-    /// The buckets of the current tag table that were selected for `own_tags`.
-    own_buckets: BTreeSet<usize>,
+    /// The start of the backlog of earlier retrievals.
+    backlog_start: Option<u64>,
+    own_searches: Vec<OwnSearch>,
     /// The start of the first tag table whose lookups did not fit.
     incomplete_table_start: Option<u64>,
     /// The pages of the current note query, as indexes into the manifest.
@@ -81,7 +89,8 @@ pub struct Retrieval {
     /// The rounds so far for the current tag table or window.
     round_count: usize,
     round: Option<Round>,
-    missing_own_rows: BTreeSet<usize>,
+    /// The note rows that `own_searches` need and that are not retrieved yet, by priority.
+    missing_own_rows: Vec<usize>,
     /// The note rows that the lookups have found and that are not retrieved yet.
     missing_rows: BTreeSet<usize>,
     payloads: BTreeMap<usize, Vec<u8>>,
@@ -95,7 +104,7 @@ impl Retrieval {
         manifest: Manifest,
         start_frontier: &Frontier,
         end_frontier: &Frontier,
-        watch_list: WatchList,
+        mut watch_list: WatchList,
     ) -> Result<Self, RetrievalError> {
         let trees = manifest.verify(start_frontier, end_frontier)?;
         let range = LeafRange {
@@ -106,29 +115,40 @@ impl Retrieval {
         for page in &manifest.pages {
             row_offsets.push(row_offsets[row_offsets.len() - 1] + page.table.get_row_count());
         }
+        let backlog_start = watch_list.backlog.as_ref().map(|backlog| backlog.start);
+        let cache = watch_list.backlog.take().unwrap_or_default();
+        let own_searches = (watch_list.own_transactions.drain(..))
+            .map(|transaction| OwnSearch {
+                transaction,
+                candidate_rows: Vec::new(),
+                incomplete_table_start: None,
+            })
+            .collect();
         let mut retrieval = Self {
             tag_ranges: manifest.geometry.list_tag_ranges(range),
             scale: 1,
             cursor: range.start,
             cursor_row_index: manifest.first_row_index as usize,
-            cache: watch_list.backlog.clone().unwrap_or_default(),
+            cache,
+            backlog_start,
+            own_searches,
             manifest,
             range,
             watch_list,
             row_offsets,
             tag_table_index: 0,
-            own_buckets: BTreeSet::new(),
             incomplete_table_start: None,
             window: 0..0,
             round_count: 0,
             round: None,
-            missing_own_rows: BTreeSet::new(),
+            missing_own_rows: Vec::new(),
             missing_rows: BTreeSet::new(),
             payloads: BTreeMap::new(),
             retrieved: Retrieved {
                 slices: Vec::new(),
                 groups: trees.iter().flat_map(|tree| tree.list_groups()).collect(),
                 found_tags: BTreeSet::new(),
+                unresolved_tags: BTreeSet::new(),
                 backlog: None,
             },
         };
@@ -202,7 +222,9 @@ impl Retrieval {
                 continue;
             }
             let row_index = self.row_offsets[self.window.start + table_index] + row_index;
-            if self.missing_rows.remove(&row_index) {
+            let is_own_row = self.missing_own_rows.contains(&row_index);
+            self.missing_own_rows.retain(|&row| row != row_index);
+            if self.missing_rows.remove(&row_index) || is_own_row {
                 self.payloads.insert(row_index, payload.to_vec());
             }
         }
@@ -213,6 +235,7 @@ impl Retrieval {
     /// number, so it comes after the last query.
     pub fn finish(mut self) -> Result<Retrieved, RetrievalError> {
         let search_start = self.get_search_start();
+        let mut slices_by_row = BTreeMap::new();
         for (row_index, payload) in std::mem::take(&mut self.payloads) {
             let page_index = self.find_page(row_index);
             let range = self.get_leaf_range(page_index..page_index + 1);
@@ -220,8 +243,13 @@ impl Retrieval {
                 .filter(|(_, tree)| tree.root == self.manifest.pages[page_index].root)
                 .ok_or(RetrievalError::UncertifiedRow)?;
             let slices = (slices.into_iter()).filter(|slice| slice.position >= search_start);
-            self.retrieved.slices.extend(slices);
+            slices_by_row.insert(row_index, slices.collect());
             self.retrieved.groups.extend(tree.list_groups());
+        }
+        (self.missing_rows).extend(remove_partial_rows(&self.own_searches, &mut slices_by_row));
+        self.defer_incomplete_searches(&slices_by_row);
+        for (row_index, slices) in slices_by_row {
+            self.retrieved.slices.extend(slices);
             let (table, row_index) = self.locate_row(row_index);
             self.cache.insert_note_row(&table, row_index);
         }
@@ -233,6 +261,27 @@ impl Retrieval {
             self.cache
         });
         Ok(self.retrieved)
+    }
+
+    /// Adds each own transaction that is neither found nor ruled out to the backlog.
+    fn defer_incomplete_searches(&mut self, slices_by_row: &BTreeMap<usize, Vec<BatchSlice>>) {
+        let is_backlog_covered = self.get_search_start() >= self.range.start;
+        for search in &self.own_searches {
+            let (_, is_found) = search.transaction.find_rows(slices_by_row);
+            let mut missing_rows = search.candidate_rows.clone();
+            missing_rows.retain(|row_index| !slices_by_row.contains_key(row_index));
+            let is_ruled_out = missing_rows.is_empty()
+                && search.incomplete_table_start.is_none()
+                && (is_backlog_covered || !search.transaction.is_unresolved);
+            if !is_found && !is_ruled_out {
+                self.retrieved
+                    .unresolved_tags
+                    .insert(search.transaction.tag);
+                self.missing_rows.extend(missing_rows);
+                let starts = [self.incomplete_table_start, search.incomplete_table_start];
+                self.incomplete_table_start = starts.into_iter().flatten().min();
+            }
+        }
     }
 
     /// Returns the position before which every payment is retrieved, unless that is the end.
@@ -251,7 +300,7 @@ impl Retrieval {
 
     /// Returns the first leaf that may hold a payment that was not retrieved before.
     fn get_search_start(&self) -> u64 {
-        (self.watch_list.backlog.as_ref()).map_or(self.cursor, |backlog| backlog.start)
+        self.backlog_start.unwrap_or(self.cursor)
     }
 
     /// Returns the first row of the range that may hold a leaf from the search start on.
@@ -260,6 +309,14 @@ impl Retrieval {
             start if start >= self.cursor => self.cursor_row_index,
             start => (self.get_page_row_offset(start.max(self.range.start)))
                 .max(self.manifest.first_row_index as usize),
+        }
+    }
+
+    /// Returns the first row that may hold the transaction of `search`.
+    fn get_own_row_index(&self, search: &OwnSearch) -> usize {
+        match search.transaction.is_unresolved {
+            true => self.get_search_row_index(),
+            false => self.cursor_row_index,
         }
     }
 
@@ -274,6 +331,11 @@ impl Retrieval {
         let page_index = self.find_page(row_index);
         let table = self.manifest.pages[page_index].table;
         (table, row_index - self.row_offsets[page_index])
+    }
+
+    fn is_row_cached(&self, row_index: usize) -> bool {
+        let (table, table_row_index) = self.locate_row(row_index);
+        self.cache.has_note_row(&table, table_row_index)
     }
 
     fn find_page(&self, row_index: usize) -> usize {
@@ -312,13 +374,16 @@ impl Retrieval {
                 max_row_distance: last_row_index.checked_sub(first_row_index),
             };
             let watch_list = &self.watch_list;
-            let own_lookups = create_search(self.cursor_row_index)
-                .look_up_own_tags(&watch_list.own_tags, &self.own_buckets);
+            let own_lookups: Vec<_> = (self.own_searches.iter())
+                .map(|own| {
+                    create_search(self.get_own_row_index(own)).look_up_tag(&own.transaction.tag)
+                })
+                .collect();
             let sequences = watch_list.list_sequences(&entry);
             let search = create_search(self.get_search_row_index());
             let lookups = search.look_up_sequences(&sequences, &watch_list.known_tags);
 
-            let lookup_count = (sequences.len() + watch_list.own_tags.len())
+            let lookup_count = (sequences.len() + own_lookups.len())
                 .max(1)
                 .next_multiple_of(LOOKUP_COUNT_STEP);
             let mut share_count = lookup_count.min(TableKind::Tags.get_max_share_count());
@@ -333,20 +398,20 @@ impl Retrieval {
                 true => 1,
                 false => 2 * pass_round_count * self.scale,
             };
-            if self.round_count < fixed_round_count || !own_lookups.missing_buckets.is_empty() {
-                let (buckets, own_buckets): (Vec<_>, Vec<_>) = if is_read_whole {
-                    (0..table.get_row_count()).map(|row| (row, row)).unzip()
+            if self.round_count < fixed_round_count {
+                let buckets = if is_read_whole {
+                    (0..table.get_row_count()).collect()
                 } else {
-                    let own_buckets = own_lookups.missing_buckets.into_iter();
-                    let buckets = (own_buckets.clone())
-                        .chain(lookups.missing_buckets.iter().copied())
-                        .chain(search.list_later_buckets(&lookups, share_count));
-                    (
-                        fill_slots(buckets, 0, share_count),
-                        list_distinct(own_buckets).take(share_count).collect(),
-                    )
+                    // The first bucket of every own tag precedes the further ones of repeated tags.
+                    let mut own_lookups = own_lookups;
+                    own_lookups.sort_by_key(|lookup| lookup.row_distances.len());
+                    let buckets = (own_lookups
+                        .iter()
+                        .filter_map(|lookup| lookup.missing_bucket))
+                    .chain(lookups.missing_buckets.iter().copied())
+                    .chain(search.list_later_buckets(&lookups, share_count));
+                    fill_slots(buckets, 0, share_count)
                 };
-                self.own_buckets.extend(own_buckets);
                 return Some(Round {
                     kind: TableKind::Tags,
                     range,
@@ -358,27 +423,53 @@ impl Retrieval {
         }
     }
 
-    fn finish_tag_table(&mut self, last_row_index: usize, own_lookups: Lookups, lookups: Lookups) {
+    fn finish_tag_table(
+        &mut self,
+        last_row_index: usize,
+        own_lookups: Vec<Lookup>,
+        lookups: Lookups,
+    ) {
+        let start = self.tag_ranges[self.tag_table_index].start;
         if !lookups.missing_buckets.is_empty() {
-            let start = self.tag_ranges[self.tag_table_index].start;
             self.incomplete_table_start.get_or_insert(start);
         }
-        let get_row_index = |distance: u32| last_row_index - distance as usize;
-        for row_index in own_lookups.row_distances.into_iter().map(get_row_index) {
-            self.missing_own_rows.insert(row_index);
-            self.missing_rows.insert(row_index);
-        }
-        for row_index in lookups.row_distances.into_iter().map(get_row_index) {
-            let (table, table_row_index) = self.locate_row(row_index);
-            if !self.cache.has_note_row(&table, table_row_index) {
-                self.missing_rows.insert(row_index);
+        for (search_index, lookup) in own_lookups.into_iter().enumerate() {
+            // A cached row holds no output of a pending transaction: see `remove_partial_rows`.
+            let rows = self.list_uncached_rows(last_row_index, &lookup.row_distances);
+            let search = &mut self.own_searches[search_index];
+            search.candidate_rows.extend(rows);
+            if lookup.missing_bucket.is_some() {
+                search.incomplete_table_start.get_or_insert(start);
             }
         }
+        let rows = self.list_uncached_rows(last_row_index, &lookups.row_distances);
+        self.missing_rows.extend(rows);
         self.watch_list.known_tags.extend(&lookups.found_tags);
         self.retrieved.found_tags.extend(lookups.found_tags);
-        self.own_buckets.clear();
         self.tag_table_index += 1;
         self.round_count = 0;
+        if self.tag_table_index == self.tag_ranges.len() {
+            self.missing_own_rows = self.list_own_rows();
+        }
+    }
+
+    fn list_uncached_rows(&self, last_row_index: usize, row_distances: &[u32]) -> Vec<usize> {
+        let rows = (row_distances.iter()).map(|&distance| last_row_index - distance as usize);
+        rows.filter(|&row| !self.is_row_cached(row)).collect()
+    }
+
+    /// Returns each candidate row with its neighbours. A transaction is within one page.
+    fn list_own_rows(&self) -> Vec<usize> {
+        let candidate_rows = interleave_candidate_rows(&self.own_searches).into_iter();
+        let rows = candidate_rows.flat_map(|row_index| {
+            let page_index = self.find_page(row_index);
+            let start = (row_index
+                .saturating_sub(1)
+                .max(self.row_offsets[page_index]))
+            .max(self.get_search_row_index());
+            start..(row_index + 2).min(self.row_offsets[page_index + 1])
+        });
+        list_distinct(rows.filter(|&row| !self.is_row_cached(row))).collect()
     }
 
     fn plan_note_round(&mut self) -> Option<Round> {
@@ -388,18 +479,16 @@ impl Retrieval {
                 (self.manifest.first_row_index as usize).max(self.row_offsets[window.start]);
             let rows = first_row_index..self.row_offsets[window.end];
             let share_count = rows.len().min(NOTE_ROW_COUNT);
-            let fixed_round_count = (self.scale + self.watch_list.own_tags.len() / NOTE_ROW_COUNT)
+            let own_slot_count = self.own_searches.len() * OWN_TRANSACTION_ROW_COUNT;
+            let fixed_round_count = (self.scale + own_slot_count / NOTE_ROW_COUNT)
                 .min(rows.len().div_ceil(share_count));
-            let own_rows = self.missing_own_rows.range(rows.clone()).copied();
-            let own_rows: Vec<_> = own_rows.take(share_count).collect();
-            if self.round_count >= fixed_round_count && own_rows.is_empty() {
+            if self.round_count >= fixed_round_count {
                 self.advance_window();
                 continue;
             }
-            self.missing_own_rows.retain(|row| !own_rows.contains(row));
+            let own_rows = (self.missing_own_rows.iter().copied()).filter(|row| rows.contains(row));
             // Newest first: an old row of a page that has grown may be a repetition.
-            let row_indexes =
-                (own_rows.into_iter()).chain(self.missing_rows.range(rows).rev().copied());
+            let row_indexes = own_rows.chain(self.missing_rows.range(rows.clone()).rev().copied());
             let row_indexes = fill_slots(row_indexes, first_row_index, share_count);
             let targets = row_indexes.into_iter().map(|row_index| {
                 let page_index = self.find_page(row_index);

@@ -45,6 +45,11 @@ impl Commitments {
         }
     }
 
+    /// Returns the commitments in the order of the outputs.
+    pub fn get_values(&self) -> &[FieldElement] {
+        &self.values
+    }
+
     /// Returns a batch with random ciphertexts. Its last outputs have `tags`, the rest random ones.
     pub fn create_batch(&self, timestamp_ms: u64, tags: &[Tag], rng: &mut impl Rng) -> SealedBatch {
         let outputs = self.values.iter().map(|&commitment| {

@@ -5,8 +5,9 @@ use std::{collections::BTreeSet, num::NonZeroU8};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use shardnote_pir::{
-    DirectoryStorage, GATEWAY_COUNT, Geometry, LeafRange, MemoryStorage, Query, Retrieval,
-    RetrievalError, Retrieved, Share, TableError, TableKind, Tables, WatchList, WatchedKey,
+    DirectoryStorage, GATEWAY_COUNT, Geometry, LeafRange, MemoryStorage, OwnTransaction, Query,
+    Retrieval, RetrievalError, Retrieved, Share, TableError, TableKind, Tables, WatchList,
+    WatchedKey,
     testing::{Commitments, SyntheticLedger},
 };
 use shardnote_protocol::{
@@ -51,6 +52,19 @@ fn count_outputs(retrieved: &Retrieved, tags: &[Tag]) -> usize {
     outputs.filter(|output| tags.contains(&output.tag)).count()
 }
 
+/// Tells whether `retrieved` holds `transaction`, and asserts that it does not hold only a part.
+fn has_transaction(retrieved: &Retrieved, transaction: &OwnTransaction) -> bool {
+    let outputs = retrieved.slices.iter().flat_map(|slice| &slice.outputs);
+    let output_count = outputs
+        .filter(|output| transaction.commitments.contains(&output.commitment))
+        .count();
+    assert!(
+        [0, 16].contains(&output_count),
+        "output_count={output_count}"
+    );
+    output_count > 0
+}
+
 /// Carries the state of `retrieved` to the next retrieval, as a wallet's store does.
 fn update_watch_list(watch_list: &mut WatchList, retrieved: &Retrieved) {
     watch_list.known_tags.extend(&retrieved.found_tags);
@@ -77,6 +91,28 @@ impl Fixture {
         let commitments = Commitments::generate(output_count, &mut self.rng);
         let batch = commitments.create_batch(self.now_ms, tags, &mut self.rng);
         self.ledger.append_batches(vec![batch]);
+    }
+
+    /// Appends a batch of 60 outputs. The 16 from `start` are a transaction, and the one at
+    /// `tag_index` of those has `tag`.
+    fn append_own_transaction(
+        &mut self,
+        tag: Tag,
+        start: usize,
+        tag_index: usize,
+    ) -> OwnTransaction {
+        let commitments = Commitments::generate(60, &mut self.rng);
+        let mut tags: Vec<Tag> = (start + tag_index + 1..60)
+            .map(|_| self.rng.random())
+            .collect();
+        tags.push(tag);
+        let batch = commitments.create_batch(self.now_ms, &tags, &mut self.rng);
+        self.ledger.append_batches(vec![batch]);
+        OwnTransaction {
+            tag,
+            is_unresolved: false,
+            commitments: commitments.get_values()[start..start + 16].to_vec(),
+        }
     }
 
     /// Appends batches of mixed sizes that pay other members.
@@ -263,27 +299,75 @@ fn retrieves_burst_at_once_with_larger_scale() {
     assert!(retrieved.backlog.is_none());
 }
 
-/// Rule LIGHT-5 needs every own transaction. The second has a tag that others have repeated.
+/// Rule LIGHT-4. Others have repeated the tag `[2; 16]`.
 #[test]
-fn finds_own_transactions_with_same_queries_whether_or_not_paid() {
+fn finds_own_transactions_with_same_queries_whether_or_not_paid_or_repeated() {
     let mut fixture = Fixture::new(11);
-    let own_tags = [[1; 16], [2; 16]];
-    fixture.append_batch(40, &own_tags[..1]);
-    (0..13).for_each(|_| fixture.append_batch(40, &own_tags[1..]));
+    let [first, repeated, unique] =
+        [1, 2, 3].map(|byte| fixture.append_own_transaction([byte; 16], 15, 8));
+    (0..40).for_each(|_| fixture.append_batch(40, &[repeated.tag]));
     fixture.pay_burst();
-    let [paid_shape, unpaid_shape] = [KEY, TagKey([8; 16])].map(|key| {
-        let watch_list = WatchList {
-            own_tags: own_tags.into(),
-            ..build_watch_list(key)
-        };
-        let mut shape = Vec::new();
-        let retrieved = fixture.retrieve_with(&Frontier::default(), watch_list, |queries, _| {
-            shape.push((queries[0].kind, queries[0].range, queries[0].shares.len()));
-        });
-        assert_eq!(count_outputs(&retrieved.unwrap(), &own_tags), 14);
-        shape
-    });
-    assert_eq!(paid_shape, unpaid_shape);
+    let mut shapes = BTreeSet::new();
+    for key in [KEY, TagKey([8; 16])] {
+        for second in [&repeated, &unique] {
+            let watch_list = WatchList {
+                own_transactions: vec![second.clone(), first.clone()],
+                ..build_watch_list(key)
+            };
+            let mut shape = Vec::new();
+            let retrieved = fixture
+                .retrieve_with(&Frontier::default(), watch_list, |queries, _| {
+                    shape.push((
+                        queries[0].kind,
+                        queries[0].range,
+                        queries[0].shares.len() as u64,
+                    ));
+                })
+                .unwrap();
+            assert!(has_transaction(&retrieved, &first));
+            assert_eq!(
+                has_transaction(&retrieved, second),
+                second.tag == unique.tag
+            );
+            shapes.insert(encode(&shape));
+        }
+    }
+    assert_eq!(shapes.len(), 1);
+}
+
+/// Rule LIGHT-5, for each alignment to the rows. With a unique tag one retrieval is enough.
+#[test]
+fn finds_whole_own_transaction_or_reports_it_as_unresolved() {
+    for (start, tag_index) in (0..=44).flat_map(|start| [(start, 0), (start, 15)]) {
+        for repeat_count in [0, 2, 13] {
+            let mut fixture = Fixture::new(13);
+            let transaction = fixture.append_own_transaction([1; 16], start, tag_index);
+            (0..repeat_count).for_each(|_| fixture.append_batch(40, &[transaction.tag]));
+            fixture.append_noise(10);
+            let mut watch_list = WatchList {
+                own_transactions: vec![transaction.clone()],
+                ..build_watch_list(KEY)
+            };
+            let mut cursor = Frontier::default();
+            for retry_count in 0.. {
+                assert!(
+                    retry_count <= repeat_count,
+                    "start={start} tag_index={tag_index}"
+                );
+                let retrieval =
+                    fixture.resume_retrieval(&Frontier::default(), &cursor, &watch_list);
+                let retrieved = fixture.run_retrieval(retrieval, |_, _| {}).unwrap();
+                if has_transaction(&retrieved, &transaction) {
+                    assert!(retrieved.backlog.is_none());
+                    break;
+                }
+                update_watch_list(&mut watch_list, &retrieved);
+                assert!(retrieved.unresolved_tags.contains(&transaction.tag));
+                watch_list.own_transactions[0].is_unresolved = true;
+                cursor = fixture.ledger.frontier.clone();
+            }
+        }
+    }
 }
 
 /// Rule LIGHT-2. Detection must not depend on being paid, or the wallet's reaction would leak it.

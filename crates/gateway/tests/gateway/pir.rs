@@ -2,7 +2,7 @@
 
 use futures::future::try_join_all;
 use shardnote_api::ApiError;
-use shardnote_pir::{Geometry, LeafRange, Retrieval, WatchList};
+use shardnote_pir::{Geometry, LeafRange, OwnTransaction, Retrieval, WatchList};
 use shardnote_protocol::{chain::ChainId, tree::Frontier};
 
 use crate::harness::*;
@@ -46,7 +46,13 @@ async fn serves_stored_and_open_pages_after_restart() {
     let outputs = [0, 4095, 4096, transactions.len() - 1]
         .map(|position| &transactions[position].effects.outputs[1].compact);
     let watch_list = WatchList {
-        own_tags: outputs.map(|output| output.tag).into(),
+        own_transactions: outputs
+            .map(|output| OwnTransaction {
+                tag: output.tag,
+                is_unresolved: false,
+                commitments: vec![output.commitment],
+            })
+            .into(),
         ..WatchList::default()
     };
     let frontier = network.ledger.chains[&ChainId::Root].state.get_frontier();

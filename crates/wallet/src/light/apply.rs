@@ -66,7 +66,8 @@ impl Update {
 }
 
 /// Rule LIGHT-5: a transaction has failed if it is in no batch up to the end of its anchor window.
-/// The wallet has seen those batches once it has reached an epoch that reports a later block.
+/// The wallet has seen those batches once it has reached an epoch that reports a later block,
+/// unless the search for the transaction is in the backlog.
 fn fail_expired_transactions(
     store: &Store,
     cursor: &mut Cursor,
@@ -97,11 +98,18 @@ fn apply_retrieved(store: &Store, retrieved: Retrieved, mut state: RetrievalStat
         .collect();
     let pending_transactions = store.list_pending_transactions()?;
     let pending_by_commitment: HashMap<_, _> = (pending_transactions.iter())
-        .filter_map(|transaction| {
+        .filter_map(|(transaction, _)| {
             let effects = &transaction.effects;
             Some((effects.outputs.first()?.compact.commitment, effects))
         })
         .collect();
+
+    for (transaction, _) in &pending_transactions {
+        let effects = &transaction.effects;
+        let is_unresolved = (effects.outputs.iter())
+            .any(|output| retrieved.unresolved_tags.contains(&output.compact.tag));
+        store.set_unresolved(&effects.compute_id(account.genesis.get_id()), is_unresolved)?;
+    }
 
     let scanner = OutputScanner::new(&account.viewing_key);
     let mut change_commitments = HashSet::new();

@@ -1,6 +1,6 @@
 //! The requests of one light sync to 4 gateways.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use shardnote_api::{ApiError, GatewayClient};
@@ -9,17 +9,18 @@ use shardnote_pir::{
 };
 use shardnote_protocol::{
     compact::{Checkpoint, NetworkStatus},
+    encryption::Tag,
     request::get_tag_period,
     tree::Frontier,
     witness::TreeKind,
 };
 
-use super::apply::Update;
+use super::{apply::Update, own_transactions::list_own_transactions};
 use crate::{
     Schedule, Wallet,
     error::{Result, WalletError},
     gateways::{Gateway, GatewayFault, await_with_timeout, retry_while_overloaded},
-    store::Store,
+    store::{RetrievalState, Store},
     wallet::run_blocking,
 };
 
@@ -104,22 +105,18 @@ async fn fetch_manifest(gateways: &Quorum, range: LeafRange) -> FetchResult<Mani
 }
 
 /// Plans the retrieval up to the block at `timestamp_ms`.
-fn plan_retrieval(store: &Store, timestamp_ms: u64) -> Result<RetrievalPlan> {
+fn plan_retrieval(
+    store: &Store,
+    state: RetrievalState,
+    known_tags: BTreeSet<Tag>,
+    timestamp_ms: u64,
+) -> Result<RetrievalPlan> {
     let (cursor, genesis) = (store.read_cursor()?, &store.account.genesis);
-    let state = store.read_retrieval_state()?;
-    let mut own_tags = Vec::new();
-    for transaction in store.list_pending_transactions()? {
-        // A transaction spans at most two rows.
-        let outputs = &transaction.effects.outputs;
-        own_tags.extend(
-            (outputs.first().into_iter().chain(outputs.last())).map(|output| output.compact.tag),
-        );
-    }
     let watch_list = WatchList {
         keys: (cursor.get_light_state()?.request_keys)
             .list_watched_keys(&store.account.viewing_key),
-        own_tags,
-        known_tags: store.list_ledger_tags()?,
+        own_transactions: list_own_transactions(store)?,
+        known_tags,
         anchor_window_ms: genesis.timing.anchor_window_ms,
         // Another shard's clock may be ahead of the home shard's.
         periods: get_tag_period(genesis.timestamp_ms)..get_tag_period(timestamp_ms) + 2,
@@ -182,6 +179,11 @@ async fn run_retrieval(
 impl Wallet {
     /// Runs the schedule up to the newest checkpoint of `gateways`.
     pub(super) async fn fetch_update(&self, gateways: &Quorum) -> FetchResult<Update> {
+        // Both grow with the payments received, so loading them must not delay one request after
+        // another. `state.revision` detects a retrieval that is applied meanwhile.
+        let (state, known_tags) = self
+            .read_store(|store| Ok((store.read_retrieval_state()?, store.list_ledger_tags()?)))
+            .await?;
         let (status, checkpoint) = tokio::join!(
             self.fetch_status(&gateways[0].client),
             self.fetch_checkpoint(gateways)
@@ -190,7 +192,7 @@ impl Wallet {
         // Read after the checkpoint, so that a later request or transaction cannot be in its range.
         let timestamp_ms = checkpoint.proof.header.context.timestamp_ms;
         let plan = self
-            .read_store(move |store| plan_retrieval(store, timestamp_ms))
+            .read_store(move |store| plan_retrieval(store, state, known_tags, timestamp_ms))
             .await?;
         Ok(Update {
             revision: plan.revision,

@@ -7,6 +7,7 @@
 
 mod apply;
 mod fetch;
+mod own_transactions;
 mod requests;
 mod schedule;
 

@@ -271,7 +271,7 @@ impl<'a> Planner<'a> {
         &self,
         id: PaymentId,
         mut resources: Vec<Resource>,
-        outputs: Vec<PlannedOutput>,
+        mut outputs: Vec<PlannedOutput>,
         credit: Option<ClearCredit>,
     ) -> Result<Step> {
         let fee = self.store.account.genesis.fee;
@@ -300,6 +300,12 @@ impl<'a> Planner<'a> {
         ) {
             Some(Selection::Inputs(indexes)) => {
                 let (inputs, input_total) = resolve_notes(&indexes);
+                // Rule LIGHT-4: a light wallet finds the transaction by its change or padding.
+                let account = self.store.account;
+                if account.is_light && u128::from(input_total) == required_total {
+                    let address = account.derive_default_address();
+                    outputs.push(PlannedOutput::new(address, 0, OutputRole::Padding));
+                }
                 let plan =
                     self.create_plan(id, &inputs, outputs, credit.map(ClearLeg::Unshield))?;
                 resources.extend(inputs.into_iter().map(Resource::Note));

@@ -1,4 +1,4 @@
-//! The wallet's SQLite database. `schema.sql` and `schema_2.sql` describe the tables.
+//! The wallet's SQLite database. `schema.sql` and its migrations describe the tables.
 
 mod cursor;
 mod key_changes;
@@ -46,7 +46,9 @@ use crate::{
 };
 
 const DATABASE_FILE_NAME: &str = "wallet.sqlite";
-const SCHEMA_VERSION: u32 = 2;
+/// The statements from each schema version to the next, starting at version 1.
+const MIGRATIONS: [&str; 2] = [include_str!("schema_2.sql"), include_str!("schema_3.sql")];
+const SCHEMA_VERSION: u32 = MIGRATIONS.len() as u32 + 1;
 /// How long a write waits for another process's write.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -127,13 +129,14 @@ fn read_schema_version(connection: &Connection) -> Result<u32> {
     Ok(connection.pragma_query_value(None, "user_version", |row| row.get(0))?)
 }
 
-/// Migrates a database of schema version 1, unless another process has. Version 1 would ignore
-/// a backlog, so it must not open the result.
+/// Migrates a database of an older schema version, unless another process has. An older program
+/// would ignore what is in the backlog, so it must not open the result.
 fn migrate_schema(connection: &mut Connection) -> Result<()> {
     let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
-    if read_schema_version(&transaction)? == 1 {
-        transaction.execute_batch(include_str!("schema_2.sql"))?;
-        transaction.pragma_update(None, "user_version", 2)?;
+    let schema_version = read_schema_version(&transaction)?;
+    if (1..SCHEMA_VERSION).contains(&schema_version) {
+        transaction.execute_batch(&MIGRATIONS[schema_version as usize - 1..].concat())?;
+        transaction.pragma_update(None, "user_version", SCHEMA_VERSION)?;
     }
     Ok(transaction.commit()?)
 }
@@ -162,7 +165,7 @@ impl Database {
             });
         }
         transaction.execute_batch(include_str!("schema.sql"))?;
-        transaction.execute_batch(include_str!("schema_2.sql"))?;
+        transaction.execute_batch(&MIGRATIONS.concat())?;
         transaction.execute("INSERT INTO wallet VALUES (?1)", [Blob(identity)])?;
         transaction.execute("INSERT INTO sync_state VALUES (?1, NULL)", [Blob(cursor)])?;
         key_changes::write_key_changes(&transaction, key_changes)?;
@@ -179,7 +182,7 @@ impl Database {
             return Err(not_found);
         }
         let mut connection = connect(&path)?;
-        if read_schema_version(&connection)? == 1 {
+        if (1..SCHEMA_VERSION).contains(&read_schema_version(&connection)?) {
             migrate_schema(&mut connection)?;
         }
         match read_schema_version(&connection)? {

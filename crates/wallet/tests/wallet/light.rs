@@ -6,8 +6,9 @@ use shardnote_protocol::{
     address::TextForm,
     builder::PlannedOutput,
     chain::{ChainId, ShardId},
+    encryption::Tag,
     keys::Mnemonic,
-    request::{PaymentUri, RequestKind, TAG_PERIOD_MS},
+    request::{PaymentUri, RequestKind, TAG_PERIOD_MS, get_tag_period},
 };
 use shardnote_wallet::{
     HistoryQuery, Operation, PaymentOptions, PaymentRequest, Schedule, Wallet, WalletError,
@@ -108,6 +109,35 @@ impl LightHarness {
     async fn fund_request(&self, payee: &PaymentUri, amounts: &[u64]) {
         self.make_payment(&self.founder, &build_payment(payee, amounts))
             .await;
+    }
+
+    /// Saves 14 transactions, each of which fills most of a row with outputs that have `tags`.
+    async fn repeat_tags(&self, tags: &[Tag]) {
+        let payee = PaymentUri::from_address(self.founder.generate_address());
+        for _ in 0..14 {
+            let outputs =
+                (0..15)
+                    .zip(tags.iter().cycle())
+                    .map(|(part_index, &tag)| PlannedOutput {
+                        part_index,
+                        tag: Some(tag),
+                        ..payee.plan_output(1)
+                    });
+            let request = PaymentRequest::new(Operation::Private(outputs.collect()));
+            submit_request(&self.founder, &request).await;
+            assert!(self.harness.lock_chains().save_mempool());
+        }
+        self.harness.lock_chains().advance_epochs(2);
+    }
+
+    /// Saves the mempool with repetitions of `tags` before and after it in the receipt tree.
+    async fn save_between_repeats(&self, tags: &[Tag]) {
+        let mempool = std::mem::take(&mut self.harness.lock_chains().mempool);
+        self.repeat_tags(tags).await;
+        self.harness.lock_chains().mempool = mempool;
+        assert!(self.harness.lock_chains().save_mempool());
+        self.harness.lock_chains().advance_epochs(2);
+        self.repeat_tags(tags).await;
     }
 
     fn skip_time(&self, duration_ms: u64) {
@@ -519,6 +549,102 @@ async fn paid_and_unpaid_wallets_make_same_requests() {
         );
     }
     assert_eq!(fetch_private_balance(&paid).await, 15);
+}
+
+/// Rule LIGHT-4. The second payment leaves no change.
+#[tokio::test]
+async fn makes_same_requests_whether_or_not_others_repeat_tags_of_payee() {
+    for amounts in [&[10][..], &[49, 50]] {
+        let light = LightHarness::start().await;
+        let (mut payers, mut shops) = (Vec::new(), Vec::new());
+        for index in 0..2 {
+            payers.push(light.create_wallet(&format!("payer{index}"), 1).await.0);
+            let (shop, _) = light.create_wallet(&format!("shop{index}"), 2).await;
+            shops.push(shop.get_default_request());
+        }
+        for payer in &payers {
+            light
+                .fund_request(&payer.get_default_request(), &[100])
+                .await;
+        }
+        for (payer, shop) in payers.iter().zip(&shops) {
+            submit_request(payer, &build_payment(shop, amounts)).await;
+        }
+        let period = get_tag_period(light.harness.lock_chains().ledger.now_ms);
+        let key = shops[0].tag_key.unwrap();
+        light
+            .save_between_repeats(&[0, 1].map(|counter| key.derive_tag(period, counter)))
+            .await;
+        let mut requests = Vec::new();
+        for payer in &payers {
+            light.take_requests();
+            assert_eq!(payer.sync().await.unwrap().backlog_age_ms, None);
+            requests.push(light.take_requests());
+        }
+        assert_eq!(requests[0], requests[1]);
+        let history = fetch_history(&payers[0]).await;
+        assert!(
+            history.iter().all(|entry| entry.ends_with("settled")),
+            "{history:?}"
+        );
+    }
+}
+
+/// Rule LIGHT-5.
+#[tokio::test]
+async fn keeps_saved_transaction_pending_while_its_repeated_tags_exceed_schedule() {
+    let light = LightHarness::start().await;
+    let (payer, _) = light.create_wallet("payer", 1).await;
+    let schedule = Schedule {
+        lookback_minutes: 1440,
+        ..Schedule::default()
+    };
+    payer.set_schedule(schedule).await.unwrap();
+    light
+        .fund_request(&payer.get_default_request(), &[100])
+        .await;
+    let shop = light.founder.get_default_request();
+    submit_request(&payer, &build_payment(&shop, &[10])).await;
+    let tags: Vec<_> = (light.harness.lock_chains().mempool[0]
+        .effects
+        .outputs
+        .iter())
+    .map(|output| output.compact.tag)
+    .collect();
+    light.save_between_repeats(&tags).await;
+    light
+        .harness
+        .lock_chains()
+        .advance_epochs(ANCHOR_WINDOW_EPOCH_COUNT + 3);
+    assert_eq!(
+        fetch_history(&payer).await[1],
+        "outgoing private 10 pending"
+    );
+    for _ in 0..5 {
+        payer.sync().await.unwrap();
+    }
+    assert_eq!(
+        fetch_history(&payer).await[1..],
+        ["outgoing private 10 settled"]
+    );
+    assert_eq!(fetch_balances(&payer).await, [89, 0, 0]);
+}
+
+/// Rule LIGHT-4: the time to load what grows with payments must not show between two requests.
+#[tokio::test]
+async fn loads_backlog_and_ledger_tags_before_first_request() {
+    let light = LightHarness::start().await;
+    for table in ["retrieval_state", "ledger_tags"] {
+        let (wallet, _) = light.create_wallet(table, 1).await;
+        let path = light.harness.get_path(table).join("wallet.sqlite");
+        let connection = rusqlite::Connection::open(path).unwrap();
+        connection
+            .execute(&format!("DROP TABLE {table}"), [])
+            .unwrap();
+        light.take_requests();
+        wallet.sync().await.unwrap_err();
+        assert_eq!(light.take_requests().concat(), [""; 0]);
+    }
 }
 
 /// Rule LIGHT-4, with a restart before each sync.
