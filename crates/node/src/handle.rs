@@ -53,7 +53,15 @@ pub fn start_services<E: Runtime>(
     let mut mempool = None;
     if let ChainId::Shard(_) = local_peer.chain {
         let context = context.child("mempool");
-        let started = start_mempool(context, &genesis, &chain, parent_feed, gossip, worker_count)?;
+        let started = start_mempool(
+            context,
+            &genesis,
+            local_peer,
+            &chain,
+            parent_feed,
+            gossip,
+            worker_count,
+        )?;
         (mempool, source) = (Some(started.0), started.1);
     }
     let height = context.gauge("height", "The height of the newest finalized block");

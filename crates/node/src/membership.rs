@@ -10,7 +10,7 @@ use commonware_utils::ordered::Set;
 use shardnote_protocol::{
     chain::ChainId,
     committee_tracker::KnownChange,
-    genesis::Genesis,
+    genesis::{COMMITTEE_SIZE, Genesis},
     key_change::{KeyChange, Seats},
     network::NetworkError,
     signature::{self, SigningKey},
@@ -183,4 +183,9 @@ impl Membership {
             }
         }
     }
+}
+
+/// Returns the committee index of the leader of `view`, as simplex's round robin elects it.
+pub(crate) fn get_leader_index(committee_version: u64, view: u64) -> u8 {
+    (committee_version.wrapping_add(view) % COMMITTEE_SIZE as u64) as u8
 }

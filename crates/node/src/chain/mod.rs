@@ -8,7 +8,7 @@ pub use head::Head;
 pub(crate) use head::{HeadRecord, get_lower_bound};
 pub(crate) use pruning::prune_history;
 
-use crate::{NodeError, watch::Watch};
+use crate::{NodeError, membership::get_leader_index, watch::Watch};
 use commonware_utils::sync::Mutex;
 use head::Failure;
 use shardnote_ledger::{ExecutedBlock, create_genesis_block, list_checkpoint_entries};
@@ -18,7 +18,7 @@ use shardnote_protocol::{
     chain::ChainId,
     digest::Digest,
     encoding::encode,
-    genesis::{COMMITTEE_SIZE, Genesis},
+    genesis::Genesis,
 };
 use shardnote_store::{
     Durability, ScanLimit, Scrub, Store, StoreError, Table, WriteBatch,
@@ -160,8 +160,7 @@ impl FinalizedChain {
     pub fn get_view(&self) -> (u64, u8) {
         let context = self.0.head.read(|head| head.state.header.context);
         let view = self.0.view.load(Ordering::Relaxed).max(context.view + 1);
-        let leader_index = (context.committee_version + view) % COMMITTEE_SIZE as u64;
-        (view, leader_index as u8)
+        (view, get_leader_index(context.committee_version, view))
     }
 
     pub(crate) fn raise_view(&self, view: u64) {

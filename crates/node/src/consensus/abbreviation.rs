@@ -1,6 +1,6 @@
 //! Replaces the gossiped transactions of a large proposal by their digests.
 //!
-//! A leader sends its block nine times, and on a busy shard that took half of each view. Only the
+//! A leader sends its block nine times, which limits how fast a busy shard drains a backlog. Only the
 //! message changes: a receiver restores the exact bytes or asks the leader for the whole block.
 
 use crate::EntrySource;
@@ -8,10 +8,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use commonware_codec::{Decode, Encode};
 use shardnote_protocol::{
-    block::{Block, Body, MAX_BLOCK_TRANSACTION_COUNT, ShardBody},
+    block::{Block, Body, MAX_BLOCK_SIZE, MAX_BLOCK_TRANSACTION_COUNT, ShardBody},
     certificate::HeaderProof,
     digest::Digest,
-    encoding::{decode, encode},
+    encoding::{decode, encode, get_encoded_size},
     header::Header,
     transaction::Transaction,
 };
@@ -57,7 +57,8 @@ impl AbbreviatedBlock {
         })
     }
 
-    /// Returns the message of the whole block, or `None` if `source` lacks a transaction.
+    /// Returns the message of the whole block, or `None` if `source` lacks a transaction or the
+    /// block breaks rule BLOCK-3.
     pub fn expand_message(self, source: &dyn EntrySource) -> Option<Bytes> {
         if self.entries.len() > MAX_BLOCK_TRANSACTION_COUNT {
             return None;
@@ -73,6 +74,6 @@ impl AbbreviatedBlock {
                 mint: self.mint,
             }),
         };
-        Some(Bytes::from(encode(&block)).encode())
+        (get_encoded_size(&block) <= MAX_BLOCK_SIZE).then(|| Bytes::from(encode(&block)).encode())
     }
 }

@@ -5,23 +5,30 @@ use super::{
     MarshalMailbox, abbreviation::AbbreviatedBlock, availability::MAX_AWAITED_BLOCK_COUNT,
     block::convert_digest, progress::Progress,
 };
-use crate::{metrics::BlockMetrics, node::Replica, transport::CommitteeChannel, watch::Watch};
+use crate::{
+    membership::get_leader_index, metrics::BlockMetrics, node::Replica,
+    transport::CommitteeChannel, watch::Watch,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use commonware_consensus::types::{Epoch, Round, View};
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{Message, Receiver, Recipients, Sender};
+use commonware_utils::sync::Mutex;
 use shardnote_protocol::{
     chain::ChainId,
     digest::Digest,
     encoding::{DecodeError, decode, encode},
 };
-use std::{collections::BTreeMap, fmt, io, num::NonZeroUsize, ops::RangeInclusive, sync::Arc};
+use std::{collections::BTreeSet, fmt, io, num::NonZeroUsize, ops::RangeInclusive, sync::Arc};
 
 /// A block message starts with its length, which is never zero.
 const EXTENSION_MARKER: u8 = 0;
 /// How far from its own view a node looks at a message.
 const VIEW_WINDOW: u64 = MAX_AWAITED_BLOCK_COUNT as u64;
+/// After a voter could not expand its proposal, a leader sends whole blocks for this many views. A
+/// faulty node that gossips selectively can thus delay only one in 30 of a leader's views.
+const SUSPENSION_VIEW_COUNT: u64 = 300;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum Extension {
@@ -46,32 +53,46 @@ impl Extension {
     }
 }
 
+/// Whether this node abbreviates its proposals.
+#[derive(Default)]
+pub(super) struct AbbreviationState {
+    /// The view of its newest abbreviated proposal.
+    last_view: Option<u64>,
+    /// Proposals of earlier views stay whole.
+    resume_view: u64,
+}
+
 /// Returns a sender that abbreviates a shard's proposals. The answer to a request stays whole.
-pub(super) fn create_sender(channel: &CommitteeChannel, replica: &Replica) -> CommitteeChannel {
+pub(super) fn create_sender(
+    channel: &CommitteeChannel,
+    replica: &Replica,
+    state: Arc<Mutex<AbbreviationState>>,
+) -> CommitteeChannel {
     if !matches!(replica.membership.local_peer.chain, ChainId::Shard(_)) {
         return channel.clone();
     }
     let source = replica.source.clone();
     channel.map_broadcasts(move |message| {
-        match AbbreviatedBlock::from_message(&message, &*source) {
-            Some(block) => Extension::Proposal(Box::new(block)).encode_message(),
-            None => message,
+        let Some(block) = AbbreviatedBlock::from_message(&message, &*source) else {
+            return message;
+        };
+        let (mut state, view) = (state.lock(), block.header.context.view);
+        if view < state.resume_view {
+            return message;
         }
+        state.last_view = Some(view);
+        Extension::Proposal(Box::new(block)).encode_message()
     })
 }
 
 /// Admits one message from each peer for each view, because a small one can cause much work.
 #[derive(Default)]
-pub(super) struct ViewQuota(BTreeMap<PublicKey, u64>);
+pub(super) struct ViewQuota(BTreeSet<(u64, PublicKey)>);
 
 impl ViewQuota {
     fn admit_message(&mut self, peer: &PublicKey, view: u64, range: RangeInclusive<u64>) -> bool {
-        let newest_view = self.0.entry(peer.clone()).or_default();
-        let is_admitted = range.contains(&view) && view > *newest_view;
-        if is_admitted {
-            *newest_view = view;
-        }
-        is_admitted
+        self.0.retain(|(view, _)| view >= range.start());
+        range.contains(&view) && self.0.insert((view, peer.clone()))
     }
 }
 
@@ -82,6 +103,7 @@ pub(super) struct BlockReceiver {
     pub marshal: MarshalMailbox,
     pub channel: CommitteeChannel,
     pub metrics: BlockMetrics,
+    pub abbreviation: Arc<Mutex<AbbreviationState>>,
     pub requests: ViewQuota,
     pub proposals: ViewQuota,
 }
@@ -96,6 +118,10 @@ impl BlockReceiver {
     fn serve_request(&mut self, peer: PublicKey, view: u64, digest: Digest) {
         let range = self.get_view_range(0);
         if self.requests.admit_message(&peer, view, range) {
+            let mut abbreviation = self.abbreviation.lock();
+            if abbreviation.last_view == Some(view) {
+                abbreviation.resume_view = view + SUSPENSION_VIEW_COUNT;
+            }
             let epoch = Epoch::new(self.replica.membership.committee_version);
             let round = Round::new(epoch, View::new(view));
             (self.marshal).forward(round, convert_digest(digest), Recipients::One(peer));
@@ -106,7 +132,10 @@ impl BlockReceiver {
     fn expand_proposal(&mut self, peer: &PublicKey, block: AbbreviatedBlock) -> Option<Bytes> {
         let (view, digest) = (block.header.context.view, block.header.compute_digest());
         let range = self.get_view_range(VIEW_WINDOW);
-        if !self.proposals.admit_message(peer, view, range) {
+        let membership = &self.replica.membership;
+        let leader_index = get_leader_index(membership.committee_version, view);
+        let is_leader = membership.committee_keys[usize::from(leader_index)] == *peer;
+        if !is_leader || !self.proposals.admit_message(peer, view, range) {
             return None;
         }
         let message = block.expand_message(&*self.replica.source);
@@ -151,5 +180,24 @@ impl Receiver for BlockReceiver {
 
     fn capacity(&self) -> NonZeroUsize {
         self.channel.capacity()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use commonware_cryptography::{Signer, ed25519::PrivateKey};
+
+    #[test]
+    fn quota_admits_each_view_of_the_range_once_in_any_order() {
+        let (mut quota, peer) = (ViewQuota::default(), PrivateKey::from_seed(0).public_key());
+        let rows = [(7, true), (6, true), (7, false), (4, false), (9, false)];
+        for (view, expected) in rows {
+            assert_eq!(
+                quota.admit_message(&peer, view, 5..=8),
+                expected,
+                "view={view}"
+            );
+        }
     }
 }

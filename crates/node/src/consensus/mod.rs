@@ -302,10 +302,12 @@ async fn start_marshal<E: Runtime>(
         marshal: mailbox.clone(),
         channel: network.blocks.clone(),
         metrics: BlockMetrics::register(context),
+        abbreviation: Arc::default(),
         requests: Default::default(),
         proposals: Default::default(),
     };
-    let block_sender = block_channel::create_sender(&network.blocks, replica);
+    let abbreviation = block_receiver.abbreviation.clone();
+    let block_sender = block_channel::create_sender(&network.blocks, replica, abbreviation);
     let tasks = vec![
         broadcast.start((block_sender, block_receiver)),
         actor.start(reporter, buffer, resolver),

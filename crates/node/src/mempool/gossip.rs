@@ -52,7 +52,7 @@ impl Mempool {
             (self.metrics.gossiped_transactions).inc_by(chunk.len() as u64);
         }
         let now_ms = (self.get_time_ms)();
-        (self.gossip_cache.lock()).insert_transactions(transactions, now_ms);
+        (self.gossip_cache.lock()).insert_transactions(self.local_index, transactions, now_ms);
     }
 
     pub(super) async fn receive_gossip(self: Arc<Self>, mut receiver: ChannelReceiver) {
@@ -64,13 +64,14 @@ impl Mempool {
             }
             let transactions = (bytes.len() <= MAX_GOSSIP_SIZE)
                 .then(|| decode::<Vec<Arc<Transaction>>>(&bytes).ok())
-                .flatten();
+                .flatten()
+                .filter(|transactions| transactions.len() <= MAX_BATCH_SIZE);
             let Some(transactions) = transactions else {
                 tracing::debug!(%peer, "dropped malformed or oversized gossip");
                 (self.queue).update(|queue| queue.record_verdict(source, false, now_ms));
                 continue;
             };
-            (self.gossip_cache.lock()).insert_transactions(&transactions, now_ms);
+            (self.gossip_cache.lock()).insert_transactions(peer.index, &transactions, now_ms);
             let candidates = transactions.into_iter().map(|transaction| Candidate {
                 id: transaction.effects.compute_id(self.genesis.get_id()),
                 transaction,

@@ -56,6 +56,7 @@ pub(crate) struct Mempool {
     chain: FinalizedChain,
     sender: ChannelSender,
     committee: Vec<PeerId>,
+    local_index: u8,
     get_time_ms: Box<dyn Fn() -> u64 + Send + Sync>,
     batch_interval: Duration,
     metrics: Arc<MempoolMetrics>,
@@ -77,6 +78,7 @@ pub(crate) struct Mempool {
 pub(crate) fn start_mempool(
     context: impl Runtime,
     genesis: &Arc<Genesis>,
+    local_peer: PeerId,
     chain: &FinalizedChain,
     ParentFeed { seal, progress }: ParentFeed,
     Channel { sender, receiver }: Channel,
@@ -87,8 +89,8 @@ pub(crate) fn start_mempool(
     let metrics = Arc::new(MempoolMetrics::register(&context));
     let clock = context.child("clock");
     let get_peer = |index| PeerId {
-        chain: head.state.header.chain,
         index,
+        ..local_peer
     };
     let queue = FairQueue::new(QUEUE_CAPACITY_PER_WORKER * worker_count, epoch_ms);
     let mempool = Arc::new(Mempool {
@@ -96,6 +98,7 @@ pub(crate) fn start_mempool(
         chain: chain.clone(),
         sender,
         committee: (0..COMMITTEE_SIZE as u8).map(get_peer).collect(),
+        local_index: local_peer.index,
         get_time_ms: Box::new(move || get_time_ms(&clock)),
         batch_interval: Duration::from_millis(epoch_ms) / 50,
         verifier: CachedVerifier::new(Verifier::new(genesis)?, metrics.clone()),
