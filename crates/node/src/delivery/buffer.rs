@@ -137,10 +137,8 @@ impl ReportBuffer {
     /// Returns when the root must seal `reports`: batches as soon as rule SEAL-1 allows, and statuses
     /// after an epoch. Neither depends on the last seal, whose leader may have left them out.
     fn get_seal_backlog(&self, state: &ChainState, reports: &[Arc<Report>]) -> Backlog {
-        let summaries =
-            (reports.iter()).filter_map(|report| report.proof.header.get_zone_summary());
-        let batches = summaries.flat_map(|summary| &summary.batches);
-        let due_ms = get_batch_due_ms(self.epoch_ms, batches).unwrap_or_else(|| {
+        let zone_headers = reports.iter().map(|report| &report.proof.header);
+        let due_ms = get_batch_due_ms(self.epoch_ms, zone_headers).unwrap_or_else(|| {
             let children = self.children.lock();
             let waiting = (state.get_children().iter())
                 .map(|progress| (&children[&progress.chain], progress.height))
