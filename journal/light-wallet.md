@@ -112,5 +112,10 @@ A bounded search can end without an answer, so the store marks such transactions
 a transaction counts as not retrieved. The same review found that the backlog and the known tags were loaded between two requests,
 a delay that grew with the payments; they are now loaded before the first.
 
+That mark was first a flag, and a marked transaction was searched from the start of the whole backlog. A gateway could drop a
+transaction and repeat its tag: an unpaid wallet then ruled it out, but one with payments older than its lookback kept it pending
+and its notes locked, still after 13 syncs in the test. Each transaction now stores its own start. The search still shares the cache
+of buckets and rows with payments; a separate cache would change the stored backlog and was not built.
+
 A restore by PIR would have to guess every request of every day, and could not learn which notes are spent without a nullifier
 table of 2 billion entries a year. So a restore scans once.

@@ -15,8 +15,8 @@ pub(crate) const OWN_TRANSACTION_ROW_COUNT: usize = 3;
 pub struct OwnTransaction {
     /// The tag of one output. Each further occurrence on the ledger can delay the search.
     pub tag: Tag,
-    /// Whether the previous retrieval has listed `tag` in [`crate::Retrieved::unresolved_tags`].
-    pub is_unresolved: bool,
+    /// The entry of `tag` in the previous retrieval's [`crate::Retrieved::own_backlog_starts`].
+    pub backlog_start: Option<u64>,
     /// Those of all outputs.
     pub commitments: Vec<FieldElement>,
 }

@@ -4,8 +4,8 @@
 //! Slots that no lookup needs hold dummies, which are sent and verified like the others. Payments
 //! decide only what the slots select: what does not fit becomes a [`Backlog`] (rule LIGHT-4).
 //!
-//! The wallet's own transactions take the first slots, so the time for which they stay pending
-//! does not depend on payments either.
+//! The wallet's own transactions take the first slots, and each has its own backlog start, so a
+//! backlog of payments does not keep one pending.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -47,9 +47,9 @@ pub struct Retrieved {
     pub groups: BTreeMap<GroupId, Group>,
     /// The tags of the watched keys that are on the ledger.
     pub found_tags: BTreeSet<Tag>,
-    /// The tags of the own transactions that may be in the backlog, and so must not expire
-    /// (rule LIGHT-5).
-    pub unresolved_tags: BTreeSet<Tag>,
+    /// By tag, the first leaf that may hold each own transaction that is neither found nor ruled
+    /// out. Such a transaction must not expire (rule LIGHT-5).
+    pub own_backlog_starts: BTreeMap<Tag, u64>,
     /// `None` if no payment can be missing.
     pub backlog: Option<Backlog>,
 }
@@ -148,7 +148,7 @@ impl Retrieval {
                 slices: Vec::new(),
                 groups: trees.iter().flat_map(|tree| tree.list_groups()).collect(),
                 found_tags: BTreeSet::new(),
-                unresolved_tags: BTreeSet::new(),
+                own_backlog_starts: BTreeMap::new(),
                 backlog: None,
             },
         };
@@ -253,7 +253,12 @@ impl Retrieval {
             let (table, row_index) = self.locate_row(row_index);
             self.cache.insert_note_row(&table, row_index);
         }
-        self.retrieved.backlog = self.find_backlog_start().map(|start| {
+        let backlog_start = self.find_backlog_start(
+            search_start,
+            self.incomplete_table_start,
+            &self.missing_rows,
+        );
+        self.retrieved.backlog = backlog_start.map(|start| {
             let note_tables = self.manifest.pages.iter().map(|page| page.table);
             let tag_tables = (self.manifest.tag_tables.iter()).map(|entry| entry.info.table);
             self.cache.retain_tables(note_tables.chain(tag_tables));
@@ -265,18 +270,18 @@ impl Retrieval {
 
     /// Adds each own transaction that is neither found nor ruled out to the backlog.
     fn defer_incomplete_searches(&mut self, slices_by_row: &BTreeMap<usize, Vec<BatchSlice>>) {
-        let is_backlog_covered = self.get_search_start() >= self.range.start;
         for search in &self.own_searches {
             let (_, is_found) = search.transaction.find_rows(slices_by_row);
-            let mut missing_rows = search.candidate_rows.clone();
-            missing_rows.retain(|row_index| !slices_by_row.contains_key(row_index));
-            let is_ruled_out = missing_rows.is_empty()
-                && search.incomplete_table_start.is_none()
-                && (is_backlog_covered || !search.transaction.is_unresolved);
-            if !is_found && !is_ruled_out {
-                self.retrieved
-                    .unresolved_tags
-                    .insert(search.transaction.tag);
+            let missing_rows = (search.candidate_rows.iter().copied())
+                .filter(|row_index| !slices_by_row.contains_key(row_index))
+                .collect();
+            let backlog_start = self.find_backlog_start(
+                self.get_own_search_start(search),
+                search.incomplete_table_start,
+                &missing_rows,
+            );
+            if !is_found && let Some(start) = backlog_start {
+                (self.retrieved.own_backlog_starts).insert(search.transaction.tag, start);
                 self.missing_rows.extend(missing_rows);
                 let starts = [self.incomplete_table_start, search.incomplete_table_start];
                 self.incomplete_table_start = starts.into_iter().flatten().min();
@@ -284,17 +289,22 @@ impl Retrieval {
         }
     }
 
-    /// Returns the position before which every payment is retrieved, unless that is the end.
-    fn find_backlog_start(&self) -> Option<u64> {
-        let search_start = self.get_search_start();
+    /// Returns the position up to which a search from `search_start` is complete, unless that is
+    /// the end.
+    fn find_backlog_start(
+        &self,
+        search_start: u64,
+        incomplete_table_start: Option<u64>,
+        missing_rows: &BTreeSet<usize>,
+    ) -> Option<u64> {
         if search_start < self.range.start {
             return Some(search_start);
         }
-        let incomplete_page_start = self.missing_rows.first().map(|&row_index| {
+        let incomplete_page_start = missing_rows.first().map(|&row_index| {
             let page_index = self.find_page(row_index);
             self.get_leaf_range(page_index..page_index + 1).start
         });
-        let starts = (self.incomplete_table_start.into_iter()).chain(incomplete_page_start);
+        let starts = (incomplete_table_start.into_iter()).chain(incomplete_page_start);
         Some(starts.min()?.max(search_start))
     }
 
@@ -303,20 +313,18 @@ impl Retrieval {
         self.backlog_start.unwrap_or(self.cursor)
     }
 
-    /// Returns the first row of the range that may hold a leaf from the search start on.
-    fn get_search_row_index(&self) -> usize {
-        match self.get_search_start() {
+    /// Returns the first leaf that may hold the transaction of `search`. Rule LIGHT-4: the start of
+    /// the whole backlog depends on payments, so it must not be used here.
+    fn get_own_search_start(&self, search: &OwnSearch) -> u64 {
+        search.transaction.backlog_start.unwrap_or(self.cursor)
+    }
+
+    /// Returns the first row of the range that may hold a leaf from `search_start` on.
+    fn get_search_row_index(&self, search_start: u64) -> usize {
+        match search_start {
             start if start >= self.cursor => self.cursor_row_index,
             start => (self.get_page_row_offset(start.max(self.range.start)))
                 .max(self.manifest.first_row_index as usize),
-        }
-    }
-
-    /// Returns the first row that may hold the transaction of `search`.
-    fn get_own_row_index(&self, search: &OwnSearch) -> usize {
-        match search.transaction.is_unresolved {
-            true => self.get_search_row_index(),
-            false => self.cursor_row_index,
         }
     }
 
@@ -376,11 +384,12 @@ impl Retrieval {
             let watch_list = &self.watch_list;
             let own_lookups: Vec<_> = (self.own_searches.iter())
                 .map(|own| {
-                    create_search(self.get_own_row_index(own)).look_up_tag(&own.transaction.tag)
+                    let row_index = self.get_search_row_index(self.get_own_search_start(own));
+                    create_search(row_index).look_up_tag(&own.transaction.tag)
                 })
                 .collect();
             let sequences = watch_list.list_sequences(&entry);
-            let search = create_search(self.get_search_row_index());
+            let search = create_search(self.get_search_row_index(self.get_search_start()));
             let lookups = search.look_up_sequences(&sequences, &watch_list.known_tags);
 
             let lookup_count = (sequences.len() + own_lookups.len())
@@ -466,7 +475,7 @@ impl Retrieval {
             let start = (row_index
                 .saturating_sub(1)
                 .max(self.row_offsets[page_index]))
-            .max(self.get_search_row_index());
+            .max(self.get_search_row_index(self.get_search_start()));
             start..(row_index + 2).min(self.row_offsets[page_index + 1])
         });
         list_distinct(rows.filter(|&row| !self.is_row_cached(row))).collect()

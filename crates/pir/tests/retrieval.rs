@@ -69,6 +69,9 @@ fn has_transaction(retrieved: &Retrieved, transaction: &OwnTransaction) -> bool 
 fn update_watch_list(watch_list: &mut WatchList, retrieved: &Retrieved) {
     watch_list.known_tags.extend(&retrieved.found_tags);
     watch_list.backlog = decode(&encode(&retrieved.backlog)).unwrap();
+    for transaction in &mut watch_list.own_transactions {
+        transaction.backlog_start = retrieved.own_backlog_starts.get(&transaction.tag).copied();
+    }
 }
 
 impl Fixture {
@@ -110,7 +113,7 @@ impl Fixture {
         self.ledger.append_batches(vec![batch]);
         OwnTransaction {
             tag,
-            is_unresolved: false,
+            backlog_start: None,
             commitments: commitments.get_values()[start..start + 16].to_vec(),
         }
     }
@@ -335,6 +338,46 @@ fn finds_own_transactions_with_same_queries_whether_or_not_paid_or_repeated() {
     assert_eq!(shapes.len(), 1);
 }
 
+/// Rule LIGHT-4: gateways see how long a transaction is pending. This one is never saved, others
+/// repeat its tag, and the paid wallet has a backlog that is older than its lookback.
+#[test]
+fn rules_out_own_transaction_with_same_queries_whether_or_not_payments_are_in_backlog() {
+    let mut fixture = Fixture::new(11);
+    fixture.pay_burst();
+    let watch_lists = [KEY, TagKey([8; 16])].map(|key| {
+        let mut watch_list = build_watch_list(key);
+        let retrieved = fixture.retrieve(&Frontier::default(), watch_list.clone());
+        assert_eq!(retrieved.backlog.is_some(), key == KEY);
+        update_watch_list(&mut watch_list, &retrieved);
+        watch_list
+    });
+    let start = fixture.ledger.frontier.clone();
+    let transaction = OwnTransaction {
+        tag: [1; 16],
+        backlog_start: None,
+        commitments: (Commitments::generate(2, &mut fixture.rng).get_values()).to_vec(),
+    };
+    (0..13).for_each(|_| fixture.append_batch(40, &[transaction.tag]));
+    let [paid_shape, unpaid_shape] = watch_lists.map(|mut watch_list| {
+        watch_list.own_transactions.push(transaction.clone());
+        let (mut cursor, mut shape) = (start.clone(), Vec::new());
+        for retry_count in 0..13 {
+            let retrieval = fixture.resume_retrieval(&start, &cursor, &watch_list);
+            let retrieved = fixture.run_retrieval(retrieval, |queries, _| {
+                shape.push((queries[0].kind, queries[0].range, queries[0].shares.len()));
+            });
+            update_watch_list(&mut watch_list, &retrieved.unwrap());
+            if watch_list.own_transactions[0].backlog_start.is_none() {
+                assert!(retry_count > 0, "the search must exceed one retrieval");
+                return shape;
+            }
+            cursor = fixture.ledger.frontier.clone();
+        }
+        panic!("the transaction is still in the backlog after 13 retrievals");
+    });
+    assert_eq!(paid_shape, unpaid_shape);
+}
+
 /// Rule LIGHT-5, for each alignment to the rows. With a unique tag one retrieval is enough.
 #[test]
 fn finds_whole_own_transaction_or_reports_it_as_unresolved() {
@@ -362,8 +405,7 @@ fn finds_whole_own_transaction_or_reports_it_as_unresolved() {
                     break;
                 }
                 update_watch_list(&mut watch_list, &retrieved);
-                assert!(retrieved.unresolved_tags.contains(&transaction.tag));
-                watch_list.own_transactions[0].is_unresolved = true;
+                assert!(watch_list.own_transactions[0].backlog_start.is_some());
                 cursor = fixture.ledger.frontier.clone();
             }
         }

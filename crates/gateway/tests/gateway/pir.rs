@@ -49,7 +49,7 @@ async fn serves_stored_and_open_pages_after_restart() {
         own_transactions: outputs
             .map(|output| OwnTransaction {
                 tag: output.tag,
-                is_unresolved: false,
+                backlog_start: None,
                 commitments: vec![output.commitment],
             })
             .into(),

@@ -106,9 +106,15 @@ fn apply_retrieved(store: &Store, retrieved: Retrieved, mut state: RetrievalStat
 
     for (transaction, _) in &pending_transactions {
         let effects = &transaction.effects;
-        let is_unresolved = (effects.outputs.iter())
-            .any(|output| retrieved.unresolved_tags.contains(&output.compact.tag));
-        store.set_unresolved(&effects.compute_id(account.genesis.get_id()), is_unresolved)?;
+        let backlog_start = (effects.outputs.iter())
+            .filter_map(|output| {
+                retrieved
+                    .own_backlog_starts
+                    .get(&output.compact.tag)
+                    .copied()
+            })
+            .min();
+        store.set_backlog_start(&effects.compute_id(account.genesis.get_id()), backlog_start)?;
     }
 
     let scanner = OutputScanner::new(&account.viewing_key);

@@ -10,7 +10,7 @@ use crate::{error::Result, store::Store};
 fn describe_transaction(
     store: &Store,
     effects: &Effects,
-    is_unresolved: bool,
+    backlog_start: Option<u64>,
 ) -> Option<OwnTransaction> {
     let outputs = &effects.outputs;
     let internal_output = outputs.iter().find(|output| {
@@ -19,7 +19,7 @@ fn describe_transaction(
     });
     Some(OwnTransaction {
         tag: internal_output.or(outputs.first())?.compact.tag,
-        is_unresolved,
+        backlog_start,
         commitments: (outputs.iter().map(|output| output.compact.commitment)).collect(),
     })
 }
@@ -27,8 +27,8 @@ fn describe_transaction(
 pub(super) fn list_own_transactions(store: &Store) -> Result<Vec<OwnTransaction>> {
     let transactions = store.list_pending_transactions()?.into_iter();
     Ok(transactions
-        .filter_map(|(transaction, is_unresolved)| {
-            describe_transaction(store, &transaction.effects, is_unresolved)
+        .filter_map(|(transaction, backlog_start)| {
+            describe_transaction(store, &transaction.effects, backlog_start)
         })
         .collect())
 }

@@ -80,7 +80,7 @@ impl Store<'_> {
             _lock_file: lock_file,
         };
         self.execute_statement(
-            "INSERT INTO reservations VALUES (?1, ?2, ?3, NULL, NULL, 0)",
+            "INSERT INTO reservations VALUES (?1, ?2, ?3, NULL, NULL, NULL)",
             params![id, terms.anchor_timestamp_ms, terms.change_total],
         )?;
         for resource in &terms.resources {
@@ -149,20 +149,20 @@ impl Store<'_> {
         )
     }
 
-    /// Returns each pending transaction with its value of [`Self::set_unresolved`].
-    pub fn list_pending_transactions(&self) -> Result<Vec<(Transaction, bool)>> {
+    /// Returns each pending transaction with its value of [`Self::set_backlog_start`].
+    pub fn list_pending_transactions(&self) -> Result<Vec<(Transaction, Option<u64>)>> {
         self.query_rows(
-            "SELECT proven_transaction, is_unresolved FROM reservations
+            "SELECT proven_transaction, backlog_start FROM reservations
              WHERE transaction_id IS NOT NULL",
             [],
             |row| Ok((get_blob(row, 0)?, row.get(1)?)),
         )
     }
 
-    /// Rule LIGHT-5: a transaction does not expire while `is_unresolved`.
-    pub fn set_unresolved(&self, id: &TransactionId, is_unresolved: bool) -> Result<()> {
-        let sql = "UPDATE reservations SET is_unresolved = ?2 WHERE transaction_id = ?1";
-        self.execute_statement(sql, params![Blob(id), is_unresolved])
+    /// Rule LIGHT-5: a transaction does not expire while it has a `backlog_start`.
+    pub fn set_backlog_start(&self, id: &TransactionId, backlog_start: Option<u64>) -> Result<()> {
+        let sql = "UPDATE reservations SET backlog_start = ?2 WHERE transaction_id = ?1";
+        self.execute_statement(sql, params![Blob(id), backlog_start])
             .map(drop)
     }
 
@@ -196,7 +196,8 @@ impl Store<'_> {
     /// Rule WALLET-2: fails the transactions that no block after `timestamp_ms` can hold.
     pub fn fail_expired_reservations(&self, timestamp_ms: u64) -> Result<()> {
         let reservations = self.query_rows(
-            "SELECT reservation_id, anchor_timestamp_ms FROM reservations WHERE NOT is_unresolved",
+            "SELECT reservation_id, anchor_timestamp_ms FROM reservations
+             WHERE backlog_start IS NULL",
             [],
             |row| Ok((row.get(0)?, row.get(1)?)),
         )?;

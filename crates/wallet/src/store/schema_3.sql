@@ -1,2 +1,3 @@
--- Version 3 marks a light wallet's transactions whose search is in the backlog (rule LIGHT-5).
-ALTER TABLE reservations ADD COLUMN is_unresolved INTEGER NOT NULL DEFAULT 0;
+-- Version 3 stores, for a light wallet's transaction whose search is in the backlog, the first leaf
+-- of the receipt tree that may hold it (rule LIGHT-5).
+ALTER TABLE reservations ADD COLUMN backlog_start INTEGER;
