@@ -9,7 +9,7 @@ use shardnote_protocol::{
     certificate::HeaderProof,
     chain::ChainId,
     genesis::Timing,
-    header::{Header, Seal, ShardStatus, Summary, ZoneSummary},
+    header::{Seal, ShardStatus, Summary, ZoneSummary},
     settlement::{AcceptMask, BatchHeader, Decision},
     tree::Frontier,
 };
@@ -37,28 +37,20 @@ pub(crate) struct RootBuilder<'a> {
     batches: Vec<BatchHeader>,
 }
 
-/// Rule SEAL-1: returns the timestamp from which the batches of `zone_headers` may be sealed however
-/// recent the last seal is, or `None` if there are none. That is at once if they mix enough transfers.
-/// Otherwise a batch must be half an epoch old and its zone block a quarter, so that at the peak rate
-/// even a delayed batch waits for enough others.
+/// Rule SEAL-1: returns the timestamp from which `batches` may be sealed however recent the last
+/// seal is, or `None` if there are none. That is 0 if they mix enough transfers, and otherwise
+/// half an epoch after the oldest.
 pub fn get_batch_due_ms<'a>(
     epoch_ms: u64,
-    zone_headers: impl Iterator<Item = &'a Header>,
+    batches: impl Iterator<Item = &'a BatchHeader> + Clone,
 ) -> Option<u64> {
-    let (mut due_ms, mut transfer_count) = (None::<u64>, 0);
-    for header in zone_headers {
-        let earliest_ms = header.context.timestamp_ms.saturating_add(epoch_ms / 4);
-        let batches = header.get_zone_summary().map(|summary| &summary.batches);
-        for batch in batches.into_iter().flatten() {
-            let batch_due_ms = earliest_ms.max(batch.timestamp_ms.saturating_add(epoch_ms / 2));
-            due_ms = Some(due_ms.map_or(batch_due_ms, |due_ms| due_ms.min(batch_due_ms)));
-            transfer_count += u64::from(batch.contents.transfer_count);
-        }
-    }
-    match transfer_count >= EARLY_SEAL_TRANSFER_COUNT {
-        true => Some(0),
-        false => due_ms,
-    }
+    let oldest_ms = batches.clone().map(|batch| batch.timestamp_ms).min()?;
+    Some(
+        match count_transfers(batches) >= EARLY_SEAL_TRANSFER_COUNT {
+            true => 0,
+            false => oldest_ms.saturating_add(epoch_ms / 2),
+        },
+    )
 }
 
 fn count_transfers<'a>(batches: impl Iterator<Item = &'a BatchHeader>) -> u64 {
@@ -163,8 +155,7 @@ impl<'a> RootBuilder<'a> {
     /// Rule SEAL-1.
     pub fn finish(self) -> Result<ExecutedBlock, LedgerError> {
         let (elapsed_ms, epoch_ms) = (self.elapsed_ms, self.slot.genesis.timing.epoch_ms);
-        let zone_headers = self.reports.iter().map(|proof| &proof.header);
-        if let Some(due_ms) = get_batch_due_ms(epoch_ms, zone_headers)
+        if let Some(due_ms) = get_batch_due_ms(epoch_ms, self.batches.iter())
             && self.slot.context.timestamp_ms < due_ms
             && elapsed_ms < epoch_ms
         {

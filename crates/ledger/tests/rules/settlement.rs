@@ -216,21 +216,18 @@ fn the_root_seals_early_only_enough_transfers_an_old_batch_or_none() {
     ledger.advance_epoch(&[ChainId::Root]);
     ledger.now_ms -= 1;
     let empty_seal = ledger.build_block(ChainId::Root, |_| Ok(())).unwrap();
-    let now_ms = empty_seal.block.header.context.timestamp_ms;
-    let seal = |transfer_count, age_ms, zone_age_ms| {
+    let seal = |transfer_count, age_ms| {
         let mut block = ledger.chains[&ZONE_CHAIN].blocks[1].clone();
         let Summary::Zone(summary) = &mut block.header.summary else {
             unreachable!()
         };
         summary.batches[0].contents.transfer_count = transfer_count;
-        summary.batches[0].timestamp_ms = now_ms - age_ms;
-        block.header.context.timestamp_ms = now_ms - zone_age_ms;
+        summary.batches[0].timestamp_ms = empty_seal.block.header.context.timestamp_ms - age_ms;
         ledger.build_block(ChainId::Root, |builder| {
             builder.add_zone_report(&ledger.certify_block(&block))
         })
     };
-    assert_breaks_rule(seal(2047, 499, 499), "SEAL-1");
-    assert_breaks_rule(seal(2047, 900, 249), "SEAL-1");
-    seal(2048, 0, 0).unwrap();
-    seal(1, 500, 250).unwrap();
+    assert_breaks_rule(seal(2047, 499), "SEAL-1");
+    seal(2048, 0).unwrap();
+    seal(1, 500).unwrap();
 }

@@ -136,7 +136,7 @@ impl LedgerApplication {
             let is_mandatory = due_times.empty_block <= context.current();
             let block_context = self.create_block_context(context, view, parent_timestamp_ms);
             let (replica, branch) = (self.replica.clone(), branch.clone());
-            let parent = schedule.get_parent().cloned();
+            let parent = (schedule.get_entry_parent(block_context.timestamp_ms)).cloned();
             let growth_percent = (self.progress)
                 .read(|progress| progress.estimator.get_growth_percent(&replica.timeouts));
             let build_on =

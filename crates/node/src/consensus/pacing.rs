@@ -78,6 +78,21 @@ impl<'a> Schedule<'a> {
         (unfinalized_count < MAX_UNFINALIZED_BLOCK_COUNT).then_some(&self.parent)
     }
 
+    /// Like [`Self::get_parent`], for a block at `now_ms`. A seal that only extends the chain before
+    /// the heartbeat leaves out the reports that are not due.
+    pub fn get_entry_parent(&self, now_ms: u64) -> Option<&Arc<Parent>> {
+        let parent = self.get_parent()?;
+        let header = &parent.state.header;
+        let epoch_ms = self.replica.membership.genesis.timing.epoch_ms;
+        let is_early_seal = header.chain == ChainId::Root
+            && now_ms < header.context.timestamp_ms + epoch_ms
+            && matches!(
+                self.replica.source.get_backlog(parent),
+                Backlog::Seal { due_ms } if now_ms < due_ms
+            );
+        (!is_early_seal).then_some(parent)
+    }
+
     /// Makes the backlog wait for another block interval.
     pub fn postpone_backlog(&mut self, now: SystemTime) {
         self.failure_time = Some(now);

@@ -18,6 +18,9 @@ use tokio::sync::Notify;
 
 const MAX_CHILD_BYTE_COUNT: usize = 8 << 20;
 pub(super) const MAX_CHILD_REPORT_COUNT: usize = 1024;
+/// The root collects reports for this percentage of an epoch before it seals few transfers. At the
+/// peak rate, a batch that arrives overdue is thus still mixed with thousands.
+const MIN_COLLECTION_PERCENT: u64 = 15;
 
 /// The [`EntrySource`] of a zone or the root.
 pub(super) struct ReportBuffer {
@@ -36,6 +39,8 @@ struct ChildReports {
     byte_count: usize,
     /// The timestamp of the oldest report that is not finalized, even if it has been superseded.
     oldest_timestamp_ms: u64,
+    /// By height, when each of `reports` with batches arrived.
+    arrival_times_ms: BTreeMap<u64, u64>,
 }
 
 impl ChildReports {
@@ -69,7 +74,7 @@ impl ReportBuffer {
     }
 
     /// Appends a verified report if it continues its chain's buffer, and tells whether it did.
-    pub fn append_report(&self, report: Arc<Report>) -> bool {
+    pub fn append_report(&self, report: Arc<Report>, now_ms: u64) -> bool {
         let header = &report.proof.header;
         let mut children = self.children.lock();
         let Some(buffer) = children.get_mut(&header.chain) else {
@@ -85,6 +90,9 @@ impl ReportBuffer {
         if let Some(superseded) = buffer.reports.pop_back_if(is_status) {
             buffer.byte_count -= get_encoded_size(&superseded);
         }
+        if count_batches(header) > 0 {
+            buffer.arrival_times_ms.insert(header.height, now_ms);
+        }
         buffer.cursor = Cursor::from_header(header);
         buffer.byte_count += get_encoded_size(&report);
         buffer.reports.push_back(report);
@@ -99,6 +107,7 @@ impl ReportBuffer {
             let is_final = |first: &mut Arc<Report>| first.proof.header.height <= progress.height;
             while let Some(report) = buffer.reports.pop_front_if(is_final) {
                 buffer.byte_count -= get_encoded_size(&report);
+                buffer.arrival_times_ms.remove(&report.proof.header.height);
             }
             if progress.height > buffer.finalized_height {
                 buffer.finalized_height = progress.height;
@@ -134,19 +143,32 @@ impl ReportBuffer {
         reports
     }
 
-    /// Returns when the root must seal `reports`: batches as soon as rule SEAL-1 allows, and statuses
-    /// after an epoch. Neither depends on the last seal, whose leader may have left them out.
+    /// Returns when the root must seal `reports`: batches once rule SEAL-1 allows it and they are
+    /// many or have been collected, and statuses after an epoch. Neither depends on the last seal,
+    /// whose leader may have left them out.
     fn get_seal_backlog(&self, state: &ChainState, reports: &[Arc<Report>]) -> Backlog {
-        let zone_headers = reports.iter().map(|report| &report.proof.header);
-        let due_ms = get_batch_due_ms(self.epoch_ms, zone_headers).unwrap_or_else(|| {
-            let children = self.children.lock();
-            let waiting = (state.get_children().iter())
-                .map(|progress| (&children[&progress.chain], progress.height))
-                .filter(|(buffer, height)| buffer.cursor.height > *height);
-            let oldest_ms = waiting.map(|(buffer, _)| buffer.oldest_timestamp_ms).min();
-            let oldest_ms = oldest_ms.unwrap_or(state.header.context.timestamp_ms);
-            oldest_ms.saturating_add(self.epoch_ms)
-        });
+        let summaries =
+            (reports.iter()).filter_map(|report| report.proof.header.get_zone_summary());
+        let batches = summaries.flat_map(|summary| &summary.batches);
+        let children = self.children.lock();
+        let waiting = (state.get_children().iter())
+            .map(|progress| (&children[&progress.chain], progress.height))
+            .filter(|(buffer, height)| buffer.cursor.height > *height);
+        let due_ms = match get_batch_due_ms(self.epoch_ms, batches) {
+            Some(0) => 0,
+            Some(due_ms) => {
+                let arrivals = waiting.filter_map(|(buffer, height)| {
+                    Some(*buffer.arrival_times_ms.range(height + 1..).next()?.1)
+                });
+                let collection_ms = self.epoch_ms * MIN_COLLECTION_PERCENT / 100;
+                due_ms.max(arrivals.min().unwrap_or(0) + collection_ms)
+            }
+            None => {
+                let oldest_ms = waiting.map(|(buffer, _)| buffer.oldest_timestamp_ms).min();
+                let oldest_ms = oldest_ms.unwrap_or(state.header.context.timestamp_ms);
+                oldest_ms.saturating_add(self.epoch_ms)
+            }
+        };
         Backlog::Seal { due_ms }
     }
 }

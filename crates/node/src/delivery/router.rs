@@ -13,7 +13,7 @@ use super::{
 use crate::{
     FinalizedChain, PeerId, Phase,
     metrics::DeliveryMetrics,
-    runtime::{Runtime, run_blocking},
+    runtime::{Runtime, get_time_ms, run_blocking},
     transport::{ChannelReceiver, ChannelSender},
     watch::Watch,
 };
@@ -161,7 +161,8 @@ impl Router {
         let mut outcome = Outcome::Announced;
         if received_count > 0 {
             let (committees, buffer) = (self.committees.clone(), self.buffer.clone());
-            let append = move || append_reports(&committees, &buffer, peer.chain, reports);
+            let now_ms = get_time_ms(context);
+            let append = move || append_reports(&committees, &buffer, peer.chain, reports, now_ms);
             let new_count = run_blocking(context, append).await?;
             self.metrics.received_reports.inc_by(received_count as u64);
             self.metrics.new_reports.inc_by(new_count);
@@ -227,6 +228,7 @@ pub(super) fn append_reports(
     buffer: &ReportBuffer,
     child: ChainId,
     reports: Vec<Arc<Report>>,
+    now_ms: u64,
 ) -> Result<u64, InvalidMessage> {
     if reports.len() > MAX_MESSAGE_REPORT_COUNT {
         return Err(InvalidMessage::Oversized);
@@ -236,7 +238,7 @@ pub(super) fn append_reports(
         let cursor = buffer.get_open_cursor(child);
         if cursor.is_some_and(|cursor| cursor.is_continued_by(&report.proof.header)) {
             verify_report(committees, child, &report)?;
-            new_count += u64::from(buffer.append_report(report));
+            new_count += u64::from(buffer.append_report(report, now_ms));
         }
     }
     Ok(new_count)

@@ -79,6 +79,7 @@ impl Zone {
             &self.buffer,
             chain,
             vec![Arc::new(report)],
+            0,
         )
     }
 
@@ -123,7 +124,8 @@ fn get_cursor(height: u64) -> Option<Cursor> {
 fn the_root_is_due_by_the_age_of_its_reports() {
     let mut ledger = TestLedger::new(TestNetwork::new(1, 2, 1));
     let buffer = ReportBuffer::new(&ledger.chains[&ChainId::Root].state, 1000);
-    let mut append_report = |batch: Option<BatchHeader>| {
+    let mut batch_count = 0;
+    let mut append_report = |batch: Option<BatchHeader>, now_ms| {
         ledger.advance_epoch(&[ZONE]);
         let executed = ledger.build_block(ZONE, |_| Ok(())).unwrap();
         let mut header = executed.block.header.clone();
@@ -132,24 +134,42 @@ fn the_root_is_due_by_the_age_of_its_reports() {
             unreachable!()
         };
         summary.batches.extend(batch);
-        summary.batch_count = summary.batches.len() as u64;
+        batch_count += summary.batches.len() as u64;
+        summary.batch_count = batch_count;
         let (proof, outputs) = (ledger.network.certify_header(&header), Vec::new());
-        assert!(buffer.append_report(Arc::new(Report { proof, outputs })));
+        assert!(buffer.append_report(Arc::new(Report { proof, outputs }), now_ms));
         let parent = Parent {
             state: Arc::new(ledger.chains[&ChainId::Root].state.clone()),
             unfinalized_blocks: Vec::new(),
         };
         (header.context.timestamp_ms, buffer.get_backlog(&parent))
     };
-    let (first_ms, backlog) = append_report(None);
+    let (first_ms, backlog) = append_report(None, 0);
     let due_ms = first_ms + 1000;
     assert_eq!(backlog, Backlog::Seal { due_ms });
-    assert_eq!(append_report(None).1, Backlog::Seal { due_ms });
+    assert_eq!(append_report(None, 0).1, Backlog::Seal { due_ms });
 
     let mut batch: BatchHeader = borsh::BorshDeserialize::deserialize(&mut &[0; 1024][..]).unwrap();
     batch.timestamp_ms = first_ms + 3000;
     let due_ms = batch.timestamp_ms + 500;
-    assert_eq!(append_report(Some(batch)).1, Backlog::Seal { due_ms });
+    let arrival_ms = due_ms - 200;
+    assert_eq!(
+        append_report(Some(batch), arrival_ms).1,
+        Backlog::Seal { due_ms }
+    );
+
+    // An overdue batch waits until the oldest report has been collected, unless the seal is full.
+    batch.timestamp_ms = first_ms;
+    let due_ms = arrival_ms + 150;
+    assert_eq!(
+        append_report(Some(batch), arrival_ms + 10).1,
+        Backlog::Seal { due_ms }
+    );
+    batch.contents.transfer_count = 2048;
+    assert_eq!(
+        append_report(Some(batch), arrival_ms + 20).1,
+        Backlog::Seal { due_ms: 0 }
+    );
 }
 
 /// Rules REPORT-1 and REPORT-2.
@@ -230,7 +250,7 @@ fn full_buffer_takes_no_report_and_its_backlog_delays_no_other_child() {
     let mut zone = Zone::new();
     for height in 1..=MAX_CHILD_REPORT_COUNT as u64 + 1 {
         let is_new =
-            (zone.buffer).append_report(zone.create_report(SHARD, height, height, true).into());
+            (zone.buffer).append_report(zone.create_report(SHARD, height, height, true).into(), 0);
         assert_eq!(is_new, height <= MAX_CHILD_REPORT_COUNT as u64);
     }
     assert_eq!(zone.buffer.get_open_cursor(SHARD), None);
