@@ -2,6 +2,7 @@
 
 import random
 from dataclasses import dataclass, field
+from pathlib import Path
 
 from .devnet import NETWORK_FILE
 from .recorder import Call, Json, Recorder, format_amount
@@ -21,10 +22,12 @@ class Wallet:
     address: str = ""
     mnemonic: str = ""
     history_calls: list[Call] = field(default_factory=list)
+    # None selects the recorder's executable.
+    executable: Path | None = None
 
     def run_action(self, *arguments: str, kill_prefix: str | None = None) -> Call:
         command = ["wallet", "--dir", self.name, *arguments]
-        return self.recorder.run_command(command, kill_prefix=kill_prefix)
+        return self.recorder.run_command(command, "", kill_prefix, self.executable)
 
     def create_keys(self) -> None:
         reply = self.run_action("create", *self._list_setup_arguments()).require_reply()

@@ -6,6 +6,7 @@ import signal
 import time
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import TypeVar
 
 from .recorder import Call, Json, Recorder, ScenarioError
@@ -37,18 +38,27 @@ class Devnet:
         self.recorder = recorder
         self.load_rate = load_rate
         self.fault_count = 0
+        # A process runs the executable of the `devnet` command that starts it.
+        self.executable = recorder.executable
         self._processes: dict[str, Json] = {}
 
     def run_action(self, action: str, *arguments: str) -> Json:
+        return self.try_action(action, *arguments).require_reply()
+
+    def try_action(self, action: str, *arguments: str) -> Call:
         command = ["devnet", action, "--dir", NETWORK_DIRECTORY, *arguments]
-        return self.recorder.run_command(command).require_reply()
+        return self.recorder.run_command(command, executable=self.executable)
+
+    def get_running_executable(self, name: str) -> Path:
+        return Path(f"/proc/{self._processes[name]['pid']}/exe").readlink()
 
     def start_network(self, epoch_ms: int) -> None:
         """The load generator needs a benchmark network; without load it is a plain devnet."""
         if self.load_rate:
             arguments = ["network", "generate", "--dir", NETWORK_DIRECTORY, "--shards", "2"]
             arguments += ["--gateways", str(len(GATEWAYS)), "--epoch-ms", str(epoch_ms)]
-            self.recorder.run_command(arguments, executable_name=BENCH_NAME).require_reply()
+            bench_executable = self.executable.with_name(BENCH_NAME)
+            self.recorder.run_command(arguments, executable=bench_executable).require_reply()
         self.run_action("up", "--epoch-ms", str(epoch_ms))
 
     def run_load(self, start_time: int, epoch_count: int) -> Call:
@@ -57,7 +67,8 @@ class Devnet:
         arguments = ["load", "--network-directory", NETWORK_DIRECTORY, "--wallets", "0"]
         arguments += ["--rate", str(self.load_rate), "--seconds", str(seconds)]
         arguments += ["--start-at", str(start_time), "--outage", f"all:0:{10 * seconds}"]
-        return self.recorder.run_command(arguments, executable_name=BENCH_NAME)
+        bench_executable = self.recorder.executable.with_name(BENCH_NAME)
+        return self.recorder.run_command(arguments, executable=bench_executable)
 
     def wait_until_recovered(self, stopped_names: Iterable[str] = ()) -> None:
         """Waits until all but `stopped_names` vote or serve, and `shardnote status` passes."""
@@ -90,17 +101,17 @@ class Devnet:
 
     def wipe_disks(self, names: list[str]) -> None:
         """Deletes the data directories of killed processes."""
-        self._wait_until_stopped(names)
+        self.wait_until_stopped(names)
         for name in names:
             shutil.rmtree(self.recorder.directory / self._processes[name]["data_directory"])
         self.recorder.record_event({"wiped": names})
 
     def restart_processes(self, names: list[str]) -> None:
-        self._wait_until_stopped(names)
+        self.wait_until_stopped(names)
         for reply in map_concurrently(lambda name: self.run_action("start-node", name), names):
             self._processes[reply["name"]]["pid"] = reply["pid"]
 
-    def _wait_until_stopped(self, names: list[str]) -> None:
+    def wait_until_stopped(self, names: list[str]) -> None:
         for _ in range(RECOVERY_EPOCH_COUNT):
             rows = self.run_action("status")["nodes"]
             if all(row["pid"] is None for row in rows if row["name"] in names):

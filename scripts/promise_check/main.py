@@ -15,6 +15,7 @@ from .devnet import BENCH_NAME, NETWORK_DIRECTORY, Devnet
 from .privacy import check_privacy
 from .recorder import Json, Recorder, ScenarioError
 from .scenario import Scenario
+from .upgrade import UpgradeScenario
 
 MAX_REPORTED_VIOLATION_COUNT = 10
 
@@ -30,11 +31,17 @@ def parse_arguments() -> argparse.Namespace:
         default=200,
         help="background transfers per second, from the shardnote-bench beside --shardnote; 0 for none",
     )
+    parser.add_argument(
+        "--upgrade-from",
+        type=Path,
+        help="the shardnote of an earlier release, which starts the network and is then replaced",
+    )
     arguments = parser.parse_args()
-    if not arguments.shardnote.is_file():
-        parser.error(f"--shardnote={arguments.shardnote} is not a file")
-    if arguments.load_rate and not arguments.shardnote.with_name(BENCH_NAME).is_file():
-        parser.error(f"{BENCH_NAME} is not beside --shardnote; build it, or pass --load-rate 0")
+    for path in filter(None, [arguments.shardnote, arguments.upgrade_from]):
+        if not path.is_file():
+            parser.error(f"{path} is not a file")
+        if arguments.load_rate and not path.with_name(BENCH_NAME).is_file():
+            parser.error(f"{BENCH_NAME} is not beside {path}; build it, or pass --load-rate 0")
     return arguments
 
 
@@ -43,6 +50,8 @@ def evaluate_promises(scenario: Scenario) -> Json:
     checks = {**CHECKS, "privacy": check_privacy}
     if scenario.load_call:
         checks["background_load"] = check_load
+    if isinstance(scenario, UpgradeScenario):
+        checks["upgrade"] = lambda _: iter(scenario.upgrade_cases)
     for name, check in checks.items():
         cases = list(check(scenario))
         violations = [case for case in cases if case] if cases else ["no case was checked"]
@@ -77,7 +86,11 @@ def run_check() -> int:
     print(f"Recording in {directory}", file=sys.stderr)
     recorder = Recorder(arguments.shardnote.resolve(), directory, arguments.epoch_ms / 1000)
     devnet = Devnet(recorder, arguments.load_rate)
-    scenario = Scenario(devnet, arguments.seed)
+    scenario = (
+        UpgradeScenario(devnet, arguments.seed, arguments.upgrade_from.resolve())
+        if arguments.upgrade_from
+        else Scenario(devnet, arguments.seed)
+    )
     report: Json = {key: getattr(arguments, key) for key in ("seed", "epoch_ms", "load_rate")}
     try:
         try:

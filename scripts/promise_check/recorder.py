@@ -23,6 +23,7 @@ class ScenarioError(Exception):
 class Call:
     """One command. Times are Unix seconds."""
 
+    executable: str
     arguments: list[str]
     start_time: float
     end_time: float = 0.0
@@ -62,14 +63,14 @@ class Recorder:
         arguments: Sequence[str],
         stdin_text: str = "",
         kill_prefix: str | None = None,
-        executable_name: str | None = None,
+        executable: Path | None = None,
     ) -> Call:
         """Runs `shardnote --json`. A stderr line that starts with `kill_prefix` kills it.
 
-        `executable_name` selects another executable of the same directory.
+        `executable` replaces the default one.
         """
-        executable = self.executable.with_name(executable_name or self.executable.name)
-        call = Call(list(arguments), time.time())
+        executable = executable or self.executable
+        call = Call(str(executable), list(arguments), time.time())
         with subprocess.Popen(
             [executable, "--json", *arguments],
             cwd=self.directory,

@@ -28,7 +28,6 @@ WAGE_COUNT = 20
 OUTAGE_MARGIN_EPOCH_COUNT = 3
 REFUND_TIMEOUT_EPOCH_COUNT = 10
 LOAD_SETUP_EPOCH_COUNT = 15
-LOAD_EPOCH_COUNT = 110
 
 
 @dataclass
@@ -45,6 +44,8 @@ def take_snapshot(wallet: Wallet) -> Snapshot:
 
 
 class Scenario:
+    load_epoch_count = 110
+
     def __init__(self, devnet: Devnet, seed: int) -> None:
         self.devnet, self.recorder, self.seed = devnet, devnet.recorder, seed
         self.generator = random.Random(seed)
@@ -72,6 +73,7 @@ class Scenario:
         self.restore_time = 0.0
         self.load_call: Call | None = None
         self._stop_event = threading.Event()
+        self._load_end_event = threading.Event()
 
     def run_phases(self) -> None:
         self._open_accounts()
@@ -85,15 +87,18 @@ class Scenario:
             clients.append(executor.submit(self._run_probe))
             try:
                 self._run_healthy_phase()
-                self._run_minority_failure()
-                self._run_shard_outage()
-                self._run_total_outage()
+                self._run_faults()
             finally:
                 self._stop_event.set()
             for client in clients:
                 client.result()
         self._complete_payments()
         self._read_final_state()
+
+    def _run_faults(self) -> None:
+        self._run_minority_failure()
+        self._run_shard_outage()
+        self._run_total_outage()
 
     def _start_phase(self, name: str) -> None:
         print(f"{time.strftime('%T')} {name}", file=sys.stderr)
@@ -124,7 +129,10 @@ class Scenario:
         self._run_audit()
 
     def _run_load(self, start_time: int) -> None:
-        self.load_call = self.devnet.run_load(start_time, LOAD_EPOCH_COUNT)
+        try:
+            self.load_call = self.devnet.run_load(start_time, self.load_epoch_count)
+        finally:
+            self._load_end_event.set()
 
     def _run_probe(self) -> None:
         """Pays only across shards, so that every healthy window has settlement times."""
