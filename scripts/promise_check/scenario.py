@@ -28,6 +28,8 @@ WAGE_COUNT = 20
 OUTAGE_MARGIN_EPOCH_COUNT = 3
 REFUND_TIMEOUT_EPOCH_COUNT = 10
 LOAD_SETUP_EPOCH_COUNT = 15
+# docs/light-wallet.md: each payment of the day takes a lookup, and a sync has 12 for each unit.
+LIGHT_SCHEDULE_SCALE = 16
 
 
 @dataclass
@@ -106,11 +108,17 @@ class Scenario:
 
     @contextmanager
     def _record_healthy_window(self, name: str, min_epoch_count: int) -> Iterator[None]:
+        """A payee must see a payment at once, so a light one needs a schedule for its traffic."""
+        self._set_light_scale(LIGHT_SCHEDULE_SCALE)
         start_time = time.time()
         yield
         min_end_time = start_time + min_epoch_count * self.recorder.epoch_seconds
         time.sleep(max(0.0, min_end_time - time.time()))
         self.healthy_windows[name] = (start_time, time.time())
+        self._set_light_scale(1)
+
+    def _set_light_scale(self, scale: int) -> None:
+        self.light.run_action("schedule", "--scale", str(scale)).require_reply()
 
     def _run_audit(self) -> None:
         self.audits.append(self.recorder.run_command(["audit", "--network", NETWORK_FILE]))

@@ -59,6 +59,9 @@ class UpgradeScenario(Scenario):
                 self._load_end_event.wait()
         self._run_shard_outage()
 
+    def _set_light_scale(self, scale: int) -> None:
+        """A light wallet of 0.1.0 has no schedule, and adds query rounds by itself."""
+
     def _stop_processes(self, names: list[str]) -> None:
         self.devnet.send_signal(names, signal.SIGTERM)
         self.devnet.wait_until_stopped(names)
