@@ -89,3 +89,63 @@ wallets' outputs, so its sums cannot hold, and it prints only 5 details of a pro
 omitted ones apart. But the filter also drops the real `supply` checks of the generator's own transactions: balance, `clear_total`
 and a transaction saved without a request. `conservation` covers only the wallets here, and `audit` only public totals. The
 `load` and `faults` commands still enforce `supply`, so this script is no evidence for the supply of the simulated load.
+
+## The check before the second release
+
+### Promises added since 0.1.0
+
+The script checks none of these but the upgrade. The tests were found by name, and not run or read for this check. The promise
+tables of docs/testing.md listed none of them.
+
+| Promise | Evidence |
+|---|---|
+| The upgrade steps work, and old wallets keep working | None before; now `--upgrade-from` |
+| 3 epochs against Byzantine leaders | `simulate --stalling-leaders` and `--censoring-leaders` |
+| Pruning hides no payment, and nothing younger than 2 days | Tests of the audit, gateway and cluster. No run is long enough to prune |
+| A replaced key is refused; `--allow-resume` loses nothing | Tests of the cluster, wallet and devnet, but no fault run |
+| A light wallet's queries do not depend on payments; its backlog is reported and kept | Tests of PIR and the wallet. The script reaches a backlog, but does not read queries |
+| Retail goes before bulk, and an overloaded parent causes refusals | Tests of the mempool |
+| A torn batch is dropped, and a synced one never | Tests of the store, and one power-loss run |
+
+### Runs
+
+2 shards on 32 shared cores, which other jobs kept busy. Wallets' proofs are real and the load's simulated. Unless stated
+otherwise the code is c7a6442, with an epoch of 1,000 ms and 200 transfers/s. These are all the runs.
+
+| Run | Payments | Slowest settlement, epochs | Violations |
+|---|---|---|---|
+| Upgrade to 7f029ba, seed 1, 2,000 ms, 100/s | 430 | 2.27 | 1 `background_load`: error A |
+| Seed 1 | 254 | 1.18 | None |
+| Seed 2 | 263 | 1.13 | 2 `own_view`: error B |
+| Upgrade, seed 1, after the fix of A | 389 | 2.36 while upgrading, 1.28 after | None; all 30,000 of the load settled |
+| Seed 2, after the fix of B | 252 | 1.20 | None |
+| Seed 1, after the fix of B | 236 | 1.10 | None |
+
+**A. The new scenario was wrong.** The generator counts each chain's replicas when it ends, and it ended while the scenario had
+stopped all of shard 1. That outage now waits for the generator, which runs 150 epochs in place of 110 and must outlast step 4.
+
+**B. The script assumed the light wallet of 0.1.0.** A light payee lacked one settled payment in two histories, 0.4 and 0.3 s after
+the payer's replies, and listed it 4.9 s after the first. Each reply had `backlog: true` and the warning, as docs/light-wallet.md says. But it
+is a real loss against 0.1.0: a light wallet that is paid often no longer sees every incoming payment at its next sync. The flag
+stayed set for the last 42 of its 88 histories, also after it had every payment, while the warning said that further syncs would
+retrieve them. Exempting replies with a backlog would thus have turned the check off for half the run. Instead the wallet gets
+the larger schedule that docs/member.md recommends, only while its view as a payee is checked. Nobody else has reviewed this change.
+
+### The upgrade
+
+The order of the changelog works. It lacked a step for wallets, and promised less than holds: light wallets of 0.1.0 work too.
+The old audit fails on rule SEAL-1, as the changelog says. In the first run, three old shard nodes logged undecodable blocks,
+presumably abbreviated ones, at 50 transfers/s per shard. So staying below 500 transfers/s does not exclude those; no payment was late.
+Not tried: new wallets on old gateways, old wallets on pruned blocks, and a gateway that goes back.
+
+### Rule SEAL-1 at 1bd9433
+
+This commit replaced 7f029ba's wait after the zone's timestamp while the runs above were in progress, so they do not cover it.
+
+A seal of 0.1.0 has 2,048 transfers or comes an epoch after its parent. Both new rules accept both, with the same count, so every
+old seal stays valid; the audit of 7f029ba's rule passed on both upgraded networks, and 1bd9433 only relaxes that rule.
+
+The bound on settlement holds by reading, and its sums are right. The 150 ms of collection and the wait for the batch's age
+overlap, so only the longer counts. A leader that seals other reports cannot restart the collection, because each report keeps
+its own arrival time. The margin is now 90 ms, and holds while an honest view takes at most 53 ms. With 20 simulated seeds each,
+the slowest transfer took 1,642 ms with stalling leaders and 1,947 ms with censoring ones (1,634 and 1,627 at 7f029ba).
