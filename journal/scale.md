@@ -10,7 +10,7 @@ docs/performance.md has the current figures. This is how they came about. The lo
 | The wait for the seal | Idle cross-shard median 573 ms, against 32 ms until saved | An early seal at 2,048 transfers | Cross-shard p50 with sites 20 ms apart: 839 ms at 323/s, which waits out each epoch, and 537 ms at 8,313/s on the same network |
 | The generator | 1.5 core-ms a transfer at 16 shards, 48% of it Poseidon | Poseidon on IFMA and X25519 on aws-lc | 1,402 to 562-774 µs a transfer |
 | Overload of a shard | At 2,800/s on one-core nodes, 9,000 transactions queued and accepted ones took 10 s | Admission by the age of the backlog (`mempool.md`) | An overloaded shard's accepted transfers took at most 2.5 s, on other hardware |
-| Above the shards | At 150,000/s same-shard p99 is 744 ms and cross-shard p99 5.8 s | None. Zones and the root do not push back on shards | |
+| Above the shards | At 150,000/s same-shard p99 is 744 ms and cross-shard p99 5.8 s | Backpressure from zones and the root (`mempool.md`) | At 150,000/s the slowest transfer fell from 6,725 to 2,807 ms, with other changes |
 
 The 16-shard rehearsal had a p99 of 1,079 ms at the peak rate for each shard, and the full size 548 ms. The guess that the
 full size would be slower was wrong: four times the transfers fill an early seal four times as often.
@@ -29,7 +29,8 @@ The directed attack still breaks the 3 epochs. A transfer needs 4 blocks, each b
 up to one epoch of waiting for the seal. With 350 ms for the honest views, the promise holds only if 12 T + 1,350 ms is at most
 3,000 ms, so T is at most 137 ms. An honest view across three sites takes 50 to 130 ms, so such a timeout would fail honest
 leaders. A shuffled leader order would make the worst case rare, and leader reputation does not stop a leader that proposes an
-empty block just in time. Neither was built. A guarantee needs a longer promise or a protocol without a single leader.
+empty block just in time. Neither was built. A guarantee seemed to need a longer promise or a protocol without a single leader.
+`byzantine-leaders.md` shows why that was wrong.
 
 The second pass over the 2,000 seeds found a safety fault that the first had missed: seed 364, in `recovery.md`.
 
@@ -42,9 +43,50 @@ The second pass over the 2,000 seeds found a safety fault that the first had mis
   should, and those parts were run again.
 - The first power-loss run did not tell the checker of the outage, so it reported the transfers of that period as late.
 
+## The hot shard and abbreviated blocks
+
+With the early view deadline, a shard of 8-core nodes at 8,000/s refused transfers in 4 of 5 runs. Sizing blocks to the deadline
+(`byzantine-leaders.md`) ended the expiries, but a view still took about 25 ms plus 85 µs a transaction, so a backlog drained at
+about 2,000/s. Notarization took 56 ms after the proposal, against a round trip of 20 ms: the leader sends each 1.2 kB transaction nine times,
+although every node already has it. So a large proposal now names gossiped transactions by digest (98b66b7).
+
+| Alternating runs of 30 s | Refused of 249,000 | p99 of the settled |
+|---|---|---|
+| 51a6d6c, with neither change | 3,339, 12,287, 6,475 | 1,036, 1,719, 1,297 ms |
+| 98b66b7, with both | 0, 443, 0 | 758, 1,013, 757 ms |
+
+The guess that the median would fall too was wrong: in a steady state many transactions are younger than the 20 ms that their
+gossip is given. The gain is in a backlog. The profile of such a node is about half pairings and otherwise flat.
+
+Looking transactions up in the pool was rejected, because a voter's copy may still wait for verification. A review of the first
+version found that one peer could flush the single cache, and make a node expand 16 MiB for each of 32 views; ef9b21c fixed both.
+
+## Small seals at the peak
+
+The seal by age let 2 of 5,604 seals at 20,000/s mix only 1,395 and 1,635 transfers, and 18 of 545 while leaders were killed. One
+shard had stalled, so its batch was already due when it reached the root just after a seal. A minimum time since the last seal was
+rejected, because each Byzantine root leader could restart it. A batch now also waits until its zone block is 250 ms old (7f029ba),
+which no root leader controls. SEALRESULT
+
+## Ten years of nullifiers
+
+The p99 at 312 million was 17 to 22% above an empty store's before the changes in `store.md`. These are all runs since, as p99 in ms:
+
+| Commit and conditions | 313/s: empty | Large | 1,400/s: empty | Large |
+|---|---|---|---|---|
+| 18542db, one network after the other | 192, 185 | 192, 202, and 256 beside the hot shard's runs | 408, 442 | 433, 379 |
+| 18542db, alternating, beside the hot shard's runs | 204, 270, 227 | 284, 275, 227 | 398, 470, 444 | 845, 512, infinite; 87 and 2,518 of 56,000 refused |
+| 98b66b7, alternating | 232, 204, 281 | 233, 262, 230 | 366, 336, 383 | 426, 562, 399 |
+
+At the peak rate the means differ by 15% (5% without the third run), 12% and 1%, and the runs of one store by up to 38%. Near a one-core node's limit the large
+store is clearly slower after a restart, when its page cache is cold and the scrub runs. The host took 5 to 15% of those nodes' busy time.
+
 ## Not reached
 
-With 312 million nullifiers the p99 is 17 to 22% above an empty store's at the peak rate, against a target of 10%. The state scan
-after a start, 6% of a core for hours at that size, and 11 GB of tables under 4 GiB of page cache are the likely causes; neither
-was isolated. On one machine with IFMA the cost for each block, not verification, takes most of the CPU: the profile of a shard node is flat, with
-28% in the kernel for context switches and page faults. Another allocator and fewer hops to blocking threads were not tried.
+- At 200,000/s, 3,027 of 4.4 million accepted transfers were late, the slowest at 3,741 ms. They came in two bursts, 3.5 and 16.7 s into
+  the run, and same-shard transfers stayed under 1.75 s. That fits the time that a shard needs to detect an overloaded zone, first at
+  the start and again when the 10 s of its window had ended. A shorter detection would let three Byzantine leaders cause refusals.
+- With 4 shards at 6,400/s (18542db) the p99 was 1,601 ms, but the one generator lagged by up to 1 s, so the run says little.
+- At 100,000/s, 32,203 transfers were refused in one 5 s window, against 302 at c9c003d. The cause was not found.
+- On one machine with IFMA the cost for each block, not verification, takes most of the CPU: the profile of a shard node is flat, with
+  28% in the kernel for context switches and page faults.

@@ -123,3 +123,16 @@ Ten checks and constants were removed one at a time, and the tests passed for fo
 
 Valgrind's CPU has no AVX-512, so `valgrind --tool=none` on the test binaries checks the detection
 and the blst path.
+
+## Without IFMA
+
+The portable path had a `verify_ratio` of 0.277 against a target of 0.25.
+
+| Option | Result |
+|---|---|
+| The kernel on AVX2, with 52-bit products in double precision (f18cce3) | 500 µs a proof against blst's 573 on Zen 3, and less gain with all cores busy. Removed in 47fa1ba |
+| **Better algorithms on blst** (eaafa85): B checked inside an affine Miller loop, endomorphism weights, cached tables for the public inputs | 439 to 448 µs against 584 to 589 at a8466f4, in three alternating runs: a ratio of 0.207 to 0.210 |
+
+The three parts of eaafa85 were not recorded one by one. Poseidon took 11% of a saturated machine and got a portable kernel too
+(6d34e49), which was not timed alone. With both, and the other changes since a8466f4, one machine offered 3,000/s settled 2,591 to
+2,787/s against 1,989 to 2,211/s on a contended host, and 2,890 to 3,000/s on a quiet one.
