@@ -21,6 +21,9 @@ pub(super) const MAX_CHILD_REPORT_COUNT: usize = 1024;
 /// The root collects reports for this percentage of an epoch before it seals few transfers. At the
 /// peak rate, a batch that arrives overdue is thus still mixed with thousands.
 const MIN_COLLECTION_PERCENT: u64 = 15;
+/// Collection ends this percentage of an epoch after rule SEAL-1 allows the seal, because a batch
+/// behind an overloaded zone needs the rest of its 3 epochs.
+const MAX_OVERDUE_PERCENT: u64 = 100;
 
 /// The [`EntrySource`] of a zone or the root.
 pub(super) struct ReportBuffer {
@@ -160,8 +163,13 @@ impl ReportBuffer {
                 let arrivals = waiting.filter_map(|(buffer, height)| {
                     Some(*buffer.arrival_times_ms.range(height + 1..).next()?.1)
                 });
-                let collection_ms = self.epoch_ms * MIN_COLLECTION_PERCENT / 100;
-                due_ms.max(arrivals.min().unwrap_or(0) + collection_ms)
+                let scale_epoch = |percent| self.epoch_ms * percent / 100;
+                let collected_ms =
+                    arrivals.min().unwrap_or(0) + scale_epoch(MIN_COLLECTION_PERCENT);
+                collected_ms.clamp(
+                    due_ms,
+                    due_ms.saturating_add(scale_epoch(MAX_OVERDUE_PERCENT)),
+                )
             }
             None => {
                 let oldest_ms = waiting.map(|(buffer, _)| buffer.oldest_timestamp_ms).min();

@@ -159,10 +159,16 @@ fn the_root_is_due_by_the_age_of_its_reports() {
     );
 
     // An overdue batch waits until the oldest report has been collected, unless the seal is full.
-    batch.timestamp_ms = first_ms;
+    batch.timestamp_ms = arrival_ms - 1000;
     let due_ms = arrival_ms + 150;
     assert_eq!(
         append_report(Some(batch), arrival_ms + 10).1,
+        Backlog::Seal { due_ms }
+    );
+    batch.timestamp_ms = arrival_ms - 1400;
+    let due_ms = arrival_ms + 100;
+    assert_eq!(
+        append_report(Some(batch), arrival_ms + 15).1,
         Backlog::Seal { due_ms }
     );
     batch.contents.transfer_count = 2048;
