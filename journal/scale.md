@@ -65,8 +65,18 @@ version found that one peer could flush the single cache, and make a node expand
 
 The seal by age let 2 of 5,604 seals at 20,000/s mix only 1,395 and 1,635 transfers, and 18 of 545 while leaders were killed. One
 shard had stalled, so its batch was already due when it reached the root just after a seal. A minimum time since the last seal was
-rejected, because each Byzantine root leader could restart it. A batch now also waits until its zone block is 250 ms old (7f029ba),
-which no root leader controls. SEALRESULT
+rejected, because each Byzantine root leader could restart it. Each option below ran for 10 minutes at full size:
+
+| A seal of fewer than 2,048 transfers also needs | Seals below 2,000 | p99 |
+|---|---|---|
+| Nothing but a batch of 500 ms (ef9b21c) | 1,395, 1,635 | 534 ms |
+| Its zone block to be 250 ms old (7f029ba) | 1,758, 1,964 | 547 ms |
+| **150 ms since the first waiting report arrived at the root** (1bd9433) | None | 526 ms |
+
+The second probably failed because a zone can also stall after its block's timestamp. The third run had fewer stalls too (its slowest transfer
+took 860 ms, against 927 and 1,856), so it alone proves little; the argument is that 150 ms bring 3,000 transfers wherever the stall was.
+The wait costs 95 ms of the bound against Byzantine leaders. It also made the test of an overloaded zone fail by 66 ms (at 7f029ba), so
+it ends when the oldest batch is 1.5 s old. No batch of the third run was that old.
 
 ## Ten years of nullifiers
 
