@@ -149,3 +149,12 @@ The bound on settlement holds by reading, and its sums are right. The 150 ms of 
 overlap, so only the longer counts. A leader that seals other reports cannot restart the collection, because each report keeps
 its own arrival time. The margin is now 90 ms, and holds while an honest view takes at most 53 ms. With 20 simulated seeds each,
 the slowest transfer took 1,642 ms with stalling leaders and 1,947 ms with censoring ones (1,634 and 1,627 at 7f029ba).
+
+## After the last change to the seal
+
+`scripts/check-promises --seed 1` passed at 11ae41d (1bd9433's code), and at d46f2f0 with 265 payments, 68 faults and a slowest
+settlement of 1.14 epochs.
+
+f177dcd was reviewed by a model that had not written it. The `own_view` check is unchanged, but the light payee gets a larger schedule
+while it applies. That is accepted because the old expectation contradicts LIGHT-4: a wallet that shows any number of payments at once
+must vary its queries. The cost is real, and is in the README's limits.

@@ -63,8 +63,8 @@ version found that one peer could flush the single cache, and make a node expand
 
 ## Small seals at the peak
 
-The seal by age let 2 of 5,604 seals at 20,000/s mix only 1,395 and 1,635 transfers, and 18 of 545 while leaders were killed. One
-shard had stalled, so its batch was already due when it reached the root just after a seal. A minimum time since the last seal was
+The seal by age let 2 of 5,604 seals at 20,000/s mix only 1,395 and 1,635 transfers, and 18 of 545 while leaders were killed. The rule
+allows that only if a batch was already due, as after a stall of its shard, when it reached the root just after a seal. A minimum time since the last seal was
 rejected, because each Byzantine root leader could restart it. Each option below ran for 10 minutes at full size:
 
 | A seal of fewer than 2,048 transfers also needs | Seals below 2,000 | p99 |
