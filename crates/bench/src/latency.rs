@@ -7,19 +7,17 @@ use clap::{Args, value_parser};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use serde_json::{Value, json};
-use shardnote::{
-    block_on, cancel_on_signal,
-    devnet::{Devnet, NetworkPlan, PaymentTimeline, generate_network, pay_address, trace_payment},
-    output::print_progress,
+use shardnote_command::{block_on, cancel_on_signal, output::print_progress};
+use shardnote_devnet::{
+    Devnet, NetworkPlan, PaymentTimeline, generate_network, pay_address, trace_payment,
+};
+use shardnote_load::{
+    Histogram,
+    network::{find_shardnote_executable, open_devnet},
 };
 use shardnote_proof::setup::generate_keys;
 use shardnote_protocol::text::Memo;
 use shardnote_wallet::{Wallet, WalletOptions};
-
-use crate::{
-    load::Histogram,
-    network::{find_shardnote_executable, open_devnet},
-};
 
 const PAYER_FUNDS: u64 = 100_000_000;
 const AMOUNT: u64 = 1250;

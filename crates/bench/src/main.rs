@@ -4,21 +4,15 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Parser;
-use shardnote::output::{Report, run_program};
 use shardnote_bench::{
-    crypto,
-    faults::FaultsCommand,
-    flood::FloodCommand,
-    latency::LatencyCommand,
-    load::{LoadCommand, MergeCommand},
-    network::NetworkCommand,
-    payday::PaydayCommand,
-    privacy::PrivacyCommand,
-    report::create_report,
-    simulation::{Setup, SimulationOptions},
-    store::StoreCommand,
-    wallet::WalletCommand,
+    crypto, latency::LatencyCommand, payday::PaydayCommand, report::create_report,
+    store::StoreCommand, wallet::WalletCommand,
 };
+use shardnote_command::output::{Report, run_program};
+use shardnote_faults::{FaultsCommand, flood::FloodCommand};
+use shardnote_load::{LoadCommand, MergeCommand, network::NetworkCommand};
+use shardnote_privacy::PrivacyCommand;
+use shardnote_simulation::{Setup, SimulationOptions};
 
 /// Load, fault and cryptography benchmarks of shardnote.
 #[derive(Parser)]
@@ -54,7 +48,7 @@ enum Command {
 }
 
 fn run_command(command: Command) -> Result<Report> {
-    shardnote::raise_open_file_limit();
+    shardnote_command::raise_open_file_limit();
     match command {
         Command::Load(command) => create_report(&command.run()?),
         Command::Merge(command) => create_report(&command.run()?),

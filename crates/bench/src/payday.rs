@@ -7,15 +7,11 @@ use clap::Args;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde::Serialize;
 use serde_json::Value;
-use shardnote::{
-    block_on,
-    devnet::{Devnet, WALLET_PASSPHRASE, pay_address},
-    get_core_count, get_unix_time_ms,
-};
+use shardnote_command::{block_on, get_core_count, get_unix_time_ms};
+use shardnote_devnet::{Devnet, WALLET_PASSPHRASE, pay_address};
+use shardnote_load::network::open_devnet;
 use shardnote_protocol::{address::TextForm, amount::Amount, chain::ShardId};
 use shardnote_wallet::{Direction, HistoryQuery, Payee, Wallet, WalletOptions};
-
-use crate::network::open_devnet;
 
 /// The arguments of `shardnote-bench payroll` and `shardnote-bench sweep`.
 #[derive(Args)]

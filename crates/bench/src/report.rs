@@ -3,7 +3,7 @@
 use anyhow::Result;
 use serde::Serialize;
 use serde_json::Value;
-use shardnote::output::Report;
+use shardnote_command::output::Report;
 
 /// Converts a command's result, which must serialize as an object. The text form has one line
 /// for each key and list element. A non-empty `violations` list fails the command.

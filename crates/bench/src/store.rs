@@ -11,7 +11,7 @@ use clap::{Args, value_parser};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
-use shardnote::output::print_progress;
+use shardnote_command::output::print_progress;
 use shardnote_store::{Durability, FjallStore, Store, StoreReader, Table, WriteBatch};
 
 /// The nullifiers of one block of a shard at about 2,000 transfers/s.

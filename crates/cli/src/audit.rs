@@ -11,19 +11,19 @@ use clap::Args;
 use indicatif::ProgressBar;
 use serde_json::json;
 use shardnote_audit::{AuditOptions, AuditReport, BlockSource, GatewaySource, audit_network};
+use shardnote_command::{
+    block_on, cancel_on_signal,
+    files::read_network,
+    get_unix_time_ms,
+    output::{Report, print_progress},
+};
 use shardnote_protocol::{
     chain::ShardId, committee_tracker::CommitteeTracker, genesis::NetworkKind, network::Network,
 };
 use shardnote_store::FjallStore;
 use tokio::runtime::Handle;
 
-use crate::{
-    block_on, cancel_on_signal,
-    connection::Connection,
-    files::read_network,
-    get_unix_time_ms,
-    output::{Report, print_progress},
-};
+use crate::connection::Connection;
 
 const STALL_TIMEOUT_EPOCH_COUNT: u64 = 15;
 

@@ -11,6 +11,10 @@ use clap::{Args, Subcommand};
 use rand::{rand_core::UnwrapErr, rngs::SysRng};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
+use shardnote_command::{
+    files::{read_network, write_bytes, write_toml},
+    output::{Report, print_progress},
+};
 use shardnote_proof::{
     KEY_DIRECTORY_NAME, ProvingKey,
     ceremony::{Ceremony, MAX_TRANSCRIPT_SIZE, Transcript, check_name},
@@ -21,11 +25,6 @@ use shardnote_protocol::{
     digest::Digest,
     genesis::{CircuitKeys, NetworkKind},
     transaction::Shape,
-};
-
-use crate::{
-    files::{read_network, write_bytes, write_toml},
-    output::{Report, print_progress},
 };
 
 /// The name of the [`CeremonyResult`] in the output directory of `finalize`.
@@ -108,7 +107,7 @@ impl CeremonyResult {
     /// Reads the result in the output directory of `finalize`.
     pub(crate) fn read(directory: &Path) -> Result<Self> {
         let path = directory.join(RESULT_FILE_NAME);
-        let result: Self = crate::files::read_toml(&path)?;
+        let result: Self = shardnote_command::files::read_toml(&path)?;
         let format_version = result.format_version;
         ensure!(
             format_version == RESULT_FORMAT_VERSION,
@@ -289,7 +288,8 @@ mod tests {
     };
 
     use super::*;
-    use crate::{Command, files::read_toml, output::describe_error};
+    use crate::Command;
+    use shardnote_command::{files::read_toml, output::describe_error};
 
     /// Runs `line` on small circuits; `@` stands for `directory`. Returns the error message.
     fn run_line(directory: &Path, line: &str) -> Result<(), String> {

@@ -7,19 +7,18 @@ use clap::{Args, Subcommand};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
+use shardnote_command::probe::fetch_node_status;
+use shardnote_command::{
+    block_on,
+    files::{read_network, read_toml, write_bytes, write_toml},
+    output::Report,
+};
 use shardnote_protocol::{
     chain::ChainId,
     genesis::{COMMITTEE_SIZE, QUORUM_SIZE},
     key_change::KeyChange,
     network::{Network, NodeEndpoint},
     signature::{PublicKey, SigningKey},
-};
-
-use crate::{
-    block_on,
-    files::{read_network, read_toml, write_bytes, write_toml},
-    output::Report,
-    status::fetch_node_status,
 };
 
 const FORMAT_VERSION: u32 = 1;

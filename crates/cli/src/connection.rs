@@ -5,9 +5,8 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::Args;
 use shardnote_api::ClientOptions;
+use shardnote_command::files::read_text;
 use shardnote_protocol::network::Network;
-
-use crate::files::read_text;
 
 /// How a command reaches the network.
 #[derive(Args, Default)]

@@ -1,5 +1,5 @@
 //! The `shardnote` binary.
 
 fn main() -> std::process::ExitCode {
-    shardnote::output::run_program(shardnote::Command::run)
+    shardnote_command::output::run_program(shardnote::Command::run)
 }

@@ -5,10 +5,9 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use clap::Args;
 use serde_json::json;
+use shardnote_command::{files::read_toml, output::Report};
 use shardnote_gateway::GatewayConfig;
 use shardnote_node::NodeConfig;
-
-use crate::{files::read_toml, output::Report};
 
 /// The arguments that nodes and gateways share.
 #[derive(Args)]

@@ -1,25 +1,26 @@
 //! `shardnote status`: the certified progress of every chain, and which servers answer.
 
-use std::{path::PathBuf, time::Duration};
+use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Args;
 use futures::{StreamExt, TryFutureExt, future::join_all, stream};
 use serde::Serialize;
 use serde_json::json;
-use shardnote_api::{ApiError, ClientOptions, GatewayClient, NodeClient, NodeMode, NodeStatus};
+use shardnote_api::{NodeMode, NodeStatus};
+use shardnote_command::{
+    block_on,
+    files::read_network,
+    get_unix_time_ms,
+    output::Report,
+    probe::{STATUS_CONCURRENCY, fetch_network_status, fetch_node_status},
+};
 use shardnote_protocol::{
-    chain::ChainId, committee_tracker::CommitteeTracker, compact::NetworkStatus,
-    genesis::COMMITTEE_SIZE, network::Network,
+    chain::ChainId, compact::NetworkStatus, genesis::COMMITTEE_SIZE, network::Network,
 };
 
-use crate::{
-    block_on, connection::Connection, files::read_network, get_unix_time_ms, output::Report,
-};
+use crate::connection::Connection;
 
-/// The number of status requests in progress at once.
-pub(crate) const STATUS_CONCURRENCY: usize = 128;
-const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 /// A healthy shard is reported, and reports its mint, within this many epochs.
 const MAX_HEALTHY_AGE_EPOCH_COUNT: u64 = 5;
 
@@ -108,50 +109,6 @@ impl StatusCommand {
         });
         Ok(Report::new(json, text).with_success(is_healthy))
     }
-}
-
-fn shorten_timeouts(options: ClientOptions) -> ClientOptions {
-    ClientOptions {
-        connect_timeout: STATUS_TIMEOUT,
-        request_timeout: STATUS_TIMEOUT,
-        ..options
-    }
-}
-
-pub(crate) fn connect_to_gateway(network: &Network, url: &str) -> Result<GatewayClient, ApiError> {
-    GatewayClient::new(
-        url,
-        network.genesis.get_id(),
-        &shorten_timeouts(ClientOptions::default()),
-    )
-}
-
-pub(crate) async fn fetch_node_status(
-    network: &Network,
-    url: &str,
-) -> Result<NodeStatus, ApiError> {
-    let client = NodeClient::new(
-        url,
-        network.genesis.get_id(),
-        &shorten_timeouts(ClientOptions::default()),
-    )?;
-    client.get_status().await
-}
-
-/// Returns the gateway's newest seal, verified.
-pub(crate) async fn fetch_network_status(
-    network: &Network,
-    url: &str,
-    options: ClientOptions,
-) -> Result<NetworkStatus> {
-    let status = GatewayClient::new(url, network.genesis.get_id(), &shorten_timeouts(options))?
-        .get_network_status()
-        .await?;
-    status.verify(&CommitteeTracker::new(
-        network.genesis.clone(),
-        &network.key_changes,
-    ))?;
-    Ok(status)
 }
 
 /// `answer` is a gateway's status and the Unix time in milliseconds at which it arrived.

@@ -10,7 +10,7 @@ use std::{
 };
 
 use serde_json::{Value, json};
-use shardnote::devnet::{Devnet, StopGuard};
+use shardnote_devnet::{Devnet, StopGuard};
 use shardnote_protocol::{
     address::{Address, TextForm},
     digest::Digest,

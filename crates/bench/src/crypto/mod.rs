@@ -9,9 +9,8 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use nix::time::{ClockId, clock_gettime};
-use serde::Serialize;
-
 use orchard_system::OrchardSystem;
+use serde::Serialize;
 use shardnote_system::ShardnoteSystem;
 
 const PROVE_ROUND_COUNT: usize = 5;
@@ -66,18 +65,18 @@ pub fn run() -> Result<CryptoReport> {
 }
 
 fn measure_systems(prove_round_count: usize, short_round_count: usize) -> Result<CryptoReport> {
-    shardnote::output::print_progress("generating keys");
+    shardnote_command::output::print_progress("generating keys");
     let (mut shardnote, mut orchard) = (ShardnoteSystem::new()?, OrchardSystem::new()?);
     let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build()?;
     pool.install(|| {
         #[cfg(target_os = "linux")]
         pin_current_thread()?;
         let systems: &mut [&mut dyn System; 2] = &mut [&mut shardnote, &mut orchard];
-        shardnote::output::print_progress("proving");
+        shardnote_command::output::print_progress("proving");
         let prove_ms = compare_systems(systems, prove_round_count, 1e3, |system| {
             system.prove_transaction()
         })?;
-        shardnote::output::print_progress("verifying and scanning");
+        shardnote_command::output::print_progress("verifying and scanning");
         let scale = 1e6 / VERIFY_BATCH_SIZE as f64;
         let verify_us = compare_systems(systems, short_round_count, scale, |system| {
             ensure!(system.verify_batch(), "a batch of real proofs was rejected");

@@ -11,7 +11,7 @@ use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use serde::Serialize;
-use shardnote::output::print_progress;
+use shardnote_command::output::print_progress;
 use shardnote_ledger::testing::TestLedger;
 use shardnote_pir::{
     GATEWAY_COUNT, Geometry, MAX_BATCH_QUERY_COUNT, MemoryStorage, Retrieval, Tables, WatchList,

@@ -24,13 +24,15 @@ use nix::{
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
-use shardnote::{devnet::WALLET_PASSPHRASE, output::print_progress};
 use shardnote_api::{
     ApiError, ClientOptions, GatewayClient, Limits, NodeHandler, NodeMode, NodeStatus, SubmitError,
     SubmitErrorCode, SubmitOrigin, SubmitResult, serve_node,
 };
+use shardnote_command::output::print_progress;
+use shardnote_devnet::WALLET_PASSPHRASE;
 use shardnote_gateway::{Gateway, GatewayConfig};
 use shardnote_ledger::testing::TestLedger;
+use shardnote_load::network::find_shardnote_executable;
 use shardnote_protocol::{
     amount::Amount,
     block::Block,
@@ -45,8 +47,6 @@ use shardnote_protocol::{
 };
 use shardnote_wallet::{KeyDerivation, Wallet, WalletOptions, WalletSetup};
 use tokio::net::TcpListener;
-
-use crate::network::find_shardnote_executable;
 
 const SHARD_COUNT: u8 = 16;
 const ZONE_COUNT: u8 = 8;

@@ -5,8 +5,9 @@ use std::{fs, os::unix::fs::FileExt, path::Path};
 use clap::Parser;
 use shardnote::{Command, Descriptor};
 use shardnote_api::{ChainTip, NodeMode, NodeStatus, SubmitError, SubmitErrorCode, SubmitResult};
-use shardnote_bench::{faults::Schedule, network::Hosts, workload::Trace};
+use shardnote_faults::Schedule;
 use shardnote_gateway::GatewayConfig;
+use shardnote_load::{network::Hosts, workload::Trace};
 use shardnote_node::{NodeConfig, read_key_file, testing::decoders};
 use shardnote_protocol::{
     address::TextForm,
@@ -41,8 +42,8 @@ pub fn list_targets(fixture: &'static Fixture) -> Vec<Target> {
     ];
     let gateway_config = GatewayConfig::new("a".into(), "b".into(), ([127, 0, 0, 1], 1).into());
     let schedules = [
-        include_str!("../../schedules/leader-kills.toml"),
-        include_str!("../../schedules/partitions.toml"),
+        include_str!("../../../faults/schedules/leader-kills.toml"),
+        include_str!("../../../faults/schedules/partitions.toml"),
     ];
     let mut targets = vec![
         Target::from_values("node_status", [status], |_| true),

@@ -6,6 +6,12 @@ use std::time::Instant;
 
 use anyhow::{Result, bail, ensure};
 use serde_json::{Value, json};
+use shardnote_command::{
+    block_on, cancel_on_signal, get_unix_time_ms,
+    output::{Report, print_partial_result},
+    probe::fetch_network_status,
+};
+use shardnote_devnet::{Devnet, NetworkPlan, Signal, generate_network, pay_address};
 use shardnote_proof::setup::generate_keys;
 use shardnote_protocol::{
     amount::Amount,
@@ -18,14 +24,7 @@ use shardnote_wallet::{
 };
 
 use self::narration::{narrate_payment, print_step};
-use crate::{
-    audit::{AuditSettings, describe_report, run_audit},
-    block_on, cancel_on_signal,
-    devnet::{Devnet, NetworkPlan, Signal, generate_network, pay_address},
-    get_unix_time_ms,
-    output::{Report, print_partial_result},
-    status::fetch_network_status,
-};
+use crate::audit::{AuditSettings, describe_report, run_audit};
 
 const EMPLOYER_SHARD: ShardId = ShardId(0);
 const WORKER_SHARD: ShardId = ShardId(1);

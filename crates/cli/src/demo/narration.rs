@@ -5,6 +5,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
 use serde_json::{Value, json};
+use shardnote_command::output::print_partial_result;
+use shardnote_command::probe::connect_to_gateway;
+use shardnote_devnet::{Devnet, PaymentTimeline, trace_payment};
 use shardnote_protocol::{
     amount::Amount,
     block::{Block, Body},
@@ -17,11 +20,6 @@ use shardnote_protocol::{
 use tokio::{sync::mpsc, task::JoinSet};
 
 use super::Member;
-use crate::{
-    devnet::{Devnet, PaymentTimeline, trace_payment},
-    output::print_partial_result,
-    status::connect_to_gateway,
-};
 
 const OBSERVATION_QUEUE_SIZE: usize = 4096;
 const OBSERVATION_TIMEOUT: Duration = Duration::from_secs(60);

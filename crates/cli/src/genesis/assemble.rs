@@ -11,6 +11,12 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use serde::Deserialize;
 use serde_json::json;
+use shardnote_command::{
+    files::{create_empty_directory, read_toml, write_toml},
+    get_unix_time_ms,
+    output::Report,
+};
+use shardnote_devnet::NETWORK_FILE_NAME;
 use shardnote_proof::{
     KEY_DIRECTORY_NAME, ProvingKey, read_key_file, setup::generate_keys, write_key_files,
 };
@@ -27,13 +33,7 @@ use shardnote_protocol::{
 };
 
 use super::descriptor::Descriptor;
-use crate::{
-    ceremony::CeremonyResult,
-    devnet::NETWORK_FILE_NAME,
-    files::{create_empty_directory, read_toml, write_toml},
-    get_unix_time_ms,
-    output::Report,
-};
+use crate::ceremony::CeremonyResult;
 
 /// One operator or host may fail or lie with this many seats of a committee.
 const MAX_SEAT_COUNT: usize = COMMITTEE_SIZE - QUORUM_SIZE;

@@ -4,14 +4,13 @@ use std::{net::IpAddr, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use shardnote_command::files::read_toml;
 use shardnote_protocol::{
     chain::ChainId,
     encoding::encode,
     network::NodeEndpoint,
     signature::{PublicKey, Signature, SigningKey},
 };
-
-use crate::files::read_toml;
 
 const FORMAT_VERSION: u32 = 1;
 const SIGNATURE_NAMESPACE: &[u8] = b"shardnote 1 node descriptor";

@@ -10,18 +10,18 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use serde_json::json;
 use shardnote_api::TlsFiles;
+use shardnote_command::{
+    files::{create_empty_directory, write_bytes, write_secret, write_toml},
+    get_core_count,
+    output::Report,
+};
+use shardnote_devnet::NETWORK_FILE_NAME;
 use shardnote_gateway::GatewayConfig;
 use shardnote_node::NodeConfig;
 use shardnote_protocol::{chain::ChainId, signature::SigningKey};
 use zeroize::Zeroizing;
 
 use super::descriptor::Descriptor;
-use crate::{
-    devnet::NETWORK_FILE_NAME,
-    files::{create_empty_directory, write_bytes, write_secret, write_toml},
-    get_core_count,
-    output::Report,
-};
 
 const KEY_FILE_NAME: &str = "node.key";
 const DATA_DIRECTORY_NAME: &str = "data";

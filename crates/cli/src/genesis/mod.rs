@@ -7,10 +7,10 @@ mod install;
 use anyhow::Result;
 use clap::Subcommand;
 use serde_json::json;
+use shardnote_command::output::Report;
 use shardnote_protocol::keys::{Mnemonic, SpendingKey};
 
 pub use self::descriptor::Descriptor;
-use crate::output::Report;
 
 /// The steps that create a network of independent operators.
 #[derive(Subcommand)]

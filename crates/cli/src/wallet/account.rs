@@ -5,14 +5,14 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use clap::Args;
 use serde_json::{Value, json};
+use shardnote_command::{
+    files::write_secret,
+    output::{Report, print_progress},
+};
 use shardnote_protocol::{address::TextForm, request::PaymentUri};
 use shardnote_wallet::{Balance, HistoryQuery, Wallet, WalletError, format_history_csv};
 
 use super::schedule::BacklogWarning;
-use crate::{
-    files::write_secret,
-    output::{Report, print_progress},
-};
 
 #[derive(Args)]
 pub(super) struct AddressArguments {

@@ -5,11 +5,11 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use clap::Args;
 use serde_json::json;
+use shardnote_command::{block_on, files::read_network, output::Report};
 use shardnote_protocol::{address::TextForm, request::PaymentUri, text::PaymentId};
 use shardnote_wallet::{Disclosure, Wallet};
 
 use super::{Connection, account::sync_wallet};
-use crate::{block_on, files::read_network, output::Report};
 
 #[derive(Args)]
 pub(super) struct DiscloseArguments {

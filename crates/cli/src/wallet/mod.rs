@@ -15,10 +15,11 @@ use std::{path::PathBuf, sync::Arc};
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use indicatif::{ProgressBar, ProgressDrawTarget, ProgressStyle};
+use shardnote_command::{block_on, output::Report};
 use shardnote_wallet::{Callback, SyncProgress, Wallet, WalletError, WalletOptions};
 
 pub use self::disclosure::VerifyDisclosureCommand;
-use crate::{block_on, connection::Connection, output::Report};
+use crate::connection::Connection;
 
 /// A download of fewer blocks shows no progress bar.
 const MIN_PROGRESS_BLOCK_COUNT: u64 = 100;

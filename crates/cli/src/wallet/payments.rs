@@ -12,6 +12,7 @@ use std::{
 use anyhow::{Result, bail};
 use clap::{Args, ValueEnum};
 use serde_json::json;
+use shardnote_command::output::{Report, print_progress};
 use shardnote_protocol::{
     address::{ClearAddress, TextForm},
     amount::Amount,
@@ -25,7 +26,6 @@ use shardnote_wallet::{
 };
 
 use super::schedule::BacklogWarning;
-use crate::output::{Report, print_progress};
 
 /// A long run prints one line for each of this many steps.
 const PROGRESS_LINE_COUNT: usize = 20;

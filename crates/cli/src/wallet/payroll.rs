@@ -10,6 +10,10 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use serde_json::{Value, json};
+use shardnote_command::{
+    files::write_secret,
+    output::{Report, print_progress},
+};
 use shardnote_payroll_file::{DecimalSeparator, MAX_FILE_SIZE, Payroll, ReadOptions, read_payroll};
 use shardnote_protocol::{request::PaymentUri, text::PaymentId};
 use shardnote_wallet::{
@@ -17,10 +21,6 @@ use shardnote_wallet::{
 };
 
 use super::payments::{ProgressCounter, WaitArguments, describe_quote};
-use crate::{
-    files::write_secret,
-    output::{Report, print_progress},
-};
 
 #[derive(Args)]
 pub(super) struct PayrollArguments {

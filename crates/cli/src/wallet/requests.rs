@@ -6,6 +6,10 @@ use anyhow::Result;
 use clap::Args;
 use qrcode::{EcLevel, QrCode, render::unicode::Dense1x2};
 use serde_json::json;
+use shardnote_command::{
+    output::{Report, print_partial_result, print_progress},
+    wait_for_signal,
+};
 use shardnote_protocol::{
     amount::Amount,
     request::RequestKind,
@@ -14,10 +18,6 @@ use shardnote_protocol::{
 use shardnote_wallet::{HistoryQuery, RequestTerms, Wallet, generate_payment_id};
 
 use super::{account::sync_wallet, schedule::BacklogWarning};
-use crate::{
-    output::{Report, print_partial_result, print_progress},
-    wait_for_signal,
-};
 
 #[derive(Args)]
 pub(super) struct RequestArguments {

@@ -5,9 +5,8 @@ use std::num::NonZeroU8;
 use anyhow::Result;
 use clap::Args;
 use serde_json::json;
+use shardnote_command::output::{Report, print_progress};
 use shardnote_wallet::{Schedule, SyncState, Wallet};
-
-use crate::output::{Report, print_progress};
 
 /// The time that the suggested lookback leaves for the syncs that retrieve the backlog.
 const LOOKBACK_MARGIN_MINUTES: u64 = 60;

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use clap::Args;
 use serde_json::json;
+use shardnote_command::{files::read_network, output::Report};
 use shardnote_protocol::{address::TextForm, chain::ShardId};
 use shardnote_wallet::{ViewOnlyKey, Wallet, WalletError, WalletSetup};
 
@@ -13,7 +14,6 @@ use super::{
     account::{read_balance, sync_wallet},
     secrets,
 };
-use crate::{files::read_network, output::Report};
 
 #[derive(Args)]
 pub(super) struct SetupArguments {

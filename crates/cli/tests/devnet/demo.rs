@@ -13,7 +13,7 @@ use nix::{
     unistd::Pid,
 };
 use serde_json::Value;
-use shardnote::devnet::Devnet;
+use shardnote_devnet::Devnet;
 
 use crate::support::{build_command, is_alive, lock_machine};
 

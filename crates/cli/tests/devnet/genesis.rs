@@ -2,7 +2,7 @@
 
 use std::{fs, os::unix::fs::PermissionsExt, path::Path};
 
-use shardnote::files::read_network;
+use shardnote_command::files::read_network;
 use tempfile::TempDir;
 
 use crate::{

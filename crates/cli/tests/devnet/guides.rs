@@ -2,7 +2,7 @@
 
 use std::{env, fs, net::TcpListener, path::Path, process::Command};
 
-use shardnote::devnet::WALLET_PASSPHRASE;
+use shardnote_devnet::WALLET_PASSPHRASE;
 
 use crate::support::{EXECUTABLE, TestDevnet};
 

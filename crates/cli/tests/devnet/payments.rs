@@ -6,8 +6,8 @@ use std::{
     thread,
 };
 
-use shardnote::devnet::{WALLET_PASSPHRASE, pay_address};
 use shardnote_api::{ClientOptions, GatewayClient, SubmitErrorCode};
+use shardnote_devnet::{WALLET_PASSPHRASE, pay_address};
 use shardnote_protocol::{chain::ShardId, text::Memo};
 use shardnote_wallet::{
     Operation, PaymentEvent, PaymentOptions, PaymentRequest, PaymentStatus, Wallet, WalletOptions,
@@ -139,7 +139,7 @@ fn a_note_spent_before_a_restart_cannot_be_spent_after_it() {
         assert_eq!(copy.get_balance().await?.private.0, 199);
         Ok(())
     };
-    shardnote::block_on(scenario).unwrap();
+    shardnote_command::block_on(scenario).unwrap();
     assert_eq!(
         test_devnet.run("audit --network net/network.toml")["transaction_count"],
         3

@@ -8,7 +8,7 @@ use std::{
 
 use nix::{sys::signal::kill, unistd::Pid};
 use serde_json::Value;
-use shardnote::devnet::{Devnet, StopGuard, WALLET_PASSPHRASE};
+use shardnote_devnet::{Devnet, StopGuard, WALLET_PASSPHRASE};
 use tempfile::TempDir;
 
 pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_shardnote");

@@ -8,7 +8,7 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use serde_json::json;
-use shardnote::devnet::{Devnet, Signal, pay_address};
+use shardnote_devnet::{Devnet, Signal, pay_address};
 use shardnote_protocol::chain::{ChainId, ShardId};
 use shardnote_wallet::WalletOptions;
 

@@ -9,15 +9,15 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use rand::RngExt;
 use serde_json::json;
-use shardnote_wallet::{PaymentOptions, SyncState, Wallet, WalletError};
-use tokio::{net::TcpListener, sync::watch};
-
-use super::schedule::BacklogWarning;
-use crate::{
+use shardnote_command::{
     files::{read_text, write_secret},
     output::{Report, print_progress},
     wait_for_signal,
 };
+use shardnote_wallet::{PaymentOptions, SyncState, Wallet, WalletError};
+use tokio::{net::TcpListener, sync::watch};
+
+use super::schedule::BacklogWarning;
 
 const TOKEN_VARIABLE: &str = "SHARDNOTE_API_TOKEN";
 const TOKEN_FILE_NAME: &str = "api-token";

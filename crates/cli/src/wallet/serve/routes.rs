@@ -19,6 +19,7 @@ use axum::{
 use futures::{TryStreamExt, stream};
 use serde::Deserialize;
 use serde_json::{Value, json};
+use shardnote_command::get_unix_time_ms;
 use shardnote_protocol::{
     amount::Amount,
     digest::Digest,
@@ -32,12 +33,9 @@ use shardnote_wallet::{
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
 use super::error::HttpError;
-use crate::{
-    get_unix_time_ms,
-    wallet::{
-        payroll::{build_payroll_json, describe_shortfall},
-        requests::select_request_kind,
-    },
+use crate::wallet::{
+    payroll::{build_payroll_json, describe_shortfall},
+    requests::select_request_kind,
 };
 
 const MAX_BODY_SIZE: usize = 16 << 10;

@@ -1,0 +1,92 @@
+//! Reading and writing the TOML and key files of a network.
+
+use std::{
+    fs::{self, File},
+    io::Write,
+    os::unix::fs::OpenOptionsExt,
+    path::Path,
+};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Serialize, de::DeserializeOwned};
+use shardnote_protocol::network::Network;
+
+/// Reads and validates a network file.
+pub fn read_network(path: &Path) -> Result<Network> {
+    Network::from_toml(&read_text(path)?).with_context(|| format!("cannot use {path:?}"))
+}
+
+/// Reads a TOML file.
+pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    toml::from_str(&read_text(path)?).with_context(|| format!("{path:?} is invalid"))
+}
+
+/// Replaces a TOML file atomically.
+pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<()> {
+    write_bytes(path, toml::to_string(value)?.as_bytes())
+}
+
+/// Replaces a public file atomically.
+pub fn write_bytes(path: &Path, contents: &[u8]) -> Result<()> {
+    write_atomically(path, contents, 0o644)
+}
+
+/// Reads a TOML file, applies `edit` and writes it back.
+pub fn edit_toml<T: Serialize + DeserializeOwned>(
+    path: &Path,
+    edit: impl FnOnce(&mut T),
+) -> Result<()> {
+    let mut value = read_toml(path)?;
+    edit(&mut value);
+    write_toml(path, &value)
+}
+
+/// Writes a file that only its owner can read.
+pub fn write_secret(path: &Path, contents: &(impl AsRef<[u8]> + ?Sized)) -> Result<()> {
+    write_atomically(path, contents, 0o600)
+}
+
+/// Creates `directory` unless it exists. It may hold only `allowed_names`, so that no key is ever
+/// overwritten.
+pub fn create_empty_directory(directory: &Path, allowed_names: &[&str]) -> Result<()> {
+    create_directory(directory)?;
+    for entry in fs::read_dir(directory).with_context(|| format!("cannot read {directory:?}"))? {
+        let name = entry?.file_name();
+        ensure!(
+            allowed_names.iter().any(|allowed| name == *allowed),
+            "directory={directory:?} is not empty; use an empty or new one"
+        );
+    }
+    Ok(())
+}
+
+pub fn create_directory(directory: &Path) -> Result<()> {
+    fs::create_dir_all(directory).with_context(|| format!("cannot create {directory:?}"))
+}
+
+pub fn read_text(path: &Path) -> Result<String> {
+    fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"))
+}
+
+/// Waits for the exclusive lock on `path`, which lasts until the file is dropped.
+pub fn lock_file(path: &Path) -> Result<File> {
+    let acquire_lock = || {
+        let file = File::options().create(true).append(true).open(path)?;
+        file.lock().map(|()| file)
+    };
+    acquire_lock().with_context(|| format!("cannot lock {path:?}"))
+}
+
+fn write_atomically(path: &Path, contents: impl AsRef<[u8]>, mode: u32) -> Result<()> {
+    let temporary_path = path.with_added_extension("tmp");
+    let write_file = || {
+        let mut options = File::options();
+        options.create(true).write(true).truncate(true).mode(mode);
+        let mut file = options.open(&temporary_path)?;
+        file.write_all(contents.as_ref())?;
+        file.sync_data()?;
+        fs::rename(&temporary_path, path)?;
+        File::open(std::path::absolute(path)?.with_file_name("."))?.sync_all()
+    };
+    write_file().with_context(|| format!("cannot write {path:?}"))
+}

@@ -1,0 +1,123 @@
+//! The output contract of every command: one result on stdout, progress on stderr.
+
+use std::{
+    io::Write,
+    process::ExitCode,
+    sync::atomic::{AtomicBool, Ordering},
+};
+
+use anyhow::Result;
+use clap::{Args, FromArgMatches, Parser};
+use serde_json::{Value, json};
+
+use crate::logging::LogOptions;
+
+const USAGE_EXIT_CODE: u8 = 2;
+
+static IS_JSON: AtomicBool = AtomicBool::new(false);
+
+/// The result of a command, for scripts and for people.
+pub struct Report {
+    json: Value,
+    text: String,
+    is_success: bool,
+}
+
+impl Report {
+    /// Returns a successful result. `json` must be an object.
+    pub fn new(json: Value, text: impl Into<String>) -> Self {
+        debug_assert!(json.is_object());
+        Self {
+            json,
+            text: text.into(),
+            is_success: true,
+        }
+    }
+
+    /// Makes the exit status 1 unless `is_success`; the result is printed either way.
+    pub fn with_success(self, is_success: bool) -> Self {
+        Self { is_success, ..self }
+    }
+}
+
+#[derive(Args)]
+struct GlobalOptions {
+    /// Print the result or the error as one JSON object on stdout
+    #[arg(long, global = true, overrides_with = "json", help_heading = "Output")]
+    json: bool,
+    #[command(flatten)]
+    log_options: LogOptions,
+}
+
+/// Returns the command line of `C` with the options that every command takes.
+pub fn build_command_line<C: Parser>() -> clap::Command {
+    GlobalOptions::augment_args(C::command())
+}
+
+fn parse_command_line<C: Parser>() -> Result<(GlobalOptions, C), clap::Error> {
+    let matches = build_command_line::<C>().try_get_matches()?;
+    Ok((
+        GlobalOptions::from_arg_matches(&matches)?,
+        C::from_arg_matches(&matches)?,
+    ))
+}
+
+/// Parses the command line into `C`, calls `run` and prints its result or error.
+pub fn run_program<C: Parser>(run: impl FnOnce(C) -> Result<Report>) -> ExitCode {
+    let (options, command) = match parse_command_line() {
+        Ok(parsed) => parsed,
+        Err(error) if error.use_stderr() && std::env::args_os().any(|word| word == "--json") => {
+            print_line(&json!({ "error": error.to_string().trim() }).to_string());
+            return ExitCode::from(USAGE_EXIT_CODE);
+        }
+        Err(error) => error.exit(),
+    };
+    IS_JSON.store(options.json, Ordering::Relaxed);
+    match options.log_options.install().and_then(|()| run(command)) {
+        Ok(report) => {
+            if options.json {
+                print_line(&report.json.to_string());
+            } else if !report.text.is_empty() {
+                print_line(report.text.trim_end());
+            }
+            ExitCode::from(u8::from(!report.is_success))
+        }
+        Err(error) => {
+            let message = describe_error(&error);
+            print_progress(&format!("error: {message}"));
+            if options.json {
+                print_line(&json!({ "error": message }).to_string());
+            }
+            ExitCode::FAILURE
+        }
+    }
+}
+
+/// Joins the causes of `error`, leaving out those that an outer message already quotes.
+pub fn describe_error(error: &anyhow::Error) -> String {
+    let mut message = error.to_string();
+    for cause in error.chain().skip(1).map(ToString::to_string) {
+        if !message.contains(&cause) {
+            message = format!("{message}: {cause}");
+        }
+    }
+    message
+}
+
+/// Prints a line on stderr. Unlike `eprintln!`, it does not panic on a closed pipe.
+pub fn print_progress(line: &str) {
+    let _ = writeln!(std::io::stderr(), "{line}");
+}
+
+/// Prints a line of a result that is produced in steps: on stdout, or on stderr under `--json`.
+pub fn print_partial_result(line: &str) {
+    if IS_JSON.load(Ordering::Relaxed) {
+        print_progress(line);
+    } else {
+        print_line(line);
+    }
+}
+
+fn print_line(line: &str) {
+    let _ = writeln!(std::io::stdout(), "{line}");
+}

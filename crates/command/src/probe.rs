@@ -1,0 +1,56 @@
+//! Status requests to nodes and gateways, with a short timeout.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use shardnote_api::{ApiError, ClientOptions, GatewayClient, NodeClient, NodeStatus};
+use shardnote_protocol::{
+    committee_tracker::CommitteeTracker, compact::NetworkStatus, network::Network,
+};
+
+/// The number of status requests in progress at once.
+pub const STATUS_CONCURRENCY: usize = 128;
+const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+
+fn shorten_timeouts(options: ClientOptions) -> ClientOptions {
+    ClientOptions {
+        connect_timeout: STATUS_TIMEOUT,
+        request_timeout: STATUS_TIMEOUT,
+        ..options
+    }
+}
+
+/// Returns a client of the gateway at `url`.
+pub fn connect_to_gateway(network: &Network, url: &str) -> Result<GatewayClient, ApiError> {
+    GatewayClient::new(
+        url,
+        network.genesis.get_id(),
+        &shorten_timeouts(ClientOptions::default()),
+    )
+}
+
+/// Returns the status of the node at `url`.
+pub async fn fetch_node_status(network: &Network, url: &str) -> Result<NodeStatus, ApiError> {
+    let client = NodeClient::new(
+        url,
+        network.genesis.get_id(),
+        &shorten_timeouts(ClientOptions::default()),
+    )?;
+    client.get_status().await
+}
+
+/// Returns the gateway's newest seal, verified.
+pub async fn fetch_network_status(
+    network: &Network,
+    url: &str,
+    options: ClientOptions,
+) -> Result<NetworkStatus> {
+    let status = GatewayClient::new(url, network.genesis.get_id(), &shorten_timeouts(options))?
+        .get_network_status()
+        .await?;
+    status.verify(&CommitteeTracker::new(
+        network.genesis.clone(),
+        &network.key_changes,
+    ))?;
+    Ok(status)
+}

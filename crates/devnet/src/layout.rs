@@ -1,0 +1,143 @@
+//! The files and processes of a generated network.
+//!
+//! ```text
+//! devnet.toml                  the manifest; written last
+//! network.toml, parameters/    what wallets and auditors need
+//! processes/NAME/              config.toml, node.key, node.key.votes, log, pid
+//! data/NAME/                   the data directory
+//! treasury/                    the mnemonic and wallet that hold the supply
+//! ```
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+use shardnote_command::files::{read_toml, write_toml};
+use shardnote_protocol::{chain::ChainId, network::NodeEndpoint, signature::PublicKey};
+
+/// The name of the network file in a network's directory.
+pub const NETWORK_FILE_NAME: &str = "network.toml";
+/// The name of the manifest in a network's directory.
+pub const MANIFEST_FILE_NAME: &str = "devnet.toml";
+/// Locked by a command that starts or stops the devnet.
+pub const LOCK_FILE_NAME: &str = "devnet.lock";
+pub(crate) const TREASURY_MNEMONIC_PATH: &str = "treasury/mnemonic";
+pub(crate) const KEY_FILE_NAME: &str = "node.key";
+pub(crate) const MANIFEST_VERSION: u32 = 1;
+
+/// The processes of a generated network.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Manifest {
+    pub format_version: u32,
+    /// Whether a port that another program has taken is an error instead of being replaced.
+    pub has_fixed_ports: bool,
+    /// The root's nodes by signer index, then those of zones and shards, then the gateways.
+    pub processes: Vec<Process>,
+}
+
+/// One node or gateway.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Process {
+    /// Such as `root-0`, `zone-1-9`, `shard-0-3` or `gateway-0`.
+    pub name: String,
+    pub host: String,
+    /// The gRPC port. A node accepts its peers on the next one.
+    pub port: u16,
+    /// `None` for a gateway.
+    pub member: Option<Member>,
+}
+
+/// The position of a node in the genesis.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Member {
+    pub chain: ChainId,
+    pub signer_index: u8,
+    pub public_key: PublicKey,
+}
+
+impl Manifest {
+    /// Tells whether `directory` holds a completely generated network.
+    pub fn exists_in(directory: &Path) -> bool {
+        directory.join(MANIFEST_FILE_NAME).exists()
+    }
+
+    /// Reads the manifest of the network in `directory`.
+    pub fn read(directory: &Path) -> Result<Self> {
+        ensure!(
+            Self::exists_in(directory),
+            "directory={directory:?} holds no devnet; `shardnote devnet up` creates one"
+        );
+        let manifest: Self = read_toml(&directory.join(MANIFEST_FILE_NAME))?;
+        ensure!(
+            manifest.format_version == MANIFEST_VERSION,
+            "the devnet has format_version={}; expected {MANIFEST_VERSION}",
+            manifest.format_version
+        );
+        Ok(manifest)
+    }
+
+    pub(crate) fn write(&self, directory: &Path) -> Result<()> {
+        write_toml(&directory.join(MANIFEST_FILE_NAME), self)
+    }
+
+    pub(crate) fn list_gateway_urls(&self) -> Vec<String> {
+        let gateways = self.processes.iter().filter(|entry| entry.is_gateway());
+        gateways.map(Process::get_api_url).collect()
+    }
+
+    pub(crate) fn list_node_endpoints(&self) -> Vec<NodeEndpoint> {
+        let endpoints = self.processes.iter().filter_map(|process| {
+            Some(NodeEndpoint {
+                public_key: process.member?.public_key,
+                peer_address: format!("{}:{}", process.host, process.get_peer_port()),
+                api_url: process.get_api_url(),
+            })
+        });
+        endpoints.collect()
+    }
+}
+
+impl Process {
+    /// Tells whether this is a gateway instead of a node.
+    pub fn is_gateway(&self) -> bool {
+        self.member.is_none()
+    }
+
+    /// Returns the chain of a node.
+    pub fn get_chain(&self) -> Option<ChainId> {
+        self.member.map(|member| member.chain)
+    }
+
+    /// Returns the URL of the gRPC service.
+    pub fn get_api_url(&self) -> String {
+        format!("http://{}:{}", self.host, self.port)
+    }
+
+    /// Returns the port on which a node accepts its peers.
+    pub fn get_peer_port(&self) -> u16 {
+        self.port + 1
+    }
+
+    /// Returns the directory of the configuration, key and log, within `network_directory`.
+    pub fn get_directory(&self, network_directory: &Path) -> PathBuf {
+        network_directory.join("processes").join(&self.name)
+    }
+
+    /// Returns the data directory, which holds no key.
+    pub fn get_data_directory(&self, network_directory: &Path) -> PathBuf {
+        network_directory.join("data").join(&self.name)
+    }
+
+    /// Returns the path of the `NodeConfig` or `GatewayConfig`.
+    pub fn get_config_path(&self, network_directory: &Path) -> PathBuf {
+        self.get_directory(network_directory).join("config.toml")
+    }
+
+    /// Returns the path of the log.
+    pub fn get_log_path(&self, network_directory: &Path) -> PathBuf {
+        self.get_directory(network_directory).join("log")
+    }
+}

@@ -1,0 +1,229 @@
+//! Draws a schedule from a seed.
+//!
+//! Most faults leave 7 nodes of each committee untouched, so that the settlement promise stays in
+//! force. At most one outage, which takes a chain's quorum or cuts it off, is in progress at a time.
+
+use std::collections::BTreeMap;
+
+use rand::{
+    RngExt, SeedableRng,
+    seq::{IndexedRandom, SliceRandom},
+};
+use rand_chacha::ChaCha20Rng;
+use shardnote_protocol::{
+    chain::ChainId,
+    genesis::{COMMITTEE_SIZE, QUORUM_SIZE},
+};
+
+use super::schedule::{Fault, FaultKind, SCHEDULE_VERSION, Schedule, Selector};
+
+const MAX_FAULTY_NODE_COUNT: usize = COMMITTEE_SIZE - QUORUM_SIZE;
+/// A node is not counted as healthy for this long after its fault.
+const RECOVERY_EPOCH_COUNT: f64 = 5.0;
+/// No fault is in progress this close to the end of the traffic.
+const FINAL_EPOCH_COUNT: f64 = 4.0;
+/// The time between the end of an outage and the start of the next.
+const OUTAGE_GAP_EPOCH_COUNT: f64 = 20.0;
+const OUTAGE_PROBABILITY: f64 = 0.15;
+const MEAN_GAP_EPOCH_COUNT: f64 = 1.0;
+const SKEW_EPOCH_COUNTS: [f64; 6] = [-300.0, -5.0, -0.3, 0.3, 5.0, 300.0];
+const OUTAGE_KINDS: [FaultKind; 5] = [
+    FaultKind::Kill,
+    FaultKind::Pause,
+    FaultKind::Partition,
+    FaultKind::PartitionInbound,
+    FaultKind::PartitionOutbound,
+];
+/// Dealt without replacement, so that a short run has every kind.
+const DECK: [Card; 15] = [
+    Card::Leader(FaultKind::Kill),
+    Card::Leader(FaultKind::Kill),
+    Card::Leader(FaultKind::Pause),
+    Card::Node(FaultKind::Kill),
+    Card::Node(FaultKind::Pause),
+    Card::Node(FaultKind::Partition),
+    Card::Node(FaultKind::PartitionInbound),
+    Card::Node(FaultKind::PartitionOutbound),
+    Card::Node(FaultKind::SkewClock),
+    Card::Node(FaultKind::WipeDisk),
+    Card::Node(FaultKind::RollBackDisk),
+    Card::Node(FaultKind::CorruptFile),
+    Card::Node(FaultKind::FillDisk),
+    Card::Gateway,
+    Card::Wallet,
+];
+
+#[derive(Clone, Copy)]
+enum Card {
+    Leader(FaultKind),
+    Node(FaultKind),
+    Gateway,
+    Wallet,
+}
+
+/// What a random schedule may hit.
+pub(crate) struct Topology {
+    pub chains: Vec<ChainId>,
+    pub gateway_count: usize,
+    pub has_shim: bool,
+}
+
+struct Generator<'a> {
+    topology: &'a Topology,
+    rng: ChaCha20Rng,
+    deck: Vec<Card>,
+    last_epoch: f64,
+    /// For each chain, when each of its faulty nodes is expected to have recovered.
+    recovery_epochs: BTreeMap<ChainId, Vec<f64>>,
+    next_outage_epoch: f64,
+    next_gateway_epoch: f64,
+}
+
+/// Returns about one fault for each of `epoch_count` epochs of traffic.
+pub(crate) fn generate_schedule(seed: u64, epoch_count: f64, topology: &Topology) -> Schedule {
+    let mut generator = Generator {
+        topology,
+        rng: ChaCha20Rng::seed_from_u64(seed),
+        deck: Vec::new(),
+        last_epoch: epoch_count - FINAL_EPOCH_COUNT,
+        recovery_epochs: BTreeMap::new(),
+        next_outage_epoch: 0.0,
+        next_gateway_epoch: 0.0,
+    };
+    let mut faults = Vec::new();
+    let mut epoch = 1.0;
+    while epoch < generator.last_epoch {
+        faults.extend(generator.draw_fault(epoch));
+        epoch = round_to_tenths(epoch + generator.draw_epoch_count(2.0 * MEAN_GAP_EPOCH_COUNT));
+    }
+    Schedule {
+        format_version: SCHEDULE_VERSION,
+        faults,
+    }
+}
+
+fn round_to_tenths(value: f64) -> f64 {
+    (value * 10.0).round() / 10.0
+}
+
+impl Generator<'_> {
+    fn draw_fault(&mut self, epoch: f64) -> Option<Fault> {
+        if epoch >= self.next_outage_epoch && self.rng.random_bool(OUTAGE_PROBABILITY) {
+            return Some(self.draw_outage(epoch));
+        }
+        if self.deck.is_empty() {
+            self.deck = DECK.to_vec();
+            self.deck.shuffle(&mut self.rng);
+        }
+        let epoch_count = self.draw_duration(epoch, 8.0);
+        let (kind, targets) = match self.deck.pop()? {
+            Card::Node(kind) if kind.needs_shim() && !self.topology.has_shim => return None,
+            Card::Leader(kind) => {
+                let (chain, _) = self.reserve_nodes(epoch, epoch_count, 1)?;
+                (kind, vec![Selector::Leader(chain)])
+            }
+            Card::Node(kind) => {
+                let max_count = self.rng.random_range(1..=MAX_FAULTY_NODE_COUNT);
+                let (chain, node_count) = self.reserve_nodes(epoch, epoch_count, max_count)?;
+                (kind, self.draw_nodes(chain, node_count))
+            }
+            Card::Gateway if epoch < self.next_gateway_epoch => return None,
+            Card::Gateway => {
+                self.next_gateway_epoch = epoch + epoch_count + RECOVERY_EPOCH_COUNT;
+                let index = self.rng.random_range(0..self.topology.gateway_count);
+                (
+                    FaultKind::Kill,
+                    vec![Selector::Process(format!("gateway-{index}"))],
+                )
+            }
+            Card::Wallet => (FaultKind::KillWallet, Vec::new()),
+        };
+        let skew_epoch_count = SKEW_EPOCH_COUNTS.choose(&mut self.rng).copied();
+        Some(Fault {
+            skew_epoch_count: skew_epoch_count.filter(|_| kind == FaultKind::SkewClock),
+            ..Fault::new(kind, epoch, epoch_count, targets)
+        })
+    }
+
+    /// The outage lasts for less than, about or more than the refund timeout of 10 epochs.
+    fn draw_outage(&mut self, epoch: f64) -> Fault {
+        let epoch_count = self.draw_duration(epoch, 16.0);
+        self.next_outage_epoch = epoch + epoch_count + OUTAGE_GAP_EPOCH_COUNT;
+        let kind = *OUTAGE_KINDS.choose(&mut self.rng).expect("there are kinds");
+        let chain = *self
+            .topology
+            .chains
+            .choose(&mut self.rng)
+            .expect("there are chains");
+        let targets = match self.rng.random_bool(0.5) {
+            true => vec![Selector::Chain(chain)],
+            false => self.draw_nodes(chain, COMMITTEE_SIZE / 2),
+        };
+        Fault::new(kind, epoch, epoch_count, targets)
+    }
+
+    /// Chooses a chain that can lose more nodes, and how many of at most `max_count`.
+    fn reserve_nodes(
+        &mut self,
+        epoch: f64,
+        epoch_count: f64,
+        max_count: usize,
+    ) -> Option<(ChainId, usize)> {
+        let mut chains = self.topology.chains.clone();
+        chains.shuffle(&mut self.rng);
+        chains.into_iter().find_map(|chain| {
+            let recovery_epochs = self.recovery_epochs.entry(chain).or_default();
+            recovery_epochs.retain(|recovery_epoch| *recovery_epoch > epoch);
+            let node_count = max_count.min(MAX_FAULTY_NODE_COUNT - recovery_epochs.len());
+            recovery_epochs.extend(vec![epoch + epoch_count + RECOVERY_EPOCH_COUNT; node_count]);
+            (node_count > 0).then_some((chain, node_count))
+        })
+    }
+
+    fn draw_nodes(&mut self, chain: ChainId, node_count: usize) -> Vec<Selector> {
+        let indexes = rand::seq::index::sample(&mut self.rng, COMMITTEE_SIZE, node_count);
+        let names = indexes.into_iter().map(|index| format!("{chain}-{index}"));
+        names.map(Selector::Process).collect()
+    }
+
+    fn draw_duration(&mut self, epoch: f64, max_epoch_count: f64) -> f64 {
+        self.draw_epoch_count(max_epoch_count.min(self.last_epoch - epoch))
+    }
+
+    fn draw_epoch_count(&mut self, max_epoch_count: f64) -> f64 {
+        round_to_tenths(self.rng.random_range(0.0..max_epoch_count))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use shardnote_protocol::testing::TestNetwork;
+
+    use super::*;
+
+    fn generate(seed: u64, has_shim: bool) -> Schedule {
+        let topology = Topology {
+            chains: TestNetwork::new(0, 4, 2).genesis.list_chains().collect(),
+            gateway_count: 2,
+            has_shim,
+        };
+        generate_schedule(seed, 60.0, &topology)
+    }
+
+    #[test]
+    fn a_seed_gives_one_schedule_with_every_available_kind() {
+        let count_kinds = |schedule: &Schedule| {
+            BTreeSet::from_iter(schedule.faults.iter().map(|fault| fault.kind)).len()
+        };
+        let schedule = generate(1, true);
+        assert_eq!(schedule, generate(1, true));
+        assert_ne!(schedule, generate(2, true));
+        assert_eq!(count_kinds(&schedule), 11);
+        assert_eq!(count_kinds(&generate(1, false)), 9);
+        assert!(schedule.get_end_epoch() <= 60.1 - FINAL_EPOCH_COUNT);
+        let text = toml::to_string(&schedule).unwrap();
+        assert_eq!(toml::from_str::<Schedule>(&text).unwrap(), schedule);
+    }
+}

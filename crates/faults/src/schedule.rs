@@ -1,0 +1,368 @@
+//! The schedule file: which faults happen when. `docs/faults.md` describes its format.
+
+use std::{fmt, path::Path, str::FromStr};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use shardnote_command::files::read_toml;
+use shardnote_devnet::{Devnet, Process};
+use shardnote_protocol::chain::ChainId;
+
+pub(crate) const SCHEDULE_VERSION: u32 = 1;
+const MAX_FAULT_COUNT: usize = 100_000;
+const MAX_EPOCH_COUNT: f64 = 86_400.0;
+
+/// The faults of one run. Times are in epochs, so a schedule suits every timing profile.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Schedule {
+    pub format_version: u32,
+    pub faults: Vec<Fault>,
+}
+
+/// One fault.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    pub kind: FaultKind,
+    /// Counted from the first transfer.
+    pub start_epoch: f64,
+    /// How long the fault lasts; by default until the traffic has ended.
+    pub epoch_count: Option<f64>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub targets: Vec<Selector>,
+    /// The other side of a partition; by default every other node.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub peers: Vec<Selector>,
+    /// How far a skewed clock is ahead; negative if it is behind.
+    pub skew_epoch_count: Option<f64>,
+    /// Starts the fault again at a fixed interval.
+    pub repeat: Option<Repeat>,
+}
+
+/// The repetitions of a fault.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Repeat {
+    /// The number of occurrences, the first included.
+    pub count: usize,
+    pub interval_epoch_count: f64,
+}
+
+/// What a fault does to its targets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FaultKind {
+    /// SIGKILL, and a restart at the end.
+    Kill,
+    /// SIGSTOP, and SIGCONT at the end.
+    Pause,
+    /// Nothing passes between the targets and the peers.
+    Partition,
+    /// The targets receive nothing from the peers.
+    PartitionInbound,
+    /// The peers receive nothing from the targets.
+    PartitionOutbound,
+    /// The wall clock steps by `skew_epoch_count`, and back at the end.
+    SkewClock,
+    /// A kill, with a restart on an empty data directory.
+    WipeDisk,
+    /// A kill at the end, with a restart on the data directory of the start.
+    RollBackDisk,
+    /// A kill, with a restart after one file was overwritten in part, truncated or deleted.
+    CorruptFile,
+    /// Writes to the data directory fail with ENOSPC.
+    FillDisk,
+    /// A `shardnote wallet send` is killed and run again. It has no targets.
+    KillWallet,
+}
+
+/// Which processes a fault hits.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub enum Selector {
+    /// `shard-0-3` or `gateway-0`.
+    Process(String),
+    /// `shard-0`: all its nodes.
+    Chain(ChainId),
+    /// `shard-0:leader`: whichever node leads when the fault starts.
+    Leader(ChainId),
+    /// `*:leader`: the leader of each chain.
+    EveryLeader,
+}
+
+impl Schedule {
+    /// Reads a schedule, and replaces each repeated fault by its occurrences.
+    pub fn read(path: &Path) -> Result<Self> {
+        let schedule: Self = read_toml(path)?;
+        let expanded = schedule.expand_repeats();
+        expanded.with_context(|| format!("{path:?} is invalid"))
+    }
+
+    fn expand_repeats(self) -> Result<Self> {
+        let format_version = self.format_version;
+        ensure!(
+            format_version == SCHEDULE_VERSION,
+            "format_version={format_version} is not supported; expected {SCHEDULE_VERSION}"
+        );
+        let mut faults = Vec::new();
+        for (mut fault, fault_number) in self.faults.into_iter().zip(1..) {
+            let repeat = fault.repeat.take().unwrap_or(Repeat {
+                count: 1,
+                interval_epoch_count: 0.0,
+            });
+            ensure!(
+                repeat.count <= MAX_FAULT_COUNT - faults.len(),
+                "the schedule has more than {MAX_FAULT_COUNT} faults"
+            );
+            for index in 0..repeat.count {
+                let occurrence = Fault {
+                    start_epoch: fault.start_epoch + index as f64 * repeat.interval_epoch_count,
+                    ..fault.clone()
+                };
+                (occurrence.validate()).with_context(|| format!("fault number {fault_number}"))?;
+                faults.push(occurrence);
+            }
+        }
+        faults.sort_by(|first, second| first.start_epoch.total_cmp(&second.start_epoch));
+        Ok(Self {
+            format_version,
+            faults,
+        })
+    }
+
+    /// Returns the last epoch in which a fault starts, or one of limited duration ends.
+    pub fn get_end_epoch(&self) -> f64 {
+        let faults = self.faults.iter();
+        let ends = faults.map(|fault| fault.start_epoch + fault.epoch_count.unwrap_or(0.0));
+        ends.fold(0.0, f64::max)
+    }
+
+    /// Tells whether any fault's kind satisfies `predicate`.
+    pub(crate) fn has_kind(&self, predicate: impl Fn(FaultKind) -> bool) -> bool {
+        self.faults.iter().any(|fault| predicate(fault.kind))
+    }
+
+    /// Checks that every selector names something in `devnet` that its fault applies to.
+    pub(crate) fn check_selectors(&self, devnet: &Devnet) -> Result<()> {
+        for fault in &self.faults {
+            for selector in fault.targets.iter().chain(&fault.peers) {
+                let candidates = selector.list_candidates(devnet);
+                ensure!(!candidates.is_empty(), "the network has no {selector:?}");
+                ensure!(
+                    !candidates[0].is_gateway() || fault.kind.applies_to_gateways(),
+                    "kind={} does not apply to {selector}",
+                    fault.kind
+                );
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Fault {
+    /// Returns a fault without peers, skew or repetition.
+    pub fn new(
+        kind: FaultKind,
+        start_epoch: f64,
+        epoch_count: f64,
+        targets: Vec<Selector>,
+    ) -> Self {
+        Self {
+            kind,
+            start_epoch,
+            epoch_count: Some(epoch_count),
+            targets,
+            peers: Vec::new(),
+            skew_epoch_count: None,
+            repeat: None,
+        }
+    }
+
+    fn validate(&self) -> Result<()> {
+        for (name, value) in [
+            ("start_epoch", self.start_epoch),
+            ("epoch_count", self.epoch_count.unwrap_or(0.0)),
+            (
+                "abs(skew_epoch_count)",
+                self.skew_epoch_count.unwrap_or(0.0).abs(),
+            ),
+        ] {
+            ensure!(
+                (0.0..=MAX_EPOCH_COUNT).contains(&value),
+                "{name}={value} is not between 0 and {MAX_EPOCH_COUNT}"
+            );
+        }
+        let kind = self.kind;
+        ensure!(
+            self.targets.is_empty() == (kind == FaultKind::KillWallet),
+            "every kind except kill_wallet needs targets, and kill_wallet takes none"
+        );
+        ensure!(
+            self.skew_epoch_count.is_some() == (kind == FaultKind::SkewClock),
+            "skew_clock needs skew_epoch_count, and no other kind takes it"
+        );
+        ensure!(
+            self.peers.is_empty() || kind.is_partition(),
+            "kind={kind} takes no peers"
+        );
+        Ok(())
+    }
+}
+
+impl FaultKind {
+    /// Tells whether the fault needs the proxy between nodes.
+    pub fn is_partition(self) -> bool {
+        matches!(
+            self,
+            Self::Partition | Self::PartitionInbound | Self::PartitionOutbound
+        )
+    }
+
+    /// Tells whether the fault needs the preloaded library.
+    pub fn needs_shim(self) -> bool {
+        matches!(self, Self::SkewClock | Self::FillDisk)
+    }
+
+    fn applies_to_gateways(self) -> bool {
+        matches!(
+            self,
+            Self::Kill | Self::Pause | Self::WipeDisk | Self::RollBackDisk
+        )
+    }
+}
+
+impl fmt::Display for FaultKind {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+impl Selector {
+    /// Returns every process that the selector can choose.
+    pub(crate) fn list_candidates<'a>(&self, devnet: &'a Devnet) -> Vec<&'a Process> {
+        let is_candidate = |process: &&Process| match self {
+            Self::Process(name) => process.name == *name,
+            Self::Chain(chain) | Self::Leader(chain) => process.get_chain() == Some(*chain),
+            Self::EveryLeader => !process.is_gateway(),
+        };
+        devnet.list_processes().filter(is_candidate).collect()
+    }
+}
+
+impl FromStr for Selector {
+    type Err = shardnote_protocol::chain::ParseChainError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        Ok(match text.strip_suffix(":leader") {
+            Some("*") => Self::EveryLeader,
+            Some(chain) => Self::Leader(chain.parse()?),
+            None => (text.parse()).map_or_else(|_| Self::Process(text.into()), Self::Chain),
+        })
+    }
+}
+
+impl fmt::Display for Selector {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Process(name) => write!(formatter, "{name}"),
+            Self::Chain(chain) => write!(formatter, "{chain}"),
+            Self::Leader(chain) => write!(formatter, "{chain}:leader"),
+            Self::EveryLeader => write!(formatter, "*:leader"),
+        }
+    }
+}
+
+impl TryFrom<String> for Selector {
+    type Error = <Self as FromStr>::Err;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        text.parse()
+    }
+}
+
+impl From<Selector> for String {
+    fn from(selector: Selector) -> Self {
+        selector.to_string()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn parse_fault(fields: &str) -> Result<Schedule> {
+        let text = format!("format_version = 1\nfaults = [{{ {fields} }}]");
+        toml::from_str::<Schedule>(&text)?.expand_repeats()
+    }
+
+    #[test]
+    fn expands_repeats_and_parses_each_selector() {
+        let schedule = parse_fault(
+            r#"kind = "kill", start_epoch = 2, epoch_count = 1.5, targets = ["*:leader", "root:leader", "zone-1", "root-3"], repeat = { count = 3, interval_epoch_count = 4 }"#,
+        )
+        .unwrap();
+        let starts: Vec<_> = schedule
+            .faults
+            .iter()
+            .map(|fault| fault.start_epoch)
+            .collect();
+        assert_eq!(starts, [2.0, 6.0, 10.0]);
+        assert_eq!(schedule.get_end_epoch(), 11.5);
+        let expected = [
+            Selector::EveryLeader,
+            Selector::Leader(ChainId::Root),
+            Selector::Chain("zone-1".parse().unwrap()),
+            Selector::Process("root-3".into()),
+        ];
+        assert_eq!(schedule.faults[2].targets, expected);
+    }
+
+    #[test]
+    fn names_the_cause_of_an_invalid_fault() {
+        let rows = [
+            (
+                r#"kind = "kill", start_epoch = -1, targets = ["root"]"#,
+                "start_epoch=-1",
+            ),
+            (
+                r#"kind = "kill", start_epoch = nan, targets = ["root"]"#,
+                "start_epoch=NaN",
+            ),
+            (r#"kind = "kill", start_epoch = 1"#, "needs targets"),
+            (
+                r#"kind = "skew_clock", start_epoch = 1, targets = ["root"]"#,
+                "needs skew_epoch_count",
+            ),
+            (
+                r#"kind = "pause", start_epoch = 1, targets = ["root"], peers = ["root"]"#,
+                "kind=pause takes no peers",
+            ),
+            (
+                r#"kind = "kill", start_epoch = 1, targets = ["rot:leader"]"#,
+                "chain=\"rot\"",
+            ),
+            (
+                r#"kind = "kill_wallet", start_epoch = 1, repeat = { count = 100001, interval_epoch_count = 0 }"#,
+                "more than",
+            ),
+        ];
+        for (fields, expected) in rows {
+            let message = format!("{:#}", parse_fault(fields).unwrap_err());
+            assert!(message.contains(expected), "{message}");
+        }
+    }
+
+    #[test]
+    fn reads_the_shipped_schedules() {
+        let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("schedules");
+        for entry in directory.read_dir().unwrap() {
+            assert!(
+                !Schedule::read(&entry.unwrap().path())
+                    .unwrap()
+                    .faults
+                    .is_empty()
+            );
+        }
+    }
+}

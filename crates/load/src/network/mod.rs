@@ -1,0 +1,225 @@
+//! Benchmark networks: a devnet directory with the setup trapdoor and the members' secret.
+//!
+//! ```text
+//! benchmark.toml    the members' secret and the shard gateways
+//! trapdoor          for the simulator
+//! ```
+
+mod command;
+mod hosts;
+
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+pub use command::NetworkCommand;
+pub use hosts::Hosts;
+use serde::{Deserialize, Serialize};
+use shardnote_command::{
+    files::{edit_toml, read_network, read_toml, write_toml},
+    output::print_progress,
+};
+use shardnote_devnet::{Devnet, NETWORK_FILE_NAME, NetworkPlan, Placement, generate_network};
+use shardnote_gateway::GatewayConfig;
+use shardnote_ledger::create_checkpoint;
+use shardnote_protocol::{
+    amount::Amount,
+    chain::ShardId,
+    digest::Digest,
+    genesis::{GenesisParameters, NetworkKind},
+    network::Network,
+};
+
+use crate::{simulator::Simulator, workload::Members};
+
+const BENCHMARK_FILE_NAME: &str = "benchmark.toml";
+const BENCHMARK_FILE_VERSION: u32 = 1;
+const TRAPDOOR_FILE_NAME: &str = "trapdoor";
+const SHARDS_PER_ZONE: usize = 8;
+
+/// The shape of a new benchmark network. `Default` is one shard with the defaults of the flags.
+#[derive(Args, Clone, Debug, Default)]
+#[command(next_help_heading = "New network")]
+#[group(id = "network_settings")]
+pub struct NetworkSettings {
+    /// The number of shards, from 1 to 128 [default: 1]
+    #[arg(long = "shards", value_name = "N")]
+    pub shard_count: Option<usize>,
+    /// The number of zones [default: one for every 8 shards]
+    #[arg(long = "zones", value_name = "N")]
+    pub zone_count: Option<usize>,
+    /// The number of gateways on one machine [default: 1]
+    #[arg(long = "gateways", value_name = "N")]
+    pub gateway_count: Option<usize>,
+    /// The epoch, with which all timeouts scale [default: 1000, or more with few cores]
+    #[arg(long)]
+    pub epoch_ms: Option<u64>,
+    /// The fee of every transaction [default: 0.01, or 0 with --balances]
+    #[arg(long)]
+    pub fee: Option<Amount>,
+    /// The worker threads of each node [default: 2]
+    #[arg(long = "node-threads", value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
+    pub node_thread_count: Option<u16>,
+    /// The nullifiers that each shard has at genesis
+    #[arg(long = "checkpoint-nullifiers", value_name = "N")]
+    pub checkpoint_nullifier_count: Option<u32>,
+    /// The clear accounts that each shard has at genesis
+    #[arg(long = "checkpoint-accounts", value_name = "N")]
+    pub checkpoint_account_count: Option<u32>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct BenchmarkFile {
+    format_version: u32,
+    member_secret: Digest,
+    /// Of n URLs, the one at index i follows the root and the shards that equal i modulo n.
+    /// The network file lists only the gateways that follow every chain.
+    shard_gateways: Vec<String>,
+}
+
+/// What a load generator needs of a benchmark network.
+#[derive(Clone)]
+pub struct BenchmarkNetwork {
+    pub directory: PathBuf,
+    pub network: Network,
+    pub members: Members,
+    pub simulator: Arc<Simulator>,
+    /// Of n URLs, the one at index i follows the root and the shards that equal i modulo n.
+    pub shard_gateways: Vec<String>,
+}
+
+/// Returns the shards that equal `index` modulo `modulus`. Each such set has about the same load.
+pub fn list_interleaved_shards(shard_count: usize, index: usize, modulus: usize) -> Vec<ShardId> {
+    let indexes = (index..shard_count).step_by(modulus);
+    indexes.map(|index| ShardId(index as u8)).collect()
+}
+
+/// Returns the path of the `shardnote` executable, which is beside the running one.
+pub fn find_shardnote_executable() -> Result<PathBuf> {
+    let path = std::env::current_exe()?.with_file_name("shardnote");
+    ensure!(
+        path.is_file(),
+        "{path:?} is missing; build it with `cargo build --release --workspace`, and keep both executables in one directory"
+    );
+    Ok(path)
+}
+
+/// Opens the processes of the network in `directory`, which run [`find_shardnote_executable`].
+pub fn open_devnet(directory: &Path) -> Result<Devnet> {
+    Ok(Devnet::open(directory)?.with_executable(find_shardnote_executable()?))
+}
+
+impl NetworkSettings {
+    fn add_checkpoints(&self, parameters: &mut GenesisParameters) {
+        let nullifier_count = self.checkpoint_nullifier_count.unwrap_or(0);
+        let account_count = self.checkpoint_account_count.unwrap_or(0);
+        if (nullifier_count, account_count) == (0, 0) {
+            return;
+        }
+        for (shard, index) in parameters.shards.iter_mut().zip(0..) {
+            print_progress(&format!("Hashing the checkpoint of shard-{index}"));
+            shard.checkpoint = Some(create_checkpoint(
+                ShardId(index),
+                nullifier_count,
+                account_count,
+            ));
+        }
+    }
+}
+
+/// Writes a benchmark network into `directory`, which must be empty or missing, for this machine
+/// or for `hosts`. It starts nothing.
+pub fn generate_benchmark_network(
+    directory: &Path,
+    settings: &NetworkSettings,
+    hosts: Option<&Hosts>,
+) -> Result<()> {
+    let shard_count = settings.shard_count.unwrap_or(1);
+    let zone_count = (settings.zone_count).unwrap_or(shard_count.div_ceil(SHARDS_PER_ZONE));
+    let member_secret = Digest(rand::random());
+    let defaults = NetworkPlan::new(shard_count, zone_count);
+    let plan = NetworkPlan {
+        kind: NetworkKind::Benchmark,
+        gateway_count: hosts.map_or(settings.gateway_count.unwrap_or(1), Hosts::count_gateways),
+        fee: settings.fee.unwrap_or(defaults.fee),
+        epoch_ms: settings.epoch_ms,
+        placement: hosts.map_or(Placement::Loopback { base_port: None }, Hosts::to_placement),
+        customize_genesis: &|parameters| {
+            parameters.name = "benchmark".into();
+            Members::new(member_secret.0, shard_count).add_funders(parameters);
+            settings.add_checkpoints(parameters);
+        },
+        customize_node: &|config| {
+            if let Some(thread_count) = settings.node_thread_count {
+                config.worker_thread_count = thread_count.into();
+            }
+        },
+        // A benchmark network holds no real money, and its hosts have no certificates.
+        customize_gateway: &|config| config.behind_tls_proxy = hosts.is_some(),
+        ..defaults
+    };
+    plan.validate()?;
+    let shard_gateway_count = hosts.map_or(0, |hosts| hosts.shard_gateways.len());
+    ensure!(
+        shard_gateway_count <= shard_count,
+        "shard_gateway_count={shard_gateway_count} is more than shard_count={shard_count}"
+    );
+    print_progress("Generating the circuit keys and the genesis");
+    let (simulator, proving_keys) = Simulator::generate(&mut rand::rng());
+    let manifest = generate_network(directory, &plan, &proving_keys)?;
+
+    let mut shard_gateways = Vec::new();
+    let first_index = manifest.processes.len() - shard_gateway_count;
+    for (index, process) in manifest.processes[first_index..].iter().enumerate() {
+        let shards = list_interleaved_shards(shard_count, index, shard_gateway_count);
+        edit_toml(
+            &process.get_config_path(directory),
+            |config: &mut GatewayConfig| {
+                config.followed_shards = Some(shards);
+            },
+        )?;
+        shard_gateways.push(process.get_api_url());
+    }
+    edit_toml(
+        &directory.join(NETWORK_FILE_NAME),
+        |network: &mut Network| {
+            network.gateways.retain(|url| !shard_gateways.contains(url));
+        },
+    )?;
+    let trapdoor_path = directory.join(TRAPDOOR_FILE_NAME);
+    (simulator.save(&trapdoor_path)).with_context(|| format!("cannot write {trapdoor_path:?}"))?;
+    let file = BenchmarkFile {
+        format_version: BENCHMARK_FILE_VERSION,
+        member_secret,
+        shard_gateways,
+    };
+    write_toml(&directory.join(BENCHMARK_FILE_NAME), &file)
+}
+
+impl BenchmarkNetwork {
+    /// Reads a directory that [`generate_benchmark_network`] wrote.
+    pub fn open(directory: &Path) -> Result<Self> {
+        let file: BenchmarkFile = read_toml(&directory.join(BENCHMARK_FILE_NAME))
+            .with_context(|| format!("directory={directory:?} holds no benchmark network; `shardnote-bench network generate` creates one"))?;
+        ensure!(
+            file.format_version == BENCHMARK_FILE_VERSION,
+            "{BENCHMARK_FILE_NAME} has format_version={}; expected {BENCHMARK_FILE_VERSION}",
+            file.format_version
+        );
+        let network = read_network(&directory.join(NETWORK_FILE_NAME))?;
+        let trapdoor_path = directory.join(TRAPDOOR_FILE_NAME);
+        let simulator = Simulator::load(&trapdoor_path)
+            .with_context(|| format!("cannot read {trapdoor_path:?}"))?;
+        Ok(Self {
+            directory: directory.into(),
+            members: Members::new(file.member_secret.0, network.genesis.shards.len()),
+            network,
+            simulator: Arc::new(simulator),
+            shard_gateways: file.shard_gateways,
+        })
+    }
+}

@@ -1,0 +1,260 @@
+//! Draws the topology, the Byzantine nodes and the faults of one run from its seed.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::{
+    Rng, RngExt,
+    seq::{IndexedRandom, SliceRandom},
+};
+use shardnote_node::{PeerId, testing::list_peers};
+use shardnote_protocol::{
+    chain::ChainId,
+    genesis::{COMMITTEE_SIZE, Genesis, QUORUM_SIZE},
+};
+
+use super::{
+    adversary::{Strategy, Tampering},
+    network::{LinkFault, collect_peers},
+};
+
+/// The most faulty nodes with which a committee is healthy.
+pub const MAX_FAULTY_COUNT: usize = COMMITTEE_SIZE - QUORUM_SIZE;
+/// The time that a mild scenario leaves for recovery between two faults of one committee.
+const MILD_FAULT_GAP_MS: u64 = 4000;
+
+/// What a crashed node finds when it starts again. Its unsynced writes are always gone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskOutcome {
+    Intact,
+    /// The data directory is as it was at the node's previous crash.
+    RolledBack,
+    Wiped,
+    /// A new machine: only the key is left, without its vote mark.
+    Replaced,
+}
+
+#[derive(Clone, Debug)]
+pub enum FaultKind {
+    /// `node_count` consecutive nodes from the current leader lose power.
+    LeaderCrash {
+        node_count: usize,
+    },
+    Crash {
+        nodes: Vec<PeerId>,
+        disk: DiskOutcome,
+    },
+    FullDisk {
+        nodes: Vec<PeerId>,
+    },
+    /// Cuts `nodes` off from all other nodes, in one or both directions.
+    Partition {
+        nodes: Vec<PeerId>,
+        cuts_outbound: bool,
+        cuts_inbound: bool,
+    },
+    /// Loses, duplicates and delays what the committee sends and receives.
+    LossyLinks {
+        loss_probability: f64,
+        max_extra_delay_ms: u64,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub struct Fault {
+    pub chain: ChainId,
+    /// Since the start of the traffic.
+    pub start_ms: u64,
+    pub end_ms: u64,
+    pub kind: FaultKind,
+}
+
+pub struct Scenario {
+    pub byzantine_nodes: BTreeMap<PeerId, Tampering>,
+    /// In order of their start.
+    pub faults: Vec<Fault>,
+}
+
+fn choose_value<T: Copy>(values: &[T], rng: &mut impl Rng) -> T {
+    *values.choose(rng).expect("the list is not empty")
+}
+
+fn choose_nodes(chain: ChainId, node_count: usize, rng: &mut impl Rng) -> Vec<PeerId> {
+    let mut nodes: Vec<_> = list_peers(chain).collect();
+    nodes.shuffle(rng);
+    nodes.truncate(node_count);
+    nodes
+}
+
+impl Scenario {
+    /// Draws faults that all end within `duration_ms`.
+    ///
+    /// In half of the scenarios no committee has more than 3 faulty nodes at a time, Byzantine ones
+    /// included, so that the settlement time is promised throughout.
+    pub fn generate(genesis: &Genesis, duration_ms: u64, rng: &mut impl Rng) -> Self {
+        let chains: Vec<_> = genesis.list_chains().collect();
+        let mut scenario = Self {
+            byzantine_nodes: BTreeMap::new(),
+            faults: Vec::new(),
+        };
+        if rng.random_bool(0.5) {
+            (chains.iter()).for_each(|chain| scenario.add_byzantine_nodes(*chain, rng));
+        }
+        let is_mild = rng.random_bool(0.5);
+        let refund_timeout_ms = genesis.timing.refund_timeout_ms;
+        let max_gap_ms = choose_value(&[1500, 4000, 8000], rng) / if is_mild { 3 } else { 1 };
+        let mut start_ms = rng.random_range(0..max_gap_ms);
+        while start_ms < duration_ms {
+            let chain = choose_value(&chains, rng);
+            let length_ms = match rng.random_range(0..8) {
+                0 => rng.random_range(refund_timeout_ms * 9 / 10..refund_timeout_ms * 3 / 2),
+                1..4 => rng.random_range(1000..5000),
+                _ => rng.random_range(10..1000),
+            };
+            let node_count = match is_mild {
+                true => choose_value(&[1, 2, 3, 3], rng)
+                    .min(scenario.count_spare_nodes(chain, start_ms)),
+                false => choose_value(&[1, 2, 3, 3, 4, 5, 7, 10, 10, 10], rng),
+            };
+            if node_count > 0 {
+                scenario.faults.push(Fault {
+                    chain,
+                    start_ms,
+                    end_ms: duration_ms.min(start_ms + length_ms),
+                    kind: FaultKind::generate(chain, node_count, is_mild, rng),
+                });
+            }
+            start_ms += rng.random_range(1..max_gap_ms);
+        }
+        scenario
+    }
+
+    /// Returns a scenario in which three consecutive nodes of every committee follow `strategy` in all
+    /// their views, and nothing else fails. `get_first_index` chooses them for each committee.
+    pub fn with_hostile_leaders(
+        genesis: &Genesis,
+        strategy: Strategy,
+        mut get_first_index: impl FnMut() -> usize,
+    ) -> Self {
+        let tampering = Tampering {
+            strategy,
+            attack_probability: 1.0,
+            withhold_probability: 0.0,
+            corrupt_probability: 0.0,
+        };
+        let peers = genesis.list_chains().flat_map(|chain| {
+            (list_peers(chain).cycle().skip(get_first_index())).take(MAX_FAULTY_COUNT)
+        });
+        Self {
+            byzantine_nodes: peers.map(|peer| (peer, tampering)).collect(),
+            faults: Vec::new(),
+        }
+    }
+
+    /// Consecutive Byzantine nodes lead consecutive views, which stalls a chain the longest.
+    fn add_byzantine_nodes(&mut self, chain: ChainId, rng: &mut impl Rng) {
+        let node_count = choose_value(&[0, 1, 2, 3, 3, 3], rng);
+        let first_index = rng.random_range(0..COMMITTEE_SIZE);
+        let nodes = match rng.random_bool(0.5) {
+            true => (list_peers(chain).cycle().skip(first_index).take(node_count)).collect(),
+            false => choose_nodes(chain, node_count, rng),
+        };
+        for peer in nodes {
+            let tampering = Tampering {
+                strategy: Strategy::Forging,
+                attack_probability: choose_value(&[0.3, 1.0], rng),
+                withhold_probability: choose_value(&[0.0, 0.1, 0.5], rng),
+                corrupt_probability: choose_value(&[0.0, 0.02, 0.2], rng),
+            };
+            self.byzantine_nodes.insert(peer, tampering);
+        }
+    }
+
+    /// Returns how many more nodes of `chain` can fail at `time_ms` and leave it healthy.
+    fn count_spare_nodes(&self, chain: ChainId, time_ms: u64) -> usize {
+        let is_recent =
+            |fault: &Fault| fault.chain == chain && fault.end_ms + MILD_FAULT_GAP_MS > time_ms;
+        let byzantine_nodes = self
+            .byzantine_nodes
+            .keys()
+            .filter(|peer| peer.chain == chain);
+        match self.faults.iter().any(is_recent) {
+            true => 0,
+            false => MAX_FAULTY_COUNT - byzantine_nodes.count(),
+        }
+    }
+}
+
+impl FaultKind {
+    fn generate(chain: ChainId, node_count: usize, is_mild: bool, rng: &mut impl Rng) -> Self {
+        let nodes = choose_nodes(chain, node_count, rng);
+        match rng.random_range(0..if is_mild { 10 } else { 12 }) {
+            0..2 => Self::LeaderCrash { node_count },
+            2..6 => {
+                use DiskOutcome::{Intact, Replaced, RolledBack, Wiped};
+                let disk = choose_value(&[Intact, Intact, RolledBack, Wiped, Replaced], rng);
+                Self::Crash { nodes, disk }
+            }
+            6 => Self::FullDisk { nodes },
+            7..10 => {
+                let directions = [(true, true), (true, true), (true, false), (false, true)];
+                let (cuts_outbound, cuts_inbound) = choose_value(&directions, rng);
+                Self::Partition {
+                    nodes,
+                    cuts_outbound,
+                    cuts_inbound,
+                }
+            }
+            _ => Self::LossyLinks {
+                loss_probability: choose_value(&[0.02, 0.1, 0.3], rng),
+                max_extra_delay_ms: choose_value(&[0, 50, 400], rng),
+            },
+        }
+    }
+
+    pub fn get_name(&self) -> &'static str {
+        match self {
+            Self::LeaderCrash { .. } => "leader_crash",
+            Self::Crash { .. } => "crash",
+            Self::FullDisk { .. } => "full_disk",
+            Self::Partition { .. } => "partition",
+            Self::LossyLinks { .. } => "lossy_links",
+        }
+    }
+}
+
+impl Fault {
+    /// Returns how the fault changes the network.
+    pub fn list_link_faults(&self, genesis: &Genesis) -> Vec<LinkFault> {
+        let all_nodes = collect_peers(genesis.list_chains());
+        let (inside, outside, directions, template): (BTreeSet<_>, _, _, _) = match self.kind {
+            FaultKind::Partition {
+                ref nodes,
+                cuts_outbound,
+                cuts_inbound,
+            } => {
+                let inside = nodes.iter().copied().collect();
+                let outside = &all_nodes - &inside;
+                (inside, outside, [cuts_outbound, cuts_inbound], (1.0, 0))
+            }
+            FaultKind::LossyLinks {
+                loss_probability,
+                max_extra_delay_ms,
+            } => {
+                let template = (loss_probability, max_extra_delay_ms);
+                (collect_peers([self.chain]), all_nodes, [true; 2], template)
+            }
+            _ => return Vec::new(),
+        };
+        let links = [(inside.clone(), outside.clone()), (outside, inside)];
+        (links.into_iter().zip(directions))
+            .filter(|(_, is_affected)| *is_affected)
+            .map(|((senders, recipients), _)| LinkFault {
+                senders,
+                recipients,
+                loss_probability: template.0,
+                duplicate_probability: 0.2,
+                max_extra_delay_ms: template.1,
+            })
+            .collect()
+    }
+}

@@ -1,0 +1,74 @@
+//! Observes the votes that correct nodes put on the wire.
+
+use std::collections::BTreeMap;
+
+use commonware_codec::{Copying, DecodeExt};
+use commonware_consensus::{Epochable, Viewable, simplex};
+use commonware_cryptography::{Signer, ed25519::PrivateKey};
+use commonware_utils::{ordered::Set, sync::Mutex};
+use shardnote_checker::{Checker, Property, Vote, VoteKind};
+use shardnote_node::{ChannelId, PeerId};
+use shardnote_protocol::{digest::Digest, testing::TestNetwork};
+
+use super::{forgery::Attack, network::Packet};
+
+pub type Scheme = simplex::scheme::ed25519::Scheme;
+pub type WireVote = simplex::types::Vote<Scheme, commonware_cryptography::blake3::Digest>;
+
+#[derive(Default)]
+pub struct VoteMonitor {
+    /// The votes that the checker has not seen yet.
+    votes: Mutex<Vec<Vote>>,
+    invalid_blocks: Mutex<BTreeMap<Digest, Attack>>,
+}
+
+/// Returns the scheme with which `peer` signs votes.
+pub fn create_scheme(keys: &TestNetwork, peer: PeerId) -> Scheme {
+    let decode_key = |seed| PrivateKey::decode(Copying(seed)).expect("every seed is a key");
+    let seeds = &keys.node_seeds[&peer.chain];
+    let members = Set::from_iter_dedup(seeds.iter().map(|seed| decode_key(seed).public_key()));
+    let namespace = keys.genesis.get_signing_namespace(peer.chain);
+    let private_key = decode_key(&seeds[usize::from(peer.index)]);
+    Scheme::signer(&namespace, members, private_key).expect("the key is in its committee")
+}
+
+impl VoteMonitor {
+    /// Declares that no correct node may vote to finalize the block with `digest`.
+    pub fn add_invalid_block(&self, digest: Digest, attack: Attack) {
+        self.invalid_blocks.lock().insert(digest, attack);
+    }
+
+    /// Records the vote in `packet` of a correct node, if it holds one.
+    pub fn observe_packet(&self, packet: &Packet) {
+        if packet.channel != ChannelId::Votes {
+            return;
+        }
+        let vote = WireVote::decode(packet.message.clone()).expect("the node sends valid votes");
+        self.votes.lock().push(Vote {
+            chain: packet.sender.chain,
+            signer_index: packet.sender.index,
+            committee_version: vote.epoch().get(),
+            view: vote.view().get(),
+            kind: match vote {
+                WireVote::Notarize(vote) => VoteKind::Notarize(Digest(vote.proposal.payload.0)),
+                WireVote::Nullify(_) => VoteKind::Nullify,
+                WireVote::Finalize(vote) => VoteKind::Finalize(Digest(vote.proposal.payload.0)),
+            },
+        });
+    }
+
+    /// Passes the new votes to `checker`, and returns their number.
+    pub fn report_votes(&self, checker: &mut Checker) -> u64 {
+        let votes = std::mem::take(&mut *self.votes.lock());
+        for vote in &votes {
+            checker.record_vote(*vote);
+            if let VoteKind::Finalize(digest) = vote.kind
+                && let Some(attack) = self.invalid_blocks.lock().get(&digest)
+            {
+                let detail = format!("{vote:?} accepts a block with attack={attack:?}");
+                checker.record_violation(Property::Certificate, detail);
+            }
+        }
+        votes.len() as u64
+    }
+}

@@ -1,0 +1,315 @@
+//! Admission under overload, on production nodes in simulated time, with simulated proofs.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, LazyLock, mpsc},
+    time::Duration,
+};
+
+use commonware_runtime::{Clock, Runner, Spawner, Supervisor, deterministic::Context};
+use commonware_utils::SystemTimeExt;
+use futures::future::BoxFuture;
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+use shardnote_api::{NodeHandler, SubmitErrorCode, SubmitOrigin};
+use shardnote_ledger::{BlockBuilder, ChainState};
+use shardnote_load::simulator::Simulator;
+use shardnote_node::{
+    Backlog, EntrySource, NodeHandle, Parent, PeerId, ServiceInputs, start_services,
+    testing::{Cluster, create_runner, list_peers},
+};
+use shardnote_proof::ProvingKey;
+use shardnote_protocol::{
+    amount::Amount,
+    block::{Block, Body},
+    chain::{ChainId, ShardId, ZoneId},
+    field::FieldElement,
+    genesis::CircuitKeys,
+    note::Nullifier,
+    testing::{TestNetwork, generate_output},
+    transaction::{Authorization, Effects, Shape, Transaction},
+};
+use tokio::sync::Notify;
+
+const SHARD: ShardId = ShardId(0);
+const OTHER_SHARD: ShardId = ShardId(1);
+const TICK_MS: u64 = 50;
+const THROTTLED_BLOCK_SIZE: usize = 32 << 10;
+
+static SETUP: LazyLock<(Simulator, [CircuitKeys; 3])> = LazyLock::new(|| {
+    let (simulator, keys) = Simulator::generate(&mut ChaCha20Rng::seed_from_u64(1));
+    (simulator, keys.each_ref().map(ProvingKey::to_circuit_keys))
+});
+
+/// Gives a shard or a zone a capacity, because computing takes no simulated time.
+struct ThrottledSource {
+    source: Arc<dyn EntrySource>,
+    clock: Context,
+    outputs_per_second: u64,
+}
+
+impl EntrySource for ThrottledSource {
+    fn get_change_signal(&self) -> &Notify {
+        self.source.get_change_signal()
+    }
+
+    fn get_backlog(&self, parent: &Parent) -> Backlog {
+        self.source.get_backlog(parent)
+    }
+
+    fn fill_block(&self, parent: &Parent, builder: &mut BlockBuilder<'_>) {
+        let header = &parent.state.header;
+        let batches = match header.get_zone_summary() {
+            Some(summary) => summary.batches.clone(),
+            None => header.get_batch_header().into_iter().collect(),
+        };
+        let output_count: u32 = (batches.iter().map(|batch| batch.contents.output_count)).sum();
+        let busy_ms = u64::from(output_count) * 1000 / self.outputs_per_second;
+        if self.clock.current().epoch_millis() >= header.context.timestamp_ms + busy_ms {
+            builder.limit_entries_size(THROTTLED_BLOCK_SIZE);
+            self.source.fill_block(parent, builder);
+        }
+    }
+
+    fn verify_block(&self, block: Arc<Block>) -> BoxFuture<'_, bool> {
+        self.source.verify_block(block)
+    }
+
+    fn observe_finalized(&self, block: &Block, state: &ChainState) {
+        self.source.observe_finalized(block, state);
+    }
+}
+
+/// One submission. The delays are from the submission to the timestamp of a block.
+#[derive(Debug)]
+struct Record {
+    shard: ShardId,
+    shape: Shape,
+    /// `None` if it was refused as overloaded.
+    save_delay_ms: Option<u64>,
+    /// `None` if it was refused or has not been minted.
+    mint_delay_ms: Option<u64>,
+}
+
+/// Runs `chains` of a network with two shards in two zones. In each of `tick_count` ticks it
+/// submits what `list_submissions` returns, to the nodes in turn.
+fn run_traffic(
+    chains: &[ChainId],
+    throttle: Option<(ChainId, u64)>,
+    tick_count: u64,
+    list_submissions: impl Fn(u64) -> Vec<(ShardId, Shape, usize)>,
+) -> Vec<Record> {
+    let network = TestNetwork::with_parameters(1, 2, 2, |parameters| {
+        parameters.circuits = SETUP.1.clone();
+        // The transactions spend notes that do not exist, so fees would break rule SUPPLY-3.
+        parameters.fee = Amount(0);
+    });
+    let start_node_services = move |context: Context, inputs: ServiceInputs| {
+        let throttle = throttle.filter(|(chain, _)| *chain == inputs.local_peer.chain);
+        let clock = context.child("throttle");
+        let (mut source, handle) = start_services(context, inputs).unwrap();
+        if let Some((_, outputs_per_second)) = throttle {
+            source = Arc::new(ThrottledSource {
+                source,
+                clock,
+                outputs_per_second,
+            });
+        }
+        (source, Arc::new(handle))
+    };
+    create_runner(1).start(|context| async move {
+        let factory = Arc::new(start_node_services);
+        let mut cluster = Cluster::new(context.child("cluster"), network, factory).await;
+        for peer in chains.iter().copied().flat_map(list_peers) {
+            cluster.start_node(peer).await;
+        }
+        context.sleep(Duration::from_secs(3)).await;
+        let (sender, replies) = mpsc::channel();
+        let rng = &mut ChaCha20Rng::seed_from_u64(2);
+        for tick_index in 0..tick_count {
+            let submissions = list_submissions(tick_index).into_iter().zip(tick_index..);
+            for ((shard, shape, count), node_index) in submissions {
+                let (chain, index) = (ChainId::Shard(shard), (node_index % 10) as u8);
+                let handle = cluster.nodes[&PeerId { chain, index }].services.clone();
+                let transactions: Vec<_> = (0..count)
+                    .map(|_| generate_transaction(&cluster, shard, shape, rng))
+                    .collect();
+                let (sender, submitted_ms) = (sender.clone(), context.current().epoch_millis());
+                context.child("client").spawn(move |_| async move {
+                    let origin = SubmitOrigin {
+                        connection_id: 1,
+                        is_backup: false,
+                    };
+                    let results = (handle.submit_transactions(origin, transactions.clone())).await;
+                    for (transaction, result) in transactions.into_iter().zip(results) {
+                        sender
+                            .send((submitted_ms, transaction.effects, result))
+                            .unwrap();
+                    }
+                });
+            }
+            context.sleep(Duration::from_millis(TICK_MS)).await;
+        }
+        context.sleep(Duration::from_secs(4)).await;
+
+        let block_times = read_block_times(&cluster);
+        let records = replies.try_iter().map(|(submitted_ms, effects, result)| {
+            let times = block_times.get(&effects.nullifiers[0].0.to_bytes());
+            let expected = times.map(drop).ok_or(SubmitErrorCode::Overloaded);
+            assert_eq!(result.map_err(|error| error.code), expected);
+            Record {
+                shard: effects.shard,
+                shape: effects.get_shape().unwrap(),
+                save_delay_ms: times.map(|(saved_ms, _)| saved_ms - submitted_ms),
+                mint_delay_ms: times.and_then(|(_, minted_ms)| Some((*minted_ms)? - submitted_ms)),
+            }
+        });
+        records.collect()
+    })
+}
+
+fn read_blocks(cluster: &Cluster<Arc<NodeHandle>>, chain: ChainId) -> Vec<Block> {
+    let Some(node) = cluster.nodes.get(&PeerId { chain, index: 0 }) else {
+        return Vec::new();
+    };
+    (1..=node.chain.get_head().get_height())
+        .map(|height| node.chain.read_block(height).unwrap().unwrap())
+        .collect()
+}
+
+/// Returns, by first nullifier, when each transaction was saved and when its shard minted it.
+fn read_block_times(cluster: &Cluster<Arc<NodeHandle>>) -> BTreeMap<[u8; 32], (u64, Option<u64>)> {
+    let seals = read_blocks(cluster, ChainId::Root);
+    let mut times = BTreeMap::new();
+    for shard in [SHARD, OTHER_SHARD] {
+        let blocks = read_blocks(cluster, ChainId::Shard(shard));
+        for block in &blocks {
+            let seal = seals.iter().find(|seal| {
+                matches!(&seal.body, Body::Root(body) if body.shards[usize::from(shard.0)].height >= block.header.height)
+            });
+            let mint = seal.and_then(|seal| {
+                blocks.iter().find(|mint| {
+                    mint.header.get_shard_status().unwrap().minted_epoch >= seal.header.height
+                })
+            });
+            let get_time_ms = |block: &Block| block.header.context.timestamp_ms;
+            for transaction in block.body.get_transactions() {
+                let key = transaction.effects.nullifiers[0].0.to_bytes();
+                times.insert(key, (get_time_ms(block), mint.map(get_time_ms)));
+            }
+        }
+    }
+    times
+}
+
+fn generate_transaction(
+    cluster: &Cluster<Arc<NodeHandle>>,
+    shard: ShardId,
+    shape: Shape,
+    rng: &mut ChaCha20Rng,
+) -> Transaction {
+    let chain = &cluster.nodes[&PeerId {
+        chain: ChainId::Shard(shard),
+        index: 0,
+    }]
+        .chain;
+    let header = chain.read_header_proof(1).unwrap().unwrap().header;
+    let effects = Effects {
+        shard,
+        anchor_height: header.height,
+        anchor: header.get_anchor_opening().unwrap().compute_anchor(),
+        outputs: (0..shape.get_output_count())
+            .map(|_| generate_output(rng))
+            .collect(),
+        nullifiers: (0..shape.get_input_count())
+            .map(|_| Nullifier(FieldElement::generate(rng)))
+            .collect(),
+        debit: None,
+        credit: None,
+    };
+    let public_inputs = effects.compute_public_inputs(&cluster.network.genesis);
+    let authorization = Authorization {
+        proof: Some(SETUP.0.prove(shape, &public_inputs, rng)),
+        signature: None,
+    };
+    Transaction {
+        effects,
+        authorization,
+    }
+}
+
+/// Returns how many of the records with `shard` and `shape` were accepted and refused, and the
+/// longest delay until one was saved.
+fn summarize_records(records: &[Record], shard: ShardId, shape: Shape) -> (usize, usize, u64) {
+    let records = (records.iter()).filter(|record| (record.shard, record.shape) == (shard, shape));
+    let delays_ms: Vec<_> = (records.clone().filter_map(|record| record.save_delay_ms)).collect();
+    let refused_count = records.count() - delays_ms.len();
+    (
+        delays_ms.len(),
+        refused_count,
+        delays_ms.into_iter().max().unwrap(),
+    )
+}
+
+#[test]
+fn payroll_is_refused_early_and_does_not_delay_retail() {
+    let records = run_traffic(&[ChainId::Shard(SHARD)], None, 30, |tick_index| {
+        let mut submissions = vec![(SHARD, Shape::Pay, 5)];
+        if tick_index == 5 {
+            submissions.extend([(SHARD, Shape::Payout, 256); 10]);
+        }
+        submissions
+    });
+    let retail = summarize_records(&records, SHARD, Shape::Pay);
+    assert!(matches!(retail, (150, 0, ..=150)), "retail={retail:?}");
+    let payouts = summarize_records(&records, SHARD, Shape::Payout);
+    assert!(
+        matches!(payouts, (300..=400, _, ..=1000)),
+        "payouts={payouts:?}"
+    );
+}
+
+#[test]
+fn saturating_retail_starves_neither_payouts_nor_sweeps() {
+    let chain = ChainId::Shard(SHARD);
+    let records = run_traffic(&[chain], Some((chain, 1000)), 100, |tick_index| {
+        let count = usize::from(tick_index % 5 == 0);
+        vec![
+            (SHARD, Shape::Pay, 40),
+            (SHARD, Shape::Payout, count),
+            (SHARD, Shape::Sweep, count),
+        ]
+    });
+    let (_, refused_count, retail_delay_ms) = summarize_records(&records, SHARD, Shape::Pay);
+    assert!(refused_count > 1000, "refused_count={refused_count}");
+    for shape in [Shape::Payout, Shape::Sweep] {
+        let (accepted_count, _, delay_ms) = summarize_records(&records, SHARD, shape);
+        assert!(
+            accepted_count == 20 && delay_ms <= retail_delay_ms + 500,
+            "shape={shape}: accepted_count={accepted_count}, delay_ms={delay_ms}, retail_delay_ms={retail_delay_ms}"
+        );
+    }
+}
+
+#[test]
+fn overloaded_zone_limits_only_its_own_shard_and_settles_in_three_epochs() {
+    let zones = [0, 1].map(|index| ChainId::Zone(ZoneId(index)));
+    let chains = [[SHARD, OTHER_SHARD].map(ChainId::Shard), zones].concat();
+    let chains = [chains, vec![ChainId::Root]].concat();
+    // The zone takes 150 to 200 transfers per second, and its shard is offered 300 for 10 s.
+    let records = run_traffic(&chains, Some((zones[0], 400)), 200, |_| {
+        vec![(SHARD, Shape::Pay, 15), (OTHER_SHARD, Shape::Pay, 5)]
+    });
+    let (accepted_count, refused_count, _) = summarize_records(&records, SHARD, Shape::Pay);
+    assert!(
+        accepted_count >= 1500 && refused_count >= 500,
+        "accepted_count={accepted_count}, refused_count={refused_count}"
+    );
+    assert_eq!(summarize_records(&records, OTHER_SHARD, Shape::Pay).1, 0);
+    for record in records
+        .iter()
+        .filter(|record| record.save_delay_ms.is_some())
+    {
+        assert!(matches!(record.mint_delay_ms, Some(..=2900)), "{record:?}");
+    }
+}

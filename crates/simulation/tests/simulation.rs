@@ -1,0 +1,72 @@
+//! A quick subset of the deterministic simulation.
+
+use std::sync::LazyLock;
+
+use shardnote_simulation::{Setup, SimulationOptions};
+
+static SETUP: LazyLock<Setup> = LazyLock::new(Setup::generate);
+
+const OPTIONS: SimulationOptions = SimulationOptions {
+    first_seed: 0,
+    seed_count: 8,
+    seconds: 30,
+    thread_count: 0,
+    node_logs: false,
+    stalling_leaders: false,
+    censoring_leaders: false,
+};
+
+#[test]
+fn first_seeds_keep_every_promise_under_every_kind_of_fault() {
+    let result = SETUP.simulate_seeds(&OPTIONS).unwrap();
+    assert_eq!(result.violations, Vec::<String>::new());
+    let expected_names = [
+        "deadline_checked_cross_shard_transfers",
+        "crash",
+        "leader_crash",
+        "wiped_disk",
+        "rolled_back_disk",
+        "replaced_machine",
+        "full_disk",
+        "partition",
+        "lossy_links",
+        "equivocation",
+        "withheld_block",
+        "false_timestamp",
+        "invalid_proof",
+        "replayed_transaction",
+        "replayed_mint",
+        "replayed_batch",
+    ];
+    for name in expected_names {
+        assert!(result.counts.get(name) > Some(&0), "no run had name={name}");
+    }
+}
+
+#[test]
+fn transfers_settle_within_3_epochs_behind_three_hostile_leaders_in_every_committee() {
+    for (stalling_leaders, attack_name) in [(true, "withheld_block"), (false, "late_empty_block")] {
+        let options = SimulationOptions {
+            seed_count: 2,
+            stalling_leaders,
+            censoring_leaders: !stalling_leaders,
+            ..OPTIONS
+        };
+        let result = SETUP.simulate_seeds(&options).unwrap();
+        assert_eq!(result.violations, Vec::<String>::new());
+        assert!(result.counts[attack_name] > 50);
+        assert!(result.counts["deadline_checked_cross_shard_transfers"] > 50);
+    }
+}
+
+#[test]
+fn seed_replays_the_same_run() {
+    let options = SimulationOptions {
+        seconds: 4,
+        ..OPTIONS
+    };
+    let [first, replay, other] = [0, 0, 1].map(|seed| SETUP.simulate_seed(seed, &options));
+    assert!(first.counts["settled_transfers"] > 0);
+    assert_eq!(first, replay);
+    assert_ne!(first.fingerprint, other.fingerprint);
+}
