@@ -194,7 +194,7 @@ impl GatewayClient {
         let network = Network::from_toml(&text).map_err(|error| ApiError::InvalidResponse {
             detail: sanitize_detail(&error.to_string()),
         })?;
-        let (network_id, expected_id) = (network.genesis.get_id(), &self.network_id);
+        let (network_id, expected_id) = (network.genesis.id(), &self.network_id);
         if network_id != expected_id {
             return Err(ApiError::InvalidResponse {
                 detail: format!(

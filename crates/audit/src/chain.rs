@@ -137,7 +137,7 @@ impl<'a> ChainAudit<'a> {
         let chain = self.chain;
         let transactions: Vec<(usize, &Transaction)> = (blocks.iter().enumerate())
             .flat_map(|(index, block)| {
-                let transactions = block.body.get_transactions().iter();
+                let transactions = block.body.transactions().iter();
                 transactions.map(move |transaction| (index, transaction.as_ref()))
             })
             .collect();
@@ -151,7 +151,7 @@ impl<'a> ChainAudit<'a> {
                     let violation = Violation::InvalidTransaction {
                         chain,
                         height: blocks[block_index].header.height,
-                        id: transaction.effects.compute_id(genesis.get_id()),
+                        id: transaction.effects.compute_id(genesis.id()),
                         cause,
                     };
                     Some((block_index, violation))
@@ -192,7 +192,7 @@ impl<'a> ChainAudit<'a> {
             workspace.save_block(&executed, &citations)?;
             // Rules REPORT-1 and MINT-1: the cited heights of each chain increase.
             (self.cited_heights).extend(citations.iter().map(|cited| (cited.chain, cited.height)));
-            self.transaction_count += block.body.get_transactions().len() as u64;
+            self.transaction_count += block.body.transactions().len() as u64;
             self.pruned_block_count += u64::from(block.body.is_pruned());
             self.state = executed.state;
         }

@@ -74,7 +74,7 @@ pub fn audit_network(
     if sources.is_empty() {
         return Err(AuditError::NoSource);
     }
-    let genesis = committees.get_genesis();
+    let genesis = committees.genesis();
     let chains = select_chains(genesis, options.shards)?;
     let context = Context {
         genesis,
@@ -163,10 +163,10 @@ fn extend_to_consistent_cut(audits: &mut [ChainAudit<'_>]) -> Result<(), AuditEr
 
 /// Returns each shard's status from its own chain, or from the root's if it was not audited.
 fn collect_shard_statuses(audits: &[ChainAudit<'_>]) -> Vec<ShardStatus> {
-    let mut statuses = audits[0].state.get_shard_statuses().to_vec();
+    let mut statuses = audits[0].state.shard_statuses().to_vec();
     for status in audits
         .iter()
-        .filter_map(|audit| audit.state.header.get_shard_status())
+        .filter_map(|audit| audit.state.header.shard_status())
     {
         statuses[usize::from(status.shard.0)] = status;
     }

@@ -15,7 +15,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// An untrusted copy of the chains.
 pub trait BlockSource: Sync {
     /// Returns the name that error messages use.
-    fn get_name(&self) -> &str;
+    fn name(&self) -> &str;
 
     /// Returns blocks from `start_height`, or `None` if there is none after `wait`.
     fn fetch_blocks(
@@ -44,14 +44,14 @@ impl GatewaySource {
         let _runtime_context = runtime.enter();
         Ok(Self {
             url: url.to_owned(),
-            client: GatewayClient::new(url, genesis.get_id(), options)?,
+            client: GatewayClient::new(url, genesis.id(), options)?,
             runtime: runtime.clone(),
         })
     }
 }
 
 impl BlockSource for GatewaySource {
-    fn get_name(&self) -> &str {
+    fn name(&self) -> &str {
         &self.url
     }
 
@@ -106,7 +106,7 @@ impl<'a> Downloader<'a> {
                 let source = self.sources[self.source_index];
                 match self.request_blocks(source, start_height, POLL_INTERVAL.min(timeout)) {
                     Ok(blocks) => return Ok(blocks),
-                    Err(cause) => failures.push(format!("{}: {cause}", source.get_name())),
+                    Err(cause) => failures.push(format!("{}: {cause}", source.name())),
                 }
                 self.source_index = (self.source_index + 1) % self.sources.len();
             }
@@ -131,7 +131,7 @@ impl<'a> Downloader<'a> {
         match segment.verify_history(self.committees, self.chain, start_height, self.now_ms) {
             Ok(segment) => Ok(segment.into_inner().blocks),
             Err(error) => {
-                let (gateway, chain) = (source.get_name(), self.chain);
+                let (gateway, chain) = (source.name(), self.chain);
                 tracing::warn!(gateway, %chain, start_height, %error, "a gateway sent uncertified blocks");
                 Err(error.to_string())
             }

@@ -41,7 +41,7 @@ struct LedgerSource {
 }
 
 impl BlockSource for LedgerSource {
-    fn get_name(&self) -> &str {
+    fn name(&self) -> &str {
         "test"
     }
 
@@ -85,7 +85,7 @@ fn create_ledger() -> TestLedger {
 
 fn get_anchor(ledger: &TestLedger) -> AnchorOpening {
     let header = &ledger.chains[&CHAIN].state.header;
-    header.get_anchor_opening().unwrap()
+    header.anchor_opening().unwrap()
 }
 
 /// Returns a shield with a real proof. Its dummy nullifiers are the same for every `nonce`.
@@ -96,7 +96,7 @@ fn build_shield(ledger: &TestLedger, nonce: u64) -> Transaction {
         payment_id: PaymentId::default(),
         inputs: Vec::new(),
         outputs: Vec::new(),
-        change_address: (key.get_viewing_key()).derive_address(SHARD, Diversifier([1; 16])),
+        change_address: (key.viewing_key()).derive_address(SHARD, Diversifier([1; 16])),
         change_tag: None,
         clear_leg: Some(ClearLeg::Shield {
             nonce,
@@ -111,10 +111,7 @@ fn build_shield(ledger: &TestLedger, nonce: u64) -> Transaction {
 fn build_transfer(ledger: &TestLedger, nonce: u64, amount: u64) -> Transaction {
     let network = &ledger.network;
     let key = network.derive_treasury_key(SHARD).derive_clear_key();
-    let payee = network
-        .derive_member_key(0)
-        .derive_clear_key()
-        .get_public_key();
+    let payee = network.derive_member_key(0).derive_clear_key().public_key();
     build_clear_transfer(
         &network.genesis,
         &get_anchor(ledger),
@@ -196,7 +193,7 @@ fn get_shard_summary(block: &mut Block) -> &mut ShardSummary {
 fn passes_a_valid_network_and_recomputes_its_totals() {
     let ledger = create_settled_ledger();
     let report = audit_ledger(&ledger);
-    let supply = ledger.network.genesis.get_supply();
+    let supply = ledger.network.genesis.supply();
     assert!(report.is_ok() && report.covers_all_shards, "{report:?}");
     assert_eq!(report.supply.0, supply);
     assert_eq!(report.clear_total.0, supply - SHIELDED_AMOUNT);
@@ -234,7 +231,7 @@ fn finds_a_signature_of_another_transaction() {
 #[test]
 fn finds_a_double_spend() {
     let mut ledger = create_settled_ledger();
-    let spent = ledger.chains[&CHAIN].blocks[2].body.get_transactions()[0]
+    let spent = ledger.chains[&CHAIN].blocks[2].body.transactions()[0]
         .effects
         .nullifiers
         .clone();
@@ -402,7 +399,7 @@ fn audits_only_the_selected_shards() {
     let report = audit_shard(1).unwrap();
     assert!(report.is_ok() && !report.covers_all_shards, "{report:?}");
     assert_eq!(report.chains.len(), 3);
-    assert_eq!(report.supply.0, ledger.network.genesis.get_supply());
+    assert_eq!(report.supply.0, ledger.network.genesis.supply());
     assert!(matches!(
         audit_shard(0).unwrap().violations[..],
         [Violation::InvalidBlock {

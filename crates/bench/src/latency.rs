@@ -69,7 +69,7 @@ impl LatencyCommand {
                 [(&mut same_shard, 0), (&mut cross_shard, cross_shard_offset)]
             {
                 // Without a pause, every payment would start at the same point of the epoch.
-                tokio::time::sleep(devnet.get_epoch().mul_f64(rng.random())).await;
+                tokio::time::sleep(devnet.epoch().mul_f64(rng.random())).await;
                 let source = rng.random_range(0..self.shard_count);
                 let payee = &payees[(source + offset) % self.shard_count];
                 timelines
@@ -80,7 +80,7 @@ impl LatencyCommand {
             }
         }
 
-        let epoch = devnet.get_epoch();
+        let epoch = devnet.epoch();
         let checks: [(_, &[_], Delay, _); 2] = [
             (
                 "same-shard payments were not saved",
@@ -131,14 +131,14 @@ async fn create_wallets(devnet: &Devnet) -> Result<(Vec<Wallet>, Vec<Wallet>)> {
     let options = WalletOptions::default();
     let treasury = devnet.open_treasury(options.clone()).await?;
     let (mut payers, mut payees) = (Vec::new(), Vec::new());
-    for shard in devnet.get_network().genesis.list_shards() {
+    for shard in devnet.network().genesis.list_shards() {
         for (wallets, role) in [(&mut payers, "payer"), (&mut payees, "payee")] {
             let name = format!("{role}-{shard}");
             wallets.push(devnet.create_wallet(&name, shard, options.clone()).await?);
         }
     }
     for payer in &payers {
-        pay_address(&treasury, payer.get_address(), PAYER_FUNDS).await?;
+        pay_address(&treasury, payer.address(), PAYER_FUNDS).await?;
     }
     Ok((payers, payees))
 }

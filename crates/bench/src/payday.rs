@@ -50,7 +50,7 @@ impl PaydayCommand {
         block_on(async {
             let run = self.start_run()?;
             let mut payees = Vec::new();
-            for shard in run.devnet.get_network().genesis.list_shards() {
+            for shard in run.devnet.network().genesis.list_shards() {
                 payees.push(
                     run.create_wallet(&format!("workers-{shard}"), shard)
                         .await?,
@@ -64,7 +64,7 @@ impl PaydayCommand {
     pub fn measure_sweep(self) -> Result<PaydayReport> {
         block_on(async {
             let run = self.start_run()?;
-            let last_shard = run.devnet.get_network().genesis.list_shards().last();
+            let last_shard = run.devnet.network().genesis.list_shards().last();
             let shop = run.create_wallet("shop", ShardId(0)).await?;
             let supplier = run
                 .create_wallet("supplier", last_shard.unwrap_or(ShardId(0)))
@@ -74,7 +74,7 @@ impl PaydayCommand {
                 .await?
                 .violations;
             let opening_balance = shop.get_balance().await?.private;
-            let address = supplier.get_address().to_text(shop.get_genesis().get_id());
+            let address = supplier.address().to_text(shop.genesis().id());
             let seconds = run
                 .time_command("shop", &["send", "--all", "--to", &address])
                 .await?;
@@ -103,7 +103,7 @@ impl PaydayCommand {
 
 impl Run {
     fn get_path(&self, name: &str) -> PathBuf {
-        (self.devnet.get_directory()).join(format!("wallets/{}-{name}", self.prefix))
+        (self.devnet.directory()).join(format!("wallets/{}-{name}", self.prefix))
     }
 
     async fn create_wallet(&self, name: &str, shard: ShardId) -> Result<Wallet> {
@@ -119,20 +119,20 @@ impl Run {
         payees: &[Wallet],
         amounts: std::ops::Range<u64>,
     ) -> Result<PaydayReport> {
-        let genesis = &self.devnet.get_network().genesis;
+        let genesis = &self.devnet.network().genesis;
         let mut rng = StdRng::seed_from_u64(1);
         let mut wages = HashMap::new();
         let mut csv = String::from("address,amount\n");
         for payee in payees.iter().cycle().take(self.payment_count as usize) {
             let address = Payee::Private(payee.generate_address());
             let amount = Amount(rng.random_range(amounts.clone()));
-            csv += &format!("{},{amount}\n", address.to_text(genesis.get_id(), false));
-            wages.insert(address.to_text(genesis.get_id(), true), amount);
+            csv += &format!("{},{amount}\n", address.to_text(genesis.id(), false));
+            wages.insert(address.to_text(genesis.id(), true), amount);
         }
         let employer = self.create_wallet("employer", ShardId(0)).await?;
         let funds = wages.values().map(|amount| amount.0 + genesis.fee.0).sum();
         let treasury = self.devnet.open_treasury(WalletOptions::default()).await?;
-        pay_address(&treasury, employer.get_address(), funds).await?;
+        pay_address(&treasury, employer.address(), funds).await?;
         let path = self.get_path("wages.csv");
         fs::write(&path, csv)?;
         let seconds = self
@@ -157,7 +157,7 @@ impl Run {
 
     /// Runs a command of the wallet `name`, with its progress on stderr, and returns its seconds.
     async fn time_command(&self, name: &str, arguments: &[&str]) -> Result<f64> {
-        let mut command = tokio::process::Command::new(self.devnet.get_executable());
+        let mut command = tokio::process::Command::new(self.devnet.executable());
         command
             .args(["--json", "wallet", "--dir"])
             .arg(self.get_path(name))

@@ -134,7 +134,7 @@ impl Origin {
 }
 
 impl ChainLog {
-    fn get_next_height(&self) -> u64 {
+    fn next_height(&self) -> u64 {
         self.first_height + self.fingerprints.len() as u64
     }
 
@@ -154,7 +154,7 @@ impl Checker {
         let root = RootModel::new(&genesis, &origin);
         let chains = genesis.list_chains().map(|chain| {
             let start_height = match chain {
-                ChainId::Root => root.get_start_epoch(),
+                ChainId::Root => root.start_epoch(),
                 ChainId::Zone(_) => 0,
                 ChainId::Shard(shard) => origin
                     .get_checkpoint(shard)
@@ -186,7 +186,7 @@ impl Checker {
     }
 
     /// Returns the genesis.
-    pub fn get_genesis(&self) -> &Arc<Genesis> {
+    pub fn genesis(&self) -> &Arc<Genesis> {
         &self.genesis
     }
 
@@ -197,11 +197,11 @@ impl Checker {
 
     /// Returns the height of the first block of `chain` that has not been observed.
     pub fn get_next_height(&self, chain: ChainId) -> u64 {
-        self.chains[&chain].get_next_height()
+        self.chains[&chain].next_height()
     }
 
     /// Returns the transfers so far.
-    pub fn get_transfers(&self) -> &[TransferRecord] {
+    pub fn transfers(&self) -> &[TransferRecord] {
         &self.transfers
     }
 
@@ -212,7 +212,7 @@ impl Checker {
 
     /// Records the first submission of a transaction to an owned shard.
     pub fn record_request(&mut self, now_ms: u64, request: Request) {
-        let is_payout = request.outputs.len() == Shape::Payout.get_output_count();
+        let is_payout = request.outputs.len() == Shape::Payout.output_count();
         let outputs = request.outputs.into_iter().map(|output| {
             let transfer_index = output.is_transfer.then(|| {
                 let mut record =
@@ -354,7 +354,7 @@ impl Checker {
                 return false;
             }
         }
-        let is_next = height == log.get_next_height();
+        let is_next = height == log.next_height();
         if is_next {
             log.fingerprints.push(fingerprint);
         }
@@ -368,7 +368,7 @@ impl Checker {
             Contents::Decisions(decisions) => self.apply_root_block(now_ms, header, decisions),
             Contents::None => {}
         }
-        if let Some((shard, summary)) = header.get_shard_summary() {
+        if let Some((shard, summary)) = header.shard_summary() {
             self.root.check_mint(header, summary, &mut self.violations);
             self.apply_mint(now_ms, shard, header.height, summary.minted_epoch);
         }
@@ -394,8 +394,8 @@ impl Checker {
         let private_total = self.notes.compute_total();
         let (mut total, mut supply) = (private_total, 0);
         for (shard, model) in &self.shards {
-            total += model.get_value_outside_notes();
-            supply += i128::from(self.genesis.shards[usize::from(shard.0)].get_opening_total());
+            total += model.value_outside_notes();
+            supply += i128::from(self.genesis.shards[usize::from(shard.0)].opening_total());
         }
         if total != supply {
             self.violations.add(

@@ -40,7 +40,7 @@ impl RootModel {
     pub fn new(genesis: &Genesis, origin: &Origin) -> Self {
         let oldest = (origin.checkpoints.iter())
             .filter_map(|checkpoint| {
-                let (_, summary) = checkpoint.proof.header.get_shard_summary()?;
+                let (_, summary) = checkpoint.proof.header.shard_summary()?;
                 Some((summary.minted_epoch, checkpoint.receipt_frontier.clone()))
             })
             .min_by_key(|(epoch, _)| *epoch);
@@ -59,7 +59,7 @@ impl RootModel {
         }
     }
 
-    pub fn get_start_epoch(&self) -> u64 {
+    pub fn start_epoch(&self) -> u64 {
         self.start_epoch
     }
 
@@ -144,7 +144,7 @@ impl Checker {
         let mut transfer_count = 0;
         for decision in decisions {
             transfer_count += u64::from(decision.batch.contents.transfer_count);
-            let position = self.root.receipt_tree.append_leaf(&decision.get_leaf());
+            let position = self.root.receipt_tree.append_leaf(&decision.leaf());
             if (self.root).check_decision(epoch, &decision, &mut self.violations) {
                 self.add_decision(SealedDecision {
                     decision,
@@ -156,7 +156,7 @@ impl Checker {
         let root = &mut self.root;
         let frontier = root.receipt_tree.frontier.clone();
         let receipt_root = frontier.compute_root();
-        if header.get_seal().map(|seal| seal.receipt_root) != Some(receipt_root) {
+        if header.seal().map(|seal| seal.receipt_root) != Some(receipt_root) {
             self.violations.add(
                 Property::ExactlyOnce,
                 format!("the receipt tree of epoch={epoch} is not that of the root's decisions"),

@@ -60,7 +60,7 @@ fn collect_transactions(genesis: &Genesis, transactions: Vec<Effects>) -> Conten
     Contents::Transactions(ShardContents {
         batch_tree: has_batch.then(|| Arc::new(BatchTree::new(commitments))),
         transactions: (transactions.into_iter())
-            .map(|effects| (effects.compute_id(genesis.get_id()), effects))
+            .map(|effects| (effects.compute_id(genesis.id()), effects))
             .collect(),
     })
 }
@@ -98,7 +98,7 @@ impl CheckedSegment {
     }
 
     /// Returns the height after the last block, or `None` if there is no block.
-    pub fn get_next_height(&self) -> Option<u64> {
+    pub fn next_height(&self) -> Option<u64> {
         self.blocks.last().map(|block| block.header.height + 1)
     }
 

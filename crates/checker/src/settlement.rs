@@ -98,7 +98,7 @@ pub(crate) struct Settlement {
 
 impl SpendableNote {
     /// Returns the shard on which the note can be spent.
-    pub fn get_spending_shard(&self) -> ShardId {
+    pub fn spending_shard(&self) -> ShardId {
         match self.is_refund {
             true => self.site.leaf.source_shard,
             false => self.note.shard,
@@ -159,7 +159,7 @@ impl Checker {
             (notes.into_iter()).partition(|saved| saved.note.shard == shard);
         let site = BatchSite {
             batch_tree: Arc::clone(&batch_tree),
-            leaf: header.get_local_leaf(),
+            leaf: header.local_leaf(),
             tree: TreeKind::Local,
             position: header.index,
         };
@@ -246,7 +246,7 @@ impl Checker {
         }
         let site = BatchSite {
             batch_tree: batch.batch_tree,
-            leaf: sealed.decision.get_leaf(),
+            leaf: sealed.decision.leaf(),
             tree: TreeKind::Receipt,
             position: sealed.position,
         };
@@ -287,11 +287,8 @@ impl Checker {
             output_index: saved.output_index,
             site,
         };
-        self.notes.set_spendable(
-            &spendable.commitment,
-            spendable.get_spending_shard(),
-            height,
-        );
+        self.notes
+            .set_spendable(&spendable.commitment, spendable.spending_shard(), height);
         if let Some(index) = saved.transfer_index {
             self.transfers[index].set_released(settled_ms, spendable.is_refund);
         }

@@ -58,13 +58,13 @@ impl ShardModel {
             nullifiers: HashSet::new(),
             treasury: shard_genesis.treasury,
             accounts: Some(accounts.collect()),
-            clear_total: shard_genesis.get_opening_total().into(),
+            clear_total: shard_genesis.opening_total().into(),
             opening_net_shielded: 0,
             first_batch_index: 0,
             expiries: VecDeque::new(),
         };
         if let Some(checkpoint) = origin.get_checkpoint(shard)
-            && let Some((_, summary)) = checkpoint.proof.header.get_shard_summary()
+            && let Some((_, summary)) = checkpoint.proof.header.shard_summary()
         {
             model.local_tree = LedgerTree::new(checkpoint.local_frontier.clone());
             model.accounts = None;
@@ -83,7 +83,7 @@ impl ShardModel {
         }
     }
 
-    pub fn get_value_outside_notes(&self) -> i128 {
+    pub fn value_outside_notes(&self) -> i128 {
         self.clear_total + self.opening_net_shielded
     }
 
@@ -109,17 +109,16 @@ impl ShardModel {
 
 /// Returns how much a transaction adds to the total of the clear balances.
 fn get_clear_gain(effects: &Effects, fee: u64) -> i128 {
-    i128::from(effects.get_credit_amount()) + i128::from(fee)
-        - i128::from(effects.get_debit_amount())
+    i128::from(effects.credit_amount()) + i128::from(fee) - i128::from(effects.debit_amount())
 }
 
 impl Checker {
     /// Returns the anchor of the newest block of an owned shard, once one is observed.
     pub fn get_anchor_opening(&self, shard: ShardId) -> Option<AnchorOpening> {
-        self.shards.get(&shard)?.head.as_ref()?.get_anchor_opening()
+        self.shards.get(&shard)?.head.as_ref()?.anchor_opening()
     }
 
-    /// Proves that a spendable note is under [`Self::get_anchor_opening`] of `shard`. Returns
+    /// Proves that a spendable note is under [`Self::anchor_opening`] of `shard`. Returns
     /// `None` if the root block that this anchor has minted is not among the recent ones.
     pub fn compute_membership(
         &self,
@@ -132,7 +131,7 @@ impl Checker {
                 (model.local_tree).compute_path(&model.local_tree.frontier, location.position)
             }
             TreeKind::Receipt => {
-                let (_, summary) = model.head.as_ref()?.get_shard_summary()?;
+                let (_, summary) = model.head.as_ref()?.shard_summary()?;
                 (self.root).compute_path(summary.minted_epoch, location.position)
             }
         }?;
@@ -150,7 +149,7 @@ impl Checker {
         header: &Header,
         contents: ShardContents,
     ) {
-        let Some((shard, summary)) = header.get_shard_summary() else {
+        let Some((shard, summary)) = header.shard_summary() else {
             return;
         };
         if !self.shards.contains_key(&shard) {
@@ -183,7 +182,7 @@ impl Checker {
         model.head = Some(header.clone());
         let local_leaf = contents.batch_tree.as_ref().map(|batch_tree| {
             let leaf = Leaf {
-                batch_root: batch_tree.get_root(),
+                batch_root: batch_tree.root(),
                 source_shard: shard,
                 accept_mask: AcceptMask::ALL,
             };
@@ -208,7 +207,7 @@ impl Checker {
                 ),
             );
         }
-        if let (Some(batch), Some(batch_tree)) = (header.get_batch_header(), contents.batch_tree) {
+        if let (Some(batch), Some(batch_tree)) = (header.batch_header(), contents.batch_tree) {
             self.add_batch(now_ms, batch, batch_tree, notes);
         }
         self.expire_requests(shard, header.context.timestamp_ms);

@@ -37,7 +37,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         let path = directory.join(format!("phase-{phase}.transcript"));
         fs::write(path, transcript.to_bytes())?;
     }
-    let digest = transcript.get_digest().to_string();
+    let digest = transcript.digest().to_string();
     fs::write(directory.join("transcript.digest"), digest)?;
     write_key_files(&directory.join("parameters"), &transcript.extract_keys()?)?;
 

@@ -141,7 +141,7 @@ impl CeremonyCommand {
                     transcript.contribute(&name, &mut UnwrapErr(SysRng))?;
                     Ok(transcript)
                 })?;
-                let receipt = transcript.get_digest();
+                let receipt = transcript.digest();
                 let summary = format!("Your receipt is {receipt}. Keep it and publish it.");
                 Ok(describe_transcript(&transcript, &summary))
             }
@@ -172,7 +172,7 @@ fn verify(ceremony: &Ceremony, input: &InputFile, network_file: Option<&Path>) -
     let Some(network) = network else {
         return Ok(describe_transcript(&transcript, "The transcript is valid."));
     };
-    let transcript_digest = transcript.get_digest();
+    let transcript_digest = transcript.digest();
     ensure!(
         network.genesis.kind == NetworkKind::Production { transcript_digest },
         "GEN-4: the genesis has kind={:?}, which does not pin transcript_digest={transcript_digest}",
@@ -202,7 +202,7 @@ fn finalize(ceremony: &Ceremony, input: &InputFile, output_directory: &Path) -> 
     write_key_files(&key_directory, &keys)?;
     let result = CeremonyResult {
         format_version: RESULT_FORMAT_VERSION,
-        transcript_digest: transcript.get_digest(),
+        transcript_digest: transcript.digest(),
         circuits: keys.each_ref().map(ProvingKey::to_circuit_keys),
     };
     write_toml(&result_path, &result)?;
@@ -228,7 +228,7 @@ impl InputFile {
             transcript.with_context(|| format!("{path:?} is not a valid transcript"))?;
         for digest in &self.receipts {
             ensure!(
-                (transcript.get_receipts().iter()).any(|receipt| receipt.digest == *digest),
+                (transcript.receipts().iter()).any(|receipt| receipt.digest == *digest),
                 "GEN-4: {path:?} does not hold the contribution with receipt={digest}"
             );
         }
@@ -260,12 +260,12 @@ fn parse_digest(text: &str) -> Result<Digest> {
 }
 
 fn describe_transcript(transcript: &Transcript<'_>, summary: &str) -> Report {
-    let receipts = transcript.get_receipts().iter();
+    let receipts = transcript.receipts().iter();
     let contributions = (receipts.clone())
         .map(|receipt| json!({ "phase": receipt.phase, "name": receipt.name, "receipt": receipt.digest }));
     let json = json!({
-        "phase": transcript.get_phase(),
-        "transcript_digest": transcript.get_digest(),
+        "phase": transcript.phase(),
+        "transcript_digest": transcript.digest(),
         "contributions": contributions.collect::<Vec<_>>(),
     });
     let lines = receipts.map(|receipt| {

@@ -78,7 +78,7 @@ impl StatusCommand {
         let is_healthy =
             newest.is_some() && durations.all(|duration_ms| duration_ms <= Some(max_age_ms));
 
-        let mut text = format!("Network {}\n\n", network.genesis.get_id());
+        let mut text = format!("Network {}\n\n", network.genesis.id());
         text += &format_chain_table(&rows);
         let mut gateways = Vec::new();
         for (url, answer) in urls.iter().zip(&answers) {
@@ -103,7 +103,7 @@ impl StatusCommand {
         };
         let json = json!({
             "ok": is_healthy,
-            "network_id": network.genesis.get_id(),
+            "network_id": network.genesis.id(),
             "chains": rows,
             "gateways": gateways,
         });
@@ -121,7 +121,7 @@ fn build_chain_row(chain: ChainId, answer: Option<&(NetworkStatus, u64)>) -> Cha
             ChainId::Zone(_) => None,
             ChainId::Shard(shard) => {
                 let shard = status.shards.get(usize::from(shard.0))?;
-                let lag_ms = shard.get_mint_lag_ms(header.get_seal()?.active_time_ms);
+                let lag_ms = shard.get_mint_lag_ms(header.seal()?.active_time_ms);
                 Some((shard.height, shard.timestamp_ms, Some(lag_ms)))
             }
         }

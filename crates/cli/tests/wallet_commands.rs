@@ -95,13 +95,13 @@ impl TestWallet {
     /// Runs `create`, or `restore` if there is a `mnemonic`.
     fn set_up(name: &str, shard: &str, mnemonic: Option<&str>) -> Self {
         let mut wallet = Self {
-            directory: DEVNET.0.get_directory().join(name),
+            directory: DEVNET.0.directory().join(name),
             address: String::new(),
             mnemonic: String::new(),
         };
         let action = mnemonic.map_or("create", |_| "restore");
         let mut command = wallet.build_command(&[action, "--shard", shard, "--network"]);
-        let mut child = command.arg(DEVNET.0.get_network_file()).spawn().unwrap();
+        let mut child = command.arg(DEVNET.0.network_file()).spawn().unwrap();
         if let Some(mnemonic) = mnemonic {
             writeln!(child.stdin.as_mut().unwrap(), "{mnemonic}").unwrap();
         }
@@ -116,7 +116,7 @@ impl TestWallet {
         let wallet = Self::set_up(name, "0", None);
         let mut command =
             create_command(&["devnet", "fund", "--to", &wallet.address, "--amount", "100"]);
-        command.arg("--dir").arg(DEVNET.0.get_directory());
+        command.arg("--dir").arg(DEVNET.0.directory());
         Outcome::wait_for(command.spawn().unwrap()).expect_success();
         wallet
     }
@@ -229,7 +229,7 @@ fn bad_input_is_refused_before_proving() {
     let address = &wallet.address;
     let mut mistyped_address = address.clone();
     mistyped_address.replace_range(30..31, if &address[30..31] == "q" { "p" } else { "q" });
-    let foreign_address = Address::from_text(address, DEVNET.0.get_network().genesis.get_id())
+    let foreign_address = Address::from_text(address, DEVNET.0.network().genesis.id())
         .unwrap()
         .to_text(&Digest::default());
     for (address, amount, expected_cause) in [
@@ -257,7 +257,7 @@ fn bad_input_is_refused_before_proving() {
     let silent_url = format!("http://{}", listener.local_addr().unwrap());
     (wallet.run_command(&[&arguments[..], &["--gateway", &silent_url]].concat()))
         .expect_refusal("unreachable");
-    let working_url = &DEVNET.0.get_network().gateways[0];
+    let working_url = &DEVNET.0.network().gateways[0];
     let json = wallet.run_command(&[
         "balance",
         "--gateway",

@@ -24,7 +24,7 @@ fn shorten_timeouts(options: ClientOptions) -> ClientOptions {
 pub fn connect_to_gateway(network: &Network, url: &str) -> Result<GatewayClient, ApiError> {
     GatewayClient::new(
         url,
-        network.genesis.get_id(),
+        network.genesis.id(),
         &shorten_timeouts(ClientOptions::default()),
     )
 }
@@ -33,7 +33,7 @@ pub fn connect_to_gateway(network: &Network, url: &str) -> Result<GatewayClient,
 pub async fn fetch_node_status(network: &Network, url: &str) -> Result<NodeStatus, ApiError> {
     let client = NodeClient::new(
         url,
-        network.genesis.get_id(),
+        network.genesis.id(),
         &shorten_timeouts(ClientOptions::default()),
     )?;
     client.get_status().await
@@ -45,7 +45,7 @@ pub async fn fetch_network_status(
     url: &str,
     options: ClientOptions,
 ) -> Result<NetworkStatus> {
-    let status = GatewayClient::new(url, network.genesis.get_id(), &shorten_timeouts(options))?
+    let status = GatewayClient::new(url, network.genesis.id(), &shorten_timeouts(options))?
         .get_network_status()
         .await?;
     status.verify(&CommitteeTracker::new(

@@ -119,13 +119,13 @@ impl NetworkPlan<'_> {
                 "{name}={count} is not between 1 and {limit}"
             );
         }
-        let epoch_ms = self.get_epoch_ms();
+        let epoch_ms = self.epoch_ms();
         ensure!(
             EPOCH_RANGE_MS.contains(&epoch_ms),
             "epoch_ms={epoch_ms} is not in {EPOCH_RANGE_MS:?}"
         );
-        let port_count = self.get_process_count() * usize::from(PORTS_PER_PROCESS);
-        if let Some(base_port) = self.get_base_port() {
+        let port_count = self.process_count() * usize::from(PORTS_PER_PROCESS);
+        if let Some(base_port) = self.base_port() {
             ensure!(
                 base_port > 0 && usize::from(base_port) + port_count <= usize::from(u16::MAX),
                 "base_port={base_port} is not followed by port_count={port_count} valid ports"
@@ -145,15 +145,15 @@ impl NetworkPlan<'_> {
         Ok(())
     }
 
-    fn get_node_count(&self) -> usize {
+    fn node_count(&self) -> usize {
         (1 + self.zone_count + self.shard_count) * COMMITTEE_SIZE
     }
 
-    fn get_process_count(&self) -> usize {
-        self.get_node_count() + self.gateway_count
+    fn process_count(&self) -> usize {
+        self.node_count() + self.gateway_count
     }
 
-    fn get_base_port(&self) -> Option<u16> {
+    fn base_port(&self) -> Option<u16> {
         match self.placement {
             Placement::Loopback { base_port } => base_port,
             Placement::Hosts { base_port, .. } => Some(base_port),
@@ -164,10 +164,10 @@ impl NetworkPlan<'_> {
         matches!(self.placement, Placement::Loopback { .. })
     }
 
-    fn get_epoch_ms(&self) -> u64 {
+    fn epoch_ms(&self) -> u64 {
         match self.epoch_ms {
             Some(epoch_ms) => epoch_ms,
-            None if self.is_loopback() => choose_epoch_ms(self.get_node_count(), get_core_count()),
+            None if self.is_loopback() => choose_epoch_ms(self.node_count(), get_core_count()),
             None => STANDARD_EPOCH_MS,
         }
     }
@@ -179,7 +179,7 @@ impl NetworkPlan<'_> {
                 node_hosts,
                 gateway_hosts,
                 ..
-            } => match process_index.checked_sub(self.get_node_count()) {
+            } => match process_index.checked_sub(self.node_count()) {
                 None => node_hosts[process_index % node_hosts.len()].clone(),
                 Some(gateway_index) => gateway_hosts[gateway_index % gateway_hosts.len()].clone(),
             },
@@ -234,7 +234,7 @@ fn generate_committee_keys(plan: &NetworkPlan<'_>) -> CommitteeKeys {
         let mut keys: Vec<_> = (0..COMMITTEE_SIZE)
             .map(|_| {
                 let seed = Zeroizing::new(rand::random());
-                let public_key = SigningKey::from_seed(&seed).get_public_key();
+                let public_key = SigningKey::from_seed(&seed).public_key();
                 NodeKey { seed, public_key }
             })
             .collect();
@@ -253,7 +253,7 @@ fn build_genesis(
 ) -> Result<Genesis> {
     let treasury = SpendingKey::from_seed(&treasury_mnemonic.to_seed())
         .derive_clear_key()
-        .get_public_key();
+        .public_key();
     let get_committee =
         |chain| Committee::new(keys[&chain].iter().map(|key| key.public_key).collect());
     let build_shard = |index: usize| {
@@ -275,7 +275,7 @@ fn build_genesis(
         kind: plan.kind,
         timestamp_ms: get_unix_time_ms(),
         fee: plan.fee,
-        timing: Timing::from_epoch_ms(plan.get_epoch_ms()),
+        timing: Timing::from_epoch_ms(plan.epoch_ms()),
         circuits: proving_keys.each_ref().map(ProvingKey::to_circuit_keys),
         root: get_committee(ChainId::Root),
         zones: (0..plan.zone_count)
@@ -288,8 +288,8 @@ fn build_genesis(
 }
 
 fn place_processes(plan: &NetworkPlan<'_>, keys: &CommitteeKeys) -> Result<Manifest> {
-    let process_count = plan.get_process_count();
-    let ports: Vec<u16> = match plan.get_base_port() {
+    let process_count = plan.process_count();
+    let ports: Vec<u16> = match plan.base_port() {
         Some(base_port) => (0..process_count as u16)
             .map(|index| base_port + index * PORTS_PER_PROCESS)
             .collect(),
@@ -311,7 +311,7 @@ fn place_processes(plan: &NetworkPlan<'_>, keys: &CommitteeKeys) -> Result<Manif
     let processes = nodes.chain(gateways).enumerate();
     Ok(Manifest {
         format_version: MANIFEST_VERSION,
-        has_fixed_ports: plan.get_base_port().is_some(),
+        has_fixed_ports: plan.base_port().is_some(),
         processes: processes
             .map(|(index, (name, member))| Process {
                 name,
@@ -358,7 +358,7 @@ fn write_process_files(
         network_file,
         key_file: KEY_FILE_NAME.into(),
         data_directory,
-        peer_listen_address: SocketAddr::from((listen_ip, process.get_peer_port())),
+        peer_listen_address: SocketAddr::from((listen_ip, process.peer_port())),
         api_listen_address,
         worker_thread_count: 2,
         allow_benchmark_network,
@@ -403,7 +403,7 @@ mod tests {
         };
         let manifest = place_processes(&plan, &generate_committee_keys(&plan)).unwrap();
         let seats: std::collections::BTreeSet<_> = (manifest.processes.iter())
-            .filter_map(|process| Some((process.get_chain()?, &process.host)))
+            .filter_map(|process| Some((process.chain()?, &process.host)))
             .collect();
         assert_eq!(seats.len(), 70);
         assert_eq!(

@@ -85,15 +85,15 @@ impl Manifest {
 
     pub(crate) fn list_gateway_urls(&self) -> Vec<String> {
         let gateways = self.processes.iter().filter(|entry| entry.is_gateway());
-        gateways.map(Process::get_api_url).collect()
+        gateways.map(Process::api_url).collect()
     }
 
     pub(crate) fn list_node_endpoints(&self) -> Vec<NodeEndpoint> {
         let endpoints = self.processes.iter().filter_map(|process| {
             Some(NodeEndpoint {
                 public_key: process.member?.public_key,
-                peer_address: format!("{}:{}", process.host, process.get_peer_port()),
-                api_url: process.get_api_url(),
+                peer_address: format!("{}:{}", process.host, process.peer_port()),
+                api_url: process.api_url(),
             })
         });
         endpoints.collect()
@@ -107,17 +107,17 @@ impl Process {
     }
 
     /// Returns the chain of a node.
-    pub fn get_chain(&self) -> Option<ChainId> {
+    pub fn chain(&self) -> Option<ChainId> {
         self.member.map(|member| member.chain)
     }
 
     /// Returns the URL of the gRPC service.
-    pub fn get_api_url(&self) -> String {
+    pub fn api_url(&self) -> String {
         format!("http://{}:{}", self.host, self.port)
     }
 
     /// Returns the port on which a node accepts its peers.
-    pub fn get_peer_port(&self) -> u16 {
+    pub fn peer_port(&self) -> u16 {
         self.port + 1
     }
 

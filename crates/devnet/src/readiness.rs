@@ -31,7 +31,7 @@ pub enum ProcessStatus {
 
 impl ProcessStatus {
     /// Returns the height of a node's chain, or of the root in a gateway's archive.
-    pub fn get_height(&self) -> u64 {
+    pub fn height(&self) -> u64 {
         match *self {
             Self::Node(status) => status.height,
             Self::Gateway { root_height, .. } => root_height,
@@ -42,7 +42,7 @@ impl ProcessStatus {
 impl Devnet {
     /// Asks `process` for its status, with a timeout of a few seconds.
     pub async fn fetch_status(&self, process: &Process) -> Result<ProcessStatus, ApiError> {
-        let url = process.get_api_url();
+        let url = process.api_url();
         if !process.is_gateway() {
             let status = fetch_node_status(&self.network, &url).await;
             return status.map(ProcessStatus::Node);
@@ -100,7 +100,7 @@ impl Devnet {
     where
         F: Future<Output = Result<Option<String>>>,
     {
-        let timeout = MIN_START_TIMEOUT.max(self.get_epoch() * START_TIMEOUT_EPOCH_COUNT);
+        let timeout = MIN_START_TIMEOUT.max(self.epoch() * START_TIMEOUT_EPOCH_COUNT);
         let start_time = Instant::now();
         while let Some(obstacle) = find_obstacle().await? {
             if start_time.elapsed() > timeout {
@@ -136,7 +136,7 @@ impl Devnet {
             return Ok(Some(format!("{chain} has no block after height={height}")));
         }
         let status = gateway.get_network_status().await?;
-        let seal = status.proof.header.get_seal();
+        let seal = status.proof.header.seal();
         let active_time_ms = seal.map_or(0, |seal| seal.active_time_ms);
         // Seals are slightly more than one epoch apart.
         let max_lag_ms =

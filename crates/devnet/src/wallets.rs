@@ -99,7 +99,7 @@ impl Devnet {
         WalletSetup {
             key_derivation: KeyDerivation::Minimal,
             allow_benchmark_network: true,
-            ..WalletSetup::new(directory, self.get_network_file(), shard)
+            ..WalletSetup::new(directory, self.network_file(), shard)
         }
     }
 }
@@ -139,7 +139,7 @@ pub async fn trace_payment(
         })),
         ..wait_until_saved()
     };
-    let timing = payer.get_genesis().timing;
+    let timing = payer.genesis().timing;
     let timeout = Duration::from_millis(timing.refund_timeout_ms)
         + Duration::from_millis(timing.epoch_ms) * RECEIPT_TIMEOUT_EPOCH_COUNT;
     let receipt = wait_for_receipt(payee, address);

@@ -130,7 +130,7 @@ fn list_floods() -> Vec<(Kind, Target)> {
 
 impl Kind {
     /// Each kind has a loopback address, and so a quota, of its own. Honest clients use 127.0.0.1.
-    fn get_source_address(self) -> IpAddr {
+    fn source_address(self) -> IpAddr {
         Ipv4Addr::new(127, 0, 0, 2 + self as u8).into()
     }
 }
@@ -161,9 +161,9 @@ async fn find_saved_payment(client: &GatewayClient) -> Result<Transaction> {
         let mut transactions = segment
             .blocks
             .iter()
-            .flat_map(|block| block.body.get_transactions());
+            .flat_map(|block| block.body.transactions());
         let is_payment = |found: &&Arc<Transaction>| {
-            found.effects.debit.is_none() && found.effects.get_shape() == Some(Shape::Pay)
+            found.effects.debit.is_none() && found.effects.shape() == Some(Shape::Pay)
         };
         if let Some(transaction) = transactions.find(is_payment) {
             return Ok((**transaction).clone());
@@ -197,8 +197,7 @@ impl FloodCommand {
 
     async fn flood_under_load(&self, devnet: &Devnet) -> Result<Value> {
         let floods = list_floods();
-        let duration =
-            Duration::from_secs(self.seconds) * floods.len() as u32 + 3 * devnet.get_epoch();
+        let duration = Duration::from_secs(self.seconds) * floods.len() as u32 + 3 * devnet.epoch();
         let traffic = SyntheticTraffic {
             // A forged proof would count against the honest clients' quota.
             probes_per_second: 0.0,
@@ -210,13 +209,12 @@ impl FloodCommand {
             wallet_count: 0,
             ..LoadOptions::new(Traffic::Synthetic(traffic))
         };
-        let load =
-            LoadRun::prepare(BenchmarkNetwork::open(devnet.get_directory())?, options).await?;
+        let load = LoadRun::prepare(BenchmarkNetwork::open(devnet.directory())?, options).await?;
         let load = tokio::spawn(load.run(None));
-        let network = devnet.get_network();
+        let network = devnet.network();
         let client = GatewayClient::new(
             &network.gateways[0],
-            network.genesis.get_id(),
+            network.genesis.id(),
             &ClientOptions::default(),
         )?;
         let payment = find_saved_payment(&client).await?;
@@ -235,7 +233,7 @@ impl FloodCommand {
             if kind == Kind::InvalidProofs {
                 let header = client.get_checkpoint(SHARD).await?.proof.header;
                 let opening = header
-                    .get_anchor_opening()
+                    .anchor_opening()
                     .context("the checkpoint has no anchor")?;
                 (template.effects.anchor, template.effects.anchor_height) =
                     (opening.compute_anchor(), opening.height);
@@ -264,7 +262,7 @@ impl FloodCommand {
                 ));
             }
             let role = process
-                .get_chain()
+                .chain()
                 .map_or("gateway".into(), |chain| chain.to_string());
             let peaks = memory.entry(role).or_default();
             *peaks = (peaks.0.max(first_mib), peaks.1.max(peak_mib));
@@ -287,7 +285,7 @@ impl FloodCommand {
         let ports: Vec<_> = match target {
             Target::Gateway => vec![devnet.find_process("gateway-0")?.port],
             Target::NodeApi => nodes.map(|node| node.port).collect(),
-            Target::NodePeerPort => nodes.map(Process::get_peer_port).collect(),
+            Target::NodePeerPort => nodes.map(Process::peer_port).collect(),
         };
         let duration = Duration::from_secs(self.seconds);
         let mut tasks = Vec::new();
@@ -301,9 +299,9 @@ impl FloodCommand {
                 target,
                 address,
                 channel: endpoint
-                    .local_address(Some(kind.get_source_address()))
+                    .local_address(Some(kind.source_address()))
                     .connect_lazy(),
-                network_id: *devnet.get_network().genesis.get_id(),
+                network_id: *devnet.network().genesis.id(),
                 template: template.clone(),
                 rng,
             };
@@ -421,7 +419,7 @@ impl Sender {
     /// Waits until the server closes or resets the connection.
     async fn send_garbage(&self, data: Vec<u8>) -> Result<Vec<String>> {
         let socket = TcpSocket::new_v4()?;
-        socket.bind((self.kind.get_source_address(), 0).into())?;
+        socket.bind((self.kind.source_address(), 0).into())?;
         if let Ok(mut stream) = socket.connect(self.address).await
             && stream.write_all(&data).await.is_ok()
         {

@@ -222,7 +222,7 @@ mod tests {
         assert_ne!(schedule, generate(2, true));
         assert_eq!(count_kinds(&schedule), 11);
         assert_eq!(count_kinds(&generate(1, false)), 9);
-        assert!(schedule.get_end_epoch() <= 60.1 - FINAL_EPOCH_COUNT);
+        assert!(schedule.end_epoch() <= 60.1 - FINAL_EPOCH_COUNT);
         let text = toml::to_string(&schedule).unwrap();
         assert_eq!(toml::from_str::<Schedule>(&text).unwrap(), schedule);
     }

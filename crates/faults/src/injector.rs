@@ -130,15 +130,13 @@ impl<'a> Injector<'a> {
             recovery_ms = recovery_ms.max(recovered_ms - undo_ms);
             violations
                 .extend(violation.map(|text| format!("after {kind} at {seconds:.1} s, {text}")));
-            let chain = process.get_chain();
+            let chain = process.chain();
             downtimes.push(Downtime {
                 name: process.name.clone(),
                 chain,
                 start_ms,
-                end_ms: recovered_ms
-                    .min(undo_ms + EXCUSED_RECOVERY_EPOCH_COUNT * self.get_epoch_ms()),
-                is_isolation: kind.is_partition()
-                    && peers.iter().all(|peer| peer.get_chain() != chain),
+                end_ms: recovered_ms.min(undo_ms + EXCUSED_RECOVERY_EPOCH_COUNT * self.epoch_ms()),
+                is_isolation: kind.is_partition() && peers.iter().all(|peer| peer.chain() != chain),
             });
         }
         Ok(Some(FaultEvent {
@@ -170,7 +168,7 @@ impl<'a> Injector<'a> {
         }
         let mut details = Vec::new();
         for &target in targets {
-            let data_directory = target.get_data_directory(devnet.get_directory());
+            let data_directory = target.get_data_directory(devnet.directory());
             match fault.kind {
                 FaultKind::Kill | FaultKind::KillWallet => {}
                 FaultKind::Pause => devnet.signal_process(target, Signal::SIGSTOP)?,
@@ -179,7 +177,7 @@ impl<'a> Injector<'a> {
                 FaultKind::RollBackDisk => {
                     devnet.signal_process(target, Signal::SIGSTOP)?;
                     // Threads finish their system calls before they stop.
-                    std::thread::sleep(devnet.get_epoch() / POLLS_PER_EPOCH);
+                    std::thread::sleep(devnet.epoch() / POLLS_PER_EPOCH);
                     copy_directory(
                         &data_directory,
                         &data_directory.with_added_extension("backup"),
@@ -209,7 +207,7 @@ impl<'a> Injector<'a> {
                 FaultKind::Pause => devnet.signal_process(target, Signal::SIGCONT)?,
                 FaultKind::RollBackDisk => {
                     devnet.kill_processes([target])?;
-                    let data_directory = target.get_data_directory(devnet.get_directory());
+                    let data_directory = target.get_data_directory(devnet.directory());
                     fs::remove_dir_all(&data_directory)?;
                     fs::rename(
                         data_directory.with_added_extension("backup"),
@@ -255,7 +253,7 @@ impl<'a> Injector<'a> {
             {
                 return targets;
             }
-            sleep(self.devnet.get_epoch() / POLLS_PER_EPOCH).await;
+            sleep(self.devnet.epoch() / POLLS_PER_EPOCH).await;
         }
     }
 
@@ -279,9 +277,7 @@ impl<'a> Injector<'a> {
         for selector in selectors {
             match selector {
                 Selector::Leader(chain) => chains.push(*chain),
-                Selector::EveryLeader => {
-                    chains.extend(self.devnet.get_network().genesis.list_chains())
-                }
+                Selector::EveryLeader => chains.extend(self.devnet.network().genesis.list_chains()),
                 _ => processes.extend(selector.list_candidates(self.devnet)),
             }
         }
@@ -296,7 +292,7 @@ impl<'a> Injector<'a> {
 
     /// Returns the leader of the newest view, once that is a node which no fault holds.
     async fn find_leader(&self, chain: ChainId) -> Option<&'a Process> {
-        let epoch = self.devnet.get_epoch();
+        let epoch = self.devnet.epoch();
         let nodes: Vec<_> = self.devnet.list_nodes(chain).collect();
         let is_free = |node: &Process| !self.lock_held_names().contains(&node.name);
         let poll_leader = async {
@@ -323,7 +319,7 @@ impl<'a> Injector<'a> {
 
     /// Returns when `process` was current again or hit by the next fault, and any violation.
     async fn wait_for_recovery(&self, process: &Process, undo_ms: u64) -> (u64, Option<String>) {
-        let timeout_ms = RECOVERY_TIMEOUT_EPOCH_COUNT * self.get_epoch_ms();
+        let timeout_ms = RECOVERY_TIMEOUT_EPOCH_COUNT * self.epoch_ms();
         let violation = loop {
             if self.lock_held_names().contains(&process.name) {
                 break None;
@@ -351,7 +347,7 @@ impl<'a> Injector<'a> {
                     "{name} has not recovered within timeout_ms={timeout_ms}: {status:?}"
                 ));
             }
-            sleep(self.devnet.get_epoch() / POLLS_PER_EPOCH).await;
+            sleep(self.devnet.epoch() / POLLS_PER_EPOCH).await;
         };
         (get_unix_time_ms(), violation)
     }
@@ -366,12 +362,12 @@ impl<'a> Injector<'a> {
         self.held_names.lock().expect("no holder panics")
     }
 
-    fn get_epoch_ms(&self) -> u64 {
-        self.devnet.get_network().genesis.timing.epoch_ms
+    fn epoch_ms(&self) -> u64 {
+        self.devnet.network().genesis.timing.epoch_ms
     }
 
     fn convert_to_ms(&self, epoch_count: f64) -> i64 {
-        (epoch_count * self.get_epoch_ms() as f64) as i64
+        (epoch_count * self.epoch_ms() as f64) as i64
     }
 }
 

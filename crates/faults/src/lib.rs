@@ -111,12 +111,11 @@ impl FaultsCommand {
             .create_stop_guard(self.keep_directory.is_none())?;
         block_on(cancel_on_signal(async {
             run.devnet.start().await?;
-            run.inject_faults_under_load(self.seed, self.get_rate())
-                .await
+            run.inject_faults_under_load(self.seed, self.rate()).await
         }))
     }
 
-    fn get_rate(&self) -> u64 {
+    fn rate(&self) -> u64 {
         let core_count = FULL_RATE_CORE_COUNT.min(get_core_count() as u64);
         self.rate
             .unwrap_or(DEFAULT_RATE * core_count / FULL_RATE_CORE_COUNT)
@@ -137,23 +136,23 @@ impl FaultsCommand {
         generate_benchmark_network(directory, &settings, None)?;
         let mut devnet = open_devnet(directory)?;
         devnet.reserve_ports()?;
-        let epoch_seconds = devnet.get_epoch().as_secs_f64();
-        let shim = Shim::compile(devnet.get_directory());
+        let epoch_seconds = devnet.epoch().as_secs_f64();
+        let shim = Shim::compile(devnet.directory());
         let default_seconds = schedule.as_ref().map_or(DEFAULT_SECONDS, |schedule| {
-            ((schedule.get_end_epoch() + TRAILING_EPOCH_COUNT) * epoch_seconds).ceil() as u64
+            ((schedule.end_epoch() + TRAILING_EPOCH_COUNT) * epoch_seconds).ceil() as u64
         });
         let seconds = self.seconds.unwrap_or(default_seconds);
         let epoch_count = seconds as f64 / epoch_seconds;
         let schedule = schedule.unwrap_or_else(|| {
             let topology = Topology {
-                chains: devnet.get_network().genesis.list_chains().collect(),
+                chains: devnet.network().genesis.list_chains().collect(),
                 gateway_count,
                 has_shim: shim.is_ok(),
             };
             generate_schedule(self.seed, epoch_count, &topology)
         });
         ensure!(
-            !schedule.faults.is_empty() && schedule.get_end_epoch() <= epoch_count,
+            !schedule.faults.is_empty() && schedule.end_epoch() <= epoch_count,
             "seconds={seconds} is only {epoch_count:.1} epochs, too few for the schedule; raise --seconds"
         );
         schedule.check_selectors(&devnet)?;
@@ -190,16 +189,15 @@ impl FaultRun {
             external_wallets: wallets.list_wallets().cloned().collect(),
             ..LoadOptions::new(traffic)
         };
-        let load =
-            LoadRun::prepare(BenchmarkNetwork::open(devnet.get_directory())?, options).await?;
-        let epoch_ms = devnet.get_network().genesis.timing.epoch_ms;
+        let load = LoadRun::prepare(BenchmarkNetwork::open(devnet.directory())?, options).await?;
+        let epoch_ms = devnet.network().genesis.timing.epoch_ms;
         let injector = Injector {
             devnet,
             proxy: self.proxy.as_ref(),
             wallets: &wallets,
             seed,
-            start_ms: load.get_start_ms(),
-            end_ms: load.get_start_ms() + self.duration_ms + SETTLEMENT_EPOCH_COUNT * epoch_ms,
+            start_ms: load.start_ms(),
+            end_ms: load.start_ms() + self.duration_ms + SETTLEMENT_EPOCH_COUNT * epoch_ms,
             held_names: Default::default(),
         };
         // A task of its own, so that a blocking step of a fault does not delay the load.
@@ -242,7 +240,7 @@ impl FaultRun {
         events: &[FaultEvent],
         mut violations: Vec<String>,
     ) -> Value {
-        let network = self.devnet.get_network();
+        let network = self.devnet.network();
         let (genesis, gateway_count) = (&network.genesis, network.gateways.len());
         let downtimes: Vec<_> = events
             .iter()
@@ -287,9 +285,9 @@ struct AuditResult {
 }
 
 async fn run_audit(devnet: &Devnet) -> Result<AuditResult> {
-    let output = tokio::process::Command::new(devnet.get_executable())
+    let output = tokio::process::Command::new(devnet.executable())
         .args(["--json", "audit", "--network"])
-        .arg(devnet.get_network_file())
+        .arg(devnet.network_file())
         .kill_on_drop(true)
         .output()
         .await?;

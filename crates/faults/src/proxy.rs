@@ -43,7 +43,7 @@ impl Proxy {
     /// Redirects every later start of a node. The devnet's ports must be reserved.
     pub fn install(devnet: &Devnet) -> Result<Self> {
         let mut proxy = Self::new()?;
-        let (network, genesis) = (devnet.get_network(), &devnet.get_network().genesis);
+        let (network, genesis) = (devnet.network(), &devnet.network().genesis);
         let nodes: Vec<_> = (devnet.list_processes())
             .filter_map(|process| Some((process, process.member?)))
             .collect();
@@ -59,7 +59,7 @@ impl Proxy {
                     endpoint.peer_address = address.to_string();
                 }
             }
-            let directory = devnet.get_directory();
+            let directory = devnet.directory();
             write_toml(
                 &dialer.get_directory(directory).join(NETWORK_FILE_NAME),
                 &own_network,

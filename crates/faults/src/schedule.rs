@@ -132,7 +132,7 @@ impl Schedule {
     }
 
     /// Returns the last epoch in which a fault starts, or one of limited duration ends.
-    pub fn get_end_epoch(&self) -> f64 {
+    pub fn end_epoch(&self) -> f64 {
         let faults = self.faults.iter();
         let ends = faults.map(|fault| fault.start_epoch + fault.epoch_count.unwrap_or(0.0));
         ends.fold(0.0, f64::max)
@@ -243,7 +243,7 @@ impl Selector {
     pub(crate) fn list_candidates<'a>(&self, devnet: &'a Devnet) -> Vec<&'a Process> {
         let is_candidate = |process: &&Process| match self {
             Self::Process(name) => process.name == *name,
-            Self::Chain(chain) | Self::Leader(chain) => process.get_chain() == Some(*chain),
+            Self::Chain(chain) | Self::Leader(chain) => process.chain() == Some(*chain),
             Self::EveryLeader => !process.is_gateway(),
         };
         devnet.list_processes().filter(is_candidate).collect()
@@ -308,7 +308,7 @@ mod tests {
             .map(|fault| fault.start_epoch)
             .collect();
         assert_eq!(starts, [2.0, 6.0, 10.0]);
-        assert_eq!(schedule.get_end_epoch(), 11.5);
+        assert_eq!(schedule.end_epoch(), 11.5);
         let expected = [
             Selector::EveryLeader,
             Selector::Leader(ChainId::Root),

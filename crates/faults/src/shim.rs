@@ -50,7 +50,7 @@ impl Shim {
         for node in nodes.cloned().collect::<Vec<_>>() {
             let control_path = get_control_path(devnet, &node);
             fs::write(&control_path, [0; CONTROL_SIZE])?;
-            let data_directory = node.get_data_directory(devnet.get_directory()).join("");
+            let data_directory = node.get_data_directory(devnet.directory()).join("");
             devnet.add_environment_variable(&node, "LD_PRELOAD", &self.0);
             devnet.add_environment_variable(&node, "FAULT_CONTROL_FILE", control_path);
             devnet.add_environment_variable(&node, "FAULT_DATA_DIRECTORY", data_directory);
@@ -76,7 +76,7 @@ pub(crate) fn set_disk_full(devnet: &Devnet, node: &Process, is_full: bool) -> R
 }
 
 fn get_control_path(devnet: &Devnet, node: &Process) -> PathBuf {
-    node.get_directory(devnet.get_directory()).join("faults")
+    node.get_directory(devnet.directory()).join("faults")
 }
 
 fn write_control(path: &Path, position: u64, value: i64) -> Result<()> {

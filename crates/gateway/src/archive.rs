@@ -50,7 +50,7 @@ pub struct ChainState {
 }
 
 impl ChainState {
-    pub fn get_height(&self) -> u64 {
+    pub fn height(&self) -> u64 {
         self.header.as_ref().map_or(0, |header| header.height)
     }
 
@@ -101,7 +101,7 @@ impl Archive {
     ) -> Result<Self, GatewayError> {
         let store = FjallStore::open(directory)?;
         let genesis = network.genesis.clone();
-        let network_id = *genesis.get_id();
+        let network_id = *genesis.id();
         match read_metadata::<NetworkId>(&store, &encode(&MetadataKey::NetworkId))? {
             Some(stored_id) if stored_id != network_id => {
                 return Err(GatewayError::WrongNetwork {
@@ -180,7 +180,7 @@ impl Archive {
             });
         ChainTip {
             chain,
-            height: state.get_height(),
+            height: state.height(),
             timestamp_ms,
         }
     }
@@ -191,7 +191,7 @@ impl Archive {
         drop(
             self.states[&chain]
                 .subscribe()
-                .wait_for(|state| state.get_height() >= height)
+                .wait_for(|state| state.height() >= height)
                 .await,
         );
     }
@@ -235,22 +235,22 @@ impl Archive {
     /// Costs about 2 Poseidon hashes for each batch, and none for an output.
     fn apply_block(&self, state: &mut ChainState, block: &Block, batch: &mut WriteBatch) {
         state.header = Some(block.header.clone());
-        state.transaction_count += block.body.get_transactions().len() as u64;
-        if let Some(batch_header) = block.header.get_batch_header() {
-            state.append_leaf(batch_header.get_local_leaf());
+        state.transaction_count += block.body.transactions().len() as u64;
+        if let Some(batch_header) = block.header.batch_header() {
+            state.append_leaf(batch_header.local_leaf());
         }
         if let Body::Root(body) = &block.body
             && !body.decisions.is_empty()
         {
             for decision in &body.decisions {
-                state.append_leaf(decision.get_leaf());
+                state.append_leaf(decision.leaf());
                 let is_accepted = self
                     .genesis
                     .list_shards()
                     .all(|shard| decision.accept_mask.accepts(shard));
                 state.refunded_batch_count += u64::from(!is_accepted);
             }
-            let leaf_count = state.frontier.get_leaf_count();
+            let leaf_count = state.frontier.leaf_count();
             put_metadata(
                 batch,
                 MetadataKey::ReceiptFrontier { leaf_count },

@@ -48,7 +48,7 @@ impl PirService {
         let storage = DirectoryStorage::open(path.clone(), config.table_cache_bytes)
             .map_err(|source| GatewayError::File { path, source })?;
         let tables = Arc::new(Tables::open(Geometry::STANDARD, storage)?);
-        let (leaf_count_sender, leaf_count) = watch::channel(tables.get_leaf_count());
+        let (leaf_count_sender, leaf_count) = watch::channel(tables.leaf_count());
         tasks.spawn(extend_tables(tables.clone(), reader, leaf_count_sender));
         let (queue, receiver) = mpsc::channel(MAX_QUEUED_QUERY_COUNT);
         let receiver = Arc::new(Mutex::new(receiver));
@@ -71,15 +71,15 @@ async fn extend_tables(
     reader: Arc<SegmentReader>,
     leaf_count: watch::Sender<u64>,
 ) -> Task {
-    let mut next_epoch = tables.get_resume_epoch();
+    let mut next_epoch = tables.resume_epoch();
     loop {
         let epochs = reader.clone().wait_for_epochs(next_epoch).await;
         next_epoch += epochs.len() as u64;
         let tables = tables.clone();
         let append = move || {
-            let (stored_count, mut batches) = (tables.get_leaf_count(), Vec::new());
+            let (stored_count, mut batches) = (tables.leaf_count(), Vec::new());
             for epoch in epochs {
-                let end = epoch.header.get_seal().map_or(0, |seal| seal.leaf_count);
+                let end = epoch.header.seal().map_or(0, |seal| seal.leaf_count);
                 // After a restart, the first epoch begins in a stored page.
                 let new_count = end.saturating_sub(stored_count) as usize;
                 let decisions = epoch.decisions.iter().zip(epoch.outputs);
@@ -88,9 +88,7 @@ async fn extend_tables(
                     SealedBatch::new(decision, epoch.header.height, outputs)
                 }));
             }
-            tables
-                .append_batches(batches)
-                .map(|()| tables.get_leaf_count())
+            tables.append_batches(batches).map(|()| tables.leaf_count())
         };
         leaf_count.send_replace(spawn_blocking(append).await??);
     }

@@ -269,7 +269,7 @@ pub fn create_genesis_block(genesis: &Genesis, chain: ChainId) -> ExecutedBlock 
         genesis,
         chain,
         height: 0,
-        parent: *genesis.get_id(),
+        parent: *genesis.id(),
         context,
     };
     let is_below =
@@ -291,7 +291,7 @@ pub fn create_genesis_block(genesis: &Genesis, chain: ChainId) -> ExecutedBlock 
                 batch_count: 0,
                 minted_epoch: 0,
                 minted_active_time_ms: 0,
-                clear_total: shard_genesis.get_opening_total(),
+                clear_total: shard_genesis.opening_total(),
                 net_shielded: 0,
             })
             .collect(),

@@ -88,7 +88,7 @@ impl EntriesHash {
     }
 
     /// Returns the number of entries, which bounds the length of a snapshot.
-    pub fn get_entry_count(&self) -> u64 {
+    pub fn entry_count(&self) -> u64 {
         self.entry_count
     }
 

@@ -36,7 +36,7 @@ impl Citation {
     /// Returns that citation after the citing block is pruned. `None` if `header` is malformed.
     pub fn from_summary(header: &Header) -> Option<Self> {
         match &header.summary {
-            Summary::Shard(_) => header.get_shard_status().as_ref().map(Self::from_status),
+            Summary::Shard(_) => header.shard_status().as_ref().map(Self::from_status),
             Summary::Zone(summary) => {
                 let progress = ChildProgress {
                     chain: header.chain,
@@ -154,7 +154,7 @@ fn adopt_shard_statuses(
         if data.shards.contains(status) {
             continue;
         }
-        let progress = status.get_progress();
+        let progress = status.progress();
         let child_index = data.check_progress(chain, &progress, 0)?;
         check_shard_supply(genesis, status)?;
         (data.children[child_index], data.shards[child_index]) = (progress, *status);

@@ -173,10 +173,10 @@ impl<'a> ShardBuilder<'a> {
             net_shielded: 0,
         };
         let mut builder = Self::new(slot, shard, summary, data, reader);
-        let shard_genesis = builder.get_shard_genesis();
+        let shard_genesis = builder.shard_genesis();
         if let Some(checkpoint) = &shard_genesis.checkpoint {
             builder.data.entries_hash = get_checkpoint_hash(checkpoint);
-            builder.summary.clear_total = shard_genesis.get_checkpoint_total();
+            builder.summary.clear_total = shard_genesis.checkpoint_total();
         }
         for entry in &shard_genesis.accounts {
             builder.credit_account(&entry.account, entry.balance.0)?;
@@ -211,12 +211,12 @@ impl<'a> ShardBuilder<'a> {
             MAX_BATCH_OUTPUT_COUNT,
             "outputs",
         )?;
-        let shielded_amount = i128::from(effects.get_debit_amount())
-            - i128::from(effects.get_credit_amount())
+        let shielded_amount = i128::from(effects.debit_amount())
+            - i128::from(effects.credit_amount())
             - i128::from(genesis.fee.0);
         // Rule SUPPLY-1. It also keeps every balance and total below `i64::MAX`.
         if i128::from(self.summary.clear_total + self.fee_total) - shielded_amount
-            > genesis.get_supply().into()
+            > genesis.supply().into()
         {
             return Err(LedgerError::ClearTotalExceedsSupply { shard: self.shard });
         }
@@ -252,7 +252,7 @@ impl<'a> ShardBuilder<'a> {
             });
         }
         let header = proof.verify(self.slot.genesis, ChainId::Root)?;
-        self.summary.minted_seal = *header.get_seal().ok_or(LedgerError::WrongTier {
+        self.summary.minted_seal = *header.seal().ok_or(LedgerError::WrongTier {
             chain: header.chain,
         })?;
         self.summary.minted_epoch = epoch;
@@ -262,7 +262,7 @@ impl<'a> ShardBuilder<'a> {
 
     pub fn finish(mut self) -> Result<ExecutedBlock, LedgerError> {
         if self.fee_total > 0 {
-            self.credit_account(&self.get_shard_genesis().treasury, self.fee_total)?;
+            self.credit_account(&self.shard_genesis().treasury, self.fee_total)?;
         }
         if self.output_count > 0 {
             self.append_batch()?;
@@ -277,7 +277,7 @@ impl<'a> ShardBuilder<'a> {
         ))
     }
 
-    fn get_shard_genesis(&self) -> &'a ShardGenesis {
+    fn shard_genesis(&self) -> &'a ShardGenesis {
         self.slot
             .genesis
             .get_shard(self.shard)
@@ -295,7 +295,7 @@ impl<'a> ShardBuilder<'a> {
     fn append_batch(&mut self) -> Result<(), LedgerError> {
         let outputs = self.body.collect_outputs();
         let batch_root =
-            BatchTree::new(outputs.iter().map(|output| output.commitment).collect()).get_root();
+            BatchTree::new(outputs.iter().map(|output| output.commitment).collect()).root();
         let leaf = Leaf {
             batch_root,
             source_shard: self.shard,
@@ -314,7 +314,7 @@ impl<'a> ShardBuilder<'a> {
             transfer_count: transfers.count() as u32,
         });
         self.summary.local_root = self.data.tree.compute_root();
-        self.summary.batch_count = self.data.tree.get_leaf_count();
+        self.summary.batch_count = self.data.tree.leaf_count();
         Ok(())
     }
 

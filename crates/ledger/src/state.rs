@@ -38,28 +38,28 @@ impl ChainState {
     /// Rule BLOCK-4: tells whether the header commits to the rest of this state.
     ///
     /// A snapshot is valid if its header is certified, this holds, and its entries hash to
-    /// [`Self::get_entries_hash`].
+    /// [`Self::entries_hash`].
     pub fn matches_header(&self) -> bool {
         self.data.compute_digest() == self.header.state_digest
     }
 
     /// Returns the hash of all entries.
-    pub fn get_entries_hash(&self) -> &EntriesHash {
+    pub fn entries_hash(&self) -> &EntriesHash {
         &self.data.entries_hash
     }
 
     /// Returns the frontier of a shard's local tree or of the root's receipt tree.
-    pub fn get_frontier(&self) -> &Frontier {
+    pub fn frontier(&self) -> &Frontier {
         &self.data.tree
     }
 
     /// Returns the progress of each child of a zone or the root.
-    pub fn get_children(&self) -> &[ChildProgress] {
+    pub fn children(&self) -> &[ChildProgress] {
         &self.data.children
     }
 
     /// Returns the newest status of each shard below a zone or the root.
-    pub fn get_shard_statuses(&self) -> &[ShardStatus] {
+    pub fn shard_statuses(&self) -> &[ShardStatus] {
         &self.data.shards
     }
 }

@@ -117,7 +117,7 @@ impl TestLedger {
         for chain in parents.filter(is_connected) {
             let children = self.chains[&chain]
                 .state
-                .get_children()
+                .children()
                 .iter()
                 .filter(|child| is_connected(&child.chain));
             let mut blocks = children

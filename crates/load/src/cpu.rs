@@ -24,7 +24,7 @@ impl CpuSample {
     pub fn take(devnet: Option<&Devnet>) -> Self {
         let processes = devnet.into_iter().flat_map(|devnet| {
             devnet.list_processes().filter_map(|process| {
-                let role = match process.get_chain() {
+                let role = match process.chain() {
                     Some(ChainId::Shard(_)) => "shard_nodes",
                     Some(ChainId::Zone(_)) => "zone_nodes",
                     Some(ChainId::Root) => "root_nodes",

@@ -44,7 +44,7 @@ pub(crate) struct Gateways {
 
 impl Route {
     /// Returns the current client, and the ticket with which to report its failure.
-    fn get_client(&self) -> (&GatewayClient, usize) {
+    fn client(&self) -> (&GatewayClient, usize) {
         let ticket = self.failure_count.load(Ordering::Relaxed);
         (&self.clients[ticket % self.clients.len()], ticket)
     }
@@ -73,7 +73,7 @@ impl Gateways {
         };
         let connect = |urls: &[String]| -> Result<Vec<_>, ApiError> {
             let urls = urls.iter();
-            urls.map(|url| GatewayClient::new(url, genesis.get_id(), &options))
+            urls.map(|url| GatewayClient::new(url, genesis.id(), &options))
                 .collect()
         };
         let full_clients = connect(&network.network.gateways)?;
@@ -103,7 +103,7 @@ impl Gateways {
     /// Returns a verified checkpoint of `shard`.
     pub async fn fetch_checkpoint(&self, shard: ShardId) -> Result<Checkpoint> {
         let route = &self.routes[&ChainId::Shard(shard)];
-        let (client, ticket) = route.get_client();
+        let (client, ticket) = route.client();
         let result = client.get_checkpoint(shard).await;
         let checkpoint = result.inspect_err(|_| route.report_failure(ticket))?;
         checkpoint.verify(&self.genesis, shard)?;
@@ -120,7 +120,7 @@ impl Gateways {
             .map(|(id, transaction)| (id, Arc::unwrap_or_clone(transaction)))
             .unzip();
         let route = &self.routes[&ChainId::Shard(shard)];
-        let (client, ticket) = route.get_client();
+        let (client, ticket) = route.client();
         let replies = match client.submit_transactions(&transactions).await {
             Ok(results) => (results.into_iter())
                 .map(|result| result.map_err(|error| error.code))
@@ -153,7 +153,7 @@ impl Gateways {
             _ => epoch * 3 / 2,
         };
         loop {
-            let (client, ticket) = route.get_client();
+            let (client, ticket) = route.client();
             let stream = match chain {
                 ChainId::Shard(shard) if is_owned => {
                     (client.stream_compact_blocks(shard, next_height).await)
@@ -167,7 +167,7 @@ impl Gateways {
             let mut stream =
                 stream.unwrap_or_else(|error| futures::stream::iter([Err(error)]).boxed());
             while let Ok(Some(result)) = timeout(silence_timeout, stream.next()).await {
-                let observed_ms = clock.get_time_ms();
+                let observed_ms = clock.time_ms();
                 let Ok(check) =
                     result.inspect_err(|error| tracing::debug!(%chain, %error, "a stream failed"))
                 else {
@@ -177,7 +177,7 @@ impl Gateways {
                 let Ok(segment) = tokio::task::spawn_blocking(move || check(&genesis)).await else {
                     return;
                 };
-                next_height = segment.get_next_height().unwrap_or(next_height);
+                next_height = segment.next_height().unwrap_or(next_height);
                 if sender
                     .send(Message::Segment(observed_ms, segment))
                     .await

@@ -33,19 +33,19 @@ impl Histogram {
     }
 
     /// Returns the number of occurrences.
-    pub fn get_count(&self) -> u64 {
+    pub fn count(&self) -> u64 {
         self.0.values().sum()
     }
 
     /// Returns the number of infinite values.
-    pub fn get_infinite_count(&self) -> u64 {
+    pub fn infinite_count(&self) -> u64 {
         self.0.get(&NEVER).copied().unwrap_or(0)
     }
 
     /// Returns the smallest value that `percent` of the occurrences do not exceed: `None` if it
     /// is infinite, and 0 if there is no occurrence.
     pub fn get_percentile(&self, percent: u64) -> Option<u32> {
-        let rank = (self.get_count() * percent).div_ceil(100);
+        let rank = (self.count() * percent).div_ceil(100);
         let mut count_so_far = 0;
         let entry = self.0.iter().find(|(_, count)| {
             count_so_far += **count;
@@ -57,8 +57,8 @@ impl Histogram {
     /// Returns the count and percentiles.
     pub fn to_summary(&self) -> LatencySummary {
         LatencySummary {
-            count: self.get_count(),
-            infinite_count: self.get_infinite_count(),
+            count: self.count(),
+            infinite_count: self.infinite_count(),
             p50_ms: self.get_percentile(50),
             p99_ms: self.get_percentile(99),
             max_ms: self.get_percentile(100),
@@ -90,6 +90,6 @@ mod tests {
         );
         histogram.add_histogram(&[NEVER].into_iter().collect());
         assert_eq!(histogram.to_summary().p99_ms, None);
-        assert_eq!(histogram.get_infinite_count(), 2);
+        assert_eq!(histogram.infinite_count(), 2);
     }
 }

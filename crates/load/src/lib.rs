@@ -194,7 +194,7 @@ impl LoadOptions {
 }
 
 impl Clock {
-    fn get_time_ms(&self) -> u64 {
+    fn time_ms(&self) -> u64 {
         self.1 + self.0.elapsed().as_millis() as u64
     }
 }
@@ -213,7 +213,7 @@ async fn wait_for_checkpoint(
             .and_then(|checkpoint| {
                 let header = &checkpoint.proof.header;
                 let minted_epoch = header
-                    .get_shard_status()
+                    .shard_status()
                     .map_or(0, |status| status.minted_epoch);
                 ensure!(
                     minted_epoch > 0 && header.context.timestamp_ms + epoch_ms >= start_ms,
@@ -263,7 +263,7 @@ impl LoadRun {
         let mut checker = Checker::new(Arc::clone(&genesis), origin, owned_shards.clone());
         for (index, wallet) in options.external_wallets.iter().enumerate() {
             let name = format!("external-{index}");
-            checker.add_wallet(&name, wallet.get_viewing_key(), &wallet.get_address());
+            checker.add_wallet(&name, wallet.viewing_key(), &wallet.address());
         }
         let wallets =
             RealWallets::create(&network, options.wallet_count, &owned_shards, &mut checker)
@@ -323,11 +323,11 @@ impl LoadRun {
             payroll_row_count: options.payroll_row_count,
             has_hot_shard,
             drain_timeout_ms: options.drain_timeout_epoch_count * epoch_ms,
-            progress: (0, clock.get_time_ms()),
+            progress: (0, clock.time_ms()),
         };
         run.create_opening_notes(SETUP_TIMEOUT_EPOCH_COUNT * epoch_ms)
             .await?;
-        let earliest_start_ms = clock.get_time_ms() + run.proving_delay_ms + epoch_ms / 2;
+        let earliest_start_ms = clock.time_ms() + run.proving_delay_ms + epoch_ms / 2;
         run.start_ms = options.start_ms.unwrap_or(earliest_start_ms);
         ensure!(
             run.start_ms >= earliest_start_ms,
@@ -338,13 +338,13 @@ impl LoadRun {
     }
 
     /// Returns when the first transfer is due. [`Self::run`] must follow at once.
-    pub fn get_start_ms(&self) -> u64 {
+    pub fn start_ms(&self) -> u64 {
         self.start_ms
     }
 
     /// Returns the checker, so that a caller can add its own wallets.
-    pub fn get_checker_mut(&mut self) -> &mut Checker {
-        self.workload.get_checker_mut()
+    pub fn checker_mut(&mut self) -> &mut Checker {
+        self.workload.checker_mut()
     }
 
     /// Runs the traffic and waits for its outcomes. The processes of `devnet` are timed too.
@@ -357,7 +357,7 @@ impl LoadRun {
         self.run_until(start_ms).await;
         let first_sample = CpuSample::take(devnet);
         self.run_until(start_ms + self.duration_ms / 4).await;
-        (self.workload).start_payroll(self.clock.get_time_ms(), self.payroll_row_count);
+        (self.workload).start_payroll(self.clock.time_ms(), self.payroll_row_count);
         // The generator works ahead by the proving delay, and is idle from here on.
         self.run_until(end_ms - proving_delay_ms.min(self.duration_ms / 2))
             .await;
@@ -368,17 +368,17 @@ impl LoadRun {
         }
         let wallet_results = wallet_task.await?;
         // The checker must see every block that a wallet has seen.
-        let min_finish_ms = self.clock.get_time_ms() + self.network.network.genesis.timing.epoch_ms;
+        let min_finish_ms = self.clock.time_ms() + self.network.network.genesis.timing.epoch_ms;
         self.run_until(min_finish_ms).await;
         while !self.workload.is_drained()
-            && self.clock.get_time_ms() < self.progress.1.max(end_ms) + self.drain_timeout_ms
+            && self.clock.time_ms() < self.progress.1.max(end_ms) + self.drain_timeout_ms
         {
             self.run_tick().await;
         }
-        let finish_ms = self.clock.get_time_ms();
+        let finish_ms = self.clock.time_ms();
         self.tasks.abort_all();
         check_replicas(&self.network.network, &mut self.workload, finish_ms).await;
-        let checker = self.workload.get_checker_mut();
+        let checker = self.workload.checker_mut();
         for report in wallet_results.reports {
             match report {
                 Ok(report) => checker.record_wallet_report(report),
@@ -391,9 +391,9 @@ impl LoadRun {
             start_ms,
             duration_ms: self.duration_ms,
             proving_delay_ms,
-            owned_shards: self.workload.get_checker().list_owned_shards(),
+            owned_shards: self.workload.checker().list_owned_shards(),
             has_hot_shard: self.has_hot_shard,
-            counters: self.workload.get_counters().clone(),
+            counters: self.workload.counters().clone(),
             funds_waits_ms: self.workload.get_funds_waits_ms().to_vec(),
             wallet_latencies_ms: wallet_results.latencies_ms,
             cpu_cores,
@@ -405,7 +405,7 @@ impl LoadRun {
         print_progress("Creating the opening notes");
         while !self.workload.is_funded() {
             ensure!(
-                self.clock.get_time_ms() < self.progress.1 + timeout_ms,
+                self.clock.time_ms() < self.progress.1 + timeout_ms,
                 "no opening note has become spendable for timeout_ms={timeout_ms}; `shardnote status` shows which chain is stalled"
             );
             self.run_tick().await;
@@ -416,14 +416,14 @@ impl LoadRun {
     async fn run_until(&mut self, end_ms: u64) {
         let get_interval_index =
             |now_ms: u64| now_ms.saturating_sub(self.start_ms) / PROGRESS_INTERVAL_MS;
-        let mut interval_index = get_interval_index(self.clock.get_time_ms());
-        while self.clock.get_time_ms() < end_ms {
+        let mut interval_index = get_interval_index(self.clock.time_ms());
+        while self.clock.time_ms() < end_ms {
             self.run_tick().await;
-            let elapsed_ms = self.clock.get_time_ms().saturating_sub(self.start_ms);
+            let elapsed_ms = self.clock.time_ms().saturating_sub(self.start_ms);
             if elapsed_ms / PROGRESS_INTERVAL_MS > interval_index {
                 interval_index = elapsed_ms / PROGRESS_INTERVAL_MS;
                 let (submitted_count, open_count) = (
-                    self.workload.get_checker().get_transfers().len(),
+                    self.workload.checker().transfers().len(),
                     self.workload.count_unsaved(),
                 );
                 print_progress(&format!(
@@ -444,8 +444,8 @@ impl LoadRun {
             }
         }
         while self.tasks.try_join_next().is_some() {}
-        let now_ms = self.clock.get_time_ms();
-        let released_count = self.workload.get_counters().released_note_count;
+        let now_ms = self.clock.time_ms();
+        let released_count = self.workload.counters().released_note_count;
         if released_count != self.progress.0 {
             self.progress = (released_count, now_ms);
         }
@@ -464,7 +464,7 @@ impl LoadRun {
                 }
             }
             Message::Replies(replies) => {
-                let now_ms = self.clock.get_time_ms();
+                let now_ms = self.clock.time_ms();
                 for (id, reply) in replies {
                     self.workload.record_reply(now_ms, id, reply);
                 }

@@ -192,7 +192,7 @@ impl Measurement {
         Self {
             format_version: FORMAT_VERSION,
             run: RunIdentity {
-                network_id: *history.genesis.get_id(),
+                network_id: *history.genesis.id(),
                 shard_count: history.genesis.shards.len(),
                 epoch_ms,
                 start_ms: *start_ms,
@@ -283,7 +283,7 @@ impl Measurement {
         } = self.run;
         let all = self.latencies.get("all").cloned().unwrap_or_default();
         let summary = all.to_summary();
-        let unsettled_count = all.get_infinite_count();
+        let unsettled_count = all.infinite_count();
         let busy_ms = (self.last_settled_ms - start_ms)
             .saturating_sub(FREE_DRAIN_EPOCH_COUNT * epoch_ms)
             .max(duration_ms);
@@ -313,7 +313,7 @@ impl Measurement {
             "windows": describe_windows(self.windows.iter().map(Histogram::to_summary)),
             "shard_windows": shard_windows.collect::<Vec<_>>(),
             "transfers_per_seal": {
-                "seal_count": seals.get_count(),
+                "seal_count": seals.count(),
                 "min": seals.get_percentile(0),
                 "median": seals.get_percentile(50),
                 "max": seals.get_percentile(100),

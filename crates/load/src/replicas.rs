@@ -23,8 +23,7 @@ async fn read_segment(
     height: u64,
 ) -> Option<Segment<Block>> {
     let genesis = &network.genesis;
-    let client =
-        NodeClient::new(&node.api_url, genesis.get_id(), &ClientOptions::default()).ok()?;
+    let client = NodeClient::new(&node.api_url, genesis.id(), &ClientOptions::default()).ok()?;
     let read = async { client.stream_blocks(height).await.ok()?.next().await?.ok() };
     let read_timeout = Duration::from_millis(READ_TIMEOUT_EPOCH_COUNT * genesis.timing.epoch_ms);
     timeout(read_timeout, read).await.ok()?
@@ -33,7 +32,7 @@ async fn read_segment(
 /// Reads the last observed block of the root and of each owned shard from all their nodes. Its
 /// digest covers every earlier block.
 pub(crate) async fn check_replicas(network: &Network, workload: &mut Workload, now_ms: u64) {
-    let checker = workload.get_checker();
+    let checker = workload.checker();
     let shards = checker.list_owned_shards().into_iter().map(ChainId::Shard);
     let reads = shards.chain([ChainId::Root]).map(|chain| {
         let height = (checker.get_next_height(chain) - 1).max(1);
@@ -43,7 +42,7 @@ pub(crate) async fn check_replicas(network: &Network, workload: &mut Workload, n
     });
     for (chain, height, segments) in join_all(reads).await {
         let replica_count = segments.iter().flatten().count();
-        (workload.get_checker_mut()).record_replica_count(chain, height, replica_count);
+        (workload.checker_mut()).record_replica_count(chain, height, replica_count);
         for segment in segments.into_iter().flatten() {
             workload.observe_segment(
                 now_ms,

@@ -95,7 +95,7 @@ impl RealWallets {
                 .context(
                     "cannot create a wallet, which needs a gateway that follows every chain",
                 )?;
-            checker.add_wallet(&name, wallet.get_viewing_key(), &wallet.get_address());
+            checker.add_wallet(&name, wallet.viewing_key(), &wallet.address());
             wallets.push(wallet);
         }
         Ok(Self {
@@ -108,7 +108,7 @@ impl RealWallets {
     pub fn list_opening_payments(&self) -> Vec<(Address, u64)> {
         let wallets = self.wallets.iter();
         wallets
-            .map(|wallet| (wallet.get_address(), OPENING_BALANCE))
+            .map(|wallet| (wallet.address(), OPENING_BALANCE))
             .collect()
     }
 
@@ -133,7 +133,7 @@ impl RealWallets {
         }
     }
 
-    fn get_timeout(&self) -> Duration {
+    fn timeout(&self) -> Duration {
         Duration::from_millis(TIMEOUT_EPOCH_COUNT * self.epoch_ms)
     }
 
@@ -148,7 +148,7 @@ impl RealWallets {
         let mut due_ms = period_ms.start;
         while due_ms < period_ms.end {
             // A running wallet keeps up with the ledger between payments.
-            let idle_time = Duration::from_millis(due_ms.saturating_sub(clock.get_time_ms()));
+            let idle_time = Duration::from_millis(due_ms.saturating_sub(clock.time_ms()));
             let follow_chain = async {
                 loop {
                     if payer.poll_chain().await.is_err() {
@@ -159,7 +159,7 @@ impl RealWallets {
             let _ = timeout(idle_time, follow_chain).await;
             let amount = rand::random_range(100..10_000);
             let payment = trace_payment(payer, payee, amount, Memo::default());
-            let result = timeout(self.get_timeout(), payment).await;
+            let result = timeout(self.timeout(), payment).await;
             latencies_ms.push(match result.map_err(Into::into).flatten() {
                 Ok(timeline) => (timeline.received_at - timeline.started_at).as_millis() as u32,
                 Err(error) => {
@@ -170,8 +170,7 @@ impl RealWallets {
                     NEVER
                 }
             });
-            due_ms =
-                (due_ms + PAYMENT_INTERVAL_EPOCH_COUNT * self.epoch_ms).max(clock.get_time_ms());
+            due_ms = (due_ms + PAYMENT_INTERVAL_EPOCH_COUNT * self.epoch_ms).max(clock.time_ms());
         }
         latencies_ms
     }
@@ -183,10 +182,10 @@ impl RealWallets {
         wallet: &Wallet,
         clock: Clock,
     ) -> Result<WalletReport> {
-        let deadline_ms = clock.get_time_ms() + TIMEOUT_EPOCH_COUNT * self.epoch_ms;
+        let deadline_ms = clock.time_ms() + TIMEOUT_EPOCH_COUNT * self.epoch_ms;
         loop {
-            let result = create_wallet_report(&name, wallet, clock.get_time_ms()).await;
-            if clock.get_time_ms() > deadline_ms
+            let result = create_wallet_report(&name, wallet, clock.time_ms()).await;
+            if clock.time_ms() > deadline_ms
                 || result
                     .as_ref()
                     .is_ok_and(|report| report.final_balance.is_some())

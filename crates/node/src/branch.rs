@@ -22,7 +22,7 @@ impl Branch {
     }
 
     /// Returns the state after the last block.
-    pub fn get_state(&self) -> &ChainState {
+    pub fn state(&self) -> &ChainState {
         (self.blocks.last()).map_or(&self.head.state, |executed| &executed.state)
     }
 
@@ -32,7 +32,7 @@ impl Branch {
         genesis: &Genesis,
         block: &Block,
     ) -> Result<Arc<ExecutedBlock>, LedgerError> {
-        execute_block(genesis, self.get_state(), self, block).map(Arc::new)
+        execute_block(genesis, self.state(), self, block).map(Arc::new)
     }
 }
 

@@ -126,7 +126,7 @@ impl Membership {
         let seats: BTreeMap<_, _> = (genesis.list_chains())
             .map(|chain| Ok((chain, Seats::new(&genesis, chain, key_changes)?)))
             .collect::<Result<_, NetworkError>>()?;
-        let public_key = SigningKey::from_seed(seed).get_public_key();
+        let public_key = SigningKey::from_seed(seed).public_key();
         let find_seat = |(&chain, seats): (&ChainId, &Seats)| {
             let index = seats.members.iter().position(|key| *key == public_key)? as u8;
             Some(PeerId { chain, index })
@@ -154,7 +154,7 @@ impl Membership {
     }
 
     /// Returns the first view in which the node's key may vote.
-    pub(crate) fn get_first_view(&self) -> u64 {
+    pub(crate) fn first_view(&self) -> u64 {
         let mut changes = self.key_changes.iter();
         let own_change = changes.rfind(|change| change.member_index == self.local_peer.index);
         own_change.map_or(0, |change| change.first_view)

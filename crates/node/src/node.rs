@@ -99,7 +99,7 @@ pub fn start_node<E: Runtime, S, F: Display>(
     let (membership, mut transport) = (inputs.membership, inputs.transport);
     let (genesis, local_peer) = (&membership.genesis, membership.local_peer);
     let votes = Arc::new(VoteRecorder::new(inputs.mark_storage).map_err(NodeError::VoteMark)?);
-    let is_new_node = votes.get_mark().is_some_and(|mark| mark.marked_view == 0);
+    let is_new_node = votes.mark().is_some_and(|mark| mark.marked_view == 0);
     let chain = FinalizedChain::open(genesis, local_peer.chain, inputs.store, is_new_node)?;
     let committees = CommitteeTracker::new(genesis.clone(), &membership.network_key_changes);
     let committees = Arc::new(committees);
@@ -167,9 +167,9 @@ impl Replica {
         find_execution: impl Fn(&Digest) -> Option<Arc<ExecutedBlock>>,
     ) -> Result<u64, NodeError> {
         self.chain.write_chain(|writer| {
-            let mut branch = Branch::new(self.chain.get_head());
+            let mut branch = Branch::new(self.chain.head());
             // The last write of a stopped consensus run can overlap the catch-up that follows it.
-            blocks.retain(|(block, _)| block.header.height > branch.head.get_height());
+            blocks.retain(|(block, _)| block.header.height > branch.head.height());
             for (block, _) in &blocks {
                 let executed = match find_execution(&block.header.compute_digest()) {
                     Some(executed) => executed,
@@ -183,7 +183,7 @@ impl Replica {
             for executed in &branch.blocks {
                 (self.source).observe_finalized(&executed.block, &executed.state);
             }
-            Ok(branch.get_state().header.height)
+            Ok(branch.state().header.height)
         })
     }
 }

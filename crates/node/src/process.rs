@@ -43,7 +43,7 @@ pub fn initialize(config: &NodeConfig) -> Result<(), NodeError> {
     config.load_membership(&config.load_network()?)?;
     let file = MarkFile::new(&config.key_file);
     if file.read_record().map_err(NodeError::VoteMark)?.is_some() {
-        let path = file.get_path().to_owned();
+        let path = file.path().to_owned();
         return Err(NodeError::AlreadyInitialized { path });
     }
     (VoteMark::new(0).save(&file)).map_err(NodeError::VoteMark)
@@ -171,11 +171,7 @@ fn run_until_failure(
             let address = config.api_listen_address;
             NodeError::Listen { address, cause }
         })?;
-        let api = serve_api(
-            api_listener,
-            *network.genesis.get_id(),
-            Arc::new(node.services),
-        );
+        let api = serve_api(api_listener, *network.genesis.id(), Arc::new(node.services));
         select! {
             error = node.task.wait_for_failure() => Err(error),
             _ = network_task => Err(NodeError::TaskStopped { task: "network" }),

@@ -56,7 +56,7 @@ impl<'a> Number<'a> {
     }
 
     /// Returns the only separator with which the text is well formed, if there is just one.
-    pub fn get_implied_separator(&self) -> Option<DecimalSeparator> {
+    pub fn implied_separator(&self) -> Option<DecimalSeparator> {
         match self.list_readings() {
             [Some(_), None] => Some(DecimalSeparator::Point),
             [None, Some(_)] => Some(DecimalSeparator::Comma),

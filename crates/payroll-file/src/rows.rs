@@ -65,9 +65,9 @@ pub(crate) fn read_rows<P>(
                 || Number::from_cell(row.get_cell(columns.amount_index)).is_none())
     };
     let rows: Vec<_> = table.rows.iter().filter(|row| !is_title(row)).collect();
-    let implied_separator = rows.iter().find_map(|row| {
-        Number::from_cell(row.get_cell(columns.amount_index))?.get_implied_separator()
-    });
+    let implied_separator = rows
+        .iter()
+        .find_map(|row| Number::from_cell(row.get_cell(columns.amount_index))?.implied_separator());
     let mut reader = RowReader {
         columns,
         separator: separator.or(implied_separator),

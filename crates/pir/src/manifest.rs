@@ -75,16 +75,16 @@ impl Geometry {
     };
 
     /// Returns the number of leaves of a page.
-    pub fn get_page_size(self) -> u64 {
+    pub fn page_size(self) -> u64 {
         1 << (2 * self.page_depth)
     }
 
     /// Returns the number of leaves of a generation.
-    pub fn get_generation_size(self) -> u64 {
-        self.get_page_size() * u64::from(self.generation_page_count)
+    pub fn generation_size(self) -> u64 {
+        self.page_size() * u64::from(self.generation_page_count)
     }
 
-    pub(crate) fn get_window_page_count(self) -> usize {
+    pub(crate) fn window_page_count(self) -> usize {
         (WINDOW_GENERATION_COUNT * u64::from(self.generation_page_count)) as usize
     }
 
@@ -98,24 +98,24 @@ impl Geometry {
 
     /// Returns the indexes of the pages that `range` touches.
     pub(crate) fn get_page_indexes(self, range: LeafRange) -> Range<u64> {
-        range.start / self.get_page_size()..range.end.div_ceil(self.get_page_size())
+        range.start / self.page_size()..range.end.div_ceil(self.page_size())
     }
 
     /// Returns the leaves of the pages at `page_indexes` in a tree of `end` leaves.
     pub(crate) fn get_leaf_range(self, page_indexes: Range<u64>, end: u64) -> LeafRange {
         LeafRange {
-            start: page_indexes.start * self.get_page_size(),
-            end: end.min(page_indexes.end * self.get_page_size()),
+            start: page_indexes.start * self.page_size(),
+            end: end.min(page_indexes.end * self.page_size()),
         }
     }
 
     /// Returns the ranges of the tag tables that cover `range`: whole generations, then the
     /// complete pages of the last generation, then the last page.
     pub(crate) fn list_tag_ranges(self, range: LeafRange) -> Vec<LeafRange> {
-        let (generation_size, end) = (self.get_generation_size(), range.end);
+        let (generation_size, end) = (self.generation_size(), range.end);
         let generations = range.start / generation_size..=end / generation_size;
         let mut bounds: Vec<_> = generations.map(|index| index * generation_size).collect();
-        bounds.extend([end - end % self.get_page_size(), end]);
+        bounds.extend([end - end % self.page_size(), end]);
         bounds.dedup();
         let ranges = bounds.windows(2).map(|bounds| LeafRange {
             start: bounds[0],
@@ -139,13 +139,10 @@ impl Manifest {
         end_frontier: &Frontier,
     ) -> Result<[RangeTree; 2], RetrievalError> {
         let geometry = self.geometry;
-        let (start, end) = (
-            start_frontier.get_leaf_count(),
-            end_frontier.get_leaf_count(),
-        );
+        let (start, end) = (start_frontier.leaf_count(), end_frontier.leaf_count());
         let (range, page_depth) = (LeafRange { start, end }, usize::from(geometry.page_depth));
         let is_note_table =
-            |table: TableInfo| table.is_valid() && table.get_row_size() == NOTE_ROW_SIZE;
+            |table: TableInfo| table.is_valid() && table.row_size() == NOTE_ROW_SIZE;
         let is_well_formed = start < end
             && (1..LEDGER_TREE_DEPTH).contains(&page_depth)
             && geometry.generation_page_count > 0
@@ -153,7 +150,7 @@ impl Manifest {
             && self.tag_tables.len() == geometry.list_tag_ranges(range).len()
             && self.pages.iter().all(|page| is_note_table(page.table))
             && (self.tag_tables.iter()).all(|entry| entry.info.table.is_valid())
-            && (self.first_row_index as usize) < self.pages[0].table.get_row_count();
+            && (self.first_row_index as usize) < self.pages[0].table.row_count();
         if !is_well_formed {
             return Err(RetrievalError::InvalidManifest(
                 "its tables do not fit the leaf range or the limits",
@@ -168,7 +165,7 @@ impl Manifest {
             },
             page_indexes.start,
             self.pages.iter().map(|page| page.root).collect(),
-            &start_frontier.get_levels()[page_depth..].concat(),
+            &start_frontier.levels()[page_depth..].concat(),
         );
         let first_page = geometry.get_leaf_range(page_indexes.start..page_indexes.start + 1, end);
         let first_leaf_tree = RangeTree::from_range(

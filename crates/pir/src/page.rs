@@ -123,18 +123,18 @@ impl SealedBatch {
                 epoch,
                 output_count: outputs.len() as u16,
             },
-            leaf_hash: decision.get_leaf().compute_hash(),
+            leaf_hash: decision.leaf().compute_hash(),
             outputs,
             tree: OnceLock::new(),
         }
     }
 
     /// Returns the batch's leaf of the receipt tree.
-    pub fn get_leaf_hash(&self) -> FieldElement {
+    pub fn leaf_hash(&self) -> FieldElement {
         self.leaf_hash
     }
 
-    pub(crate) fn get_epoch(&self) -> u64 {
+    pub(crate) fn epoch(&self) -> u64 {
         self.info.epoch
     }
 

@@ -36,7 +36,7 @@ pub struct Query {
 
 impl TableKind {
     /// Returns the most shares of one query.
-    pub(crate) const fn get_max_share_count(self) -> usize {
+    pub(crate) const fn max_share_count(self) -> usize {
         match self {
             Self::Tags => 64,
             Self::Notes => 6,

@@ -36,7 +36,7 @@ use crate::{
 
 /// The lookups of a round are a multiple of this, which hides the exact number of requests.
 const LOOKUP_COUNT_STEP: usize = 8;
-const NOTE_ROW_COUNT: usize = TableKind::Notes.get_max_share_count();
+const NOTE_ROW_COUNT: usize = TableKind::Notes.max_share_count();
 
 /// What a retrieval found. All of it is under the certified receipt root.
 pub struct Retrieved {
@@ -108,12 +108,12 @@ impl Retrieval {
     ) -> Result<Self, RetrievalError> {
         let trees = manifest.verify(start_frontier, end_frontier)?;
         let range = LeafRange {
-            start: start_frontier.get_leaf_count(),
-            end: end_frontier.get_leaf_count(),
+            start: start_frontier.leaf_count(),
+            end: end_frontier.leaf_count(),
         };
         let mut row_offsets = vec![0];
         for page in &manifest.pages {
-            row_offsets.push(row_offsets[row_offsets.len() - 1] + page.table.get_row_count());
+            row_offsets.push(row_offsets[row_offsets.len() - 1] + page.table.row_count());
         }
         let backlog_start = watch_list.backlog.as_ref().map(|backlog| backlog.start);
         let cache = watch_list.backlog.take().unwrap_or_default();
@@ -171,7 +171,7 @@ impl Retrieval {
         cursor_frontier: &Frontier,
         end_frontier: &Frontier,
     ) -> Result<Self, RetrievalError> {
-        self.cursor = cursor_frontier.get_leaf_count();
+        self.cursor = cursor_frontier.leaf_count();
         self.cursor_row_index = self.row_offsets[self.manifest.pages.len()];
         if let Some(manifest) = manifest {
             if manifest.geometry != self.manifest.geometry {
@@ -191,7 +191,7 @@ impl Retrieval {
     pub fn create_queries(&mut self, rng: &mut impl CryptoRng) -> Option<[Query; GATEWAY_COUNT]> {
         let round = self.plan_tag_round().or_else(|| self.plan_note_round())?;
         let count_words =
-            |tables: &[TableInfo]| -> usize { tables.iter().map(TableInfo::get_word_count).sum() };
+            |tables: &[TableInfo]| -> usize { tables.iter().map(TableInfo::word_count).sum() };
         let bit_indexes = round.targets.iter().map(|&(table_index, row_index)| {
             count_words(&round.tables[..table_index]) * WORD_ROW_COUNT + row_index
         });
@@ -211,7 +211,7 @@ impl Retrieval {
         answers: &[Vec<u8>; GATEWAY_COUNT],
     ) -> Result<(), RetrievalError> {
         let round = self.round.take().expect("queries are outstanding");
-        let row_size = round.tables[0].get_row_size();
+        let row_size = round.tables[0].row_size();
         let rows = combine_answers(answers, round.targets.len() * row_size)?;
         for (&(table_index, row_index), row) in round.targets.iter().zip(rows.chunks(row_size)) {
             let mut payload = round.tables[table_index].open_row(row_index, row)?;
@@ -234,7 +234,7 @@ impl Retrieval {
     /// Rule LIGHT-3: hashes the retrieved rows up to the receipt root. Its time depends on their
     /// number, so it comes after the last query.
     pub fn finish(mut self) -> Result<Retrieved, RetrievalError> {
-        let search_start = self.get_search_start();
+        let search_start = self.search_start();
         let mut slices_by_row = BTreeMap::new();
         for (row_index, payload) in std::mem::take(&mut self.payloads) {
             let page_index = self.find_page(row_index);
@@ -309,7 +309,7 @@ impl Retrieval {
     }
 
     /// Returns the first leaf that may hold a payment that was not retrieved before.
-    fn get_search_start(&self) -> u64 {
+    fn search_start(&self) -> u64 {
         self.backlog_start.unwrap_or(self.cursor)
     }
 
@@ -330,7 +330,7 @@ impl Retrieval {
 
     /// Returns the first row of the page of `position`, which is within the range.
     fn get_page_row_offset(&self, position: u64) -> usize {
-        let page_size = self.manifest.geometry.get_page_size();
+        let page_size = self.manifest.geometry.page_size();
         self.row_offsets[(position / page_size - self.range.start / page_size) as usize]
     }
 
@@ -362,7 +362,7 @@ impl Retrieval {
     fn advance_window(&mut self) {
         let start = self.window.end;
         let end = self.find_page(self.row_offsets[start] + MAX_QUERY_ROW_COUNT);
-        self.window = start..end.min(start + self.manifest.geometry.get_window_page_count());
+        self.window = start..end.min(start + self.manifest.geometry.window_page_count());
         self.round_count = 0;
     }
 
@@ -389,14 +389,14 @@ impl Retrieval {
                 })
                 .collect();
             let sequences = watch_list.list_sequences(&entry);
-            let search = create_search(self.get_search_row_index(self.get_search_start()));
+            let search = create_search(self.get_search_row_index(self.search_start()));
             let lookups = search.look_up_sequences(&sequences, &watch_list.known_tags);
 
             let lookup_count = (sequences.len() + own_lookups.len())
                 .max(1)
                 .next_multiple_of(LOOKUP_COUNT_STEP);
-            let mut share_count = lookup_count.min(TableKind::Tags.get_max_share_count());
-            let is_read_whole = table.get_row_count() <= share_count;
+            let mut share_count = lookup_count.min(TableKind::Tags.max_share_count());
+            let is_read_whole = table.row_count() <= share_count;
             // The first pass finds the requests that were paid. The second, with half as many
             // lookups, finds their further payments.
             let pass_round_count = lookup_count.div_ceil(share_count);
@@ -409,7 +409,7 @@ impl Retrieval {
             };
             if self.round_count < fixed_round_count {
                 let buckets = if is_read_whole {
-                    (0..table.get_row_count()).collect()
+                    (0..table.row_count()).collect()
                 } else {
                     // The first bucket of every own tag precedes the further ones of repeated tags.
                     let mut own_lookups = own_lookups;
@@ -475,7 +475,7 @@ impl Retrieval {
             let start = (row_index
                 .saturating_sub(1)
                 .max(self.row_offsets[page_index]))
-            .max(self.get_search_row_index(self.get_search_start()));
+            .max(self.get_search_row_index(self.search_start()));
             start..(row_index + 2).min(self.row_offsets[page_index + 1])
         });
         list_distinct(rows.filter(|&row| !self.is_row_cached(row))).collect()

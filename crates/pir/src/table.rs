@@ -78,30 +78,29 @@ impl Table {
 
     /// Tells whether every row hashes to `info.root`.
     pub fn matches_root(&self) -> bool {
-        let mut rows = self.rows.chunks_exact(self.info.get_row_size()).enumerate();
+        let mut rows = self.rows.chunks_exact(self.info.row_size()).enumerate();
         rows.all(|(row_index, row)| self.info.open_row(row_index, row).is_ok())
     }
 }
 
 impl TableInfo {
-    pub fn get_row_count(&self) -> usize {
+    pub fn row_count(&self) -> usize {
         self.row_count as usize
     }
 
-    pub fn get_row_size(&self) -> usize {
+    pub fn row_size(&self) -> usize {
         self.row_size as usize
     }
 
     /// Returns the number of words of a selection that cover the table.
-    pub fn get_word_count(&self) -> usize {
-        self.get_row_count().div_ceil(WORD_ROW_COUNT)
+    pub fn word_count(&self) -> usize {
+        self.row_count().div_ceil(WORD_ROW_COUNT)
     }
 
     /// Tells whether the dimensions from an untrusted source are within the limits.
     pub fn is_valid(&self) -> bool {
-        (1..=MAX_QUERY_ROW_COUNT).contains(&self.get_row_count())
-            && (get_path_size(self.get_row_count()) + 1..=MAX_ROW_SIZE)
-                .contains(&self.get_row_size())
+        (1..=MAX_QUERY_ROW_COUNT).contains(&self.row_count())
+            && (get_path_size(self.row_count()) + 1..=MAX_ROW_SIZE).contains(&self.row_size())
     }
 
     /// Rule LIGHT-2: returns the zero-padded payload if `row` is the table's row at `row_index`.
@@ -110,7 +109,7 @@ impl TableInfo {
         row_index: usize,
         row: &'a [u8],
     ) -> Result<&'a [u8], RetrievalError> {
-        let (payload, path) = row.split_at(row.len() - get_path_size(self.get_row_count()));
+        let (payload, path) = row.split_at(row.len() - get_path_size(self.row_count()));
         let mut node = hash_payload(payload);
         for (level, &sibling) in path.as_chunks().0.iter().enumerate() {
             let mut children = [sibling; 2];

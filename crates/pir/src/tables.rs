@@ -118,20 +118,20 @@ impl Tables {
     }
 
     /// Returns the number of appended leaves.
-    pub fn get_leaf_count(&self) -> u64 {
+    pub fn leaf_count(&self) -> u64 {
         let state = self.read_state();
-        state.complete_pages.len() as u64 * self.geometry.get_page_size()
+        state.complete_pages.len() as u64 * self.geometry.page_size()
             + state.open_batches.len() as u64
     }
 
     /// Returns the first epoch that may have leaves after the complete pages.
-    pub fn get_resume_epoch(&self) -> u64 {
+    pub fn resume_epoch(&self) -> u64 {
         (self.read_state().complete_pages.last()).map_or(1, |page| page.last_epoch)
     }
 
     /// Appends the next leaves of the receipt tree, and stores the pages that they complete.
     pub fn append_batches(&self, batches: Vec<SealedBatch>) -> Result<()> {
-        let page_size = self.geometry.get_page_size() as usize;
+        let page_size = self.geometry.page_size() as usize;
         let (first_page_index, mut open_batches) = {
             let state = self.read_state();
             (state.complete_pages.len(), state.open_batches.clone())
@@ -226,7 +226,7 @@ impl Tables {
                     continue;
                 }
             };
-            let row_size = table.info.get_row_size();
+            let row_size = table.info.row_size();
             let mut sums = Vec::new();
             for job in jobs.iter_mut().flatten() {
                 if let Some(&word_offset) = job.word_offsets.get(&key) {
@@ -244,32 +244,32 @@ impl Tables {
 
     fn prepare_job(&self, query: &Query) -> Result<Job> {
         let Query { kind, range, .. } = *query;
-        if !(1..=kind.get_max_share_count()).contains(&query.shares.len()) {
+        if !(1..=kind.max_share_count()).contains(&query.shares.len()) {
             return Err(TableError::InvalidRequest(
                 "share_count is not 1 to 64 for tags or 1 to 6 for notes",
             ));
         }
         let is_permanent = match kind {
             TableKind::Tags => self.get_generation_index(range).is_some(),
-            TableKind::Notes => range.end.is_multiple_of(self.geometry.get_page_size()),
+            TableKind::Notes => range.end.is_multiple_of(self.geometry.page_size()),
         };
         self.check_range(
             range,
-            self.geometry.get_window_page_count() as u64,
+            self.geometry.window_page_count() as u64,
             !is_permanent,
         )?;
         let tables: Vec<_> = match kind {
             TableKind::Tags if self.geometry.list_tag_ranges(range) == [range] => {
                 vec![(range, self.get_tag_table_info(range)?.table)]
             }
-            TableKind::Notes if range.start.is_multiple_of(self.geometry.get_page_size()) => {
+            TableKind::Notes if range.start.is_multiple_of(self.geometry.page_size()) => {
                 (self.list_page_ranges(range).into_iter())
                     .map(|page| Ok((page, self.get_summary(page)?.info.table)))
                     .collect::<Result<_>>()?
             }
             _ => return Err(TableError::InvalidRequest("no table has the query's range")),
         };
-        let row_count: usize = tables.iter().map(|(_, table)| table.get_row_count()).sum();
+        let row_count: usize = tables.iter().map(|(_, table)| table.row_count()).sum();
         if row_count > MAX_QUERY_ROW_COUNT {
             return Err(TableError::InvalidRequest(
                 "the range has more than 2^21 rows",
@@ -278,7 +278,7 @@ impl Tables {
         let (mut word_offsets, mut word_count) = (BTreeMap::new(), 0);
         for (range, table) in &tables {
             word_offsets.insert((kind, *range), word_count);
-            word_count += table.get_word_count();
+            word_count += table.word_count();
         }
         let selections = (query.shares.iter()).map(|share| share.expand_selection(word_count));
         Ok(Job {
@@ -288,15 +288,15 @@ impl Tables {
                 .ok_or(TableError::InvalidRequest(
                     "a share does not have one bit for each row",
                 ))?,
-            answer: vec![0; query.shares.len() * tables[0].1.get_row_size()],
+            answer: vec![0; query.shares.len() * tables[0].1.row_size()],
         })
     }
 
     /// Temporary tables are built on request, so they must end within the newest generation.
     fn check_range(&self, range: LeafRange, max_page_count: u64, is_temporary: bool) -> Result<()> {
-        let (end, max_end) = (range.end, self.get_leaf_count());
+        let (end, max_end) = (range.end, self.leaf_count());
         let min_end = match is_temporary {
-            true => max_end.saturating_sub(self.geometry.get_generation_size()),
+            true => max_end.saturating_sub(self.geometry.generation_size()),
             false => 0,
         };
         if !(min_end..=max_end).contains(&end) {
@@ -336,12 +336,12 @@ impl Tables {
     }
 
     fn get_complete_page_index(&self, range: LeafRange) -> Option<u64> {
-        let page_size = self.geometry.get_page_size();
+        let page_size = self.geometry.page_size();
         (range.end == range.start + page_size).then_some(range.start / page_size)
     }
 
     fn get_generation_index(&self, range: LeafRange) -> Option<u64> {
-        let generation_size = self.geometry.get_generation_size();
+        let generation_size = self.geometry.generation_size();
         (range.end.checked_sub(range.start) == Some(generation_size))
             .then_some(range.start / generation_size)
     }
@@ -350,16 +350,13 @@ impl Tables {
         let batches: Vec<_> = batches.iter().map(Arc::as_ref).collect();
         let page = Page::new(
             self.geometry,
-            page_index * self.geometry.get_page_size(),
+            page_index * self.geometry.page_size(),
             &batches,
         );
         (self.storage).write_record(RecordKey::NoteRows(page_index), page.table.rows.clone())?;
         self.write_value(RecordKey::PageIndex(page_index), &page.index)?;
         self.write_value(RecordKey::PageTags(page_index), &page.tags)?;
-        Ok(PageSummary::new(
-            &page,
-            batches[batches.len() - 1].get_epoch(),
-        ))
+        Ok(PageSummary::new(&page, batches[batches.len() - 1].epoch()))
     }
 
     /// Stores the tag table of the generation that ends with `page_index`, if one does.
@@ -396,7 +393,7 @@ impl Tables {
     /// Returns a page as it was when the tree had `range.end` leaves.
     fn get_incomplete_page(&self, range: LeafRange) -> Result<Arc<Page>> {
         self.incomplete_pages.get_or_insert_with(&range.end, || {
-            let page_index = range.start / self.geometry.get_page_size();
+            let page_index = range.start / self.geometry.page_size();
             let state = self.read_state();
             let is_open = page_index == state.complete_pages.len() as u64;
             let mut batches = state.open_batches.clone();
@@ -404,7 +401,7 @@ impl Tables {
             if !is_open {
                 let key = RecordKey::NoteRows(page_index);
                 let index: PageIndex = self.read_value(RecordKey::PageIndex(page_index))?;
-                let end = range.start + self.geometry.get_page_size();
+                let end = range.start + self.geometry.page_size();
                 let table = self.get_table(TableKind::Notes, LeafRange { end, ..range })?;
                 let unpacked = (table.matches_root())
                     .then(|| unpack_batches(&table.rows, &index))
@@ -461,7 +458,7 @@ impl Tables {
             },
         };
         let rows = self.storage.read_record(key)?;
-        if rows.len() != info.get_row_count() * info.get_row_size() {
+        if rows.len() != info.row_count() * info.row_size() {
             return Err(TableError::Storage(format!(
                 "record={key:?} has the wrong size"
             )));
@@ -478,7 +475,7 @@ fn build_tag_table(
     let mut builder = TagTableBuilder::new(note_tables);
     let mut first_row_distance = 0;
     for (offset, table) in note_tables.iter().enumerate().rev() {
-        first_row_distance += table.get_row_count() as u32;
+        first_row_distance += table.row_count() as u32;
         for (tag, row_index) in read_tags(offset as u64)? {
             builder.add_tag(&tag, first_row_distance - 1 - row_index);
         }

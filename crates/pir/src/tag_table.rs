@@ -62,7 +62,7 @@ impl Key {
         (((self.0 >> 32) * row_count as u64) >> 32) as usize
     }
 
-    fn get_fingerprint(self) -> u32 {
+    fn fingerprint(self) -> u32 {
         self.0 as u32
     }
 }
@@ -95,7 +95,7 @@ impl TagTableBuilder {
                     key = key.derive_next(&self.salt);
                 }
                 buckets[key.get_bucket(row_count)].push(Entry {
-                    fingerprint: key.get_fingerprint(),
+                    fingerprint: key.fingerprint(),
                     row_distance,
                 });
             }
@@ -123,13 +123,12 @@ impl TagTableInfo {
         let mut key = Key::derive(&self.salt, tag);
         let mut row_distances = Vec::new();
         let missing_bucket = loop {
-            let bucket_index = key.get_bucket(self.table.get_row_count());
+            let bucket_index = key.get_bucket(self.table.row_count());
             let Some(bucket) = get_bucket(bucket_index) else {
                 break Some(bucket_index);
             };
             let earlier_count = row_distances.len();
-            let entries =
-                (bucket.iter()).filter(|entry| entry.fingerprint == key.get_fingerprint());
+            let entries = (bucket.iter()).filter(|entry| entry.fingerprint == key.fingerprint());
             row_distances.extend(entries.map(|entry| entry.row_distance));
             let group = &row_distances[earlier_count..];
             if group.len() < MAX_OCCURRENCE_COUNT

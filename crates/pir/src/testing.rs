@@ -40,13 +40,13 @@ impl Commitments {
             .map(|_| rng.random::<u128>().into())
             .collect();
         Self {
-            root: BatchTree::new(values.clone()).get_root(),
+            root: BatchTree::new(values.clone()).root(),
             values,
         }
     }
 
     /// Returns the commitments in the order of the outputs.
-    pub fn get_values(&self) -> &[FieldElement] {
+    pub fn values(&self) -> &[FieldElement] {
         &self.values
     }
 
@@ -100,7 +100,7 @@ impl SyntheticLedger {
 
     /// Appends `batches` to the tables and to the frontier.
     pub fn append_batches(&mut self, batches: Vec<SealedBatch>) {
-        let leaves: Vec<_> = batches.par_iter().map(SealedBatch::get_leaf_hash).collect();
+        let leaves: Vec<_> = batches.par_iter().map(SealedBatch::leaf_hash).collect();
         let append_leaves = || {
             for leaf in leaves {
                 (self.frontier.append(leaf, |_, _| {})).expect("the tree has room");
@@ -113,8 +113,8 @@ impl SyntheticLedger {
     /// Returns the leaves after `start_frontier`.
     pub fn get_range(&self, start_frontier: &Frontier) -> LeafRange {
         LeafRange {
-            start: start_frontier.get_leaf_count(),
-            end: self.frontier.get_leaf_count(),
+            start: start_frontier.leaf_count(),
+            end: self.frontier.leaf_count(),
         }
     }
 

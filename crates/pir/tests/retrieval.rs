@@ -114,7 +114,7 @@ impl Fixture {
         OwnTransaction {
             tag,
             backlog_start: None,
-            commitments: commitments.get_values()[start..start + 16].to_vec(),
+            commitments: commitments.values()[start..start + 16].to_vec(),
         }
     }
 
@@ -355,7 +355,7 @@ fn rules_out_own_transaction_with_same_queries_whether_or_not_payments_are_in_ba
     let transaction = OwnTransaction {
         tag: [1; 16],
         backlog_start: None,
-        commitments: (Commitments::generate(2, &mut fixture.rng).get_values()).to_vec(),
+        commitments: (Commitments::generate(2, &mut fixture.rng).values()).to_vec(),
     };
     (0..13).for_each(|_| fixture.append_batch(40, &[transaction.tag]));
     let [paid_shape, unpaid_shape] = watch_lists.map(|mut watch_list| {
@@ -576,7 +576,7 @@ fn serves_same_tables_when_ahead_and_after_restart() {
     let range = LeafRange { start: 5, end: 90 };
     let expected = behind.ledger.tables.build_manifest(range).unwrap();
     let restarted = open_tables();
-    assert_eq!(restarted.get_leaf_count(), 96);
+    assert_eq!(restarted.leaf_count(), 96);
     assert_eq!(restarted.build_manifest(range).unwrap(), expected);
     assert_eq!(ahead.ledger.tables.build_manifest(range).unwrap(), expected);
     behind.ledger.tables = restarted;

@@ -20,7 +20,7 @@ pub(crate) struct WalletCommands {
 impl WalletCommands {
     pub fn new(devnet: &Devnet, gateway_urls: Vec<String>) -> Self {
         Self {
-            executable: devnet.get_executable().to_owned(),
+            executable: devnet.executable().to_owned(),
             gateway_urls,
             logs: Vec::new(),
         }

@@ -143,21 +143,20 @@ async fn install_proxies(
     node_log: &MessageLog,
     gateway_log: &MessageLog,
 ) -> Result<Vec<String>> {
-    let mut network = devnet.get_network().clone();
+    let mut network = devnet.network().clone();
     for node in &mut network.nodes {
         node.api_url = node_log.start_proxy(node.api_url.clone()).await?;
     }
-    let network_file = devnet.get_directory().join("recorded-network.toml");
+    let network_file = devnet.directory().join("recorded-network.toml");
     write_toml(&network_file, &network)?;
     let gateway = devnet.find_process("gateway-0")?;
     edit_toml(
-        &gateway.get_config_path(devnet.get_directory()),
+        &gateway.get_config_path(devnet.directory()),
         |config: &mut GatewayConfig| {
             config.network_file = network_file;
         },
     )?;
-    try_join_all((0..LIGHT_GATEWAY_COUNT).map(|_| gateway_log.start_proxy(gateway.get_api_url())))
-        .await
+    try_join_all((0..LIGHT_GATEWAY_COUNT).map(|_| gateway_log.start_proxy(gateway.api_url()))).await
 }
 
 async fn pay(payer: &Wallet, operation: Operation) -> Result<()> {
@@ -177,7 +176,7 @@ async fn pay(payer: &Wallet, operation: Operation) -> Result<()> {
 }
 
 async fn wait_for_balance(wallet: &Wallet) -> Result<()> {
-    let timing = wallet.get_genesis().timing;
+    let timing = wallet.genesis().timing;
     for _ in 0..timing.anchor_window_ms / timing.epoch_ms {
         wallet.sync().await?;
         if wallet.get_balance().await?.private.0 > 0 {
@@ -221,7 +220,7 @@ async fn make_payments(
             key_derivation: KeyDerivation::Minimal,
             allow_benchmark_network: true,
             is_light,
-            ..WalletSetup::new(directory, devnet.get_network_file(), shard)
+            ..WalletSetup::new(directory, devnet.network_file(), shard)
         };
         let (wallet, mnemonic) = Wallet::create(&setup, WALLET_PASSPHRASE, options.clone()).await?;
         patterns.add_bytes(Label::Private("key"), mnemonic.to_phrase().as_bytes());
@@ -275,10 +274,10 @@ async fn make_payments(
 
     pay_with_commands(devnet, &wallets, commands, &mut patterns).await?;
 
-    let genesis = &devnet.get_network().genesis;
+    let genesis = &devnet.network().genesis;
     patterns.add_amount(Label::Public("unshielded_amount"), public_amount);
-    patterns.add_amount(Label::Public("supply"), genesis.get_supply());
-    patterns.add_bytes(Label::Public("network_id"), &genesis.get_id().0);
+    patterns.add_amount(Label::Public("supply"), genesis.supply());
+    patterns.add_bytes(Label::Public("network_id"), &genesis.id().0);
     for member in devnet.list_processes().filter_map(|process| process.member) {
         patterns.add_bytes(Label::Public("node_key"), &member.public_key.0);
     }
@@ -299,7 +298,7 @@ async fn pay_with_commands(
     commands: &mut WalletCommands,
     patterns: &mut Patterns,
 ) -> Result<()> {
-    let network_id = devnet.get_network().genesis.get_id();
+    let network_id = devnet.network().genesis.id();
     let generate_row = |payee: &Wallet| {
         let amount = Amount(rand::random_range(WAGE_RANGE) / 4);
         (
@@ -314,7 +313,7 @@ async fn pay_with_commands(
         total += amount.0;
     }
     patterns.add_amount(Label::Private("amount"), total);
-    let payroll_file = devnet.get_directory().join("payroll.csv");
+    let payroll_file = devnet.directory().join("payroll.csv");
     fs::write(&payroll_file, csv)?;
     let payroll_file = payroll_file.to_string_lossy();
     let payroll = [
@@ -377,10 +376,10 @@ async fn pay_with_commands(
 
 /// Opens every output of a transaction without a clear debit with the key of its payer.
 async fn add_outputs(devnet: &Devnet, wallets: &[Wallet], patterns: &mut Patterns) -> Result<()> {
-    let network = devnet.get_network();
+    let network = devnet.network();
     let client = GatewayClient::new(
         &network.gateways[0],
-        network.genesis.get_id(),
+        network.genesis.id(),
         &ClientOptions::default(),
     )?;
     let mut shapes = Vec::new();
@@ -391,13 +390,13 @@ async fn add_outputs(devnet: &Devnet, wallets: &[Wallet], patterns: &mut Pattern
             let transactions = segment
                 .blocks
                 .iter()
-                .flat_map(|block| block.body.get_transactions());
+                .flat_map(|block| block.body.transactions());
             for transaction in transactions.filter(|found| found.effects.debit.is_none()) {
-                shapes.extend(transaction.effects.get_shape());
+                shapes.extend(transaction.effects.shape());
                 for output in &transaction.effects.outputs {
                     let sent = wallets
                         .iter()
-                        .find_map(|wallet| output.open_as_payer(wallet.get_viewing_key()));
+                        .find_map(|wallet| output.open_as_payer(wallet.viewing_key()));
                     patterns.add_output(&sent.context("an output has no known payer")?);
                 }
             }

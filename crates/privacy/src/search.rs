@@ -126,9 +126,9 @@ impl Patterns {
 
     /// Adds every private key of a member.
     pub fn add_keys(&mut self, key: &SpendingKey) {
-        let viewing_key = key.get_viewing_key();
+        let viewing_key = key.viewing_key();
         for field in [
-            key.get_spend_authority_secret().to_bytes(),
+            key.spend_authority_secret().to_bytes(),
             viewing_key.authority_key.to_bytes(),
             viewing_key.nullifier_key.to_bytes(),
             viewing_key.incoming_key,
@@ -237,7 +237,7 @@ mod tests {
     fn finds_planted_values_in_every_encoding() {
         let network = TestNetwork::new(1, 1, 1);
         let key = network.derive_member_key(0);
-        let viewing_key = key.get_viewing_key();
+        let viewing_key = key.viewing_key();
         let address = viewing_key.derive_address(ShardId(0), viewing_key.derive_diversifier(0));
         let (secret, amount) = (viewing_key.incoming_key, 73_914_260_581_u64);
         let mut patterns = Patterns::default();
@@ -256,7 +256,7 @@ mod tests {
             ("key:escaped", secret.escape_ascii().collect()),
             (
                 "address:bech32",
-                address.to_text(network.genesis.get_id()).into(),
+                address.to_text(network.genesis.id()).into(),
             ),
             ("amount:raw", amount.to_le_bytes().into()),
             ("amount:raw", amount.to_be_bytes().into()),

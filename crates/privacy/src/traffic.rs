@@ -91,8 +91,7 @@ impl<'a> Traffic<'a> {
         let shard_count = network.genesis.shards.len();
         let members = (0..shard_count * MEMBERS_PER_SHARD).map(|index| {
             let key = network.derive_member_key(index as u64);
-            let (viewing_key, shard) =
-                (key.get_viewing_key(), ShardId((index % shard_count) as u8));
+            let (viewing_key, shard) = (key.viewing_key(), ShardId((index % shard_count) as u8));
             let address = viewing_key.derive_address(shard, viewing_key.derive_diversifier(0));
             (key, address)
         });
@@ -159,20 +158,20 @@ impl<'a> Traffic<'a> {
             }
             self.decided_heights.push(heights);
         }
-        let Some((shard, summary)) = block.header.get_shard_summary() else {
+        let Some((shard, summary)) = block.header.shard_summary() else {
             return;
         };
         let height = block.header.height;
         self.anchors.extend(
             block
                 .header
-                .get_anchor_opening()
+                .anchor_opening()
                 .map(|opening| (shard, opening)),
         );
         self.recording
             .add_bytes(shard, now_ms, get_encoded_size(block));
         let epoch = (summary.minted_epoch as usize).min(self.decided_heights.len() - 1);
-        for transaction in block.body.get_transactions() {
+        for transaction in block.body.transactions() {
             self.observe_transaction(transaction, height);
         }
         let decided_heights = &self.decided_heights[epoch];

@@ -56,7 +56,7 @@ fn main() {
         let transaction = keys.prove(generate_transaction(&network, Shape::Pay, rng), rng);
         let public_inputs = transaction.effects.compute_public_inputs(&network.genesis);
         Claim {
-            key: keys.proving_keys[Shape::Pay as usize].get_verifying_key(),
+            key: keys.proving_keys[Shape::Pay as usize].verifying_key(),
             public_inputs: public_inputs.to_scalars(),
             proof: (transaction.authorization.proof).expect("a payment has a proof"),
         }

@@ -42,7 +42,7 @@ pub fn read_key_file(
 /// Creates `key_directory` if necessary, and writes and syncs one file for each key.
 pub fn write_key_files(key_directory: &Path, keys: &[ProvingKey]) -> Result<(), KeyFileError> {
     keys.iter().try_for_each(|key| {
-        let path = get_key_path(key_directory, key.get_shape());
+        let path = get_key_path(key_directory, key.shape());
         let write_file = || {
             fs::create_dir_all(key_directory)?;
             let mut file = fs::File::create(&path)?;

@@ -49,7 +49,7 @@ impl SpendScenario {
     /// Builds the payment with random keys, values and paths, whether or not it is valid.
     pub fn build(&self, genesis: &Genesis, rng: &mut impl CryptoRng) -> UnprovenTransaction {
         let key = SpendingKey::from_seed(&rng.random());
-        let address = (key.get_viewing_key()).derive_address(ShardId(0), Diversifier(rng.random()));
+        let address = (key.viewing_key()).derive_address(ShardId(0), Diversifier(rng.random()));
         let mut generate_note = |_| {
             let [owner, refund_owner] =
                 [Spender::Owner, Spender::RefundOwner].map(|role| {
@@ -67,12 +67,12 @@ impl SpendScenario {
                 blinding: FieldElement::generate(rng),
             }
         };
-        let notes: Vec<_> = (0..self.shape.get_input_count())
+        let notes: Vec<_> = (0..self.shape.input_count())
             .map(&mut generate_note)
             .collect();
         let batch = BatchTree::new(notes.iter().map(Note::compute_commitment).collect());
         let leaf = Leaf {
-            batch_root: batch.get_root(),
+            batch_root: batch.root(),
             source_shard: self.source_shard,
             accept_mask: self.accept_mask,
         };
@@ -110,7 +110,7 @@ impl SpendScenario {
             },
             payment_id: PaymentId::default(),
             inputs: inputs.collect(),
-            outputs: vec![payment; self.shape.get_output_count() - 1],
+            outputs: vec![payment; self.shape.output_count() - 1],
             change_address: address,
             change_tag: None,
             clear_leg: None,

@@ -70,7 +70,7 @@ impl Verifier {
         transaction: &Transaction,
     ) -> Result<Option<Claim<'_>>, TransactionError> {
         let shape = transaction.check_structure(&self.genesis)?;
-        transaction.check_signature(self.genesis.get_id())?;
+        transaction.check_signature(self.genesis.id())?;
         let Some(shape) = shape else {
             return Ok(None);
         };

@@ -92,7 +92,7 @@ fn read_point<P: GroupEncoding>(bytes: &mut &[u8]) -> P {
 }
 
 fn verify_with_oracle(transaction: &Transaction) -> bool {
-    let shape = transaction.effects.get_shape().unwrap();
+    let shape = transaction.effects.shape().unwrap();
     let genesis = &FIXTURE.network.genesis;
     let inputs = transaction
         .effects
@@ -284,7 +284,7 @@ fn proof_binds_every_public_input() {
             .effects
             .compute_public_inputs(&FIXTURE.network.genesis);
         let valid = Claim {
-            key: key.get_verifying_key(),
+            key: key.verifying_key(),
             public_inputs: public_inputs.to_scalars(),
             proof: transaction.authorization.proof.unwrap(),
         };
@@ -341,10 +341,7 @@ fn rejects_clear_input_copied_into_another_transaction() {
         height: 0,
     };
     let key = network.derive_treasury_key(ShardId(0)).derive_clear_key();
-    let payee = network
-        .derive_member_key(0)
-        .derive_clear_key()
-        .get_public_key();
+    let payee = network.derive_member_key(0).derive_clear_key().public_key();
     let transfer =
         build_clear_transfer(&network.genesis, &anchor_opening, &key, 0, payee, 5).unwrap();
     assert_eq!(verify_batch(std::slice::from_ref(&transfer)), [Ok(())]);

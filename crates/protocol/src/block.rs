@@ -166,7 +166,7 @@ impl Body {
     }
 
     /// Returns the transactions of a shard block; other tiers have none.
-    pub fn get_transactions(&self) -> &[Arc<Transaction>] {
+    pub fn transactions(&self) -> &[Arc<Transaction>] {
         match self {
             Self::Shard(body) => &body.transactions,
             Self::Zone(_) | Self::Root(_) | Self::Pruned(_) => &[],
@@ -175,7 +175,7 @@ impl Body {
 }
 
 impl Linked for Block {
-    fn get_header(&self) -> &Header {
+    fn header(&self) -> &Header {
         &self.header
     }
 

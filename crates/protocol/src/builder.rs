@@ -118,7 +118,7 @@ impl TransactionPlan {
         key: &SpendingKey,
         rng: &mut impl CryptoRng,
     ) -> Result<UnprovenTransaction, BuildError> {
-        let viewing_key = key.get_viewing_key();
+        let viewing_key = key.viewing_key();
         let shard = self.anchor_opening.shard;
         let clear_key = || key.derive_clear_key();
         let (debit, credit) = match self.clear_leg {
@@ -128,7 +128,7 @@ impl TransactionPlan {
                 debit_amount: amount,
             }) => (
                 Some(ClearDebit {
-                    account: clear_key().get_public_key(),
+                    account: clear_key().public_key(),
                     nonce,
                     amount,
                 }),
@@ -180,7 +180,7 @@ impl TransactionPlan {
             shape,
             public_inputs: effects.compute_public_inputs(genesis),
             anchor_opening: self.anchor_opening,
-            spend_authority_secret: key.get_spend_authority_secret(),
+            spend_authority_secret: key.spend_authority_secret(),
             nullifier_key: viewing_key.nullifier_key,
             inputs: self.inputs,
             outputs: sent_notes
@@ -188,7 +188,7 @@ impl TransactionPlan {
                 .map(|sent| sent.opened.note.clone())
                 .collect(),
         };
-        let signature = debit.map(|_| effects.sign(genesis.get_id(), &clear_key()));
+        let signature = debit.map(|_| effects.sign(genesis.id(), &clear_key()));
         Ok(UnprovenTransaction {
             effects,
             witness,
@@ -201,11 +201,11 @@ impl TransactionPlan {
         let input_values = self.inputs.iter().map(|input| input.note.value);
         let output_values = self.outputs.iter().map(|output| output.value);
         let available: u128 = input_values
-            .chain([effects.get_debit_amount()])
+            .chain([effects.debit_amount()])
             .map(u128::from)
             .sum();
         let required: u128 = output_values
-            .chain([effects.get_credit_amount(), genesis.fee.0])
+            .chain([effects.credit_amount(), genesis.fee.0])
             .map(u128::from)
             .sum();
         let change = available
@@ -231,18 +231,18 @@ impl TransactionPlan {
         let shape = Shape::ALL
             .into_iter()
             .find(|shape| {
-                input_count <= shape.get_input_count() && output_count <= shape.get_output_count()
+                input_count <= shape.input_count() && output_count <= shape.output_count()
             })
             .ok_or(BuildError::NoShape {
                 input_count,
                 output_count,
             })?;
         let shard = self.anchor_opening.shard;
-        self.inputs.resize_with(shape.get_input_count(), || {
+        self.inputs.resize_with(shape.input_count(), || {
             generate_dummy_input(viewing_key, shard, rng)
         });
         let padding = PlannedOutput::new(self.change_address.clone(), 0, OutputRole::Padding);
-        self.outputs.resize(shape.get_output_count(), padding);
+        self.outputs.resize(shape.output_count(), padding);
         Ok(shape)
     }
 }
@@ -301,7 +301,7 @@ pub fn build_clear_transfer(
         nullifiers: Vec::new(),
         outputs: Vec::new(),
         debit: Some(ClearDebit {
-            account: clear_key.get_public_key(),
+            account: clear_key.public_key(),
             nonce,
             amount: debit_amount,
         }),
@@ -310,7 +310,7 @@ pub fn build_clear_transfer(
             amount,
         }),
     };
-    let signature = Some(effects.sign(genesis.get_id(), clear_key));
+    let signature = Some(effects.sign(genesis.id(), clear_key));
     Ok(Transaction {
         effects,
         authorization: Authorization {

@@ -54,7 +54,7 @@ pub struct Segment<T> {
 /// A header with contents that it commits to.
 pub trait Linked {
     /// Returns the header.
-    fn get_header(&self) -> &Header;
+    fn header(&self) -> &Header;
     /// Tells whether the header commits to the contents.
     fn matches_header(&self) -> bool;
 }
@@ -332,7 +332,7 @@ impl HeaderProof {
 }
 
 impl Linked for Header {
-    fn get_header(&self) -> &Header {
+    fn header(&self) -> &Header {
         self
     }
 
@@ -363,7 +363,7 @@ impl<T: Linked> Segment<T> {
         if header_count > MAX_SEGMENT_HEADER_COUNT {
             return Err(CertificateError::SegmentTooLong { header_count });
         }
-        let mut headers = (self.blocks.iter().map(T::get_header)).chain(&self.descendants);
+        let mut headers = (self.blocks.iter().map(T::header)).chain(&self.descendants);
         let position = Position::from_headers(chain, headers.clone());
         let first = headers
             .next()
@@ -375,7 +375,7 @@ impl<T: Linked> Segment<T> {
             .verify_chain(verifier, position, first, headers)?;
         match self.blocks.iter().find(|block| !matches_header(block)) {
             Some(block) => Err(CertificateError::ContentsMismatch {
-                height: block.get_header().height,
+                height: block.header().height,
             }),
             None => Ok(Certified(self)),
         }
@@ -383,7 +383,7 @@ impl<T: Linked> Segment<T> {
 
     /// Returns the proof of the header of `self.blocks[block_index]`.
     pub fn get_header_proof(&self, block_index: usize) -> Option<HeaderProof> {
-        let mut headers = self.blocks.get(block_index..)?.iter().map(T::get_header);
+        let mut headers = self.blocks.get(block_index..)?.iter().map(T::header);
         Some(HeaderProof {
             header: headers.next()?.clone(),
             descendants: headers.chain(&self.descendants).cloned().collect(),

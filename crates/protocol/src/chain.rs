@@ -14,7 +14,7 @@ pub const MAX_SHARD_COUNT: usize = 128;
 /// The digest of a network's genesis.
 pub type NetworkId = Digest;
 
-/// The index of a shard. `Genesis::get_shard` tells whether it exists.
+/// The index of a shard. `Genesis::shard` tells whether it exists.
 #[derive(
     Clone,
     Copy,

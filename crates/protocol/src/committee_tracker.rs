@@ -54,7 +54,7 @@ impl CommitteeTracker {
     }
 
     /// Returns the genesis of the tracked network.
-    pub fn get_genesis(&self) -> &Arc<Genesis> {
+    pub fn genesis(&self) -> &Arc<Genesis> {
         &self.genesis
     }
 

@@ -66,7 +66,7 @@ impl CompactBlock {
         };
         Some(Self {
             header: block.header.clone(),
-            transactions: (block.body.get_transactions().iter())
+            transactions: (block.body.transactions().iter())
                 .map(|transaction| transaction.effects.clone())
                 .collect(),
             evidence_digest,
@@ -75,7 +75,7 @@ impl CompactBlock {
 }
 
 impl Linked for CompactBlock {
-    fn get_header(&self) -> &Header {
+    fn header(&self) -> &Header {
         &self.header
     }
 
@@ -108,7 +108,7 @@ impl CompactEpoch {
 }
 
 impl Linked for CompactEpoch {
-    fn get_header(&self) -> &Header {
+    fn header(&self) -> &Header {
         &self.header
     }
 
@@ -165,7 +165,7 @@ impl Checkpoint {
         shard: ShardId,
     ) -> Result<(), CertificateError> {
         let header = self.proof.verify_tip(verifier, ChainId::Shard(shard))?;
-        let is_match = header.get_shard_summary().is_some_and(|(_, summary)| {
+        let is_match = header.shard_summary().is_some_and(|(_, summary)| {
             self.local_frontier
                 .matches(summary.local_root, summary.batch_count)
                 && self.receipt_frontier.matches(

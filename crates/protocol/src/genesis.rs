@@ -162,7 +162,7 @@ impl BorshSerialize for Amount {
 
 impl NetworkKind {
     /// Returns the name of the variant, as in the network file.
-    pub fn get_name(&self) -> &'static str {
+    pub fn name(&self) -> &'static str {
         match self {
             Self::Development => "development",
             Self::Benchmark => "benchmark",
@@ -200,17 +200,17 @@ impl Committee {
 
 impl ShardGenesis {
     /// Returns the sum of the balances in the checkpoint.
-    pub fn get_checkpoint_total(&self) -> u64 {
+    pub fn checkpoint_total(&self) -> u64 {
         self.checkpoint
             .as_ref()
             .map_or(0, |checkpoint| checkpoint.account_count.into())
     }
 
     /// Returns the sum of the opening balances, saturating.
-    pub fn get_opening_total(&self) -> u64 {
+    pub fn opening_total(&self) -> u64 {
         self.accounts
             .iter()
-            .fold(self.get_checkpoint_total(), |total, account| {
+            .fold(self.checkpoint_total(), |total, account| {
                 total.saturating_add(account.balance.0)
             })
     }
@@ -251,7 +251,7 @@ impl TryFrom<GenesisParameters> for Genesis {
         let supply = parameters
             .shards
             .iter()
-            .map(ShardGenesis::get_opening_total)
+            .map(ShardGenesis::opening_total)
             .fold(0, u64::saturating_add);
         if supply <= parameters.fee.0 || supply > MAX_SUPPLY {
             return Err(GenesisError::Supply);
@@ -268,12 +268,12 @@ impl TryFrom<GenesisParameters> for Genesis {
 
 impl Genesis {
     /// Returns the network id.
-    pub fn get_id(&self) -> &NetworkId {
+    pub fn id(&self) -> &NetworkId {
         &self.id
     }
 
     /// Returns the total of all money, which never changes.
-    pub fn get_supply(&self) -> u64 {
+    pub fn supply(&self) -> u64 {
         self.supply
     }
 

@@ -125,7 +125,7 @@ impl ChildProgress {
 
 impl ShardStatus {
     /// Returns what the zone records of the shard's chain with this status.
-    pub fn get_progress(&self) -> ChildProgress {
+    pub fn progress(&self) -> ChildProgress {
         ChildProgress {
             chain: ChainId::Shard(self.shard),
             height: self.height,
@@ -146,7 +146,7 @@ impl Header {
     }
 
     /// Returns the shard and its summary, or `None` on another tier.
-    pub fn get_shard_summary(&self) -> Option<(ShardId, &ShardSummary)> {
+    pub fn shard_summary(&self) -> Option<(ShardId, &ShardSummary)> {
         match (self.chain, &self.summary) {
             (ChainId::Shard(shard), Summary::Shard(summary)) => Some((shard, summary)),
             _ => None,
@@ -154,7 +154,7 @@ impl Header {
     }
 
     /// Returns the zone summary, or `None` on another tier.
-    pub fn get_zone_summary(&self) -> Option<&ZoneSummary> {
+    pub fn zone_summary(&self) -> Option<&ZoneSummary> {
         match &self.summary {
             Summary::Zone(summary) => Some(summary),
             _ => None,
@@ -162,7 +162,7 @@ impl Header {
     }
 
     /// Returns the seal of a root block, or `None` on another tier.
-    pub fn get_seal(&self) -> Option<&Seal> {
+    pub fn seal(&self) -> Option<&Seal> {
         match &self.summary {
             Summary::Root(seal) => Some(seal),
             _ => None,
@@ -170,8 +170,8 @@ impl Header {
     }
 
     /// Returns the anchor of a shard block.
-    pub fn get_anchor_opening(&self) -> Option<AnchorOpening> {
-        let (shard, summary) = self.get_shard_summary()?;
+    pub fn anchor_opening(&self) -> Option<AnchorOpening> {
+        let (shard, summary) = self.shard_summary()?;
         Some(AnchorOpening {
             local_root: summary.local_root,
             receipt_root: summary.minted_seal.receipt_root,
@@ -181,8 +181,8 @@ impl Header {
     }
 
     /// Returns the batch of a shard block that has outputs.
-    pub fn get_batch_header(&self) -> Option<BatchHeader> {
-        let (source_shard, summary) = self.get_shard_summary()?;
+    pub fn batch_header(&self) -> Option<BatchHeader> {
+        let (source_shard, summary) = self.shard_summary()?;
         Some(BatchHeader {
             source_shard,
             index: summary.batch_count.checked_sub(1)?,
@@ -193,8 +193,8 @@ impl Header {
     }
 
     /// Returns the status that a shard block reports.
-    pub fn get_shard_status(&self) -> Option<ShardStatus> {
-        let (shard, summary) = self.get_shard_summary()?;
+    pub fn shard_status(&self) -> Option<ShardStatus> {
+        let (shard, summary) = self.shard_summary()?;
         Some(ShardStatus {
             shard,
             height: self.height,

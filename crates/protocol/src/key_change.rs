@@ -118,7 +118,7 @@ impl Seats {
         change: &mut KeyChange,
         key: &SigningKey,
     ) -> Option<u8> {
-        let public_key = key.get_public_key();
+        let public_key = key.public_key();
         let index = self.members.iter().position(|key| *key == public_key)? as u8;
         let (namespace, message) = self.encode_approval(genesis, change);
         change.approvals.retain(|(signer, _)| *signer != index);
@@ -129,7 +129,7 @@ impl Seats {
 
     /// Returns the namespace and the message that approvals sign.
     fn encode_approval(&self, genesis: &Genesis, change: &KeyChange) -> (Vec<u8>, Vec<u8>) {
-        let namespace = encode(&("shardnote key change", genesis.get_id(), self.chain));
+        let namespace = encode(&("shardnote key change", genesis.id(), self.chain));
         let replacement = (change.member_index, change.public_key, change.first_view);
         (namespace, encode(&(&self.members, replacement)))
     }

@@ -125,7 +125,7 @@ impl SpendingKey {
     }
 
     /// Returns `ask`, whose knowledge the circuit proves.
-    pub fn get_spend_authority_secret(&self) -> FieldElement {
+    pub fn spend_authority_secret(&self) -> FieldElement {
         self.spend_authority_secret
     }
 
@@ -135,7 +135,7 @@ impl SpendingKey {
     }
 
     /// Returns the viewing key.
-    pub fn get_viewing_key(&self) -> &ViewingKey {
+    pub fn viewing_key(&self) -> &ViewingKey {
         &self.viewing_key
     }
 }

@@ -121,7 +121,7 @@ impl PrunedBody {
                 &body.shards,
             )),
             (Self::Zone { .. }, Summary::Zone(ZoneSummary { shards, .. })) => {
-                let children = Vec::from_iter(shards.iter().map(ShardStatus::get_progress));
+                let children = Vec::from_iter(shards.iter().map(ShardStatus::progress));
                 Some(compute_parent_state_digest(
                     &Frontier::default(),
                     &children,
@@ -160,7 +160,7 @@ impl Segment<Block> {
                 Body::Pruned(body) => body.matches_header(&block.header),
                 _ => block.matches_header(),
             })?;
-        let timing = &committees.get_genesis().timing;
+        let timing = &committees.genesis().timing;
         let is_too_young = |block: &&Block| {
             let header = &block.header;
             block.body.is_pruned() && !has_age(timing, header, now_ms, MIN_PRUNED_AGE_EPOCHS)
@@ -225,13 +225,13 @@ impl Pruner {
     fn apply_root_body(&mut self, body: &RootBody) {
         for header in body.reports.iter().map(|proof| &proof.header) {
             let zone = (self.zones.iter_mut()).find(|zone| zone.chain == header.chain);
-            if let (Some(zone), Some(summary)) = (zone, header.get_zone_summary()) {
+            if let (Some(zone), Some(summary)) = (zone, header.zone_summary()) {
                 (zone.height, zone.batch_count) = (header.height, summary.batch_count);
             }
         }
         for decision in &body.decisions {
             self.receipt_frontier
-                .append(decision.get_leaf().compute_hash(), |_, _| {})
+                .append(decision.leaf().compute_hash(), |_, _| {})
                 .expect("a committee finalizes no leaf that overflows its tree");
         }
     }

@@ -135,18 +135,18 @@ impl BatchContents {
 
 impl BatchHeader {
     /// Returns the batch's leaf in its shard's local tree.
-    pub fn get_local_leaf(&self) -> Leaf {
+    pub fn local_leaf(&self) -> Leaf {
         Decision {
             batch: *self,
             accept_mask: AcceptMask::ALL,
         }
-        .get_leaf()
+        .leaf()
     }
 }
 
 impl Decision {
     /// Returns the batch's leaf in the receipt tree.
-    pub fn get_leaf(&self) -> Leaf {
+    pub fn leaf(&self) -> Leaf {
         Leaf {
             batch_root: self.batch.contents.root,
             source_shard: self.batch.source_shard,

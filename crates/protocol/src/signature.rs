@@ -50,7 +50,7 @@ impl SigningKey {
     }
 
     /// Returns the public key.
-    pub fn get_public_key(&self) -> PublicKey {
+    pub fn public_key(&self) -> PublicKey {
         PublicKey(
             self.0.public_key()[..]
                 .try_into()

@@ -53,7 +53,7 @@ impl TestNetwork {
     ) -> Self {
         let mut node_seeds = BTreeMap::new();
         let mut create_committee = |chain: ChainId| {
-            let get_public_key = |seed: &[u8; 32]| SigningKey::from_seed(seed).get_public_key();
+            let get_public_key = |seed: &[u8; 32]| SigningKey::from_seed(seed).public_key();
             let mut seeds: Vec<[u8; 32]> = (0..COMMITTEE_SIZE)
                 .map(|index| {
                     *derive_secret("shardnote test node", &[&encode(&(seed, chain, index))])
@@ -82,7 +82,7 @@ impl TestNetwork {
                 .map(|index| {
                     let treasury = derive_treasury_key(seed, ShardId(index))
                         .derive_clear_key()
-                        .get_public_key();
+                        .public_key();
                     ShardGenesis {
                         zone: ZoneId(
                             (usize::from(index) * usize::from(zone_count)
@@ -159,7 +159,7 @@ impl TestNetwork {
         let mut change = KeyChange {
             chain,
             member_index,
-            public_key: SigningKey::from_seed(&seed).get_public_key(),
+            public_key: SigningKey::from_seed(&seed).public_key(),
             first_view,
             approvals: Vec::new(),
         };
@@ -189,7 +189,7 @@ impl TestNetwork {
     pub fn certify_blocks<T: Linked>(&self, blocks: Vec<T>) -> Segment<T> {
         let last = blocks.last().expect("a segment has a block");
         Segment {
-            certificate: self.certify_header(last.get_header()).certificate,
+            certificate: self.certify_header(last.header()).certificate,
             blocks,
             descendants: Vec::new(),
         }

@@ -148,7 +148,7 @@ impl BatchTree {
     }
 
     /// Returns the batch root.
-    pub fn get_root(&self) -> FieldElement {
+    pub fn root(&self) -> FieldElement {
         self.levels[BATCH_TREE_DEPTH][0]
     }
 
@@ -176,7 +176,7 @@ pub struct Frontier {
 
 impl Frontier {
     /// Returns the number of leaves.
-    pub fn get_leaf_count(&self) -> u64 {
+    pub fn leaf_count(&self) -> u64 {
         self.levels
             .iter()
             .rev()
@@ -184,14 +184,14 @@ impl Frontier {
     }
 
     /// Returns, from the leaves upward, the left siblings of the next leaf's ancestors.
-    pub fn get_levels(&self) -> &[Vec<FieldElement>] {
+    pub fn levels(&self) -> &[Vec<FieldElement>] {
         &self.levels
     }
 
     /// Tells whether a frontier from an untrusted source is that of the certified tree.
     pub fn matches(&self, root: FieldElement, leaf_count: u64) -> bool {
         self.levels.iter().all(|nodes| nodes.len() < ARITY)
-            && self.get_leaf_count() == leaf_count
+            && self.leaf_count() == leaf_count
             && self.compute_root() == root
     }
 
@@ -201,7 +201,7 @@ impl Frontier {
         leaf: FieldElement,
         mut on_group: impl FnMut(GroupId, Group),
     ) -> Result<u64, TreeFull> {
-        let position = self.get_leaf_count();
+        let position = self.leaf_count();
         if position >= MAX_LEAF_COUNT {
             return Err(TreeFull);
         }
@@ -230,7 +230,7 @@ impl Frontier {
         position: u64,
         mut get_group: impl FnMut(GroupId) -> Option<Group>,
     ) -> Option<MerklePath> {
-        let leaf_count = self.get_leaf_count();
+        let leaf_count = self.leaf_count();
         if position >= leaf_count {
             return None;
         }

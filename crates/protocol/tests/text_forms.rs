@@ -16,7 +16,7 @@ use shardnote_protocol::{
 
 fn create_address(network: &TestNetwork, address_index: u64) -> Address {
     let key = network.derive_member_key(0);
-    let viewing_key = key.get_viewing_key();
+    let viewing_key = key.viewing_key();
     viewing_key.derive_address(ShardId(1), viewing_key.derive_diversifier(address_index))
 }
 
@@ -72,7 +72,7 @@ fn parses_amounts_exactly() {
 #[test]
 fn rejects_every_single_character_typo_in_an_address() {
     let network = TestNetwork::new(1, 2, 1);
-    let network_id = network.genesis.get_id();
+    let network_id = network.genesis.id();
     let address = create_address(&network, 0);
     let text = address.to_text(network_id);
     let wrapped = format!(" {}\r\n{}\n", &text[..70], &text[70..]);
@@ -100,13 +100,13 @@ fn rejects_every_single_character_typo_in_an_address() {
 #[test]
 fn rejects_an_address_of_another_network_or_kind() {
     let (network, other) = (TestNetwork::new(1, 2, 1), TestNetwork::new(2, 2, 1));
-    let text = create_address(&network, 0).to_text(network.genesis.get_id());
+    let text = create_address(&network, 0).to_text(network.genesis.id());
     assert!(matches!(
-        Address::from_text(&text, other.genesis.get_id()),
+        Address::from_text(&text, other.genesis.id()),
         Err(AddressError::WrongNetwork { .. })
     ));
     assert!(matches!(
-        ClearAddress::from_text(&text, network.genesis.get_id()),
+        ClearAddress::from_text(&text, network.genesis.id()),
         Err(AddressError::WrongKind { .. })
     ));
 }
@@ -132,11 +132,11 @@ fn restores_the_same_keys_from_a_retyped_mnemonic() {
     .unwrap();
     let key = SpendingKey::from_seed(&mnemonic.to_seed());
     assert_eq!(
-        SpendingKey::from_seed(&retyped.to_seed()).get_viewing_key(),
-        key.get_viewing_key()
+        SpendingKey::from_seed(&retyped.to_seed()).viewing_key(),
+        key.viewing_key()
     );
     assert_eq!(
-        format!("{mnemonic:?} {key:?} {:?}", key.get_viewing_key()),
+        format!("{mnemonic:?} {key:?} {:?}", key.viewing_key()),
         "Mnemonic { .. } SpendingKey { .. } ViewingKey { .. }"
     );
 
@@ -253,7 +253,7 @@ fn rejects_invalid_genesis_parameters() {
 #[test]
 fn parses_requests_and_addresses_as_payees() {
     let network = TestNetwork::new(1, 2, 1);
-    let network_id = network.genesis.get_id();
+    let network_id = network.genesis.id();
     let plain = PaymentUri::from_address(create_address(&network, 0));
     let invoice = PaymentUri {
         kind: RequestKind::Invoice,

@@ -20,7 +20,7 @@ use shardnote_protocol::{
 fn create_address(network: &TestNetwork, member_index: u64, shard: u8, diversifier: u8) -> Address {
     network
         .derive_member_key(member_index)
-        .get_viewing_key()
+        .viewing_key()
         .derive_address(ShardId(shard), Diversifier([diversifier; 16]))
 }
 
@@ -83,13 +83,13 @@ fn only_payer_and_payee_open_an_output() {
         assert_eq!(sent.record.payment_id.to_string(), "january");
         for member_index in 0..3 {
             let key = network.derive_member_key(member_index);
-            let as_payee = OutputScanner::new(key.get_viewing_key()).open_as_payee(&output.compact);
+            let as_payee = OutputScanner::new(key.viewing_key()).open_as_payee(&output.compact);
             assert_eq!(
                 as_payee.as_ref(),
                 (member_index == payee_index).then_some(&sent.opened)
             );
             assert_eq!(
-                output.open_as_payer(key.get_viewing_key()).as_ref(),
+                output.open_as_payer(key.viewing_key()).as_ref(),
                 (member_index == 0).then_some(sent)
             );
         }
@@ -101,7 +101,7 @@ fn only_payer_and_payee_open_an_output() {
 fn ignores_an_output_that_mixes_two_addresses_or_opens_another_commitment() {
     let network = TestNetwork::new(1, 2, 1);
     let (payer, payee) = (network.derive_member_key(0), network.derive_member_key(1));
-    let scanner = OutputScanner::new(payee.get_viewing_key());
+    let scanner = OutputScanner::new(payee.viewing_key());
     let record = build_payments(&network, 1, 1)
         .unwrap()
         .sent_notes
@@ -113,7 +113,7 @@ fn ignores_an_output_that_mixes_two_addresses_or_opens_another_commitment() {
             ..record.clone()
         };
         Output::create(
-            payer.get_viewing_key(),
+            payer.viewing_key(),
             record,
             5,
             FieldElement::ZERO,
@@ -238,16 +238,16 @@ fn rejects_malformed_transactions() {
 fn rejects_a_clear_input_copied_into_another_transaction_or_network() {
     let network = TestNetwork::new(1, 2, 1);
     let original = build_transaction(&network, 1, 1);
-    assert_eq!(original.check_signature(network.genesis.get_id()), Ok(()));
+    assert_eq!(original.check_signature(network.genesis.id()), Ok(()));
     let mut copy = build_transaction(&network, 0, 1);
     assert_eq!(copy.effects.debit, original.effects.debit);
     copy.authorization.signature = original.authorization.signature;
     assert_eq!(
-        copy.check_signature(network.genesis.get_id()),
+        copy.check_signature(network.genesis.id()),
         Err(TransactionError::InvalidSignature)
     );
     assert_eq!(
-        original.check_signature(TestNetwork::new(2, 2, 1).genesis.get_id()),
+        original.check_signature(TestNetwork::new(2, 2, 1).genesis.id()),
         Err(TransactionError::InvalidSignature)
     );
 }
@@ -260,8 +260,8 @@ fn the_id_excludes_the_proof_and_the_full_digest_includes_it() {
     let mut copy = original.clone();
     copy.authorization.proof = Some(ProofBytes([1; 192]));
     assert_eq!(
-        copy.effects.compute_id(network.genesis.get_id()),
-        original.effects.compute_id(network.genesis.get_id())
+        copy.effects.compute_id(network.genesis.id()),
+        original.effects.compute_id(network.genesis.id())
     );
     assert_ne!(copy.compute_full_digest(), original.compute_full_digest());
 }

@@ -62,11 +62,11 @@ fn batch_paths_open_only_their_own_commitment() {
             let path = tree.get_path(index as usize);
             assert_eq!(
                 path.compute_root(Domain::BatchNode, create_leaf(index)),
-                tree.get_root()
+                tree.root()
             );
             assert_ne!(
                 path.compute_root(Domain::BatchNode, create_leaf(index + 1)),
-                tree.get_root()
+                tree.root()
             );
         }
     }

@@ -119,7 +119,7 @@ impl Adversary {
         self.state.lock().chains.insert(peer, chain.clone());
     }
 
-    pub fn get_attack_counts(&self) -> BTreeMap<&'static str, u64> {
+    pub fn attack_counts(&self) -> BTreeMap<&'static str, u64> {
         self.state.lock().attack_counts.clone()
     }
 
@@ -200,7 +200,7 @@ impl Adversary {
         let is_stalling = self.nodes[&leader].1.strategy == Strategy::Stalling;
         let forged = forger.forge_block(attack, rng).filter(|_| !is_stalling);
         let attack = forged.as_ref().map_or(Attack::WithheldBlock, |_| attack);
-        *state.attack_counts.entry(attack.get_name()).or_default() += 1;
+        *state.attack_counts.entry(attack.name()).or_default() += 1;
 
         let (allies, mut victims): (Vec<_>, Vec<_>) =
             list_peers(leader.chain).partition(|peer| self.controls_node(*peer));

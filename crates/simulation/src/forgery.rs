@@ -55,7 +55,7 @@ pub struct Forger<'a> {
 }
 
 impl Attack {
-    pub fn get_name(self) -> &'static str {
+    pub fn name(self) -> &'static str {
         match self {
             Self::Equivocation => "equivocation",
             Self::WithheldBlock => "withheld_block",
@@ -90,14 +90,14 @@ impl Forger<'_> {
     /// Returns the variant for `attack`, or `None` if the leader lacks the parent's state or an
     /// entry to replay.
     pub fn forge_block(&self, attack: Attack, rng: &mut impl Rng) -> Option<Block> {
-        let head = self.chain.get_head();
+        let head = self.chain.head();
         if head.digest != self.block.header.parent {
             return None;
         }
         let (mut context, mut body) = (self.block.header.context, self.block.body.clone());
         let mut state = (*head.state).clone();
-        let first_height = head.get_height().saturating_sub(REPLAY_BLOCK_COUNT).max(1);
-        let old_bodies: Vec<_> = (first_height..=head.get_height())
+        let first_height = head.height().saturating_sub(REPLAY_BLOCK_COUNT).max(1);
+        let old_bodies: Vec<_> = (first_height..=head.height())
             .filter_map(|height| Some(self.chain.read_block(height).ok()??.body))
             .collect();
         match (attack, &mut body) {
@@ -106,7 +106,7 @@ impl Forger<'_> {
                 context.timestamp_ms += self.genesis.timing.epoch_ms * rng.random_range(5..200);
             }
             (Attack::InvalidProof | Attack::ReplayedTransaction, Body::Shard(body)) => {
-                let transactions = old_bodies.iter().flat_map(Body::get_transactions);
+                let transactions = old_bodies.iter().flat_map(Body::transactions);
                 let private: Vec<_> = transactions.filter(|t| t.effects.debit.is_none()).collect();
                 let mut transaction = (***private.choose(rng)?).clone();
                 if attack == Attack::InvalidProof {
@@ -138,7 +138,7 @@ impl Forger<'_> {
     /// Returns a valid block without entries that is stamped `lead_ms` later, or `None` if the
     /// leader has not finalized the parent.
     pub fn forge_empty_block(&self, lead_ms: u64) -> Option<Block> {
-        let head = Some(self.chain.get_head()).filter(|h| h.digest == self.block.header.parent)?;
+        let head = Some(self.chain.head()).filter(|h| h.digest == self.block.header.parent)?;
         let mut context = self.block.header.context;
         context.timestamp_ms += lead_ms;
         let builder = BlockBuilder::new(self.genesis, &head.state, &*head, context).ok()?;
@@ -164,9 +164,7 @@ impl Forger<'_> {
             (Body::Zone(reports), Summary::Zone(summary), Body::Zone(old)) => {
                 let report = old.iter().find(|report| !report.outputs.is_empty())?;
                 reports.push(report.clone());
-                summary
-                    .batches
-                    .extend(report.proof.header.get_batch_header());
+                summary.batches.extend(report.proof.header.batch_header());
             }
             (Body::Root(body), _, Body::Root(old)) if !old.decisions.is_empty() => {
                 body.reports.extend(old.reports.iter().cloned());

@@ -50,7 +50,7 @@ impl HealthLog {
                 self.recovering_nodes.insert(peer, now_ms);
             } else if let Some(fault_ms) = self.recovering_nodes.get_mut(&peer) {
                 let node_chain = &nodes.cluster.nodes[&peer].chain;
-                let (phase, height) = (node_chain.get_phase(), node_chain.get_head().get_height());
+                let (phase, height) = (node_chain.phase(), node_chain.head().height());
                 *fault_ms = if has_fault { now_ms } else { *fault_ms };
                 let is_overdue = now_ms > *fault_ms + RECOVERY_TIMEOUT_MS;
                 if is_overdue {

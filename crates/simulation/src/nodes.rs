@@ -72,7 +72,7 @@ impl Nodes {
         let victims = match &fault.kind {
             FaultKind::LeaderCrash { node_count } => {
                 let views = self.list_correct_nodes(fault.chain);
-                let newest = views.map(|(_, node)| node.chain.get_view()).max();
+                let newest = views.map(|(_, node)| node.chain.view()).max();
                 let leader_index = newest.map_or(0, |(_, index)| usize::from(index));
                 let leaders = list_peers(fault.chain).cycle().skip(leader_index);
                 self.crash_nodes(leaders.take(*node_count).collect()).await
@@ -87,7 +87,7 @@ impl Nodes {
             FaultKind::LossyLinks { .. } => list_peers(fault.chain).collect(),
         };
         self.victims.insert(fault_index, victims);
-        self.count_fault(fault.kind.get_name());
+        self.count_fault(fault.kind.name());
     }
 
     pub async fn end_fault(&mut self, fault_index: usize, fault: &Fault) {

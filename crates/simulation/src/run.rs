@@ -108,8 +108,7 @@ pub fn run_seed(setup: &Setup, seed: u64, options: &SimulationOptions) -> SeedRe
         let is_replicated = |run: &Run| {
             tips.iter().all(|&(chain, height)| {
                 run.nodes.list_correct_nodes(chain).all(|(_, node)| {
-                    node.chain.get_head().get_height() >= height as u64
-                        && node.chain.has_full_history()
+                    node.chain.head().height() >= height as u64 && node.chain.has_full_history()
                 })
             })
         };
@@ -211,14 +210,14 @@ async fn submit_transaction(
 }
 
 impl Run {
-    fn get_time_ms(&self) -> u64 {
+    fn time_ms(&self) -> u64 {
         self.context.current().epoch_millis() - self.genesis.timestamp_ms
     }
 
     async fn advance_until(&mut self, phase: &str, condition: impl Fn(&Self) -> bool) {
-        let deadline_ms = self.get_time_ms() + PHASE_TIMEOUT_MS;
+        let deadline_ms = self.time_ms() + PHASE_TIMEOUT_MS;
         while !condition(self) {
-            if self.get_time_ms() > deadline_ms {
+            if self.time_ms() > deadline_ms {
                 let detail =
                     format!("liveness: phase={phase} exceeded timeout_ms={PHASE_TIMEOUT_MS}");
                 return self.health.violations.push(detail);
@@ -228,7 +227,7 @@ impl Run {
     }
 
     async fn apply_faults(&mut self, scenario: &Scenario, traffic_ms: u64) {
-        let start_ms = self.get_time_ms();
+        let start_ms = self.time_ms();
         self.workload.start_traffic(start_ms);
         let mut events: Vec<_> = (scenario.faults.iter().enumerate())
             .flat_map(|(index, fault)| {
@@ -237,10 +236,10 @@ impl Run {
             .collect();
         events.sort_unstable();
         for (offset_ms, is_end, index) in events {
-            while self.get_time_ms() < start_ms + offset_ms {
+            while self.time_ms() < start_ms + offset_ms {
                 self.advance_tick().await;
             }
-            let (fault, now_ms) = (&scenario.faults[index], self.get_time_ms());
+            let (fault, now_ms) = (&scenario.faults[index], self.time_ms());
             tracing::debug!(now_ms, is_end, chain = %fault.chain, kind = ?fault.kind, "fault");
             match is_end {
                 false => self.nodes.begin_fault(index, fault).await,
@@ -248,14 +247,14 @@ impl Run {
             }
             self.advance_tick().await;
         }
-        while self.get_time_ms() < start_ms + traffic_ms {
+        while self.time_ms() < start_ms + traffic_ms {
             self.advance_tick().await;
         }
     }
 
     async fn advance_tick(&mut self) {
-        let now_ms = self.get_time_ms();
-        self.vote_count += (self.nodes.monitor).report_votes(self.workload.get_checker_mut());
+        let now_ms = self.time_ms();
+        self.vote_count += (self.nodes.monitor).report_votes(self.workload.checker_mut());
         for chain in self.genesis.list_chains() {
             self.observe_chain(chain, now_ms);
             let tip_height = self.digests[&chain].len() as u64;
@@ -277,8 +276,8 @@ impl Run {
     fn observe_chain(&mut self, chain: ChainId, now_ms: u64) {
         let digests = self.digests.get_mut(&chain).expect("the chain exists");
         for (peer, node) in self.nodes.list_correct_nodes(chain) {
-            let head = node.chain.get_head();
-            while (digests.len() as u64) < head.get_height()
+            let head = node.chain.head();
+            while (digests.len() as u64) < head.height()
                 && let Ok(Some(segment)) =
                     node.chain
                         .read_segment(digests.len() as u64 + 1, 64, 1 << 20)
@@ -294,14 +293,14 @@ impl Run {
                 let segment = CheckedSegment::from_blocks(&self.genesis, segment);
                 self.workload.observe_segment(now_ms, segment);
             }
-            let index = (head.get_height() as usize).checked_sub(1);
+            let index = (head.height() as usize).checked_sub(1);
             if index
                 .and_then(|index| digests.get(index))
                 .is_some_and(|d| *d != head.digest)
             {
-                let height = head.get_height();
+                let height = head.height();
                 let detail = format!("node={peer} has finalized another block at height={height}");
-                (self.workload.get_checker_mut()).record_violation(Property::Durability, detail);
+                (self.workload.checker_mut()).record_violation(Property::Durability, detail);
             }
         }
     }
@@ -329,7 +328,7 @@ impl Run {
     }
 
     fn finish(self) -> SeedResult {
-        let now_ms = self.get_time_ms();
+        let now_ms = self.time_ms();
         let history = self.workload.finish(now_ms);
         let mut violations = history.list_violations(&self.health.intervals);
         violations.extend(self.health.violations);
@@ -380,7 +379,7 @@ impl Run {
             ),
         ]);
         counts.extend(self.nodes.fault_counts);
-        let attack_counts = self.nodes.adversary.get_attack_counts().into_iter();
+        let attack_counts = self.nodes.adversary.attack_counts().into_iter();
         counts.extend(attack_counts.map(|(name, count)| (name.to_owned(), count)));
         SeedResult {
             fingerprint: self.context.auditor().state(),

@@ -211,7 +211,7 @@ impl FaultKind {
         }
     }
 
-    pub fn get_name(&self) -> &'static str {
+    pub fn name(&self) -> &'static str {
         match self {
             Self::LeaderCrash { .. } => "leader_crash",
             Self::Crash { .. } => "crash",

@@ -49,8 +49,8 @@ struct ThrottledSource {
 }
 
 impl EntrySource for ThrottledSource {
-    fn get_change_signal(&self) -> &Notify {
-        self.source.get_change_signal()
+    fn change_signal(&self) -> &Notify {
+        self.source.change_signal()
     }
 
     fn get_backlog(&self, parent: &Parent) -> Backlog {
@@ -59,9 +59,9 @@ impl EntrySource for ThrottledSource {
 
     fn fill_block(&self, parent: &Parent, builder: &mut BlockBuilder<'_>) {
         let header = &parent.state.header;
-        let batches = match header.get_zone_summary() {
+        let batches = match header.zone_summary() {
             Some(summary) => summary.batches.clone(),
-            None => header.get_batch_header().into_iter().collect(),
+            None => header.batch_header().into_iter().collect(),
         };
         let output_count: u32 = (batches.iter().map(|batch| batch.contents.output_count)).sum();
         let busy_ms = u64::from(output_count) * 1000 / self.outputs_per_second;
@@ -159,7 +159,7 @@ fn run_traffic(
             assert_eq!(result.map_err(|error| error.code), expected);
             Record {
                 shard: effects.shard,
-                shape: effects.get_shape().unwrap(),
+                shape: effects.shape().unwrap(),
                 save_delay_ms: times.map(|(saved_ms, _)| saved_ms - submitted_ms),
                 mint_delay_ms: times.and_then(|(_, minted_ms)| Some((*minted_ms)? - submitted_ms)),
             }
@@ -172,7 +172,7 @@ fn read_blocks(cluster: &Cluster<Arc<NodeHandle>>, chain: ChainId) -> Vec<Block>
     let Some(node) = cluster.nodes.get(&PeerId { chain, index: 0 }) else {
         return Vec::new();
     };
-    (1..=node.chain.get_head().get_height())
+    (1..=node.chain.head().height())
         .map(|height| node.chain.read_block(height).unwrap().unwrap())
         .collect()
 }
@@ -189,11 +189,11 @@ fn read_block_times(cluster: &Cluster<Arc<NodeHandle>>) -> BTreeMap<[u8; 32], (u
             });
             let mint = seal.and_then(|seal| {
                 blocks.iter().find(|mint| {
-                    mint.header.get_shard_status().unwrap().minted_epoch >= seal.header.height
+                    mint.header.shard_status().unwrap().minted_epoch >= seal.header.height
                 })
             });
             let get_time_ms = |block: &Block| block.header.context.timestamp_ms;
-            for transaction in block.body.get_transactions() {
+            for transaction in block.body.transactions() {
                 let key = transaction.effects.nullifiers[0].0.to_bytes();
                 times.insert(key, (get_time_ms(block), mint.map(get_time_ms)));
             }
@@ -217,11 +217,11 @@ fn generate_transaction(
     let effects = Effects {
         shard,
         anchor_height: header.height,
-        anchor: header.get_anchor_opening().unwrap().compute_anchor(),
-        outputs: (0..shape.get_output_count())
+        anchor: header.anchor_opening().unwrap().compute_anchor(),
+        outputs: (0..shape.output_count())
             .map(|_| generate_output(rng))
             .collect(),
-        nullifiers: (0..shape.get_input_count())
+        nullifiers: (0..shape.input_count())
             .map(|_| Nullifier(FieldElement::generate(rng)))
             .collect(),
         debit: None,

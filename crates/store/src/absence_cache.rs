@@ -72,7 +72,7 @@ impl AbsenceCache {
     }
 
     /// Returns the number up to which all writes have finished. A later snapshot includes them.
-    pub fn get_finished_write_number(&self) -> u64 {
+    pub fn finished_write_number(&self) -> u64 {
         let state = self.lock_state();
         (state.unfinished_writes.first()).map_or(state.started_write_count, |first| first - 1)
     }
@@ -125,13 +125,13 @@ mod tests {
         let cache = AbsenceCache::default();
         assert!(is_miss(&cache, 0, None) && !is_miss(&cache, 0, None));
         cache.track_write([], || {});
-        assert!(!is_miss(&cache, cache.get_finished_write_number(), None));
+        assert!(!is_miss(&cache, cache.finished_write_number(), None));
         cache.track_write([AbsenceCache::get_slot_index(KEY)], || {
             // A later write that finishes first does not make this one count as finished.
             cache.track_write([], || {});
-            assert!(is_miss(&cache, cache.get_finished_write_number(), None));
+            assert!(is_miss(&cache, cache.finished_write_number(), None));
         });
-        assert!(is_miss(&cache, cache.get_finished_write_number(), Some(())));
+        assert!(is_miss(&cache, cache.finished_write_number(), Some(())));
     }
 
     #[test]

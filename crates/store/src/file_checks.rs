@@ -100,7 +100,7 @@ fn repair_journals(directory: &Path) -> Result<(), StoreError> {
             && reader.has_later_marker(marker)?
         {
             "a later marker shows that it was synced"
-        } else if let Some(seqno) = reader.get_seqno()
+        } else if let Some(seqno) = reader.seqno()
             && has_flushed_batch(directory, seqno)?
         {
             "a flushed file shows that it was synced"
@@ -159,7 +159,7 @@ impl JournalReader {
         loop {
             match self.read_batch() {
                 // The checksum does not cover the sequence number.
-                Ok(true) if self.get_seqno() > previous_seqno => previous_seqno = self.get_seqno(),
+                Ok(true) if self.seqno() > previous_seqno => previous_seqno = self.seqno(),
                 Err(error) if error.kind() != ErrorKind::UnexpectedEof => return Err(error),
                 // What is missing at the end of the file counts as unwritten.
                 Err(_) => {
@@ -215,7 +215,7 @@ impl JournalReader {
     }
 
     /// Returns the batch's sequence number if the byte after it was written.
-    fn get_seqno(&self) -> Option<SeqNo> {
+    fn seqno(&self) -> Option<SeqNo> {
         let (start, rest) = self.batch.split_at_checked(START_SIZE)?;
         let seqno = SeqNo::from_le_bytes(*start.last_chunk()?);
         (rest.first() == Some(&ITEM_TAG)).then_some(seqno)
@@ -263,7 +263,7 @@ impl JournalReader {
         if self.is_rest_unwritten()? {
             return Ok(());
         }
-        let (offset, seqno) = (self.offset, self.get_seqno());
+        let (offset, seqno) = (self.offset, self.seqno());
         tracing::warn!(
             ?path,
             offset,

@@ -301,7 +301,7 @@ impl Store for FjallStore {
     }
 
     fn create_snapshot(&self) -> Box<dyn StoreReader> {
-        let finished_write_number = self.absence_cache.get_finished_write_number();
+        let finished_write_number = self.absence_cache.finished_write_number();
         Box::new(FjallSnapshot {
             finished_write_number,
             absence_cache: self.absence_cache.clone(),

@@ -61,11 +61,8 @@ static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| {
 fn save_transfer(ledger: &mut TestLedger, nonce: u64) {
     let key = ledger.network.derive_treasury_key(SHARD).derive_clear_key();
     let header = &ledger.chains[&CHAIN].state.header;
-    let (genesis, anchor) = (
-        &ledger.network.genesis,
-        header.get_anchor_opening().unwrap(),
-    );
-    let transfer = build_clear_transfer(genesis, &anchor, &key, nonce, key.get_public_key(), 1);
+    let (genesis, anchor) = (&ledger.network.genesis, header.anchor_opening().unwrap());
+    let transfer = build_clear_transfer(genesis, &anchor, &key, nonce, key.public_key(), 1);
     (ledger.save_transactions(SHARD, &[Arc::new(transfer.unwrap())])).unwrap();
 }
 

@@ -114,7 +114,7 @@ impl Disclosure {
         }
         Ok(DisclosedPayment {
             id: derive_payment_id(&self.commitment.to_bytes()).to_string(),
-            to: self.address.to_text(genesis.get_id()),
+            to: self.address.to_text(genesis.id()),
             amount: Amount(opened.note.value),
             memo: opened.memo.to_string(),
             timestamp_ms: decision.batch.timestamp_ms,

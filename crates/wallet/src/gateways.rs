@@ -77,7 +77,7 @@ impl Gateways {
         }
         let gateways = urls.into_iter().map(|url| {
             Ok(Arc::new(Gateway {
-                client: GatewayClient::new(&url, genesis.get_id(), options)
+                client: GatewayClient::new(&url, genesis.id(), options)
                     .map_err(WalletError::GatewayConfiguration)?,
                 url,
                 backoff: Duration::from_millis(genesis.timing.epoch_ms * BACKOFF_EPOCH_COUNT),

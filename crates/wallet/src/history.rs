@@ -56,7 +56,7 @@ impl Wallet {
     /// Returns entries of the history as of the last [`Self::sync`], oldest first.
     pub async fn list_history(&self, query: HistoryQuery) -> Result<Vec<HistoryEntry>> {
         self.read_store(move |store| {
-            let network_id = store.account.genesis.get_id();
+            let network_id = store.account.genesis.id();
             let entries = store.list_history(query)?.into_iter();
             let entries = entries.map(|(sequence, payment, request_id)| HistoryEntry {
                 sequence,

@@ -65,8 +65,8 @@ impl Secret {
                 let spending_key = SpendingKey::from_seed(seed);
                 let view_only_key = ViewOnlyKey {
                     shard,
-                    viewing_key: spending_key.get_viewing_key().clone(),
-                    clear_account: spending_key.derive_clear_key().get_public_key(),
+                    viewing_key: spending_key.viewing_key().clone(),
+                    clear_account: spending_key.derive_clear_key().public_key(),
                 };
                 (view_only_key, Some(spending_key))
             }

@@ -226,7 +226,7 @@ pub(crate) fn derive_own_payments(
         .collect();
     let id = match sent_notes.first() {
         Some((_, sent)) => sent.record.payment_id.clone(),
-        None => derive_payment_id(&effects.compute_id(account.genesis.get_id()).0),
+        None => derive_payment_id(&effects.compute_id(account.genesis.id()).0),
     };
     let mut payments = Vec::new();
     let mut change_total = 0u64;

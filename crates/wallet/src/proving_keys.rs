@@ -21,7 +21,7 @@ impl Wallet {
     /// Returns the key of `shape` from memory, the wallet's directory, the directory beside the
     /// network file, or a gateway. A file that does not match the genesis is skipped.
     pub(crate) async fn load_proving_key(&self, shape: Shape) -> Result<Arc<ProvingKey>> {
-        let genesis = self.get_genesis();
+        let genesis = self.genesis();
         let digest = genesis.get_circuit_keys(shape).proving_key_digest;
         let mut keys = self.0.options.proving_keys.0.lock().await;
         if let Some(key) = keys.get(&digest) {

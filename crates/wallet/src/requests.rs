@@ -52,7 +52,7 @@ fn build_entry(store: &Store, id: &PaymentId, uri: &PaymentUri) -> Result<Reques
     let is_standing = uri.kind == RequestKind::Standing;
     let status = if is_standing || payments.is_empty() {
         match uri.expires_at_ms {
-            Some(expiry_ms) if store.read_cursor()?.get_timestamp_ms() > expiry_ms => {
+            Some(expiry_ms) if store.read_cursor()?.timestamp_ms() > expiry_ms => {
                 RequestStatus::Expired
             }
             _ => RequestStatus::Open,
@@ -66,7 +66,7 @@ fn build_entry(store: &Store, id: &PaymentId, uri: &PaymentUri) -> Result<Reques
     };
     Ok(RequestEntry {
         id: id.to_string(),
-        uri: uri.to_uri(store.account.genesis.get_id()),
+        uri: uri.to_uri(store.account.genesis.id()),
         standing: is_standing,
         amount: uri.amount.map(Amount),
         memo: uri.memo.as_ref().map(Memo::to_string),

@@ -166,7 +166,7 @@ impl Wallet {
             let (database, identity) = Database::open(&directory)?;
             let secret = identity.encrypted_secret.decrypt(&passphrase)?;
             let stored_network = Network::from_toml(&identity.network_text)?;
-            let network = (fs::read_to_string(identity.get_network_file()).ok())
+            let network = (fs::read_to_string(identity.network_file()).ok())
                 .filter(|text| *text != identity.network_text)
                 .and_then(|text| Network::from_toml(&text).ok())
                 .filter(|network| network.genesis == stored_network.genesis)
@@ -187,7 +187,7 @@ impl Wallet {
             Ok(Self(Arc::new(WalletInner {
                 account: Arc::new(account),
                 spending_key,
-                network_file: identity.get_network_file(),
+                network_file: identity.network_file(),
                 options,
                 gateways,
                 sync_lock: SyncLock::default(),
@@ -257,44 +257,44 @@ impl Wallet {
     }
 
     /// Returns the genesis of the wallet's network.
-    pub fn get_genesis(&self) -> &Arc<Genesis> {
+    pub fn genesis(&self) -> &Arc<Genesis> {
         &self.0.account.genesis
     }
 
-    pub(crate) fn get_committees(&self) -> &CommitteeTracker {
+    pub(crate) fn committees(&self) -> &CommitteeTracker {
         &self.0.account.committees
     }
 
     /// Returns the wallet's home shard.
-    pub fn get_shard(&self) -> ShardId {
+    pub fn shard(&self) -> ShardId {
         self.0.account.shard
     }
 
     /// Returns the key that reveals all of the wallet's payments but cannot spend.
-    pub fn get_viewing_key(&self) -> &ViewingKey {
+    pub fn viewing_key(&self) -> &ViewingKey {
         &self.0.account.viewing_key
     }
 
     /// Returns the default address, which is the same after a restore.
-    pub fn get_address(&self) -> Address {
+    pub fn address(&self) -> Address {
         self.0.account.derive_default_address()
     }
 
     /// Returns a fresh address that nobody can link to the wallet's others.
     pub fn generate_address(&self) -> Address {
         let diversifier = Diversifier(rand::rng().random());
-        (self.0.account.viewing_key).derive_address(self.get_shard(), diversifier)
+        (self.0.account.viewing_key).derive_address(self.shard(), diversifier)
     }
 
     /// Returns the address of the clear account.
-    pub fn get_clear_address(&self) -> ClearAddress {
-        self.0.account.get_clear_address()
+    pub fn clear_address(&self) -> ClearAddress {
+        self.0.account.clear_address()
     }
 
     /// Returns the key from which [`Self::restore_view_only`] makes a wallet.
-    pub fn get_view_only_key(&self) -> ViewOnlyKey {
+    pub fn view_only_key(&self) -> ViewOnlyKey {
         ViewOnlyKey {
-            shard: self.get_shard(),
+            shard: self.shard(),
             viewing_key: self.0.account.viewing_key.clone(),
             clear_account: self.0.account.clear_account,
         }
@@ -327,7 +327,7 @@ impl Wallet {
 
     /// Returns the length of `epoch_count` epochs.
     pub(crate) fn get_epoch_duration(&self, epoch_count: u32) -> Duration {
-        Duration::from_millis(self.get_genesis().timing.epoch_ms) * epoch_count
+        Duration::from_millis(self.genesis().timing.epoch_ms) * epoch_count
     }
 
     /// Runs `read` on one snapshot of the store.
@@ -354,7 +354,7 @@ impl Account {
         (self.viewing_key).derive_address(self.shard, self.viewing_key.derive_diversifier(0))
     }
 
-    pub fn get_clear_address(&self) -> ClearAddress {
+    pub fn clear_address(&self) -> ClearAddress {
         ClearAddress {
             shard: self.shard,
             account: self.clear_account,

@@ -111,7 +111,7 @@ impl TokenBucket {
         self.update_tokens(|tokens| *tokens -= count as f64);
     }
 
-    fn get_repayment_delay(&self) -> Duration {
+    fn repayment_delay(&self) -> Duration {
         self.update_tokens(|tokens| Duration::from_secs_f64((-*tokens / self.rate).max(0.0)))
     }
 
@@ -190,7 +190,7 @@ impl ClientQuota {
         read: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
     ) -> Result<T, ApiError> {
         let client_permit = self.reads.clone().acquire_owned().await;
-        let delay = self.response_byte_rate.get_repayment_delay();
+        let delay = self.response_byte_rate.repayment_delay();
         if !delay.is_zero() {
             tokio::time::sleep(delay).await;
         }

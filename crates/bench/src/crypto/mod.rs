@@ -89,9 +89,9 @@ fn measure_systems(prove_round_count: usize, short_round_count: usize) -> Result
             Ok(())
         })?;
         Ok(CryptoReport {
-            verify_ratio: verify_us.get_ratio(),
-            prove_ratio: prove_ms.get_ratio(),
-            scan_ratio: scan_us.get_ratio(),
+            verify_ratio: verify_us.ratio(),
+            prove_ratio: prove_ms.ratio(),
+            scan_ratio: scan_us.ratio(),
             verify_us,
             prove_ms,
             scan_us,
@@ -135,7 +135,7 @@ fn pin_current_thread() -> nix::Result<()> {
 }
 
 impl Comparison {
-    fn get_ratio(&self) -> f64 {
+    fn ratio(&self) -> f64 {
         self.shardnote.median / self.orchard.median
     }
 }

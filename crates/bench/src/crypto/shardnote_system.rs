@@ -36,7 +36,7 @@ impl ShardnoteSystem {
         });
         let outputs = (0..SCAN_OUTPUT_COUNT as u64).map(|member_index| {
             let key = network.derive_member_key(member_index);
-            let key = key.get_viewing_key();
+            let key = key.viewing_key();
             let record = PayerRecord {
                 seed: NoteSeed(rng.random()),
                 address: key.derive_address(ShardId(0), Diversifier(rng.random())),
@@ -53,7 +53,7 @@ impl ShardnoteSystem {
             proving_key,
             verifier: Verifier::new(&network.genesis)?,
             transactions: Vec::new(),
-            scanner: OutputScanner::new(network.derive_member_key(0).get_viewing_key()),
+            scanner: OutputScanner::new(network.derive_member_key(0).viewing_key()),
             outputs: outputs.collect(),
             genesis: network.genesis,
         })

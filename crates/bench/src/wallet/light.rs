@@ -96,8 +96,7 @@ impl Day {
         let payroll_share = (output_count as f64 / batch_count as f64 - MEAN_BATCH_SIZE)
             / (PAYROLL_BATCH_SIZE as f64 - MEAN_BATCH_SIZE);
         // On average a day starts in the middle of a generation.
-        let first_position =
-            (Geometry::STANDARD.get_generation_size() / 2).min(batch_count / 4) + 1;
+        let first_position = (Geometry::STANDARD.generation_size() / 2).min(batch_count / 4) + 1;
         let get_timestamp_ms = |position: u64| {
             START_MS + position * TAG_PERIOD_MS / batch_count
                 - first_position * TAG_PERIOD_MS / batch_count

@@ -108,11 +108,11 @@ impl NodeHandler for ChainReplay {
 
 fn generate_payout(ledger: &TestLedger, shard: ShardId, rng: &mut ChaCha8Rng) -> Arc<Transaction> {
     let header = &ledger.chains[&ChainId::Shard(shard)].state.header;
-    let anchor = header.get_anchor_opening().expect("the chain is a shard");
+    let anchor = header.anchor_opening().expect("the chain is a shard");
     let nullifiers =
-        (0..Shape::Payout.get_input_count()).map(|_| Nullifier(rng.random::<u128>().into()));
+        (0..Shape::Payout.input_count()).map(|_| Nullifier(rng.random::<u128>().into()));
     let nullifiers = nullifiers.collect();
-    let outputs = (0..Shape::Payout.get_output_count()).map(|_| Output {
+    let outputs = (0..Shape::Payout.output_count()).map(|_| Output {
         compact: CompactOutput {
             commitment: rng.random::<u128>().into(),
             ephemeral_key: rng.random(),
@@ -145,7 +145,7 @@ fn generate_ledger(epoch_count: u64) -> Result<(TestLedger, usize)> {
     });
     let (mut ledger, mut rng) = (TestLedger::new(network), ChaCha8Rng::seed_from_u64(1));
     let block_output_count = EPOCH_OUTPUT_COUNT / usize::from(SHARD_COUNT);
-    let transaction_count = block_output_count.div_ceil(Shape::Payout.get_output_count());
+    let transaction_count = block_output_count.div_ceil(Shape::Payout.output_count());
     let mut output_count = 0;
     for _ in 0..epoch_count {
         ledger.advance_epoch(&[]);
@@ -153,7 +153,7 @@ fn generate_ledger(epoch_count: u64) -> Result<(TestLedger, usize)> {
             let transactions =
                 (0..transaction_count).map(|_| generate_payout(&ledger, shard, &mut rng));
             ledger.save_transactions(shard, &transactions.collect::<Vec<_>>())?;
-            output_count += transaction_count * Shape::Payout.get_output_count();
+            output_count += transaction_count * Shape::Payout.output_count();
         }
     }
     ledger.advance_epoch(&[]);
@@ -183,7 +183,7 @@ async fn start_gateway(ledger: Arc<TestLedger>, network_file: &Path) -> Result<(
         let replay = Arc::new(ChainReplay { ledger, chain });
         tokio::spawn(serve_node(
             listener,
-            *genesis.get_id(),
+            *genesis.id(),
             replay,
             Default::default(),
         ));
@@ -210,7 +210,7 @@ async fn start_gateway(ledger: Arc<TestLedger>, network_file: &Path) -> Result<(
     network.gateways.push(url.clone());
     fs::write(network_file, network.to_toml())?;
     tokio::spawn(gateway.serve());
-    let client = GatewayClient::new(&url, genesis.get_id(), &ClientOptions::default())?;
+    let client = GatewayClient::new(&url, genesis.id(), &ClientOptions::default())?;
     let deadline = Instant::now() + GATEWAY_TIMEOUT;
     while (client.list_chain_tips().await?.iter())
         .any(|tip| tip.height < ledger.chains[&tip.chain].state.header.height)

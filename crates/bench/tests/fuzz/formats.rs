@@ -177,15 +177,11 @@ impl Fixture {
             parameters.circuits = keys.each_ref().map(ProvingKey::to_circuit_keys);
         });
         let (genesis, key) = (network.genesis.clone(), network.derive_treasury_key(SHARD));
-        let viewing_key = key.get_viewing_key().clone();
+        let viewing_key = key.viewing_key().clone();
         let address = viewing_key.derive_address(SHARD, viewing_key.derive_diversifier(0));
         let mut ledger = TestLedger::new(network);
         let chain = ChainId::Shard(SHARD);
-        let anchor_opening = ledger.chains[&chain]
-            .state
-            .header
-            .get_anchor_opening()
-            .unwrap();
+        let anchor_opening = ledger.chains[&chain].state.header.anchor_opening().unwrap();
         let plan = TransactionPlan {
             anchor_opening,
             payment_id: PaymentId::default(),
@@ -203,7 +199,7 @@ impl Fixture {
             }),
         };
         // Valid points that prove nothing: alpha, beta and alpha of a verifying key.
-        let points = &keys[0].get_verifying_key().to_bytes()[2..];
+        let points = &keys[0].verifying_key().to_bytes()[2..];
         let proof = ProofBytes([&points[..144], &points[..48]].concat().try_into().unwrap());
         let shield = plan.build(&genesis, &key, rng).unwrap().finish(proof);
         let (clear_key, payee) = (key.derive_clear_key(), genesis.shards[1].treasury);
@@ -262,7 +258,7 @@ impl Fixture {
         blocks: Vec<T>,
     ) -> Target {
         let segment = self.ledger.network.certify_blocks(blocks);
-        let Header { chain, height, .. } = *segment.blocks[0].get_header();
+        let Header { chain, height, .. } = *segment.blocks[0].header();
         Target::from_values(name, [segment], move |segment: Segment<T>| {
             let match_count = segment
                 .blocks
@@ -291,11 +287,8 @@ impl Fixture {
             .collect();
         let checkpoint = Checkpoint {
             proof: network.certify_header(&shard.state.header),
-            local_frontier: shard.state.get_frontier().clone(),
-            receipt_frontier: self.ledger.chains[&ChainId::Root]
-                .state
-                .get_frontier()
-                .clone(),
+            local_frontier: shard.state.frontier().clone(),
+            receipt_frontier: self.ledger.chains[&ChainId::Root].state.frontier().clone(),
         };
         let scanner = OutputScanner::new(&self.viewing_key);
         let states = self.ledger.chains.values().map(|chain| chain.state.clone());
@@ -338,7 +331,7 @@ impl Fixture {
                 "certified_header",
                 [0, 1, 3].map(|index| self.blocks[index].header.clone()),
                 move |header: Header| {
-                    let _ = (header.get_batch_header(), header.get_anchor_opening());
+                    let _ = (header.batch_header(), header.anchor_opening());
                     genesis.get_committee(header.chain).is_some() && self.report_header(&header)
                 },
             )
@@ -400,7 +393,7 @@ impl Fixture {
     }
 
     pub fn list_text_targets(&'static self) -> Vec<Target> {
-        let network_id = self.genesis.get_id();
+        let network_id = self.genesis.id();
         let address = self.address.to_text(network_id);
         let request = PaymentUri {
             amount: Some(5),
@@ -494,7 +487,7 @@ impl Fixture {
             }),
             Target::new(
                 "verifying_key",
-                vec![key.get_verifying_key().to_bytes()],
+                vec![key.verifying_key().to_bytes()],
                 |bytes| VerifyingKey::from_bytes(Shape::Pay, bytes).is_ok(),
             )
             .with_cost(4),

@@ -194,7 +194,7 @@ fn resume_retrieval(
     };
     let end = &ledger.frontier;
     let mut retrieval = Retrieval::new(build_manifest(start)?, start, end, watch_list).ok()?;
-    if start.get_leaf_count() < cursor.get_leaf_count() {
+    if start.leaf_count() < cursor.leaf_count() {
         retrieval = retrieval
             .with_cursor(build_manifest(cursor), cursor, end)
             .ok()?;

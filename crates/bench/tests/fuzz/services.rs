@@ -106,7 +106,7 @@ fn create_text_form_target<T: TextForm>(
     name: &str,
     seed: &[u8],
 ) -> Target {
-    let network_id = fixture.genesis.get_id();
+    let network_id = fixture.genesis.id();
     Target::from_values(name, borsh::from_slice(seed).ok(), |value: T| {
         T::from_text(&value.to_text(network_id), network_id).is_ok()
     })

@@ -64,11 +64,11 @@ pub fn run_demo() -> Result<Report> {
 }
 
 async fn run_scenario(devnet: &Devnet) -> Result<Value> {
-    let network = devnet.get_network();
+    let network = devnet.network();
     print_partial_result(&format!(
         "   {} nodes and a gateway are running. An epoch is {:?}. Status page: {}",
         network.nodes.len(),
-        devnet.get_epoch(),
+        devnet.epoch(),
         network.gateways[0]
     ));
     let options = WalletOptions::default();
@@ -80,7 +80,7 @@ async fn run_scenario(devnet: &Devnet) -> Result<Value> {
     let worker = create_member("worker", WORKER_SHARD).await?;
     let shop = create_member("shop", SHOP_SHARD).await?;
     let treasury = devnet.open_treasury(options.clone()).await?;
-    pay_address(&treasury, employer.wallet.get_address(), EMPLOYER_FUNDS.0).await?;
+    pay_address(&treasury, employer.wallet.address(), EMPLOYER_FUNDS.0).await?;
     print_partial_result(&format!(
         "   The treasury has paid the employer {EMPLOYER_FUNDS}."
     ));
@@ -130,14 +130,14 @@ async fn run_scenario(devnet: &Devnet) -> Result<Value> {
 }
 
 async fn show_refund(devnet: &Devnet, payer: &Member, payee: &Member) -> Result<Value> {
-    let shard = payee.wallet.get_shard();
+    let shard = payee.wallet.shard();
     let signal_shard = |signal| {
         (devnet.list_nodes(ChainId::Shard(shard)))
             .try_for_each(|node| devnet.signal_process(node, signal))
     };
     let (payer_before, payee_before) = (payer.fetch_balance().await?, payee.fetch_balance().await?);
     signal_shard(Signal::SIGSTOP)?;
-    let genesis = &devnet.get_network().genesis;
+    let genesis = &devnet.network().genesis;
     print_partial_result(&format!(
         "   Sent SIGSTOP to all nodes of shard {shard}. Waiting {} s.",
         genesis.timing.refund_timeout_ms / 1000
@@ -185,7 +185,7 @@ async fn show_refund(devnet: &Devnet, payer: &Member, payee: &Member) -> Result<
 
 /// Waits until rule MASK-1 clears the bit of `shard`.
 async fn wait_for_mint_lag(devnet: &Devnet, shard: ShardId) -> Result<()> {
-    let network = devnet.get_network();
+    let network = devnet.network();
     let refund_timeout_ms = network.genesis.timing.refund_timeout_ms;
     let deadline_ms = get_unix_time_ms() + 10 * refund_timeout_ms;
     loop {
@@ -194,7 +194,7 @@ async fn wait_for_mint_lag(devnet: &Devnet, shard: ShardId) -> Result<()> {
         let active_time_ms = status
             .proof
             .header
-            .get_seal()
+            .seal()
             .map_or(0, |seal| seal.active_time_ms);
         if status.shards[usize::from(shard.0)].get_mint_lag_ms(active_time_ms) > refund_timeout_ms {
             return Ok(());
@@ -203,7 +203,7 @@ async fn wait_for_mint_lag(devnet: &Devnet, shard: ShardId) -> Result<()> {
             get_unix_time_ms() < deadline_ms,
             "the root has stopped sealing epochs"
         );
-        tokio::time::sleep(devnet.get_epoch() / 4).await;
+        tokio::time::sleep(devnet.epoch() / 4).await;
     }
 }
 

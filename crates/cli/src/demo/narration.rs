@@ -52,12 +52,9 @@ pub(super) async fn narrate_payment(
     amount: Amount,
     memo: &str,
 ) -> Result<Value> {
-    let (source, destination) = (payer.wallet.get_shard(), payee.wallet.get_shard());
-    let zone = (devnet
-        .get_network()
-        .genesis
-        .get_parent(ChainId::Shard(source)))
-    .context("the shard has no zone")?;
+    let (source, destination) = (payer.wallet.shard(), payee.wallet.shard());
+    let zone = (devnet.network().genesis.get_parent(ChainId::Shard(source)))
+        .context("the shard has no zone")?;
     let zone_observer = ChainObserver::start(devnet, zone)?;
     let root_observer = ChainObserver::start(devnet, ChainId::Root)?;
     let timeline = trace_payment(&payer.wallet, &payee.wallet, amount.0, memo.parse()?).await?;
@@ -174,7 +171,7 @@ fn abbreviate_elements(elements: impl Iterator<Item = FieldElement>) -> String {
 
 impl ChainObserver {
     fn start(devnet: &Devnet, chain: ChainId) -> Result<Self> {
-        let network = devnet.get_network();
+        let network = devnet.network();
         let gateway = connect_to_gateway(network, &network.gateways[0])?;
         let genesis = network.genesis.clone();
         let (sender, observations) = mpsc::channel(OBSERVATION_QUEUE_SIZE);
@@ -219,7 +216,7 @@ impl ChainObserver {
 }
 
 fn list_batches(block: &Block) -> Vec<BatchHeader> {
-    match (&block.body, block.header.get_zone_summary()) {
+    match (&block.body, block.header.zone_summary()) {
         (Body::Root(body), _) => body
             .decisions
             .iter()

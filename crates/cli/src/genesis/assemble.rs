@@ -192,7 +192,7 @@ impl Assemble {
                 )
             }
         };
-        let (network_id, supply) = (*genesis.get_id(), Amount(genesis.get_supply()));
+        let (network_id, supply) = (*genesis.id(), Amount(genesis.supply()));
         let network = Network {
             format_version: NETWORK_FILE_VERSION,
             key_changes: Vec::new(),

@@ -38,7 +38,7 @@ impl Descriptor {
         host: String,
         [peer_port, api_port]: [u16; 2],
     ) -> Result<Self> {
-        let public_key = key.get_public_key();
+        let public_key = key.public_key();
         let mut descriptor = Self {
             format_version: FORMAT_VERSION,
             operator,

@@ -41,7 +41,7 @@ fn generate_account() -> Report {
     let mnemonic = Mnemonic::generate(&mut rand::rng());
     let account = SpendingKey::from_seed(&mnemonic.to_seed())
         .derive_clear_key()
-        .get_public_key();
+        .public_key();
     let phrase = mnemonic.to_phrase();
     let text = format!(
         "Account, for the topology: {account:?}\n\nMnemonic, shown only once. Keep it secret; `shardnote wallet restore` opens the account with it:\n{}",

@@ -33,18 +33,18 @@ pub(super) struct HistoryArguments {
 
 impl AddressArguments {
     pub async fn report_address(self, wallet: &Wallet) -> Result<Report> {
-        let network_id = wallet.get_genesis().get_id();
+        let network_id = wallet.genesis().id();
         let address = if self.is_clear {
             ensure!(!wallet.is_light(), WalletError::LightClearAccount);
-            wallet.get_clear_address().to_text(network_id)
+            wallet.clear_address().to_text(network_id)
         } else if self.is_new {
             let request = PaymentUri::from_address(wallet.generate_address());
             (wallet.register_request(request).await?).to_payee_text(network_id)
         } else {
-            wallet.get_default_request().to_payee_text(network_id)
+            wallet.default_request().to_payee_text(network_id)
         };
         Ok(Report::new(
-            json!({ "address": address, "shard": wallet.get_shard() }),
+            json!({ "address": address, "shard": wallet.shard() }),
             address,
         ))
     }
@@ -52,9 +52,7 @@ impl AddressArguments {
 
 pub(super) fn report_viewing_key(wallet: &Wallet) -> Report {
     print_progress("Note: this key shows every past and future payment, and cannot be revoked.");
-    let key = wallet
-        .get_view_only_key()
-        .to_text(wallet.get_genesis().get_id());
+    let key = wallet.view_only_key().to_text(wallet.genesis().id());
     Report::new(json!({ "viewing_key": key }), key)
 }
 
@@ -105,7 +103,7 @@ pub(super) async fn report_sync(wallet: &Wallet) -> Result<Report> {
     let json = sync_wallet(wallet).await?;
     let text = format!(
         "Synced shard {} up to block {}.",
-        wallet.get_shard(),
+        wallet.shard(),
         json["height"]
     );
     Ok(Report::new(json, text))

@@ -43,7 +43,7 @@ impl DiscloseArguments {
     pub async fn disclose_payment(self, wallet: &Wallet) -> Result<Report> {
         sync_wallet(wallet).await?;
         let disclosure = wallet.disclose_payment(&self.id, self.part_index).await?;
-        let text = disclosure.to_text(wallet.get_genesis().get_id());
+        let text = disclosure.to_text(wallet.genesis().id());
         Ok(Report::new(json!({ "disclosure": text }), text))
     }
 }
@@ -53,7 +53,7 @@ impl VerifyDisclosureCommand {
     pub fn run(self) -> Result<Report> {
         let network = read_network(&self.network_file)?;
         network.check_kind(self.allow_benchmark_network)?;
-        let network_id = network.genesis.get_id();
+        let network_id = network.genesis.id();
         let disclosure = Disclosure::from_text(&self.disclosure, network_id)?;
         if let Some(text) = &self.to {
             let expected_address = PaymentUri::parse_payee(text, network_id)?.address;

@@ -115,7 +115,7 @@ impl SendArguments {
     pub async fn send_private(self, wallet: &Wallet) -> Result<Report> {
         let transfer = Transfer {
             id: self.id,
-            payee: PaymentUri::parse_payee(&self.to, wallet.get_genesis().get_id())?,
+            payee: PaymentUri::parse_payee(&self.to, wallet.genesis().id())?,
             amount: match self.amount {
                 Some(amount) => TransferAmount::Exact(amount.0),
                 None if self.sends_all => TransferAmount::All,
@@ -163,7 +163,7 @@ impl MoveArguments {
 
 impl SendClearArguments {
     pub async fn send_clear(self, wallet: &Wallet) -> Result<Report> {
-        let payee = ClearAddress::from_text(&self.to, wallet.get_genesis().get_id())?;
+        let payee = ClearAddress::from_text(&self.to, wallet.genesis().id())?;
         print_progress("Note: the amount and both clear accounts become public.");
         let amount = self.amount.0;
         self.common

@@ -89,8 +89,7 @@ impl FormatArguments {
             sheet: self.sheet,
         };
         Ok(read_payroll(&contents, &options, |text| {
-            PaymentUri::parse_payee(text, wallet.get_genesis().get_id())
-                .map_err(|error| error.to_string())
+            PaymentUri::parse_payee(text, wallet.genesis().id()).map_err(|error| error.to_string())
         })?)
     }
 }

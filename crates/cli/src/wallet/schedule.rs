@@ -56,7 +56,7 @@ impl BacklogWarning {
             self.was_covered = None;
             return Ok(());
         };
-        let is_covered = age_ms < wallet.get_schedule().await?.get_lookback_ms();
+        let is_covered = age_ms < wallet.get_schedule().await?.lookback_ms();
         if self.was_covered.replace(is_covered) != Some(is_covered) {
             let advice = match is_covered {
                 true => "further syncs within the lookback retrieve them; `wallet schedule --scale 4` does so faster"

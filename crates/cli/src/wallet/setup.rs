@@ -78,10 +78,8 @@ impl SetupArguments {
 impl NetworkArguments {
     pub async fn import_viewing_key(self, location: &WalletLocation) -> Result<Report> {
         let network = read_network(&self.network_file)?;
-        let key = ViewOnlyKey::from_text(
-            &secrets::read_secret("viewing key")?,
-            network.genesis.get_id(),
-        )?;
+        let key =
+            ViewOnlyKey::from_text(&secrets::read_secret("viewing key")?, network.genesis.id())?;
         let setup = self.into_setup(location, key.shard)?;
         let passphrase = secrets::read_new_passphrase()?;
         let options = location.connection.build_options()?;
@@ -117,6 +115,6 @@ async fn report_restore(wallet: &Wallet) -> Result<Report> {
 
 fn format_address(wallet: &Wallet) -> String {
     wallet
-        .get_default_request()
-        .to_payee_text(wallet.get_genesis().get_id())
+        .default_request()
+        .to_payee_text(wallet.genesis().id())
 }

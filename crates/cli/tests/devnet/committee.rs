@@ -58,7 +58,7 @@ fn a_replaced_root_key_seals_a_payment_that_everyone_accepts() {
     fs::copy(root.join("net/network.toml"), root.join("net/old.toml")).unwrap();
     let member = devnet.open().find_process("root-9").unwrap().member;
     let old_key = member.unwrap().public_key;
-    let new_key = SigningKey::from_seed(&NEW_SEED).get_public_key();
+    let new_key = SigningKey::from_seed(&NEW_SEED).public_key();
     let files = "--network net/network.toml change.toml";
     let propose = format!("committee propose {files} --old-key {old_key:?} --new-key {new_key:?}");
     assert_error(root, &propose, "the old node is still running");

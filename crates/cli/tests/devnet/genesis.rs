@@ -66,7 +66,7 @@ fn assembles_a_network_in_which_a_node_initializes() {
         true,
     );
     let network = read_network(&directory.join("net/network.toml")).unwrap();
-    assert_eq!(result["network_id"], network.genesis.get_id().to_string());
+    assert_eq!(result["network_id"], network.genesis.id().to_string());
     assert_eq!(result["supply"], "1000.00");
     assert!(
         network

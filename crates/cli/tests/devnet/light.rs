@@ -38,7 +38,7 @@ fn light_wallet_names_stopped_gateway_and_completes_payment_after_its_return() {
         let result = run_command(root, arguments, false);
         let error = result["error"].as_str().unwrap();
         assert!(
-            error.contains("LIGHT-1") && error.contains(&gateway.get_api_url()),
+            error.contains("LIGHT-1") && error.contains(&gateway.api_url()),
             "{error}"
         );
         result
@@ -114,7 +114,7 @@ fn light_wallet_reports_backlog_and_retrieves_it_with_larger_schedule() {
     .unwrap();
     let mut lines = BufReader::new(server.stderr.take().unwrap()).lines();
     let is_listening = lines.any(|line| line.unwrap().starts_with("Listening"));
-    thread::sleep(15 * devnet.open().get_epoch());
+    thread::sleep(15 * devnet.open().epoch());
     server.kill().unwrap();
     server.wait().unwrap();
     assert!(is_listening);

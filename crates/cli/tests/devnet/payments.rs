@@ -85,7 +85,7 @@ fn a_note_spent_before_a_restart_cannot_be_spent_after_it() {
             .create_wallet("payer", ShardId(1), options.clone())
             .await?;
         let treasury = devnet.open_treasury(options.clone()).await?;
-        pay_address(&treasury, payer.get_address(), 500).await?;
+        pay_address(&treasury, payer.address(), 500).await?;
         drop(payer);
 
         let [original, copy] = ["payer", "copy"].map(|name| devnet.get_wallet_directory(name));
@@ -106,22 +106,22 @@ fn a_note_spent_before_a_restart_cannot_be_spent_after_it() {
             })),
             ..PaymentOptions::default()
         };
-        let operation = Operation::from_payee(treasury.get_address(), 400, Memo::default());
+        let operation = Operation::from_payee(treasury.address(), 400, Memo::default());
         let second_spend = (copy
             .prove_transaction(&PaymentRequest::new(operation), &payment_options))
         .await?
         .expect("the payment is new");
-        pay_address(&payer, treasury.get_address(), 300).await?;
+        pay_address(&payer, treasury.address(), 300).await?;
 
         devnet.stop()?;
         devnet.start().await?;
         let id = copy
             .submit_transaction(second_spend, &payment_options)
             .await?;
-        let network = devnet.get_network();
+        let network = devnet.network();
         let gateway = GatewayClient::new(
             &network.gateways[0],
-            network.genesis.get_id(),
+            network.genesis.id(),
             &ClientOptions::default(),
         )?;
         let transactions = [submitted.get().unwrap().as_ref().clone()];

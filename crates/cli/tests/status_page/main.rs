@@ -20,7 +20,7 @@ const TIMEOUT_EPOCHS: u32 = 60;
 /// Waits until the text of the element at `selector` matches the regular expression `pattern`.
 #[track_caller]
 fn wait_for_text(browser: &Browser, devnet: &Devnet, selector: &str, pattern: &str) {
-    let deadline = Instant::now() + devnet.get_epoch() * TIMEOUT_EPOCHS;
+    let deadline = Instant::now() + devnet.epoch() * TIMEOUT_EPOCHS;
     let text = format!("document.querySelector('{selector}')?.textContent");
     while browser.evaluate_expression(&format!("/{pattern}/.test({text})")) != true {
         assert!(
@@ -59,7 +59,7 @@ fn status_page_follows_payments_and_faults() {
     let browser = Browser::start(1280, 900);
     let wait_for = |selector, pattern| wait_for_text(&browser, &devnet, selector, pattern);
 
-    browser.open_page(&devnet.get_network().gateways[0]);
+    browser.open_page(&devnet.network().gateways[0]);
     wait_for("#summary", "^7 of 7 chains healthy$");
     wait_for("#supply", "^conserved$");
     wait_for("#latency", "^no data$");
@@ -80,7 +80,7 @@ fn status_page_follows_payments_and_faults() {
                 .open_treasury(WalletOptions::default())
                 .await
                 .unwrap(),
-            payee.get_address(),
+            payee.address(),
         )
     });
     let pay = || {
@@ -125,8 +125,8 @@ fn status_page_follows_payments_and_faults() {
     wait_for("#shard-3 .title", "stalled, 6.10 voting");
     // The root refunds receipts for a shard once that shard is past the refund timeout.
     std::thread::sleep(
-        Duration::from_millis(devnet.get_network().genesis.timing.refund_timeout_ms)
-            + devnet.get_epoch() * 2,
+        Duration::from_millis(devnet.network().genesis.timing.refund_timeout_ms)
+            + devnet.epoch() * 2,
     );
     pay();
     wait_for("#refunds", "^1$");

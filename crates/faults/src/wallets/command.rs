@@ -33,7 +33,7 @@ impl<'a> WalletCommand<'a> {
         arguments: &[&str],
         steps: &'static [&'static str],
     ) -> Self {
-        let mut command = Command::new(devnet.get_executable());
+        let mut command = Command::new(devnet.executable());
         command
             .args(["--json", "wallet", "--dir"])
             .arg(devnet.get_wallet_directory(wallet_name))
@@ -58,7 +58,7 @@ impl<'a> WalletCommand<'a> {
         payee: &PaymentUri,
         amount: u64,
     ) -> Self {
-        let payee = payee.to_payee_text(devnet.get_network().genesis.get_id());
+        let payee = payee.to_payee_text(devnet.network().genesis.id());
         let amount = Amount(amount).to_string();
         let arguments = ["send", "--to", &payee, "--amount", &amount, "--id", &amount];
         let steps = &["Proving", "Submitted", "Saved"];
@@ -89,7 +89,7 @@ impl<'a> WalletCommand<'a> {
     /// Repeats the command after a refund or a refusal. Returns the last error if it still fails
     /// long after `end_ms`, when the last fault ends.
     pub async fn run_until_success(&mut self, end_ms: u64) -> Result<Option<String>> {
-        let epoch = self.devnet.get_epoch();
+        let epoch = self.devnet.epoch();
         let deadline_ms =
             end_ms.max(get_unix_time_ms()) + RETRY_TIMEOUT_EPOCH_COUNT * epoch.as_millis() as u64;
         loop {

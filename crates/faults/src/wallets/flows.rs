@@ -112,7 +112,7 @@ impl<'a> Flow<'a> {
             for (payer_index, payee_index) in
                 [(PAYER_INDEX, PAYEE_INDEX), (PAYEE_INDEX, PAYER_INDEX)]
             {
-                let request = group.wallets[payee_index].get_default_request();
+                let request = group.wallets[payee_index].default_request();
                 let amount = group.expect_payment(payee_index);
                 self.interrupt_payment(payer_index, &request, amount)
                     .await?;
@@ -138,7 +138,7 @@ impl<'a> Flow<'a> {
         };
         let payee = &self.group.wallets[PAYEE_INDEX];
         let uri = payee.create_request(terms).await?.uri;
-        let invoice = PaymentUri::parse_payee(&uri, payee.get_genesis().get_id())?;
+        let invoice = PaymentUri::parse_payee(&uri, payee.genesis().id())?;
         self.interrupt_payment(PAYER_INDEX, &invoice, amount).await
     }
 
@@ -167,7 +167,7 @@ impl<'a> Flow<'a> {
             let payee = &wallets[payee_index];
             text += &format!(
                 "{},{}\n",
-                (payee.generate_address()).to_text(payee.get_genesis().get_id()),
+                (payee.generate_address()).to_text(payee.genesis().id()),
                 Amount(self.group.expect_payment(payee_index))
             );
         }
@@ -195,7 +195,7 @@ impl<'a> Flow<'a> {
 
     /// Pauses, and tells whether another round starts.
     async fn wait_for_next_round(&self) -> bool {
-        sleep(self.devnet.get_epoch() * PAUSE_EPOCH_COUNT).await;
+        sleep(self.devnet.epoch() * PAUSE_EPOCH_COUNT).await;
         get_unix_time_ms() < self.end_ms
     }
 }

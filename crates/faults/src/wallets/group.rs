@@ -65,7 +65,7 @@ impl WalletGroup {
                 key_derivation: KeyDerivation::Minimal,
                 allow_benchmark_network: true,
                 is_light,
-                ..WalletSetup::new(directory, devnet.get_network_file(), shard)
+                ..WalletSetup::new(directory, devnet.network_file(), shard)
             };
             let creation = Wallet::create(&setup, WALLET_PASSPHRASE, WalletOptions::default());
             group.wallets.push(creation.await?.0);

@@ -41,7 +41,7 @@ pub(super) struct FaultWallets {
 impl FaultWallets {
     /// Creates the wallets and funds the payers.
     pub async fn create(devnet: &Devnet) -> Result<Self> {
-        let network = devnet.get_network();
+        let network = devnet.network();
         let shards: Vec<_> = network.genesis.list_shards().collect();
         let (first_shard, last_shard) = (ShardId(0), shards[shards.len() - 1]);
         let pair =
@@ -69,7 +69,7 @@ impl FaultWallets {
         let outputs = (wallets.list_groups().zip(0..)).map(|(group, part_index)| PlannedOutput {
             part_index,
             ..PlannedOutput::new(
-                group.wallets[PAYER_INDEX].get_address(),
+                group.wallets[PAYER_INDEX].address(),
                 PAYER_FUNDS,
                 OutputRole::Payment,
             )
@@ -101,7 +101,7 @@ impl FaultWallets {
         rng: &mut impl Rng,
     ) -> Result<Option<String>> {
         let payee_index = self.send.wallets.len() - 1;
-        let payee = self.send.wallets[payee_index].get_default_request();
+        let payee = self.send.wallets[payee_index].default_request();
         let payment = (PAYER_INDEX, &payee, self.send.expect_payment(payee_index));
         (self.send.interrupt_payment(devnet, payment, end_ms, rng)).await
     }
@@ -136,7 +136,7 @@ impl FaultWallets {
             let mut report = group.check_wallets().await?;
             for _ in 1..CHECK_ATTEMPT_COUNT {
                 if !report.violations.is_empty() {
-                    sleep(devnet.get_epoch()).await;
+                    sleep(devnet.epoch()).await;
                     report = group.check_wallets().await?;
                 }
             }

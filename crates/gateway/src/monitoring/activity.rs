@@ -53,9 +53,9 @@ impl RecentActivity {
         records.push_back(BlockRecord {
             height: header.height,
             timestamp_ms,
-            transaction_count: body.get_transactions().len() as u64,
+            transaction_count: body.transactions().len() as u64,
             minted_epoch: header
-                .get_shard_summary()
+                .shard_summary()
                 .map_or(0, |(_, summary)| summary.minted_epoch),
             decisions: if let Body::Root(body) = body {
                 body.decisions.clone()

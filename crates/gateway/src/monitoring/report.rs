@@ -109,7 +109,7 @@ impl StatusReport {
             .collect();
         let archive = monitor.archive.clone();
         let compute = move || {
-            let has_root_block = archive.get_state(ChainId::Root).get_height() > 0;
+            let has_root_block = archive.get_state(ChainId::Root).height() > 0;
             let status = has_root_block
                 .then(|| read_network_status(&archive).ok())
                 .flatten();
@@ -123,8 +123,8 @@ impl StatusReport {
             .unwrap_or_default();
         Self {
             network_name: genesis.name.clone(),
-            network_id: *genesis.get_id(),
-            network_kind: genesis.kind.get_name(),
+            network_id: *genesis.id(),
+            network_kind: genesis.kind.name(),
             epoch_ms: genesis.timing.epoch_ms,
             window_ms: genesis.timing.epoch_ms * WINDOW_EPOCHS,
             transactions_per_second: chains
@@ -228,7 +228,7 @@ impl BatchReport {
                 _ => {}
             }
         }
-        let decided_count = root.frontier.get_leaf_count();
+        let decided_count = root.frontier.leaf_count();
         // The followers are independent, so a parent's count can be ahead of its children's.
         Self {
             awaiting_certification: burned_count.saturating_sub(certified_count.max(decided_count)),
@@ -253,8 +253,8 @@ impl SupplyReport {
         let convert_amount = |value: i128| Amount(value.clamp(0, u64::MAX.into()) as u64);
         Self {
             is_conserved: private_total >= 0
-                && clear_total + private_total == genesis.get_supply().into(),
-            genesis_supply: Amount(genesis.get_supply()),
+                && clear_total + private_total == genesis.supply().into(),
+            genesis_supply: Amount(genesis.supply()),
             clear_total: convert_amount(clear_total),
             private_total: convert_amount(private_total),
         }

@@ -62,7 +62,7 @@ async fn submit_to_faulty_nodes(
 
 fn convert_to_payout(mut payment: Transaction) -> Transaction {
     let outputs = &mut payment.effects.outputs;
-    outputs.resize(Shape::Payout.get_output_count(), outputs[0].clone());
+    outputs.resize(Shape::Payout.output_count(), outputs[0].clone());
     payment
 }
 

@@ -84,7 +84,7 @@ impl MockNetwork {
             for &public_key in &genesis.get_committee(chain).unwrap().members {
                 let node = Arc::new(MockNode::new(
                     chain,
-                    *genesis.get_id(),
+                    *genesis.id(),
                     store.clone(),
                     height.subscribe(),
                 ));
@@ -92,7 +92,7 @@ impl MockNetwork {
                 endpoints.push(NodeEndpoint {
                     public_key,
                     peer_address: String::new(),
-                    api_url: node.get_url(),
+                    api_url: node.url(),
                 });
                 committee.push(node);
             }
@@ -140,7 +140,7 @@ impl MockNetwork {
         let opening = self.ledger.chains[&ChainId::Shard(shard)]
             .state
             .header
-            .get_anchor_opening()
+            .anchor_opening()
             .unwrap();
         let rng = &mut self.rng;
         let nullifiers = (0..2)
@@ -177,7 +177,7 @@ impl MockNetwork {
             .network
             .derive_treasury_key(shard)
             .derive_clear_key();
-        let account = clear_key.get_public_key();
+        let account = clear_key.public_key();
         let nonce = read_account(
             &self.ledger.chains[&ChainId::Shard(shard)].entries,
             &account,
@@ -190,7 +190,7 @@ impl MockNetwork {
             amount: 100_000,
         });
         payments[0].authorization.signature =
-            Some(payments[0].effects.sign(self.genesis.get_id(), &clear_key));
+            Some(payments[0].effects.sign(self.genesis.id(), &clear_key));
         let payments: Vec<_> = payments.into_iter().map(Arc::new).collect();
         self.ledger.save_transactions(shard, &payments).unwrap();
     }
@@ -243,7 +243,7 @@ impl MockNetwork {
     }
 
     pub fn create_client(&self, url: &str, options: &ClientOptions) -> GatewayClient {
-        GatewayClient::new(url, self.genesis.get_id(), options).unwrap()
+        GatewayClient::new(url, self.genesis.id(), options).unwrap()
     }
 
     pub async fn start_gateway(&self) -> RunningGateway {

@@ -150,7 +150,7 @@ async fn rejects_oversized_and_malformed_submissions() {
         proto::gateway_client::GatewayClient::connect(format!("http://{}", gateway.address))
             .await
             .unwrap();
-    let network_id = network.genesis.get_id().to_string();
+    let network_id = network.genesis.id().to_string();
     let submit_bytes = async |bytes: Vec<u8>| {
         let mut request = tonic::Request::new(Payload { data: bytes.into() });
         request

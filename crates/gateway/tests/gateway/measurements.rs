@@ -251,7 +251,7 @@ async fn measure_flood() {
             .map(|host| {
                 flood_runtime.spawn(send_flood(
                     gateway.url.clone(),
-                    network.genesis.get_id().to_string(),
+                    network.genesis.id().to_string(),
                     Ipv4Addr::new(127, 0, 0, host),
                     payload.clone(),
                     end,

@@ -66,7 +66,7 @@ impl MockNode {
         }
     }
 
-    pub fn get_url(&self) -> String {
+    pub fn url(&self) -> String {
         format!("http://{}", self.reserved_socket.local_addr().unwrap())
     }
 

@@ -23,9 +23,7 @@ async fn serves_stored_and_open_pages_after_restart() {
     let mut network = MockNetwork::start_with(1, 1, |parameters| {
         parameters.shards[0].accounts[0].balance.0 = 1 << 40;
     });
-    let epoch_count = Geometry::STANDARD
-        .get_page_size()
-        .div_ceil(EPOCH_BATCH_COUNT);
+    let epoch_count = Geometry::STANDARD.page_size().div_ceil(EPOCH_BATCH_COUNT);
     (0..epoch_count).for_each(|_| run_epoch(&mut network));
     let mut range = LeafRange {
         start: 0,
@@ -40,9 +38,7 @@ async fn serves_stored_and_open_pages_after_restart() {
     let gateway = network.start_gateway().await;
     let manifest = wait_until(async || gateway.client.get_manifest(range).await.ok()).await;
     let blocks = network.ledger.chains[&SHARD_CHAIN].blocks.iter();
-    let transactions: Vec<_> = blocks
-        .flat_map(|block| block.body.get_transactions())
-        .collect();
+    let transactions: Vec<_> = blocks.flat_map(|block| block.body.transactions()).collect();
     let outputs = [0, 4095, 4096, transactions.len() - 1]
         .map(|position| &transactions[position].effects.outputs[1].compact);
     let watch_list = WatchList {
@@ -55,7 +51,7 @@ async fn serves_stored_and_open_pages_after_restart() {
             .into(),
         ..WatchList::default()
     };
-    let frontier = network.ledger.chains[&ChainId::Root].state.get_frontier();
+    let frontier = network.ledger.chains[&ChainId::Root].state.frontier();
     let mut retrieval =
         Retrieval::new(manifest, &Frontier::default(), frontier, watch_list).unwrap();
     while let Some(queries) = retrieval.create_queries(&mut rand::rng()) {

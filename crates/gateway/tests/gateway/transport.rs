@@ -131,7 +131,7 @@ async fn client_names_a_refused_connection_a_timeout_and_a_bad_url() {
         ..ClientOptions::default()
     };
     assert_unreachable(&network.create_client(&url, &options), "timeout=100ms").await;
-    let result = GatewayClient::new("127.0.0.1:1", network.genesis.get_id(), &options);
+    let result = GatewayClient::new("127.0.0.1:1", network.genesis.id(), &options);
     assert!(matches!(result, Err(ApiError::InvalidConfiguration { .. })));
 }
 

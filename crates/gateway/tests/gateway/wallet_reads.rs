@@ -145,7 +145,7 @@ async fn checkpoint_has_the_receipt_tree_of_the_minted_epoch() {
         let checkpoint = gateway.client.get_checkpoint(shard).await.unwrap();
         assert_eq!(checkpoint.verify(&network.genesis, shard), Ok(()));
         assert_eq!(
-            checkpoint.receipt_frontier.get_leaf_count(),
+            checkpoint.receipt_frontier.leaf_count(),
             expected_leaf_count
         );
     }

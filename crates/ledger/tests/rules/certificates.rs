@@ -187,8 +187,8 @@ fn compact_root_data_and_checkpoints_match_only_their_header() {
 
     let mut checkpoint = Checkpoint {
         proof: ledger.network.certify_header(&shard.state.header),
-        local_frontier: shard.state.get_frontier().clone(),
-        receipt_frontier: root.state.get_frontier().clone(),
+        local_frontier: shard.state.frontier().clone(),
+        receipt_frontier: root.state.frontier().clone(),
     };
     checkpoint.verify(genesis, SHARD).unwrap();
     checkpoint.receipt_frontier = checkpoint.local_frontier.clone();

@@ -55,7 +55,7 @@ fn rejects_a_change_that_breaks_the_committee_or_passes_the_limit() {
     let change = KeyChange {
         chain: ChainId::Root,
         member_index: 9,
-        public_key: SigningKey::from_seed(&[0; 32]).get_public_key(),
+        public_key: SigningKey::from_seed(&[0; 32]).public_key(),
         first_view: 3,
         approvals: Vec::new(),
     };

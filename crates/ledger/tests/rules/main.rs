@@ -31,16 +31,16 @@ fn create_ledger() -> TestLedger {
 fn build_shield(ledger: &TestLedger, shard: ShardId, seed: u64) -> Transaction {
     let key = ledger.network.derive_treasury_key(shard);
     let chain = &ledger.chains[&ChainId::Shard(shard)];
-    let nonce = read_account(&chain.entries, &key.derive_clear_key().get_public_key())
+    let nonce = read_account(&chain.entries, &key.derive_clear_key().public_key())
         .unwrap()
         .nonce;
     let plan = TransactionPlan {
-        anchor_opening: chain.state.header.get_anchor_opening().unwrap(),
+        anchor_opening: chain.state.header.anchor_opening().unwrap(),
         payment_id: Default::default(),
         inputs: Vec::new(),
         outputs: Vec::new(),
         change_address: key
-            .get_viewing_key()
+            .viewing_key()
             .derive_address(shard, Diversifier([0; 16])),
         change_tag: None,
         clear_leg: Some(ClearLeg::Shield {

@@ -88,11 +88,11 @@ fn every_note_has_exactly_one_spender_across_both_trees() {
         let blocks = genesis
             .list_shards()
             .flat_map(|shard| &ledger.chains[&ChainId::Shard(shard)].blocks);
-        for batch in blocks.filter_map(|block| block.header.get_batch_header()) {
+        for batch in blocks.filter_map(|block| block.header.batch_header()) {
             let receipt_leaves: Vec<_> = decisions
                 .iter()
                 .filter(|decision| decision.batch == batch)
-                .map(Decision::get_leaf)
+                .map(Decision::leaf)
                 .collect();
             assert_eq!(receipt_leaves.len(), 1);
             masks.insert(receipt_leaves[0].accept_mask.0);
@@ -100,7 +100,7 @@ fn every_note_has_exactly_one_spender_across_both_trees() {
             for note_shard in (0..128).map(ShardId) {
                 // Only the source's anchors contain its local tree; all contain the receipt tree.
                 let local = batch
-                    .get_local_leaf()
+                    .local_leaf()
                     .get_spender(note_shard)
                     .filter(|(shard, _)| *shard == batch.source_shard);
                 let spenders: BTreeSet<_> = local

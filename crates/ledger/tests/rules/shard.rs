@@ -99,29 +99,27 @@ fn a_clear_transfer_pays_once_and_its_fee_reaches_the_treasury() {
     let opening = ledger.chains[&SHARD_CHAIN]
         .state
         .header
-        .get_anchor_opening()
+        .anchor_opening()
         .unwrap();
     let genesis = ledger.network.genesis.clone();
     let transfers = [
         Arc::new(
-            build_clear_transfer(&genesis, &opening, &payer, 0, payee.get_public_key(), 50)
-                .unwrap(),
+            build_clear_transfer(&genesis, &opening, &payer, 0, payee.public_key(), 50).unwrap(),
         ),
         Arc::new(
-            build_clear_transfer(&genesis, &opening, &payee, 0, payee.get_public_key(), 20)
-                .unwrap(),
+            build_clear_transfer(&genesis, &opening, &payee, 0, payee.public_key(), 20).unwrap(),
         ),
     ];
     ledger.save_transactions(SHARD, &transfers).unwrap();
     assert_breaks_rule(ledger.save_transactions(SHARD, &transfers[..1]), "CLEAR-1");
     let chain = &ledger.chains[&SHARD_CHAIN];
     let balances = [payer, payee].map(|key| {
-        read_account(&chain.entries, &key.get_public_key())
+        read_account(&chain.entries, &key.public_key())
             .unwrap()
             .balance
     });
     assert_eq!(balances, [TREASURY_BALANCE - 49, 49]);
-    let status = chain.state.header.get_shard_status().unwrap();
+    let status = chain.state.header.shard_status().unwrap();
     assert_eq!(
         (status.clear_total, status.net_shielded, status.batch_count),
         (TREASURY_BALANCE, 0, 0)
@@ -192,7 +190,7 @@ fn a_checkpoint_opens_a_shard_with_spent_nullifiers() {
         shardnote_ledger::list_checkpoint_entries(&network.genesis, SHARD_CHAIN).collect();
     assert_eq!(entries.len(), 1030);
     assert!(entries.is_sorted_by(|left, right| left.0 < right.0));
-    assert_eq!(network.genesis.get_supply(), TREASURY_BALANCE + 30);
+    assert_eq!(network.genesis.supply(), TREASURY_BALANCE + 30);
 
     let mut ledger = TestLedger::new(network);
     save_shield(&mut ledger, SHARD, 1);
@@ -204,7 +202,7 @@ fn a_checkpoint_opens_a_shard_with_spent_nullifiers() {
         .0
         .iter()
         .for_each(|(key, value)| hash.add_entry(key, value));
-    assert_eq!(&hash, chain.state.get_entries_hash());
+    assert_eq!(&hash, chain.state.entries_hash());
     let mut transaction = build_payment(&ledger, SHARD, 2);
     transaction.effects.nullifiers[0] = borsh::from_slice(&entries[500].0[1..]).unwrap();
     assert_breaks_rule(
@@ -226,10 +224,10 @@ fn the_header_commits_to_every_entry() {
     assert!(state.matches_header());
     let mut hash = EntriesHash::default();
     for (key, value) in chain.entries.0.iter().rev() {
-        assert_ne!(&hash, state.get_entries_hash());
+        assert_ne!(&hash, state.entries_hash());
         hash.add_entry(key, value);
     }
-    assert_eq!(&hash, state.get_entries_hash());
+    assert_eq!(&hash, state.entries_hash());
     state.header = chain.blocks[1].header.clone();
     assert!(!state.matches_header());
 }

@@ -72,7 +72,7 @@ impl NetworkCommand {
                 generate_benchmark_network(&directory, &settings, hosts.transpose()?.as_ref())?;
                 let devnet = Devnet::open(&directory)?;
                 Ok(json!({
-                    "network_id": devnet.get_network().genesis.get_id(),
+                    "network_id": devnet.network().genesis.id(),
                     "process_count": devnet.list_processes().count(),
                 }))
             }
@@ -91,7 +91,7 @@ impl NetworkCommand {
                 }
                 let mut devnet = open_devnet(&data_directory)?.with_host(&host)?;
                 ensure!(
-                    devnet.get_network().genesis == template.get_network().genesis,
+                    devnet.network().genesis == template.network().genesis,
                     "data_directory={data_directory:?} belongs to another network; use an empty or new one"
                 );
                 let started = block_on(devnet.start_stopped_processes())?;
@@ -111,7 +111,7 @@ fn install_host(
     is_rejoin: bool,
     is_aged: bool,
 ) -> Result<()> {
-    let directory = template.get_directory();
+    let directory = template.directory();
     for process in template.list_processes() {
         fs::create_dir_all(process.get_data_directory(data_directory))?;
         let process_directory = process.get_directory(Path::new(""));
@@ -142,7 +142,7 @@ fn install_host(
         .try_for_each(|node| {
             let config = NodeConfig::load(&node.get_config_path(data_directory))?;
             if let Some(member) = node.member.as_ref().filter(|_| is_aged) {
-                load_aged_checkpoint(&template.get_network().genesis, member.chain, &config)?;
+                load_aged_checkpoint(&template.network().genesis, member.chain, &config)?;
             }
             anyhow::Ok(load_checkpoint(&config)?)
         })?;

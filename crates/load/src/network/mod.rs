@@ -182,7 +182,7 @@ pub fn generate_benchmark_network(
                 config.followed_shards = Some(shards);
             },
         )?;
-        shard_gateways.push(process.get_api_url());
+        shard_gateways.push(process.api_url());
     }
     edit_toml(
         &directory.join(NETWORK_FILE_NAME),

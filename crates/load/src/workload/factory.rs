@@ -60,7 +60,7 @@ pub struct TransactionFactory {
 impl Order {
     /// Tells whether it is part of a payroll, a trace or the opening notes and has many outputs.
     pub fn is_payout(&self) -> bool {
-        self.job.payments.len() >= Shape::Pay.get_output_count()
+        self.job.payments.len() >= Shape::Pay.output_count()
     }
 }
 
@@ -124,7 +124,7 @@ impl TransactionFactory {
         });
         BuiltTransaction {
             outputs: outputs.collect(),
-            id: unproven.effects.compute_id(self.genesis.get_id()),
+            id: unproven.effects.compute_id(self.genesis.id()),
             transaction: Arc::new(unproven.finish(proof)),
             shape,
             job,
@@ -140,7 +140,7 @@ impl TransactionFactory {
             Some((cached_member, address)) if *cached_member == member => address.clone(),
             _ => {
                 let key = self.members.derive_key(member);
-                let viewing_key = key.get_viewing_key();
+                let viewing_key = key.viewing_key();
                 let diversifier = viewing_key.derive_diversifier(0);
                 let address =
                     viewing_key.derive_address(self.members.get_shard(member), diversifier);

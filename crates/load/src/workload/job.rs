@@ -5,7 +5,7 @@ use shardnote_protocol::{address::Address, builder::ClearLeg, transaction::Shape
 use super::holdings::HeldNote;
 
 /// The payments of one payout transaction, which leave an output for the change.
-const FAN_OUT: usize = Shape::Payout.get_output_count() - 1;
+const FAN_OUT: usize = Shape::Payout.output_count() - 1;
 
 #[derive(Clone)]
 pub(super) enum Payee {

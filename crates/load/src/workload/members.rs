@@ -34,7 +34,7 @@ impl Members {
         for (shard, shard_index) in parameters.shards.iter_mut().zip(0..) {
             let key = self.derive_key(self.get_funder(ShardId(shard_index)));
             shard.accounts.push(GenesisAccount {
-                account: key.derive_clear_key().get_public_key(),
+                account: key.derive_clear_key().public_key(),
                 balance: Amount(FUNDER_BALANCE),
             });
         }

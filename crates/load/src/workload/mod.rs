@@ -120,7 +120,7 @@ impl Workload {
     /// Creates a workload for the owned shards of `checker`, of which there must be one.
     pub fn new(checker: Checker, traffic: Traffic, options: WorkloadOptions) -> Self {
         let mut rng = ChaCha20Rng::seed_from_u64(options.seed);
-        let (genesis, shards) = (checker.get_genesis(), checker.list_owned_shards());
+        let (genesis, shards) = (checker.genesis(), checker.list_owned_shards());
         // Workloads with one seed and different shards draw different numbers.
         rng.set_stream(shards[0].0.into());
         let members = options.members.clone();
@@ -161,17 +161,17 @@ impl Workload {
     }
 
     /// Returns the checker.
-    pub fn get_checker(&self) -> &Checker {
+    pub fn checker(&self) -> &Checker {
         &self.checker
     }
 
     /// Returns the checker, for votes, wallets and replicas. Blocks go to the workload.
-    pub fn get_checker_mut(&mut self) -> &mut Checker {
+    pub fn checker_mut(&mut self) -> &mut Checker {
         &mut self.checker
     }
 
     /// Returns the counters so far.
-    pub fn get_counters(&self) -> &WorkloadCounters {
+    pub fn counters(&self) -> &WorkloadCounters {
         &self.counters
     }
 
@@ -324,7 +324,7 @@ impl Workload {
         }
         let clear_leg = Some(ClearLeg::Shield {
             nonce: u64::from(purpose != Purpose::Funding),
-            debit_amount: compute_cost(&payments, self.checker.get_genesis().fee.0),
+            debit_amount: compute_cost(&payments, self.checker.genesis().fee.0),
         });
         let job = Job::new(
             self.options.members.get_funder(shard),
@@ -342,7 +342,7 @@ impl Workload {
         };
         let elapsed_ms = now_ms - start_ms;
         let first_due_ms = start_ms + self.options.proving_delays_ms[Shape::Pay as usize];
-        let max_age_ms = self.checker.get_genesis().timing.anchor_window_ms / 2;
+        let max_age_ms = self.checker.genesis().timing.anchor_window_ms / 2;
         let repeat_refused = |shard, offset_ms| {
             (self.queue).repeat_refused(shard, first_due_ms + offset_ms, max_age_ms)
         };
@@ -415,10 +415,7 @@ impl Workload {
             true => Some(expected.payer),
             false => expected.payee,
         };
-        let is_owned = (self
-            .checker
-            .get_anchor_opening(spendable.get_spending_shard()))
-        .is_some();
+        let is_owned = (self.checker.get_anchor_opening(spendable.spending_shard())).is_some();
         let Some((member, diversifier)) = holder.filter(|_| is_owned) else {
             return;
         };

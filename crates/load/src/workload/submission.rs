@@ -68,7 +68,7 @@ impl Submission {
         !self.is_abandoned && !self.built.job.purpose.is_probe()
     }
 
-    fn get_backoff_factor(&self) -> u64 {
+    fn backoff_factor(&self) -> u64 {
         1 << (self.attempt_count - 1).min(MAX_BACKOFF_EXPONENT)
     }
 
@@ -192,7 +192,7 @@ impl Workload {
     /// Returns the transactions to submit now. One that is not saved within 3/4 of an epoch is
     /// returned again, so a reply may be lost.
     pub fn take_due_transactions(&mut self, now_ms: u64) -> Vec<(TransactionId, Arc<Transaction>)> {
-        let resubmit_interval_ms = self.checker.get_genesis().timing.epoch_ms * 3 / 4;
+        let resubmit_interval_ms = self.checker.genesis().timing.epoch_ms * 3 / 4;
         let mut transactions = Vec::new();
         while let Some(&(timer_ms, id)) = self.queue.timers.first()
             && timer_ms <= now_ms
@@ -209,7 +209,7 @@ impl Workload {
                 self.counters.probe_count += u64::from(submission.built.job.purpose.is_probe());
             }
             transactions.push((id, Arc::clone(&submission.built.transaction)));
-            let timer_ms = now_ms + resubmit_interval_ms * submission.get_backoff_factor();
+            let timer_ms = now_ms + resubmit_interval_ms * submission.backoff_factor();
             self.queue.set_timer(id, Some(timer_ms));
         }
         transactions
@@ -243,8 +243,8 @@ impl Workload {
             _ => false,
         };
         if is_retried {
-            let epoch_ms = self.checker.get_genesis().timing.epoch_ms;
-            let delay_ms = epoch_ms / 10 * submission.get_backoff_factor();
+            let epoch_ms = self.checker.genesis().timing.epoch_ms;
+            let delay_ms = epoch_ms / 10 * submission.backoff_factor();
             // Without jitter, the transactions of a payroll would all return at the same time.
             let timer_ms = now_ms + delay_ms / 2 + self.rng.random_range(0..=delay_ms);
             return self.queue.set_timer(id, Some(timer_ms));

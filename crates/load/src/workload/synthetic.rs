@@ -183,7 +183,7 @@ impl SyntheticSource {
     }
 
     pub fn is_finished(&self) -> bool {
-        self.get_transfer_offset_ms().is_none()
+        self.transfer_offset_ms().is_none()
     }
 
     /// Returns what is due by `elapsed_ms`, each with its offset from the start. A transfer is
@@ -196,7 +196,7 @@ impl SyntheticSource {
     ) -> Vec<(u64, Arrival)> {
         let mut arrivals = Vec::new();
         let is_due = |offset_ms: &u64| *offset_ms <= elapsed_ms;
-        while let Some(offset_ms) = self.get_transfer_offset_ms().filter(is_due) {
+        while let Some(offset_ms) = self.transfer_offset_ms().filter(is_due) {
             self.transfer_count += 1;
             let source = self.draw_source();
             if !repeat_refused(source, offset_ms) {
@@ -217,7 +217,7 @@ impl SyntheticSource {
         arrivals
     }
 
-    fn get_transfer_offset_ms(&self) -> Option<u64> {
+    fn transfer_offset_ms(&self) -> Option<u64> {
         self.get_offset_ms(self.transfer_count, self.total_rate)
     }
 
@@ -252,7 +252,7 @@ impl SyntheticSource {
         let payers = &mut self.pools.get_mut(&source).expect("it is owned").payers;
         while !payers.is_empty() {
             let payer = payers.swap_remove(self.rng.random_range(0..payers.len()));
-            let inputs = holdings.take_largest(payer, Shape::Pay.get_input_count());
+            let inputs = holdings.take_largest(payer, Shape::Pay.input_count());
             // A transfer with two inputs leaves one entry of `payers` without a note.
             if inputs.is_empty() {
                 continue;

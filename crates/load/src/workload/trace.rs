@@ -235,7 +235,7 @@ impl TraceSource {
 
     /// Pays as many of the sender's waiting rows together as two notes cover.
     fn pay_rows(&mut self, sender: u64, elapsed_ms: u64, holdings: &mut Holdings) -> Option<Job> {
-        let input_count = Shape::Pay.get_input_count();
+        let input_count = Shape::Pay.input_count();
         let available: u64 = holdings.list_values(sender).take(input_count).sum();
         let rows = self.waiting_rows.get_mut(&sender)?;
         let mut total = 0;
@@ -261,7 +261,7 @@ impl TraceSource {
         let Some(row) = self.waiting_rows.get(&sender).and_then(VecDeque::front) else {
             return Vec::new();
         };
-        let input_count = Shape::Sweep.get_input_count();
+        let input_count = Shape::Sweep.input_count();
         // All rounds of sweeps together take one fee for every 7 notes that they remove.
         let mut total = 0;
         let values = holdings

@@ -176,7 +176,7 @@ fn finds_a_replayed_clear_debit() {
     let mut scenario = seal_transfer();
     let shield = scenario.ledger.chains[&SOURCE_CHAIN].blocks[1]
         .body
-        .get_transactions()[0]
+        .transactions()[0]
         .clone();
     scenario.corrupt_shard_block(SOURCE, |_, body| body.transactions.push(shield));
     scenario.assert_violation("double_spend", "wrong nonce");
@@ -312,7 +312,7 @@ fn allows_only_overload_as_a_reason_to_refuse() {
         let mut scenario = Scenario::new();
         let transaction = scenario.build_transfer();
         let transaction = scenario.submit_transaction(transaction);
-        let id = (transaction.effects).compute_id(scenario.ledger.network.genesis.get_id());
+        let id = (transaction.effects).compute_id(scenario.ledger.network.genesis.id());
         scenario.checker.record_refusal(&id, code);
         assert_eq!(scenario.finish().list_violations(&[]).len(), expected_count);
     }

@@ -52,7 +52,7 @@ pub fn read_new_blocks(
 }
 
 pub fn derive_address(key: &SpendingKey, shard: ShardId) -> Address {
-    let viewing_key = key.get_viewing_key();
+    let viewing_key = key.viewing_key();
     viewing_key.derive_address(shard, viewing_key.derive_diversifier(0))
 }
 
@@ -82,12 +82,12 @@ impl Scenario {
         );
         checker.add_wallet(
             "payer",
-            payer.get_viewing_key(),
+            payer.viewing_key(),
             &derive_address(&payer, DESTINATION),
         );
         checker.add_wallet(
             "payee",
-            payee.get_viewing_key(),
+            payee.viewing_key(),
             &derive_address(&payee, DESTINATION),
         );
         let mut rng = ChaCha20Rng::seed_from_u64(1);
@@ -134,7 +134,7 @@ impl Scenario {
         let plan = TransactionPlan {
             inputs: vec![InputWitness {
                 note: note.clone(),
-                diversifier: key.get_viewing_key().derive_diversifier(0),
+                diversifier: key.viewing_key().derive_diversifier(0),
                 membership: None,
             }],
             outputs: vec![payment],
@@ -155,7 +155,7 @@ impl Scenario {
         let request = Request {
             id: transaction
                 .effects
-                .compute_id(self.ledger.network.genesis.get_id()),
+                .compute_id(self.ledger.network.genesis.id()),
             shard: transaction.effects.shard,
             scheduled_ms: self.ledger.now_ms,
             inputs: inputs
@@ -279,7 +279,7 @@ impl Scenario {
 fn create_plan(ledger: &TestLedger, key: &SpendingKey, shard: ShardId) -> TransactionPlan {
     let header = &ledger.chains[&ChainId::Shard(shard)].state.header;
     TransactionPlan {
-        anchor_opening: header.get_anchor_opening().unwrap(),
+        anchor_opening: header.anchor_opening().unwrap(),
         payment_id: PaymentId::default(),
         inputs: Vec::new(),
         outputs: Vec::new(),

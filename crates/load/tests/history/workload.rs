@@ -114,9 +114,7 @@ impl Driver {
             let reply = self.forced_reply.unwrap_or_else(|| {
                 // Like a node, the ledger acknowledges a transaction that it has saved.
                 let blocks = &ledger.chains[&ChainId::Shard(transaction.effects.shard)].blocks;
-                let mut saved = blocks
-                    .iter()
-                    .flat_map(|block| block.body.get_transactions());
+                let mut saved = blocks.iter().flat_map(|block| block.body.transactions());
                 if saved.any(|saved| *saved == transaction) {
                     return Ok(());
                 }
@@ -133,7 +131,7 @@ impl Driver {
             ledger.advance_epoch(&self.cut_off_chains);
         }
         for chain in ledger.network.genesis.list_chains() {
-            if let Some(segment) = read_new_blocks(ledger, workload.get_checker(), chain) {
+            if let Some(segment) = read_new_blocks(ledger, workload.checker(), chain) {
                 workload.observe_segment(ledger.now_ms, segment);
             }
         }
@@ -159,9 +157,9 @@ impl Driver {
             start_ms: self.ledger.network.genesis.timestamp_ms,
             duration_ms: 5000,
             proving_delay_ms: STEP_MS,
-            owned_shards: self.workload.get_checker().list_owned_shards(),
+            owned_shards: self.workload.checker().list_owned_shards(),
             has_hot_shard: true,
-            counters: self.workload.get_counters().clone(),
+            counters: self.workload.counters().clone(),
             funds_waits_ms: self.workload.get_funds_waits_ms().to_vec(),
             wallet_latencies_ms: Vec::new(),
             cpu_cores: Default::default(),

@@ -59,7 +59,7 @@ impl Head {
         })
     }
 
-    pub fn get_height(&self) -> u64 {
+    pub fn height(&self) -> u64 {
         self.state.header.height
     }
 

@@ -85,7 +85,7 @@ impl FinalizedChain {
         store: Arc<dyn Store>,
         is_new_node: bool,
     ) -> Result<Self, NodeError> {
-        let owner = (*genesis.get_id(), chain);
+        let owner = (*genesis.id(), chain);
         let ExecutedBlock {
             block,
             state,
@@ -142,22 +142,22 @@ impl FinalizedChain {
         })))
     }
 
-    pub fn get_head(&self) -> Arc<Head> {
+    pub fn head(&self) -> Arc<Head> {
         self.0.head.read(Arc::clone)
     }
 
     /// Returns the head once its height is at least `height`.
     pub async fn wait_for_height(&self, height: u64) -> Arc<Head> {
-        let select_head = |head: &Arc<Head>| (head.get_height() >= height).then(|| head.clone());
+        let select_head = |head: &Arc<Head>| (head.height() >= height).then(|| head.clone());
         self.0.head.wait_for(select_head).await
     }
 
-    pub fn get_phase(&self) -> Phase {
+    pub fn phase(&self) -> Phase {
         self.0.phase.read(|phase| *phase)
     }
 
     /// Returns the newest consensus view that the node knows, and the index of its leader.
-    pub fn get_view(&self) -> (u64, u8) {
+    pub fn view(&self) -> (u64, u8) {
         let context = self.0.head.read(|head| head.state.header.context);
         let view = self.0.view.load(Ordering::Relaxed).max(context.view + 1);
         (view, get_leader_index(context.committee_version, view))
@@ -169,7 +169,7 @@ impl FinalizedChain {
 
     /// Whether the node may answer clients.
     pub fn is_caught_up(&self) -> bool {
-        self.get_phase() == Phase::Voting
+        self.phase() == Phase::Voting
     }
 
     /// Whether the archive holds every block up to the head.
@@ -209,12 +209,12 @@ impl FinalizedChain {
         self.0.failure.observe_result(result)
     }
 
-    pub(crate) fn get_genesis_block(&self) -> Arc<Block> {
+    pub(crate) fn genesis_block(&self) -> Arc<Block> {
         self.0.genesis_block.clone()
     }
 
     pub(crate) fn set_phase(&self, phase: Phase) {
-        let height = self.get_head().get_height();
+        let height = self.head().height();
         tracing::info!(?phase, height, "entered a phase");
         self.0.phase.update(|current| *current = phase);
     }
@@ -227,7 +227,7 @@ impl FinalizedChain {
     /// the entry count that it must find.
     pub(crate) fn start_scrub(&self) -> Result<Option<(Scrub, u64)>, StoreError> {
         let has_state = self.0.has_state.lock();
-        let expected_count = self.get_head().state.get_entries_hash().get_entry_count();
+        let expected_count = self.head().state.entries_hash().entry_count();
         let scrub = has_state.then(|| self.0.store.start_scrub(Table::State));
         Ok(scrub.transpose()?.map(|scrub| (scrub, expected_count)))
     }

@@ -19,7 +19,7 @@ const PAUSE_RATIO: u32 = 7;
 impl FinalizedChain {
     /// It takes no lock, because no other task writes a range of heights that is complete.
     fn prune_next_range(&self, genesis: &Genesis) -> Result<bool, StoreError> {
-        let head = self.get_head().state.header.clone();
+        let head = self.head().state.header.clone();
         prune_next_range(&*self.0.store, genesis, &head)
     }
 }

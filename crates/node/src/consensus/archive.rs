@@ -68,7 +68,7 @@ impl Contents {
         Some(end)
     }
 
-    fn get_last_height(&self) -> u64 {
+    fn last_height(&self) -> u64 {
         let last_pending = self.pending_blocks.last_key_value();
         last_pending.map_or(self.stored_height, |(height, _)| *height)
     }
@@ -81,7 +81,7 @@ impl MarshalArchive {
         scheme: Scheme,
         committee: Arc<Set<PublicKey>>,
     ) -> Result<Self, StoreError> {
-        let stored_height = head.get_height();
+        let stored_height = head.height();
         let mut contents = Contents {
             stored_height,
             ..Contents::default()
@@ -180,7 +180,7 @@ impl Blocks for MarshalArchive {
 
     fn missing_items(&self, start: Height, max_count: usize) -> Vec<Height> {
         self.contents.read(|contents| {
-            (start.get().max(contents.stored_height)..contents.get_last_height())
+            (start.get().max(contents.stored_height)..contents.last_height())
                 .filter(|height| !contents.has_block(*height))
                 .take(max_count)
                 .map(Height::new)
@@ -200,7 +200,7 @@ impl Blocks for MarshalArchive {
     }
 
     fn last_index(&self) -> Option<Height> {
-        Some(Height::new(self.contents.read(Contents::get_last_height)))
+        Some(Height::new(self.contents.read(Contents::last_height)))
     }
 }
 

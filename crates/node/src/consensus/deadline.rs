@@ -45,8 +45,8 @@ impl DeadlineMonitor {
         let replica = &self.replica;
         // A parent that this node has not executed becomes known when it is finalized.
         let branch = loop {
-            let head = replica.chain.get_head();
-            let next_height = head.get_height() + 1;
+            let head = replica.chain.head();
+            let next_height = head.height() + 1;
             match self.pending.find_branch(head, position.parent_digest) {
                 Some(branch) => break branch,
                 None => replica.chain.wait_for_height(next_height).await,
@@ -76,7 +76,7 @@ impl DeadlineMonitor {
         });
         if has_expired.is_some() {
             self.metrics.expired_views.inc();
-            if let Some(parent) = schedule.get_parent() {
+            if let Some(parent) = schedule.parent() {
                 replica.source.share_backlog(parent);
             }
         }

@@ -57,7 +57,7 @@ pub(super) fn create_finalizer(
     pending: &Arc<PendingBlocks>,
 ) -> (AcknowledgementQueue, Finalizer) {
     let queue = AcknowledgementQueue(Arc::new(Mutex::new(QueueState {
-        synced_height: replica.chain.get_head().get_height(),
+        synced_height: replica.chain.head().height(),
         waiting: VecDeque::new(),
     })));
     let finalizer = Finalizer {

@@ -259,7 +259,7 @@ mod tests {
         scheme.resume_view = 10;
         for (view, expected) in [(9, [false; 3]), (10, [false, true, false]), (11, [true; 3])] {
             let round = Round::new(Epoch::new(0), View::new(view));
-            let digest = convert_digest(*network.genesis.get_id());
+            let digest = convert_digest(*network.genesis.id());
             let proposal = &Proposal::new(round, View::new(0), digest);
             let subjects = [
                 Subject::Notarize { proposal },

@@ -26,8 +26,8 @@ pub(crate) struct ParentProgress {
 impl ParentProgress {
     /// Returns the parts that are newer than those of `known`, if there is one.
     pub fn select_newer(&self, known: &Self) -> Option<Self> {
-        let [zone, root] = self.get_heights();
-        let [known_zone, known_root] = known.get_heights();
+        let [zone, root] = self.heights();
+        let [known_zone, known_root] = known.heights();
         (zone > known_zone || root > known_root).then(|| Self {
             zone: self.zone.clone().filter(|_| zone > known_zone),
             root: self.root.clone().filter(|_| root > known_root),
@@ -40,7 +40,7 @@ impl ParentProgress {
         self.root = newer.root.or(self.root.take());
     }
 
-    fn get_heights(&self) -> [u64; 2] {
+    fn heights(&self) -> [u64; 2] {
         let root = self.root.as_ref().map(|status| &status.proof);
         [self.zone.as_deref(), root].map(|proof| proof.map_or(0, |proof| proof.header.height))
     }
@@ -63,7 +63,7 @@ impl ProgressPublisher {
         loop {
             context.sleep(self.interval).await;
             let mut progress = self.received.read(Clone::clone);
-            let head = self.chain.get_head();
+            let head = self.chain.head();
             let header = &head.state.header;
             let batch_count = Cursor::from_header(header).batch_count;
             if batch_count > sent_batch_count

@@ -39,14 +39,14 @@ pub(super) struct Reporter {
 impl Reporter {
     /// Pushes or announces each new head and serves requests.
     pub async fn run(self, context: impl Runtime) {
-        let mut sent = Cursor::from_header(&self.chain.get_head().state.header);
+        let mut sent = Cursor::from_header(&self.chain.head().state.header);
         loop {
             select! {
                 _ = self.demand.wait_for(|demand| demand.request) => {},
                 _ = self.chain.wait_for_height(sent.height + 1) => {},
                 _ = context.sleep(self.timeouts.resend) => {},
             }
-            let head = Cursor::from_header(&self.chain.get_head().state.header);
+            let head = Cursor::from_header(&self.chain.head().state.header);
             let (request, is_subscribed) =
                 (self.demand).update(|demand| (demand.request.take(), demand.is_subscribed));
             let start = request.or(is_subscribed.then_some(sent));
@@ -124,7 +124,7 @@ fn read_report(chain: &FinalizedChain, height: u64) -> Result<Option<Report>, St
         return Ok(None);
     };
     let mut outputs = Vec::new();
-    if proof.header.get_batch_header().is_some() {
+    if proof.header.batch_header().is_some() {
         let Some(Body::Shard(body)) = chain.read_block(height)?.map(|block| block.body) else {
             return Ok(None);
         };

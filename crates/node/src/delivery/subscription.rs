@@ -83,7 +83,7 @@ impl Subscription {
     }
 
     /// Returns when [`Self::take_due_senders`] has work.
-    pub fn get_deadline(&self) -> Option<SystemTime> {
+    pub fn deadline(&self) -> Option<SystemTime> {
         self.pulls.values().map(|pull| pull.deadline).min()
     }
 

@@ -83,7 +83,7 @@ impl Zone {
         )
     }
 
-    fn get_parent(&self) -> Parent {
+    fn parent(&self) -> Parent {
         Parent {
             state: Arc::new(self.ledger.chains[&ZONE].state.clone()),
             unfinalized_blocks: Vec::new(),
@@ -93,14 +93,14 @@ impl Zone {
     /// Finalizes a block from the buffer and returns the height and batch count of each shard.
     fn finalize_block(&mut self) -> Vec<(u64, u64)> {
         let executed = self.ledger.build_block(ZONE, |builder| {
-            self.buffer.fill_block(&self.get_parent(), builder);
+            self.buffer.fill_block(&self.parent(), builder);
             Ok(())
         });
         let executed = executed.unwrap();
         self.buffer
             .observe_finalized(&executed.block, &executed.state);
         self.ledger.finalize_block(executed);
-        let children = self.ledger.chains[&ZONE].state.get_children().iter();
+        let children = self.ledger.chains[&ZONE].state.children().iter();
         children
             .map(|child| (child.height, child.batch_count))
             .collect()
@@ -182,7 +182,7 @@ fn the_root_is_due_by_the_age_of_its_reports() {
 #[test]
 fn buffers_only_reports_that_skip_and_repeat_no_batch() {
     let mut zone = Zone::new();
-    assert_eq!(zone.buffer.get_backlog(&zone.get_parent()), Backlog::Empty);
+    assert_eq!(zone.buffer.get_backlog(&zone.parent()), Backlog::Empty);
     // (height, batch_count, has_batch), the expected number of new reports, and the backlog.
     let rows = [
         ((2, 0, false), 1, Backlog::Status),
@@ -201,13 +201,10 @@ fn buffers_only_reports_that_skip_and_repeat_no_batch() {
             Ok(expected_count),
             "height={height}"
         );
-        assert_eq!(
-            zone.buffer.get_backlog(&zone.get_parent()),
-            expected_backlog
-        );
+        assert_eq!(zone.buffer.get_backlog(&zone.parent()), expected_backlog);
     }
     assert_eq!(zone.finalize_block(), [(9, 2), (0, 0)]);
-    assert_eq!(zone.buffer.get_backlog(&zone.get_parent()), Backlog::Empty);
+    assert_eq!(zone.buffer.get_backlog(&zone.parent()), Backlog::Empty);
 }
 
 /// Rules CERT-1 to CERT-3 and REPORT-3.
@@ -248,7 +245,7 @@ fn verifies_a_report_before_buffering_it() {
     for (report, expected_error) in rows {
         assert_eq!(zone.append_report(SHARD, report), Err(expected_error));
     }
-    assert_eq!(zone.buffer.get_backlog(&zone.get_parent()), Backlog::Empty);
+    assert_eq!(zone.buffer.get_backlog(&zone.parent()), Backlog::Empty);
 }
 
 #[test]
@@ -298,7 +295,7 @@ fn announcement_during_a_satisfied_timer_is_not_lost() {
             .take_due_senders(get_cursor(2), get_time(90))
             .is_empty()
     );
-    assert_eq!(subscription.get_deadline(), None);
+    assert_eq!(subscription.deadline(), None);
 }
 
 #[test]

@@ -78,7 +78,7 @@ impl Pool {
         }
     }
 
-    pub fn get_size(&self) -> usize {
+    pub fn size(&self) -> usize {
         self.entries.len()
     }
 
@@ -129,7 +129,7 @@ impl Pool {
         if self.list_conflicts(transaction).next().is_some() {
             return Err(PoolRefusal::Conflict);
         }
-        if self.get_size() >= limit {
+        if self.size() >= limit {
             return Err(PoolRefusal::Full { limit });
         }
         Ok(())
@@ -190,7 +190,7 @@ impl Pool {
     ) -> impl Iterator<Item = &'a Entry> {
         let mut spent = HashSet::<&Nullifier>::new();
         let mut next_nonces = BTreeMap::new();
-        for transaction in (unfinalized_blocks.iter()).flat_map(|b| b.body.get_transactions()) {
+        for transaction in (unfinalized_blocks.iter()).flat_map(|b| b.body.transactions()) {
             let effects = &transaction.effects;
             spent.extend(&effects.nullifiers);
             next_nonces.extend(effects.debit.map(|debit| (debit.account, debit.nonce + 1)));

@@ -46,7 +46,7 @@ struct Record {
 type SourceQueue<T> = ByClass<VecDeque<T>>;
 
 impl<T> SourceQueue<T> {
-    fn get_length(&self) -> usize {
+    fn length(&self) -> usize {
         self.retail.len() + self.bulk.len()
     }
 }
@@ -73,7 +73,7 @@ impl<T> FairQueue<T> {
         }
     }
 
-    pub fn get_length(&self) -> usize {
+    pub fn length(&self) -> usize {
         self.length
     }
 
@@ -85,7 +85,7 @@ impl<T> FairQueue<T> {
         if self.is_over_budget(source, now_ms) {
             return Err(QueueRefusal::BudgetExceeded);
         }
-        let own_length = self.queues.get(&source).map_or(0, SourceQueue::get_length);
+        let own_length = self.queues.get(&source).map_or(0, SourceQueue::length);
         let source_count = self.queues.len() + usize::from(own_length == 0);
         let limit = match source {
             Source::Connection(_) if self.length >= self.capacity => self.capacity / source_count,
@@ -127,7 +127,7 @@ impl<T> FairQueue<T> {
             bulk_count += usize::from(is_bulk);
             batch.extend((queue.get_mut(is_bulk).pop_front()).map(|item| (source, item)));
             self.last_served_source = source;
-            if queue.get_length() == 0 {
+            if queue.length() == 0 {
                 self.queues.remove(&source);
             } else if share > 1 {
                 turns.push_back((source, share - 1));
@@ -156,7 +156,7 @@ impl<T> FairQueue<T> {
             return VecDeque::new();
         }
         let mut queue = self.queues.remove(&source).unwrap_or_default();
-        self.length -= queue.get_length();
+        self.length -= queue.length();
         queue.retail.append(&mut queue.bulk);
         queue.retail
     }
@@ -179,11 +179,11 @@ mod tests {
 
     /// Returns how many items `source` can queue.
     fn fill_queue(queue: &mut FairQueue<()>, source: Source) -> usize {
-        let start_length = queue.get_length();
+        let start_length = queue.length();
         while queue.check_vacancy(source, 0).is_ok() {
             queue.push_item(source, false, ());
         }
-        queue.get_length() - start_length
+        queue.length() - start_length
     }
 
     fn count_items(batch: &[(Source, ())], source: Source) -> usize {
@@ -246,7 +246,7 @@ mod tests {
             assert_eq!(queue.record_verdict(FLOODER, false, 0).len(), 0);
         }
         assert_eq!(queue.record_verdict(FLOODER, false, 0).len(), 100);
-        assert_eq!(queue.get_length(), 0);
+        assert_eq!(queue.length(), 0);
         assert_eq!(
             queue.check_vacancy(FLOODER, 19),
             Err(QueueRefusal::BudgetExceeded)

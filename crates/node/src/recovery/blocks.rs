@@ -107,7 +107,7 @@ impl<E: Runtime> Recovery<E> {
         mut candidates: Vec<PeerId>,
         target_height: u64,
     ) -> Result<bool, NodeError> {
-        let mut height = self.replica.chain.get_head().get_height();
+        let mut height = self.replica.chain.head().height();
         let mut run = BlockRun::new(height + 1);
         while height < target_height {
             let sources = &self.replay_sources;

@@ -21,7 +21,7 @@ pub(crate) struct JournalSummary {
 pub(crate) struct PeerEvidence {
     /// This node's votes that peers hold, with verified signatures.
     pub held_votes: Vec<VoteId>,
-    /// See [`MarkedViews::get_bound`].
+    /// See [`MarkedViews::bound`].
     pub marked_view: Option<u64>,
 }
 
@@ -44,7 +44,7 @@ impl MarkedViews {
     ///
     /// The local node cannot be part of the quorum, because it has lost its own mark: 6 peers may
     /// share only 3 Byzantine members with the signers of a certificate.
-    pub fn get_bound(&self) -> Option<u64> {
+    pub fn bound(&self) -> Option<u64> {
         let mut views: Vec<_> = self.0.values().copied().collect();
         views.sort_unstable();
         views.get(QUORUM_SIZE - 1).copied()
@@ -75,10 +75,10 @@ pub(crate) fn assess_vote_history(
             let recent_votes = mark.recent_votes.iter().copied();
             (recent_votes.chain(held_votes()))
                 .all(|vote| vote.view <= journal.finalized_view || journal.votes.contains(&vote))
-                && journal.get_last_view() >= mark.evicted_view
+                && journal.last_view() >= mark.evicted_view
         });
         // A mark that is behind a current journal was restored by itself, and bounds nothing.
-        let last_journal_view = journal.map_or(0, JournalSummary::get_last_vote_view);
+        let last_journal_view = journal.map_or(0, JournalSummary::last_vote_view);
         if is_journal_current {
             let last_view = last_view.max(last_journal_view);
             return VoteHistory::Intact { last_view };
@@ -96,12 +96,12 @@ pub(crate) fn assess_vote_history(
 }
 
 impl JournalSummary {
-    fn get_last_vote_view(&self) -> u64 {
+    fn last_vote_view(&self) -> u64 {
         self.votes.last().map_or(0, |vote| vote.view)
     }
 
-    fn get_last_view(&self) -> u64 {
-        self.get_last_vote_view().max(self.finalized_view)
+    fn last_view(&self) -> u64 {
+        self.last_vote_view().max(self.finalized_view)
     }
 }
 
@@ -121,7 +121,7 @@ mod tests {
             };
             let chain = shardnote_protocol::chain::ChainId::Root;
             marked_views.add_statuses(&[(PeerId { chain, index }, status)]);
-            marked_views.get_bound()
+            marked_views.bound()
         })
     }
 

@@ -41,7 +41,7 @@ const LOCAL_SCAN_LIMIT: ScanLimit = ScanLimit {
 };
 
 pub(super) fn is_faster_than_replay(head: &Head, lag: u64) -> bool {
-    let entry_count = head.state.get_entries_hash().get_entry_count();
+    let entry_count = head.state.entries_hash().entry_count();
     lag > MIN_SNAPSHOT_LAG + entry_count / ENTRIES_PER_REPLAYED_BLOCK
 }
 
@@ -90,15 +90,15 @@ impl<E: Runtime> Recovery<E> {
         let Some((record, block)) = self.fetch_snapshot_head(source, min_height).await else {
             return Ok(false);
         };
-        let expected_hash = record.state.get_entries_hash();
-        let (height, entry_count) = (block.header.height, expected_hash.get_entry_count());
+        let expected_hash = record.state.entries_hash();
+        let (height, entry_count) = (block.header.height, expected_hash.entry_count());
         tracing::info!(%source, height, entry_count, "downloading a snapshot");
         let cursor = Cursor {
             source,
             height,
             previous_key: Vec::new(),
             remaining_count: entry_count,
-            min_rate: self.snapshot_sources.get_min_rate(),
+            min_rate: self.snapshot_sources.min_rate(),
             wait_budget: self.replica.timeouts.bulk_fetch * MAX_CHUNK_ATTEMPT_COUNT,
         };
         if self.download_entries(cursor).await?.as_ref() != Some(expected_hash) {
@@ -135,7 +135,7 @@ impl<E: Runtime> Recovery<E> {
             descendants: Vec::new(),
             certificate: record.certificate.clone()?,
         };
-        let is_valid = header.height >= min_height.max(self.replica.chain.get_head().get_height())
+        let is_valid = header.height >= min_height.max(self.replica.chain.head().height())
             && block.header == *header
             && block.matches_header()
             && record.state.matches_header()

@@ -60,7 +60,7 @@ impl SnapshotSources {
 
     /// Returns the entries per second that a source must average. Of 4 failed sources one is honest,
     /// and the local link may be the cause, so every 4 failures halve the rate.
-    pub fn get_min_rate(&self) -> u64 {
+    pub fn min_rate(&self) -> u64 {
         let failure_count: u32 = self.0.lock().values().sum();
         let halving_count = failure_count / (COMMITTEE_SIZE - QUORUM_SIZE + 1) as u32;
         let rate = MIN_SNAPSHOT_ENTRIES_PER_SECOND.checked_shr(halving_count);
@@ -103,12 +103,12 @@ mod tests {
     fn three_failed_snapshot_sources_do_not_lower_the_rate_but_four_do() {
         let (peers, sources) = (list_peers(), SnapshotSources::default());
         for peer in peers {
-            assert_eq!(sources.get_min_rate(), 100_000);
+            assert_eq!(sources.min_rate(), 100_000);
             assert_eq!(sources.select_source(&peers), Some(peer));
             sources.record_result(peer, false);
         }
-        assert_eq!(sources.get_min_rate(), 50_000);
+        assert_eq!(sources.min_rate(), 50_000);
         sources.record_result(peers[0], true);
-        assert_eq!(sources.get_min_rate(), 100_000);
+        assert_eq!(sources.min_rate(), 100_000);
     }
 }

@@ -77,7 +77,7 @@ impl VoteMark {
     }
 
     /// Returns the lowest view with no vote above it and no finalize vote in it.
-    pub fn get_open_view(&self) -> u64 {
+    pub fn open_view(&self) -> u64 {
         let get_view = |vote: &VoteId| vote.view + u64::from(vote.kind == VoteKind::Finalize);
         (self.recent_votes.iter().map(get_view)).fold(self.evicted_view, u64::max)
     }
@@ -150,7 +150,7 @@ impl MarkFile {
         }
     }
 
-    pub fn get_path(&self) -> &Path {
+    pub fn path(&self) -> &Path {
         &self.path
     }
 
@@ -206,7 +206,7 @@ mod tests {
     #[test]
     fn the_open_view_is_above_every_finalize_vote() {
         let mut mark = VoteMark::for_resume(5);
-        assert_eq!(mark.get_open_view(), 5);
+        assert_eq!(mark.open_view(), 5);
         let rows = [
             (7, VoteKind::Notarize, 7),
             (7, VoteKind::Finalize, 8),
@@ -214,7 +214,7 @@ mod tests {
         ];
         for (view, kind, expected) in rows {
             mark.add_vote(VoteId { view, kind });
-            assert_eq!(mark.get_open_view(), expected);
+            assert_eq!(mark.open_view(), expected);
         }
     }
 
@@ -261,11 +261,11 @@ mod tests {
         mark.save(&file).unwrap();
         assert_eq!(VoteMark::load(&file).unwrap(), Some(mark));
 
-        let record = fs::read(file.get_path()).unwrap();
+        let record = fs::read(file.path()).unwrap();
         for index in 0..record.len() {
             let mut damaged = record.clone();
             damaged[index] ^= 1;
-            fs::write(file.get_path(), damaged).unwrap();
+            fs::write(file.path(), damaged).unwrap();
             assert_eq!(VoteMark::load(&file).unwrap(), None, "index={index}");
         }
     }

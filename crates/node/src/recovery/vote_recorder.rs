@@ -34,7 +34,7 @@ impl VoteRecorder {
         })
     }
 
-    pub fn get_mark(&self) -> Option<VoteMark> {
+    pub fn mark(&self) -> Option<VoteMark> {
         self.mark.lock().clone()
     }
 

@@ -30,7 +30,7 @@ async fn measure_save_time(shard: &mut Shard) -> u64 {
     for height in first_height.. {
         chain.wait_for_height(height).await;
         let block = chain.read_block(height).unwrap().unwrap();
-        if (block.body.get_transactions().iter()).any(|saved| **saved == transaction) {
+        if (block.body.transactions().iter()).any(|saved| **saved == transaction) {
             break;
         }
     }
@@ -53,7 +53,7 @@ fn finalizations_convert_to_certificates_that_verify() {
             let digest = header.compute_digest();
             assert!(proof.certificate.verify(genesis, zone, &digest).is_err());
         }
-        let (view, leader_index) = shard.get_chain(0).get_view();
+        let (view, leader_index) = shard.get_chain(0).view();
         let last = blocks.last().unwrap().header.context;
         let expected_index = (u64::from(last.leader_index) + view - last.view) % 10;
         assert_eq!(u64::from(leader_index), expected_index);
@@ -91,7 +91,7 @@ fn idle_chains_make_only_the_blocks_that_are_due() {
         shard.sleep_ms(8500).await;
         for (chain, expected_heights, interval_ms) in rows {
             let chain = &shard.cluster.nodes[&list_peers(chain).next().unwrap()].chain;
-            let height = chain.get_head().get_height();
+            let height = chain.head().height();
             assert!(expected_heights.contains(&height), "height={height}");
             let read_block = |height| chain.read_block(height).unwrap().unwrap();
             let blocks: Vec<_> = (1..=height).map(read_block).collect();
@@ -122,7 +122,7 @@ fn an_idle_shard_saves_a_transaction_without_waiting_for_a_timeout() {
 fn three_consecutive_dead_leaders_cost_three_short_views_once() {
     run_shard(6, async |shard| {
         shard.run_load(1000).await;
-        let (_, leader) = shard.get_chain(0).get_view();
+        let (_, leader) = shard.get_chain(0).view();
         let dead_leaders = [1, 2, 3].map(|offset| (leader + offset) % 10);
         shard.crash_nodes(dead_leaders).await;
         shard.run_load(4000).await;

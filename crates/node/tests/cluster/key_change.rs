@@ -21,7 +21,7 @@ const ZONE: ChainId = ChainId::Zone(ZoneId(0));
 /// Replaces the key of a node, restarts the others one at a time, and then starts it.
 async fn replace_key(shard: &mut Shard, index: u8, view_delay: u64) -> u64 {
     shard.crash_nodes([index]).await;
-    let first_view = shard.get_chain(9).get_view().0 + view_delay;
+    let first_view = shard.get_chain(9).view().0 + view_delay;
     (shard
         .cluster
         .replace_key(get_peer(index), [index; 32], first_view))
@@ -75,7 +75,7 @@ fn the_old_key_no_longer_counts_toward_a_quorum() {
         shard.wait_for_progress().await;
         shard.crash_nodes(1..10).await;
         let old_node = shard.cluster.nodes.remove(&get_peer(0)).unwrap();
-        let first_view = old_node.chain.get_view().0;
+        let first_view = old_node.chain.view().0;
         let cluster = &mut shard.cluster;
         cluster.install_key_change(get_peer(0), [0; 32], first_view);
         shard.start_nodes(1..7).await;
@@ -128,7 +128,7 @@ struct ReportSource {
 }
 
 impl EntrySource for ReportSource {
-    fn get_change_signal(&self) -> &Notify {
+    fn change_signal(&self) -> &Notify {
         &self.change_signal
     }
 
@@ -184,9 +184,9 @@ fn a_parent_that_has_seen_a_change_votes_for_no_report_of_the_replaced_key() {
             }
             cluster.context.sleep(Duration::from_secs(10)).await;
             for node in cluster.nodes.values() {
-                let head = node.chain.get_head();
-                assert!(head.get_height() >= 2, "the zone is live");
-                assert_eq!(head.state.get_children()[0].height, expected_height);
+                let head = node.chain.head();
+                assert!(head.height() >= 2, "the zone is live");
+                assert_eq!(head.state.children()[0].height, expected_height);
             }
         });
     }

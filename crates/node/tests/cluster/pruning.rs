@@ -50,7 +50,7 @@ fn nodes_rejoin_a_committee_that_has_pruned() {
         for index in 0..2 {
             assert!(is_pruned(shard, index));
             let (chain, mut height) = (shard.get_chain(index), 1);
-            while height <= chain.get_head().get_height() {
+            while height <= chain.head().height() {
                 let segment = chain.read_segment(height, 256, 1 << 20).unwrap().unwrap();
                 let segment = segment.verify_history(&committees, SHARD, height, u64::MAX);
                 height += segment.unwrap().blocks.len() as u64;

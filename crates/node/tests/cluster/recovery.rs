@@ -34,7 +34,7 @@ fn assert_entries_match_head(shard: &Shard, index: u8) {
     for (key, value) in (store.scan(Table::State, (Unbounded, Unbounded), limit)).unwrap() {
         hash.add_entry(&key, &value);
     }
-    assert!(hash == *shard.get_chain(index).get_head().state.get_entries_hash());
+    assert!(hash == *shard.get_chain(index).head().state.entries_hash());
 }
 
 #[test]
@@ -44,12 +44,12 @@ fn any_number_of_nodes_resumes_after_a_power_loss() {
             let load_ms = shard.cluster.context.random_range(200..400);
             shard.run_load(load_ms).await;
             shard.sleep_ms(load_ms % 50).await;
-            let saved = shard.get_chain(NODE).get_head();
+            let saved = shard.get_chain(NODE).head();
             shard.crash_nodes(0..crashed_count).await;
             shard.sleep_ms(load_ms).await;
             shard.start_nodes(0..crashed_count).await;
             shard.wait_for_progress().await;
-            let block = shard.get_chain(9).read_block(saved.get_height());
+            let block = shard.get_chain(9).read_block(saved.height());
             assert_eq!(block.unwrap().unwrap().header, saved.state.header);
         }
         shard.assert_node_votes(NODE).await;
@@ -65,17 +65,17 @@ fn blocks_that_every_store_lost_are_rebuilt_from_the_signers_caches() {
         let old_stores: Vec<_> = (0..10).map(get_store).collect();
         let old_height = shard.get_height(NODE);
         shard.run_load(300).await;
-        let saved = shard.get_chain(NODE).get_head();
+        let saved = shard.get_chain(NODE).head();
         shard.crash_nodes(0..10).await;
         for (index, store) in (0..10).zip(old_stores) {
             shard.cluster.disks.get_mut(&get_peer(index)).unwrap().store = Arc::new(store);
         }
         shard.start_nodes(0..10).await;
-        assert!(old_height + 1 < saved.get_height());
+        assert!(old_height + 1 < saved.height());
         shard.run_load(2000).await;
         let blocks = shard.assert_chains_agree().await;
         assert_eq!(
-            blocks[saved.get_height() as usize - 1].header,
+            blocks[saved.height() as usize - 1].header,
             saved.state.header
         );
     });
@@ -123,7 +123,7 @@ fn check_rejoin(seed: u64, damage: Damage) {
         let voted_views = shard.cluster.votes.list_views(peer);
         shard.start_nodes([NODE, 6]).await;
         shard.run_load(3000).await;
-        assert_eq!(shard.get_chain(NODE).get_phase(), Phase::Rejoining);
+        assert_eq!(shard.get_chain(NODE).phase(), Phase::Rejoining);
         assert!(!shard.get_chain(NODE).is_caught_up());
         assert_eq!(shard.cluster.votes.list_views(peer), voted_views);
 
@@ -237,7 +237,7 @@ fn stops_signing_on_a_full_disk_and_resumes_with_free_space() {
         let has_free_space = shard.cluster.disks[&peer].has_free_space.clone();
         has_free_space.store(false, Ordering::Relaxed);
         shard.run_load(500).await;
-        assert_eq!(shard.get_chain(NODE).get_phase(), Phase::DiskFull);
+        assert_eq!(shard.get_chain(NODE).phase(), Phase::DiskFull);
         // A write would now fail the node, and with it the test.
         shard.cluster.disks[&peer].store.set_disk_full(true);
         let voted_views = shard.cluster.votes.list_views(peer);
@@ -254,7 +254,7 @@ fn stops_signing_on_a_full_disk_and_resumes_with_free_space() {
 fn journal_and_caches_hold_a_bounded_number_of_views() {
     run_shard(21, async |shard| {
         shard.run_load(20_000).await;
-        let (view, _) = shard.get_chain(NODE).get_view();
+        let (view, _) = shard.get_chain(NODE).view();
         assert!(view > 300, "view={view}");
         shard.crash_nodes([NODE]).await;
         let files = copy_data(shard, NODE).await.files;

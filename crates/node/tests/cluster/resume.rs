@@ -47,7 +47,7 @@ async fn assert_resume_keeps_block(shard: &mut Shard, header: &Header) {
 async fn assert_rejoining(shard: &mut Shard, indexes: Range<u8>) {
     shard.sleep_ms(4000).await;
     for index in indexes {
-        assert_eq!(shard.get_chain(index).get_phase(), Phase::Rejoining);
+        assert_eq!(shard.get_chain(index).phase(), Phase::Rejoining);
     }
 }
 
@@ -78,8 +78,8 @@ async fn lose_finalizing_nodes(shard: &mut Shard, lost_count: u8) -> Header {
     hide_finalizations(shard, lost_count..10, &is_hidden).await;
     is_hidden.store(true, Ordering::Relaxed);
     shard.run_load(400).await;
-    let saved = shard.get_chain(0).get_head();
-    assert!(shard.get_height(9) + 2 < saved.get_height());
+    let saved = shard.get_chain(0).head();
+    assert!(shard.get_height(9) + 2 < saved.height());
     let peers: Vec<_> = (0..10).map(get_peer).collect();
     shard.cluster.crash_nodes(&peers).await;
     wipe_nodes(shard, 0..lost_count).await;
@@ -129,7 +129,7 @@ fn resumes_from_one_store_when_every_vote_is_lost() {
     run_shard(43, async |shard| {
         shard.run_load(1000).await;
         shard.sleep_ms(500).await;
-        let saved = shard.get_chain(9).get_head();
+        let saved = shard.get_chain(9).head();
         shard.crash_nodes(0..10).await;
         let store = (*shard.cluster.disks[&get_peer(9)].store).clone();
         wipe_nodes(shard, 0..10).await;
@@ -180,7 +180,7 @@ fn rolled_back_nodes_still_distrust_their_votes_after_the_restart_and_resume() {
         }
         shard.start_nodes(0..4).await;
         shard.wait_for_progress().await;
-        let saved = shard.get_chain(0).get_head();
+        let saved = shard.get_chain(0).head();
         shard.crash_nodes(0..4).await;
         for (peer, image, mark) in backups {
             shard.cluster.restore_data(peer, image).await;

@@ -102,7 +102,7 @@ fn a_snapshot_source_below_the_minimum_rate_is_abandoned() {
         let slow_chunk_count = slow_down_sources(shard, 100_000, 3).await;
         shard.start_nodes([NODE]).await;
         shard.sleep_ms(40_000).await;
-        assert_eq!(shard.get_chain(NODE).get_phase(), Phase::Voting);
+        assert_eq!(shard.get_chain(NODE).phase(), Phase::Voting);
         assert_eq!(slow_chunk_count.load(Ordering::Relaxed), 3, "one from each");
     });
 }

@@ -51,7 +51,7 @@ struct NodeSource {
 }
 
 impl EntrySource for NodeSource {
-    fn get_change_signal(&self) -> &Notify {
+    fn change_signal(&self) -> &Notify {
         &self.shared.change_signal
     }
 
@@ -71,13 +71,13 @@ impl EntrySource for NodeSource {
     }
 
     fn verify_block(&self, block: Arc<Block>) -> BoxFuture<'_, bool> {
-        let mut transactions = block.body.get_transactions().iter();
+        let mut transactions = block.body.transactions().iter();
         let is_valid = transactions.all(|t| t.authorization.proof != Some(INVALID_PROOF));
         Box::pin(std::future::ready(is_valid))
     }
 
     fn observe_finalized(&self, block: &Block, _: &ChainState) {
-        let included = block.body.get_transactions();
+        let included = block.body.transactions();
         (self.shared.transactions.lock()).retain(|transaction| !included.contains(transaction));
     }
 }
@@ -177,12 +177,12 @@ impl Shard {
     }
 
     pub fn get_height(&self, index: u8) -> u64 {
-        self.get_chain(index).get_head().get_height()
+        self.get_chain(index).head().height()
     }
 
     fn find_highest_chain(&self) -> FinalizedChain {
         let nodes = list_peers(SHARD).filter_map(|peer| self.cluster.nodes.get(&peer));
-        let highest = nodes.max_by_key(|node| node.chain.get_head().get_height());
+        let highest = nodes.max_by_key(|node| node.chain.head().height());
         highest.expect("a node is running").chain.clone()
     }
 
@@ -205,8 +205,8 @@ impl Shard {
 
     /// Returns a transaction with new nullifiers under the newest anchor.
     pub fn create_transaction(&mut self) -> Transaction {
-        let head = self.find_highest_chain().get_head();
-        let opening = head.state.header.get_anchor_opening().unwrap();
+        let head = self.find_highest_chain().head();
+        let opening = head.state.header.anchor_opening().unwrap();
         let mut transaction = self.template.clone();
         transaction.effects.anchor_height = opening.height;
         transaction.effects.anchor = opening.compute_anchor();
@@ -239,17 +239,17 @@ impl Shard {
     pub async fn wait_until_voting(&mut self) -> u64 {
         self.run_load_until("all nodes vote", |shard| {
             let mut nodes = shard.cluster.nodes.values();
-            nodes.all(|node| node.chain.get_phase() == Phase::Voting)
+            nodes.all(|node| node.chain.phase() == Phase::Voting)
         })
         .await
     }
 
     /// Keeps up the load until every running node has finalized blocks that do not exist yet.
     pub async fn wait_for_progress(&mut self) -> u64 {
-        let height = self.find_highest_chain().get_head().get_height() + 3;
+        let height = self.find_highest_chain().head().height() + 3;
         self.run_load_until("all nodes finalize", |shard| {
             let mut nodes = shard.cluster.nodes.values();
-            nodes.all(|node| node.chain.get_head().get_height() >= height)
+            nodes.all(|node| node.chain.head().height() >= height)
         })
         .await
     }
@@ -267,7 +267,7 @@ impl Shard {
     pub async fn assert_chains_agree(&mut self) -> Vec<Block> {
         self.sleep_ms(2000).await;
         let nodes = || self.cluster.nodes.values();
-        let heights = nodes().map(|node| node.chain.get_head().get_height());
+        let heights = nodes().map(|node| node.chain.head().height());
         let read_blocks = |chain: &FinalizedChain, last_height| -> Vec<Block> {
             let read_block = |height| chain.read_block(height).unwrap().expect("a full history");
             (1..=last_height).map(read_block).collect()
@@ -278,7 +278,7 @@ impl Shard {
             assert!(read_blocks(&node.chain, last_height) == expected);
         }
         let nullifiers: Vec<_> = (expected.iter())
-            .flat_map(|block| block.body.get_transactions())
+            .flat_map(|block| block.body.transactions())
             .flat_map(|transaction| &transaction.effects.nullifiers)
             .map(|nullifier| nullifier.0.to_bytes())
             .collect();

@@ -11,8 +11,8 @@ const ALL_CHAINS: [ChainId; 3] = [ChainId::Root, ZONE, SHARD];
 fn count_batches(network: &Network) -> (u64, u64) {
     let (zone, shard) = (network.get_header(ZONE), network.get_header(SHARD));
     (
-        zone.get_zone_summary().unwrap().batch_count,
-        shard.get_shard_summary().unwrap().1.minted_seal.leaf_count,
+        zone.zone_summary().unwrap().batch_count,
+        shard.shard_summary().unwrap().1.minted_seal.leaf_count,
     )
 }
 

@@ -23,7 +23,7 @@ fn forge_payment(original: &Transaction, index: u64) -> Transaction {
 }
 
 fn build_transfers(network: &Network, nonces: impl Iterator<Item = u64>) -> Vec<Transaction> {
-    let anchor = network.get_anchor();
+    let anchor = network.anchor();
     (nonces.map(|nonce| network.build_transfer(&anchor, nonce, 5))).collect()
 }
 
@@ -83,7 +83,7 @@ fn classifies_each_refusal() {
         network.wait_until_saved(&saved).await;
         network.sleep(100).await;
 
-        let anchor = network.get_anchor();
+        let anchor = network.anchor();
         let build = |nonce, amount| network.build_transfer(&anchor, nonce, amount);
         let modify = |change: fn(&mut Transaction)| {
             let mut transaction = build(1, 5);
@@ -135,7 +135,7 @@ fn saves_debits_that_arrive_in_reverse_nonce_order() {
 #[test]
 fn evicts_conflicts_overdrafts_and_expired_transactions() {
     run_network(&[SHARD], async |network| {
-        let anchor = network.get_anchor();
+        let anchor = network.anchor();
         let build =
             |nonce, amount: u64| network.build_transfer(&anchor, nonce, 600_000_000_000 + amount);
         let first_batch = [build(0, 1), build(1, 0), build(7, 0)];
@@ -283,7 +283,7 @@ fn node_that_has_not_caught_up_does_not_answer() {
         let results = network.submit_transactions(0, PRIMARY, &transfers).await;
         assert_eq!(results, [Err(Unavailable)]);
         let node = &network.cluster.nodes[&peer];
-        assert!(node.chain.get_head().get_height() >= 1);
+        assert!(node.chain.head().height() >= 1);
         assert!(node.services.read_segment(1).unwrap_err().is_retryable());
     });
 }

@@ -87,16 +87,16 @@ impl Network {
     /// Returns the highest finalized header of `chain`.
     pub fn get_header(&self, chain: ChainId) -> Header {
         let nodes = list_peers(chain).filter_map(|peer| self.cluster.nodes.get(&peer));
-        let head = (nodes.map(|node| node.chain.get_head())).max_by_key(|head| head.get_height());
+        let head = (nodes.map(|node| node.chain.head())).max_by_key(|head| head.height());
         head.unwrap().state.header.clone()
     }
 
     /// Returns how often `transaction` is in the finalized chain of the shard's last node.
     pub fn count_saved(&self, transaction: &Transaction) -> usize {
         let chain = &self.cluster.nodes[&get_shard_peer(9)].chain;
-        (1..=chain.get_head().get_height())
+        (1..=chain.head().height())
             .map(|height| chain.read_block(height).unwrap().unwrap())
-            .flat_map(|block| block.body.get_transactions().to_vec())
+            .flat_map(|block| block.body.transactions().to_vec())
             .filter(|saved| saved.effects == transaction.effects)
             .count()
     }
@@ -134,20 +134,17 @@ impl Network {
     }
 
     /// Returns the newest anchor that every running node of the shard has finalized.
-    pub fn get_anchor(&self) -> AnchorOpening {
+    pub fn anchor(&self) -> AnchorOpening {
         let nodes = list_peers(SHARD).filter_map(|peer| self.cluster.nodes.get(&peer));
-        let head = (nodes.map(|node| node.chain.get_head())).min_by_key(|head| head.get_height());
-        head.unwrap().state.header.get_anchor_opening().unwrap()
+        let head = (nodes.map(|node| node.chain.head())).min_by_key(|head| head.height());
+        head.unwrap().state.header.anchor_opening().unwrap()
     }
 
     /// Returns a clear transfer from the treasury.
     pub fn build_transfer(&self, anchor: &AnchorOpening, nonce: u64, amount: u64) -> Transaction {
         let network = &self.cluster.network;
         let key = network.derive_treasury_key(ShardId(0)).derive_clear_key();
-        let payee = network
-            .derive_member_key(0)
-            .derive_clear_key()
-            .get_public_key();
+        let payee = network.derive_member_key(0).derive_clear_key().public_key();
         build_clear_transfer(&network.genesis, anchor, &key, nonce, payee, amount).unwrap()
     }
 
@@ -157,12 +154,12 @@ impl Network {
         let key = network.derive_treasury_key(ShardId(0));
         let rng = &mut ChaCha20Rng::seed_from_u64(nonce);
         let plan = TransactionPlan {
-            anchor_opening: self.get_anchor(),
+            anchor_opening: self.anchor(),
             payment_id: Default::default(),
             inputs: Vec::new(),
             outputs: Vec::new(),
             change_address: key
-                .get_viewing_key()
+                .viewing_key()
                 .derive_address(ShardId(0), Diversifier([0; 16])),
             change_tag: None,
             clear_leg: Some(ClearLeg::Shield {

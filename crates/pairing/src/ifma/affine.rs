@@ -47,7 +47,7 @@ impl Step {
                 let (target, term) =
                     pairs[(half / DEGREE * LANE_COUNT + lane).min(pairs.len() - 1)];
                 step.targets[half][lane] = target as usize;
-                step.sources[half][lane] = term.get_index();
+                step.sources[half][lane] = term.index();
                 step.negated[half] |= u8::from(term.is_negated()) << lane;
             }
         }

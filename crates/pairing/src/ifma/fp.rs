@@ -120,7 +120,7 @@ impl FpSum {
 #[target_feature(enable = "avx512ifma")]
 pub(super) fn propagate_carries(mut limbs: [Vector; 8]) -> Fp {
     for index in 0..7 {
-        limbs[index + 1] = limbs[index + 1] + limbs[index].get_carry();
+        limbs[index + 1] = limbs[index + 1] + limbs[index].carry();
         limbs[index] = limbs[index] & Vector::splat(LIMB_MASK);
     }
     Fp(limbs)

@@ -65,7 +65,7 @@ macro_rules! reduce_wide_sums {
             let limb = sum.0[row];
             let quotient = zero.add_low_product(limb, Vector::splat(MONTGOMERY_FACTOR));
             // The low product with `MODULUS[0]` rounds `limb` up to a multiple of 2^52.
-            let carry = (limb + Vector::splat(LIMB_MASK)).get_carry();
+            let carry = (limb + Vector::splat(LIMB_MASK)).carry();
             let carry = carry.add_high_product(quotient, Vector::splat(MODULUS[0]));
             for_each_limb!(column => if column > 0 {
                 sum.add_limb_product(row + column, quotient, Vector::splat(MODULUS[column]))

@@ -55,7 +55,7 @@ impl Vector {
 
     /// Divides the signed lanes by `2^52`, rounding down.
     #[inline(always)]
-    pub fn get_carry(self) -> Self {
+    pub fn carry(self) -> Self {
         Self(unsafe { _mm512_srai_epi64::<LIMB_BITS>(self.0) })
     }
 

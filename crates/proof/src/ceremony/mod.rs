@@ -123,7 +123,7 @@ impl Ceremony {
         self.open_transcript(Contents {
             circuits_digest: self.circuits_digest,
             contributions: Default::default(),
-            powers: Powers::new(self.get_max_domain_size()),
+            powers: Powers::new(self.max_domain_size()),
             queries: None,
         })
     }
@@ -144,9 +144,7 @@ impl Ceremony {
         phase_one
             .into_iter()
             .try_for_each(|record| transcript.append(record))?;
-        if !(transcript.contents.powers)
-            .is_valid(self.get_max_domain_size(), &transcript.head.points)
-        {
+        if !(transcript.contents.powers).is_valid(self.max_domain_size(), &transcript.head.points) {
             return Err(CeremonyError::InvalidPowers);
         }
         let Some(queries) = queries else {
@@ -183,7 +181,7 @@ impl Ceremony {
         }
     }
 
-    fn get_max_domain_size(&self) -> usize {
+    fn max_domain_size(&self) -> usize {
         let counts = self.systems.iter().map(|system| system.constraints.len());
         EvaluationDomain::new(counts.fold(2, usize::max)).size
     }
@@ -234,17 +232,17 @@ impl Transcript<'_> {
     }
 
     /// Returns 1 or 2.
-    pub fn get_phase(&self) -> u8 {
+    pub fn phase(&self) -> u8 {
         1 + u8::from(self.contents.queries.is_some())
     }
 
     /// Returns the digest that a genesis pins. It determines the whole transcript.
-    pub fn get_digest(&self) -> Digest {
+    pub fn digest(&self) -> Digest {
         self.head.digest
     }
 
     /// Returns the contributions of both phases, in order.
-    pub fn get_receipts(&self) -> &[Receipt] {
+    pub fn receipts(&self) -> &[Receipt] {
         &self.receipts
     }
 
@@ -254,7 +252,7 @@ impl Transcript<'_> {
     }
 
     fn append(&mut self, contribution: Contribution) -> Result<(), CeremonyError> {
-        let phase = self.get_phase();
+        let phase = self.phase();
         let contributions = &mut self.contents.contributions[usize::from(phase) - 1];
         let number = contributions.len() + 1;
         if number > MAX_CONTRIBUTION_COUNT {
@@ -277,7 +275,7 @@ impl Transcript<'_> {
     }
 
     fn check_phase_complete(&self, phase: u8) -> Result<(), CeremonyError> {
-        if self.get_phase() != phase {
+        if self.phase() != phase {
             return Err(CeremonyError::WrongPhase {
                 expected_phase: phase,
             });

@@ -101,14 +101,14 @@ fn keys_equal_single_party_keys_for_the_product_of_all_secrets() {
         );
         assert_eq!(*key, expected);
     }
-    let receipts = transcript.get_receipts();
+    let receipts = transcript.receipts();
     assert!(
         receipts
             .iter()
             .map(|receipt| &receipt.name)
             .eq(NAMES.iter().chain(&NAMES))
     );
-    assert_eq!(receipts[5].digest, transcript.get_digest());
+    assert_eq!(receipts[5].digest, transcript.digest());
 }
 
 #[test]

@@ -67,7 +67,7 @@ pub(super) struct OutputAdvice {
 impl Advice {
     /// Fills every field from `next`. The constraints do not depend on the values.
     pub(crate) fn from_fn(shape: Shape, mut next: impl FnMut() -> Scalar) -> Self {
-        let inputs = (0..shape.get_input_count()).map(|_| InputAdvice {
+        let inputs = (0..shape.input_count()).map(|_| InputAdvice {
             nullifier: next(),
             value_bits: from_fn(|_| next()),
             shard_bits: from_fn(|_| next()),
@@ -82,7 +82,7 @@ impl Advice {
             tree_path: from_fn(|_| from_fn(|_| next())),
         });
         let inputs = inputs.collect();
-        let outputs = (0..shape.get_output_count()).map(|_| OutputAdvice {
+        let outputs = (0..shape.output_count()).map(|_| OutputAdvice {
             commitment: next(),
             value_bits: from_fn(|_| next()),
             shard_bits: from_fn(|_| next()),
@@ -102,9 +102,8 @@ impl Advice {
 
     pub(crate) fn from_witness(witness: &Witness) -> Result<Self, WitnessError> {
         let (shape, public_inputs) = (witness.shape, &witness.public_inputs);
-        if [witness.inputs.len(), public_inputs.nullifiers.len()] != [shape.get_input_count(); 2]
-            || [witness.outputs.len(), public_inputs.commitments.len()]
-                != [shape.get_output_count(); 2]
+        if [witness.inputs.len(), public_inputs.nullifiers.len()] != [shape.input_count(); 2]
+            || [witness.outputs.len(), public_inputs.commitments.len()] != [shape.output_count(); 2]
         {
             return Err(WitnessError::ShapeMismatch { shape });
         }

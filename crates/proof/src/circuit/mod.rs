@@ -89,7 +89,7 @@ pub fn check_witness(witness: &Witness) -> Result<(), WitnessError> {
 
 /// Returns the number of public inputs of `shape`, excluding the constant 1.
 pub const fn get_public_input_count(shape: Shape) -> usize {
-    FIXED_INPUT_COUNT + shape.get_input_count() + shape.get_output_count()
+    FIXED_INPUT_COUNT + shape.input_count() + shape.output_count()
 }
 
 pub(crate) fn evaluate_witness(witness: &Witness) -> Result<Evaluation, WitnessError> {

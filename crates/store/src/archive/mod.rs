@@ -234,7 +234,7 @@ impl<'a> ArchiveReader<'a> {
         limit: ScanLimit,
     ) -> Result<Option<Segment<T>>, StoreError> {
         let mut blocks: Vec<T> = self.scan_consecutive(start_height, u64::MAX, limit)?;
-        let Some(last_height) = blocks.last().map(|block| block.get_header().height) else {
+        let Some(last_height) = blocks.last().map(|block| block.header().height) else {
             return Ok(None);
         };
         if let Some((height, certificate)) =

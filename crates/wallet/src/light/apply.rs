@@ -41,8 +41,8 @@ impl Update {
     /// retrieval has been applied since it started.
     pub fn apply(self, store: &Store) -> Result<bool> {
         let (mut cursor, state) = (store.read_cursor()?, store.read_retrieval_state()?);
-        let is_newer = self.checkpoint.proof.header.height > cursor.get_height();
-        let leaf_count = cursor.get_frontier(TreeKind::Receipt).get_leaf_count();
+        let is_newer = self.checkpoint.proof.header.height > cursor.height();
+        let leaf_count = cursor.get_frontier(TreeKind::Receipt).leaf_count();
         if (state.revision, leaf_count) != (self.revision, self.cursor_leaf_count) {
             if is_newer {
                 return Ok(false);
@@ -73,7 +73,7 @@ fn fail_expired_transactions(
     cursor: &mut Cursor,
     status: &NetworkStatus,
 ) -> Result<()> {
-    let minted_epoch = cursor.get_minted_epoch();
+    let minted_epoch = cursor.minted_epoch();
     let home_status = status.shards.get(usize::from(store.account.shard.0));
     let new_horizon = home_status.map(|home| (status.proof.header.height, home.timestamp_ms));
     let light = cursor.get_light_state_mut()?;
@@ -114,7 +114,7 @@ fn apply_retrieved(store: &Store, retrieved: Retrieved, mut state: RetrievalStat
                     .copied()
             })
             .min();
-        store.set_backlog_start(&effects.compute_id(account.genesis.get_id()), backlog_start)?;
+        store.set_backlog_start(&effects.compute_id(account.genesis.id()), backlog_start)?;
     }
 
     let scanner = OutputScanner::new(&account.viewing_key);
@@ -180,7 +180,7 @@ fn apply_own_transaction(
     for &nullifier in &effects.nullifiers {
         store.delete_note(nullifier)?;
     }
-    store.complete_reservation(&effects.compute_id(account.genesis.get_id()))?;
+    store.complete_reservation(&effects.compute_id(account.genesis.id()))?;
     for (payment, sent) in derive_own_payments(account, effects) {
         let mut payment = mark_sealed(store, payment, slice);
         if let Some((output_index, sent)) = sent {

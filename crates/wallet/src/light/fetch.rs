@@ -123,7 +123,7 @@ fn plan_retrieval(
         backlog: state.backlog,
     };
     let cursor_frontier = cursor.get_frontier(TreeKind::Receipt).clone();
-    let lookback_start_ms = timestamp_ms.saturating_sub(state.schedule.get_lookback_ms());
+    let lookback_start_ms = timestamp_ms.saturating_sub(state.schedule.lookback_ms());
     Ok(RetrievalPlan {
         start_frontier: (store.find_sync_point(lookback_start_ms)?)
             .unwrap_or_else(|| cursor_frontier.clone()),
@@ -141,7 +141,7 @@ async fn run_retrieval(
     end_frontier: &Frontier,
 ) -> FetchResult<Option<Retrieved>> {
     let [start, cursor, end] =
-        [&plan.start_frontier, &plan.cursor_frontier, end_frontier].map(Frontier::get_leaf_count);
+        [&plan.start_frontier, &plan.cursor_frontier, end_frontier].map(Frontier::leaf_count);
     if start >= end || cursor > end {
         return Ok(None);
     }
@@ -196,7 +196,7 @@ impl Wallet {
             .await?;
         Ok(Update {
             revision: plan.revision,
-            cursor_leaf_count: plan.cursor_frontier.get_leaf_count(),
+            cursor_leaf_count: plan.cursor_frontier.leaf_count(),
             retrieved: run_retrieval(gateways, plan, &checkpoint.receipt_frontier).await?,
             checkpoint,
             status,
@@ -209,16 +209,16 @@ impl Wallet {
     ) -> std::result::Result<NetworkStatus, GatewayFault> {
         let request = retry_while_overloaded(|| client.get_network_status());
         let status = await_with_timeout(PROBE_TIMEOUT, request).await?;
-        status.verify(self.get_committees())?;
+        status.verify(self.committees())?;
         Ok(status)
     }
 
     /// Returns the newest checkpoint, so that one honest gateway keeps the wallet current.
     async fn fetch_checkpoint(&self, gateways: &Quorum) -> FetchResult<Checkpoint> {
         let checkpoints = request_from_all(gateways, |_, client| async move {
-            let request = retry_while_overloaded(|| client.get_checkpoint(self.get_shard()));
+            let request = retry_while_overloaded(|| client.get_checkpoint(self.shard()));
             let checkpoint = await_with_timeout(PROBE_TIMEOUT, request).await?;
-            checkpoint.verify(self.get_committees(), self.get_shard())?;
+            checkpoint.verify(self.committees(), self.shard())?;
             Ok::<_, GatewayFault>(checkpoint)
         });
         let newest = (checkpoints.await?.into_iter())

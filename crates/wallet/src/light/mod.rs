@@ -70,7 +70,7 @@ impl Wallet {
                     return Ok(false);
                 }
                 if cursor.get_light_state()?.is_restoring {
-                    let request_keys = RequestKeys::recover(store, cursor.get_timestamp_ms())?;
+                    let request_keys = RequestKeys::recover(store, cursor.timestamp_ms())?;
                     // Nothing keeps the clear balance current after the scan.
                     cursor.clear_balance = 0;
                     cursor.light = Some(LightState {

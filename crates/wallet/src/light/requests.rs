@@ -168,11 +168,11 @@ impl RequestKeys {
 impl Wallet {
     /// Returns the standing request for the default address, which is the same after a restore.
     /// That of a scan wallet says no more than the address.
-    pub fn get_default_request(&self) -> PaymentUri {
+    pub fn default_request(&self) -> PaymentUri {
         let viewing_key = &self.0.account.viewing_key;
         PaymentUri {
             tag_key: (self.is_light()).then(|| derive_tag_key(viewing_key, STANDING_PERIOD, 0)),
-            ..PaymentUri::from_address(self.get_address())
+            ..PaymentUri::from_address(self.address())
         }
     }
 

@@ -31,7 +31,7 @@ impl Default for Schedule {
 
 impl Schedule {
     /// Returns `lookback_minutes` in milliseconds.
-    pub fn get_lookback_ms(self) -> u64 {
+    pub fn lookback_ms(self) -> u64 {
         u64::from(self.lookback_minutes) * 60_000
     }
 }

@@ -59,7 +59,7 @@ pub(super) fn match_wages(
         .map(|&index| outputs[index].clone())
         .collect();
 
-    let now_ms = store.read_cursor()?.get_timestamp_ms();
+    let now_ms = store.read_cursor()?.timestamp_ms();
     let mut recurring_count = 0;
     let mut indexes_by_line = due_indexes;
     indexes_by_line.sort_unstable();

@@ -205,7 +205,7 @@ impl Wallet {
         self.get_spending_key()?;
         // The confirmation may have taken longer than the anchor window.
         self.sync().await?;
-        let fee = self.get_genesis().fee;
+        let fee = self.genesis().fee;
         let mut payouts = list_payout_nodes(&plan.payouts, fee);
         while !payouts.is_empty() {
             let notes = self.read_store(|store| store.list_free_notes()).await?;
@@ -231,7 +231,7 @@ impl Wallet {
             WageResult {
                 line: *line_number,
                 to: Payee::Private(output.address.clone())
-                    .to_text(self.get_genesis().get_id(), output.tag_key.is_some()),
+                    .to_text(self.genesis().id(), output.tag_key.is_some()),
                 amount: Amount(output.value),
                 memo: output.memo.to_string(),
                 status: index.ok().map(|index| parts[index].status),
@@ -265,7 +265,7 @@ impl Wallet {
                 operation: Operation::Private(plan.payouts[index].clone()),
             },
             None => {
-                let address = self.get_address();
+                let address = self.address();
                 let plan_note =
                     |&value| PlannedOutput::new(address.clone(), value, OutputRole::Change);
                 PaymentRequest::new(Operation::Private(

@@ -95,7 +95,7 @@ impl PaymentOptions {
     }
 
     fn get_timeout(&self, wallet: &Wallet) -> Duration {
-        let anchor_window = Duration::from_millis(wallet.get_genesis().timing.anchor_window_ms);
+        let anchor_window = Duration::from_millis(wallet.genesis().timing.anchor_window_ms);
         (self.timeout)
             .unwrap_or(anchor_window + wallet.get_epoch_duration(TIMEOUT_MARGIN_EPOCH_COUNT))
     }

@@ -94,7 +94,7 @@ impl Wallet {
         reserved: ReservedPlan,
         batch: Option<BatchSize>,
     ) -> Result<ProvenTransaction> {
-        let (genesis, key) = (self.get_genesis(), self.get_spending_key()?);
+        let (genesis, key) = (self.genesis(), self.get_spending_key()?);
         let (id, transaction) = match reserved.plan {
             Plan::Private(plan) => {
                 let id = plan.payment_id.clone();
@@ -127,7 +127,7 @@ impl Wallet {
                     payee,
                     amount,
                 )?;
-                let transaction_id = transaction.effects.compute_id(genesis.get_id());
+                let transaction_id = transaction.effects.compute_id(genesis.id());
                 (derive_payment_id(&transaction_id.0), transaction)
             }
         };

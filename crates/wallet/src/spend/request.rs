@@ -50,7 +50,7 @@ pub fn generate_payment_id() -> PaymentId {
 
 impl Operation {
     /// The most outputs of one transaction, which leaves one for change.
-    pub const MAX_OUTPUT_COUNT: usize = Shape::Payout.get_output_count() - 1;
+    pub const MAX_OUTPUT_COUNT: usize = Shape::Payout.output_count() - 1;
 
     /// Returns a private payment to one payee.
     pub fn from_payee(address: Address, amount: u64, memo: Memo) -> Self {

@@ -78,7 +78,7 @@ pub(super) fn reserve_request(
     }
     match operation {
         Operation::Private(mut outputs) => {
-            store.assign_tags(&mut outputs, planner.cursor.get_timestamp_ms())?;
+            store.assign_tags(&mut outputs, planner.cursor.timestamp_ms())?;
             planner.reserve_notes(id, resources, outputs, None)
         }
         Operation::Unshield { amount } => {
@@ -226,9 +226,7 @@ pub(crate) fn check_lag(
     let statuses = statuses.ok_or(WalletError::NotSynced {
         chain: ChainId::Root,
     })?;
-    let root_lag_ms = cursor
-        .get_timestamp_ms()
-        .saturating_sub(statuses.timestamp_ms);
+    let root_lag_ms = cursor.timestamp_ms().saturating_sub(statuses.timestamp_ms);
     let shard_lags = (destinations.chain([shard]))
         .map(|shard| (ChainId::Shard(shard), statuses.get_lag_ms(shard)));
     let mut lags = [(ChainId::Root, root_lag_ms)].into_iter().chain(shard_lags);
@@ -248,7 +246,7 @@ struct Planner<'a> {
 impl<'a> Planner<'a> {
     fn new(store: &'a Store<'a>) -> Result<Self> {
         let cursor = store.read_cursor()?;
-        let anchor_opening = cursor.header.as_ref().and_then(Header::get_anchor_opening);
+        let anchor_opening = cursor.header.as_ref().and_then(Header::anchor_opening);
         let anchor_opening = anchor_opening.ok_or(WalletError::NotSynced {
             chain: ChainId::Shard(store.account.shard),
         })?;
@@ -361,7 +359,7 @@ impl<'a> Planner<'a> {
     ) -> Result<ReservedPlan> {
         let reservation = self.store.insert_reservation(&ReservationTerms {
             resources,
-            anchor_timestamp_ms: self.cursor.get_timestamp_ms(),
+            anchor_timestamp_ms: self.cursor.timestamp_ms(),
             change_total,
         })?;
         Ok(ReservedPlan { reservation, plan })

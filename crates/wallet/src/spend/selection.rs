@@ -2,7 +2,7 @@
 
 use shardnote_protocol::transaction::Shape;
 
-pub(super) const SWEEP_INPUT_COUNT: usize = Shape::Sweep.get_input_count();
+pub(super) const SWEEP_INPUT_COUNT: usize = Shape::Sweep.input_count();
 
 /// Indexes into the list of values that [`select_notes`] was given.
 #[derive(Debug, PartialEq, Eq)]
@@ -15,10 +15,10 @@ pub(super) enum Selection {
 
 /// Returns the most inputs of a transaction that has `output_count` outputs besides its change.
 pub(crate) fn get_max_input_count(output_count: usize) -> usize {
-    if output_count < Shape::Sweep.get_output_count() {
+    if output_count < Shape::Sweep.output_count() {
         SWEEP_INPUT_COUNT
     } else {
-        Shape::Payout.get_input_count()
+        Shape::Payout.input_count()
     }
 }
 

@@ -43,7 +43,7 @@ impl SubmissionLog {
     }
 
     /// Returns why the last submission was not accepted, as the gateway claims.
-    pub fn get_last_error(&self) -> Option<String> {
+    pub fn last_error(&self) -> Option<String> {
         self.lock().last_error.clone()
     }
 
@@ -78,11 +78,11 @@ impl Wallet {
             transaction,
             reservation,
         } = proven;
-        let transaction_id = transaction.effects.compute_id(self.get_genesis().get_id());
+        let transaction_id = transaction.effects.compute_id(self.genesis().id());
         let stored = Arc::clone(&transaction);
         let timestamp_ms = self.write_store(move |store| {
             store.insert_transaction(&reservation, &stored)?;
-            Ok(store.read_cursor()?.get_timestamp_ms())
+            Ok(store.read_cursor()?.timestamp_ms())
         });
         (self.0.submission_log).record_attempt(transaction_id, timestamp_ms.await?);
         options.report_event(PaymentEvent::Submitted(Arc::clone(&transaction)));
@@ -99,7 +99,7 @@ impl Wallet {
             .await?;
         ids.sort();
         {
-            let epoch_ms = self.get_genesis().timing.epoch_ms;
+            let epoch_ms = self.genesis().timing.epoch_ms;
             let is_recent =
                 |attempts: &Attempts| timestamp_ms.abs_diff(attempts.last_timestamp_ms) < epoch_ms;
             let attempts = &mut self.0.submission_log.lock().attempts;

@@ -42,7 +42,7 @@ impl Wallet {
         options: &PaymentOptions,
     ) -> Result<Quote> {
         self.finish_pending_transactions(options).await?;
-        let (values, fee) = (self.list_expected_values().await?, self.get_genesis().fee);
+        let (values, fee) = (self.list_expected_values().await?, self.genesis().fee);
         let total = compute_max_total(&values, note_count.get(), fee.0);
         let sweep_count = count_required_sweeps(&values, total.into(), note_count.get(), fee.0);
         Ok(Quote::new(sweep_count.unwrap_or(0), fee))
@@ -61,7 +61,7 @@ impl Wallet {
             self.read_store(|store| check_lag(store, std::iter::empty()))
                 .await?;
         }
-        let fee = self.get_genesis().fee;
+        let fee = self.genesis().fee;
         // The total is fixed in the first round, so incoming payments cannot prolong the sweep.
         let (mut fixed_total, mut sweep_count) = (None, 0);
         loop {

@@ -115,7 +115,7 @@ impl Wallet {
         options: &PaymentOptions,
     ) -> Result<Quote> {
         self.finish_pending_transactions(options).await?;
-        let fee = self.get_genesis().fee;
+        let fee = self.genesis().fee;
         if (self.list_payment_parts(id).await?.iter()).any(|part| part.status.is_live()) {
             return Ok(Quote::new(0, fee));
         }
@@ -136,7 +136,7 @@ impl Wallet {
         if let Some(attempt) = self.list_payment_parts(id).await?.first() {
             return Ok(attempt.amount);
         }
-        let fee = self.get_genesis().fee;
+        let fee = self.genesis().fee;
         let total = compute_max_total(
             &self.list_expected_values().await?,
             SWEEP_INPUT_COUNT,

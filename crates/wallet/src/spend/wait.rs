@@ -47,7 +47,7 @@ impl Progress {
         parts.retain(|part| part.kind == PaymentKind::Private && part.height.is_some());
         let (genesis, statuses) = (&store.account.genesis, store.read_shard_statuses()?);
         let epoch_ms = genesis.timing.epoch_ms;
-        let now_ms = store.read_cursor()?.get_timestamp_ms();
+        let now_ms = store.read_cursor()?.timestamp_ms();
         let is_minted_everywhere = |epoch| {
             statuses.as_ref().is_some_and(|statuses| {
                 genesis.list_shards().all(|shard| {
@@ -123,7 +123,7 @@ impl Wallet {
                 }
             }
             if is_timed_out {
-                let submit_error = self.0.submission_log.get_last_error();
+                let submit_error = self.0.submission_log.last_error();
                 return Err(WalletError::WaitTimeout {
                     id: id.clone(),
                     status,

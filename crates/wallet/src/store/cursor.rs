@@ -64,17 +64,17 @@ impl Cursor {
         }
     }
 
-    pub fn get_height(&self) -> u64 {
+    pub fn height(&self) -> u64 {
         self.header.as_ref().map_or(0, |header| header.height)
     }
 
     /// Returns 0 at genesis.
-    pub fn get_timestamp_ms(&self) -> u64 {
+    pub fn timestamp_ms(&self) -> u64 {
         (self.header.as_ref()).map_or(0, |header| header.context.timestamp_ms)
     }
 
-    pub fn get_minted_epoch(&self) -> u64 {
-        (self.header.as_ref().and_then(Header::get_shard_summary))
+    pub fn minted_epoch(&self) -> u64 {
+        (self.header.as_ref().and_then(Header::shard_summary))
             .map_or(0, |(_, summary)| summary.minted_epoch)
     }
 
@@ -101,7 +101,7 @@ impl Cursor {
     }
 
     fn matches_anchor(&self) -> bool {
-        (self.header.as_ref().and_then(Header::get_anchor_opening)).is_some_and(|anchor| {
+        (self.header.as_ref().and_then(Header::anchor_opening)).is_some_and(|anchor| {
             anchor.local_root == self.local_frontier.compute_root()
                 && anchor.receipt_root == self.receipt_frontier.compute_root()
         })
@@ -115,7 +115,7 @@ impl ShardStatuses {
         Self {
             epoch: header.height,
             timestamp_ms: header.context.timestamp_ms,
-            active_time_ms: header.get_seal().map_or(0, |seal| seal.active_time_ms),
+            active_time_ms: header.seal().map_or(0, |seal| seal.active_time_ms),
             shards: status.shards,
         }
     }

@@ -91,7 +91,7 @@ fn get_blob<T: BorshDeserialize>(row: &Row, column_index: usize) -> rusqlite::Re
 }
 
 impl Identity {
-    pub fn get_network_file(&self) -> PathBuf {
+    pub fn network_file(&self) -> PathBuf {
         OsStr::from_bytes(&self.network_file_bytes).into()
     }
 }

@@ -119,9 +119,7 @@ impl Store<'_> {
         reservation: &Reservation,
         transaction: &Transaction,
     ) -> Result<()> {
-        let transaction_id = transaction
-            .effects
-            .compute_id(self.account.genesis.get_id());
+        let transaction_id = transaction.effects.compute_id(self.account.genesis.id());
         let anchor_timestamp_ms = self.query_first_row(
             "UPDATE reservations SET transaction_id = ?2, proven_transaction = ?3
              WHERE reservation_id = ?1 RETURNING anchor_timestamp_ms",

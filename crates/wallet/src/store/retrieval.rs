@@ -38,7 +38,7 @@ impl Store<'_> {
     /// Records `cursor` before a retrieval moves it. The points depend only on the times of syncs.
     pub fn insert_sync_point(&self, cursor: &Cursor) -> Result<()> {
         let (timestamp_ms, frontier) = (
-            cursor.get_timestamp_ms(),
+            cursor.timestamp_ms(),
             cursor.get_frontier(TreeKind::Receipt),
         );
         let inserted_count = self.execute_statement(
@@ -46,7 +46,7 @@ impl Store<'_> {
              WHERE NOT EXISTS (SELECT 1 FROM sync_points WHERE timestamp_ms > ?1 - ?4)",
             params![
                 timestamp_ms,
-                frontier.get_leaf_count(),
+                frontier.leaf_count(),
                 Blob(frontier),
                 MIN_SYNC_POINT_INTERVAL_MS
             ],

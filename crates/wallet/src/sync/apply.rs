@@ -23,7 +23,7 @@ pub(super) fn apply_blocks(
     epochs: Vec<ScannedEpoch>,
 ) -> Result<u64> {
     let mut cursor = store.read_cursor()?;
-    let (start_height, start_epoch) = (cursor.get_height(), cursor.get_minted_epoch());
+    let (start_height, start_epoch) = (cursor.height(), cursor.minted_epoch());
     let mut epochs = (epochs.into_iter().filter(|epoch| epoch.epoch > start_epoch)).peekable();
     for scanned in blocks {
         let header = scanned.block.header.clone();
@@ -41,12 +41,12 @@ pub(super) fn apply_blocks(
         applier.apply_block(scanned)?;
         cursor.header = Some(header);
     }
-    if cursor.get_height() > start_height {
+    if cursor.height() > start_height {
         store.write_cursor(&cursor)?;
-        store.fail_expired_reservations(cursor.get_timestamp_ms())?;
+        store.fail_expired_reservations(cursor.timestamp_ms())?;
         store.settle_payments()?;
     }
-    Ok(cursor.get_height())
+    Ok(cursor.height())
 }
 
 struct BlockApplier<'a> {
@@ -58,7 +58,7 @@ struct BlockApplier<'a> {
 impl BlockApplier<'_> {
     fn apply_epoch(&mut self, epoch: ScannedEpoch) -> Result<()> {
         for batch in epoch.batches {
-            let leaf = batch.decision.get_leaf();
+            let leaf = batch.decision.leaf();
             if leaf.source_shard == self.store.account.shard {
                 let mut openings = self.store.record_decision(&batch.decision, epoch.epoch)?;
                 // After its restore, a light wallet follows only the receipt tree.
@@ -116,8 +116,8 @@ impl BlockApplier<'_> {
         if shard_genesis.is_some_and(|shard| shard.treasury == account.clear_account) {
             self.cursor.clear_balance += account.genesis.fee.0 * block.transactions.len() as u64;
         }
-        if let Some(batch) = self.header.get_batch_header() {
-            let leaf = batch.get_local_leaf();
+        if let Some(batch) = self.header.batch_header() {
+            let leaf = batch.local_leaf();
             self.receive_notes(notes, leaf, TreeKind::Local, &change_commitments)?;
             (self.store).append_leaf(self.cursor, TreeKind::Local, leaf.compute_hash())?;
         }
@@ -147,7 +147,7 @@ impl BlockApplier<'_> {
         if resources.is_empty() {
             return Ok(false);
         }
-        (self.store).complete_reservation(&effects.compute_id(account.genesis.get_id()))?;
+        (self.store).complete_reservation(&effects.compute_id(account.genesis.id()))?;
         // Another copy of the wallet made this transaction if a holder remains.
         for resource in &resources {
             self.store.fail_lock_holder(resource)?;
@@ -167,7 +167,7 @@ impl BlockApplier<'_> {
                 payment.status = PaymentStatus::Saved;
             }
             UndecidedPayment {
-                batch_index: self.cursor.get_frontier(TreeKind::Local).get_leaf_count(),
+                batch_index: self.cursor.get_frontier(TreeKind::Local).leaf_count(),
                 refund_note: is_cross_shard.then(|| NoteOpening {
                     note: sent.opened.note.clone(),
                     diversifier: sent.record.seed.derive_refund_diversifier(),
@@ -190,9 +190,9 @@ impl BlockApplier<'_> {
         if !is_incoming_payment {
             return Ok(());
         }
-        let id = derive_payment_id(&effects.compute_id(account.genesis.get_id()).0);
+        let id = derive_payment_id(&effects.compute_id(account.genesis.id()).0);
         let payment = Payment {
-            payee: Some(Payee::Clear(account.get_clear_address())),
+            payee: Some(Payee::Clear(account.clear_address())),
             ..Payment::new(id, Direction::Incoming, PaymentKind::Clear, credit.amount)
         };
         self.store
@@ -236,7 +236,7 @@ impl BlockApplier<'_> {
             opening,
             leaf,
             tree,
-            position: self.cursor.get_frontier(tree).get_leaf_count(),
+            position: self.cursor.get_frontier(tree).leaf_count(),
         })
     }
 

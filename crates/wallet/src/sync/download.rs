@@ -37,7 +37,7 @@ pub(super) struct Source<'a> {
 
 /// Returns the height after the last block of `segment`, unless that is past `last_height`.
 fn find_next_height<T: Linked>(segment: &Segment<T>, last_height: u64) -> Option<u64> {
-    let height = segment.blocks.last()?.get_header().height;
+    let height = segment.blocks.last()?.header().height;
     (height < last_height).then(|| height + 1)
 }
 
@@ -67,7 +67,7 @@ impl Wallet {
         source: Source<'_>,
         target_height: u64,
     ) -> Result<(), DownloadError> {
-        let start_height = self.read_cursor().await?.get_height();
+        let start_height = self.read_cursor().await?.height();
         let report_progress = |height: u64| {
             if let Some(callback) = &self.0.options.on_sync_progress {
                 callback(SyncProgress {
@@ -80,7 +80,7 @@ impl Wallet {
         let mut prefetched: Option<(u64, Segment<CompactBlock>)> = None;
         for segment_index in 0u64.. {
             let cursor = self.read_cursor().await?;
-            if cursor.get_height() >= target_height {
+            if cursor.height() >= target_height {
                 break;
             }
             // A false claim would let the gateway keep the wallet here for as long as the chain
@@ -88,15 +88,15 @@ impl Wallet {
             if segment_index == 1 {
                 let segment = self.fetch_blocks(source, target_height).await?;
                 segment.verify(
-                    self.get_committees(),
-                    ChainId::Shard(self.get_shard()),
+                    self.committees(),
+                    ChainId::Shard(self.shard()),
                     target_height,
                 )?;
             }
             // Another process may have moved the cursor past the prefetched segment.
             let segment = match prefetched.take() {
-                Some((height, segment)) if height == cursor.get_height() + 1 => segment,
-                _ => self.fetch_blocks(source, cursor.get_height() + 1).await?,
+                Some((height, segment)) if height == cursor.height() + 1 => segment,
+                _ => self.fetch_blocks(source, cursor.height() + 1).await?,
             };
             let next_height = find_next_height(&segment, target_height);
             let (applied, next_segment) = tokio::join!(
@@ -123,7 +123,7 @@ impl Wallet {
         height: u64,
     ) -> Result<Segment<CompactBlock>, GatewayFault> {
         let request = retry_while_overloaded(|| {
-            (source.gateway.client).get_compact_blocks(self.get_shard(), height, Duration::ZERO)
+            (source.gateway.client).get_compact_blocks(self.shard(), height, Duration::ZERO)
         });
         let request = await_with_timeout(self.get_segment_timeout(source, Duration::ZERO), request);
         request.await?.ok_or(GatewayFault::Withheld {
@@ -142,9 +142,9 @@ impl Wallet {
         segment: Segment<CompactBlock>,
         report_progress: &(impl Fn(u64) + Sync),
     ) -> Result<(), DownloadError> {
-        let (account, first_height) = (Arc::clone(&self.0.account), cursor.get_height() + 1);
+        let (account, first_height) = (Arc::clone(&self.0.account), cursor.height() + 1);
         let mut blocks = run_blocking(move || scan_blocks(&account, segment, first_height)).await?;
-        let mut scanned_epoch = cursor.get_minted_epoch();
+        let mut scanned_epoch = cursor.minted_epoch();
         let mut epochs: Vec<ScannedEpoch> = Vec::new();
         let mut prefetched = None;
         while let Some(last_epoch) = blocks.last().map(|block| block.minted_epoch) {

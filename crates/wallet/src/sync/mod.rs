@@ -77,10 +77,10 @@ impl SyncState {
         let now = SystemTime::now()
             .duration_since(UNIX_EPOCH)
             .unwrap_or_default();
-        let timestamp_ms = cursor.get_timestamp_ms().max(genesis.timestamp_ms);
+        let timestamp_ms = cursor.timestamp_ms().max(genesis.timestamp_ms);
         let age_ms = (now.as_millis() as u64).saturating_sub(timestamp_ms);
         Self {
-            height: cursor.get_height(),
+            height: cursor.height(),
             timestamp_ms,
             age_ms,
             is_stale: age_ms > genesis.timing.refund_timeout_ms,
@@ -138,8 +138,7 @@ impl Wallet {
         wait: Duration,
     ) -> std::result::Result<bool, DownloadError> {
         let cursor = self.read_cursor().await?;
-        let request =
-            (gateway.client).get_compact_blocks(self.get_shard(), cursor.get_height() + 1, wait);
+        let request = (gateway.client).get_compact_blocks(self.shard(), cursor.height() + 1, wait);
         let timeout = wait + self.get_epoch_duration(1);
         let Some(segment) = await_with_timeout(timeout, request).await? else {
             return Ok(false);
@@ -185,7 +184,7 @@ impl Wallet {
             )
             .await
         {
-            Ok(state) if state.age_ms <= self.get_max_lag_ms() => state,
+            Ok(state) if state.age_ms <= self.max_lag_ms() => state,
             // The fastest gateways may be stale, or the download took long: wait for all of them.
             Ok(_) => self.run_round(&gateways, PROBE_TIMEOUT, false).await?,
             Err(WalletError::GatewaysFailed { .. }) if gateways.len() > 1 => {
@@ -239,9 +238,7 @@ impl Wallet {
                 Ok(()) => {
                     let state = self.read_sync_state().await?;
                     for (gateway, tip) in &claims {
-                        if state.timestamp_ms.saturating_sub(tip.timestamp_ms)
-                            > self.get_max_lag_ms()
-                        {
+                        if state.timestamp_ms.saturating_sub(tip.timestamp_ms) > self.max_lag_ms() {
                             gateway.mark_failed();
                         }
                     }
@@ -282,12 +279,12 @@ impl Wallet {
             retry_while_overloaded(|| client.list_chain_tips()),
             retry_while_overloaded(|| client.get_network_status())
         );
-        let home_chain = ChainId::Shard(self.get_shard());
+        let home_chain = ChainId::Shard(self.shard());
         let home_tip = tips?.into_iter().find(|tip| tip.chain == home_chain);
         // Without the root, a gateway still serves same-shard payments.
         let status = status.ok();
         if let Some(status) = &status {
-            status.verify(self.get_committees())?;
+            status.verify(self.committees())?;
         }
         let home_tip = home_tip.ok_or(GatewayFault::Withheld {
             kind: "block",
@@ -296,8 +293,8 @@ impl Wallet {
         Ok((home_tip, status.map(ShardStatuses::new)))
     }
 
-    fn get_max_lag_ms(&self) -> u64 {
-        MAX_LAG_EPOCH_COUNT * self.get_genesis().timing.epoch_ms
+    fn max_lag_ms(&self) -> u64 {
+        MAX_LAG_EPOCH_COUNT * self.genesis().timing.epoch_ms
     }
 
     pub(crate) async fn read_cursor(&self) -> Result<Cursor> {

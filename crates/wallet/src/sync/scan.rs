@@ -69,7 +69,7 @@ pub(super) fn scan_blocks(
     let scanner = OutputScanner::new(&account.viewing_key);
     let blocks = segment.into_inner().blocks.into_par_iter().map(|block| {
         let height = block.header.height;
-        let summary = block.header.get_shard_summary();
+        let summary = block.header.shard_summary();
         let (_, summary) = summary.ok_or(CertificateError::ContentsMismatch { height })?;
         let (notes, batch_tree) = find_notes(account, &scanner, &list_outputs(&block));
         Ok(ScannedBlock {
@@ -104,7 +104,7 @@ pub(super) fn scan_epochs(
         ScannedBatch {
             decision,
             refused_tags,
-            leaf_hash: decision.get_leaf().compute_hash(),
+            leaf_hash: decision.leaf().compute_hash(),
             notes: find_notes(account, &scanner, &outputs).0,
         }
     };

@@ -25,9 +25,9 @@ async fn concurrent_payments_wait_for_change_and_nonce() {
     let harness = Harness::start().await;
     let founder = harness.create_founder(1000).await;
     let (payee, _) = harness.create_wallet("payee", 0).await;
-    let payments = ["a", "b", "c"].map(|id| build_request(id, payee.get_address(), 100));
+    let payments = ["a", "b", "c"].map(|id| build_request(id, payee.address(), 100));
     let transfers = [1, 2].map(|amount| {
-        let payee = payee.get_clear_address();
+        let payee = payee.clear_address();
         PaymentRequest::new(Operation::Clear { payee, amount })
     });
     pay_concurrently(&harness, "founder", [&payments[..], &transfers].concat()).await;
@@ -42,10 +42,10 @@ async fn concurrent_repeats_of_one_id_pay_once() {
     let (member, _) = harness.create_wallet("member", 0).await;
     pay_and_settle(
         &founder,
-        &build_payout("notes", &member.get_address(), 100, 0..3),
+        &build_payout("notes", &member.address(), 100, 0..3),
     )
     .await;
-    let request = build_request("rent", founder.get_address(), 50);
+    let request = build_request("rent", founder.address(), 50);
     pay_concurrently(&harness, "member", vec![request; 3]).await;
     assert_eq!(fetch_private_balance(&member).await, 250 - FEE);
 }
@@ -57,11 +57,11 @@ async fn unsaved_transactions_use_disjoint_notes() {
     let (member, _) = harness.create_wallet("member", 0).await;
     pay_and_settle(
         &founder,
-        &build_payout("notes", &member.get_address(), 100, 0..2),
+        &build_payout("notes", &member.address(), 100, 0..2),
     )
     .await;
     for id in ["a", "b"] {
-        submit_request(&member, &build_request(id, founder.get_address(), 50)).await;
+        submit_request(&member, &build_request(id, founder.address(), 50)).await;
     }
     assert_eq!(fetch_balances(&member).await, [100 - 2 * FEE, 0, 100]);
     harness.lock_chains().save_mempool();

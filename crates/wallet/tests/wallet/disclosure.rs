@@ -41,8 +41,8 @@ async fn disclosure_shows_one_payment_and_resists_edits() {
     let harness = Harness::start().await;
     let payer = harness.create_founder(1000).await;
     let (payee, _) = harness.create_wallet("payee", 1).await;
-    pay_and_settle(&payer, &build_request("wage", payee.get_address(), 300)).await;
-    pay_and_settle(&payer, &build_request("own", payer.get_address(), 5)).await;
+    pay_and_settle(&payer, &build_request("wage", payee.address(), 300)).await;
+    pay_and_settle(&payer, &build_request("own", payer.address(), 5)).await;
     payee.sync().await.unwrap();
     let payee_id = payee.list_payments().await.unwrap()[0].id.to_string();
 
@@ -135,7 +135,7 @@ async fn unminted_and_refunded_payments_do_not_verify() {
         ("refunded", "was refunded"),
     ] {
         payer
-            .pay(&build_request(id, payee.get_address(), 300), &options)
+            .pay(&build_request(id, payee.address(), 300), &options)
             .await
             .unwrap();
         harness.lock_chains().advance_epochs(12);

@@ -13,8 +13,8 @@ async fn lying_gateway_is_detected_and_replaced() {
     let harness = Harness::start().await;
     let founder = harness.create_founder(1000).await;
     let (member, mnemonic) = harness.create_wallet("member", 1).await;
-    pay_and_settle(&founder, &build_request("wage", member.get_address(), 300)).await;
-    pay_and_settle(&member, &build_request("rent", founder.get_address(), 100)).await;
+    pay_and_settle(&founder, &build_request("wage", member.address(), 300)).await;
+    pay_and_settle(&member, &build_request("rent", founder.address(), 100)).await;
     let history = fetch_history(&member).await;
     let liar = harness.start_gateway().await;
     for (fault, expected_cause) in [
@@ -59,7 +59,7 @@ async fn stale_gateway_hides_and_reverts_nothing() {
     let founder = harness.create_founder(1000).await;
     let (payee, _) = harness.create_wallet("payee", 1).await;
     let stale_gateway = harness.start_stale_gateway().await;
-    pay_and_settle(&founder, &build_request("wage", payee.get_address(), 300)).await;
+    pay_and_settle(&founder, &build_request("wage", payee.address(), 300)).await;
 
     let payee = harness
         .open_wallet("payee", &[&stale_gateway, &harness.gateway])
@@ -80,7 +80,7 @@ async fn old_state_on_every_gateway_is_reported() {
         .restore_wallet("founder", 0, &harness.founder_mnemonic)
         .await;
     assert!(founder.sync().await.unwrap().is_stale);
-    let request = build_request("rent", founder.get_address(), 1);
+    let request = build_request("rent", founder.address(), 1);
     let error = founder
         .pay(&request, &PaymentOptions::default())
         .await
@@ -101,7 +101,7 @@ async fn dropped_or_falsely_rejected_submission_is_paid_once() {
         liar.set_fault(Some(fault));
         pay_and_settle(
             &founder,
-            &build_request(&format!("{fault:?}"), payee.get_address(), 100),
+            &build_request(&format!("{fault:?}"), payee.address(), 100),
         )
         .await;
         assert!(
@@ -136,7 +136,7 @@ async fn forged_checkpoint_is_refused() {
 #[tokio::test]
 async fn proving_key_is_downloaded_once_and_checked() {
     let harness = Harness::start().await;
-    let address = harness.create_founder(1000).await.get_address();
+    let address = harness.create_founder(1000).await.address();
     fs::remove_file(harness.get_path(KEY_DIRECTORY_NAME)).unwrap();
     let open_wallet = || {
         Wallet::open(
@@ -194,7 +194,7 @@ async fn replaced_key_is_refused_after_reopening() {
     let harness = Harness::start().await;
     let (wallet, _) = harness.create_wallet("member", 1).await;
     let old_signers = harness.lock_chains().ledger.network.clone();
-    let chain = shardnote_protocol::chain::ChainId::Shard(wallet.get_shard());
+    let chain = shardnote_protocol::chain::ChainId::Shard(wallet.shard());
     (harness.lock_chains().ledger.network).replace_key(chain, 0, [1; 32], 1);
     harness.lock_chains().advance_epochs(1);
     wallet.sync().await.unwrap();

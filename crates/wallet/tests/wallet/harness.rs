@@ -79,7 +79,7 @@ impl Harness {
                 ..Timing::from_epoch_ms(EPOCH_MS)
             };
             parameters.shards[0].accounts.push(GenesisAccount {
-                account: founder_key.derive_clear_key().get_public_key(),
+                account: founder_key.derive_clear_key().public_key(),
                 balance: Amount(OPENING_BALANCE),
             });
             customize(parameters);
@@ -149,9 +149,7 @@ impl Harness {
     pub fn count_transactions(&self, shard: u8) -> usize {
         let chains = self.lock_chains();
         let blocks = chains.get_blocks(ChainId::Shard(ShardId(shard))).iter();
-        blocks
-            .map(|block| block.body.get_transactions().len())
-            .sum()
+        blocks.map(|block| block.body.transactions().len()).sum()
     }
 
     pub async fn start_gateway(&self) -> MockGateway {

@@ -59,11 +59,7 @@ async fn payee_spends_cross_shard_payment() {
     assert_eq!(received.memo.to_string(), "May");
     assert_eq!(received.payee, Some(Payee::Private(address)));
 
-    pay_and_settle(
-        &worker,
-        &build_request("groceries", shop.get_address(), 100),
-    )
-    .await;
+    pay_and_settle(&worker, &build_request("groceries", shop.address(), 100)).await;
     assert_eq!(fetch_private_balance(&founder).await, 700 - FEE);
     assert_eq!(fetch_private_balance(&worker).await, 200 - FEE);
     assert_eq!(fetch_private_balance(&shop).await, 100);
@@ -76,7 +72,7 @@ async fn receipt_counts_only_after_mint() {
     let founder = harness.create_founder(1000).await;
     let (payee, _) = harness.create_wallet("payee", 1).await;
     harness.cut_off_shard(1);
-    let request = build_request("wage", payee.get_address(), 300);
+    let request = build_request("wage", payee.address(), 300);
     founder.pay(&request, &build_saved_options()).await.unwrap();
     harness.lock_chains().advance_epochs(20);
     assert_eq!(fetch_private_balance(&payee).await, 0);
@@ -101,7 +97,7 @@ async fn note_for_another_shard_does_not_count() {
         let (payee, _) = harness
             .create_wallet(&format!("payee-{home_shard}"), home_shard)
             .await;
-        let mut address = payee.get_address();
+        let mut address = payee.address();
         address.shard = ShardId(2);
         pay_and_settle(
             &founder,
@@ -120,7 +116,7 @@ async fn refund_is_spendable_and_its_id_pays_again() {
     let (payee, _) = harness.create_wallet("payee", 1).await;
     harness.cut_off_shard(1);
     harness.lock_chains().advance_epochs(12);
-    let request = build_request("wage", payee.get_address(), 900);
+    let request = build_request("wage", payee.address(), 900);
     let options = PaymentOptions {
         allow_delay: true,
         ..PaymentOptions::default()
@@ -152,7 +148,7 @@ async fn shard_without_parents_settles_same_shard_payment() {
     let (payee, _) = harness.create_wallet("payee", 0).await;
     harness.cut_off_shard(0);
     harness.lock_chains().advance_epochs(12);
-    pay_and_settle(&founder, &build_request("rent", payee.get_address(), 10)).await;
+    pay_and_settle(&founder, &build_request("rent", payee.address(), 10)).await;
     harness.lock_chains().cut_off_chains.clear();
     harness.lock_chains().advance_epochs(20);
     assert_eq!(fetch_private_balance(&payee).await, 10);
@@ -164,12 +160,11 @@ async fn clear_balances_follow_shield_unshield_transfers_and_fees() {
     let treasury_mnemonic = Mnemonic::generate(&mut rand::rng());
     let treasury_key = SpendingKey::from_seed(&treasury_mnemonic.to_seed()).derive_clear_key();
     let harness =
-        Harness::start_with(|genesis| genesis.shards[0].treasury = treasury_key.get_public_key())
-            .await;
+        Harness::start_with(|genesis| genesis.shards[0].treasury = treasury_key.public_key()).await;
     let founder = harness.create_founder(1000).await;
     let (payee, _) = harness.create_wallet("payee", 0).await;
     let transfer = Operation::Clear {
-        payee: payee.get_clear_address(),
+        payee: payee.clear_address(),
         amount: 50,
     };
     for operation in [Operation::Unshield { amount: 400 }, transfer] {
@@ -207,12 +202,8 @@ async fn payment_of_many_notes_sweeps_first() {
     let harness = Harness::start().await;
     let founder = harness.create_founder(1000).await;
     let (shop, _) = harness.create_wallet("shop", 1).await;
-    pay_and_settle(
-        &founder,
-        &build_payout("sales", &shop.get_address(), 10, 0..12),
-    )
-    .await;
-    let request = build_request("takings", founder.get_address(), 120 - FEE);
+    pay_and_settle(&founder, &build_payout("sales", &shop.address(), 10, 0..12)).await;
+    let request = build_request("takings", founder.address(), 120 - FEE);
     let error = shop
         .pay(&request, &PaymentOptions::default())
         .await
@@ -225,7 +216,7 @@ async fn payment_of_many_notes_sweeps_first() {
 
     pay_and_settle(
         &shop,
-        &build_request("takings", founder.get_address(), 120 - 2 * FEE),
+        &build_request("takings", founder.address(), 120 - 2 * FEE),
     )
     .await;
     assert_eq!(fetch_balances(&shop).await, [0; 3]);
@@ -241,7 +232,7 @@ async fn each_part_of_an_id_is_paid_once() {
     let harness = Harness::start().await;
     let founder = harness.create_founder(1000).await;
     let (payee, _) = harness.create_wallet("payee", 1).await;
-    let address = payee.get_address();
+    let address = payee.address();
     for part_indexes in [0..2, 0..2, 1..3, 0..3] {
         pay_and_settle(
             &founder,

@@ -15,7 +15,7 @@ async fn paid_and_unpaid_wallets_send_equal_requests() {
             .await;
         pay_and_settle(
             &founder,
-            &build_request(&format!("{shard}"), paid.get_address(), 10),
+            &build_request(&format!("{shard}"), paid.address(), 10),
         )
         .await;
         harness.lock_chains().advance_epochs(10);
@@ -45,7 +45,7 @@ async fn same_shard_and_cross_shard_payments_send_equal_requests() {
             cut_off_shard.inspect(|&shard| harness.cut_off_shard(shard));
             harness.gateway.take_requests();
             founder
-                .pay(&build_request("wage", payee.get_address(), 10), &options)
+                .pay(&build_request("wage", payee.address(), 10), &options)
                 .await
                 .unwrap();
             request_logs.push(harness.gateway.take_requests());

@@ -14,19 +14,15 @@ async fn restore_recovers_balance_history_and_ids() {
     let founder = harness.create_founder(10_000).await;
     let (member, mnemonic) = harness.create_wallet("member", 1).await;
     let (lagging_payee, _) = harness.create_wallet("lagging", 2).await;
-    pay_and_settle(
-        &founder,
-        &build_request("first", member.get_address(), 1000),
-    )
-    .await;
+    pay_and_settle(&founder, &build_request("first", member.address(), 1000)).await;
     pay_and_settle(
         &founder,
         &build_request("second", member.generate_address(), 2000),
     )
     .await;
-    let rent = build_request("rent", founder.get_address(), 300);
+    let rent = build_request("rent", founder.address(), 300);
     let clear_transfer = Operation::Clear {
-        payee: member.get_clear_address(),
+        payee: member.clear_address(),
         amount: 5,
     };
     for request in [
@@ -43,11 +39,11 @@ async fn restore_recovers_balance_history_and_ids() {
         allow_delay: true,
         ..PaymentOptions::default()
     };
-    let request = build_request("gift", lagging_payee.get_address(), 1500);
+    let request = build_request("gift", lagging_payee.address(), 1500);
     member.pay(&request, &options).await.unwrap();
 
     let restored = harness.restore_wallet("restored", 1, &mnemonic).await;
-    assert_eq!(restored.get_address(), member.get_address());
+    assert_eq!(restored.address(), member.address());
     let private_balance = 3000 - 300 - 20 - 4 * FEE;
     for wallet in [&member, &restored] {
         assert_eq!(fetch_balances(wallet).await, [private_balance, 20 - FEE, 0]);
@@ -75,7 +71,7 @@ async fn restore_recovers_balance_history_and_ids() {
     pay_and_settle(&restored, &rent).await;
     assert_eq!(harness.count_transactions(1), transaction_count);
     // This spends every recovered note, in both trees.
-    let request = build_request("everything", founder.get_address(), private_balance - FEE);
+    let request = build_request("everything", founder.address(), private_balance - FEE);
     pay_and_settle(&restored, &request).await;
     assert_eq!(fetch_private_balance(&member).await, 0);
 }
@@ -122,7 +118,7 @@ async fn later_run_resubmits_stored_payment() {
     let founder = harness.create_founder(1000).await;
     let (payee, _) = harness.create_wallet("payee", 0).await;
     harness.gateway.set_fault(Some(Fault::DropSubmissions));
-    submit_request(&founder, &build_request("rent", payee.get_address(), 300)).await;
+    submit_request(&founder, &build_request("rent", payee.address(), 300)).await;
     drop(founder);
     harness.gateway.set_fault(None);
 
@@ -146,7 +142,7 @@ async fn notes_are_released_only_after_certified_expiry() {
     let founder = harness.create_founder(1000).await;
     let (payee, _) = harness.create_wallet("payee", 0).await;
     harness.gateway.set_fault(Some(Fault::DropSubmissions));
-    let request = build_request("rent", payee.get_address(), 300);
+    let request = build_request("rent", payee.address(), 300);
     submit_request(&founder, &request).await;
     harness
         .lock_chains()
@@ -176,7 +172,7 @@ async fn notes_are_released_only_after_certified_expiry() {
 async fn unsubmitted_transaction_locks_nothing() {
     let harness = Harness::start().await;
     let founder = harness.create_founder(1000).await;
-    let request = build_request("rent", founder.get_address(), 1000 - FEE);
+    let request = build_request("rent", founder.address(), 1000 - FEE);
     let proven = founder
         .prove_transaction(&request, &PaymentOptions::default())
         .await;
@@ -194,9 +190,9 @@ async fn pending_payment_fails_when_another_copy_spends_its_note() {
         .await;
     let (payee, _) = harness.create_wallet("payee", 0).await;
     harness.gateway.set_fault(Some(Fault::DropSubmissions));
-    submit_request(&founder, &build_request("first", payee.get_address(), 300)).await;
+    submit_request(&founder, &build_request("first", payee.address(), 300)).await;
     harness.gateway.set_fault(None);
-    pay_and_settle(&copy, &build_request("second", payee.get_address(), 200)).await;
+    pay_and_settle(&copy, &build_request("second", payee.address(), 200)).await;
     assert_eq!(
         fetch_history(&founder).await[1..],
         [

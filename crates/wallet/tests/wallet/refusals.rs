@@ -27,7 +27,7 @@ async fn invalid_requests_lock_nothing() {
     let harness = Harness::start().await;
     let founder = harness.create_founder(1000).await;
     let (payee, _) = harness.create_wallet("payee", 1).await;
-    let address = payee.get_address();
+    let address = payee.address();
     let create_request = |amount| build_request("id", address.clone(), amount);
     let create_outputs = |role, count| {
         PaymentRequest::new(Operation::Private(vec![
@@ -44,7 +44,7 @@ async fn invalid_requests_lock_nothing() {
         ..address.clone()
     };
     let cross_shard_transfer = Operation::Clear {
-        payee: payee.get_clear_address(),
+        payee: payee.clear_address(),
         amount: 1,
     };
     for (request, expected_cause) in [
@@ -103,7 +103,7 @@ async fn cross_shard_payment_is_refused_while_a_chain_is_behind() {
     let harness = Harness::start().await;
     let founder = harness.create_founder(1000).await;
     let (payee, _) = harness.create_wallet("payee", 1).await;
-    let request = build_request("wage", payee.get_address(), 10);
+    let request = build_request("wage", payee.address(), 10);
     for (cut_off_chain, expected_chain) in [
         (ChainId::Shard(ShardId(1)), "shard-1"),
         (ChainId::Shard(ShardId(0)), "shard-0"),
@@ -160,8 +160,8 @@ async fn keys_are_encrypted_private_and_never_overwritten() {
         "{error}"
     );
     assert_eq!(
-        open_wallet(PASSPHRASE).await.unwrap().get_address(),
-        founder.get_address()
+        open_wallet(PASSPHRASE).await.unwrap().address(),
+        founder.address()
     );
 
     let entries = fs::read_dir(&setup.directory)

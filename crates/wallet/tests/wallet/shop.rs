@@ -38,7 +38,7 @@ async fn create_shop(harness: &Harness, founder: &Wallet, note_count: u32) -> Wa
     for part_indexes in [0..note_count / 2, note_count / 2..note_count] {
         pay_and_settle(
             founder,
-            &build_payout("sales", &shop.get_address(), 10, part_indexes),
+            &build_payout("sales", &shop.address(), 10, part_indexes),
         )
         .await;
     }
@@ -60,7 +60,7 @@ async fn invoice_is_paid_once_and_identified() {
             lifetime: None,
         };
         let uri = shop.create_request(terms).await.unwrap().uri;
-        invoices.push(PaymentUri::parse_payee(&uri, shop.get_genesis().get_id()).unwrap());
+        invoices.push(PaymentUri::parse_payee(&uri, shop.genesis().id()).unwrap());
     }
     let result = prepare_transfer(&customer, None, &invoices[1], TransferAmount::Exact(49)).await;
     assert!(matches!(result, Err(WalletError::AmountMismatch)));
@@ -130,7 +130,7 @@ async fn whole_balance_is_sent_at_quoted_fees() {
     let harness = Harness::start().await;
     let founder = harness.create_founder(1000).await;
     let shop = create_shop(&harness, &founder, 20).await;
-    let payee = PaymentUri::from_address(founder.get_address());
+    let payee = PaymentUri::from_address(founder.address());
     for expected_count in [3, 0] {
         let (request, amount) = prepare_transfer(&shop, Some("all"), &payee, TransferAmount::All)
             .await
@@ -169,10 +169,10 @@ async fn view_only_wallet_sees_everything_and_spends_nothing() {
     let harness = Harness::start().await;
     let founder = harness.create_founder(1000).await;
     let (payee, _) = harness.create_wallet("payee", 1).await;
-    pay_and_settle(&founder, &build_request("wage", payee.get_address(), 300)).await;
+    pay_and_settle(&founder, &build_request("wage", payee.address(), 300)).await;
     let (setup, key) = (
         harness.build_setup("accountant", 2),
-        founder.get_view_only_key(),
+        founder.view_only_key(),
     );
     Wallet::restore_view_only(&setup, key, PASSPHRASE, harness.build_options(&[]))
         .await
@@ -186,7 +186,7 @@ async fn view_only_wallet_sees_everything_and_spends_nothing() {
         accountant.list_payments().await.unwrap(),
         founder.list_payments().await.unwrap()
     );
-    let request = build_request("other", payee.get_address(), 1);
+    let request = build_request("other", payee.address(), 1);
     let result = accountant.pay(&request, &PaymentOptions::default()).await;
     assert!(matches!(result, Err(WalletError::ViewOnly)));
 }

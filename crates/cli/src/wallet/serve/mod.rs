@@ -114,7 +114,7 @@ async fn follow_chain(wallet: &Wallet, states: watch::Sender<SyncState>) -> Resu
 
 async fn sweep_periodically(wallet: &Wallet, max_note_count: usize) {
     let interval =
-        Duration::from_millis(wallet.get_genesis().timing.epoch_ms * SWEEP_INTERVAL_EPOCH_COUNT);
+        Duration::from_millis(wallet.genesis().timing.epoch_ms * SWEEP_INTERVAL_EPOCH_COUNT);
     let sweep_notes = async || -> Result<(), WalletError> {
         if wallet.count_notes().await? > max_note_count {
             wallet

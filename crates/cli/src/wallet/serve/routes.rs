@@ -209,7 +209,7 @@ fn parse_memo(memo: Option<String>, name: &str) -> Result<Option<Memo>, HttpErro
 
 impl Service {
     fn parse_payee(&self, text: &str, name: &str) -> Result<PaymentUri, HttpError> {
-        PaymentUri::parse_payee(text, self.wallet.get_genesis().get_id())
+        PaymentUri::parse_payee(text, self.wallet.genesis().id())
             .map_err(HttpError::from_field(name))
     }
 }
@@ -229,9 +229,9 @@ impl WaitQuery {
 
 async fn get_balance(State(service): State<Service>) -> Reply {
     let (wallet, state) = (&service.wallet, *service.sync_states.borrow());
-    let genesis = wallet.get_genesis();
+    let genesis = wallet.genesis();
     let mut json = json!(wallet.get_balance().await?);
-    json["address"] = json!(wallet.get_default_request().to_payee_text(genesis.get_id()));
+    json["address"] = json!(wallet.default_request().to_payee_text(genesis.id()));
     json["note_count"] = json!(wallet.count_notes().await?);
     json["height"] = json!(state.height);
     json["timestamp_ms"] = json!(state.timestamp_ms);
@@ -268,7 +268,7 @@ async fn get_payment(
     if parts.is_empty() {
         return Err(WalletError::UnknownPayment.into());
     }
-    let network_id = service.wallet.get_genesis().get_id();
+    let network_id = service.wallet.genesis().id();
     let parts = parts.into_iter().map(|part| {
         let to = part.payee.map(|payee| payee.to_text(network_id, true));
         json!({ "part_index": part.part_index, "to": to, "amount": Amount(part.amount), "status": part.status })

@@ -32,7 +32,7 @@ const SHARD: ChainId = ChainId::Shard(ShardId(0));
 struct AcceptingSource(Notify);
 
 impl EntrySource for AcceptingSource {
-    fn get_change_signal(&self) -> &Notify {
+    fn change_signal(&self) -> &Notify {
         &self.0
     }
     fn get_backlog(&self, _: &Parent) -> Backlog {
@@ -58,7 +58,7 @@ struct Fixture {
 impl Fixture {
     fn new(mut context: Context) -> Self {
         let ledger = TestLedger::new(TestNetwork::new(0, 2, 1));
-        let opening = ledger.chains[&SHARD].state.header.get_anchor_opening();
+        let opening = ledger.chains[&SHARD].state.header.anchor_opening();
         let nullifier = Nullifier(FieldElement::generate(&mut context));
         let spends = [0, 1].map(|index| {
             let unproven = generate_transaction(&ledger.network, Shape::Pay, &mut context);
@@ -94,7 +94,7 @@ impl Fixture {
             distrusts_consensus_files: false,
             may_resume: Arc::default(),
         };
-        let progress = Progress::new(0, replica.chain.get_head().digest, self.context.current());
+        let progress = Progress::new(0, replica.chain.head().digest, self.context.current());
         LedgerApplication::new(
             Arc::new(replica),
             Arc::default(),

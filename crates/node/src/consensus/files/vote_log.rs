@@ -90,7 +90,7 @@ impl<B: Blob> VoteLog<B> {
     }
 
     /// Returns the durable contents of all files.
-    pub fn get_files(&self) -> &Files {
+    pub fn files(&self) -> &Files {
         &self.files
     }
 
@@ -158,7 +158,7 @@ mod tests {
                 if context.random_ratio(1, 300) || step == 1999 {
                     drop(log);
                     log = VoteLog::open(&context, PARTITION).await.unwrap();
-                    assert!(*log.get_files() == expected, "step={step}");
+                    assert!(*log.files() == expected, "step={step}");
                 }
             }
             assert!(log.generation > 10);
@@ -195,7 +195,7 @@ mod tests {
                 damage.await.unwrap();
                 drop(log);
                 let log = VoteLog::open(&context, PARTITION).await.unwrap();
-                let last = log.get_files().get(&b"view"[..]).map(|value| value[0]);
+                let last = log.files().get(&b"view"[..]).map(|value| value[0]);
                 assert_eq!(last, expected_last, "blob_index={blob_index} page={page}");
             });
         }

@@ -75,7 +75,7 @@ fn advice_determines_all_other_variables() {
             Scalar::ZERO
         });
         // The constant 1, and the inverse that `Rule::RefundCrossShard` fixes for each input.
-        let expected_count = advice_count + 1 + shape.get_input_count();
+        let expected_count = advice_count + 1 + shape.input_count();
         assert_eq!(
             count_free_variables(&SYSTEMS[shape as usize]),
             expected_count

@@ -31,7 +31,7 @@ fn set_output_value(advice: &mut Advice, witness: &Witness, index: usize, value:
 /// VALUE-1
 #[test]
 fn rejects_unbalanced_values() {
-    check_every_index(Shape::get_output_count, |mut witness, index| {
+    check_every_index(Shape::output_count, |mut witness, index| {
         witness.outputs[index].value += 1;
         recompute_public_inputs(&mut witness);
         assert_witness_violates(&witness, &[Rule::Balance]);
@@ -85,7 +85,7 @@ fn rejects_output_value_of_65_bits() {
 /// NOTE-1
 #[test]
 fn rejects_output_shard_of_8_bits() {
-    check_every_index(Shape::get_output_count, |mut witness, index| {
+    check_every_index(Shape::output_count, |mut witness, index| {
         witness.outputs[index].shard = ShardId(128);
         recompute_public_inputs(&mut witness);
         assert_witness_violates(&witness, &[Rule::OutputShardRange]);
@@ -135,7 +135,7 @@ fn rejects_each_non_boolean_bit() {
 /// NOTE-1
 #[test]
 fn rejects_commitment_to_other_value_or_shard() {
-    check_every_index(Shape::get_output_count, |mut witness, index| {
+    check_every_index(Shape::output_count, |mut witness, index| {
         let mut note = witness.outputs[index].clone();
         match index % 2 {
             0 => note.value += 1,
@@ -186,7 +186,7 @@ fn rejects_wrong_anchor_opening_with_only_dummy_inputs() {
 /// INPUT-1
 #[test]
 fn rejects_input_with_value_but_without_membership() {
-    check_every_index(Shape::get_input_count, |mut witness, index| {
+    check_every_index(Shape::input_count, |mut witness, index| {
         witness.inputs[index].membership = None;
         assert_witness_violates(&witness, &[Rule::Membership]);
     });
@@ -195,7 +195,7 @@ fn rejects_input_with_value_but_without_membership() {
 /// INPUT-1: the path is genuine, but belongs to a note of lower value.
 #[test]
 fn rejects_note_that_is_not_in_its_batch() {
-    check_every_index(Shape::get_input_count, |mut witness, index| {
+    check_every_index(Shape::input_count, |mut witness, index| {
         let genuine_path = Advice::from_witness(&witness).unwrap().inputs[index].batch_path;
         witness.inputs[index].note.value += 1;
         witness.outputs[0].value += 1;
@@ -227,7 +227,7 @@ fn rejects_break_at_each_level_of_a_path() {
 /// NOTE-3
 #[test]
 fn rejects_wrong_nullifier() {
-    check_every_index(Shape::get_input_count, |mut witness, index| {
+    check_every_index(Shape::input_count, |mut witness, index| {
         let public_inputs = &mut witness.public_inputs;
         public_inputs.nullifiers[index] = Nullifier(FieldElement::from(7_u64));
         for (output_index, note) in witness.outputs.iter_mut().enumerate() {
