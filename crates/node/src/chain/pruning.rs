@@ -3,7 +3,7 @@
 use super::FinalizedChain;
 use crate::{
     NodeError,
-    node::Replica,
+    replica::Replica,
     runtime::{Runtime, run_blocking},
 };
 use shardnote_protocol::genesis::Genesis;

@@ -10,7 +10,7 @@ use super::{
     pending::PendingBlocks,
     progress::{Deadline, Position, Progress},
 };
-use crate::{metrics::ViewMetrics, node::Replica, runtime::Runtime, watch::Watch};
+use crate::{metrics::ViewMetrics, replica::Replica, runtime::Runtime, watch::Watch};
 use commonware_macros::select;
 use std::{future::pending, sync::Arc};
 

@@ -3,7 +3,7 @@
 use super::{archive::MarshalArchive, block::ConsensusBlock, pending::PendingBlocks};
 use crate::{
     NodeError,
-    node::Replica,
+    replica::Replica,
     runtime::{Runtime, run_blocking},
 };
 use commonware_actor::Feedback;

@@ -2,7 +2,8 @@
 
 use super::message::{Message, PeerStatus, Request, Response};
 use crate::{
-    membership::PeerId, node::Replica, runtime::Runtime, timing::Timeouts, transport::ChannelSender,
+    membership::PeerId, replica::Replica, runtime::Runtime, timing::Timeouts,
+    transport::ChannelSender,
 };
 use commonware_macros::select;
 use commonware_utils::{channel::oneshot, sync::Mutex};
