@@ -253,6 +253,25 @@ impl Frontier {
         ))
     }
 
+    /// Returns the frontier that the tree had at `leaf_count`, reading complete groups from
+    /// `get_group`. Returns `None` if the tree is smaller or one of the groups is missing.
+    pub fn rewind(
+        &self,
+        leaf_count: u64,
+        mut get_group: impl FnMut(GroupId) -> Option<Group>,
+    ) -> Option<Self> {
+        let current_count = Some(self.leaf_count()).filter(|&count| count >= leaf_count)?;
+        let mut frontier = self.clone();
+        for (level, nodes) in frontier.levels.iter_mut().enumerate() {
+            let id = GroupId::from_position(leaf_count, level);
+            if id != GroupId::from_position(current_count, level) {
+                *nodes = get_group(id)?.to_vec();
+            }
+            nodes.truncate(get_child_index(leaf_count, level));
+        }
+        Some(frontier)
+    }
+
     /// Returns the incomplete group of each level, and the root.
     fn compute_edge(&self) -> (Vec<Group>, FieldElement) {
         let mut node = FieldElement::ZERO;
