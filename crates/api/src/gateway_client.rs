@@ -1,8 +1,12 @@
 //! The client of a gateway.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use borsh::BorshDeserialize;
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use futures::StreamExt;
+use prost::Message;
 use shardnote_pir::{LeafRange, Manifest, Query};
 use shardnote_protocol::block::Block;
 use shardnote_protocol::certificate::Segment;
@@ -16,16 +20,11 @@ use shardnote_protocol::transaction::{Shape, Transaction};
 
 use crate::error::sanitize_detail;
 use crate::proto::{
-    self, CheckpointRequest, Empty, ManifestRequest, Payload, ProvingKeyRequest, SegmentKind,
+    CheckpointRequest, Empty, FileChunk, ManifestRequest, Payload, ProvingKeyRequest, SegmentKind,
     SegmentRequest,
 };
-use crate::transport::{
-    Connection, await_response, create_connection, decode_response, decode_segments,
-    submit_in_chunks,
-};
-use crate::{
-    ApiError, ChainTip, ClientOptions, MAX_RESPONSE_BYTES, MAX_WAIT, SegmentStream, SubmitResult,
-};
+use crate::transport::{decode_response, decode_segments, submit_in_chunks};
+use crate::{ApiError, ChainTip, MAX_WAIT, ResponseStream, SegmentStream, SubmitResult, Transport};
 
 /// The largest proving key that a client downloads.
 const MAX_PROVING_KEY_BYTES: u64 = 512 << 20;
@@ -37,28 +36,87 @@ const MAX_PROVING_KEY_BYTES: u64 = 512 << 20;
 /// as soon as there is one, and `None` if there is none after `wait` (at most [`MAX_WAIT`]).
 #[derive(Clone)]
 pub struct GatewayClient {
-    client: proto::gateway_client::GatewayClient<Connection>,
-    pir_client: proto::pir_client::PirClient<Connection>,
+    transport: Arc<dyn Transport>,
     network_id: NetworkId,
-    timeout: Duration,
+}
+
+fn decode_message<T: Message + Default>(bytes: Bytes) -> Result<T, ApiError> {
+    T::decode(bytes).map_err(|error| ApiError::InvalidResponse {
+        detail: error.to_string(),
+    })
 }
 
 impl GatewayClient {
     /// Creates a client that connects on first use. It must be called inside a Tokio runtime.
+    #[cfg(feature = "grpc")]
     pub fn new(
         url: &str,
         network_id: &NetworkId,
-        options: &ClientOptions,
+        options: &crate::ClientOptions,
     ) -> Result<Self, ApiError> {
-        let connection = create_connection(url, network_id, options)?;
-        let pir_client = proto::pir_client::PirClient::new(connection.clone());
-        let client = proto::gateway_client::GatewayClient::new(connection);
-        Ok(Self {
-            pir_client: pir_client.max_decoding_message_size(MAX_RESPONSE_BYTES),
-            client: client.max_decoding_message_size(MAX_RESPONSE_BYTES),
+        let transport = crate::GrpcTransport::new(url, network_id, options)?;
+        Ok(Self::from_transport(Arc::new(transport), network_id))
+    }
+
+    /// Creates a client that makes its calls through `transport`.
+    pub fn from_transport(transport: Arc<dyn Transport>, network_id: &NetworkId) -> Self {
+        Self {
+            transport,
             network_id: *network_id,
-            timeout: options.request_timeout,
-        })
+        }
+    }
+
+    /// Calls a unary `method` that takes and returns a `Payload`. The server may hold it for `wait`.
+    pub async fn call_with_payload<T: BorshDeserialize>(
+        &self,
+        method: &'static str,
+        request: &impl BorshSerialize,
+        wait: Duration,
+    ) -> Result<T, ApiError> {
+        decode_response(
+            self.call(method, Payload::from_value(request), wait)
+                .await?,
+        )
+    }
+
+    /// Calls a `method` that takes a `Payload` and returns a stream of them.
+    pub async fn stream_with_payload<T: BorshDeserialize + 'static>(
+        &self,
+        method: &'static str,
+        request: &impl BorshSerialize,
+    ) -> Result<ResponseStream<T>, ApiError> {
+        let payloads = self
+            .open_stream(method, Payload::from_value(request))
+            .await?;
+        Ok(Box::pin(payloads.map(|payload| decode_response(payload?))))
+    }
+
+    pub(crate) async fn call<T: Message + Default>(
+        &self,
+        method: &'static str,
+        request: impl Message,
+        wait: Duration,
+    ) -> Result<T, ApiError> {
+        let request = request.encode_to_vec().into();
+        decode_message(self.transport.call(method, request, wait).await?)
+    }
+
+    pub(crate) async fn open_stream(
+        &self,
+        method: &'static str,
+        request: impl Message,
+    ) -> Result<ResponseStream<Payload>, ApiError> {
+        let request = request.encode_to_vec().into();
+        let messages = self.transport.open_stream(method, request).await?;
+        Ok(Box::pin(messages.map(|message| decode_message(message?))))
+    }
+
+    async fn get_value<T: BorshDeserialize>(
+        &self,
+        method: &'static str,
+        request: impl Message,
+    ) -> Result<T, ApiError> {
+        decode_response(self.call(method, request, Duration::ZERO).await?)
     }
 
     /// Submits `transactions`, which may belong to different shards, and returns a result for each.
@@ -66,8 +124,8 @@ impl GatewayClient {
         &self,
         transactions: &[Transaction],
     ) -> Result<Vec<SubmitResult>, ApiError> {
-        submit_in_chunks(transactions, self.timeout, |payload| async move {
-            self.client.clone().submit(payload).await
+        submit_in_chunks(transactions, |payload| {
+            self.call("/shardnote.v1.Gateway/Submit", payload, Duration::ZERO)
         })
         .await
     }
@@ -162,35 +220,28 @@ impl GatewayClient {
         let request = CheckpointRequest {
             shard: shard.0.into(),
         };
-        decode_response(
-            await_response(self.timeout, self.client.clone().get_checkpoint(request)).await?,
-        )
+        self.get_value("/shardnote.v1.Gateway/GetCheckpoint", request)
+            .await
     }
 
     /// Returns the newest root block with the status of all shards.
     pub async fn get_network_status(&self) -> Result<NetworkStatus, ApiError> {
-        decode_response(
-            await_response(
-                self.timeout,
-                self.client.clone().get_network_status(Empty {}),
-            )
-            .await?,
-        )
+        self.get_value("/shardnote.v1.Gateway/GetNetworkStatus", Empty {})
+            .await
     }
 
     /// Returns the gateway's claim of its newest block of each chain, root first.
     pub async fn list_chain_tips(&self) -> Result<Vec<ChainTip>, ApiError> {
-        decode_response(
-            await_response(self.timeout, self.client.clone().list_chain_tips(Empty {})).await?,
-        )
+        self.get_value("/shardnote.v1.Gateway/ListChainTips", Empty {})
+            .await
     }
 
     /// Returns the gateway's network file. Its genesis is checked against the network id, but
     /// nothing authenticates its endpoints.
     pub async fn get_network(&self) -> Result<Network, ApiError> {
-        let text: String = decode_response(
-            await_response(self.timeout, self.client.clone().get_network_file(Empty {})).await?,
-        )?;
+        let text: String = self
+            .get_value("/shardnote.v1.Gateway/GetNetworkFile", Empty {})
+            .await?;
         let network = Network::from_toml(&text).map_err(|error| ApiError::InvalidResponse {
             detail: sanitize_detail(&error.to_string()),
         })?;
@@ -220,8 +271,13 @@ impl GatewayClient {
                 shape: shape as u32,
                 offset: contents.len() as u64,
             };
-            let chunk =
-                await_response(self.timeout, self.client.clone().get_proving_key(request)).await?;
+            let chunk: FileChunk = self
+                .call(
+                    "/shardnote.v1.Gateway/GetProvingKey",
+                    request,
+                    Duration::ZERO,
+                )
+                .await?;
             if chunk.file_size > MAX_PROVING_KEY_BYTES {
                 let detail = format!(
                     "the {shape} proving key has file_size={}; the limit is {MAX_PROVING_KEY_BYTES}",
@@ -257,9 +313,8 @@ impl GatewayClient {
 
     /// Returns the gateway's share of the rows that `query` selects.
     pub async fn answer_query(&self, query: &Query) -> Result<Vec<u8>, ApiError> {
-        let mut client = self.pir_client.clone();
-        let response = client.answer_query(Payload::from_value(query));
-        decode_response(await_response(self.timeout, response).await?)
+        self.call_with_payload("/shardnote.v1.Pir/AnswerQuery", query, Duration::ZERO)
+            .await
     }
 
     async fn request_manifest<T: BorshDeserialize>(
@@ -267,13 +322,13 @@ impl GatewayClient {
         LeafRange { start, end }: LeafRange,
         is_digest_only: bool,
     ) -> Result<T, ApiError> {
-        let mut client = self.pir_client.clone();
-        let response = client.get_manifest(ManifestRequest {
+        let request = ManifestRequest {
             start,
             end,
             is_digest_only,
-        });
-        decode_response(await_response(self.timeout, response).await?)
+        };
+        self.get_value("/shardnote.v1.Pir/GetManifest", request)
+            .await
     }
 
     async fn get_segment<T: BorshDeserialize>(
@@ -285,11 +340,9 @@ impl GatewayClient {
     ) -> Result<Option<Segment<T>>, ApiError> {
         let wait = wait.min(MAX_WAIT);
         let request = build_segment_request(kind, chain, start_height, wait);
-        let payload = await_response(
-            self.timeout + wait,
-            self.client.clone().get_segment(request),
-        )
-        .await?;
+        let payload: Payload = self
+            .call("/shardnote.v1.Gateway/GetSegment", request, wait)
+            .await?;
         (!payload.data.is_empty())
             .then(|| decode_response(payload))
             .transpose()
@@ -303,7 +356,8 @@ impl GatewayClient {
     ) -> Result<SegmentStream<T>, ApiError> {
         let request = build_segment_request(kind, chain, start_height, Duration::ZERO);
         Ok(decode_segments(
-            await_response(self.timeout, self.client.clone().stream_segments(request)).await?,
+            self.open_stream("/shardnote.v1.Gateway/StreamSegments", request)
+                .await?,
         ))
     }
 }

@@ -1,0 +1,246 @@
+//! Connections over gRPC and HTTP/2.
+
+use std::time::Duration;
+
+use axum::http::Uri;
+use axum::http::uri::PathAndQuery;
+use bytes::{Buf, BufMut, Bytes};
+use futures::TryStreamExt;
+use hyper_util::rt::TokioIo;
+use shardnote_protocol::chain::NetworkId;
+use tokio_socks::tcp::Socks5Stream;
+use tonic::client::Grpc;
+use tonic::codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
+use tonic::metadata::AsciiMetadataValue;
+use tonic::service::Interceptor;
+use tonic::service::interceptor::InterceptedService;
+use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
+use tonic::{Request, Response, Status, Streaming};
+
+use crate::error::describe_root_cause;
+use crate::portable::BoxFuture;
+use crate::{
+    ApiError, CONNECTION_WINDOW_BYTES, KEEPALIVE_INTERVAL, KEEPALIVE_TIMEOUT, MAX_RESPONSE_BYTES,
+    NETWORK_ID_HEADER, ResponseStream, Transport,
+};
+
+/// How a client connects.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ClientOptions {
+    /// The time for the TCP, proxy and TLS handshakes.
+    pub connect_timeout: Duration,
+    /// The time for one request, in addition to the wait of a long poll.
+    pub request_timeout: Duration,
+    /// The only certificate authorities to trust for `https`, in PEM. The default is the system's.
+    pub ca_certificate_pem: Option<String>,
+    /// The `host:port` of a SOCKS5 proxy, which then also resolves the server's name.
+    pub socks5_proxy: Option<String>,
+}
+
+impl Default for ClientOptions {
+    fn default() -> Self {
+        Self {
+            connect_timeout: Duration::from_secs(5),
+            request_timeout: Duration::from_secs(30),
+            ca_certificate_pem: None,
+            socks5_proxy: None,
+        }
+    }
+}
+
+pub(crate) type Connection = InterceptedService<Channel, NetworkIdInterceptor>;
+
+/// Adds the network id to every request.
+#[derive(Clone)]
+pub(crate) struct NetworkIdInterceptor(AsciiMetadataValue);
+
+impl Interceptor for NetworkIdInterceptor {
+    fn call(&mut self, mut request: Request<()>) -> Result<Request<()>, Status> {
+        request
+            .metadata_mut()
+            .insert(NETWORK_ID_HEADER, self.0.clone());
+        Ok(request)
+    }
+}
+
+/// Returns a connection that opens on first use and again after each failure.
+pub(crate) fn create_connection(
+    url: &str,
+    network_id: &NetworkId,
+    options: &ClientOptions,
+) -> Result<Connection, ApiError> {
+    let build_error = |cause: String| ApiError::InvalidConfiguration {
+        detail: format!("url={url:?}: {cause}"),
+    };
+    let mut endpoint = Endpoint::from_shared(url.to_owned())
+        .map_err(|error| build_error(describe_root_cause(&error)))?
+        .connect_timeout(options.connect_timeout)
+        .initial_stream_window_size(CONNECTION_WINDOW_BYTES / 4)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES * 32)
+        .http2_keep_alive_interval(KEEPALIVE_INTERVAL)
+        .keep_alive_timeout(KEEPALIVE_TIMEOUT);
+    let default_port = match endpoint.uri().scheme_str() {
+        Some("http") => 80,
+        Some("https") => {
+            let config = match &options.ca_certificate_pem {
+                Some(pem) => ClientTlsConfig::new().ca_certificate(Certificate::from_pem(pem)),
+                None => ClientTlsConfig::new().with_native_roots(),
+            };
+            endpoint = endpoint
+                .tls_config(config.timeout(options.connect_timeout))
+                .map_err(|error| build_error(describe_root_cause(&error)))?;
+            443
+        }
+        _ => return Err(build_error("the scheme must be http or https".into())),
+    };
+    let channel = match options.socks5_proxy.clone() {
+        None => endpoint.connect_lazy(),
+        Some(proxy) => endpoint.connect_with_connector_lazy(tower::service_fn(move |uri| {
+            connect_through_proxy(proxy.clone(), uri, default_port)
+        })),
+    };
+    let header_value = network_id
+        .to_string()
+        .parse()
+        .expect("hexadecimal digits are a valid header value");
+    Ok(InterceptedService::new(
+        channel,
+        NetworkIdInterceptor(header_value),
+    ))
+}
+
+async fn connect_through_proxy(
+    proxy: String,
+    uri: Uri,
+    default_port: u16,
+) -> Result<TokioIo<tokio::net::TcpStream>, String> {
+    let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
+    let describe_error = |cause: &dyn std::error::Error| format!("socks5_proxy={proxy}: {cause}");
+    let stream = Socks5Stream::connect(
+        proxy.as_str(),
+        (host, uri.port_u16().unwrap_or(default_port)),
+    )
+    .await
+    .map_err(|error| describe_error(&error))?
+    .into_inner();
+    stream
+        .set_nodelay(true)
+        .map_err(|error| describe_error(&error))?;
+    Ok(TokioIo::new(stream))
+}
+
+/// Awaits the response of `call` for at most `timeout`.
+pub(crate) async fn await_response<T>(
+    timeout: Duration,
+    call: impl Future<Output = Result<Response<T>, Status>>,
+) -> Result<T, ApiError> {
+    match tokio::time::timeout(timeout, call).await {
+        Ok(response) => Ok(response?.into_inner()),
+        Err(_) => Err(ApiError::Unreachable {
+            detail: format!("no response within timeout={timeout:?}"),
+        }),
+    }
+}
+
+pub(crate) fn convert_stream<T: Send + 'static>(messages: Streaming<T>) -> ResponseStream<T> {
+    Box::pin(messages.map_err(ApiError::from))
+}
+
+/// The [`Transport`] of native programs.
+pub struct GrpcTransport {
+    client: Grpc<Connection>,
+    timeout: Duration,
+}
+
+impl GrpcTransport {
+    /// Creates a transport that connects on first use. It must be called inside a Tokio runtime.
+    pub fn new(
+        url: &str,
+        network_id: &NetworkId,
+        options: &ClientOptions,
+    ) -> Result<Self, ApiError> {
+        let client = Grpc::new(create_connection(url, network_id, options)?);
+        Ok(Self {
+            client: client.max_decoding_message_size(MAX_RESPONSE_BYTES),
+            timeout: options.request_timeout,
+        })
+    }
+
+    async fn wait_until_ready(&self) -> Result<Grpc<Connection>, Status> {
+        let mut client = self.client.clone();
+        let readiness = client.ready().await;
+        readiness.map_err(|error| Status::from_error(error.into()))?;
+        Ok(client)
+    }
+}
+
+impl Transport for GrpcTransport {
+    fn call(
+        &self,
+        method: &'static str,
+        request: Bytes,
+        wait: Duration,
+    ) -> BoxFuture<'_, Result<Bytes, ApiError>> {
+        Box::pin(await_response(self.timeout + wait, async move {
+            let (mut client, path) = (
+                self.wait_until_ready().await?,
+                PathAndQuery::from_static(method),
+            );
+            client.unary(Request::new(request), path, BytesCodec).await
+        }))
+    }
+
+    fn open_stream(
+        &self,
+        method: &'static str,
+        request: Bytes,
+    ) -> BoxFuture<'_, Result<ResponseStream<Bytes>, ApiError>> {
+        let call = async move {
+            let (mut client, path) = (
+                self.wait_until_ready().await?,
+                PathAndQuery::from_static(method),
+            );
+            client
+                .server_streaming(Request::new(request), path, BytesCodec)
+                .await
+        };
+        Box::pin(async { await_response(self.timeout, call).await.map(convert_stream) })
+    }
+}
+
+/// Passes encoded messages through unchanged.
+struct BytesCodec;
+
+impl Codec for BytesCodec {
+    type Encode = Bytes;
+    type Decode = Bytes;
+    type Encoder = Self;
+    type Decoder = Self;
+
+    fn encoder(&mut self) -> Self {
+        Self
+    }
+
+    fn decoder(&mut self) -> Self {
+        Self
+    }
+}
+
+impl Encoder for BytesCodec {
+    type Item = Bytes;
+    type Error = Status;
+
+    fn encode(&mut self, message: Bytes, buffer: &mut EncodeBuf<'_>) -> Result<(), Status> {
+        buffer.put(message);
+        Ok(())
+    }
+}
+
+impl Decoder for BytesCodec {
+    type Item = Bytes;
+    type Error = Status;
+
+    fn decode(&mut self, buffer: &mut DecodeBuf<'_>) -> Result<Option<Bytes>, Status> {
+        Ok(Some(buffer.copy_to_bytes(buffer.remaining())))
+    }
+}
