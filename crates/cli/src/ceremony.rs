@@ -317,6 +317,7 @@ mod tests {
         });
         let network = Network {
             format_version: NETWORK_FILE_VERSION,
+            operators: Vec::new(),
             key_changes: Vec::new(),
             gateways: vec!["http://127.0.0.1:200".into()],
             nodes: nodes.collect(),

@@ -74,7 +74,8 @@ impl GatewayCommand {
         let directory = self.server.config_file.parent().unwrap_or(Path::new(""));
         let tls_paths =
             (config.tls.iter_mut()).flat_map(|tls| [&mut tls.certificate_file, &mut tls.key_file]);
-        for path in tls_paths.chain([&mut config.network_file, &mut config.data_directory]) {
+        let required_paths = [&mut config.network_file, &mut config.data_directory];
+        for path in tls_paths.chain(required_paths).chain(&mut config.key_file) {
             *path = directory.join(&*path);
         }
         shardnote_gateway::run(config)?;

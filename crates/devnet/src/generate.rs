@@ -36,6 +36,7 @@ use super::{
         KEY_FILE_NAME, LOCK_FILE_NAME, MANIFEST_VERSION, Manifest, Member, NETWORK_FILE_NAME,
         Process, TREASURY_MNEMONIC_PATH,
     },
+    operators::register_operators,
     ports::{PORTS_PER_PROCESS, reserve_free_ports},
 };
 
@@ -202,8 +203,9 @@ pub fn generate_network(
     let keys = generate_committee_keys(plan);
     let genesis = build_genesis(plan, &keys, &treasury_mnemonic, proving_keys)?;
     let manifest = place_processes(plan, &keys)?;
-    let network = Network {
+    let mut network = Network {
         format_version: NETWORK_FILE_VERSION,
+        operators: Vec::new(),
         key_changes: Vec::new(),
         gateways: manifest.list_gateway_urls(),
         nodes: manifest.list_node_endpoints(),
@@ -219,6 +221,7 @@ pub fn generate_network(
         .processes
         .par_iter()
         .try_for_each(|process| write_process_files(directory, plan, &keys, process))?;
+    register_operators(directory, &manifest, &mut network)?;
     manifest.write(directory)?;
     Ok(manifest)
 }

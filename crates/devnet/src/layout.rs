@@ -3,7 +3,7 @@
 //! ```text
 //! devnet.toml                  the manifest; written last
 //! network.toml, parameters/    what wallets and auditors need
-//! processes/NAME/              config.toml, node.key, node.key.votes, log, pid
+//! processes/NAME/              config.toml, node.key or operator.key, node.key.votes, log, pid
 //! data/NAME/                   the data directory
 //! treasury/                    the mnemonic and wallet that hold the supply
 //! ```
@@ -23,6 +23,7 @@ pub const MANIFEST_FILE_NAME: &str = "devnet.toml";
 pub const LOCK_FILE_NAME: &str = "devnet.lock";
 pub(crate) const TREASURY_MNEMONIC_PATH: &str = "treasury/mnemonic";
 pub(crate) const KEY_FILE_NAME: &str = "node.key";
+pub(crate) const OPERATOR_KEY_FILE_NAME: &str = "operator.key";
 pub(crate) const MANIFEST_VERSION: u32 = 1;
 
 /// The processes of a generated network.

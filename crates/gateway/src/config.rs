@@ -4,11 +4,13 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
+use shardnote_api::key_file::read_key_file;
 use shardnote_api::server::ServerOptions;
 use shardnote_api::{Limits, TlsFiles};
 use shardnote_protocol::chain::{ChainId, ShardId};
 use shardnote_protocol::genesis::{COMMITTEE_SIZE, Genesis, QUORUM_SIZE};
 use shardnote_protocol::network::Network;
+use shardnote_protocol::operator::OperatorKey;
 
 use crate::GatewayError;
 
@@ -18,6 +20,9 @@ use crate::GatewayError;
 pub struct GatewayConfig {
     /// The network file. The proving keys are in `parameters/` beside it.
     pub network_file: PathBuf,
+    /// The operator's key file, with mode 600; the network file must list its keys. A gateway
+    /// without one shares the nodes' quota for unauthenticated clients and serves no light wallet.
+    pub key_file: Option<PathBuf>,
     /// Holds the archive, which the gateway rebuilds from the nodes if it is lost.
     pub data_directory: PathBuf,
     /// Serves gRPC, the status page, metrics and health checks.
@@ -68,6 +73,7 @@ impl GatewayConfig {
     pub fn new(network_file: PathBuf, data_directory: PathBuf, listen_address: SocketAddr) -> Self {
         Self {
             network_file,
+            key_file: None,
             data_directory,
             listen_address,
             allow_benchmark_network: false,
@@ -122,6 +128,22 @@ impl GatewayConfig {
                     .any(|shard| shard == *chain || genesis.get_parent(shard) == Some(*chain))
         };
         Ok(genesis.list_chains().filter(is_followed).collect())
+    }
+
+    /// Reads `key_file`, if it is set, and checks that `network` lists both of its public keys.
+    pub(crate) fn load_operator_key(
+        &self,
+        network: &Network,
+    ) -> Result<Option<OperatorKey>, GatewayError> {
+        let Some(path) = &self.key_file else {
+            return Ok(None);
+        };
+        let key = OperatorKey::from_seed(&*read_key_file(path)?);
+        let public_key = key.public_key();
+        match network.find_operator(public_key) {
+            Some(operator) if operator.encryption_key == key.encryption_key() => Ok(Some(key)),
+            _ => Err(GatewayError::UnlistedOperator { public_key }),
+        }
     }
 
     pub(crate) fn load_network(&self) -> Result<Network, GatewayError> {

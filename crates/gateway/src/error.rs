@@ -5,10 +5,12 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use shardnote_api::ApiError;
+use shardnote_api::key_file::KeyFileError;
 use shardnote_api::server::TlsError;
 use shardnote_protocol::chain::{NetworkId, ShardId};
 use shardnote_protocol::genesis::COMMITTEE_SIZE;
 use shardnote_protocol::network::NetworkError;
+use shardnote_protocol::signature::PublicKey;
 use shardnote_store::StoreError;
 
 /// Why a gateway cannot start or continue.
@@ -18,6 +20,12 @@ pub enum GatewayError {
     File { path: PathBuf, source: io::Error },
     #[error(transparent)]
     Network(#[from] NetworkError),
+    #[error(transparent)]
+    KeyFile(#[from] KeyFileError),
+    #[error(
+        "no operator of the network file has the keys of key_file, whose public_key={public_key:?}"
+    )]
+    UnlistedOperator { public_key: PublicKey },
     #[error("a node endpoint of the network file is unusable")]
     NodeEndpoint(#[source] ApiError),
     #[error(

@@ -2,15 +2,14 @@
 
 use crate::{NodeError, membership::Membership};
 use serde::{Deserialize, Serialize};
+use shardnote_api::key_file::read_key_file;
 use shardnote_protocol::network::Network;
 use std::{
     fs,
     net::SocketAddr,
     num::NonZeroUsize,
-    os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
 };
-use zeroize::Zeroizing;
 
 /// The settings of one node process. Its chain and committee index follow from its key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,19 +62,6 @@ impl NodeConfig {
         let seed = read_key_file(&self.key_file)?;
         Membership::new(network.genesis.clone(), &network.key_changes, &seed)
     }
-}
-
-/// Returns the Ed25519 seed in a node's key file, which must be private to its owner.
-pub fn read_key_file(path: &Path) -> Result<Zeroizing<[u8; 32]>, NodeError> {
-    let metadata = fs::metadata(path).map_err(NodeError::from_file_error(path))?;
-    let (path, mode) = (path.to_owned(), metadata.permissions().mode() & 0o777);
-    if mode & 0o077 != 0 {
-        return Err(NodeError::ExposedKey { path, mode });
-    }
-    let text = Zeroizing::new(read_text(&path)?);
-    let mut seed = Zeroizing::new([0; 32]);
-    hex::decode_to_slice(text.trim(), &mut *seed).map_err(|_| NodeError::MalformedKey { path })?;
-    Ok(seed)
 }
 
 fn read_text(path: &Path) -> Result<String, NodeError> {

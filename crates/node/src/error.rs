@@ -13,10 +13,8 @@ pub enum NodeError {
     Config(#[from] toml::de::Error),
     #[error(transparent)]
     Network(#[from] NetworkError),
-    #[error("key_file={path:?} does not hold 64 hexadecimal digits")]
-    MalformedKey { path: PathBuf },
-    #[error("key_file={path:?} has mode={mode:03o}; only its owner may have access (chmod 600)")]
-    ExposedKey { path: PathBuf, mode: u32 },
+    #[error(transparent)]
+    KeyFile(#[from] shardnote_api::key_file::KeyFileError),
     #[error("public_key={public_key:?} is in no committee of the network")]
     UnknownKey { public_key: PublicKey },
     #[error("peer_address={peer_address:?} in the network file is not host:port")]

@@ -46,6 +46,7 @@ impl Fixture {
             });
         let network_file = Network {
             format_version: NETWORK_FILE_VERSION,
+            operators: Vec::new(),
             key_changes: Vec::new(),
             gateways: Vec::new(),
             nodes: nodes.collect(),

@@ -9,19 +9,24 @@ use crate::{
     chain::ChainId,
     genesis::{Genesis, NetworkKind},
     key_change::{KeyChange, Seats},
+    operator::{Operator, OperatorError, validate_operators},
     signature::PublicKey,
 };
 
-/// The version of the network file format.
-pub const NETWORK_FILE_VERSION: u32 = 1;
+/// The version of the network file format. Version 1 has no `operators`.
+pub const NETWORK_FILE_VERSION: u32 = 2;
 
 /// The contents of `network.toml`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Network {
     pub format_version: u32,
-    /// The URLs of the gateways.
+    /// The URLs of the gateways that scan wallets and tools use. Parsing appends each URL of
+    /// `operators` that is missing here.
     pub gateways: Vec<String>,
+    /// The gateway operators. Servers identify one by its `public_key`, never by its index.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub operators: Vec<Operator>,
     pub nodes: Vec<NodeEndpoint>,
     /// The approved key changes of all chains, oldest first. Only nodes need the newest list.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -47,10 +52,14 @@ pub enum NetworkError {
     Syntax(#[from] toml::de::Error),
     #[error("the network file's key_changes are invalid: {0}")]
     KeyChange(#[from] CertificateError),
+    #[error("the network file's operators are invalid: {0}")]
+    Operator(#[from] OperatorError),
+    #[error("the network file has operators, so it needs format_version=2")]
+    OperatorsInVersion1,
     #[error("SEAT-2: public_key={key:?} has more than one seat in the network")]
     RepeatedKey { key: PublicKey },
     #[error(
-        "the network file has format_version={format_version}; expected {NETWORK_FILE_VERSION}"
+        "the network file has format_version={format_version}; expected 1 to {NETWORK_FILE_VERSION}"
     )]
     UnsupportedVersion { format_version: u32 },
     #[error(
@@ -75,10 +84,15 @@ impl Network {
             format_version: u32,
         }
         let Version { format_version } = toml::from_str(text)?;
-        if format_version != NETWORK_FILE_VERSION {
+        if !(1..=NETWORK_FILE_VERSION).contains(&format_version) {
             return Err(NetworkError::UnsupportedVersion { format_version });
         }
-        let network: Self = toml::from_str(text)?;
+        let mut network: Self = toml::from_str(text)?;
+        if format_version == 1 && !network.operators.is_empty() {
+            return Err(NetworkError::OperatorsInVersion1);
+        }
+        validate_operators(&network.operators)?;
+        network.append_operator_urls();
         let mut keys = BTreeSet::new();
         for chain in network.genesis.list_chains() {
             for key in network.get_seats(chain)?.members {
@@ -105,6 +119,37 @@ impl Network {
     /// Returns the text of the network file.
     pub fn to_toml(&self) -> String {
         toml::to_string(self).expect("every field has a TOML form")
+    }
+
+    /// Replaces the operators, and their URLs in `gateways`. It raises `format_version` if needed.
+    pub fn set_operators(&mut self, operators: Vec<Operator>) -> Result<(), OperatorError> {
+        validate_operators(&operators)?;
+        let has_url = |operators: &[Operator], url: &String| {
+            operators.iter().any(|operator| operator.urls.contains(url))
+        };
+        (self.gateways).retain(|url| !has_url(&self.operators, url) || has_url(&operators, url));
+        self.format_version = NETWORK_FILE_VERSION;
+        self.operators = operators;
+        self.append_operator_urls();
+        Ok(())
+    }
+
+    fn append_operator_urls(&mut self) {
+        for url in self.operators.iter().flat_map(|operator| &operator.urls) {
+            if !self.gateways.contains(url) {
+                self.gateways.push(url.clone());
+            }
+        }
+    }
+
+    /// Returns the operators that serve wallets: those with at least one URL.
+    pub fn list_public_operators(&self) -> impl Iterator<Item = &Operator> {
+        (self.operators.iter()).filter(|operator| !operator.urls.is_empty())
+    }
+
+    /// Returns the operator that authenticates with `public_key`.
+    pub fn find_operator(&self, public_key: PublicKey) -> Option<&Operator> {
+        (self.operators.iter()).find(|operator| operator.public_key == public_key)
     }
 
     /// Rule GEN-2: a benchmark network is refused unless `allow_benchmark_network`.

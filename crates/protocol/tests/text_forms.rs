@@ -9,6 +9,7 @@ use shardnote_protocol::{
     genesis::{Genesis, GenesisParameters, NetworkKind},
     keys::{Mnemonic, MnemonicError, SpendingKey},
     network::{NETWORK_FILE_VERSION, Network, NetworkError, NodeEndpoint},
+    operator::OperatorKey,
     request::{PaymentUri, RequestKind, TagKey},
     testing::TestNetwork,
     text::{Memo, TextError},
@@ -32,6 +33,7 @@ fn create_network_file(network: &TestNetwork) -> Network {
     });
     Network {
         format_version: NETWORK_FILE_VERSION,
+        operators: Vec::new(),
         key_changes: Vec::new(),
         gateways: Vec::new(),
         nodes: nodes.collect(),
@@ -200,7 +202,7 @@ fn validates_the_network_file() {
     ));
     assert!(file.check_kind(true).is_ok());
     assert!(matches!(
-        Network::from_toml("format_version = 2"),
+        Network::from_toml("format_version = 3"),
         Err(NetworkError::UnsupportedVersion { .. })
     ));
     assert!(matches!(
@@ -211,6 +213,37 @@ fn validates_the_network_file() {
     assert!(matches!(
         Network::from_toml(&file.to_toml()),
         Err(NetworkError::EndpointCount { .. })
+    ));
+}
+
+#[test]
+fn a_version_1_network_file_opens_and_gains_operators() {
+    let mut file = create_network_file(&TestNetwork::with_parameters(1, 1, 1, |_| {}));
+    file.format_version = 1;
+    file.gateways = vec!["https://keyless.example".into()];
+    assert_eq!(Network::from_toml(&file.to_toml()).unwrap(), file);
+
+    let key = OperatorKey::from_seed(&[1; 32]);
+    for url in ["https://old.example", "https://new.example"] {
+        let operator = key.to_operator("north", vec![url.into()]);
+        file.set_operators(vec![operator]).unwrap();
+        assert_eq!(file.gateways, ["https://keyless.example", url]);
+        assert_eq!(Network::from_toml(&file.to_toml()).unwrap(), file);
+    }
+    let expected_urls = file.gateways.clone();
+    file.gateways.pop();
+    let parsed = Network::from_toml(&file.to_toml()).unwrap();
+    assert_eq!(parsed.gateways, expected_urls);
+
+    file.operators.push(key.to_operator("south", Vec::new()));
+    assert!(matches!(
+        Network::from_toml(&file.to_toml()),
+        Err(NetworkError::Operator(_))
+    ));
+    file.format_version = 1;
+    assert!(matches!(
+        Network::from_toml(&file.to_toml()),
+        Err(NetworkError::OperatorsInVersion1)
     ));
 }
 

@@ -190,6 +190,7 @@ async fn start_gateway(ledger: Arc<TestLedger>, network_file: &Path) -> Result<(
     }
     let mut network = Network {
         format_version: NETWORK_FILE_VERSION,
+        operators: Vec::new(),
         key_changes: Vec::new(),
         gateways: Vec::new(),
         nodes,

@@ -245,6 +245,7 @@ impl Fixture {
             });
         Network {
             format_version: NETWORK_FILE_VERSION,
+            operators: Vec::new(),
             gateways: vec!["http://127.0.0.1:1".into()],
             nodes: nodes.collect(),
             key_changes: Vec::new(),

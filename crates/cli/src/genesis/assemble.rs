@@ -195,6 +195,7 @@ impl Assemble {
         let (network_id, supply) = (*genesis.id(), Amount(genesis.supply()));
         let network = Network {
             format_version: NETWORK_FILE_VERSION,
+            operators: Vec::new(),
             key_changes: Vec::new(),
             gateways: topology.gateways,
             nodes: descriptors.iter().map(Descriptor::to_endpoint).collect(),

@@ -102,6 +102,7 @@ impl MockNetwork {
         let directory = tempfile::tempdir().unwrap();
         let network = Network {
             format_version: NETWORK_FILE_VERSION,
+            operators: Vec::new(),
             key_changes: Vec::new(),
             gateways: Vec::new(),
             nodes: endpoints,

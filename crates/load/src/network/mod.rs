@@ -188,6 +188,9 @@ pub fn generate_benchmark_network(
         &directory.join(NETWORK_FILE_NAME),
         |network: &mut Network| {
             network.gateways.retain(|url| !shard_gateways.contains(url));
+            for operator in &mut network.operators {
+                operator.urls.retain(|url| !shard_gateways.contains(url));
+            }
         },
     )?;
     let trapdoor_path = directory.join(TRAPDOOR_FILE_NAME);

@@ -74,6 +74,7 @@ fn run_nodes<const N: usize>(seats: [(ChainId, u8); N], test: impl AsyncFnOnce([
     }
     let network = Network {
         format_version: NETWORK_FILE_VERSION,
+        operators: Vec::new(),
         gateways: Vec::new(),
         nodes,
         key_changes: Vec::new(),

@@ -97,6 +97,7 @@ impl Harness {
         });
         let network = Network {
             format_version: NETWORK_FILE_VERSION,
+            operators: Vec::new(),
             key_changes: Vec::new(),
             gateways: vec![gateway.url.clone()],
             nodes: nodes.collect(),
