@@ -48,7 +48,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         let counter = PAID_LEAF_INDEXES
             .iter()
             .position(|&paid| paid == leaf_index);
-        let tag = counter.map(|counter| tag_key.derive_tag(0, counter as u64));
+        let tag = counter
+            .map(|counter| tag_key.derive_lookup_key(&Default::default(), 0, counter as u64));
         let commitments = Commitments::generate(2, rng);
         let batch = commitments.create_batch(1000 * leaf_index, tag.as_slice(), rng);
         ledger.append_batches(vec![batch]);

@@ -9,7 +9,7 @@ use shardnote_protocol::{
     digest::Digest,
     encoding::get_encoded_size,
     genesis::Genesis,
-    header::{BlockContext, Header, ShardStatus, Summary},
+    header::{BlockContext, BlockVersion, Header, ShardStatus, Summary},
     transaction::Transaction,
 };
 
@@ -37,6 +37,7 @@ pub struct ExecutedBlock {
 #[derive(Clone, Copy)]
 pub(crate) struct Slot<'a> {
     pub genesis: &'a Genesis,
+    pub version: BlockVersion,
     pub chain: ChainId,
     pub height: u64,
     pub parent: Digest,
@@ -69,6 +70,7 @@ impl Slot<'_> {
         writes: StateWrites,
     ) -> ExecutedBlock {
         let header = Header {
+            version: self.version,
             chain: self.chain,
             height: self.height,
             parent: self.parent,
@@ -89,16 +91,34 @@ impl Slot<'_> {
 }
 
 impl<'a> BlockBuilder<'a> {
-    /// Starts the child of `parent`. `reader` holds the entries after `parent`.
-    ///
-    /// Rule BLOCK-2: timestamps strictly increase, so an expired anchor stays expired.
+    /// Starts the child of `parent` in the newest version. `reader` holds the entries after `parent`.
     pub fn new(
         genesis: &'a Genesis,
         parent: &ChainState,
         reader: &'a dyn StateReader,
         context: BlockContext,
     ) -> Result<Self, LedgerError> {
+        Self::with_version(BlockVersion::NEWEST, genesis, parent, reader, context)
+    }
+
+    /// Like [`Self::new`], under the rules of `version`.
+    ///
+    /// Rule BLOCK-2: timestamps strictly increase, so an expired anchor stays expired.
+    /// Rule BLOCK-5: a block's version is never below its parent's.
+    pub fn with_version(
+        version: BlockVersion,
+        genesis: &'a Genesis,
+        parent: &ChainState,
+        reader: &'a dyn StateReader,
+        context: BlockContext,
+    ) -> Result<Self, LedgerError> {
         let ChainState { header, data } = parent;
+        if version < header.version {
+            return Err(LedgerError::VersionDecreased {
+                version,
+                parent_version: header.version,
+            });
+        }
         let (timestamp_ms, parent_timestamp_ms) =
             (context.timestamp_ms, header.context.timestamp_ms);
         if timestamp_ms <= parent_timestamp_ms {
@@ -110,6 +130,7 @@ impl<'a> BlockBuilder<'a> {
         let chain = header.chain;
         let slot = Slot {
             genesis,
+            version,
             chain,
             height: header.height + 1,
             parent: header.compute_digest(),
@@ -240,7 +261,8 @@ pub fn execute_block(
     reader: &dyn StateReader,
     block: &Block,
 ) -> Result<ExecutedBlock, LedgerError> {
-    let mut builder = BlockBuilder::new(genesis, parent, reader, block.header.context)?;
+    let (version, context) = (block.header.version, block.header.context);
+    let mut builder = BlockBuilder::with_version(version, genesis, parent, reader, context)?;
     builder.add_entries(&block.body)?;
     let executed = builder.finish()?;
     if executed.block != *block {
@@ -267,6 +289,7 @@ pub fn create_genesis_block(genesis: &Genesis, chain: ChainId) -> ExecutedBlock 
     };
     let slot = Slot {
         genesis,
+        version: BlockVersion::V1,
         chain,
         height: 0,
         parent: *genesis.id(),

@@ -3,6 +3,7 @@
 use shardnote_protocol::{
     certificate::CertificateError,
     chain::{ChainId, ShardId},
+    header::BlockVersion,
     note::Nullifier,
     transaction::TransactionError,
     tree::TreeFull,
@@ -37,6 +38,11 @@ pub enum LedgerError {
     },
     #[error("BLOCK-3: the block has reached its limit of {limit} {unit}")]
     BlockFull { limit: usize, unit: &'static str },
+    #[error("BLOCK-5: block_version={version} is below parent_version={parent_version}")]
+    VersionDecreased {
+        version: BlockVersion,
+        parent_version: BlockVersion,
+    },
     #[error("TX-6: the transaction is for shard={shard}, not for chain={chain}")]
     WrongShard { shard: ShardId, chain: ChainId },
     #[error("ANCHOR-1: anchor_height={anchor_height} is above the shard's height={height}")]

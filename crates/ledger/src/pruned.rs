@@ -103,7 +103,9 @@ pub fn execute_pruned_block(
             });
         }
     };
-    let mut executed = BlockBuilder::new(genesis, &state, reader, header.context)?.finish()?;
+    let mut executed =
+        BlockBuilder::with_version(header.version, genesis, &state, reader, header.context)?
+            .finish()?;
     // `adopt_seal` has changed the header of `state`, and the pruned entries are unknown.
     executed.state.header.parent = parent.header.compute_digest();
     executed.state.header.body_digest = header.body_digest;

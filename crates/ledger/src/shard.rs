@@ -7,7 +7,7 @@ use shardnote_protocol::{
     certificate::HeaderProof,
     chain::{ChainId, ShardId},
     genesis::{Genesis, ShardGenesis},
-    header::{ShardSummary, Summary},
+    header::{BlockVersion, ShardSummary, Summary},
     settlement::{AcceptMask, AnchorOpening, BatchContents, Leaf, compute_outputs_digest},
     signature::PublicKey,
     transaction::{Effects, Transaction},
@@ -35,8 +35,8 @@ pub(crate) struct ShardBuilder<'a> {
     fee_total: u64,
 }
 
-/// Checks every rule but the proof and the signature, for a block on top of `state` at
-/// `timestamp_ms`. The clear debit is checked last.
+/// Checks every rule but the proof and the signature, for a block of the newest version on top of
+/// `state` at `timestamp_ms`. The clear debit is checked last.
 pub fn check_transaction(
     genesis: &Genesis,
     state: &ChainState,
@@ -44,6 +44,7 @@ pub fn check_transaction(
     timestamp_ms: u64,
     transaction: &Transaction,
 ) -> Result<(), LedgerError> {
+    transaction.check_output_format(BlockVersion::NEWEST)?;
     check_rules(
         genesis,
         state.header.chain,
@@ -193,6 +194,7 @@ impl<'a> ShardBuilder<'a> {
             ..
         } = self.slot;
         let effects = &transaction.effects;
+        transaction.check_output_format(self.slot.version)?;
         check_rules(
             genesis,
             chain,

@@ -6,7 +6,7 @@ use shardnote_protocol::{
     block::{Block, Body, ShardReport},
     certificate::HeaderProof,
     chain::{ChainId, ShardId},
-    header::BlockContext,
+    header::{BlockContext, BlockVersion},
     pruning::Pruner,
     testing::TestNetwork,
     transaction::Transaction,
@@ -32,6 +32,8 @@ pub struct TestLedger {
     pub chains: BTreeMap<ChainId, TestChain>,
     /// The timestamp of the next block of any chain, unless its parent's is as late.
     pub now_ms: u64,
+    /// The version of the next block of any chain.
+    pub block_version: BlockVersion,
 }
 
 impl TestLedger {
@@ -58,6 +60,7 @@ impl TestLedger {
         Self {
             chains: chains.collect(),
             now_ms: network.genesis.timestamp_ms,
+            block_version: BlockVersion::NEWEST,
             network,
         }
     }
@@ -76,7 +79,13 @@ impl TestLedger {
             parent_view: parent.view,
             ..parent
         };
-        let mut builder = BlockBuilder::new(&self.network.genesis, state, entries, context)?;
+        let mut builder = BlockBuilder::with_version(
+            self.block_version,
+            &self.network.genesis,
+            state,
+            entries,
+            context,
+        )?;
         fill(&mut builder)?;
         builder.finish()
     }

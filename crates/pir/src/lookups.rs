@@ -3,8 +3,9 @@
 use std::{collections::BTreeSet, ops::Range};
 
 use shardnote_protocol::{
-    encryption::Tag,
+    chain::NetworkId,
     request::{TagKey, get_tag_period},
+    tag::LookupKey,
 };
 
 use crate::{
@@ -23,10 +24,11 @@ pub struct WatchedKey {
 /// What a wallet looks for.
 #[derive(Clone, Default)]
 pub struct WatchList {
+    pub network_id: NetworkId,
     pub keys: Vec<WatchedKey>,
     pub own_transactions: Vec<OwnTransaction>,
     /// Tags that are on the ledger before the range. A sequence of counters continues past them.
-    pub known_tags: BTreeSet<Tag>,
+    pub known_tags: BTreeSet<LookupKey>,
     /// By how much a batch may be newer than the anchor that chose the period of its tags.
     pub anchor_window_ms: u64,
     /// The periods in which the ledger has existed.
@@ -37,6 +39,7 @@ pub struct WatchList {
 
 /// One tag table with the buckets that the wallet has of it.
 pub(crate) struct TagSearch<'a> {
+    pub network_id: NetworkId,
     pub info: &'a TagTableInfo,
     pub cache: &'a Backlog,
     /// The distance of the first note row that matters, or `None` if the table ends before it.
@@ -50,7 +53,7 @@ pub(crate) struct Lookups {
     pub missing_buckets: Vec<usize>,
     /// The key, period and next counter of each sequence whose end is not known yet.
     open_sequences: Vec<(TagKey, u64, u64)>,
-    pub found_tags: Vec<Tag>,
+    pub found_tags: Vec<LookupKey>,
     pub row_distances: Vec<u32>,
 }
 
@@ -70,7 +73,7 @@ impl WatchList {
 }
 
 impl TagSearch<'_> {
-    pub fn look_up_tag(&self, tag: &Tag) -> Lookup {
+    pub fn look_up_tag(&self, tag: &LookupKey) -> Lookup {
         let Some(max_row_distance) = self.max_row_distance else {
             return Lookup::default();
         };
@@ -85,12 +88,12 @@ impl TagSearch<'_> {
     pub fn look_up_sequences(
         &self,
         sequences: &[(TagKey, u64)],
-        known_tags: &BTreeSet<Tag>,
+        known_tags: &BTreeSet<LookupKey>,
     ) -> Lookups {
         let (mut lookups, mut known_counter_buckets) = (Lookups::default(), Vec::new());
         for &(key, period) in sequences {
             for counter in 0.. {
-                let tag = key.derive_tag(period, counter);
+                let tag = key.derive_lookup_key(&self.network_id, period, counter);
                 let lookup = self.look_up_tag(&tag);
                 if lookup.row_distances.is_empty() && !known_tags.contains(&tag) {
                     if let Some(bucket) = lookup.missing_bucket {
@@ -116,7 +119,7 @@ impl TagSearch<'_> {
     ) -> impl Iterator<Item = usize> {
         (0..counter_count as u64).flat_map(move |offset| {
             (lookups.open_sequences.iter()).filter_map(move |(key, period, counter)| {
-                let tag = key.derive_tag(*period, counter + offset);
+                let tag = key.derive_lookup_key(&self.network_id, *period, counter + offset);
                 self.look_up_tag(&tag).missing_bucket
             })
         })

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shardnote_protocol::{encryption::Tag, field::FieldElement};
+use shardnote_protocol::{field::FieldElement, tag::LookupKey};
 
 use crate::BatchSlice;
 
@@ -14,7 +14,7 @@ pub(crate) const OWN_TRANSACTION_ROW_COUNT: usize = 3;
 #[derive(Clone)]
 pub struct OwnTransaction {
     /// The tag of one output. Each further occurrence on the ledger can delay the search.
-    pub tag: Tag,
+    pub tag: LookupKey,
     /// The entry of `tag` in the previous retrieval's [`crate::Retrieved::own_backlog_starts`].
     pub backlog_start: Option<u64>,
     /// Those of all outputs.

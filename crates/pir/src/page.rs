@@ -6,10 +6,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use shardnote_protocol::{
     chain::ShardId,
     encoding::get_encoded_size,
-    encryption::{CompactOutput, Tag},
+    encryption::CompactOutput,
     field::FieldElement,
     poseidon::Domain,
     settlement::{AcceptMask, Decision, Leaf},
+    tag::{LookupKey, Tag},
     tree::{BATCH_TREE_DEPTH, MerklePath},
 };
 
@@ -86,7 +87,7 @@ pub(crate) struct PageIndex {
 }
 
 /// The tag of each output of a page, with its row.
-pub(crate) type PageTags = Vec<(Tag, u32)>;
+pub(crate) type PageTags = Vec<(LookupKey, u32)>;
 
 pub(crate) struct Page {
     pub table: Table,
@@ -176,6 +177,14 @@ impl BatchSlice {
     }
 }
 
+/// Returns the key under which tag tables list `output`.
+fn get_listed_key(output: &CompactOutput) -> LookupKey {
+    match output.tag {
+        Tag::Unsigned(bytes) => bytes,
+        Tag::Signed(_) => output.recover_lookup_key().unwrap_or_default(),
+    }
+}
+
 /// Rows carry no version byte, because the manifest that authenticates them does.
 fn get_payload_size(value: &impl BorshSerialize) -> usize {
     get_encoded_size(value) - 1
@@ -213,7 +222,12 @@ impl Page {
                 if output_index == 0 {
                     leaves.push((row_index, batch.info.timestamp_ms));
                 }
-                tags.extend(slice.outputs.iter().map(|output| (output.tag, row_index)));
+                tags.extend(
+                    slice
+                        .outputs
+                        .iter()
+                        .map(|output| (get_listed_key(output), row_index)),
+                );
                 output_index += slice.outputs.len();
                 free_size -= get_payload_size(&slice);
                 row.siblings = siblings;

@@ -16,7 +16,7 @@ use std::{
 use borsh::BorshDeserialize;
 use rand::CryptoRng;
 use shardnote_protocol::{
-    encryption::Tag,
+    tag::LookupKey,
     tree::{Frontier, Group, GroupId},
 };
 
@@ -46,10 +46,10 @@ pub struct Retrieved {
     /// The groups that the paths of `slices` need, and those that older paths lack.
     pub groups: BTreeMap<GroupId, Group>,
     /// The tags of the watched keys that are on the ledger.
-    pub found_tags: BTreeSet<Tag>,
+    pub found_tags: BTreeSet<LookupKey>,
     /// By tag, the first leaf that may hold each own transaction that is neither found nor ruled
     /// out. Such a transaction must not expire (rule LIGHT-5).
-    pub own_backlog_starts: BTreeMap<Tag, u64>,
+    pub own_backlog_starts: BTreeMap<LookupKey, u64>,
     /// `None` if no payment can be missing.
     pub backlog: Option<Backlog>,
 }
@@ -377,6 +377,7 @@ impl Retrieval {
             });
             let last_row_index = self.row_offsets[pages.count()] - 1;
             let create_search = |first_row_index| TagSearch {
+                network_id: self.watch_list.network_id,
                 info: &entry.info,
                 cache: &self.cache,
                 max_row_distance: last_row_index.checked_sub(first_row_index),

@@ -1,7 +1,7 @@
 //! The multimap from tags to note rows. A row is one hash bucket.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use shardnote_protocol::encryption::Tag;
+use shardnote_protocol::tag::LookupKey;
 
 use crate::table::{Table, TableInfo};
 
@@ -77,7 +77,7 @@ impl TagTableBuilder {
         }
     }
 
-    pub fn add_tag(&mut self, tag: &Tag, row_distance: u32) {
+    pub fn add_tag(&mut self, tag: &LookupKey, row_distance: u32) {
         (self.occurrences).push((Key::derive(&self.salt, tag), row_distance));
     }
 
@@ -116,7 +116,7 @@ impl TagTableInfo {
     /// Occurrences are sorted by distance, so a group beyond `max_row_distance` ends the lookup.
     pub fn look_up_tag<'a>(
         &self,
-        tag: &Tag,
+        tag: &LookupKey,
         max_row_distance: usize,
         get_bucket: impl Fn(usize) -> Option<&'a Vec<Entry>>,
     ) -> Lookup {

@@ -5,9 +5,10 @@ use rayon::prelude::*;
 use shardnote_protocol::{
     chain::ShardId,
     digest::Digest,
-    encryption::{CompactOutput, Tag},
+    encryption::CompactOutput,
     field::FieldElement,
     settlement::{AcceptMask, BatchContents, BatchHeader, Decision},
+    tag::{LookupKey, Tag},
     tree::{BatchTree, Frontier},
 };
 
@@ -51,22 +52,29 @@ impl Commitments {
     }
 
     /// Returns a batch with random ciphertexts. Its last outputs have `tags`, the rest random ones.
-    pub fn create_batch(&self, timestamp_ms: u64, tags: &[Tag], rng: &mut impl Rng) -> SealedBatch {
+    pub fn create_batch(
+        &self,
+        timestamp_ms: u64,
+        tags: &[LookupKey],
+        rng: &mut impl Rng,
+    ) -> SealedBatch {
         let outputs = self.values.iter().map(|&commitment| {
             let mut output = CompactOutput {
                 commitment,
                 ephemeral_key: [0; _],
-                tag: [0; _],
+                tag: Tag::Unsigned([0; _]),
                 payee_ciphertext: [0; _],
             };
             rng.fill_bytes(&mut output.ephemeral_key);
-            rng.fill_bytes(&mut output.tag);
+            let mut tag = [0; _];
+            rng.fill_bytes(&mut tag);
+            output.tag = Tag::Unsigned(tag);
             rng.fill_bytes(&mut output.payee_ciphertext);
             output
         });
         let mut outputs: Vec<_> = outputs.collect();
         for (output, tag) in outputs.iter_mut().rev().zip(tags) {
-            output.tag = *tag;
+            output.tag = Tag::Unsigned(*tag);
         }
         let batch = BatchHeader {
             source_shard: ShardId(rng.random_range(0..64)),

@@ -12,9 +12,9 @@ use shardnote_pir::{
 };
 use shardnote_protocol::{
     encoding::{decode, encode},
-    encryption::Tag,
     poseidon::Domain,
     request::{TAG_PERIOD_MS, TagKey},
+    tag::LookupKey,
     tree::Frontier,
 };
 
@@ -47,9 +47,11 @@ fn build_watch_list(key: TagKey) -> WatchList {
     }
 }
 
-fn count_outputs(retrieved: &Retrieved, tags: &[Tag]) -> usize {
+fn count_outputs(retrieved: &Retrieved, tags: &[LookupKey]) -> usize {
     let outputs = retrieved.slices.iter().flat_map(|slice| &slice.outputs);
-    outputs.filter(|output| tags.contains(&output.tag)).count()
+    outputs
+        .filter(|output| tags.iter().any(|tag| tag == output.tag.as_bytes()))
+        .count()
 }
 
 /// Tells whether `retrieved` holds `transaction`, and asserts that it does not hold only a part.
@@ -90,7 +92,7 @@ impl Fixture {
         }
     }
 
-    fn append_batch(&mut self, output_count: usize, tags: &[Tag]) {
+    fn append_batch(&mut self, output_count: usize, tags: &[LookupKey]) {
         let commitments = Commitments::generate(output_count, &mut self.rng);
         let batch = commitments.create_batch(self.now_ms, tags, &mut self.rng);
         self.ledger.append_batches(vec![batch]);
@@ -100,12 +102,12 @@ impl Fixture {
     /// `tag_index` of those has `tag`.
     fn append_own_transaction(
         &mut self,
-        tag: Tag,
+        tag: LookupKey,
         start: usize,
         tag_index: usize,
     ) -> OwnTransaction {
         let commitments = Commitments::generate(60, &mut self.rng);
-        let mut tags: Vec<Tag> = (start + tag_index + 1..60)
+        let mut tags: Vec<LookupKey> = (start + tag_index + 1..60)
             .map(|_| self.rng.random())
             .collect();
         tags.push(tag);
@@ -126,7 +128,7 @@ impl Fixture {
         }
     }
 
-    fn pay_tag(&mut self, tag: Tag) {
+    fn pay_tag(&mut self, tag: LookupKey) {
         let output_count = [2, 50][self.rng.random_range(0..2)];
         self.append_batch(output_count, &[tag]);
     }
@@ -162,8 +164,10 @@ impl Fixture {
     }
 
     /// Pays `KEY` 40 times in different rows: 11 payers repeat counter 0, and one pays 30 times.
-    fn pay_burst(&mut self) -> Vec<Tag> {
-        let tags: Vec<_> = (0..30).map(|counter| KEY.derive_tag(0, counter)).collect();
+    fn pay_burst(&mut self) -> Vec<LookupKey> {
+        let tags: Vec<_> = (0..30)
+            .map(|counter| KEY.derive_lookup_key(&Default::default(), 0, counter))
+            .collect();
         for &tag in [tags[0]; 10].iter().chain(&tags) {
             self.append_batch(40, &[tag]);
         }
@@ -202,7 +206,7 @@ fn finds_each_payment_once_and_keeps_every_path_valid() {
     for noise_count in [0, 3, 10, 0, 46, 0, 62, 5, 300, 14] {
         let start = fixture.ledger.frontier.clone();
         fixture.append_noise(noise_count / 2);
-        tags.push(KEY.derive_tag(0, tags.len() as u64));
+        tags.push(KEY.derive_lookup_key(&Default::default(), 0, tags.len() as u64));
         fixture.pay_tag(tags[tags.len() - 1]);
         fixture.append_noise(noise_count - noise_count / 2);
         let retrieved = fixture.retrieve(&start, watch_list.clone());
@@ -238,7 +242,10 @@ fn finds_payments_around_period_boundary_and_after_late_seal() {
         (5 * TAG_PERIOD_MS, 5),
         (2 * TAG_PERIOD_MS + 1000, 2),
     ] {
-        let (start, tag) = (fixture.ledger.frontier.clone(), KEY.derive_tag(period, 0));
+        let (start, tag) = (
+            fixture.ledger.frontier.clone(),
+            KEY.derive_lookup_key(&Default::default(), period, 0),
+        );
         fixture.now_ms = now_ms;
         fixture.pay_tag(tag);
         fixture.now_ms = 5 * TAG_PERIOD_MS + TAG_PERIOD_MS / 2;
@@ -251,7 +258,9 @@ fn finds_payments_around_period_boundary_and_after_late_seal() {
 #[test]
 fn finds_month_of_daily_payments_within_fixed_schedule() {
     let mut fixture = Fixture::new(3);
-    let tags: Vec<_> = (0..31).map(|period| KEY.derive_tag(period, 0)).collect();
+    let tags: Vec<_> = (0..31)
+        .map(|period| KEY.derive_lookup_key(&Default::default(), period, 0))
+        .collect();
     for &tag in &tags {
         fixture.pay_tag(tag);
         fixture.append_noise(50);
@@ -282,8 +291,9 @@ fn retrieves_backlog_in_later_slots_and_reports_it_until_then() {
         let retrieval = fixture.resume_retrieval(&start, &cursor, &watch_list);
         let retrieved = fixture.run_retrieval(retrieval, |_, _| {}).unwrap();
         update_watch_list(&mut watch_list, &retrieved);
-        let slices = (retrieved.slices.iter())
-            .filter(|slice| (slice.outputs.iter()).any(|output| tags.contains(&output.tag)));
+        let slices = (retrieved.slices.iter()).filter(|slice| {
+            (slice.outputs.iter()).any(|output| tags.iter().any(|tag| tag == output.tag.as_bytes()))
+        });
         positions.extend(slices.map(|slice| slice.position));
         cursor = fixture.ledger.frontier.clone();
         fixture.append_noise(if sync_count <= 8 { 7 } else { 0 });
@@ -417,7 +427,7 @@ fn finds_whole_own_transaction_or_reports_it_as_unresolved() {
 fn detects_each_corrupted_or_omitted_row_whether_or_not_paid() {
     let mut fixture = Fixture::new(5);
     fixture.append_noise(60);
-    fixture.pay_tag(KEY.derive_tag(0, 0));
+    fixture.pay_tag(KEY.derive_lookup_key(&Default::default(), 0, 0));
     fixture.append_noise(30);
     let start = Frontier::default();
     for key in [KEY, TagKey([8; 16])] {
@@ -525,7 +535,7 @@ fn any_three_gateways_see_same_distribution_whether_or_not_paid() {
     let mut fixture = Fixture::new(8);
     for counter in [0, 1, 0, 2] {
         fixture.append_noise(22);
-        fixture.pay_tag(KEY.derive_tag(0, counter));
+        fixture.pay_tag(KEY.derive_lookup_key(&Default::default(), 0, counter));
     }
     assert_same_distribution(fixture);
 }

@@ -18,12 +18,13 @@ use shardnote_protocol::{
     builder::{PlannedOutput, TransactionPlan},
     chain::ShardId,
     encoding::{encode, get_encoded_size},
-    encryption::{OutputRole, SentNote, Tag},
+    encryption::{OutputRole, SentNote},
     field::FieldElement,
     genesis::Genesis,
     keys::SpendingKey,
     note::{Note, Nullifier},
     settlement::AnchorOpening,
+    tag::{SIGNED_TAG_SIZE, Tag},
     testing::TestNetwork,
     text::PaymentId,
     transaction::Transaction,
@@ -273,10 +274,10 @@ impl<'a> Traffic<'a> {
             }
         };
         let tag = self.scenario.is_control.then(|| {
-            let mut tag: Tag = rng.random();
+            let mut tag: [u8; SIGNED_TAG_SIZE] = rng.random();
             tag[0] = payee.shard.0;
             tag[1..9].copy_from_slice(&held.note.compute_commitment().to_bytes()[..8]);
-            tag
+            Tag::Signed(tag)
         });
         let amount = held.note.value - rng.random_range(CHANGE_RANGE);
         let memo = hex::encode(rng.random::<[u8; 12]>());
@@ -290,16 +291,20 @@ impl<'a> Traffic<'a> {
             }],
             outputs: vec![PlannedOutput {
                 memo: memo.parse().expect("the text fits a memo"),
-                tag,
                 ..PlannedOutput::new(payee.clone(), amount, OutputRole::Payment)
             }],
             change_address: address.clone(),
-            change_tag: tag,
+            change_tag: None,
             clear_leg: None,
         };
         let mut unproven = plan
             .build(&self.genesis, key, rng)
             .expect("the input covers the output");
+        if let Some(tag) = tag {
+            let effects = &mut unproven.effects;
+            (effects.outputs.iter_mut()).for_each(|output| output.compact.tag = tag);
+            unproven.witness.public_inputs = effects.compute_public_inputs(&self.genesis);
+        }
         let sent_notes = std::mem::take(&mut unproven.sent_notes);
         let payment = sent_notes
             .iter()

@@ -18,6 +18,7 @@ use shardnote_protocol::{
     encoding::{decode, encode},
     field::FieldElement,
     settlement::AnchorOpening,
+    tag::Tag,
     testing::TestNetwork,
     transaction::{ClearCredit, ProofBytes, Shape, Transaction, TransactionError},
 };
@@ -309,7 +310,7 @@ fn rejects_modified_effects() {
         |transaction| transaction.effects.anchor_height += 1,
         |transaction| transaction.effects.outputs[0].compact.payee_ciphertext[0] ^= 1,
         |transaction| transaction.effects.outputs[1].payer_ciphertext[0] ^= 1,
-        |transaction| transaction.effects.outputs[1].compact.tag[0] ^= 1,
+        |transaction| transaction.effects.outputs[1].compact.tag = Tag::Signed([1; _]),
         |transaction| {
             let account = FIXTURE.network.genesis.shards[0].treasury;
             transaction.effects.credit = Some(ClearCredit { account, amount: 1 });

@@ -5,6 +5,7 @@ use bech32::{
     primitives::decode::{CheckedHrpstring, CheckedHrpstringError},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
+use curve25519_dalek::MontgomeryPoint;
 use zeroize::Zeroize;
 
 use crate::{
@@ -13,6 +14,7 @@ use crate::{
     field::FieldElement,
     keys::Diversifier,
     signature::PublicKey,
+    x25519::AgreementKey,
 };
 
 /// The leading bytes of the network id, which a text form carries.
@@ -66,6 +68,11 @@ pub enum AddressError {
         kind: &'static str,
         cause: DecodeError,
     },
+    #[error("ADDR-2: the {kind} cannot be paid: {cause}")]
+    Unpayable {
+        kind: &'static str,
+        cause: &'static str,
+    },
 }
 
 /// A value that people copy as text.
@@ -74,6 +81,11 @@ pub trait TextForm: BorshSerialize + BorshDeserialize {
     const PREFIX: &'static str;
     /// What error messages call the value.
     const KIND: &'static str;
+
+    /// Checks what the encoding does not. [`Self::from_text`] calls it.
+    fn check_value(&self) -> Result<(), AddressError> {
+        Ok(())
+    }
 
     /// Returns the text form for `network_id`.
     fn to_text(&self, network_id: &NetworkId) -> String {
@@ -102,6 +114,13 @@ pub trait TextForm: BorshSerialize + BorshDeserialize {
                 prefix,
             });
         }
+        // At most 4 padding bits, all zero, so that a value has one text form.
+        checked
+            .validate_segwit_padding()
+            .map_err(|error| AddressError::Syntax {
+                kind,
+                cause: error.to_string(),
+            })?;
         let payload: Vec<u8> = checked.byte_iter().collect();
         let (network_prefix, value): (NetworkPrefix, Self) =
             decode(&payload).map_err(|cause| AddressError::Payload { kind, cause })?;
@@ -113,6 +132,7 @@ pub trait TextForm: BorshSerialize + BorshDeserialize {
                 expected_network_prefix: hex::encode(expected_network_prefix),
             });
         }
+        value.check_value()?;
         Ok(value)
     }
 }
@@ -120,11 +140,29 @@ pub trait TextForm: BorshSerialize + BorshDeserialize {
 impl TextForm for Address {
     const PREFIX: &'static str = "sn";
     const KIND: &'static str = "private address";
+
+    /// Rule ADDR-2. Every clamped scalar maps exactly the points of small order to zero.
+    fn check_value(&self) -> Result<(), AddressError> {
+        let point = MontgomeryPoint(self.transmission_key);
+        let product = AgreementKey::new(&[0; 32]).multiply_point(point);
+        product.map(drop).ok_or(AddressError::Unpayable {
+            kind: Self::KIND,
+            cause: "its transmission key has small order, so anyone could decrypt the payment",
+        })
+    }
 }
 
 impl TextForm for ClearAddress {
     const PREFIX: &'static str = "snclear";
     const KIND: &'static str = "clear address";
+
+    /// Rule ADDR-2.
+    fn check_value(&self) -> Result<(), AddressError> {
+        (self.account.is_valid().then_some(())).ok_or(AddressError::Unpayable {
+            kind: Self::KIND,
+            cause: "its account is not a curve point or has small order",
+        })
+    }
 }
 
 fn get_network_prefix(network_id: &NetworkId) -> NetworkPrefix {

@@ -1,18 +1,22 @@
 //! Builds transactions from notes and payments.
 
 use rand::{CryptoRng, RngExt, seq::SliceRandom};
+use zeroize::Zeroizing;
 
 use crate::{
     address::Address,
-    chain::ShardId,
-    encryption::{NoteSeed, Output, OutputRole, PayerRecord, SentNote, Tag},
+    chain::{NetworkId, ShardId},
+    digest::derive_secret,
+    encoding::encode,
+    encryption::{NoteSeed, Output, OutputRole, PayerRecord, SentNote, SmallOrderKey},
     field::FieldElement,
     genesis::Genesis,
     keys::{Diversifier, SpendingKey, ViewingKey},
-    note::{Note, derive_rho},
+    note::{Note, Nullifier, derive_rho},
     request::TagKey,
     settlement::AnchorOpening,
     signature::{PublicKey, Signature, SigningKey},
+    tag::TagSigningKey,
     text::{Memo, PaymentId},
     transaction::{
         Authorization, ClearCredit, ClearDebit, Effects, ProofBytes, Shape, Transaction,
@@ -27,8 +31,8 @@ pub struct PlannedOutput {
     pub value: u64,
     pub role: OutputRole,
     pub memo: Memo,
-    /// `None` draws a random tag.
-    pub tag: Option<Tag>,
+    /// Signs the tag. `None` selects a fresh random key.
+    pub tag: Option<TagSigningKey>,
     /// That of the payee's request. The wallet derives `tag` from it (rule TAG-2).
     pub tag_key: Option<TagKey>,
     /// That of the payee's request. The wallet refuses a later anchor (rule TAG-3).
@@ -59,9 +63,24 @@ pub struct TransactionPlan {
     pub outputs: Vec<PlannedOutput>,
     /// Receives whatever the outputs, the clear leg and the fee leave.
     pub change_address: Address,
-    /// The tag of the change output; `None` draws a random one.
-    pub change_tag: Option<Tag>,
+    /// Signs the tag of the change output. `None` selects a fresh random key.
+    pub change_tag: Option<TagSigningKey>,
     pub clear_leg: Option<ClearLeg>,
+}
+
+/// Which inputs of a plan are shuffled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum InputOrder {
+    Shuffled,
+    /// The plan's first input stays input 0, so its nullifier determines every output's `rho`.
+    KeepFirst,
+}
+
+/// A plan with change and padding, in its final order. Only memos can still change.
+pub struct ArrangedTransaction {
+    plan: TransactionPlan,
+    shape: Shape,
+    nullifiers: Vec<Nullifier>,
 }
 
 /// A transaction that lacks only its proof. Its id is already final.
@@ -73,7 +92,12 @@ pub struct UnprovenTransaction {
     signature: Option<Signature>,
 }
 
-crate::impl_redacted_debug!(PlannedOutput, TransactionPlan, UnprovenTransaction);
+crate::impl_redacted_debug!(
+    PlannedOutput,
+    TransactionPlan,
+    ArrangedTransaction,
+    UnprovenTransaction
+);
 
 /// Why a plan cannot become a transaction. No variant holds a private amount.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -91,6 +115,12 @@ pub enum BuildError {
     },
     #[error("the address is on shard={shard}, which this network does not have")]
     UnknownShard { shard: ShardId },
+    #[error(transparent)]
+    SmallOrderKey(#[from] SmallOrderKey),
+    #[error(
+        "TAG-1: the block at anchor_height={anchor_height} has version 1, and a tagged payment needs version 2; sync after the network's upgrade"
+    )]
+    OldAnchor { anchor_height: u64 },
 }
 
 impl PlannedOutput {
@@ -113,113 +143,62 @@ impl PlannedOutput {
 impl TransactionPlan {
     /// Adds change, pads to the smallest shape that fits, shuffles and encrypts (rule PRIV-2).
     pub fn build(
-        mut self,
+        self,
         genesis: &Genesis,
         key: &SpendingKey,
         rng: &mut impl CryptoRng,
     ) -> Result<UnprovenTransaction, BuildError> {
-        let viewing_key = key.viewing_key();
-        let shard = self.anchor_opening.shard;
-        let clear_key = || key.derive_clear_key();
-        let (debit, credit) = match self.clear_leg {
-            None => (None, None),
-            Some(ClearLeg::Shield {
-                nonce,
-                debit_amount: amount,
-            }) => (
-                Some(ClearDebit {
-                    account: clear_key().public_key(),
-                    nonce,
-                    amount,
-                }),
-                None,
-            ),
-            Some(ClearLeg::Unshield(credit)) => (None, Some(credit)),
-        };
-        let mut effects = Effects {
-            shard,
-            anchor_height: self.anchor_opening.height,
-            anchor: self.anchor_opening.compute_anchor(),
-            nullifiers: Vec::new(),
-            outputs: Vec::new(),
-            debit,
-            credit,
-        };
-        self.add_change(&effects, genesis)?;
-        let shape = self.pad_to_shape(viewing_key, rng)?;
-        self.inputs.shuffle(rng);
-        self.outputs.shuffle(rng);
+        self.arrange(genesis, key.viewing_key(), InputOrder::Shuffled, rng)?
+            .encrypt(genesis, key, rng)
+    }
 
-        effects.nullifiers = self
-            .inputs
-            .iter()
+    /// The first step of [`Self::build`]: adds change, pads and shuffles.
+    pub fn arrange(
+        mut self,
+        genesis: &Genesis,
+        viewing_key: &ViewingKey,
+        input_order: InputOrder,
+        rng: &mut impl CryptoRng,
+    ) -> Result<ArrangedTransaction, BuildError> {
+        let change = self.compute_change(genesis)?;
+        if change > 0 {
+            self.outputs.push(PlannedOutput {
+                tag: self.change_tag.take(),
+                ..PlannedOutput::new(self.change_address.clone(), change, OutputRole::Change)
+            });
+        }
+        let shape = self.pad_to_shape(viewing_key, rng)?;
+        let fixed_count = usize::from(input_order == InputOrder::KeepFirst);
+        self.inputs[fixed_count..].shuffle(rng);
+        self.outputs.shuffle(rng);
+        let nullifiers = (self.inputs.iter())
             .map(|input| input.note.derive_nullifier(viewing_key.nullifier_key))
             .collect();
-        let mut sent_notes = Vec::with_capacity(self.outputs.len());
-        for (output_index, planned) in self.outputs.into_iter().enumerate() {
-            if genesis.get_shard(planned.address.shard).is_none() {
-                return Err(BuildError::UnknownShard {
-                    shard: planned.address.shard,
-                });
-            }
-            let record = PayerRecord {
-                seed: NoteSeed(rng.random()),
-                address: planned.address,
-                role: planned.role,
-                payment_id: self.payment_id.clone(),
-                part_index: planned.part_index,
-            };
-            let rho = derive_rho(shard, effects.nullifiers[0], output_index);
-            let tag = planned.tag.unwrap_or_else(|| rng.random());
-            let (output, sent_note) =
-                Output::create(viewing_key, record, planned.value, rho, planned.memo, tag);
-            effects.outputs.push(output);
-            sent_notes.push(sent_note);
-        }
-        let witness = Witness {
+        Ok(ArrangedTransaction {
+            plan: self,
             shape,
-            public_inputs: effects.compute_public_inputs(genesis),
-            anchor_opening: self.anchor_opening,
-            spend_authority_secret: key.spend_authority_secret(),
-            nullifier_key: viewing_key.nullifier_key,
-            inputs: self.inputs,
-            outputs: sent_notes
-                .iter()
-                .map(|sent| sent.opened.note.clone())
-                .collect(),
-        };
-        let signature = debit.map(|_| effects.sign(genesis.id(), &clear_key()));
-        Ok(UnprovenTransaction {
-            effects,
-            witness,
-            sent_notes,
-            signature,
+            nullifiers,
         })
     }
 
-    fn add_change(&mut self, effects: &Effects, genesis: &Genesis) -> Result<(), BuildError> {
+    /// Returns the value that the outputs, the clear leg and the fee leave.
+    pub fn compute_change(&self, genesis: &Genesis) -> Result<u64, BuildError> {
+        let (debit_amount, credit_amount) = match self.clear_leg {
+            None => (0, 0),
+            Some(ClearLeg::Shield { debit_amount, .. }) => (debit_amount, 0),
+            Some(ClearLeg::Unshield(credit)) => (0, credit.amount),
+        };
         let input_values = self.inputs.iter().map(|input| input.note.value);
         let output_values = self.outputs.iter().map(|output| output.value);
-        let available: u128 = input_values
-            .chain([effects.debit_amount()])
-            .map(u128::from)
-            .sum();
+        let available: u128 = input_values.chain([debit_amount]).map(u128::from).sum();
         let required: u128 = output_values
-            .chain([effects.credit_amount(), genesis.fee.0])
+            .chain([credit_amount, genesis.fee.0])
             .map(u128::from)
             .sum();
         let change = available
             .checked_sub(required)
             .ok_or(BuildError::InsufficientInputs)?;
-        if change > 0 {
-            let value = change.try_into().map_err(|_| BuildError::AmountOverflow)?;
-            let output = PlannedOutput::new(self.change_address.clone(), value, OutputRole::Change);
-            self.outputs.push(PlannedOutput {
-                tag: self.change_tag,
-                ..output
-            });
-        }
-        Ok(())
+        change.try_into().map_err(|_| BuildError::AmountOverflow)
     }
 
     fn pad_to_shape(
@@ -239,22 +218,183 @@ impl TransactionPlan {
             })?;
         let shard = self.anchor_opening.shard;
         self.inputs.resize_with(shape.input_count(), || {
-            generate_dummy_input(viewing_key, shard, rng)
+            expand_dummy_input(viewing_key, shard, &Zeroizing::new(rng.random()))
         });
-        let padding = PlannedOutput::new(self.change_address.clone(), 0, OutputRole::Padding);
-        self.outputs.resize(shape.output_count(), padding);
+        if output_count < shape.output_count() {
+            let address = viewing_key.derive_address(shard, Diversifier(rng.random()));
+            let padding = PlannedOutput::new(address, 0, OutputRole::Padding);
+            self.outputs.resize(shape.output_count(), padding);
+        }
         Ok(shape)
     }
 }
 
-fn generate_dummy_input(
-    viewing_key: &ViewingKey,
-    shard: ShardId,
+impl ArrangedTransaction {
+    /// Returns the nullifiers in their final order, those of dummies included.
+    pub fn nullifiers(&self) -> &[Nullifier] {
+        &self.nullifiers
+    }
+
+    /// Returns the outputs in their final order, change and padding included.
+    pub fn outputs(&self) -> &[PlannedOutput] {
+        &self.plan.outputs
+    }
+
+    /// Replaces the memo of `self.outputs()[output_index]`.
+    pub fn set_memo(&mut self, output_index: usize, memo: Memo) {
+        self.plan.outputs[output_index].memo = memo;
+    }
+
+    /// The second step of [`TransactionPlan::build`]: creates, encrypts and tags the outputs.
+    pub fn encrypt(
+        self,
+        genesis: &Genesis,
+        key: &SpendingKey,
+        rng: &mut impl CryptoRng,
+    ) -> Result<UnprovenTransaction, BuildError> {
+        let Self {
+            plan,
+            shape,
+            nullifiers,
+        } = self;
+        let viewing_key = key.viewing_key();
+        let shard = plan.anchor_opening.shard;
+        let (debit, credit) = match plan.clear_leg {
+            None => (None, None),
+            Some(ClearLeg::Shield {
+                nonce,
+                debit_amount: amount,
+            }) => {
+                let account = key.derive_clear_key().public_key();
+                (
+                    Some(ClearDebit {
+                        account,
+                        nonce,
+                        amount,
+                    }),
+                    None,
+                )
+            }
+            Some(ClearLeg::Unshield(credit)) => (None, Some(credit)),
+        };
+        let outputs = plan
+            .outputs
+            .into_iter()
+            .enumerate()
+            .map(|(index, planned)| {
+                if genesis.get_shard(planned.address.shard).is_none() {
+                    return Err(BuildError::UnknownShard {
+                        shard: planned.address.shard,
+                    });
+                }
+                let rho = derive_rho(shard, nullifiers[0], index);
+                Ok(create_output(
+                    viewing_key,
+                    &plan.payment_id,
+                    planned,
+                    rho,
+                    rng,
+                )?)
+            });
+        let (outputs, sent_notes): (_, Vec<_>) = outputs.collect::<Result<_, _>>()?;
+        let effects = Effects {
+            shard,
+            anchor_height: plan.anchor_opening.height,
+            anchor: plan.anchor_opening.compute_anchor(),
+            nullifiers,
+            outputs,
+            debit,
+            credit,
+        };
+        let witness = Witness {
+            shape,
+            public_inputs: effects.compute_public_inputs(genesis),
+            anchor_opening: plan.anchor_opening,
+            spend_authority_secret: key.spend_authority_secret(),
+            nullifier_key: viewing_key.nullifier_key,
+            inputs: plan.inputs,
+            outputs: sent_notes
+                .iter()
+                .map(|sent| sent.opened.note.clone())
+                .collect(),
+        };
+        let signature = debit.map(|_| effects.sign(genesis.id(), &key.derive_clear_key()));
+        Ok(UnprovenTransaction {
+            effects,
+            witness,
+            sent_notes,
+            signature,
+        })
+    }
+}
+
+/// Rule OUT-3: the seed depends on everything that it encrypts, so a generator that repeats, as
+/// after a snapshot of a virtual machine, never encrypts two plaintexts under one key.
+fn create_output(
+    payer: &ViewingKey,
+    payment_id: &PaymentId,
+    planned: PlannedOutput,
+    rho: FieldElement,
     rng: &mut impl CryptoRng,
+) -> Result<(Output, SentNote), SmallOrderKey> {
+    let PlannedOutput {
+        address,
+        value,
+        role,
+        memo,
+        tag,
+        part_index,
+        ..
+    } = planned;
+    let randomness = Zeroizing::new(rng.random::<[u8; 32]>());
+    let contents = (rho, &address, value, &memo, role, payment_id, part_index);
+    let contents = Zeroizing::new(encode(&contents));
+    let seed = NoteSeed(*derive_secret(
+        "shardnote 2 note seed",
+        &[randomness.as_slice(), &payer.outgoing_key, &contents],
+    ));
+    // The payee learns the seed, but not the outgoing key.
+    let tag = tag.unwrap_or_else(|| {
+        TagSigningKey::derive(
+            "shardnote 2 untagged signing key",
+            &[&payer.outgoing_key, &seed.0],
+        )
+    });
+    let record = PayerRecord {
+        seed,
+        address,
+        role,
+        payment_id: payment_id.clone(),
+        part_index,
+    };
+    Output::create(payer, record, value, rho, memo, &tag)
+}
+
+/// Returns a zero-value input that is a function of the arguments. A shard accepts its nullifier
+/// once, so at most one transaction that spends it is saved. Only a holder of `viewing_key` can
+/// compute the nullifier, and only a holder of the spending key can publish it.
+pub fn derive_dummy_input(
+    viewing_key: &ViewingKey,
+    network_id: &NetworkId,
+    shard: ShardId,
+    label: &[u8],
 ) -> InputWitness {
-    let diversifier = Diversifier(rng.random());
+    let parts = [
+        &viewing_key.outgoing_key[..],
+        &encode(&(network_id, shard, label)),
+    ];
+    expand_dummy_input(
+        viewing_key,
+        shard,
+        &derive_secret("shardnote 2 dummy seed", &parts),
+    )
+}
+
+fn expand_dummy_input(viewing_key: &ViewingKey, shard: ShardId, seed: &[u8; 32]) -> InputWitness {
+    let diversifier = Diversifier(*derive_secret("shardnote 2 dummy diversifier", &[seed]));
     let owner = viewing_key.derive_owner(diversifier);
-    let (rho, blinding) = (FieldElement::generate(rng), FieldElement::generate(rng));
+    let rho = FieldElement::derive("shardnote 2 dummy rho", &[seed]);
+    let blinding = FieldElement::derive("shardnote 2 dummy blinding", &[seed]);
     InputWitness {
         note: Note {
             value: 0,

@@ -2,7 +2,8 @@
 //!
 //! Each ciphertext is ChaCha20-Poly1305 under a key that is used once, with a zero nonce.
 
-use aws_lc_rs::agreement::{self, PrivateKey, UnparsedPublicKey, X25519};
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use chacha20poly1305::{AeadInOut, ChaCha20Poly1305, KeyInit, Nonce};
 use curve25519_dalek::MontgomeryPoint;
@@ -15,7 +16,9 @@ use crate::{
     field::FieldElement,
     keys::{Diversifier, ViewingKey},
     note::Note,
+    tag::{LookupKey, Tag, TagSigningKey},
     text::{Memo, PaymentId},
+    x25519::AgreementKey,
 };
 
 const AUTHENTICATOR_SIZE: usize = 16;
@@ -24,11 +27,11 @@ pub const PAYEE_CIPHERTEXT_SIZE: usize = 185 + AUTHENTICATOR_SIZE;
 /// The size of a payer ciphertext in bytes.
 pub const PAYER_CIPHERTEXT_SIZE: usize = 166 + AUTHENTICATOR_SIZE;
 
-/// Lets a payee look an output up without scanning. It is random unless the payee asks for one.
-pub type Tag = [u8; 16];
+/// Marks an output with a signed tag. No field element has this bit of its last byte set.
+const SIGNED_TAG_FLAG: u8 = 0x80;
 
 /// The part of an output that a payee needs. Zones store it, and wallets scan it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CompactOutput {
     pub commitment: FieldElement,
     pub ephemeral_key: [u8; 32],
@@ -95,10 +98,17 @@ struct PayeePlaintext {
     memo: Memo,
 }
 
+/// The transmission key of an address has small order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "ADDR-2: the address has a transmission key of small order, so anyone could decrypt a payment to it"
+)]
+pub struct SmallOrderKey;
+
 /// Finds the outputs that are encrypted to one viewing key.
 pub struct OutputScanner {
     viewing_key: ViewingKey,
-    incoming_key: PrivateKey,
+    incoming_key: AgreementKey,
 }
 
 crate::impl_redacted_debug!(NoteSeed, PayerRecord, OpenedNote, SentNote, OutputScanner);
@@ -121,10 +131,8 @@ impl NoteSeed {
         )
     }
 
-    fn derive_payee_cipher(&self, address: &Address, ephemeral_key: &[u8; 32]) -> ChaCha20Poly1305 {
-        let shared_secret =
-            Zeroizing::new(self.multiply(MontgomeryPoint(address.transmission_key)));
-        derive_payee_cipher(shared_secret.as_slice(), ephemeral_key)
+    fn derive_shared_secret(&self, address: &Address) -> Zeroizing<[u8; 32]> {
+        Zeroizing::new(self.multiply(MontgomeryPoint(address.transmission_key)))
     }
 }
 
@@ -162,9 +170,13 @@ impl Output {
         value: u64,
         rho: FieldElement,
         memo: Memo,
-        tag: Tag,
-    ) -> (Self, SentNote) {
+        tag_signing_key: &TagSigningKey,
+    ) -> Result<(Self, SentNote), SmallOrderKey> {
         let PayerRecord { seed, address, .. } = &record;
+        let shared_secret = seed.derive_shared_secret(address);
+        if MontgomeryPoint(*shared_secret) == MontgomeryPoint([0; 32]) {
+            return Err(SmallOrderKey);
+        }
         let plaintext = PayeePlaintext {
             seed: seed.clone(),
             diversifier: address.diversifier,
@@ -176,23 +188,24 @@ impl Output {
         };
         let opened = plaintext.to_opened_note(address.owner);
         let ephemeral_key = seed.multiply(address.diversifier.derive_base_point());
+        let commitment = opened.note.compute_commitment();
         let compact = CompactOutput {
-            commitment: opened.note.compute_commitment(),
+            commitment,
             ephemeral_key,
-            tag,
+            tag: tag_signing_key.sign(&commitment),
             payee_ciphertext: encrypt(
-                &seed.derive_payee_cipher(address, &ephemeral_key),
+                &derive_payee_cipher(shared_secret.as_slice(), &ephemeral_key),
                 &plaintext,
             ),
         };
         let payer_ciphertext = encrypt(&derive_payer_cipher(payer, &compact), &record);
-        (
+        Ok((
             Self {
                 compact,
                 payer_ciphertext,
             },
             SentNote { opened, record },
-        )
+        ))
     }
 
     /// Opens the output if `payer` created it. A failure costs no curve operation.
@@ -206,11 +219,54 @@ impl Output {
     }
 }
 
+impl BorshSerialize for CompactOutput {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let mut commitment = self.commitment.to_bytes();
+        if self.has_signed_tag() {
+            commitment[31] |= SIGNED_TAG_FLAG;
+        }
+        writer.write_all(&commitment)?;
+        writer.write_all(&self.ephemeral_key)?;
+        writer.write_all(self.tag.as_bytes())?;
+        writer.write_all(&self.payee_ciphertext)
+    }
+}
+
+impl BorshDeserialize for CompactOutput {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let mut commitment = <[u8; 32]>::deserialize_reader(reader)?;
+        let has_signed_tag = commitment[31] & SIGNED_TAG_FLAG != 0;
+        commitment[31] &= !SIGNED_TAG_FLAG;
+        Ok(Self {
+            commitment: borsh::from_slice(&commitment)?,
+            ephemeral_key: BorshDeserialize::deserialize_reader(reader)?,
+            tag: match has_signed_tag {
+                true => Tag::Signed(BorshDeserialize::deserialize_reader(reader)?),
+                false => Tag::Unsigned(BorshDeserialize::deserialize_reader(reader)?),
+            },
+            payee_ciphertext: BorshDeserialize::deserialize_reader(reader)?,
+        })
+    }
+}
+
 impl CompactOutput {
+    /// Tells whether the output has the format of block version 2.
+    pub fn has_signed_tag(&self) -> bool {
+        matches!(self.tag, Tag::Signed(_))
+    }
+
+    /// See [`Tag::recover_lookup_key`].
+    pub fn recover_lookup_key(&self) -> Option<LookupKey> {
+        self.tag.recover_lookup_key(&self.commitment)
+    }
+
     /// Opens the output if it was created from `seed` and pays `address`.
     pub fn open_with_seed(&self, address: &Address, seed: &NoteSeed) -> Option<OpenedNote> {
         let plaintext: PayeePlaintext = decrypt(
-            &seed.derive_payee_cipher(address, &self.ephemeral_key),
+            &derive_payee_cipher(
+                seed.derive_shared_secret(address).as_slice(),
+                &self.ephemeral_key,
+            ),
             &self.payee_ciphertext,
         )?;
         if plaintext.seed != *seed
@@ -228,8 +284,7 @@ impl OutputScanner {
     pub fn new(viewing_key: &ViewingKey) -> Self {
         Self {
             viewing_key: viewing_key.clone(),
-            incoming_key: PrivateKey::from_private_key(&X25519, &viewing_key.incoming_key)
-                .expect("every 32 bytes are an X25519 private key"),
+            incoming_key: AgreementKey::new(&viewing_key.incoming_key),
         }
     }
 
@@ -237,25 +292,18 @@ impl OutputScanner {
     ///
     /// The caller must still apply rule WALLET-1: check `note.shard` and the accept mask.
     pub fn open_as_payee(&self, output: &CompactOutput) -> Option<OpenedNote> {
-        let ephemeral_key = UnparsedPublicKey::new(&X25519, &output.ephemeral_key);
-        let cipher = agreement::agree(&self.incoming_key, ephemeral_key, (), |shared_secret| {
-            Ok(derive_payee_cipher(shared_secret, &output.ephemeral_key))
-        })
-        .ok()?;
+        let ephemeral_key = MontgomeryPoint(output.ephemeral_key);
+        let shared_secret = self.incoming_key.multiply_point(ephemeral_key)?;
+        let cipher = derive_payee_cipher(shared_secret.as_slice(), &output.ephemeral_key);
         let plaintext: PayeePlaintext = decrypt(&cipher, &output.payee_ciphertext)?;
         plaintext.check(self.viewing_key.derive_owner(plaintext.diversifier), output)
     }
 }
 
-/// X25519. A point of small order gives zeros, which aws-lc reports as an error.
+/// X25519. A point of small order gives zeros.
 pub(crate) fn multiply_point(point: MontgomeryPoint, secret: &[u8; 32]) -> [u8; 32] {
-    let secret = PrivateKey::from_private_key(&X25519, secret)
-        .expect("every 32 bytes are an X25519 private key");
-    let point = UnparsedPublicKey::new(&X25519, &point.0);
-    let product = agreement::agree(&secret, point, (), |product| {
-        product.try_into().map_err(drop)
-    });
-    product.unwrap_or([0; 32])
+    let product = AgreementKey::new(secret).multiply_point(point);
+    product.map_or([0; 32], |product| *product)
 }
 
 fn derive_payee_cipher(shared_secret: &[u8], ephemeral_key: &[u8; 32]) -> ChaCha20Poly1305 {
@@ -307,25 +355,4 @@ fn decrypt<T: BorshDeserialize, const N: usize>(
         )
         .ok()?;
     borsh::from_slice(message).ok()
-}
-
-#[cfg(test)]
-mod tests {
-    use curve25519_dalek::constants::EIGHT_TORSION;
-    use rand::{RngExt, SeedableRng};
-
-    use super::*;
-
-    /// Random bytes include points on the twist, and encodings with the top bit set.
-    #[test]
-    fn multiplication_equals_the_montgomery_ladder() {
-        let mut rng = rand_chacha::ChaCha20Rng::seed_from_u64(1);
-        let mut points = EIGHT_TORSION.map(|point| point.to_montgomery()).to_vec();
-        points.push(MontgomeryPoint([0xff; 32]));
-        points.resize_with(128, || MontgomeryPoint(rng.random()));
-        for point in points {
-            let secret = rng.random();
-            assert_eq!(multiply_point(point, &secret), point.mul_clamped(secret).0);
-        }
-    }
 }

@@ -140,6 +140,10 @@ pub enum GenesisError {
     #[error("GEN-1: public key {key:?} appears twice on chain={chain} or on another chain")]
     RepeatedKey { chain: ChainId, key: PublicKey },
     #[error(
+        "GEN-1: the treasury or account {key:?} of shard={shard} is not a curve point or has small order"
+    )]
+    InvalidAccount { shard: ShardId, key: PublicKey },
+    #[error(
         "GEN-1: the supply must be more than the fee and at most {}",
         Amount(MAX_SUPPLY)
     )]
@@ -348,6 +352,13 @@ impl Genesis {
             }
         }
         for (shard, shard_genesis) in self.list_shards().zip(&self.shards) {
+            let keys = shard_genesis.accounts.iter().map(|entry| entry.account);
+            if let Some(key) = keys
+                .chain([shard_genesis.treasury])
+                .find(|key| !key.is_valid())
+            {
+                return Err(GenesisError::InvalidAccount { shard, key });
+            }
             let mut accounts = BTreeSet::new();
             if let Some(entry) = shard_genesis
                 .accounts

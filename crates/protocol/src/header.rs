@@ -1,5 +1,7 @@
 //! Block headers. A block's digest is the digest of its header.
 
+use std::{fmt, io};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
@@ -8,6 +10,9 @@ use crate::{
     field::FieldElement,
     settlement::{AnchorOpening, BatchContents, BatchHeader},
 };
+
+/// Each block version has one discriminant for each variant of [`Summary`].
+const TIER_COUNT: u8 = 3;
 
 /// What consensus and the proposer's clock contribute to a block.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -22,9 +27,18 @@ pub struct BlockContext {
     pub leader_index: u8,
 }
 
+/// Selects the formats and the execution rules of a block. Block 0 always has version 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum BlockVersion {
+    V1 = 1,
+    V2 = 2,
+}
+
 /// The header of a block of any tier.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Header {
+    /// Encoded in the discriminant of `summary`.
+    pub version: BlockVersion,
     pub chain: ChainId,
     /// On the root chain, the epoch number.
     pub height: u64,
@@ -139,10 +153,74 @@ impl ShardStatus {
     }
 }
 
+impl BlockVersion {
+    /// The version that leaders propose.
+    pub const NEWEST: Self = Self::V2;
+}
+
+impl fmt::Display for BlockVersion {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        (*self as u8).fmt(formatter)
+    }
+}
+
+impl BorshSerialize for Header {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.chain, self.height, self.parent, self.context).serialize(writer)?;
+        (self.body_digest, self.state_digest).serialize(writer)?;
+        let first_discriminant = (self.version as u8 - 1) * TIER_COUNT;
+        match &self.summary {
+            Summary::Shard(summary) => (first_discriminant, summary).serialize(writer),
+            Summary::Zone(summary) => (first_discriminant + 1, summary).serialize(writer),
+            Summary::Root(seal) => (first_discriminant + 2, seal).serialize(writer),
+        }
+    }
+}
+
+impl BorshDeserialize for Header {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (chain, height, parent, context, body_digest, state_digest) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let discriminant = u8::deserialize_reader(reader)?;
+        let version = match discriminant / TIER_COUNT + 1 {
+            1 => BlockVersion::V1,
+            2 => BlockVersion::V2,
+            version => {
+                let newest = BlockVersion::NEWEST;
+                return Err(io::Error::new(
+                    io::ErrorKind::InvalidData,
+                    format!(
+                        "block_version={version} is above {newest}, the newest that this release supports"
+                    ),
+                ));
+            }
+        };
+        let summary = match discriminant % TIER_COUNT {
+            0 => Summary::Shard(BorshDeserialize::deserialize_reader(reader)?),
+            1 => Summary::Zone(BorshDeserialize::deserialize_reader(reader)?),
+            _ => Summary::Root(BorshDeserialize::deserialize_reader(reader)?),
+        };
+        Ok(Self {
+            version,
+            chain,
+            height,
+            parent,
+            context,
+            body_digest,
+            state_digest,
+            summary,
+        })
+    }
+}
+
 impl Header {
     /// Returns the block digest, which certificates sign.
     pub fn compute_digest(&self) -> Digest {
-        Digest::from_value("shardnote 1 header", self)
+        let context = match self.version {
+            BlockVersion::V1 => "shardnote 1 header",
+            BlockVersion::V2 => "shardnote 2 header",
+        };
+        Digest::from_value(context, self)
     }
 
     /// Returns the shard and its summary, or `None` on another tier.

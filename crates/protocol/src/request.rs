@@ -1,14 +1,17 @@
 //! Payment requests, and the tags that let a light wallet find what they are paid.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use zeroize::Zeroize;
 
 use crate::{
     address::{Address, AddressError, TextForm},
-    builder::PlannedOutput,
+    builder::{BuildError, PlannedOutput},
     chain::NetworkId,
-    digest::derive_secret,
-    encryption::{OutputRole, Tag},
+    encryption::OutputRole,
+    header::{BlockVersion, Header},
+    tag::{LookupKey, TagSigningKey},
     text::Memo,
 };
 
@@ -33,7 +36,7 @@ pub enum RequestKind {
 pub struct TagKey(pub [u8; 16]);
 
 /// A payment request, as a payee hands it to a payer.
-#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct PaymentUri {
     pub kind: RequestKind,
     pub address: Address,
@@ -44,18 +47,89 @@ pub struct PaymentUri {
     pub expires_at_ms: Option<u64>,
     /// Present if the payee is a light wallet, which finds only tagged payments.
     pub tag_key: Option<TagKey>,
+    /// The tag key of a request of release 0.1.0, whose payee now scans. It is kept only so that
+    /// the request keeps its encoding, and is ignored if `tag_key` is present.
+    pub unsigned_tag_key: Option<TagKey>,
+}
+
+/// The last field of an encoded request. Release 0.1.0 decodes it as an `Option`, so it refuses
+/// [`Self::Signed`] and never pays a light wallet with a tag that no table lists.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Tagging {
+    None,
+    Unsigned(TagKey),
+    Signed(TagKey),
 }
 
 crate::impl_redacted_debug!(TagKey, PaymentUri);
 
 impl TagKey {
-    /// Rule TAG-1: returns the tag of the payment number `counter` within `period`.
-    pub fn derive_tag(&self, period: u64, counter: u64) -> Tag {
-        *derive_secret(
-            "shardnote 1 request tag",
-            &[&self.0, &period.to_le_bytes(), &counter.to_le_bytes()],
+    /// Rule TAG-1: returns the one-time key of the payment number `counter` within `day`.
+    pub fn derive_signing_key(
+        &self,
+        network_id: &NetworkId,
+        day: u64,
+        counter: u64,
+    ) -> TagSigningKey {
+        TagSigningKey::derive(
+            "shardnote 2 request tag signing key",
+            &[
+                &self.0,
+                &network_id.0,
+                &day.to_le_bytes(),
+                &counter.to_le_bytes(),
+            ],
         )
     }
+
+    /// Returns the lookup key of that payment.
+    pub fn derive_lookup_key(&self, network_id: &NetworkId, day: u64, counter: u64) -> LookupKey {
+        (self.derive_signing_key(network_id, day, counter)).compute_lookup_key()
+    }
+}
+
+impl BorshSerialize for PaymentUri {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let tagging = match (self.tag_key, self.unsigned_tag_key) {
+            (Some(key), _) => Tagging::Signed(key),
+            (None, Some(key)) => Tagging::Unsigned(key),
+            (None, None) => Tagging::None,
+        };
+        let terms = (self.kind, &self.address, self.amount, &self.memo);
+        (terms, self.expires_at_ms, tagging).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for PaymentUri {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (kind, address, amount, memo, expires_at_ms, tagging) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let (tag_key, unsigned_tag_key) = match tagging {
+            Tagging::None => (None, None),
+            Tagging::Unsigned(key) => (None, Some(key)),
+            Tagging::Signed(key) => (Some(key), None),
+        };
+        Ok(Self {
+            kind,
+            address,
+            amount,
+            memo,
+            expires_at_ms,
+            tag_key,
+            unsigned_tag_key,
+        })
+    }
+}
+
+/// Rule TAG-1: returns the day of the tags of a transaction whose anchor block has `header`.
+/// A block of version 1 does not show that the shard accepts signed tags, so it is refused.
+pub fn get_anchor_day(header: &Header) -> Result<u64, BuildError> {
+    if header.version < BlockVersion::V2 {
+        return Err(BuildError::OldAnchor {
+            anchor_height: header.height,
+        });
+    }
+    Ok(get_tag_period(header.context.timestamp_ms))
 }
 
 /// Rule TAG-1: returns the period of a transaction whose anchor block has `timestamp_ms`.
@@ -66,6 +140,10 @@ pub fn get_tag_period(timestamp_ms: u64) -> u64 {
 impl TextForm for PaymentUri {
     const PREFIX: &'static str = "snreq";
     const KIND: &'static str = "payment request";
+
+    fn check_value(&self) -> Result<(), AddressError> {
+        self.address.check_value()
+    }
 }
 
 impl From<Address> for PaymentUri {
@@ -84,6 +162,7 @@ impl PaymentUri {
             memo: None,
             expires_at_ms: None,
             tag_key: None,
+            unsigned_tag_key: None,
         }
     }
 
@@ -105,11 +184,18 @@ impl PaymentUri {
     pub fn parse_payee(text: &str, network_id: &NetworkId) -> Result<Self, AddressError> {
         let text = text.trim();
         let text = strip_prefix_ignoring_case(text, URI_PREFIX).unwrap_or(text);
-        if strip_prefix_ignoring_case(text, Self::PREFIX).is_some() {
-            Self::from_text(text, network_id)
+        let request = if strip_prefix_ignoring_case(text, Self::PREFIX).is_some() {
+            Self::from_text(text, network_id)?
         } else {
-            Address::from_text(text, network_id).map(Self::from_address)
+            Address::from_text(text, network_id)?.into()
+        };
+        if request.address.diversifier.is_light() && request.tag_key.is_none() {
+            return Err(AddressError::Unpayable {
+                kind: Address::KIND,
+                cause: "it belongs to a light wallet, which finds only payments to its requests; ask the payee for a request",
+            });
         }
+        Ok(request)
     }
 
     /// Plans a payment of `value` with the request's memo, expiry and tag key.

@@ -9,6 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography::{BatchEntry, BatchVerifier, Signer, Verifier, ed25519};
 use commonware_parallel::Sequential;
+use curve25519_dalek::edwards::CompressedEdwardsY;
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use serde::{Deserialize, Serialize};
@@ -69,9 +70,11 @@ impl SigningKey {
 }
 
 impl PublicKey {
-    /// Tells whether the bytes encode a curve point.
+    /// Tells whether the bytes encode a curve point that does not have small order. Anyone can sign
+    /// for a point of small order.
     pub fn is_valid(&self) -> bool {
-        self.decode().is_some()
+        let point = CompressedEdwardsY(self.0).decompress();
+        point.is_some_and(|point| !point.is_small_order())
     }
 
     /// Tells whether `signature` signs `message` under `namespace`.

@@ -20,6 +20,7 @@ use crate::{
     key_change::{KeyChange, Seats},
     keys::SpendingKey,
     signature::SigningKey,
+    tag::TagSigningKey,
 };
 
 /// The opening balance of each shard's treasury, in minor units.
@@ -205,11 +206,12 @@ fn derive_treasury_key(seed: u64, shard: ShardId) -> SpendingKey {
 
 /// Returns an output of random bytes, which no key opens.
 pub fn generate_output(rng: &mut impl CryptoRng) -> Output {
+    let commitment = FieldElement::generate(rng);
     Output {
         compact: CompactOutput {
-            commitment: FieldElement::generate(rng),
+            commitment,
             ephemeral_key: rng.random(),
-            tag: rng.random(),
+            tag: TagSigningKey::generate(rng).sign(&commitment),
             payee_ciphertext: rng.random(),
         },
         payer_ciphertext: rng.random(),

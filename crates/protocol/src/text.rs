@@ -29,6 +29,18 @@ pub enum TextError {
     ControlCharacter,
 }
 
+impl<const N: usize> PaddedText<N> {
+    /// Wraps bytes that need not be text, such as a record that a wallet writes for itself.
+    pub fn from_bytes(bytes: [u8; N]) -> Self {
+        Self(bytes)
+    }
+
+    /// Returns the bytes with their padding.
+    pub fn as_bytes(&self) -> &[u8; N] {
+        &self.0
+    }
+}
+
 impl<const N: usize> Default for PaddedText<N> {
     fn default() -> Self {
         Self([0; N])

@@ -1,16 +1,20 @@
 //! Everything that people type: amounts, addresses, mnemonics, memos and the network file.
 
+use bech32::{Bech32m, Fe32, Fe32IterExt, primitives::decode::CheckedHrpstring};
+use curve25519_dalek::constants::EIGHT_TORSION;
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use shardnote_protocol::{
     address::{Address, AddressError, ClearAddress, TextForm},
     amount::{Amount, AmountError},
     chain::{ChainId, ShardId, ZoneId},
+    encoding::{decode, encode},
     genesis::{Genesis, GenesisParameters, NetworkKind},
-    keys::{Mnemonic, MnemonicError, SpendingKey},
+    keys::{Diversifier, Mnemonic, MnemonicError, SpendingKey},
     network::{NETWORK_FILE_VERSION, Network, NetworkError, NodeEndpoint},
     operator::OperatorKey,
     request::{PaymentUri, RequestKind, TagKey},
+    signature::PublicKey,
     testing::TestNetwork,
     text::{Memo, TextError},
 };
@@ -251,7 +255,23 @@ fn a_version_1_network_file_opens_and_gains_operators() {
 #[test]
 fn rejects_invalid_genesis_parameters() {
     type Change = fn(&mut GenesisParameters);
-    let rows: [(Change, &str); 7] = [
+    let rows: [(Change, &str); 11] = [
+        (
+            |parameters| parameters.root.members[0] = PublicKey([0; 32]),
+            "chain=root",
+        ),
+        (
+            |parameters| parameters.shards[1].treasury = PublicKey([0; 32]),
+            "small order",
+        ),
+        (
+            |parameters| parameters.shards[1].accounts[0].account = PublicKey([0; 32]),
+            "small order",
+        ),
+        (
+            |parameters| parameters.shards[1].accounts[0].account = PublicKey([2; 32]),
+            "not a curve point",
+        ),
         (|parameters| parameters.shards.clear(), "shard_count=0"),
         (
             |parameters| parameters.shards[0].zone = ZoneId(9),
@@ -294,6 +314,7 @@ fn parses_requests_and_addresses_as_payees() {
         memo: Some("a,b;c".parse().unwrap()),
         expires_at_ms: Some(1),
         tag_key: Some(TagKey([1; 16])),
+        unsigned_tag_key: None,
         ..plain.clone()
     };
     let uri = invoice.to_payee_text(network_id);
@@ -315,5 +336,112 @@ fn parses_requests_and_addresses_as_payees() {
     }
     for text in [&uri[..uri.len() - 1], "shardnote:", "snre\u{e9}"] {
         assert!(PaymentUri::parse_payee(text, network_id).is_err());
+    }
+}
+
+/// ADDR-2.
+#[test]
+fn rejects_addresses_with_keys_of_small_order() {
+    let network = TestNetwork::new(1, 2, 1);
+    let network_id = network.genesis.id();
+    for point in EIGHT_TORSION {
+        let address = Address {
+            transmission_key: point.to_montgomery().0,
+            ..create_address(&network, 0)
+        };
+        let clear_address = ClearAddress {
+            shard: ShardId(0),
+            account: PublicKey(point.compress().0),
+        };
+        let request = PaymentUri::from_address(address.clone());
+        for error in [
+            PaymentUri::parse_payee(&address.to_text(network_id), network_id).err(),
+            PaymentUri::parse_payee(&request.to_uri(network_id), network_id).err(),
+            ClearAddress::from_text(&clear_address.to_text(network_id), network_id).err(),
+        ] {
+            assert!(matches!(error, Some(AddressError::Unpayable { .. })));
+        }
+    }
+}
+
+/// ADDR-1.
+#[test]
+fn rejects_nonzero_and_surplus_padding() {
+    let network = TestNetwork::new(1, 2, 1);
+    let network_id = network.genesis.id();
+    let text = create_address(&network, 0).to_text(network_id);
+    let checked = CheckedHrpstring::new::<Bech32m>(&text).unwrap();
+    let characters = checked.data_part_ascii_no_checksum().iter();
+    let digits: Vec<_> = characters
+        .map(|&byte| Fe32::from_char(byte.into()).unwrap())
+        .collect();
+    let parse_digits = |digits: Vec<Fe32>| {
+        let text: String = digits
+            .into_iter()
+            .with_checksum::<Bech32m>(&checked.hrp())
+            .chars()
+            .collect();
+        Address::from_text(&text, network_id)
+    };
+    let (mut nonzero, mut surplus) = (digits.clone(), digits.clone());
+    *nonzero.last_mut().unwrap() += Fe32::P;
+    surplus.push(Fe32::Q);
+    assert!(parse_digits(digits).is_ok());
+    for digits in [nonzero, surplus] {
+        assert!(matches!(
+            parse_digits(digits),
+            Err(AddressError::Syntax { .. })
+        ));
+    }
+}
+
+#[test]
+fn encodes_a_signed_tag_key_so_that_the_first_release_refuses_it() {
+    type FirstRequest = (
+        RequestKind,
+        Address,
+        Option<u64>,
+        Option<Memo>,
+        Option<u64>,
+        Option<TagKey>,
+    );
+    let address = create_address(&TestNetwork::new(1, 2, 1), 0);
+    let tag_key = Some(TagKey([1; 16]));
+    for tag_key in [None, tag_key] {
+        let fields: FirstRequest = (
+            RequestKind::Invoice,
+            address.clone(),
+            Some(1),
+            None,
+            Some(2),
+            tag_key,
+        );
+        let request: PaymentUri = decode(&encode(&fields)).unwrap();
+        assert_eq!(request.plan_output(1).tag_key, None);
+        assert_eq!(encode(&request), encode(&fields));
+    }
+    let request = PaymentUri {
+        tag_key,
+        ..address.into()
+    };
+    assert!(decode::<FirstRequest>(&encode(&request)).is_err());
+}
+
+/// ADDR-2.
+#[test]
+fn rejects_a_light_address_without_a_signed_tag_key() {
+    let network = TestNetwork::new(1, 2, 1);
+    let (network_id, key) = (network.genesis.id(), network.derive_member_key(0));
+    let diversifier = Diversifier::from_light_suffix([1; _]);
+    let address = key.viewing_key().derive_address(ShardId(0), diversifier);
+    let some_key = Some(TagKey([1; 16]));
+    for (tag_key, unsigned_tag_key) in [(None, None), (None, some_key), (some_key, None)] {
+        let request = PaymentUri {
+            tag_key,
+            unsigned_tag_key,
+            ..address.clone().into()
+        };
+        let result = PaymentUri::parse_payee(&request.to_payee_text(network_id), network_id);
+        assert_eq!(result.is_ok(), tag_key.is_some());
     }
 }

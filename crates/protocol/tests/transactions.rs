@@ -1,16 +1,23 @@
 //! Building, encrypting and encoding transactions.
 
+use std::collections::BTreeSet;
+
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use shardnote_protocol::{
     address::Address,
-    builder::{BuildError, ClearLeg, PlannedOutput, TransactionPlan, UnprovenTransaction},
+    builder::{
+        BuildError, ClearLeg, InputOrder, PlannedOutput, TransactionPlan, UnprovenTransaction,
+        derive_dummy_input,
+    },
     chain::ShardId,
     encoding::{DecodeError, decode, encode},
-    encryption::{Output, OutputRole, OutputScanner},
+    encryption::{Output, OutputRole, OutputScanner, SmallOrderKey},
     field::FieldElement,
     keys::Diversifier,
+    note::derive_rho,
     settlement::AnchorOpening,
+    tag::TagSigningKey,
     testing::TestNetwork,
     transaction::{
         ClearCredit, MAX_TRANSACTION_SIZE, ProofBytes, Shape, Transaction, TransactionError,
@@ -25,11 +32,7 @@ fn create_address(network: &TestNetwork, member_index: u64, shard: u8, diversifi
 }
 
 /// Member 0 debits 1,000 and pays 10 to member 1 on `shard`, `payment_count` times.
-fn build_payments(
-    network: &TestNetwork,
-    shard: u8,
-    payment_count: usize,
-) -> Result<UnprovenTransaction, BuildError> {
+fn plan_payments(network: &TestNetwork, shard: u8, payment_count: usize) -> TransactionPlan {
     let payment = PlannedOutput {
         memo: "wage".parse().unwrap(),
         ..PlannedOutput::new(
@@ -38,7 +41,7 @@ fn build_payments(
             OutputRole::Payment,
         )
     };
-    let plan = TransactionPlan {
+    TransactionPlan {
         anchor_opening: AnchorOpening {
             local_root: FieldElement::ZERO,
             receipt_root: FieldElement::ZERO,
@@ -54,7 +57,22 @@ fn build_payments(
             nonce: 0,
             debit_amount: 1000,
         }),
-    };
+    }
+}
+
+fn build_payments(
+    network: &TestNetwork,
+    shard: u8,
+    payment_count: usize,
+) -> Result<UnprovenTransaction, BuildError> {
+    build_plan(network, plan_payments(network, shard, payment_count))
+}
+
+/// Every call uses the same random bytes.
+fn build_plan(
+    network: &TestNetwork,
+    plan: TransactionPlan,
+) -> Result<UnprovenTransaction, BuildError> {
     plan.build(
         &network.genesis,
         &network.derive_member_key(0),
@@ -118,8 +136,9 @@ fn ignores_an_output_that_mixes_two_addresses_or_opens_another_commitment() {
             5,
             FieldElement::ZERO,
             Default::default(),
-            [0; 16],
+            &TagSigningKey::generate(&mut ChaCha20Rng::seed_from_u64(1)),
         )
+        .unwrap()
         .0
         .compact
     };
@@ -293,4 +312,101 @@ fn rejects_a_nullifier_plus_the_modulus_and_other_second_encodings() {
         decode::<Transaction>(&[&[2], &bytes[1..]].concat()),
         Err(DecodeError::UnsupportedVersion { format_version: 2 })
     );
+}
+
+/// ADDR-2.
+#[test]
+fn refuses_to_encrypt_to_a_small_order_key() {
+    let network = TestNetwork::new(1, 2, 1);
+    let mut plan = plan_payments(&network, 1, 1);
+    plan.outputs[0].address.transmission_key = [0; 32];
+    assert_eq!(
+        build_plan(&network, plan).unwrap_err(),
+        SmallOrderKey.into()
+    );
+}
+
+/// OUT-3.
+#[test]
+fn derives_distinct_seeds_from_a_repeated_generator() {
+    let network = TestNetwork::new(1, 2, 1);
+    let changes: [fn(&mut TransactionPlan); 6] = [
+        |_| {},
+        |plan| plan.outputs[0].value += 1,
+        |plan| plan.outputs[0].memo = Default::default(),
+        |plan| plan.outputs[0].address.shard = ShardId(0),
+        |plan| plan.outputs[0].part_index = 1,
+        |plan| plan.payment_id = Default::default(),
+    ];
+    let seeds = changes.map(|change| {
+        let mut plan = plan_payments(&network, 1, 1);
+        change(&mut plan);
+        let mut sent_notes = build_plan(&network, plan).unwrap().sent_notes.into_iter();
+        let payment = sent_notes.find(|sent| sent.record.role == OutputRole::Payment);
+        payment.unwrap().record.seed.0
+    });
+    assert_eq!(BTreeSet::from(seeds).len(), changes.len());
+}
+
+/// TAG-1 and PRIV-2.
+#[test]
+fn gives_untagged_outputs_distinct_lookup_keys_and_padding_its_own_address() {
+    let network = TestNetwork::new(1, 2, 1);
+    let mut plan = plan_payments(&network, 1, 2);
+    let signing_key = TagSigningKey::generate(&mut ChaCha20Rng::seed_from_u64(2));
+    plan.change_tag = Some(signing_key.clone());
+    let change_address = plan.change_address.clone();
+    let unproven = build_plan(&network, plan).unwrap();
+    let mut lookup_keys = BTreeSet::new();
+    for (output, sent) in unproven.effects.outputs.iter().zip(&unproven.sent_notes) {
+        let lookup_key = output.compact.recover_lookup_key().unwrap();
+        let is_change = sent.record.role == OutputRole::Change;
+        assert_eq!(lookup_key == signing_key.compute_lookup_key(), is_change);
+        assert_eq!(sent.record.address == change_address, is_change);
+        lookup_keys.insert(lookup_key);
+    }
+    assert_eq!(lookup_keys.len(), Shape::Payout.output_count());
+}
+
+#[test]
+fn keeps_a_derived_first_input_and_encrypts_a_memo_of_the_final_order() {
+    let network = TestNetwork::new(1, 2, 1);
+    let (genesis, key) = (&network.genesis, network.derive_member_key(0));
+    let viewing_key = key.viewing_key();
+    let derive_input =
+        |label: &[u8]| derive_dummy_input(viewing_key, genesis.id(), ShardId(0), label);
+    let derive_nullifier = |label| {
+        derive_input(label)
+            .note
+            .derive_nullifier(viewing_key.nullifier_key)
+    };
+    let nullifier = derive_nullifier(b"first");
+    assert_ne!(nullifier, derive_nullifier(b"second"));
+
+    let mut shuffled_indexes = BTreeSet::new();
+    for seed in 0..16 {
+        let rng = &mut ChaCha20Rng::seed_from_u64(seed);
+        let mut plan = plan_payments(&network, 1, 1);
+        plan.inputs.push(derive_input(b"first"));
+        let shuffled = plan.clone().build(genesis, &key, rng).unwrap().effects;
+        shuffled_indexes.extend(
+            shuffled
+                .nullifiers
+                .iter()
+                .position(|other| *other == nullifier),
+        );
+
+        let mut arranged = plan
+            .arrange(genesis, viewing_key, InputOrder::KeepFirst, rng)
+            .unwrap();
+        let (nullifiers, role) = (arranged.nullifiers().to_vec(), arranged.outputs()[1].role);
+        assert_eq!(nullifiers[0], nullifier);
+        arranged.set_memo(1, "output 1".parse().unwrap());
+        let effects = arranged.encrypt(genesis, &key, rng).unwrap().effects;
+        let sent = effects.outputs[1].open_as_payer(viewing_key).unwrap();
+        assert_eq!((effects.nullifiers, sent.record.role), (nullifiers, role));
+        assert_eq!(sent.opened.memo.to_string(), "output 1");
+        assert_eq!(sent.opened.note.rho, derive_rho(ShardId(0), nullifier, 1));
+    }
+    assert_eq!(shuffled_indexes, [0, 1].into());
 }

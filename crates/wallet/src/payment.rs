@@ -8,8 +8,9 @@ use shardnote_protocol::{
     address::{Address, ClearAddress, TextForm},
     amount::Amount,
     chain::NetworkId,
-    encryption::{NoteSeed, OpenedNote, OutputRole, SentNote, Tag},
+    encryption::{NoteSeed, OpenedNote, OutputRole, SentNote},
     field::FieldElement,
+    tag::LookupKey,
     text::{Memo, PaymentId},
     transaction::Effects,
 };
@@ -115,8 +116,8 @@ pub struct Payment {
     /// `None` for an internal payment.
     pub payee: Option<Payee>,
     pub memo: Memo,
-    /// The commitment and tag of the output of a private payment.
-    pub output: Option<(FieldElement, Tag)>,
+    /// The commitment and lookup key (zeros if it has none) of the output of a private payment.
+    pub output: Option<(FieldElement, LookupKey)>,
     /// The seed of the output of an outgoing private payment, which a disclosure reveals.
     pub seed: Option<NoteSeed>,
     /// The block of the wallet's shard that saved or minted the payment.
@@ -178,7 +179,7 @@ impl Payment {
         account: &Account,
         opened: &OpenedNote,
         commitment: FieldElement,
-        tag: Tag,
+        tag: LookupKey,
     ) -> Self {
         let id = derive_payment_id(&commitment.to_bytes());
         let address = (account.viewing_key).derive_address(account.shard, opened.diversifier);
@@ -241,7 +242,10 @@ pub(crate) fn derive_own_payments(
             part_index: sent.record.part_index,
             payee: Some(Payee::Private(sent.record.address.clone())),
             memo: sent.opened.memo.clone(),
-            output: Some((output.commitment, output.tag)),
+            output: Some((
+                output.commitment,
+                output.recover_lookup_key().unwrap_or_default(),
+            )),
             seed: Some(sent.record.seed.clone()),
             ..Payment::new(id.clone(), Direction::Outgoing, PaymentKind::Private, value)
         };

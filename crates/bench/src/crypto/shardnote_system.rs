@@ -11,6 +11,7 @@ use shardnote_protocol::{
     field::FieldElement,
     genesis::Genesis,
     keys::Diversifier,
+    tag::TagSigningKey,
     testing::TestNetwork,
     text::{Memo, PaymentId},
     transaction::{Shape, Transaction},
@@ -45,7 +46,9 @@ impl ShardnoteSystem {
                 part_index: 0,
             };
             let rho = FieldElement::generate(rng);
-            let (output, _) = Output::create(key, record, 1, rho, Memo::default(), rng.random());
+            let tag = TagSigningKey::generate(rng);
+            let (output, _) = Output::create(key, record, 1, rho, Memo::default(), &tag)
+                .expect("the address is derived from a key");
             output.compact
         });
         let [proving_key, ..] = keys;

@@ -23,8 +23,9 @@ use shardnote_protocol::{
     chain::{ChainId, ShardId},
     compact::{Checkpoint, NetworkStatus},
     encoding::{decode, encode, get_encoded_size},
-    encryption::{PAYEE_CIPHERTEXT_SIZE, Tag},
+    encryption::PAYEE_CIPHERTEXT_SIZE,
     request::{TAG_PERIOD_MS, TagKey, get_tag_period},
+    tag::LookupKey,
     testing::TestNetwork,
     tree::Frontier,
 };
@@ -33,7 +34,7 @@ use super::NORMAL_OUTPUT_COUNT;
 
 const MEMBER_COUNT: f64 = 40e6;
 /// A commitment, an ephemeral key, a tag and a ciphertext.
-const COMPACT_OUTPUT_SIZE: usize = 32 + 32 + size_of::<Tag>() + PAYEE_CIPHERTEXT_SIZE;
+const COMPACT_OUTPUT_SIZE: usize = 32 + 32 + size_of::<LookupKey>() + PAYEE_CIPHERTEXT_SIZE;
 /// The sizes of ordinary batches with their percentages: a shard has 0.5 transactions a second.
 const BATCH_SIZES: [(usize, u32); 3] = [(2, 85), (4, 13), (16, 2)];
 const MEAN_BATCH_SIZE: f64 = 2.54;
@@ -67,7 +68,7 @@ struct Day {
     ledger: SyntheticLedger,
     start_frontier: Frontier,
     /// Each wallet's requests, and the tags that it is paid with.
-    wallets: Vec<(WatchList, Vec<Tag>)>,
+    wallets: Vec<(WatchList, Vec<LookupKey>)>,
     output_count: u64,
 }
 
@@ -108,7 +109,11 @@ impl Day {
             let keys: [_; REQUEST_COUNT] = std::array::from_fn(|_| TagKey(rng.random()));
             let tags = keys[..PAYMENT_COUNT].iter().map(|key| {
                 let position = rng.random_range(positions.clone());
-                let tag = key.derive_tag(get_tag_period(get_timestamp_ms(position)), 0);
+                let tag = key.derive_lookup_key(
+                    &Default::default(),
+                    get_tag_period(get_timestamp_ms(position)),
+                    0,
+                );
                 tags_by_position.entry(position).or_default().push(tag);
                 tag
             });
@@ -237,7 +242,9 @@ impl Day {
         for (retrieval, (_, tags)) in retrievals.into_iter().zip(&self.wallets) {
             let retrieved = retrieval.finish()?;
             let outputs = retrieved.slices.iter().flat_map(|slice| &slice.outputs);
-            let found_count = outputs.filter(|output| tags.contains(&output.tag)).count();
+            let found_count = outputs
+                .filter(|output| tags.iter().any(|tag| tag == output.tag.as_bytes()))
+                .count();
             ensure!(
                 found_count == tags.len() && retrieved.backlog.is_none(),
                 "a wallet has found_count={found_count} of {} payments and has_backlog={}",

@@ -42,6 +42,7 @@ use shardnote_protocol::{
     keys::Mnemonic,
     network::{NETWORK_FILE_VERSION, Network, NodeEndpoint},
     note::Nullifier,
+    tag::Tag,
     testing::TestNetwork,
     transaction::{Authorization, Effects, ProofBytes, Shape, Transaction},
 };
@@ -116,7 +117,7 @@ fn generate_payout(ledger: &TestLedger, shard: ShardId, rng: &mut ChaCha8Rng) ->
         compact: CompactOutput {
             commitment: rng.random::<u128>().into(),
             ephemeral_key: rng.random(),
-            tag: rng.random(),
+            tag: Tag::Signed(rng.random()),
             payee_ciphertext: rng.random(),
         },
         payer_ciphertext: rng.random(),

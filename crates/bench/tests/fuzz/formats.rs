@@ -401,6 +401,7 @@ impl Fixture {
             memo: "memo".parse().ok(),
             expires_at_ms: Some(1),
             tag_key: Some(TagKey([1; 16])),
+            unsigned_tag_key: None,
             ..PaymentUri::from_address(self.address.clone())
         };
         let clear_address = ClearAddress {

@@ -58,7 +58,7 @@ fn generate_ledger(storage: impl Storage + 'static) -> SyntheticLedger {
     let batches = (0..40).map(|index| {
         Commitments::generate(2, rng).create_batch(
             1000 * index,
-            &[KEY.derive_tag(0, index * 50)],
+            &[KEY.derive_lookup_key(&Default::default(), 0, index * 50)],
             rng,
         )
     });
@@ -172,7 +172,7 @@ fn generate_busy_ledger() -> (SyntheticLedger, [Frontier; 2]) {
         SyntheticLedger::new(Tables::open(GEOMETRY, MemoryStorage::default()).unwrap());
     let frontiers = [0..20, 20..40].map(|indexes| {
         let batches = indexes.map(|index| {
-            let tags = [KEY.derive_tag(0, index)];
+            let tags = [KEY.derive_lookup_key(&Default::default(), 0, index)];
             Commitments::generate(16, rng).create_batch(1000 * index, &tags, rng)
         });
         ledger.append_batches(batches.collect());

@@ -167,7 +167,7 @@ async fn rejects_oversized_and_malformed_submissions() {
             encode(&vec![&payment; MAX_SUBMIT_COUNT + 1]),
             "transaction_count=257",
         ),
-        (encode(&vec![large_payment]), "the limit is 8192 bytes"),
+        (encode(&vec![large_payment]), "the limit is 9216 bytes"),
         (encode(&u32::MAX), "ENC-2"),
         (vec![9], "format_version=9"),
         (Vec::new(), "ENC-2"),

@@ -44,7 +44,7 @@ async fn serves_stored_and_open_pages_after_restart() {
     let watch_list = WatchList {
         own_transactions: outputs
             .map(|output| OwnTransaction {
-                tag: output.tag,
+                tag: output.recover_lookup_key().unwrap(),
                 backlog_start: None,
                 commitments: vec![output.commitment],
             })

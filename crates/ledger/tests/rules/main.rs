@@ -4,6 +4,7 @@ mod certificates;
 mod key_changes;
 mod settlement;
 mod shard;
+mod versions;
 
 use std::sync::Arc;
 

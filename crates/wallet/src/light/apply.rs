@@ -110,7 +110,7 @@ fn apply_retrieved(store: &Store, retrieved: Retrieved, mut state: RetrievalStat
             .filter_map(|output| {
                 retrieved
                     .own_backlog_starts
-                    .get(&output.compact.tag)
+                    .get(&output.compact.recover_lookup_key()?)
                     .copied()
             })
             .min();
@@ -136,8 +136,12 @@ fn apply_retrieved(store: &Store, retrieved: Retrieved, mut state: RetrievalStat
             continue;
         }
         if !change_commitments.contains(&output.commitment) {
-            let payment =
-                Payment::from_incoming_note(account, &opened, output.commitment, output.tag);
+            let payment = Payment::from_incoming_note(
+                account,
+                &opened,
+                output.commitment,
+                output.recover_lookup_key().unwrap_or_default(),
+            );
             store.insert_payment(&mark_sealed(store, payment, slice), None, None)?;
         }
         insert_note(store, &opened.note, opened.diversifier, (slice, index))?;

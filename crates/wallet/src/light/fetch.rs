@@ -9,8 +9,8 @@ use shardnote_pir::{
 };
 use shardnote_protocol::{
     compact::{Checkpoint, NetworkStatus},
-    encryption::Tag,
     request::get_tag_period,
+    tag::LookupKey,
     tree::Frontier,
     witness::TreeKind,
 };
@@ -108,11 +108,12 @@ async fn fetch_manifest(gateways: &Quorum, range: LeafRange) -> FetchResult<Mani
 fn plan_retrieval(
     store: &Store,
     state: RetrievalState,
-    known_tags: BTreeSet<Tag>,
+    known_tags: BTreeSet<LookupKey>,
     timestamp_ms: u64,
 ) -> Result<RetrievalPlan> {
     let (cursor, genesis) = (store.read_cursor()?, &store.account.genesis);
     let watch_list = WatchList {
+        network_id: *genesis.id(),
         keys: (cursor.get_light_state()?.request_keys)
             .list_watched_keys(&store.account.viewing_key),
         own_transactions: list_own_transactions(store)?,

@@ -18,7 +18,10 @@ fn describe_transaction(
             .is_some_and(|sent| sent.record.role != OutputRole::Payment)
     });
     Some(OwnTransaction {
-        tag: internal_output.or(outputs.first())?.compact.tag,
+        tag: internal_output
+            .or(outputs.first())?
+            .compact
+            .recover_lookup_key()?,
         backlog_start,
         commitments: (outputs.iter().map(|output| output.compact.commitment)).collect(),
     })

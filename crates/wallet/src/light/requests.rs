@@ -69,7 +69,7 @@ fn find_unpaid_index(store: &Store, expiry_period: u64, now_ms: u64) -> Result<u
         let key = derive_tag_key(&account.viewing_key, expiry_period, index);
         index += 1;
         if (first_period..=get_tag_period(now_ms) + 1)
-            .any(|period| tags.contains(&key.derive_tag(period, 0)))
+            .any(|period| tags.contains(&key.derive_lookup_key(account.genesis.id(), period, 0)))
         {
             unpaid_index = index;
         }

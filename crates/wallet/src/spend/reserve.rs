@@ -78,7 +78,8 @@ pub(super) fn reserve_request(
     }
     match operation {
         Operation::Private(mut outputs) => {
-            store.assign_tags(&mut outputs, planner.cursor.timestamp_ms())?;
+            let anchor = planner.cursor.header.as_ref();
+            store.assign_tags(&mut outputs, anchor.expect("the planner has an anchor"))?;
             planner.reserve_notes(id, resources, outputs, None)
         }
         Operation::Unshield { amount } => {

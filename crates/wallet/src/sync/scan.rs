@@ -6,9 +6,10 @@ use shardnote_protocol::{
     certificate::{CertificateError, Segment},
     chain::ChainId,
     compact::{CompactBlock, CompactEpoch},
-    encryption::{CompactOutput, OpenedNote, OutputScanner, Tag},
+    encryption::{CompactOutput, OpenedNote, OutputScanner},
     field::FieldElement,
     settlement::Decision,
+    tag::LookupKey,
     tree::{BatchTree, MerklePath},
 };
 
@@ -18,7 +19,7 @@ use crate::wallet::Account;
 pub(super) struct FoundNote {
     pub opened: OpenedNote,
     pub commitment: FieldElement,
-    pub tag: Tag,
+    pub tag: LookupKey,
     pub batch_path: MerklePath,
 }
 
@@ -40,7 +41,7 @@ pub(super) struct ScannedBatch {
     pub decision: Decision,
     pub leaf_hash: FieldElement,
     /// In a light wallet, the tags of refunded payments to it, which used up counters too.
-    pub refused_tags: Vec<Tag>,
+    pub refused_tags: Vec<LookupKey>,
     pub notes: Vec<FoundNote>,
 }
 
@@ -98,7 +99,7 @@ pub(super) fn scan_epochs(
         let is_refused = account.is_light && !decision.accept_mask.accepts(account.shard);
         let refused_tags = (outputs.iter())
             .filter(|output| is_refused && scanner.open_as_payee(output).is_some())
-            .map(|output| output.tag)
+            .filter_map(CompactOutput::recover_lookup_key)
             .collect();
         let outputs: Vec<_> = outputs.iter().filter(|_| is_minted_here).collect();
         ScannedBatch {
@@ -139,7 +140,7 @@ fn find_notes(
     let notes = opened_notes.into_iter().map(|(index, opened)| FoundNote {
         opened,
         commitment: outputs[index].commitment,
-        tag: outputs[index].tag,
+        tag: outputs[index].recover_lookup_key().unwrap_or_default(),
         batch_path: batch_tree.get_path(index),
     });
     (notes.collect(), Some(batch_tree))

@@ -26,7 +26,9 @@ impl MockGateway {
                     .zip(epoch.outputs)
                     .map(|(decision, mut outputs)| {
                         if self.has_fault(Fault::OmitTags) {
-                            outputs.iter_mut().for_each(|output| output.tag = [0; 16]);
+                            outputs.iter_mut().for_each(|output| {
+                                output.tag = shardnote_protocol::tag::Tag::Signed([0; _])
+                            });
                         }
                         SealedBatch::new(decision, epoch.header.height, outputs)
                     });
