@@ -16,6 +16,7 @@ use shardnote_protocol::digest::Digest;
 use shardnote_protocol::genesis::Genesis;
 use shardnote_protocol::header::Header;
 use shardnote_protocol::network::Network;
+use shardnote_protocol::spend_context::{FollowRequest, SpendContext, SpendContextRequest};
 use shardnote_protocol::transaction::{Shape, Transaction};
 
 use crate::error::sanitize_detail;
@@ -24,7 +25,10 @@ use crate::proto::{
     SegmentRequest,
 };
 use crate::transport::{decode_response, decode_segments, submit_in_chunks};
-use crate::{ApiError, ChainTip, MAX_WAIT, ResponseStream, SegmentStream, SubmitResult, Transport};
+use crate::{
+    ApiError, ChainTip, FollowEvent, MAX_WAIT, ResponseStream, SegmentStream, SubmitResult,
+    Transport,
+};
 
 /// The largest proving key that a client downloads.
 const MAX_PROVING_KEY_BYTES: u64 = 512 << 20;
@@ -221,6 +225,28 @@ impl GatewayClient {
             shard: shard.0.into(),
         };
         self.get_value("/shardnote.v1.Gateway/GetCheckpoint", request)
+            .await
+    }
+
+    /// Returns a recent checkpoint with the paths that update a wallet's notes to it.
+    pub async fn get_spend_context(
+        &self,
+        request: &SpendContextRequest,
+    ) -> Result<SpendContext, ApiError> {
+        self.call_with_payload(
+            "/shardnote.v1.Gateway/GetSpendContext",
+            request,
+            Duration::ZERO,
+        )
+        .await
+    }
+
+    /// Submits a transaction, also one that is already saved, and streams its progress.
+    pub async fn submit_and_follow(
+        &self,
+        request: &FollowRequest,
+    ) -> Result<ResponseStream<FollowEvent>, ApiError> {
+        self.stream_with_payload("/shardnote.v1.Gateway/SubmitAndFollow", request)
             .await
     }
 

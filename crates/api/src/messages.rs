@@ -3,7 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use shardnote_protocol::chain::ChainId;
+use shardnote_protocol::compact::NetworkStatus;
 use shardnote_protocol::encoding::encode;
+use shardnote_protocol::spend_context::{DecidedBatch, SavedTransaction};
 
 use crate::proto::Payload;
 
@@ -55,6 +57,20 @@ impl SubmitError {
         use SubmitErrorCode::{Overloaded, Unavailable, UnknownAnchor};
         matches!(self.code, Overloaded | Unavailable | UnknownAnchor)
     }
+}
+
+/// One message of `SubmitAndFollow`. The last three come in this order.
+///
+/// The stream ends without them if the gateway knows that the transaction cannot be saved, or if
+/// its anchor is older than 2 anchor windows. That proves nothing; only a sync does.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum FollowEvent {
+    /// The nodes' answer, which may come at any time.
+    Submitted(SubmitResult),
+    Saved(Box<SavedTransaction>),
+    Decided(Box<DecidedBatch>),
+    /// Every healthy shard has minted the batch.
+    Minted(Box<NetworkStatus>),
 }
 
 /// Whether a node takes part in consensus.

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use borsh::BorshSerialize;
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
 use shardnote_protocol::certificate::Segment;
@@ -77,21 +78,38 @@ where
     F: Future<Output = Vec<SubmitResult>> + Send + 'static,
 {
     let quota = get_client_quota(&request)?;
-    let mut transactions = decode_transactions(&request.into_inner().data)?;
+    let results =
+        submit_within_quota(quota, decode_request(&request.into_inner())?, submit)?.await?;
+    Ok(Response::new(Payload::from_value(&results)))
+}
+
+/// Passes the transactions that `quota` admits to `submit`, and refuses the others.
+pub fn submit_within_quota<F>(
+    quota: Arc<ClientQuota>,
+    mut transactions: Vec<Transaction>,
+    submit: impl FnOnce(Vec<Transaction>) -> F,
+) -> Result<BoxFuture<'static, Result<Vec<SubmitResult>, Status>>, ApiError>
+where
+    F: Future<Output = Vec<SubmitResult>> + Send + 'static,
+{
+    check_transaction_sizes(&transactions)?;
     let transaction_count = transactions.len();
     transactions.truncate(quota.admit_transactions(transaction_count));
     // A task of its own, so that a client cannot avoid the charge by cancelling its request.
     let submission = submit(transactions)
         .inspect(move |results| quota.charge_invalid_transactions(count_invalid_results(results)));
-    let mut results = tokio::spawn(submission)
-        .await
-        .map_err(|_| Status::internal("the submission failed"))?;
-    let refusal = SubmitError::new(
-        SubmitErrorCode::Overloaded,
-        "the limit client_transactions_per_second is reached",
-    );
-    results.resize(transaction_count, Err(refusal));
-    Ok(Response::new(Payload::from_value(&results)))
+    let task = tokio::spawn(submission);
+    Ok(Box::pin(async move {
+        let mut results = task
+            .await
+            .map_err(|_| Status::internal("the submission failed"))?;
+        let refusal = SubmitError::new(
+            SubmitErrorCode::Overloaded,
+            "the limit client_transactions_per_second is reached",
+        );
+        results.resize(transaction_count, Err(refusal));
+        Ok(results)
+    }))
 }
 
 /// Returns the number of `results` with [`SubmitErrorCode::Invalid`].
@@ -102,10 +120,14 @@ pub fn count_invalid_results(results: &[SubmitResult]) -> usize {
         .count()
 }
 
-fn decode_transactions(bytes: &[u8]) -> Result<Vec<Transaction>, ApiError> {
-    let transactions: Vec<Transaction> = decode(bytes).map_err(|error| ApiError::Rejected {
+/// Decodes the argument of a method.
+pub fn decode_request<T: BorshDeserialize>(payload: &Payload) -> Result<T, ApiError> {
+    decode(&payload.data).map_err(|error| ApiError::Rejected {
         detail: error.to_string(),
-    })?;
+    })
+}
+
+fn check_transaction_sizes(transactions: &[Transaction]) -> Result<(), ApiError> {
     if transactions.len() > MAX_SUBMIT_COUNT {
         let detail = format!(
             "transaction_count={} is more than {MAX_SUBMIT_COUNT}",
@@ -124,7 +146,7 @@ fn decode_transactions(bytes: &[u8]) -> Result<Vec<Transaction>, ApiError> {
             ),
         });
     }
-    Ok(transactions)
+    Ok(())
 }
 
 /// Streams consecutive segments. `read_segment` waits for the block at the height that it is given.

@@ -26,14 +26,12 @@ use crate::GatewayError;
 
 /// The keys of the gateway's own records in [`Table::Metadata`].
 #[derive(BorshSerialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 enum MetadataKey {
     NetworkId,
     ChainState(ChainId),
-    /// The receipt tree at the end of an epoch, which a checkpoint needs.
-    ReceiptFrontier {
-        leaf_count: u64,
-    },
-    KeyChanges,
+    KeyChanges = 3,
 }
 
 /// One chain after its newest archived block.
@@ -113,11 +111,6 @@ impl Archive {
             None => {
                 let mut batch = WriteBatch::new();
                 put_metadata(&mut batch, MetadataKey::NetworkId, &network_id);
-                put_metadata(
-                    &mut batch,
-                    MetadataKey::ReceiptFrontier { leaf_count: 0 },
-                    &Frontier::default(),
-                );
                 store.write(batch, Durability::Synced)?;
             }
         }
@@ -196,14 +189,6 @@ impl Archive {
         );
     }
 
-    /// Returns the receipt tree of an archived epoch whose seal has `leaf_count`.
-    pub fn read_receipt_frontier(&self, leaf_count: u64) -> Result<Option<Frontier>, StoreError> {
-        read_metadata(
-            &self.store,
-            &encode(&MetadataKey::ReceiptFrontier { leaf_count }),
-        )
-    }
-
     /// Appends the segment that follows the newest block of `chain`. Each chain has one writer.
     ///
     /// The write is not synced: after a power loss the gateway downloads the lost suffix again.
@@ -216,7 +201,7 @@ impl Archive {
         let mut batch = WriteBatch::new();
         put_segment(&mut batch, segment);
         for block in &segment.blocks {
-            self.apply_block(&mut state, block, &mut batch);
+            self.apply_block(&mut state, block);
         }
         put_metadata(&mut batch, MetadataKey::ChainState(chain), &state);
         self.store.write(batch, Durability::Buffered)?;
@@ -233,7 +218,7 @@ impl Archive {
     }
 
     /// Costs about 2 Poseidon hashes for each batch, and none for an output.
-    fn apply_block(&self, state: &mut ChainState, block: &Block, batch: &mut WriteBatch) {
+    fn apply_block(&self, state: &mut ChainState, block: &Block) {
         state.header = Some(block.header.clone());
         state.transaction_count += block.body.transactions().len() as u64;
         if let Some(batch_header) = block.header.batch_header() {
@@ -250,12 +235,6 @@ impl Archive {
                     .all(|shard| decision.accept_mask.accepts(shard));
                 state.refunded_batch_count += u64::from(!is_accepted);
             }
-            let leaf_count = state.frontier.leaf_count();
-            put_metadata(
-                batch,
-                MetadataKey::ReceiptFrontier { leaf_count },
-                &state.frontier,
-            );
         }
     }
 }

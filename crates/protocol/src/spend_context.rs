@@ -94,6 +94,7 @@ pub struct SavedTransaction {
 /// Shows the mask of a batch, and that its source shard has minted it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct DecidedBatch {
+    /// Starts at the checkpoint of the stream's [`SavedTransaction`].
     pub update: TreeUpdate,
     /// A root block whose receipt tree holds the batch. A shard that has minted it has the batch.
     pub seal: HeaderProof,

@@ -1,0 +1,249 @@
+//! Paths and past frontiers of the shards' local trees and of the root's receipt tree.
+//!
+//! The files are derived from the archive. A group that is missing or damaged is computed again,
+//! by the read that needs it or by [`maintain_trees`].
+
+mod file;
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use shardnote_api::ApiError;
+use shardnote_protocol::block::Body;
+use shardnote_protocol::chain::ChainId;
+use shardnote_protocol::field::FieldElement;
+use shardnote_protocol::header::Header;
+use shardnote_protocol::poseidon::Domain;
+use shardnote_protocol::settlement::{Decision, Leaf};
+use shardnote_protocol::spend_context::LeafPath;
+use shardnote_protocol::tree::{ARITY, Frontier, Group, GroupId, LEDGER_TREE_DEPTH};
+use shardnote_store::archive::SEGMENT_LIMIT;
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+
+use self::file::GroupFile;
+use crate::GatewayError;
+use crate::archive::Archive;
+
+/// The most groups that one request computes.
+const MAX_REBUILT_GROUP_COUNT: usize = 4096;
+/// The number of leaves whose groups one step of [`maintain_trees`] checks.
+const CHECKED_LEAF_COUNT: u64 = 1 << 14;
+/// The pause between two passes over a whole file.
+const SCRUB_INTERVAL: Duration = Duration::from_secs(7 * 24 * 3600);
+
+/// The trees of all followed shards and of the root.
+pub struct Trees {
+    archive: Arc<Archive>,
+    files: BTreeMap<ChainId, GroupFile>,
+}
+
+/// Reads one tree. Its methods may block.
+pub struct TreeReader<'a> {
+    trees: &'a Trees,
+    chain: ChainId,
+    /// The leaves of the last segment that was read, from `first_position`.
+    leaves: Vec<Leaf>,
+    first_position: u64,
+    remaining_rebuild_count: usize,
+}
+
+impl Trees {
+    pub fn open(data_directory: &Path, archive: Arc<Archive>) -> Result<Self, GatewayError> {
+        let path = data_directory.join("trees");
+        let chains = archive
+            .list_chains()
+            .filter(|chain| !matches!(chain, ChainId::Zone(_)));
+        let files = chains
+            .map(|chain| Ok((chain, GroupFile::open(&path, *archive.genesis.id(), chain)?)))
+            .collect::<Result<_, _>>()
+            .map_err(|source| GatewayError::File { path, source })?;
+        Ok(Self { archive, files })
+    }
+
+    /// `chain` is the root or a followed shard.
+    pub fn get_reader(&self, chain: ChainId) -> TreeReader<'_> {
+        TreeReader {
+            trees: self,
+            chain,
+            leaves: Vec::new(),
+            first_position: 0,
+            remaining_rebuild_count: MAX_REBUILT_GROUP_COUNT,
+        }
+    }
+
+    /// Stores each group that a leaf of `positions` completes, unless it is intact. Returns the
+    /// first position for which that failed, or the end.
+    fn check_groups(&self, chain: ChainId, mut positions: Range<u64>) -> u64 {
+        let mut reader = self.get_reader(chain);
+        let failed_position = positions.find(|&position| {
+            reader.remaining_rebuild_count = MAX_REBUILT_GROUP_COUNT;
+            (0..LEDGER_TREE_DEPTH)
+                .map(|level| GroupId::from_position(position, level))
+                .take_while(|id| id.get_positions().end == position + 1)
+                .any(|id| {
+                    reader.read_group(id).is_none() || self.files[&chain].read_group(id).is_none()
+                })
+        });
+        failed_position.unwrap_or(positions.end)
+    }
+}
+
+impl TreeReader<'_> {
+    /// Returns the frontier at `leaf_count`, which the archive must have reached.
+    pub fn read_frontier(&mut self, leaf_count: u64) -> Result<Frontier, ApiError> {
+        let state = self.trees.archive.get_state(self.chain);
+        let frontier = state.frontier.rewind(leaf_count, |id| self.read_group(id));
+        frontier.ok_or_else(|| self.build_error())
+    }
+
+    /// Returns the leaf at `position` under `frontier`, or `None` if that tree has fewer leaves.
+    pub fn read_leaf_path(
+        &mut self,
+        frontier: &Frontier,
+        position: u64,
+    ) -> Result<Option<LeafPath>, ApiError> {
+        if position >= frontier.leaf_count() {
+            return Ok(None);
+        }
+        let id = GroupId::from_position(position, 0);
+        let child_index = position as usize % ARITY;
+        let leaf_hash = if id.get_positions().end <= frontier.leaf_count() {
+            self.read_group(id).map(|group| group[child_index])
+        } else {
+            Some(frontier.levels()[0][child_index])
+        };
+        let path = frontier.compute_path(position, |id| self.read_group(id));
+        let (leaf_hash, path) = leaf_hash.zip(path).ok_or_else(|| self.build_error())?;
+        Ok(Some(LeafPath { leaf_hash, path }))
+    }
+
+    fn build_error(&self) -> ApiError {
+        ApiError::NotFound {
+            detail: format!(
+                "the gateway has not yet built the tree of chain={}",
+                self.chain
+            ),
+        }
+    }
+
+    fn read_group(&mut self, id: GroupId) -> Option<Group> {
+        let file = &self.trees.files[&self.chain];
+        if let Some(group) = file.read_group(id) {
+            return Some(group);
+        }
+        self.remaining_rebuild_count = self.remaining_rebuild_count.checked_sub(1)?;
+        let mut group = [FieldElement::ZERO; ARITY];
+        for (node, index) in group.iter_mut().zip(id.index * ARITY as u64..) {
+            *node = match id.level.checked_sub(1) {
+                Some(level) => FieldElement::hash_elements(
+                    Domain::TreeNode,
+                    self.read_group(GroupId { level, index })?,
+                ),
+                None => self.read_leaf(index)?.compute_hash(),
+            };
+        }
+        if let Err(error) = file.write_group(id, &group) {
+            tracing::debug!(%error, chain = %self.chain, "cannot store a tree group");
+        }
+        Some(group)
+    }
+
+    fn read_leaf(&mut self, position: u64) -> Option<Leaf> {
+        if !(self.first_position..self.first_position + self.leaves.len() as u64)
+            .contains(&position)
+        {
+            let archive = &self.trees.archive;
+            let reader = archive.get_reader(self.chain);
+            let heights = 1..archive.get_state(self.chain).height();
+            let has_leaf = |height| {
+                let header = reader.get_header(height).ok().flatten();
+                Ok::<_, Infallible>(header.is_some_and(|header| count_leaves(&header) > position))
+            };
+            let Ok(height) = find_first_height(heights, has_leaf);
+            let blocks = reader.read_segment(height, SEGMENT_LIMIT).ok()??.blocks;
+            self.leaves.clear();
+            for block in &blocks {
+                self.leaves
+                    .extend(block.header.batch_header().map(|batch| batch.local_leaf()));
+                self.leaves
+                    .extend(get_decisions(&block.body).iter().map(Decision::leaf));
+            }
+            self.first_position =
+                count_leaves(&blocks.last()?.header).checked_sub(self.leaves.len() as u64)?;
+        }
+        self.leaves
+            .get(position.checked_sub(self.first_position)? as usize)
+            .copied()
+    }
+}
+
+/// Returns the decisions of a root block; other tiers have none.
+pub fn get_decisions(body: &Body) -> &[Decision] {
+    match body {
+        Body::Root(body) => &body.decisions,
+        Body::Shard(_) | Body::Zone(_) | Body::Pruned(_) => &[],
+    }
+}
+
+fn count_leaves(header: &Header) -> u64 {
+    match header.shard_summary() {
+        Some((_, summary)) => summary.batch_count,
+        None => header.seal().map_or(0, |seal| seal.leaf_count),
+    }
+}
+
+/// Returns the first of `heights` from which `is_reached` holds, or their end. The search starts
+/// at the end, so a recent height takes few reads.
+pub fn find_first_height<E>(
+    mut heights: Range<u64>,
+    mut is_reached: impl FnMut(u64) -> Result<bool, E>,
+) -> Result<u64, E> {
+    let mut step = 1u64;
+    while !heights.is_empty() {
+        let height = heights
+            .end
+            .saturating_sub(step)
+            .max(heights.start.midpoint(heights.end));
+        if is_reached(height)? {
+            heights.end = height;
+        } else {
+            heights.start = height + 1;
+        }
+        step = step.saturating_mul(2);
+    }
+    Ok(heights.end)
+}
+
+/// Checks every file from its start and extends it as the archive grows, and repeats that weekly.
+pub async fn maintain_trees(trees: Arc<Trees>) -> Result<Infallible, GatewayError> {
+    let tasks = trees
+        .files
+        .keys()
+        .map(|&chain| maintain_tree(&trees, chain));
+    Ok(try_join_all(tasks).await?[0])
+}
+
+async fn maintain_tree(trees: &Arc<Trees>, chain: ChainId) -> Result<Infallible, GatewayError> {
+    let epoch = Duration::from_millis(trees.archive.genesis.timing.epoch_ms);
+    let (mut position, mut start_time) = (0, tokio::time::Instant::now());
+    loop {
+        let leaf_count = trees.archive.get_state(chain).frontier.leaf_count();
+        let (trees, step_end) = (trees.clone(), position + CHECKED_LEAF_COUNT);
+        if position < leaf_count {
+            let positions = position..step_end.min(leaf_count);
+            position = spawn_blocking(move || trees.check_groups(chain, positions)).await?;
+        }
+        if position < step_end {
+            sleep(epoch).await;
+            if start_time.elapsed() > SCRUB_INTERVAL {
+                (position, start_time) = (0, tokio::time::Instant::now());
+            }
+        }
+    }
+}

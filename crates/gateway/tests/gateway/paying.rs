@@ -1,0 +1,278 @@
+//! Spend contexts and followed transactions, as a wallet that does not scan uses them.
+
+use std::sync::Arc;
+
+use futures::{Stream, StreamExt};
+use shardnote_api::{ApiError, FollowEvent};
+use shardnote_protocol::chain::ChainId;
+use shardnote_protocol::compact::Checkpoint;
+use shardnote_protocol::field::FieldElement;
+use shardnote_protocol::poseidon::Domain;
+use shardnote_protocol::settlement::{AcceptMask, Decision};
+use shardnote_protocol::spend_context::{
+    CompleteGroups, DecidedBatch, FollowRequest, LeafCounts, SavedTransaction, SpendContext,
+    SpendContextRequest,
+};
+use shardnote_protocol::witness::TreeKind;
+
+use crate::harness::{
+    MockNetwork, OTHER_SHARD, RunningGateway, SHARD, TIMEOUT, ZONE_CHAIN, wait_until,
+};
+
+async fn read_progress(
+    events: &mut (impl Stream<Item = Result<FollowEvent, ApiError>> + Unpin),
+) -> Option<FollowEvent> {
+    loop {
+        match tokio::time::timeout(TIMEOUT, events.next())
+            .await
+            .unwrap()?
+            .unwrap()
+        {
+            FollowEvent::Submitted(_) => {}
+            event => return Some(event),
+        }
+    }
+}
+
+async fn fetch_context(
+    network: &MockNetwork,
+    gateway: &RunningGateway,
+    old_counts: LeafCounts,
+) -> (SpendContextRequest, SpendContext) {
+    network.assert_follows_all(gateway).await;
+    let request = SpendContextRequest {
+        shard: SHARD,
+        old_counts,
+        read_batch_count: Some(0),
+    };
+    (
+        request,
+        gateway.client.get_spend_context(&request).await.unwrap(),
+    )
+}
+
+fn assert_is_spendable(
+    checkpoint: &Checkpoint,
+    groups: &CompleteGroups,
+    (tree, position, leaf_hash): (TreeKind, u64, FieldElement),
+) {
+    let frontier = checkpoint.get_frontier(tree);
+    let path = frontier
+        .compute_path(position, |id| groups.get(&(tree, id)).copied())
+        .unwrap();
+    assert_eq!(
+        path.compute_root(Domain::TreeNode, leaf_hash),
+        frontier.compute_root()
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_followed_payment_stays_spendable_as_the_trees_grow() {
+    let mut network = MockNetwork::start();
+    let genesis = network.genesis.clone();
+    network.run_epochs(3);
+    let gateway = network.start_gateway().await;
+    let (_, context) = fetch_context(&network, &gateway, LeafCounts::default()).await;
+    let old_counts = context.update.checkpoint.leaf_counts();
+    let transactions = network.generate_payments(SHARD, 3);
+    let request = FollowRequest {
+        transaction: transactions[1].clone(),
+        old_counts,
+    };
+    let effects = &request.transaction.effects;
+    let mut events = gateway.client.submit_and_follow(&request).await.unwrap();
+
+    network.run_epochs(2);
+    let transactions: Vec<_> = transactions.into_iter().map(Arc::new).collect();
+    network
+        .ledger
+        .save_transactions(SHARD, &transactions)
+        .unwrap();
+    network.publish_blocks();
+    let Some(FollowEvent::Saved(saved)) = read_progress(&mut events).await else {
+        panic!("expected Saved")
+    };
+    let (batch, mut groups) = saved.verify(&genesis, effects, old_counts).unwrap();
+    assert!(
+        saved
+            .verify(&genesis, &transactions[0].effects, old_counts)
+            .is_err()
+    );
+    let forgeries: [fn(&mut SavedTransaction); 4] = [
+        |saved| drop(saved.batch_paths.pop()),
+        |saved| saved.leaf_path.siblings[0][0] = FieldElement::ZERO,
+        |saved| saved.leaf_path.siblings.clear(),
+        |saved| saved.update.receipt_path = None,
+    ];
+    for forge in forgeries {
+        let mut forged = saved.clone();
+        forge(&mut forged);
+        assert!(forged.verify(&genesis, effects, old_counts).is_err());
+    }
+
+    network.run_epochs(3);
+    let Some(FollowEvent::Decided(decided)) = read_progress(&mut events).await else {
+        panic!("expected Decided")
+    };
+    let saved_counts = saved.update.checkpoint.leaf_counts();
+    groups.extend(decided.verify(&genesis, &batch, saved_counts).unwrap());
+    assert!(decided.accept_mask.accepts(OTHER_SHARD));
+    let epoch = decided.seal.header.height;
+    assert_eq!(epoch, 6);
+    let earlier_seal = network
+        .ledger
+        .certify_block(&network.ledger.chains[&ChainId::Root].blocks[5]);
+    for forged in [
+        DecidedBatch {
+            accept_mask: AcceptMask::NONE.with_shard(SHARD),
+            ..*decided.clone()
+        },
+        DecidedBatch {
+            seal: Arc::unwrap_or_clone(earlier_seal),
+            ..*decided.clone()
+        },
+    ] {
+        assert!(forged.verify(&genesis, &batch, saved_counts).is_err());
+    }
+    let Some(FollowEvent::Minted(status)) = read_progress(&mut events).await else {
+        panic!("expected Minted")
+    };
+    assert!(
+        status
+            .shards
+            .iter()
+            .all(|status| status.minted_epoch >= epoch)
+    );
+    assert_eq!(read_progress(&mut events).await, None);
+
+    let receipt_leaf = Decision {
+        batch,
+        accept_mask: decided.accept_mask,
+    }
+    .leaf();
+    let leaves = [
+        (
+            TreeKind::Local,
+            batch.index,
+            batch.local_leaf().compute_hash(),
+        ),
+        (
+            TreeKind::Receipt,
+            decided.leaf_path.position,
+            receipt_leaf.compute_hash(),
+        ),
+    ];
+    let mut checkpoint = decided.update.checkpoint;
+    for epoch_count in [0, 1, 7, 30] {
+        network.run_epochs(epoch_count);
+        let (request, context) = fetch_context(&network, &gateway, checkpoint.leaf_counts()).await;
+        groups.extend(context.verify(&genesis, &request).unwrap());
+        checkpoint = context.update.checkpoint;
+        leaves
+            .into_iter()
+            .for_each(|leaf| assert_is_spendable(&checkpoint, &groups, leaf));
+    }
+
+    let mut events = gateway.client.submit_and_follow(&request).await.unwrap();
+    let Some(FollowEvent::Saved(saved)) = read_progress(&mut events).await else {
+        panic!("expected Saved again")
+    };
+    assert_eq!(
+        saved.verify(&genesis, effects, old_counts).unwrap().0,
+        batch
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_stream_ends_for_a_conflicting_or_expired_transaction() {
+    let mut network = MockNetwork::start();
+    network.run_epochs(1);
+    let gateway = network.start_gateway().await;
+    let [saved, mut conflicting, expired] = network.generate_payments(SHARD, 3).try_into().unwrap();
+    conflicting.effects.nullifiers = saved.effects.nullifiers.clone();
+    network
+        .ledger
+        .save_transactions(SHARD, &[Arc::new(saved)])
+        .unwrap();
+    for (transaction, delay_ms) in [
+        (conflicting, 0),
+        (expired, network.genesis.timing.anchor_window_ms),
+    ] {
+        let request = FollowRequest {
+            transaction,
+            old_counts: LeafCounts::default(),
+        };
+        let mut events = gateway.client.submit_and_follow(&request).await.unwrap();
+        network.ledger.now_ms += delay_ms;
+        network.run_epochs(1);
+        assert_eq!(read_progress(&mut events).await, None);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sync_gets_the_start_of_the_tail_while_the_zone_is_down() {
+    let mut network = MockNetwork::start();
+    network.run_epochs(5);
+    for _ in 0..6 {
+        network.save_payments(SHARD, 1);
+        network.ledger.advance_epoch(&[ZONE_CHAIN]);
+    }
+    network.publish_blocks();
+    let gateway = network.start_gateway().await;
+    let (request, context) = fetch_context(&network, &gateway, LeafCounts::default()).await;
+    context.verify(&network.genesis, &request).unwrap();
+    assert_eq!(context.tail_path.as_ref().unwrap().path.position, 5);
+    let forgeries: [fn(&mut SpendContext); 4] = [
+        |context| context.tail_path = None,
+        |context| context.tail_path = context.update.local_path.clone(),
+        |context| context.minted_status = context.newest_status.clone(),
+        |context| context.newest_status = None,
+    ];
+    for forge in forgeries {
+        let mut forged = context.clone();
+        forge(&mut forged);
+        assert!(forged.verify(&network.genesis, &request).is_err());
+    }
+    let newer_counts = LeafCounts {
+        local: 12,
+        receipt: 0,
+    };
+    let (request, context) = fetch_context(&network, &gateway, newer_counts).await;
+    assert!(context.verify(&network.genesis, &request).is_err());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_tree_file_is_rebuilt() {
+    let mut network = MockNetwork::start();
+    network.run_epochs(32);
+    let gateway = network.start_gateway().await;
+    let old_counts = LeafCounts {
+        local: 9,
+        receipt: 21,
+    };
+    let expected = fetch_context(&network, &gateway, old_counts).await;
+    let path = network.directory.path().join("data/trees/root.v1");
+    // 64 leaves complete 21 groups.
+    let intact = wait_until(async || {
+        Some(std::fs::read(&path).unwrap()).filter(|bytes| {
+            bytes
+                .chunks(136)
+                .filter(|record| record.iter().any(|&byte| byte != 0))
+                .count()
+                == 21
+        })
+    })
+    .await;
+    let mut damaged = intact.clone();
+    damaged.iter_mut().step_by(100).for_each(|byte| *byte ^= 1);
+    std::fs::write(&path, damaged).unwrap();
+    assert_eq!(
+        fetch_context(&network, &gateway, old_counts).await,
+        expected
+    );
+
+    drop(gateway);
+    std::fs::remove_file(&path).unwrap();
+    let _gateway = network.start_gateway().await;
+    wait_until(async || (std::fs::read(&path).ok()? == intact).then_some(())).await;
+}
