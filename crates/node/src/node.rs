@@ -7,7 +7,7 @@ use crate::{
     recovery::{MarkStorage, VoteRecorder, run_replica},
     replica::Replica,
     runtime::Runtime,
-    timing::Timeouts,
+    timing::Timing,
     transport::{Channel, ChannelId, CommitteeChannel, Transport},
 };
 use commonware_runtime::Handle;
@@ -44,6 +44,7 @@ pub struct ServiceInputs {
     /// Verifies the certificates of other chains.
     pub committees: Arc<CommitteeTracker>,
     pub local_peer: PeerId,
+    pub timing: Timing,
     pub chain: FinalizedChain,
     /// How many verification jobs may run in parallel.
     pub worker_count: usize,
@@ -93,7 +94,9 @@ pub fn start_node<E: Runtime, S, F: Display>(
     let committee = &membership.committee;
     let mut open_channel = |id, peers| Channel::new(transport.take_channel(id), peers);
     let recovery_channel = open_channel(ChannelId::Recovery, &membership.neighbors);
+    let timing = Timing::new(genesis.timing.epoch_ms);
     let service_inputs = ServiceInputs {
+        timing: timing.clone(),
         genesis: genesis.clone(),
         committees: committees.clone(),
         local_peer,
@@ -120,7 +123,7 @@ pub fn start_node<E: Runtime, S, F: Display>(
             NodeError::Services { cause }
         })?;
     let replica = Arc::new(Replica {
-        timeouts: Timeouts::new(genesis.timing.epoch_ms),
+        timing,
         chain: chain.clone(),
         source,
         votes,

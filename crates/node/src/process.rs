@@ -9,7 +9,8 @@ use crate::{
     recovery::{MarkFile, MarkStorage, VoteMark},
     server::serve_api,
     start_node, start_services,
-    transport::{CONNECTION_TIMEOUT, start_network},
+    timing::{CONNECTION_TIMEOUT, REPEATED_FAILURE_WINDOW, RESTART_DELAY},
+    transport::start_network,
 };
 use commonware_macros::select;
 use commonware_runtime::{Runner, Supervisor, tokio as runtime};
@@ -31,9 +32,6 @@ const STORE_DIRECTORY: &str = "store";
 const CONSENSUS_DIRECTORY: &str = "consensus";
 /// The node stops signing below this much free space, before any write fails.
 const MIN_FREE_BYTES: u64 = 32 << 20;
-const RESTART_DELAY: Duration = Duration::from_millis(500);
-/// A failure this soon after a start counts as a repeat of the previous one.
-const REPEATED_FAILURE_WINDOW: Duration = Duration::from_secs(60);
 
 /// Declares that the node's key has never voted, so that it can vote from the first block.
 ///

@@ -1,8 +1,13 @@
 //! The parts of a node that recovery and consensus share.
 
 use crate::{
-    EntrySource, FinalizedChain, NodeError, branch::Branch, chain::StoredBlock,
-    consensus::Partitions, membership::Membership, recovery::VoteRecorder, timing::Timeouts,
+    EntrySource, FinalizedChain, NodeError,
+    branch::Branch,
+    chain::StoredBlock,
+    consensus::Partitions,
+    membership::Membership,
+    recovery::VoteRecorder,
+    timing::{Timeouts, Timing},
 };
 use shardnote_ledger::ExecutedBlock;
 use shardnote_protocol::{committee_tracker::CommitteeTracker, digest::Digest};
@@ -15,7 +20,7 @@ use std::{
 pub(crate) struct Replica {
     pub membership: Arc<Membership>,
     pub committees: Arc<CommitteeTracker>,
-    pub timeouts: Timeouts,
+    pub timing: Timing,
     pub chain: FinalizedChain,
     pub source: Arc<dyn EntrySource>,
     pub votes: Arc<VoteRecorder>,
@@ -26,6 +31,11 @@ pub(crate) struct Replica {
 }
 
 impl Replica {
+    /// Returns the durations that apply now.
+    pub fn timeouts(&self) -> Arc<Timeouts> {
+        self.timing.timeouts()
+    }
+
     /// Executes and stores consecutive finalized blocks, of which the last has a certificate, and
     /// returns the new height. `find_execution` may supply the result of an earlier execution.
     ///

@@ -18,6 +18,10 @@ use crate::{
 pub const COMMITTEE_SIZE: usize = 10;
 /// The number of signatures that finalize a block.
 pub const QUORUM_SIZE: usize = 7;
+/// The fault threshold: how many nodes of a committee may be failed or Byzantine.
+pub const MAX_FAULTY_COUNT: usize = COMMITTEE_SIZE - QUORUM_SIZE;
+/// The smallest number of nodes of a committee that includes a correct one.
+pub const WEAK_QUORUM_SIZE: usize = MAX_FAULTY_COUNT + 1;
 /// The largest supply, so that a shard's net shielded amount fits an `i64`.
 pub const MAX_SUPPLY: u64 = i64::MAX as u64;
 /// The size of the LtHash of a shard's entries in bytes.

@@ -30,7 +30,7 @@ pub(crate) async fn prune_history(
     replica: &Replica,
 ) -> Result<Infallible, NodeError> {
     loop {
-        (context.sleep(replica.timeouts.epoch * PRUNING_INTERVAL_EPOCHS)).await;
+        (context.sleep(replica.timeouts().epoch * PRUNING_INTERVAL_EPOCHS)).await;
         // The store frees space only in a later compaction, so pruning cannot relieve a full disk.
         while (replica.has_free_space)() {
             let start_time = context.current();

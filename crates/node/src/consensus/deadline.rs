@@ -59,7 +59,7 @@ impl DeadlineMonitor {
             let now = context.current();
             let Some(view_timeout) = self.update_view(position, |progress| {
                 progress.due_time = Some(now);
-                progress.estimator.get_view_timeout(&replica.timeouts)
+                progress.estimator.get_view_timeout(&replica.timeouts())
             }) else {
                 return;
             };

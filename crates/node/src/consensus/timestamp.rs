@@ -8,7 +8,7 @@
 use super::{Digest, MarshalMailbox, ViewContext};
 use crate::{
     runtime::{Runtime, get_time_ms},
-    timing::Timeouts,
+    timing::{Timeouts, Timing},
 };
 use commonware_consensus::{
     Automaton, CertifiableAutomaton, marshal::core::DigestFallback, types::Round,
@@ -22,7 +22,7 @@ pub(super) struct TimestampCheck<E, A> {
     pub context: Arc<E>,
     pub automaton: A,
     pub marshal: MarshalMailbox,
-    pub timeouts: Timeouts,
+    pub timing: Timing,
     pub committees: Arc<CommitteeTracker>,
 }
 
@@ -32,7 +32,7 @@ impl<E, A: Clone> Clone for TimestampCheck<E, A> {
             context: self.context.clone(),
             automaton: self.automaton.clone(),
             marshal: self.marshal.clone(),
-            timeouts: self.timeouts,
+            timing: self.timing.clone(),
             committees: self.committees.clone(),
         }
     }
@@ -69,7 +69,7 @@ impl<E: Runtime, A: Automaton<Context = ViewContext, Digest = Digest>> Automaton
         let block = (self.marshal).subscribe_by_digest(digest, DigestFallback::Wait);
         let verdict = self.automaton.verify(view, digest).await;
         let (mut sender, receiver) = oneshot::channel();
-        let (timeouts, committees) = (self.timeouts, self.committees.clone());
+        let (timeouts, committees) = (self.timing.timeouts(), self.committees.clone());
         let context = self.context.child("timestamp_check");
         context.spawn(move |context| async move {
             let results = select! {

@@ -8,13 +8,13 @@ use shardnote_protocol::{
     certificate::HeaderProof,
     chain::ChainId,
     encoding::encode,
-    genesis::{COMMITTEE_SIZE, QUORUM_SIZE},
+    genesis::{COMMITTEE_SIZE, WEAK_QUORUM_SIZE},
     header::{Header, Summary},
 };
 use std::sync::Arc;
 
 /// Each node hears from this many nodes of an adjacent committee, so at least one is correct.
-pub(super) const FAN_IN: u8 = (COMMITTEE_SIZE - QUORUM_SIZE + 1) as u8;
+pub(super) const FAN_IN: u8 = WEAK_QUORUM_SIZE as u8;
 /// A larger report might not fit a block of the parent, and would block all later ones.
 pub(super) const MAX_REPORT_SIZE: usize = 2 << 20;
 /// A sender stops adding reports to a message at this size.

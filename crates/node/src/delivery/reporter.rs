@@ -1,14 +1,12 @@
 //! The child's side of the upward path: sends finalized blocks to one node of the parent chain.
 
-use super::{
-    DeliveryTimeouts,
-    message::{
-        Cursor, MAX_MESSAGE_REPORT_COUNT, MAX_REPORT_SIZE, Message, Report, TARGET_MESSAGE_SIZE,
-    },
+use super::message::{
+    Cursor, MAX_MESSAGE_REPORT_COUNT, MAX_REPORT_SIZE, Message, Report, TARGET_MESSAGE_SIZE,
 };
 use crate::{
     FinalizedChain, PeerId,
     runtime::{Runtime, run_blocking},
+    timing::Timing,
     transport::ChannelSender,
     watch::Watch,
 };
@@ -19,7 +17,6 @@ use std::{sync::Arc, time::Duration};
 
 /// The rate at which one parent node can make this node read its archive.
 const REQUESTED_BYTES_PER_SECOND: f64 = (16 << 20) as f64;
-const MIN_REQUEST_INTERVAL: Duration = Duration::from_millis(2);
 
 /// What one parent node has asked for.
 pub(super) struct Demand {
@@ -33,7 +30,7 @@ pub(super) struct Reporter {
     pub sender: ChannelSender,
     pub recipient: PeerId,
     pub demand: Arc<Watch<Demand>>,
-    pub timeouts: DeliveryTimeouts,
+    pub timing: Timing,
 }
 
 impl Reporter {
@@ -44,7 +41,7 @@ impl Reporter {
             select! {
                 _ = self.demand.wait_for(|demand| demand.request) => {},
                 _ = self.chain.wait_for_height(sent.height + 1) => {},
-                _ = context.sleep(self.timeouts.resend) => {},
+                _ = context.sleep(self.timing.timeouts().resend_interval) => {},
             }
             let head = Cursor::from_header(&self.chain.head().state.header);
             let (request, is_subscribed) =
@@ -64,7 +61,9 @@ impl Reporter {
             sent = head;
             if request.is_some() {
                 let delay = Duration::from_secs_f64(size as f64 / REQUESTED_BYTES_PER_SECOND);
-                context.sleep(delay.max(MIN_REQUEST_INTERVAL)).await;
+                context
+                    .sleep(delay.max(self.timing.timeouts().min_pull_interval))
+                    .await;
             }
         }
     }

@@ -1,9 +1,7 @@
 //! Decides which node of a child chain pushes to this node, and when to pull from the others.
 
-use super::{
-    DeliveryTimeouts,
-    message::{Cursor, Message},
-};
+use super::message::{Cursor, Message};
+use crate::timing::Timing;
 use std::{collections::BTreeMap, time::SystemTime};
 
 /// What a [`Message::Reports`] did to the buffer.
@@ -29,7 +27,7 @@ struct Pull {
 
 /// The links to the senders of one child chain.
 pub(super) struct Subscription {
-    timeouts: DeliveryTimeouts,
+    timing: Timing,
     /// The index of the sender that pushes.
     provider_index: u8,
     pulls: BTreeMap<u8, Pull>,
@@ -37,9 +35,9 @@ pub(super) struct Subscription {
 
 impl Subscription {
     /// The first provider is the sender of rank 0, which has the same index as this node.
-    pub fn new(local_index: u8, timeouts: DeliveryTimeouts) -> Self {
+    pub fn new(local_index: u8, timing: Timing) -> Self {
         Self {
-            timeouts,
+            timing,
             provider_index: local_index,
             pulls: BTreeMap::new(),
         }
@@ -71,7 +69,7 @@ impl Subscription {
         now: SystemTime,
     ) {
         let pull = self.pulls.entry(sender_index).or_insert(Pull {
-            deadline: now + self.timeouts.get_pull_delay(rank),
+            deadline: now + self.timing.timeouts().get_pull_delay(rank),
             awaited_height: head_height,
             head_height,
             rank,
@@ -100,8 +98,8 @@ impl Subscription {
                 sender_indexes.extend(is_due.then_some(*sender_index));
                 pull.awaited_height = pull.head_height;
                 pull.deadline = match is_due || cursor.is_none() {
-                    true => now + self.timeouts.request,
-                    false => now + self.timeouts.get_pull_delay(pull.rank),
+                    true => now + self.timing.timeouts().pull,
+                    false => now + self.timing.timeouts().get_pull_delay(pull.rank),
                 };
             }
             true

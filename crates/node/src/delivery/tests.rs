@@ -1,5 +1,5 @@
 use super::{
-    DeliveryTimeouts, ParentProgress,
+    ParentProgress,
     buffer::{MAX_CHILD_REPORT_COUNT, ReportBuffer},
     message::{Cursor, Message, Report},
     reporter::find_first_height,
@@ -38,7 +38,7 @@ struct Zone {
 impl Zone {
     fn new() -> Self {
         let ledger = TestLedger::new(TestNetwork::new(1, 2, 1));
-        let buffer = ReportBuffer::new(&ledger.chains[&ZONE].state, 1000);
+        let buffer = ReportBuffer::new(&ledger.chains[&ZONE].state, &crate::Timeouts::new(1000));
         let committees = CommitteeTracker::new(ledger.network.genesis.clone(), &[]);
         Self {
             ledger,
@@ -123,7 +123,10 @@ fn get_cursor(height: u64) -> Option<Cursor> {
 #[test]
 fn the_root_is_due_by_the_age_of_its_reports() {
     let mut ledger = TestLedger::new(TestNetwork::new(1, 2, 1));
-    let buffer = ReportBuffer::new(&ledger.chains[&ChainId::Root].state, 1000);
+    let buffer = ReportBuffer::new(
+        &ledger.chains[&ChainId::Root].state,
+        &crate::Timeouts::new(1000),
+    );
     let mut batch_count = 0;
     let mut append_report = |batch: Option<BatchHeader>, now_ms| {
         ledger.advance_epoch(&[ZONE]);
@@ -265,7 +268,7 @@ fn full_buffer_takes_no_report_and_its_backlog_delays_no_other_child() {
 
 #[test]
 fn false_claims_do_not_delay_the_pull_from_the_correct_sender() {
-    let mut subscription = Subscription::new(3, DeliveryTimeouts::new(1000));
+    let mut subscription = Subscription::new(3, crate::Timing::new(1000));
     for sender in [(2, 1), (1, 2)] {
         subscription.record_claim(sender, u64::MAX, Outcome::Announced, get_time(0));
     }
@@ -278,7 +281,7 @@ fn false_claims_do_not_delay_the_pull_from_the_correct_sender() {
 
 #[test]
 fn announcement_during_a_satisfied_timer_is_not_lost() {
-    let mut subscription = Subscription::new(3, DeliveryTimeouts::new(1000));
+    let mut subscription = Subscription::new(3, crate::Timing::new(1000));
     subscription.record_claim((2, 1), 1, Outcome::Announced, get_time(0));
     subscription.record_claim((2, 1), 2, Outcome::Announced, get_time(30));
     assert!(
@@ -300,7 +303,7 @@ fn announcement_during_a_satisfied_timer_is_not_lost() {
 
 #[test]
 fn subscribes_to_the_last_sender_that_delivered() {
-    let mut subscription = Subscription::new(3, DeliveryTimeouts::new(1000));
+    let mut subscription = Subscription::new(3, crate::Timing::new(1000));
     let rows = [
         (3, Outcome::Advanced, None),
         (2, Outcome::Announced, None),

@@ -15,35 +15,21 @@ use super::{
     class::ByClass,
     overload::{Overload, Waiting},
 };
+use crate::timing::{Timeouts, Timing, convert_to_ms};
 use shardnote_protocol::{
     chain::ChainId,
-    genesis::{COMMITTEE_SIZE, QUORUM_SIZE},
+    genesis::{COMMITTEE_SIZE, MAX_FAULTY_COUNT},
 };
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 /// At least two of this many leaders are correct. One is not enough, because the first block after
 /// failed views is small.
-const MIN_LEADER_COUNT: u32 = (COMMITTEE_SIZE - QUORUM_SIZE + 2) as u32;
+const MIN_LEADER_COUNT: u32 = (MAX_FAULTY_COUNT + 2) as u32;
 /// Added to every window, so that it can grow from nothing and shards converge to equal shares.
 const WINDOW_BASE_OUTPUT_COUNT: usize = 128;
 /// Older batches are forgotten, which takes minutes of a partition.
 const MAX_BATCH_COUNT: usize = 4096;
 const MAX_SAMPLE_COUNT: usize = 256;
-
-// The durations are percentages of an epoch.
-
-/// A parent that keeps up leaves no batch of this age behind.
-const HIGH_AGE_PERCENT: u64 = 40;
-/// From admission until the zone certifies. The wait for the seal, up to an epoch, follows.
-const ZONE_DELAY_PERCENT: u64 = 100;
-/// From admission until the root decides.
-const ROOT_DELAY_PERCENT: u64 = 175;
-/// After this long without a sample the parent is stalled, not slow, and has no window.
-const STALL_PERCENT: u64 = 250;
-/// The parent's rate is its mean over this time before the newest sample.
-const RATE_PERIOD_PERCENT: u64 = 200;
-/// A window outlasts the high ages by this long. Otherwise its success would end it.
-const WINDOW_HOLD_PERCENT: u64 = 1000;
 
 struct Batch {
     height: u64,
@@ -60,10 +46,10 @@ struct Sample {
 }
 
 /// The batches that wait for one parent.
-#[derive(Default)]
 struct Stage {
-    epoch_ms: u64,
-    delay_percent: u64,
+    timing: Timing,
+    /// Selects the time from admission until a batch leaves the stage.
+    select_delay: fn(&Timeouts) -> Duration,
     batches: VecDeque<Batch>,
     /// The sum over `batches`.
     output_counts: ByClass<usize>,
@@ -83,8 +69,21 @@ pub(super) struct Backpressure {
 }
 
 impl Stage {
-    fn scale_epoch(&self, percent: u64) -> u64 {
-        self.epoch_ms * percent / 100
+    fn new(timing: &Timing, select_delay: fn(&Timeouts) -> Duration) -> Self {
+        Self {
+            timing: timing.clone(),
+            select_delay,
+            batches: VecDeque::new(),
+            output_counts: ByClass::default(),
+            height: 0,
+            passed_output_count: 0,
+            samples: VecDeque::new(),
+            window_end_ms: 0,
+        }
+    }
+
+    fn get_duration_ms(&self, select_duration: fn(&Timeouts) -> Duration) -> u64 {
+        convert_to_ms(select_duration(&self.timing.timeouts()))
     }
 
     fn get_age_ms(&self, now_ms: u64) -> u64 {
@@ -118,8 +117,9 @@ impl Stage {
     }
 
     fn is_stalled(&self, now_ms: u64) -> bool {
-        (self.samples.back())
-            .is_none_or(|newest| now_ms > newest.time_ms + self.scale_epoch(STALL_PERCENT))
+        (self.samples.back()).is_none_or(|newest| {
+            now_ms > newest.time_ms + self.get_duration_ms(|timeouts| timeouts.parent_stall)
+        })
     }
 
     /// Records a block of the parent, unless no batch has passed since the last sample.
@@ -149,14 +149,14 @@ impl Stage {
             false => self.has_high_ages(age_ms, now_ms.saturating_sub(age_ms / 2)),
         };
         if is_overloaded {
-            self.window_end_ms = now_ms + self.scale_epoch(WINDOW_HOLD_PERCENT);
+            self.window_end_ms = now_ms + self.get_duration_ms(|timeouts| timeouts.window_hold);
         }
     }
 
     /// Tells whether the newest samples with a high age of at most `max_age_ms` have
     /// [`MIN_LEADER_COUNT`] leaders and reach back to `start_ms`.
     fn has_high_ages(&self, max_age_ms: u64, start_ms: u64) -> bool {
-        let ages_ms = self.scale_epoch(HIGH_AGE_PERCENT)..=max_age_ms;
+        let ages_ms = self.get_duration_ms(|timeouts| timeouts.high_batch_age)..=max_age_ms;
         let mut leader_mask = 0u32;
         (self.samples.iter().rev())
             .take_while(|sample| ages_ms.contains(&sample.age_ms))
@@ -172,7 +172,7 @@ impl Stage {
             return None;
         }
         let newest = self.samples.back()?;
-        let period_ms = self.scale_epoch(RATE_PERIOD_PERCENT);
+        let period_ms = self.get_duration_ms(|timeouts| timeouts.parent_rate_period);
         let is_before_period = |sample: &Sample| sample.time_ms + period_ms <= newest.time_ms;
         let oldest = &self.samples[self
             .samples
@@ -180,19 +180,17 @@ impl Stage {
             .saturating_sub(1)];
         let output_count = (newest.passed_output_count - oldest.passed_output_count) as u64;
         let elapsed_ms = newest.time_ms.saturating_sub(oldest.time_ms).max(1);
-        let window = output_count * self.scale_epoch(self.delay_percent) / elapsed_ms;
+        let window = output_count * self.get_duration_ms(self.select_delay) / elapsed_ms;
         Some(WINDOW_BASE_OUTPUT_COUNT + window as usize)
     }
 }
 
 impl Backpressure {
-    pub fn new(epoch_ms: u64) -> Self {
-        let [zone, root] = [ZONE_DELAY_PERCENT, ROOT_DELAY_PERCENT].map(|delay_percent| Stage {
-            epoch_ms,
-            delay_percent,
-            ..Stage::default()
-        });
-        Self { zone, root }
+    pub fn new(timing: &Timing) -> Self {
+        Self {
+            zone: Stage::new(timing, |timeouts| timeouts.zone_delay),
+            root: Stage::new(timing, |timeouts| timeouts.root_delay),
+        }
     }
 
     /// Returns the age of the oldest batch that waits for the zone, and for the root.

@@ -4,6 +4,7 @@
 //! different views of the load still hold the same transactions.
 
 use super::class::ByClass;
+use crate::timing::{Timing, convert_to_ms};
 use std::collections::VecDeque;
 
 /// This many retail transactions fit one quick block, however long they have waited for a leader.
@@ -12,8 +13,6 @@ const MIN_RETAIL_LIMIT: usize = 512;
 const MAX_BULK_LIMIT: usize = 384;
 /// The limit under any load, and so the share of bulk transactions beside saturating retail.
 const MIN_BULK_LIMIT: usize = 48;
-/// The bulk limit falls linearly, towards 0 at a wait of this percentage of an epoch.
-const MAX_BULK_WAIT_PERCENT: u64 = 80;
 
 /// The transactions of one class that a node holds and that are not final.
 #[derive(Clone, Copy, Debug, Default)]
@@ -44,32 +43,35 @@ pub(super) enum Overload {
 }
 
 pub(super) struct OverloadDetector {
-    epoch_ms: u64,
+    timing: Timing,
     /// The time and retail count of each block of the epoch that ends at the newest block.
     /// It does not age during a stall, so a change of leader leaves the measured rate as it was.
     blocks: VecDeque<(u64, usize)>,
 }
 
 impl OverloadDetector {
-    pub fn new(epoch_ms: u64) -> Self {
+    pub fn new(timing: Timing) -> Self {
         Self {
-            epoch_ms,
+            timing,
             blocks: VecDeque::new(),
         }
     }
 
     pub fn record_block(&mut self, now_ms: u64, retail_count: usize) {
-        let is_old = |(time_ms, _): &mut (u64, usize)| *time_ms + self.epoch_ms <= now_ms;
+        let epoch_ms = convert_to_ms(self.timing.timeouts().epoch);
+        let is_old = |(time_ms, _): &mut (u64, usize)| *time_ms + epoch_ms <= now_ms;
         while self.blocks.pop_front_if(is_old).is_some() {}
         self.blocks.push_back((now_ms, retail_count));
     }
 
-    /// Fails if the oldest retail transaction has waited for half an epoch, and the waiting ones
-    /// are more than the shard finalizes in three quarters of one.
+    /// Fails if the oldest retail transaction has waited for `max_retail_wait`, and the waiting ones
+    /// are more than the shard finalizes in `retail_queue`.
     pub fn check_retail(&self, retail: Waiting) -> Result<(), Overload> {
         let count_per_epoch: usize = self.blocks.iter().map(|(_, count)| count).sum();
-        let limit = MIN_RETAIL_LIMIT.max(count_per_epoch * 3 / 4);
-        if retail.wait_ms > self.epoch_ms / 2 && retail.count > limit {
+        let timeouts = self.timing.timeouts();
+        let epoch_count = timeouts.retail_queue.div_duration_f64(timeouts.epoch);
+        let limit = MIN_RETAIL_LIMIT.max((count_per_epoch as f64 * epoch_count) as usize);
+        if retail.wait_ms > convert_to_ms(timeouts.max_retail_wait) && retail.count > limit {
             return Err(Overload::Retail {
                 waiting_count: retail.count,
                 wait_ms: retail.wait_ms,
@@ -81,7 +83,7 @@ impl OverloadDetector {
     /// Fails if the waiting bulk transactions have reached a limit that shrinks as either class
     /// waits longer. The queue is thus at the sender, where it delays no accepted transaction.
     pub fn check_bulk(&self, waiting: ByClass<Waiting>) -> Result<(), Overload> {
-        let max_wait_ms = (self.epoch_ms * MAX_BULK_WAIT_PERCENT).div_ceil(100);
+        let max_wait_ms = convert_to_ms(self.timing.timeouts().max_bulk_wait).max(1);
         let spare_ms = max_wait_ms.saturating_sub(waiting.retail.wait_ms.max(waiting.bulk.wait_ms));
         let limit = MIN_BULK_LIMIT.max(MAX_BULK_LIMIT * spare_ms as usize / max_wait_ms as usize);
         if waiting.bulk.count >= limit {
@@ -114,7 +116,7 @@ mod tests {
             ("saturation", 200, 1501, 750, false),
         ];
         for (name, block_size, waiting_count, wait_ms, is_expected_to_pass) in rows {
-            let mut detector = OverloadDetector::new(1000);
+            let mut detector = OverloadDetector::new(Timing::new(1000));
             (0..30).for_each(|index| detector.record_block(index * 100, block_size));
             let result = detector.check_retail(create_waiting(waiting_count, wait_ms));
             assert_eq!(result.is_ok(), is_expected_to_pass, "{name}");
@@ -123,7 +125,7 @@ mod tests {
 
     #[test]
     fn bulk_limit_shrinks_with_the_wait_of_either_class_but_never_to_zero() {
-        let detector = OverloadDetector::new(1000);
+        let detector = OverloadDetector::new(Timing::new(1000));
         let rows = [(0, 0, 384), (400, 0, 192), (100, 600, 96), (9000, 9000, 48)];
         for (retail_wait_ms, bulk_wait_ms, limit) in rows {
             let results = [limit - 1, limit].map(|count| {

@@ -133,7 +133,7 @@ impl<E: Runtime> Recovery<E> {
 
     /// Downloads the blocks that installed snapshots skipped, which gateways and audits read.
     pub(super) async fn backfill_history(&self) -> Result<Infallible, NodeError> {
-        let timeouts = self.replica.timeouts;
+        let timeouts = self.replica.timeouts();
         let sources = BlockSources::new(&timeouts);
         loop {
             let gap = self.replica.chain.wait_for_history_gap().await;
@@ -143,7 +143,7 @@ impl<E: Runtime> Recovery<E> {
                 let source = sources.select_source(&self.client.peers, start_time);
                 let source = source.expect("a committee has other members");
                 if !self.fetch_blocks(&sources, source, &mut run).await {
-                    self.context.sleep(timeouts.fetch).await;
+                    self.context.sleep(timeouts.recovery_retry).await;
                     continue;
                 }
                 // The block at `gap.end` is stored with its certificate, which covers the rest.

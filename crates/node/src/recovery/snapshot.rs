@@ -99,7 +99,7 @@ impl<E: Runtime> Recovery<E> {
             previous_key: Vec::new(),
             remaining_count: entry_count,
             min_rate: self.snapshot_sources.min_rate(),
-            wait_budget: self.replica.timeouts.bulk_fetch * MAX_CHUNK_ATTEMPT_COUNT,
+            wait_budget: self.replica.timeouts().bulk_fetch * MAX_CHUNK_ATTEMPT_COUNT,
         };
         if self.download_entries(cursor).await?.as_ref() != Some(expected_hash) {
             tracing::warn!(%source, height, "BLOCK-4: the snapshot is incomplete or invalid");

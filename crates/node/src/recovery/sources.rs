@@ -2,14 +2,12 @@
 
 use crate::{membership::PeerId, timing::Timeouts};
 use commonware_utils::sync::Mutex;
-use shardnote_protocol::genesis::{COMMITTEE_SIZE, QUORUM_SIZE};
+use shardnote_protocol::genesis::WEAK_QUORUM_SIZE;
 use std::{
     collections::BTreeMap,
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
-/// After this many epochs a peer is measured again, so that one failure does not exclude it for good.
-const MEASUREMENT_LIFETIME_EPOCH_COUNT: u32 = 30;
 /// About 4 MB/s. A source that only just meets it sends 31 million entries in 5 minutes.
 const MIN_SNAPSHOT_ENTRIES_PER_SECOND: u64 = 100_000;
 
@@ -23,7 +21,7 @@ pub(super) struct BlockSources {
 impl BlockSources {
     pub fn new(timeouts: &Timeouts) -> Self {
         Self {
-            lifetime: timeouts.epoch * MEASUREMENT_LIFETIME_EPOCH_COUNT,
+            lifetime: timeouts.source_measurement_lifetime,
             measurements: Mutex::default(),
         }
     }
@@ -62,7 +60,7 @@ impl SnapshotSources {
     /// and the local link may be the cause, so every 4 failures halve the rate.
     pub fn min_rate(&self) -> u64 {
         let failure_count: u32 = self.0.lock().values().sum();
-        let halving_count = failure_count / (COMMITTEE_SIZE - QUORUM_SIZE + 1) as u32;
+        let halving_count = failure_count / WEAK_QUORUM_SIZE as u32;
         let rate = MIN_SNAPSHOT_ENTRIES_PER_SECOND.checked_shr(halving_count);
         rate.unwrap_or(0).max(1)
     }

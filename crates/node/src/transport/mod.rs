@@ -10,7 +10,7 @@ mod committee;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use authenticated::{CONNECTION_TIMEOUT, start_network};
+pub(crate) use authenticated::start_network;
 pub use channel::{Channel, ChannelReceiver, ChannelSender};
 pub(crate) use committee::{CommitteeChannel, PeerBlocker, Tap};
 

@@ -251,7 +251,7 @@ fn a_timestamp_far_ahead_of_the_voters_clocks_gets_no_quorum() {
         let has_block = |shard: &Shard| shard.get_height(0) > 0;
         shard.run_load_until("a block exists", has_block).await;
         let now_ms = shard.cluster.context.current().epoch_millis();
-        let lead_ms = shard.cluster.network.genesis.timestamp_ms - now_ms;
+        let lead_ms = shard.cluster.network.genesis.timestamp_ms.abs_diff(now_ms);
         assert!(lead_ms <= 100, "lead_ms={lead_ms}");
     });
 }

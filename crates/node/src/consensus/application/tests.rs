@@ -6,7 +6,7 @@ use crate::{
     consensus::Partitions,
     recovery::VoteRecorder,
     testing::{MemoryMark, create_runner},
-    timing::Timeouts,
+    timing::Timing,
 };
 use commonware_consensus::{CertifiableBlock, marshal::ancestry::from_iter};
 use commonware_runtime::{Clock, Runner, Supervisor, deterministic::Context};
@@ -85,7 +85,7 @@ impl Fixture {
         let replica = Replica {
             membership: Arc::new(membership.unwrap()),
             committees: Arc::new(CommitteeTracker::new(network.genesis.clone(), &[])),
-            timeouts: Timeouts::new(1000),
+            timing: Timing::new(1000),
             chain: FinalizedChain::open(&network.genesis, SHARD, self.store.clone(), true).unwrap(),
             source: Arc::new(AcceptingSource::default()),
             votes: Arc::new(VoteRecorder::new(Arc::new(MemoryMark::default())).unwrap()),

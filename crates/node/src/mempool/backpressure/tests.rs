@@ -28,7 +28,7 @@ fn run_model(
     get_load: impl Fn(u64) -> ByClass<usize>,
     get_capacity: impl Fn(u64, u8) -> usize,
 ) -> Vec<Offer> {
-    let mut backpressure = Backpressure::new(1000);
+    let mut backpressure = Backpressure::new(&Timing::new(1000));
     let mut offers = Vec::<Offer>::new();
     let (mut passed_count, mut credit) = (0, 0);
     for time_ms in (0..RUN_MS).step_by(STEP_MS as usize) {
