@@ -1,0 +1,86 @@
+//! The interface that a scan wallet and a light wallet implement.
+//!
+//! A backend decides how the store learns of the ledger, and which inputs a transaction spends.
+//! Everything else is shared: idempotency, proving, waiting, payroll matching and the history.
+
+use shardnote_protocol::{
+    builder::PlannedOutput, note::Nullifier, request::PaymentUri, text::PaymentId,
+    transaction::Transaction,
+};
+
+use crate::{
+    error::Result,
+    plan::{DueRequest, Job, Step},
+    platform::{BoxFuture, MaybeSendSync},
+    store::{Store, SyncState},
+};
+
+/// The progress of a sync, in blocks of the home shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SyncProgress {
+    pub start_height: u64,
+    pub height: u64,
+    pub target_height: u64,
+}
+
+/// One kind of wallet. Each future commits its progress as it goes, and may be dropped at any point.
+///
+/// The two `poll_` methods are called in loops, so they wait also when they fail.
+pub trait Backend: MaybeSendSync {
+    /// Reads everything that concerns the wallet, and resubmits its pending transactions.
+    fn sync(&self) -> BoxFuture<'_, Result<SyncState>>;
+
+    /// Moves the cursor to the newest anchor, under which every stored note has a path.
+    fn prepare_spend(&self) -> BoxFuture<'_, Result<()>>;
+
+    /// Waits for about one epoch at most for incoming payments, and stores them.
+    fn poll_chain(&self) -> BoxFuture<'_, Result<SyncState>>;
+
+    /// Waits for about one epoch at most for progress of the wallet's own transactions, stores it,
+    /// and resubmits those that are pending.
+    fn poll_transactions(&self) -> BoxFuture<'_, Result<()>>;
+
+    /// Makes the first submission of a stored transaction. A refusal proves nothing, so it is not
+    /// an error.
+    fn submit_transaction<'a>(&'a self, transaction: &'a Transaction) -> BoxFuture<'a, Result<()>>;
+
+    /// Returns why the last submission was not accepted, as the gateway claims.
+    fn last_submit_error(&self) -> Option<String>;
+
+    /// Selects and reserves the inputs of `request`, or tells what it needs first.
+    fn plan_transaction(&self, store: &Store, request: DueRequest) -> Result<Step>;
+
+    /// Reserves the transaction that merges `inputs`, which are one group of a [`Step::Sweep`].
+    /// Returns [`Step::Skip`] if another transaction has taken one of them.
+    fn plan_sweep(&self, store: &Store, inputs: &[Nullifier]) -> Result<Step>;
+
+    /// Returns the most notes that a payment with `output_count` outputs besides its change spends.
+    fn get_max_input_count(&self, output_count: usize) -> usize;
+
+    /// Returns the number of transactions that pay `due_outputs`, or `None` if funds are lacking.
+    fn count_payroll_transactions(
+        &self,
+        store: &Store,
+        id: &PaymentId,
+        due_outputs: &[PlannedOutput],
+    ) -> Result<Option<usize>>;
+
+    /// Returns the next transactions of a payroll, which can run at once. The payroll plans again
+    /// when they are saved or failed. `due_outputs` were read in the transaction of `store`.
+    fn plan_payroll_round(
+        &self,
+        store: &Store,
+        id: &PaymentId,
+        due_outputs: &[PlannedOutput],
+        allow_delay: bool,
+    ) -> Result<Vec<Job>>;
+
+    /// Sets the address and the tag key of the new request `id`, and its expiry if it needs one.
+    fn issue_request(&self, store: &Store, id: &PaymentId, request: &mut PaymentUri) -> Result<()>;
+
+    /// Returns the standing request that the wallet shows as its address.
+    fn read_default_request(&self, store: &Store) -> Result<PaymentUri>;
+
+    /// Tells whether the wallet may merge its notes unasked. A sweep shows gateways that it was paid.
+    fn allows_background_sweeps(&self) -> bool;
+}

@@ -1,0 +1,92 @@
+//! What every part of an open wallet shares: its account, database, gateways and platform.
+
+use std::{sync::Arc, time::Duration};
+
+use shardnote_protocol::{chain::ShardId, committee_tracker::CommitteeTracker, genesis::Genesis};
+
+use crate::{
+    account::Account,
+    error::Result,
+    gateways::Gateways,
+    platform::{Clock, Executor, MaybeSend},
+    storage::{Access, Storage},
+    store::{Cursor, Store, SyncState},
+};
+
+/// Clones share the connections and the database.
+#[derive(Clone)]
+pub struct Context {
+    pub account: Arc<Account>,
+    pub gateways: Gateways,
+    pub clock: Arc<dyn Clock>,
+    pub executor: Arc<dyn Executor>,
+    pub storage: Arc<dyn Storage>,
+}
+
+impl Context {
+    pub fn genesis(&self) -> &Arc<Genesis> {
+        &self.account.genesis
+    }
+
+    pub fn committees(&self) -> &CommitteeTracker {
+        &self.account.committees
+    }
+
+    /// Returns the home shard.
+    pub fn shard(&self) -> ShardId {
+        self.account.shard
+    }
+
+    /// Returns the length of `epoch_count` epochs.
+    pub fn get_epoch_duration(&self, epoch_count: u32) -> Duration {
+        Duration::from_millis(self.genesis().timing.epoch_ms) * epoch_count
+    }
+
+    /// Runs `read` on one snapshot of the store.
+    pub async fn read_store<T: MaybeSend + 'static>(
+        &self,
+        read: impl FnOnce(&Store) -> Result<T> + MaybeSend + 'static,
+    ) -> Result<T> {
+        self.run_transaction(Access::Read, read).await
+    }
+
+    /// Runs `write` in one transaction, which is durable when this returns.
+    pub async fn write_store<T: MaybeSend + 'static>(
+        &self,
+        write: impl FnOnce(&Store) -> Result<T> + MaybeSend + 'static,
+    ) -> Result<T> {
+        self.run_transaction(Access::Write, |store| {
+            store.save_key_changes()?;
+            write(store)
+        })
+        .await
+    }
+
+    pub async fn read_cursor(&self) -> Result<Cursor> {
+        self.read_store(|store| store.read_cursor()).await
+    }
+
+    pub async fn read_sync_state(&self) -> Result<SyncState> {
+        self.read_store(|store| store.read_sync_state()).await
+    }
+
+    async fn run_transaction<T: MaybeSend + 'static>(
+        &self,
+        access: Access,
+        run: impl FnOnce(&Store) -> Result<T> + MaybeSend + 'static,
+    ) -> Result<T> {
+        let context = self.clone();
+        let work = move || {
+            let transaction = context.storage.begin_transaction(access)?;
+            let value = run(&Store {
+                sql: &*transaction,
+                storage: &*context.storage,
+                account: &context.account,
+                now_ms: context.clock.unix_time_ms(),
+            })?;
+            transaction.commit()?;
+            Ok(value)
+        };
+        self.executor.run_blocking(work).await
+    }
+}

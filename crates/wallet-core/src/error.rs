@@ -1,0 +1,313 @@
+//! The errors of the wallet. None holds a private amount, address, key or memo (rule PRIV-1).
+//!
+//! The messages are technical and name no option of any front end. A front end selects the text
+//! for its users by the variant, or by [`WalletError::code`].
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use shardnote_api::ApiError;
+use shardnote_protocol::{
+    amount::Amount,
+    builder::BuildError,
+    certificate::CertificateError,
+    chain::{ChainId, ShardId},
+    network::NetworkError,
+    text::PaymentId,
+    tree::TreeFull,
+};
+
+use crate::status::{PaymentKind, PaymentStatus};
+
+pub type Result<T, E = WalletError> = std::result::Result<T, E>;
+
+/// An error of the host's database engine or prover.
+pub type HostError = Box<dyn std::error::Error + Send + Sync>;
+
+/// What a caller can do about a [`WalletError`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ErrorKind {
+    /// An argument is wrong, so a retry fails again.
+    InvalidInput,
+    NotFound,
+    /// The call contradicts what the wallet has done before.
+    Conflict,
+    InsufficientFunds,
+    ViewOnly,
+    /// The same call can succeed later.
+    Unavailable,
+    /// The device or the wallet's files have failed.
+    Internal,
+}
+
+/// Why a gateway's answer is not usable.
+#[derive(Debug, thiserror::Error)]
+pub enum GatewayFault {
+    #[error(transparent)]
+    Api(#[from] ApiError),
+    #[error("its data is not certified: {0}")]
+    Uncertified(#[from] CertificateError),
+    #[error("it does not serve the {kind} at height={height}")]
+    Withheld { kind: &'static str, height: u64 },
+    #[error("the server is unreachable: no response within timeout={0:?}")]
+    Timeout(Duration),
+}
+
+/// The fault of one gateway.
+#[derive(Debug, thiserror::Error)]
+#[error("gateway {url}: {fault}")]
+pub struct GatewayFailure {
+    pub url: String,
+    pub fault: GatewayFault,
+}
+
+fn join_failures(failures: &[GatewayFailure]) -> String {
+    let messages: Vec<_> = failures.iter().map(ToString::to_string).collect();
+    messages.join("; ")
+}
+
+/// Why a wallet operation failed.
+#[derive(Debug, thiserror::Error)]
+pub enum WalletError {
+    #[error("directory={directory:?} holds no wallet; create or restore one first")]
+    NotFound { directory: PathBuf },
+    #[error("directory={directory:?} already holds a wallet")]
+    AlreadyExists { directory: PathBuf },
+    #[error("wrong passphrase: it does not decrypt the wallet's keys")]
+    WrongPassphrase,
+    #[error("cannot access path={path:?}: {cause}")]
+    Io { path: PathBuf, cause: io::Error },
+    #[error("the disk of the wallet database is full")]
+    DiskFull,
+    #[error("the wallet database failed: {0}")]
+    Database(HostError),
+    #[error("the wallet database has schema_version={schema_version}; expected {expected_version}")]
+    UnsupportedSchema {
+        schema_version: u32,
+        expected_version: u32,
+    },
+    #[error("the wallet database is corrupt: {detail}; restore the wallet from its mnemonic")]
+    Corrupt { detail: &'static str },
+    #[error(transparent)]
+    Network(#[from] NetworkError),
+    #[error("shard={shard} does not exist: the network has shard_count={shard_count}")]
+    UnknownShard { shard: ShardId, shard_count: usize },
+    #[error("the list of gateways is empty")]
+    NoGateways,
+    #[error(transparent)]
+    GatewayConfiguration(ApiError),
+    #[error("every gateway is unreachable or failed: {}", join_failures(failures))]
+    GatewaysFailed { failures: Vec<GatewayFailure> },
+    #[error(
+        "the newest block of shard={shard} that any gateway serves is age_ms={age_ms} old: the shard or the gateways are stalled, or this machine's clock is wrong"
+    )]
+    Stale { shard: ShardId, age_ms: u64 },
+    #[error("no gateway has served a block of chain={chain} yet")]
+    NotSynced { chain: ChainId },
+    #[error(
+        "the cross-shard payment is refused, because chain={chain} is lag_ms={lag_ms} behind, more than 3 epochs"
+    )]
+    ChainBehind { chain: ChainId, lag_ms: u64 },
+    #[error(
+        "the request needs a signed tag, which the wallet's shard does not accept before its nodes are upgraded"
+    )]
+    ShardNotUpgraded,
+    #[error("the payment request has expired; ask for a new one")]
+    RequestExpired { part_index: u32 },
+    #[error("the amount is zero; it must be at least {}", Amount(1))]
+    ZeroAmount,
+    #[error("output_count={output_count} is not between 1 and {max_output_count}")]
+    OutputCount {
+        output_count: usize,
+        max_output_count: usize,
+    },
+    #[error("part_index={part_index} appears twice in one transaction")]
+    RepeatedPart { part_index: u32 },
+    #[error("an output that is not a payment must pay an address of this wallet")]
+    ForeignChangeAddress,
+    #[error("the payment id is empty")]
+    EmptyPaymentId,
+    #[error(
+        "insufficient funds: the private balance does not cover the amount plus fee={fee} for each transaction"
+    )]
+    InsufficientPrivateFunds { fee: Amount },
+    #[error("insufficient funds: the clear balance does not cover the amount plus fee={fee}")]
+    InsufficientClearFunds { fee: Amount },
+    #[error(
+        "a clear transfer stays within one shard: the address is on shard={payee_shard}, and the wallet on shard={shard}"
+    )]
+    ClearTransferAcrossShards {
+        shard: ShardId,
+        payee_shard: ShardId,
+    },
+    #[error("the payment id is already used for another payee or amount (part_index={part_index})")]
+    PaymentIdReused { part_index: u32 },
+    #[error("the payment id belongs to a payroll; a single payment needs another id")]
+    PayrollIdReused,
+    #[error("the wallet has no outgoing payment with this id")]
+    UnknownPayment,
+    #[error(
+        "while the transaction was being proved, its anchor expired or another copy of this wallet spent its inputs or paid its id; nothing was submitted"
+    )]
+    ReservationLost,
+    #[error(
+        "other payments of this wallet still hold the funds or the payment id after timeout={timeout:?}; nothing was submitted"
+    )]
+    FundsLocked { timeout: Duration },
+    #[error("a sweep that the payment needs is still status={status}; the payment was not made")]
+    SweepIncomplete { status: PaymentStatus },
+    #[error(
+        "the payment is still status={status} after timeout={timeout:?}{}; it stays stored, and any later sync continues it",
+        last_error.as_ref().map(|cause| format!(" (last error: {cause})")).unwrap_or_default()
+    )]
+    WaitTimeout {
+        id: PaymentId,
+        status: PaymentStatus,
+        timeout: Duration,
+        last_error: Option<String>,
+    },
+    #[error("the wallet is view-only; spending needs the wallet that has the mnemonic")]
+    ViewOnly,
+    #[error("the payee asks for no particular amount, and none is given")]
+    MissingAmount,
+    #[error("the amount differs from the amount of the payment request")]
+    AmountMismatch,
+    #[error("the invoice is one-time, and this wallet has already paid it with id=\"{id}\"")]
+    InvoiceAlreadyPaid { id: PaymentId },
+    #[error("the id is already used for a request of another kind, amount or memo")]
+    RequestIdReused,
+    #[error("the wallet has no payment request with this id")]
+    UnknownRequest,
+    #[error("the payment has part_count={part_count} matching parts, and a disclosure proves one")]
+    AmbiguousPart { part_count: usize },
+    #[error(
+        "only a private payment that is settled and sealed by the root can be disclosed; this one has kind={kind} and status={status}"
+    )]
+    NotDisclosable {
+        kind: PaymentKind,
+        status: PaymentStatus,
+    },
+    #[error("the disclosure shows no settled payment: {cause}")]
+    InvalidDisclosure { cause: &'static str },
+    #[error("the payroll has no rows")]
+    EmptyPayroll,
+    #[error("a payroll is running in this wallet; wait for it to end")]
+    PayrollInProgress,
+    #[error("line {line_number}: {cause}")]
+    InvalidWage {
+        line_number: u64,
+        cause: Box<WalletError>,
+    },
+    #[error("line {line_number}: the one-time invoice is also on line {other_line_number}")]
+    RepeatedInvoice {
+        line_number: u64,
+        other_line_number: u64,
+    },
+    #[error("line {line_number}: payroll \"{id}\" has already paid this address another amount")]
+    PaidWageChanged { line_number: u64, id: PaymentId },
+    #[error(
+        "payroll \"{id}\" has paid missing_row_count={missing_row_count} wages that this file lacks or sends to another address, such as part_index={part_index} of the history"
+    )]
+    PaidWageMissing {
+        id: PaymentId,
+        missing_row_count: usize,
+        part_index: u32,
+    },
+    #[error("line {line_number}: payroll \"{id}\" has already paid this address")]
+    AmbiguousPayroll { line_number: u64, id: PaymentId },
+    #[error(transparent)]
+    Build(#[from] BuildError),
+    #[error("the prover failed: {0}")]
+    Prover(HostError),
+    #[error(transparent)]
+    TreeFull(#[from] TreeFull),
+}
+
+impl WalletError {
+    /// Returns the variant's name for programs. It never changes.
+    pub fn code(&self) -> &'static str {
+        self.classify().1
+    }
+
+    pub fn kind(&self) -> ErrorKind {
+        self.classify().0
+    }
+
+    /// Tells whether a sync failed only because of the gateways, so that the next one may succeed.
+    pub fn is_gateway_failure(&self) -> bool {
+        matches!(self, Self::GatewaysFailed { .. })
+    }
+
+    /// Returns a function that attributes an I/O error to `path`.
+    pub fn from_path(path: &Path) -> impl Fn(io::Error) -> Self {
+        move |cause| Self::Io {
+            path: path.into(),
+            cause,
+        }
+    }
+
+    fn classify(&self) -> (ErrorKind, &'static str) {
+        use ErrorKind::*;
+        match self {
+            Self::NotFound { .. } => (NotFound, "wallet_not_found"),
+            Self::AlreadyExists { .. } => (Conflict, "wallet_exists"),
+            Self::WrongPassphrase => (InvalidInput, "wrong_passphrase"),
+            Self::Io { .. } => (Internal, "io"),
+            Self::DiskFull => (Internal, "disk_full"),
+            Self::Database(_) => (Internal, "database"),
+            Self::UnsupportedSchema { .. } => (Internal, "unsupported_schema"),
+            Self::Corrupt { .. } => (Internal, "corrupt"),
+            Self::Network(_) => (InvalidInput, "invalid_network"),
+            Self::UnknownShard { .. } => (InvalidInput, "unknown_shard"),
+            Self::NoGateways => (InvalidInput, "no_gateways"),
+            Self::GatewayConfiguration(_) => (InvalidInput, "invalid_gateway"),
+            Self::GatewaysFailed { .. } => (Unavailable, "gateways_failed"),
+            Self::Stale { .. } => (Unavailable, "stale"),
+            Self::NotSynced { .. } => (Unavailable, "not_synced"),
+            Self::ChainBehind { .. } => (Unavailable, "chain_behind"),
+            Self::ShardNotUpgraded => (Unavailable, "shard_not_upgraded"),
+            Self::RequestExpired { .. } => (InvalidInput, "request_expired"),
+            Self::ZeroAmount => (InvalidInput, "zero_amount"),
+            Self::OutputCount { .. } => (InvalidInput, "output_count"),
+            Self::RepeatedPart { .. } => (InvalidInput, "repeated_part"),
+            Self::ForeignChangeAddress => (InvalidInput, "foreign_change_address"),
+            Self::EmptyPaymentId => (InvalidInput, "empty_id"),
+            Self::InsufficientPrivateFunds { .. } => {
+                (InsufficientFunds, "insufficient_private_funds")
+            }
+            Self::InsufficientClearFunds { .. } => (InsufficientFunds, "insufficient_clear_funds"),
+            Self::ClearTransferAcrossShards { .. } => {
+                (InvalidInput, "clear_transfer_across_shards")
+            }
+            Self::PaymentIdReused { .. } => (Conflict, "payment_id_reused"),
+            Self::PayrollIdReused => (Conflict, "payroll_id_reused"),
+            Self::UnknownPayment => (NotFound, "unknown_payment"),
+            Self::ReservationLost => (Unavailable, "reservation_lost"),
+            Self::FundsLocked { .. } => (Unavailable, "funds_locked"),
+            Self::SweepIncomplete { .. } => (Unavailable, "sweep_incomplete"),
+            Self::WaitTimeout { .. } => (Unavailable, "wait_timeout"),
+            Self::ViewOnly => (ViewOnly, "view_only"),
+            Self::MissingAmount => (InvalidInput, "missing_amount"),
+            Self::AmountMismatch => (InvalidInput, "amount_mismatch"),
+            Self::InvoiceAlreadyPaid { .. } => (Conflict, "invoice_already_paid"),
+            Self::RequestIdReused => (Conflict, "request_id_reused"),
+            Self::UnknownRequest => (NotFound, "unknown_request"),
+            Self::AmbiguousPart { .. } => (InvalidInput, "ambiguous_part"),
+            Self::NotDisclosable { .. } => (Conflict, "not_disclosable"),
+            Self::InvalidDisclosure { .. } => (InvalidInput, "invalid_disclosure"),
+            Self::EmptyPayroll => (InvalidInput, "empty_payroll"),
+            Self::PayrollInProgress => (Unavailable, "payroll_in_progress"),
+            Self::InvalidWage { .. } => (InvalidInput, "invalid_wage"),
+            Self::RepeatedInvoice { .. } => (InvalidInput, "repeated_invoice"),
+            Self::PaidWageChanged { .. } => (Conflict, "paid_wage_changed"),
+            Self::PaidWageMissing { .. } => (Conflict, "paid_wage_missing"),
+            Self::AmbiguousPayroll { .. } => (Conflict, "ambiguous_payroll"),
+            Self::Build(_) => (Internal, "build_failed"),
+            Self::Prover(_) => (Internal, "prover_failed"),
+            Self::TreeFull(_) => (Internal, "tree_full"),
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! The wallet's gateways, which of them failed recently, and the failover between them.
+
+use std::{
+    collections::HashSet,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use rand::seq::SliceRandom;
+use shardnote_api::{ApiError, GatewayClient};
+use shardnote_protocol::network::Network;
+
+use crate::{
+    error::{GatewayFailure, GatewayFault, Result, WalletError},
+    platform::{Clock, Platform},
+};
+
+/// For how many epochs a failed gateway is used only after all others.
+const BACKOFF_EPOCH_COUNT: u64 = 10;
+const OVERLOAD_RETRY_COUNT: u32 = 5;
+const FIRST_OVERLOAD_DELAY: Duration = Duration::from_millis(50);
+
+pub struct Gateway {
+    pub client: GatewayClient,
+    pub url: String,
+    clock: Arc<dyn Clock>,
+    backoff: Duration,
+    failed_at: Mutex<Option<Duration>>,
+}
+
+/// At least one gateway. Clones share the connections and the failure times.
+#[derive(Clone)]
+pub struct Gateways(Arc<[Arc<Gateway>]>);
+
+/// Separates the faults of a gateway, after which another one is tried, from the wallet's own.
+pub enum AttemptError {
+    Gateway(GatewayFault),
+    Wallet(WalletError),
+}
+
+impl<T: Into<GatewayFault>> From<T> for AttemptError {
+    fn from(fault: T) -> Self {
+        Self::Gateway(fault.into())
+    }
+}
+
+impl From<WalletError> for AttemptError {
+    fn from(error: WalletError) -> Self {
+        Self::Wallet(error)
+    }
+}
+
+impl Gateway {
+    pub fn is_healthy(&self) -> bool {
+        let failed_at = *self.failed_at.lock().expect("no holder panics");
+        failed_at.is_none_or(|failed_at| self.clock.measure_since(failed_at) > self.backoff)
+    }
+
+    /// Moves the gateway behind the others for the backoff time.
+    pub fn mark_failed(&self) {
+        *self.failed_at.lock().expect("no holder panics") = Some(self.clock.monotonic_time());
+    }
+
+    /// Marks the gateway as failed, and attributes `fault` to it.
+    pub fn record_fault(&self, fault: GatewayFault) -> GatewayFailure {
+        self.mark_failed();
+        GatewayFailure {
+            url: self.url.clone(),
+            fault,
+        }
+    }
+
+    /// Awaits `request` for at most `timeout`.
+    pub async fn await_with_timeout<T>(
+        &self,
+        timeout: Duration,
+        request: impl Future<Output = Result<T, ApiError>>,
+    ) -> Result<T, GatewayFault> {
+        let response = self.clock.run_with_timeout(timeout, request).await;
+        Ok(response.ok_or(GatewayFault::Timeout(timeout))??)
+    }
+
+    /// Repeats `request` with exponential backoff while the gateway's rate limit refuses it.
+    pub async fn retry_while_overloaded<T, F>(&self, request: impl Fn() -> F) -> Result<T, ApiError>
+    where
+        F: Future<Output = Result<T, ApiError>>,
+    {
+        for retry_index in 0..OVERLOAD_RETRY_COUNT {
+            match request().await {
+                Err(ApiError::Overloaded { .. }) => {}
+                result => return result,
+            }
+            self.clock
+                .sleep(FIRST_OVERLOAD_DELAY * (1 << retry_index))
+                .await;
+        }
+        request().await
+    }
+}
+
+impl Gateways {
+    /// `urls` are in order of preference. If there are none, those of `network` are shuffled.
+    pub fn new(network: &Network, urls: &[String], platform: &Platform) -> Result<Self> {
+        let (genesis, mut urls) = (&network.genesis, urls.to_vec());
+        if urls.is_empty() {
+            urls.clone_from(&network.gateways);
+            urls.shuffle(&mut rand::rng());
+        }
+        let mut distinct_urls = HashSet::new();
+        urls.retain(|url| distinct_urls.insert(url.trim_end_matches('/').to_lowercase()));
+        if urls.is_empty() {
+            return Err(WalletError::NoGateways);
+        }
+        let gateways = urls.into_iter().map(|url| {
+            let transport = platform.connector.create_transport(&url, genesis.id());
+            let transport = transport.map_err(WalletError::GatewayConfiguration)?;
+            Ok(Arc::new(Gateway {
+                client: GatewayClient::from_transport(transport, genesis.id()),
+                url,
+                clock: Arc::clone(&platform.clock),
+                backoff: Duration::from_millis(genesis.timing.epoch_ms * BACKOFF_EPOCH_COUNT),
+                failed_at: Mutex::default(),
+            }))
+        });
+        gateways.collect::<Result<_>>().map(Self)
+    }
+
+    /// Returns all gateways, with the healthy ones first.
+    pub fn list_by_preference(&self) -> Vec<Arc<Gateway>> {
+        let mut gateways = self.0.to_vec();
+        gateways.sort_by_cached_key(|gateway| !gateway.is_healthy());
+        gateways
+    }
+}
+
+/// Runs `attempt` on each of `gateways` in turn, until it succeeds or the wallet itself fails.
+pub async fn fail_over<T, F>(
+    gateways: Vec<Arc<Gateway>>,
+    mut attempt: impl FnMut(Arc<Gateway>) -> F,
+) -> Result<T>
+where
+    F: Future<Output = Result<T, AttemptError>>,
+{
+    let mut failures = Vec::new();
+    for gateway in gateways {
+        match attempt(Arc::clone(&gateway)).await {
+            Ok(value) => return Ok(value),
+            Err(AttemptError::Gateway(fault)) => failures.push(gateway.record_fault(fault)),
+            Err(AttemptError::Wallet(error)) => return Err(error),
+        }
+    }
+    Err(WalletError::GatewaysFailed { failures })
+}

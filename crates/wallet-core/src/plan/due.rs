@@ -1,0 +1,174 @@
+//! Compares a request with the history, so that each part is paid once.
+
+use std::collections::BTreeSet;
+
+use shardnote_protocol::{
+    builder::PlannedOutput,
+    chain::{ChainId, ShardId},
+    digest::Digest,
+    encryption::OutputRole,
+    spend_context::MAX_MINT_LAG_EPOCH_COUNT,
+    text::PaymentId,
+};
+
+use super::{Operation, PaymentRequest, Step};
+use crate::{
+    error::{Result, WalletError},
+    payment::{Payee, Payment},
+    status::{Direction, PaymentKind},
+    store::{Resource, Store, SyncState},
+};
+
+/// The parts of a request that are neither paid nor in progress.
+pub struct DueRequest {
+    pub id: PaymentId,
+    pub operation: Operation,
+    /// What the transaction must reserve besides its inputs. No reservation holds any of it.
+    pub resources: Vec<Resource>,
+}
+
+/// Passes what is due of a valid `request` to `plan`, unless nothing is or it must wait.
+pub fn plan_request(
+    store: &Store,
+    request: PaymentRequest,
+    allow_delay: bool,
+    plan: impl FnOnce(DueRequest) -> Result<Step>,
+) -> Result<Step> {
+    let PaymentRequest { id, mut operation } = request;
+    check_payroll_id(store, &id, &operation)?;
+    let Some(resources) = remove_paid_parts(store, &id, &mut operation)? else {
+        return Ok(Step::Skip);
+    };
+    for resource in &resources {
+        if store.find_lock_holder(resource)?.is_some() {
+            return Ok(Step::Wait);
+        }
+    }
+    if !allow_delay {
+        let outputs = match &operation {
+            Operation::Private(outputs) => outputs.as_slice(),
+            _ => &[],
+        };
+        check_lag(store, outputs.iter().map(|output| output.address.shard))?;
+    }
+    plan(DueRequest {
+        id,
+        operation,
+        resources,
+    })
+}
+
+/// Refuses a single payment, which has only `part_index` 0, under an id whose parts start above 0.
+fn check_payroll_id(store: &Store, id: &PaymentId, operation: &Operation) -> Result<()> {
+    let is_single_payment = match operation {
+        Operation::Private(outputs) => outputs.iter().all(|output| output.part_index == 0),
+        Operation::Shield { .. } | Operation::Unshield { .. } => true,
+        Operation::Clear { .. } => false,
+    };
+    if is_single_payment && (store.list_parts(id)?.first()).is_some_and(|part| part.part_index > 0)
+    {
+        return Err(WalletError::PayrollIdReused);
+    }
+    Ok(())
+}
+
+/// Removes the parts that are paid or in progress from `operation`. Returns what the rest must
+/// lock besides notes, or `None` if no part remains.
+fn remove_paid_parts(
+    store: &Store,
+    id: &PaymentId,
+    operation: &mut Operation,
+) -> Result<Option<Vec<Resource>>> {
+    let mut resources = Vec::new();
+    let mut claim_part = |part_index, is_same_payment: &dyn Fn(&Payment) -> bool| match store
+        .read_part(id, part_index)?
+    {
+        Some(attempt) if !is_same_payment(&attempt) => {
+            Err(WalletError::PaymentIdReused { part_index })
+        }
+        Some(attempt) if attempt.status.is_live() => Ok(false),
+        _ => {
+            resources.push(Resource::Part(id.clone(), part_index));
+            Ok(true)
+        }
+    };
+    let is_payment = |output: &PlannedOutput| output.role == OutputRole::Payment;
+    let is_unpaid = match operation {
+        Operation::Private(outputs) if outputs.iter().any(is_payment) => {
+            for output in std::mem::take(outputs) {
+                let payee = Some(Payee::Private(output.address.clone()));
+                let is_same_payment =
+                    |attempt: &Payment| attempt.payee == payee && attempt.amount == output.value;
+                if !is_payment(&output) || claim_part(output.part_index, &is_same_payment)? {
+                    outputs.push(output);
+                }
+            }
+            outputs.iter().any(is_payment)
+        }
+        Operation::Private(_) => claim_part(0, &|attempt| attempt.kind == PaymentKind::Sweep)?,
+        Operation::Shield { amount } => claim_part(0, &|attempt| {
+            (attempt.kind, attempt.amount) == (PaymentKind::Shield, *amount)
+        })?,
+        Operation::Unshield { amount } => claim_part(0, &|attempt| {
+            (attempt.kind, attempt.amount) == (PaymentKind::Unshield, *amount)
+        })?,
+        Operation::Clear { .. } => true,
+    };
+    if matches!(
+        operation,
+        Operation::Shield { .. } | Operation::Clear { .. }
+    ) {
+        resources.push(Resource::ClearNonce);
+    }
+    if let Operation::Private(outputs) = operation {
+        let tag_keys: BTreeSet<_> = outputs.iter().filter_map(|output| output.tag_key).collect();
+        resources.extend(tag_keys.into_iter().map(Resource::TagCounter));
+        // The history lacks a payment that is still being proved, so the invoice is locked too.
+        let mut invoices = BTreeSet::new();
+        for output in outputs.iter().filter(|output| output.is_invoice) {
+            check_invoice(store, output, id)?;
+            invoices.insert(Digest::from_value("shardnote 1 invoice", &output.address));
+        }
+        resources.extend(invoices.into_iter().map(Resource::Invoice));
+    }
+    Ok(is_unpaid.then_some(resources))
+}
+
+/// Refuses an invoice that the stored history has paid under another id than `id`.
+pub fn check_invoice(store: &Store, output: &PlannedOutput, id: &PaymentId) -> Result<()> {
+    if !output.is_invoice {
+        return Ok(());
+    }
+    let payments = store.list_live_payments(&output.address, Direction::Outgoing)?;
+    match payments.into_iter().find(|payment| payment.id != *id) {
+        Some(payment) => Err(WalletError::InvoiceAlreadyPaid { id: payment.id }),
+        None => Ok(()),
+    }
+}
+
+/// Rule WALLET-3. It uses the stored status of all shards, so it causes no request (PRIV-3).
+pub fn check_lag(store: &Store, destinations: impl Iterator<Item = ShardId> + Clone) -> Result<()> {
+    let cursor = &store.read_cursor()?;
+    let (genesis, shard) = (&store.account.genesis, store.account.shard);
+    let SyncState {
+        age_ms, is_stale, ..
+    } = store.read_sync_state()?;
+    if is_stale {
+        return Err(WalletError::Stale { shard, age_ms });
+    }
+    if destinations.clone().all(|destination| destination == shard) {
+        return Ok(());
+    }
+    let statuses = store.read_shard_statuses()?;
+    let statuses = statuses.ok_or(WalletError::NotSynced {
+        chain: ChainId::Root,
+    })?;
+    let root_lag_ms = cursor.timestamp_ms().saturating_sub(statuses.timestamp_ms);
+    let shard_lags = (destinations.chain([shard]))
+        .map(|shard| (ChainId::Shard(shard), statuses.get_lag_ms(shard)));
+    let mut lags = [(ChainId::Root, root_lag_ms)].into_iter().chain(shard_lags);
+    match lags.find(|&(_, lag_ms)| lag_ms > MAX_MINT_LAG_EPOCH_COUNT * genesis.timing.epoch_ms) {
+        Some((chain, lag_ms)) => Err(WalletError::ChainBehind { chain, lag_ms }),
+        None => Ok(()),
+    }
+}

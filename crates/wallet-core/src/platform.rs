@@ -1,0 +1,118 @@
+//! What the wallet needs from its host besides storage: connections, time, threads and proofs.
+
+use std::{pin::pin, sync::Arc, time::Duration};
+
+use futures::{
+    channel::oneshot,
+    future::{Either, select},
+};
+pub use shardnote_api::portable::{BoxFuture, MaybeSend, MaybeSendSync};
+use shardnote_api::{ApiError, Transport};
+use shardnote_protocol::{
+    builder::UnprovenTransaction, chain::NetworkId, transaction::Transaction,
+};
+
+use crate::error::Result;
+
+/// A function that receives progress reports. It must return quickly.
+#[cfg(not(target_family = "wasm"))]
+pub type Callback<T> = Arc<dyn Fn(T) + Send + Sync>;
+/// A function that receives progress reports. It must return quickly.
+#[cfg(target_family = "wasm")]
+pub type Callback<T> = Arc<dyn Fn(T)>;
+
+/// The services that all wallets of one program can share.
+#[derive(Clone)]
+pub struct Platform {
+    pub connector: Arc<dyn Connector>,
+    pub clock: Arc<dyn Clock>,
+    pub executor: Arc<dyn Executor>,
+}
+
+/// Creates the connections to gateways.
+pub trait Connector: MaybeSendSync {
+    /// Returns a transport to `url` that connects on first use.
+    fn create_transport(
+        &self,
+        url: &str,
+        network_id: &NetworkId,
+    ) -> Result<Arc<dyn Transport>, ApiError>;
+}
+
+/// The device's clocks and timers.
+pub trait Clock: MaybeSendSync {
+    /// Returns the wall-clock time, which may be wrong and may jump.
+    fn unix_time_ms(&self) -> u64;
+
+    /// Returns the time since a fixed origin. It never decreases.
+    fn monotonic_time(&self) -> Duration;
+
+    /// Completes after `duration`, which may be `Duration::MAX`.
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
+}
+
+/// Work that computes or waits for the disk.
+pub trait BlockingTask: FnOnce() + MaybeSend {}
+impl<T: FnOnce() + MaybeSend> BlockingTask for T {}
+
+/// Runs blocking work.
+pub trait Executor: MaybeSendSync {
+    /// Runs `task`, on another thread if there is one. The future propagates its panic.
+    fn run_task(&self, task: Box<dyn BlockingTask>) -> BoxFuture<'static, ()>;
+}
+
+/// Proves transactions, and keeps the proving keys.
+pub trait Prover: MaybeSendSync {
+    /// Proves `unproven`, which is one of `batch_size` transactions that share the cores.
+    ///
+    /// Awaiting `download_key` fetches the key file of the transaction's shape, and checks it
+    /// against the genesis. A prover that has the key drops the future.
+    fn prove_transaction<'a>(
+        &'a self,
+        unproven: UnprovenTransaction,
+        batch_size: usize,
+        download_key: BoxFuture<'a, Result<Vec<u8>>>,
+    ) -> BoxFuture<'a, Result<Transaction>>;
+
+    /// Returns how many proofs can run in parallel.
+    fn parallelism(&self) -> usize;
+}
+
+impl dyn Clock {
+    /// Returns the time since `start`, which is a value of [`Clock::monotonic_time`].
+    pub fn measure_since(&self, start: Duration) -> Duration {
+        self.monotonic_time().saturating_sub(start)
+    }
+
+    /// Completes once [`Clock::monotonic_time`] has reached `deadline`.
+    pub fn sleep_until(&self, deadline: Duration) -> BoxFuture<'static, ()> {
+        self.sleep(deadline.saturating_sub(self.monotonic_time()))
+    }
+
+    /// Awaits `future`, or returns `None` after `timeout`.
+    pub async fn run_with_timeout<T>(
+        &self,
+        timeout: Duration,
+        future: impl Future<Output = T>,
+    ) -> Option<T> {
+        match select(pin!(future), self.sleep(timeout)).await {
+            Either::Left((value, _)) => Some(value),
+            Either::Right(_) => None,
+        }
+    }
+}
+
+impl dyn Executor {
+    /// Runs `work` as a [`BlockingTask`] and returns its result.
+    pub async fn run_blocking<T: MaybeSend + 'static>(
+        &self,
+        work: impl FnOnce() -> T + MaybeSend + 'static,
+    ) -> T {
+        let (sender, receiver) = oneshot::channel();
+        self.run_task(Box::new(move || drop(sender.send(work()))))
+            .await;
+        receiver
+            .await
+            .expect("a task that did not panic has sent its result")
+    }
+}

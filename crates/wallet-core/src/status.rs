@@ -1,0 +1,84 @@
+//! The statuses and kinds of payments and requests.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Serialize;
+
+/// Defines an enum whose variants have one name in JSON, messages and the database.
+macro_rules! define_named_enum {
+    ($(#[$doc:meta])* $name:ident { $($(#[$variant_doc:meta])* $variant:ident = $text:literal,)+ }) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+        pub enum $name {
+            $($(#[$variant_doc])* #[serde(rename = $text)] $variant,)+
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                formatter.pad(match self { $(Self::$variant => $text,)+ })
+            }
+        }
+    };
+}
+
+define_named_enum! {
+    /// How far a payment has come.
+    PaymentStatus {
+        /// Stored in the wallet, but in no certified block. Its inputs are locked.
+        Pending = "pending",
+        /// In a certified block of the source shard, but not yet minted or refunded.
+        Saved = "saved",
+        /// The payee can spend it.
+        Settled = "settled",
+        /// The root refused it for its destination, and the payer can spend it again.
+        Refunded = "refunded",
+        /// A certified block shows that it can never be saved. It cost no fee.
+        Failed = "failed",
+    }
+}
+
+define_named_enum! {
+    /// Whether money leaves or enters the wallet.
+    Direction {
+        Incoming = "incoming",
+        Outgoing = "outgoing",
+        /// Between the wallet's own notes and clear account.
+        Internal = "internal",
+    }
+}
+
+define_named_enum! {
+    /// Which balances a payment moves money between.
+    PaymentKind {
+        Private = "private",
+        Clear = "clear",
+        Shield = "shield",
+        Unshield = "unshield",
+        /// Merges or splits the wallet's own notes.
+        Sweep = "sweep",
+    }
+}
+
+define_named_enum! {
+    /// What a payment request has received.
+    RequestStatus {
+        /// An invoice that has received nothing, or a standing request.
+        Open = "open",
+        /// An invoice that has received less than its amount.
+        Underpaid = "underpaid",
+        /// An invoice that has received its amount, or anything if it has none.
+        Paid = "paid",
+        /// An invoice that has received more than its amount.
+        Overpaid = "overpaid",
+        /// It was open, and payers' wallets now refuse it. A payment in flight can still arrive.
+        Expired = "expired",
+    }
+}
+
+impl PaymentStatus {
+    /// Tells whether the payment has reached its payee or still can.
+    pub fn is_live(self) -> bool {
+        matches!(self, Self::Pending | Self::Saved | Self::Settled)
+    }
+}

@@ -1,0 +1,184 @@
+//! How far the wallet has scanned, and what it last saw of the other shards.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use shardnote_protocol::{
+    chain::ShardId,
+    compact::{Checkpoint, NetworkStatus},
+    genesis::Genesis,
+    header::{Header, ShardStatus},
+    signature::PublicKey,
+    tree::Frontier,
+    witness::TreeKind,
+};
+
+use super::{Store, sql::Blob};
+use crate::error::{Result, WalletError};
+
+/// The state after one block of the home shard. Both frontiers are the trees of its anchor.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct Cursor {
+    /// `None` at genesis.
+    pub header: Option<Header>,
+    pub local_frontier: Frontier,
+    pub receipt_frontier: Frontier,
+    pub clear_balance: u64,
+    pub clear_nonce: u64,
+    /// Set in a former light wallet until its scan from genesis starts.
+    pub needs_rescan: bool,
+}
+
+/// The newest block of the home shard that the wallet has read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SyncState {
+    pub height: u64,
+    pub timestamp_ms: u64,
+    /// How old the block is by this machine's clock.
+    pub age_ms: u64,
+    /// Whether that is more than `refund_timeout`: the shard or all gateways are stalled, and
+    /// the balance may lack newer payments.
+    pub is_stale: bool,
+}
+
+/// The status of all shards in one certified root block.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct ShardStatuses {
+    pub epoch: u64,
+    pub timestamp_ms: u64,
+    active_time_ms: u64,
+    shards: Vec<ShardStatus>,
+}
+
+impl Cursor {
+    pub fn from_genesis(genesis: &Genesis, shard: ShardId, clear_account: PublicKey) -> Self {
+        let opening_entry = (genesis.get_shard(shard).into_iter())
+            .flat_map(|shard| &shard.accounts)
+            .find(|entry| entry.account == clear_account);
+        Self {
+            clear_balance: opening_entry.map_or(0, |entry| entry.balance.0),
+            ..Self::default()
+        }
+    }
+
+    /// `checkpoint` must be verified, and older than the wallet's keys.
+    pub fn from_checkpoint(checkpoint: Checkpoint) -> Self {
+        Self {
+            header: Some(checkpoint.proof.header),
+            local_frontier: checkpoint.local_frontier,
+            receipt_frontier: checkpoint.receipt_frontier,
+            ..Self::default()
+        }
+    }
+
+    pub fn height(&self) -> u64 {
+        self.header.as_ref().map_or(0, |header| header.height)
+    }
+
+    /// Returns 0 at genesis.
+    pub fn timestamp_ms(&self) -> u64 {
+        (self.header.as_ref()).map_or(0, |header| header.context.timestamp_ms)
+    }
+
+    pub fn minted_epoch(&self) -> u64 {
+        (self.header.as_ref().and_then(Header::shard_summary))
+            .map_or(0, |(_, summary)| summary.minted_epoch)
+    }
+
+    pub fn get_frontier(&self, tree: TreeKind) -> &Frontier {
+        match tree {
+            TreeKind::Local => &self.local_frontier,
+            TreeKind::Receipt => &self.receipt_frontier,
+        }
+    }
+
+    pub fn get_frontier_mut(&mut self, tree: TreeKind) -> &mut Frontier {
+        match tree {
+            TreeKind::Local => &mut self.local_frontier,
+            TreeKind::Receipt => &mut self.receipt_frontier,
+        }
+    }
+
+    fn matches_anchor(&self) -> bool {
+        (self.header.as_ref().and_then(Header::anchor_opening)).is_some_and(|anchor| {
+            anchor.local_root == self.local_frontier.compute_root()
+                && anchor.receipt_root == self.receipt_frontier.compute_root()
+        })
+    }
+}
+
+impl ShardStatuses {
+    /// `status` must be verified.
+    pub fn new(status: NetworkStatus) -> Self {
+        let header = &status.proof.header;
+        Self {
+            epoch: header.height,
+            timestamp_ms: header.context.timestamp_ms,
+            active_time_ms: header.seal().map_or(0, |seal| seal.active_time_ms),
+            shards: status.shards,
+        }
+    }
+
+    /// Returns the newest epoch that `shard` has reported as minted.
+    pub fn get_minted_epoch(&self, shard: ShardId) -> u64 {
+        (self.shards.get(usize::from(shard.0))).map_or(0, |status| status.minted_epoch)
+    }
+
+    /// Returns how far the reported mint of `shard` is behind the root.
+    pub fn get_lag_ms(&self, shard: ShardId) -> u64 {
+        (self.shards.get(usize::from(shard.0))).map_or(u64::MAX, |status| {
+            status.get_mint_lag_ms(self.active_time_ms)
+        })
+    }
+}
+
+impl Store<'_> {
+    pub fn read_cursor(&self) -> Result<Cursor> {
+        let cursor = self
+            .sql
+            .query_first_row("SELECT cursor FROM sync_state", &[], |row| row.get_blob(0))?;
+        cursor.ok_or(WalletError::Corrupt {
+            detail: "the sync cursor is missing",
+        })
+    }
+
+    pub fn read_sync_state(&self) -> Result<SyncState> {
+        let (cursor, genesis) = (self.read_cursor()?, &self.account.genesis);
+        let timestamp_ms = cursor.timestamp_ms().max(genesis.timestamp_ms);
+        let age_ms = self.now_ms.saturating_sub(timestamp_ms);
+        Ok(SyncState {
+            height: cursor.height(),
+            timestamp_ms,
+            age_ms,
+            is_stale: age_ms > genesis.timing.refund_timeout_ms,
+        })
+    }
+
+    pub fn write_cursor(&self, cursor: &Cursor) -> Result<()> {
+        if !cursor.matches_anchor() {
+            return Err(WalletError::Corrupt {
+                detail: "its trees do not match the certified anchor",
+            });
+        }
+        self.sql
+            .execute_statement("UPDATE sync_state SET cursor = ?1", &[&Blob(cursor)])?;
+        Ok(())
+    }
+
+    pub fn read_shard_statuses(&self) -> Result<Option<ShardStatuses>> {
+        self.sql.query_first_row(
+            "SELECT shard_statuses FROM sync_state WHERE shard_statuses IS NOT NULL",
+            &[],
+            |row| row.get_blob(0),
+        )
+    }
+
+    /// Keeps the stored statuses unless `statuses` are newer.
+    pub fn write_shard_statuses(&self, statuses: &ShardStatuses) -> Result<()> {
+        if (self.read_shard_statuses()?).is_none_or(|stored| stored.epoch < statuses.epoch) {
+            self.sql.execute_statement(
+                "UPDATE sync_state SET shard_statuses = ?1",
+                &[&Blob(statuses)],
+            )?;
+        }
+        Ok(())
+    }
+}

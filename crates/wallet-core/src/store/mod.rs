@@ -1,0 +1,33 @@
+//! The wallet's tables. `schema.sql` and its migrations describe them.
+
+mod cursor;
+mod key_changes;
+mod notes;
+mod payments;
+mod requests;
+mod rescan;
+mod reservations;
+mod schema;
+pub mod sql;
+mod tags;
+
+pub use self::{
+    cursor::{Cursor, ShardStatuses, SyncState},
+    notes::{NoteOpening, OwnedNote},
+    payments::{HistoryQuery, UndecidedPayment},
+    reservations::{Reservation, ReservationTerms, Resource},
+    schema::{Identity, create_database, has_wallet, open_database},
+};
+use crate::{
+    account::Account,
+    storage::{SqlTransaction, Storage},
+};
+
+/// The database within one transaction.
+pub struct Store<'a> {
+    pub sql: &'a dyn SqlTransaction,
+    pub(crate) storage: &'a dyn Storage,
+    pub account: &'a Account,
+    /// The device's clock at the start of the transaction.
+    pub now_ms: u64,
+}
