@@ -62,3 +62,17 @@ seconds and proving is the limit. The old barriers and the global pool were not 
 130 rewritten forms of a 5-row CSV file and workbook ran through `--dry-run`: 113 gave the same wages, none was misread, and 17
 were refused with their cause. 16 of those had no usable amount. The other wrote `1.25000E+03` in a CSV file, which stays refused,
 because a spreadsheet that shows an exponent has usually rounded the number.
+
+## Selecting the amount column
+
+The first reader took the only numeric column if no header was known. It paid row numbers when the salaries had an unknown currency
+sign, and employee ids when the bonus column was empty. It also took "Amount" beside "Tax" and "Payable".
+
+| Option | Result |
+|---|---|
+| Exclude columns that look like ids (consecutive integers) | Rejected without a trial: staff numbers need not be consecutive, and wages can be |
+| Always require `--amount-column` | Safe, but every existing script breaks, also for a file with two columns |
+| **Classify headers, and select only if one column remains that can be what is due** | Chosen. A file without a header now needs `--amount-column`, because a roster of addresses and staff numbers looks the same |
+
+A workbook's cell is paid only if its number format displays that amount. A value of 1234.50 under `#,##0` is refused, not rounded:
+the clerk sees 1,235, and either choice would be a guess.

@@ -3,32 +3,10 @@
 use crate::{
     ReadOptions,
     error::PayrollFileError,
+    headers::{HeaderKind, classify_header},
     number::Number,
-    table::{Row, Table, fold_label},
+    table::{CellKind, Row, Table, fold_label},
 };
-
-/// Headers that select the amount among several numeric columns, folded. Gross pay and plain
-/// "salary" are absent on purpose: they are often not what is due.
-const AMOUNT_HEADERS: [&str; 18] = [
-    "amount",
-    "net",
-    "netpay",
-    "netamount",
-    "betrag",
-    "netto",
-    "montant",
-    "netàpayer",
-    "importe",
-    "importo",
-    "valor",
-    "bedrag",
-    "金额",
-    "金額",
-    "实发",
-    "实发工资",
-    "实发金额",
-    "實發金額",
-];
 
 pub(crate) struct Columns<'a> {
     pub header: Option<&'a Row>,
@@ -50,6 +28,41 @@ impl Columns<'_> {
         }
     }
 
+    pub fn classify_column(&self, column_index: usize) -> HeaderKind {
+        self.header.map_or(HeaderKind::Unknown, |header| {
+            classify_header(&header.get_cell(column_index).text)
+        })
+    }
+
+    /// Selects the column whose header says that it is the amount, if no other column could be.
+    ///
+    /// Net pay may have other sums on its left, such as a salary and a tax. Any other header must
+    /// be that of the only column that can hold money.
+    fn select_amount(&self, column_count: usize, rows: &[&Row]) -> Result<usize, PayrollFileError> {
+        use HeaderKind::{Amount, Detail, Earning, Net, Person, Unknown};
+        let is_numeric = |index| {
+            rows.iter()
+                .any(|row| Number::from_cell(row.get_cell(index)).is_some())
+        };
+        let (indexes, kinds): (Vec<_>, Vec<_>) = (0..column_count)
+            .filter(|&index| index != self.address_index && Some(index) != self.memo_index)
+            .map(|index| (index, self.classify_column(index)))
+            .filter(|&(index, kind)| match kind {
+                Net | Amount | Earning => true,
+                Person | Detail => false,
+                Unknown => is_numeric(index),
+            })
+            .unzip();
+        match kinds.as_slice() {
+            [] => Err(PayrollFileError::NoAmount),
+            [Amount | Earning] => Ok(indexes[0]),
+            [others @ .., Net] if others.iter().all(|kind| matches!(kind, Earning | Unknown)) => {
+                Ok(indexes[others.len()])
+            }
+            _ => Err(self.describe_ambiguity("amount", &indexes)),
+        }
+    }
+
     fn select_only(
         &self,
         role: &'static str,
@@ -57,13 +70,15 @@ impl Columns<'_> {
     ) -> Result<usize, PayrollFileError> {
         match candidates {
             [column_index] => Ok(*column_index),
-            _ => Err(PayrollFileError::AmbiguousColumn {
-                role,
-                candidates: candidates
-                    .iter()
-                    .map(|index| self.describe_column(*index))
-                    .collect(),
-            }),
+            _ => Err(self.describe_ambiguity(role, candidates)),
+        }
+    }
+
+    fn describe_ambiguity(&self, role: &'static str, candidates: &[usize]) -> PayrollFileError {
+        let candidates = candidates.iter().map(|index| self.describe_column(*index));
+        PayrollFileError::AmbiguousColumn {
+            role,
+            candidates: candidates.collect(),
         }
     }
 }
@@ -83,7 +98,8 @@ pub(crate) fn find_columns<'a>(
         .iter()
         .filter(|row| row.contains_address())
         .collect();
-    let column_indexes = 0..address_rows
+    let column_indexes = 0..table
+        .rows
         .iter()
         .map(|row| row.cells.len())
         .max()
@@ -93,7 +109,9 @@ pub(crate) fn find_columns<'a>(
         .filter(|index| first_row.get_cell(*index).contains_address())
         .collect();
     let is_header = |row: &&Row| {
-        !row.get_cell(address_candidates[0]).text.is_empty()
+        let label = row.get_cell(address_candidates[0]);
+        !label.text.is_empty()
+            && label.kind == CellKind::Text
             && row
                 .cells
                 .iter()
@@ -101,8 +119,18 @@ pub(crate) fn find_columns<'a>(
                 .count()
                 >= 2
     };
+    // A first worker whose address is missing must not pass for the header.
+    let has_known_label = |row: &&Row| {
+        row.cells
+            .iter()
+            .any(|cell| classify_header(&cell.text) != HeaderKind::Unknown)
+    };
+    let mut headers = leading_rows.iter().filter(is_header);
     let mut columns = Columns {
-        header: leading_rows.iter().rfind(is_header),
+        header: headers
+            .clone()
+            .rfind(has_known_label)
+            .or_else(|| headers.next_back()),
         address_index: 0,
         amount_index: 0,
         memo_index: None,
@@ -139,39 +167,18 @@ pub(crate) fn find_columns<'a>(
         .transpose()?;
     columns.amount_index = match &options.amount_column {
         Some(name) => find_named(&columns, "amount", name)?,
-        None => {
-            let is_named_amount = |index: &usize| {
-                columns
-                    .header
-                    .is_some_and(|header| is_amount_header(&header.get_cell(*index).text))
-            };
-            let is_numeric = |index: &usize| {
-                address_rows
-                    .iter()
-                    .any(|row| Number::from_cell(row.get_cell(*index)).is_some())
-            };
-            let mut candidates: Vec<_> = column_indexes.clone().filter(is_named_amount).collect();
-            if candidates.is_empty() {
-                candidates.extend(
-                    column_indexes
-                        .clone()
-                        .filter(|index| Some(*index) != columns.memo_index)
-                        .filter(is_numeric),
-                );
-            }
-            if candidates.is_empty() {
-                return Err(PayrollFileError::NoAmount);
-            }
-            columns.select_only("amount", &candidates)?
-        }
+        None => columns.select_amount(column_indexes.end, &address_rows)?,
     };
+    for (role, name, index) in [
+        ("address", &options.address_column, columns.address_index),
+        ("amount", &options.amount_column, columns.amount_index),
+    ] {
+        if name.is_none() && table.hidden_columns.contains(&index) {
+            let column = columns.describe_column(index);
+            return Err(PayrollFileError::HiddenColumn { role, column });
+        }
+    }
     Ok(columns)
-}
-
-/// Ignores a unit in parentheses, as in "Amount (CNY)".
-fn is_amount_header(text: &str) -> bool {
-    let name = text.split(['(', '（', '[']).next().unwrap_or(text);
-    AMOUNT_HEADERS.contains(&fold_label(name).as_str())
 }
 
 /// Returns the index of a column such as `A` or `AB`.
@@ -185,7 +192,7 @@ pub(crate) fn parse_column_letters(letters: &str) -> Option<usize> {
     })
 }
 
-fn format_column_letters(column_index: usize) -> String {
+pub(crate) fn format_column_letters(column_index: usize) -> String {
     let prefix = (column_index / 26)
         .checked_sub(1)
         .map(format_column_letters)

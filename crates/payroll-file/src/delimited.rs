@@ -1,6 +1,7 @@
 //! Comma-, semicolon- and tab-separated text.
 
 use chardetng::{EncodingDetector, Iso2022JpDetection, Utf8Detection};
+use encoding_rs::Encoding;
 
 use crate::{
     MAX_COLUMN_COUNT,
@@ -10,22 +11,32 @@ use crate::{
 
 const DELIMITERS: [char; 3] = [',', ';', '\t'];
 
-pub(crate) fn read_table(contents: &[u8]) -> Result<Table, PayrollFileError> {
-    let mut detector = EncodingDetector::new(Iso2022JpDetection::Deny);
-    detector.feed(contents, true);
-    let text = detector
-        .guess(None, Utf8Detection::Allow)
-        .decode(contents)
-        .0
-        .replace("\r\n", "\n")
-        .replace('\r', "\n");
+pub(crate) fn read_table(
+    contents: &[u8],
+    encoding: Option<&'static Encoding>,
+) -> Result<Table, PayrollFileError> {
+    let detect_encoding = || {
+        let mut detector = EncodingDetector::new(Iso2022JpDetection::Deny);
+        detector.feed(contents, true);
+        detector.guess(None, Utf8Detection::Allow)
+    };
+    let (text, encoding, has_errors) = encoding.unwrap_or_else(detect_encoding).decode(contents);
+    if has_errors {
+        return Err(PayrollFileError::InvalidText {
+            encoding: encoding.name(),
+        });
+    }
+    let text = text.replace("\r\n", "\n").replace('\r', "\n");
 
     let mut reader = csv::ReaderBuilder::new()
         .delimiter(find_delimiter(&text) as u8)
         .has_headers(false)
         .flexible(true)
         .from_reader(text.as_bytes());
-    let mut table = Table::default();
+    let mut table = Table {
+        encoding: Some(encoding),
+        ..Table::default()
+    };
     for record in reader.records() {
         let record = record.expect("flexible parsing of a string cannot fail");
         let position = record.position().expect("the reader sets the position");

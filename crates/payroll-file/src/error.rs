@@ -20,6 +20,19 @@ pub enum PayrollFileError {
     LegacyWorkbook,
     #[error("the file is not a readable .xlsx workbook: {cause}")]
     InvalidWorkbook { cause: String },
+    #[error("the file is not valid {encoding} text; name its encoding with --encoding")]
+    InvalidText { encoding: &'static str },
+    #[error("{option} does not apply to {file_kind}")]
+    UnusedOption {
+        option: &'static str,
+        file_kind: &'static str,
+    },
+    #[error(
+        "the only sheets with addresses are hidden: {sheet_names:?}; unhide one, or name it with --sheet"
+    )]
+    HiddenSheet { sheet_names: Vec<String> },
+    #[error("column {column} is hidden; unhide it, or name the {role} column with --{role}-column")]
+    HiddenColumn { role: &'static str, column: String },
     #[error("name the sheet to pay with --sheet; the candidates are {sheet_names:?}")]
     AmbiguousSheet { sheet_names: Vec<String> },
     #[error("the file has no cell with a shardnote address or payment request")]
@@ -35,8 +48,16 @@ pub enum PayrollFileError {
         "--{role}-column={name:?} is neither a header above the first address nor the letter of a column"
     )]
     UnknownColumn { role: &'static str, name: String },
-    #[error("line {line_number}: {cause}")]
-    Row { line_number: u64, cause: RowError },
+    /// Every invalid row with its line number.
+    #[error("{}", describe_rows(.0))]
+    Rows(Vec<(u64, RowError)>),
+}
+
+fn describe_rows(rows: &[(u64, RowError)]) -> String {
+    let lines = rows
+        .iter()
+        .map(|(line_number, cause)| format!("line {line_number}: {cause}"));
+    lines.collect::<Vec<_>>().join("\n")
 }
 
 /// A fault of one row.
@@ -54,6 +75,24 @@ pub enum RowError {
     TooManyCells,
     #[error("the row is hidden or filtered out; unhide it to pay it, or delete it")]
     Hidden,
+    #[error("the address or the amount is the error {0:?}; correct its formula")]
+    ErrorCell(String),
+    #[error(
+        "the address or the amount is a formula without a stored result; open the file in a spreadsheet and save it again"
+    )]
+    UncomputedFormula,
+    #[error(
+        "cell {0} is formatted as a date, a percentage or another non-amount; format it as a number and check its value"
+    )]
+    FormattedAmount(String),
+    #[error(
+        "the amount is displayed rounded, but is {0}; show its decimal places, or round it with ROUND(x, 2)"
+    )]
+    RoundedAmount(String),
+    #[error(
+        "the row has the address of line {0} but another person; correct it, or pass --allow-shared-address"
+    )]
+    SharedAddress(u64),
     #[error(transparent)]
     BadAmount(#[from] AmountError),
     #[error("the amount is empty or 0; delete the row if nothing is due")]
@@ -82,9 +121,6 @@ pub enum RowError {
 
 impl RowError {
     pub(crate) fn at_line(self, line_number: u64) -> PayrollFileError {
-        PayrollFileError::Row {
-            line_number,
-            cause: self,
-        }
+        PayrollFileError::Rows(vec![(line_number, self)])
     }
 }

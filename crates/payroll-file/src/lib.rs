@@ -6,19 +6,24 @@
 mod columns;
 mod delimited;
 mod error;
+mod headers;
 mod number;
+mod number_format;
 mod rows;
 mod table;
 mod workbook;
 
+use std::fmt;
+
 use shardnote_protocol::text::Memo;
 
+pub use encoding_rs::Encoding;
 pub use error::{PayrollFileError, RowError};
 pub use number::DecimalSeparator;
 
 /// The largest file, and the largest uncompressed part of a workbook, in bytes.
 pub const MAX_FILE_SIZE: usize = 128 << 20;
-/// The most rows of a file, blank ones excluded.
+/// The most wages of a file.
 pub const MAX_ROW_COUNT: usize = 200_000;
 /// The most columns of a file.
 pub const MAX_COLUMN_COUNT: usize = 256;
@@ -33,6 +38,10 @@ pub struct ReadOptions {
     pub decimal_separator: Option<DecimalSeparator>,
     /// The name of a workbook's sheet.
     pub sheet: Option<String>,
+    /// The encoding of a text file without a byte order mark. The default is to detect it.
+    pub encoding: Option<&'static Encoding>,
+    /// Whether different persons may be paid to one address.
+    pub allows_shared_address: bool,
 }
 
 /// One wage.
@@ -52,10 +61,71 @@ pub struct Payroll<P> {
     /// At least one, in file order.
     pub rows: Vec<PayrollRow<P>>,
     pub total: u64,
+    pub reading: Reading,
+}
+
+/// How a file was read. Show it before confirmation.
+#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize)]
+pub struct Reading {
+    /// The sheet of a workbook.
+    pub sheet: Option<String>,
+    /// The encoding of a text file.
+    pub encoding: Option<&'static str>,
     /// The letter and header of the column that the amounts were read from.
     pub amount_column: String,
-    /// The lines that were read as totals and not paid. Show them before confirmation.
+    /// The first memo that depends on the encoding, or else the first memo.
+    pub sample_memo: Option<String>,
+    /// The lines that were read as totals and not paid.
     pub totals_line_numbers: Vec<u64>,
+    /// Every other row with content that is neither the header nor a wage.
+    pub skipped_rows: Vec<SkippedRow>,
+    /// For each address that several rows pay, their line numbers.
+    pub shared_address_line_numbers: Vec<Vec<u64>>,
+}
+
+/// A row without an address and an amount, such as a title.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
+pub struct SkippedRow {
+    pub line: u64,
+    /// The start of the row's text.
+    pub text: String,
+}
+
+impl fmt::Display for Reading {
+    /// Writes one line for each fact. Text from the file is quoted and escaped.
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Amounts: column {}", self.amount_column)?;
+        if let Some(sheet) = &self.sheet {
+            write!(formatter, " of sheet {sheet:?}")?;
+        }
+        if let Some(encoding) = self.encoding {
+            write!(formatter, " of a file in {encoding}")?;
+        }
+        writeln!(formatter)?;
+        if let Some(memo) = &self.sample_memo {
+            writeln!(formatter, "Memos:   such as {memo:?}")?;
+        }
+        if !self.totals_line_numbers.is_empty() {
+            writeln!(
+                formatter,
+                "Totals:  lines {:?} match and are not paid",
+                self.totals_line_numbers
+            )?;
+        }
+        for SkippedRow { line, text } in &self.skipped_rows {
+            writeln!(
+                formatter,
+                "Skipped: line {line} has no address and no amount: {text:?}"
+            )?;
+        }
+        for line_numbers in &self.shared_address_line_numbers {
+            writeln!(
+                formatter,
+                "Shared:  lines {line_numbers:?} pay the same address"
+            )?;
+        }
+        Ok(())
+    }
 }
 
 /// Reads the bytes of a payroll file. `parse_payee` validates an address or says why it is bad.
@@ -68,10 +138,22 @@ pub fn read_payroll<P>(
         return Err(PayrollFileError::TooLarge);
     }
     let table = match contents {
+        [b'P', b'K', 3, 4, ..] if options.encoding.is_some() => {
+            return Err(PayrollFileError::UnusedOption {
+                option: "--encoding",
+                file_kind: "a workbook",
+            });
+        }
         [b'P', b'K', 3, 4, ..] => workbook::read_table(contents, options.sheet.as_deref())?,
         [0xd0, 0xcf, 0x11, 0xe0, ..] => return Err(PayrollFileError::LegacyWorkbook),
-        _ => delimited::read_table(contents)?,
+        _ if options.sheet.is_some() => {
+            return Err(PayrollFileError::UnusedOption {
+                option: "--sheet",
+                file_kind: "a text file",
+            });
+        }
+        _ => delimited::read_table(contents, options.encoding)?,
     };
     let columns = columns::find_columns(&table, options)?;
-    rows::read_rows(&table, &columns, options.decimal_separator, parse_payee)
+    rows::read_rows(&table, &columns, options, parse_payee)
 }

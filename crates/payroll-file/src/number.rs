@@ -1,12 +1,31 @@
 //! Amounts as spreadsheets display them.
 
+use rust_decimal::Decimal;
 use shardnote_protocol::amount::{Amount, AmountError};
 use unicode_normalization::UnicodeNormalization;
 
-use crate::{error::RowError, table::Cell};
+use crate::{
+    error::RowError,
+    table::{Cell, CellKind},
+};
 
-/// What may stand before or after the digits, beside a three-letter code.
-const CURRENCY_SYMBOLS: [&str; 9] = ["", "$", "€", "£", "¥", "元", "₹", "₩", "kr"];
+/// The currency names that are neither a sign nor a three-letter code.
+const CURRENCY_ABBREVIATIONS: [&str; 14] = [
+    "元",
+    "円",
+    "人民币",
+    "kr",
+    "Kr",
+    "Fr",
+    "Rs",
+    "Rp",
+    "RM",
+    "KSh",
+    "zł",
+    "Kč",
+    "Ft",
+    "руб",
+];
 
 /// The character before the decimal places. The other one may group thousands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,7 +47,14 @@ pub(crate) struct Number<'a> {
 impl<'a> Number<'a> {
     /// Returns `None` for text, dates and codes.
     pub fn from_cell(cell: &'a Cell) -> Option<Self> {
-        let text: String = cell.text.nfkc().collect();
+        if !matches!(
+            cell.kind,
+            CellKind::Text | CellKind::Number | CellKind::RoundedNumber
+        ) {
+            return None;
+        }
+        let text = remove_abbreviation_points(&cell.text.nfkc().collect::<String>())?;
+        let text = expand_exponent(&text).unwrap_or(text);
         let is_magnitude_edge =
             |character: char| character.is_ascii_digit() || ".,".contains(character);
         let (start, end) = (
@@ -43,14 +69,13 @@ impl<'a> Number<'a> {
             },
             "",
         );
-        let is_code = currency.len() == 3 && currency.bytes().all(|byte| byte.is_ascii_uppercase());
         let number = Self {
             cell,
             magnitude: text[start..end].into(),
             is_negative: affixes.contains(is_sign),
             currency,
         };
-        ((is_code || CURRENCY_SYMBOLS.contains(&number.currency.as_str()))
+        ((number.currency.is_empty() || is_currency(&number.currency))
             && number.list_readings() != [None, None])
         .then_some(number)
     }
@@ -70,6 +95,9 @@ impl<'a> Number<'a> {
         if self.is_negative {
             return Err(AmountError::Negative(text()).into());
         }
+        if self.cell.kind == CellKind::RoundedNumber {
+            return Err(RowError::RoundedAmount(text()));
+        }
         let reading = match (separator, self.list_readings()) {
             (Some(DecimalSeparator::Point), [reading, _])
             | (Some(DecimalSeparator::Comma), [_, reading]) => reading,
@@ -84,12 +112,53 @@ impl<'a> Number<'a> {
 
     /// Returns the plain decimal under a decimal point and under a decimal comma.
     fn list_readings(&self) -> [Option<String>; 2] {
-        if self.cell.is_number {
+        if self.cell.kind != CellKind::Text {
             return [Some(self.magnitude.clone()), Some(self.magnitude.clone())];
         }
         [('.', ','), (',', '.')]
             .map(|(decimal, grouping)| read_decimal(&self.magnitude, decimal, grouping))
     }
+}
+
+/// Tells whether `text` is a code such as `CNY`, a sign such as `₦` or `HK$`, or an abbreviation.
+pub(crate) fn is_currency(text: &str) -> bool {
+    let is_sign = |character| {
+        matches!(
+            character,
+            '$' | '£' | '¥' | '￥' | '฿' | '৳' | '\u{20a0}'..='\u{20cf}'
+        )
+    };
+    let (letters, lengths) = text
+        .strip_suffix(is_sign)
+        .map_or((text, 3..=3), |country| (country, 0..=2));
+    CURRENCY_ABBREVIATIONS.contains(&text)
+        || lengths.contains(&letters.len()) && letters.bytes().all(|byte| byte.is_ascii_uppercase())
+}
+
+/// Turns `kr.150` into `kr150`. Returns `None` if a point follows other letters, as in `USD.50`.
+fn remove_abbreviation_points(text: &str) -> Option<String> {
+    let parts = text
+        .split_inclusive('.')
+        .map(|part| match part.strip_suffix('.') {
+            Some(word) if word.ends_with(char::is_alphabetic) => CURRENCY_ABBREVIATIONS
+                .iter()
+                .any(|name| word.ends_with(name))
+                .then_some(word),
+            _ => Some(part),
+        });
+    parts.collect()
+}
+
+/// Expands `1.25000E+03`, but not `1.25E+03`, whose last digits may have been rounded away.
+fn expand_exponent(text: &str) -> Option<String> {
+    let (mantissa, exponent) = text.split_once("E+")?;
+    let mut number = Decimal::from_str_exact(mantissa).ok()?;
+    let scale = number
+        .scale()
+        .checked_sub(exponent.parse().ok()?)
+        .filter(|&scale| scale >= 2)?;
+    number.set_scale(scale).ok()?;
+    Some(number.to_string())
 }
 
 fn read_decimal(magnitude: &str, decimal_separator: char, group_separator: char) -> Option<String> {

@@ -1,15 +1,16 @@
-//! Classifies and validates every row. A row that could be a wage is paid or refused, never skipped.
+//! Classifies and validates every row. A row with content is paid, refused or listed as skipped.
 
 use std::collections::HashMap;
 
 use shardnote_protocol::amount::{Amount, AmountError};
 
 use crate::{
-    Payroll, PayrollRow,
-    columns::Columns,
+    MAX_ROW_COUNT, Payroll, PayrollRow, ReadOptions, Reading, SkippedRow,
+    columns::{Columns, format_column_letters},
     error::{PayrollFileError, RowError},
+    headers::HeaderKind,
     number::{DecimalSeparator, Number},
-    table::{Cell, Row, Table, fold_label},
+    table::{Cell, CellKind, Row, Table, fold_label},
 };
 
 /// Labels that mark a totals row even where its amount could be one wage, folded.
@@ -31,6 +32,9 @@ const TOTALS_LABELS: [&str; 15] = [
     "小计",
 ];
 
+/// The most characters that are listed of a skipped row.
+const MAX_SKIPPED_TEXT_LENGTH: usize = 80;
+
 /// A row with an amount and no address.
 struct TotalsRow {
     line_number: u64,
@@ -44,7 +48,14 @@ struct RowReader<'a, P> {
     columns: &'a Columns<'a>,
     separator: Option<DecimalSeparator>,
     currency: String,
-    first_line_numbers: HashMap<&'a [Cell], u64>,
+    allows_shared_address: bool,
+    /// The kind of each column but those of the address, the amount and the memo.
+    other_columns: Vec<(usize, HeaderKind)>,
+    /// By address, amount and the text of the other cells.
+    first_line_numbers: HashMap<(String, u64, Vec<&'a str>), u64>,
+    /// By address.
+    address_rows: HashMap<String, Vec<&'a Row>>,
+    skipped_rows: Vec<SkippedRow>,
     totals_rows: Vec<TotalsRow>,
     rows: Vec<PayrollRow<P>>,
     /// The sum of the first `index` wages.
@@ -54,7 +65,7 @@ struct RowReader<'a, P> {
 pub(crate) fn read_rows<P>(
     table: &Table,
     columns: &Columns,
-    separator: Option<DecimalSeparator>,
+    options: &ReadOptions,
     parse_payee: impl Fn(&str) -> Result<P, String>,
 ) -> Result<Payroll<P>, PayrollFileError> {
     let header_line_number = columns.header.map_or(0, |header| header.line_number);
@@ -64,41 +75,145 @@ pub(crate) fn read_rows<P>(
             && (row.get_cell(columns.address_index).text.is_empty()
                 || Number::from_cell(row.get_cell(columns.amount_index)).is_none())
     };
-    let rows: Vec<_> = table.rows.iter().filter(|row| !is_title(row)).collect();
-    let implied_separator = rows
+    let implied_separator = table
+        .rows
         .iter()
+        .filter(|row| !is_title(row))
         .find_map(|row| Number::from_cell(row.get_cell(columns.amount_index))?.implied_separator());
+    let used_indexes = [
+        Some(columns.address_index),
+        Some(columns.amount_index),
+        columns.memo_index,
+    ];
+    let other_columns = (0..columns.header.map_or(0, |header| header.cells.len()))
+        .filter(|&index| !used_indexes.contains(&Some(index)))
+        .map(|index| (index, columns.classify_column(index)));
     let mut reader = RowReader {
         columns,
-        separator: separator.or(implied_separator),
+        separator: options.decimal_separator.or(implied_separator),
+        allows_shared_address: options.allows_shared_address,
+        other_columns: other_columns.collect(),
+        address_rows: HashMap::new(),
+        skipped_rows: Vec::new(),
         currency: String::new(),
         first_line_numbers: HashMap::new(),
         totals_rows: Vec::new(),
         rows: Vec::new(),
         running_totals: vec![0],
     };
-    for row in rows {
-        reader
-            .read_row(row, &parse_payee)
-            .map_err(|cause| cause.at_line(row.line_number))?;
+    let mut errors = Vec::new();
+    for row in table.rows.iter().filter(|row| {
+        row.line_number != header_line_number
+            || Number::from_cell(row.get_cell(columns.amount_index)).is_some()
+    }) {
+        if is_title(row) {
+            reader.skip_row(row);
+        } else if let Err(cause) = reader.read_row(row, &parse_payee) {
+            errors.push((row.line_number, cause));
+        }
     }
-    if reader.rows.is_empty() {
-        return Err(PayrollFileError::NoAddress);
+    if !errors.is_empty() {
+        return Err(PayrollFileError::Rows(errors));
     }
-    reader.check_totals()?;
+    match reader.rows.len() {
+        0 => return Err(PayrollFileError::NoAddress),
+        1..=MAX_ROW_COUNT => reader.check_totals()?,
+        _ => return Err(PayrollFileError::TooManyCells),
+    }
     Ok(Payroll {
         total: reader.running_totals[reader.rows.len()],
+        reading: reader.describe_reading(table),
         rows: reader.rows,
-        amount_column: columns.describe_column(columns.amount_index),
-        totals_line_numbers: reader
-            .totals_rows
-            .iter()
-            .map(|row| row.line_number)
-            .collect(),
     })
 }
 
 impl<'a, P> RowReader<'a, P> {
+    fn describe_reading(&self, table: &Table) -> Reading {
+        let mut shared_address_line_numbers: Vec<Vec<_>> = self
+            .address_rows
+            .values()
+            .filter(|rows| rows.len() > 1)
+            .map(|rows| rows.iter().map(|row| row.line_number).collect())
+            .collect();
+        shared_address_line_numbers.sort();
+        let memos = self.rows.iter().map(|row| row.memo.to_string());
+        Reading {
+            sheet: table.sheet_name.clone(),
+            encoding: table.encoding.map(|encoding| encoding.name()),
+            amount_column: self.columns.describe_column(self.columns.amount_index),
+            sample_memo: memos
+                .filter(|memo| !memo.is_empty())
+                .min_by_key(|memo| memo.is_ascii()),
+            totals_line_numbers: self.totals_rows.iter().map(|row| row.line_number).collect(),
+            skipped_rows: self.skipped_rows.clone(),
+            shared_address_line_numbers,
+        }
+    }
+
+    fn skip_row(&mut self, row: &Row) {
+        let texts = row.cells.iter().map(|cell| cell.text.as_str());
+        let text = texts
+            .filter(|text| !text.is_empty())
+            .collect::<Vec<_>>()
+            .join(", ");
+        self.skipped_rows.push(SkippedRow {
+            line: row.line_number,
+            text: text.chars().take(MAX_SKIPPED_TEXT_LENGTH).collect(),
+        });
+    }
+
+    /// Rows name different persons if a name or an employee number differs. Without such a column,
+    /// they do if the text of every unrecognized column differs.
+    fn is_other_person(&self, row: &Row, other_row: &Row) -> bool {
+        let compare_columns = |expected_kind| {
+            let columns = self
+                .other_columns
+                .iter()
+                .filter(move |&&(_, kind)| kind == expected_kind);
+            columns
+                .map(|&(index, _)| [row, other_row].map(|row| row.get_cell(index)))
+                .filter(move |[cell, _]| {
+                    expected_kind == HeaderKind::Person || Number::from_cell(cell).is_none()
+                })
+                .filter(|cells| cells.iter().all(|cell| !cell.text.is_empty()))
+                .map(|[cell, other_cell]| fold_label(&cell.text) != fold_label(&other_cell.text))
+        };
+        compare_columns(HeaderKind::Person)
+            .max()
+            .or_else(|| compare_columns(HeaderKind::Unknown).min())
+            == Some(true)
+    }
+
+    fn check_repetition(&mut self, row: &'a Row, amount: u64) -> Result<(), RowError> {
+        let &Columns {
+            address_index,
+            amount_index,
+            ..
+        } = self.columns;
+        let address = row.get_cell(address_index);
+        let other_texts = row
+            .get_filled_cells()
+            .iter()
+            .enumerate()
+            .filter(|(index, _)| ![address_index, amount_index].contains(index))
+            .map(|(_, cell)| cell.text.as_str());
+        let key = (address.text.to_lowercase(), amount, other_texts.collect());
+        if let Some(first_line_number) = self.first_line_numbers.insert(key, row.line_number) {
+            return Err(RowError::Repeated(first_line_number));
+        }
+        let run = address
+            .find_address()
+            .expect("the row is a wage")
+            .to_lowercase();
+        let rows = self.address_rows.entry(run).or_default();
+        rows.push(row);
+        let first_row = rows[0];
+        if !self.allows_shared_address && rows.len() > 1 && self.is_other_person(row, first_row) {
+            return Err(RowError::SharedAddress(first_row.line_number));
+        }
+        Ok(())
+    }
+
     fn read_row(
         &mut self,
         row: &'a Row,
@@ -110,6 +225,13 @@ impl<'a, P> RowReader<'a, P> {
             .cells
             .iter()
             .any(|cell| TOTALS_LABELS.contains(&fold_label(&cell.text).as_str()));
+        for cell in [address, amount] {
+            match cell.kind {
+                CellKind::Error => return Err(RowError::ErrorCell(cell.text.clone())),
+                CellKind::UncomputedFormula => return Err(RowError::UncomputedFormula),
+                _ => {}
+            }
+        }
         if address.contains_address() {
             return self.read_wage(
                 row,
@@ -127,6 +249,8 @@ impl<'a, P> RowReader<'a, P> {
                 preceding_row_count: self.rows.len(),
                 is_labelled,
             });
+        } else {
+            self.skip_row(row);
         }
         Ok(())
     }
@@ -136,7 +260,7 @@ impl<'a, P> RowReader<'a, P> {
             return Err(RowError::Hidden);
         }
         let cells = row.get_filled_cells();
-        let is_workbook = cells.iter().any(|cell| cell.is_number);
+        let is_workbook = cells.iter().any(|cell| cell.kind == CellKind::Number);
         if !is_workbook
             && self
                 .columns
@@ -145,13 +269,19 @@ impl<'a, P> RowReader<'a, P> {
         {
             return Err(RowError::TooManyCells);
         }
-        let amount = self.parse_amount(row.get_cell(self.columns.amount_index))?;
+        let cell = row.get_cell(self.columns.amount_index);
+        if cell.kind == CellKind::FormattedNumber {
+            let letters = format_column_letters(self.columns.amount_index);
+            return Err(RowError::FormattedAmount(format!(
+                "{letters}{}",
+                row.line_number
+            )));
+        }
+        let amount = self.parse_amount(cell)?;
         if amount == 0 {
             return Err(RowError::ZeroAmount);
         }
-        if let Some(first_line_number) = self.first_line_numbers.insert(cells, row.line_number) {
-            return Err(RowError::Repeated(first_line_number));
-        }
+        self.check_repetition(row, amount)?;
         let memo = self
             .columns
             .memo_index

@@ -1,18 +1,38 @@
 //! The cells of a file, whatever its format.
 
+use std::collections::BTreeSet;
+
+use encoding_rs::Encoding;
 use unicode_normalization::UnicodeNormalization;
 
 use crate::{MAX_COLUMN_COUNT, MAX_ROW_COUNT, error::PayrollFileError};
 
 /// An address is a run of over 140 letters and digits. A name, an IBAN or a SHA-256 is shorter.
 const MIN_ADDRESS_RUN_LENGTH: usize = 65;
+/// The room for titles, headers and totals in a file with the most wages.
+const MAX_OTHER_ROW_COUNT: usize = 1_000;
 
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Cell {
     /// Trimmed.
     pub text: String,
+    pub kind: CellKind,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub(crate) enum CellKind {
+    #[default]
+    Text,
     /// A workbook's numeric cell, whose text has a decimal point in every locale.
-    pub is_number: bool,
+    Number,
+    /// A number that is displayed with fewer decimal places than it has.
+    RoundedNumber,
+    /// A number that is displayed as something else, such as a date.
+    FormattedNumber,
+    /// The result of a failed formula, such as `#N/A`.
+    Error,
+    /// A formula that was saved without its result.
+    UncomputedFormula,
 }
 
 pub(crate) struct Row {
@@ -25,21 +45,41 @@ pub(crate) struct Row {
 #[derive(Default)]
 pub(crate) struct Table {
     pub rows: Vec<Row>,
+    pub hidden_columns: BTreeSet<usize>,
+    /// Of a workbook.
+    pub sheet_name: Option<String>,
+    /// Of a text file.
+    pub encoding: Option<&'static Encoding>,
 }
 
 impl Cell {
     pub fn from_text(text: &str) -> Self {
         let is_padding = |character: char| {
-            character.is_whitespace() || matches!(character, '\u{200b}' | '\u{feff}' | '\u{1a}')
+            character.is_whitespace()
+                || matches!(character, '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202c}' | '\u{2066}'..='\u{2069}' | '\u{feff}' | '\u{1a}')
         };
+        let text = text.trim_matches(is_padding);
+        // Spreadsheets translate the names of errors, but keep their form.
+        let is_error = text.starts_with("Err:")
+            || text.starts_with('#')
+                && (text.ends_with(['!', '?']) || matches!(text, "#N/A" | "#N/D" | "#NV"));
         Self {
-            text: text.trim_matches(is_padding).into(),
-            is_number: false,
+            text: text.into(),
+            kind: if is_error {
+                CellKind::Error
+            } else {
+                CellKind::Text
+            },
         }
     }
 
     /// Tells whether the cell holds something that is meant as an address, even a mistyped one.
     pub fn contains_address(&self) -> bool {
+        self.find_address().is_some()
+    }
+
+    /// Returns the address without the rest of a payment request, or its first line if it is wrapped.
+    pub fn find_address(&self) -> Option<&str> {
         let is_mixed = |run: &str| {
             run.bytes().any(|byte| byte.is_ascii_digit())
                 && run.bytes().any(|byte| byte.is_ascii_alphabetic())
@@ -47,7 +87,7 @@ impl Cell {
         let mut runs = self
             .text
             .split(|character: char| !character.is_ascii_alphanumeric());
-        runs.any(|run| run.len() >= MIN_ADDRESS_RUN_LENGTH && is_mixed(run))
+        runs.find(|run| run.len() >= MIN_ADDRESS_RUN_LENGTH && is_mixed(run))
     }
 }
 
@@ -64,7 +104,7 @@ impl Row {
     pub fn get_cell(&self, column_index: usize) -> &Cell {
         static EMPTY: Cell = Cell {
             text: String::new(),
-            is_number: false,
+            kind: CellKind::Text,
         };
         self.cells.get(column_index).unwrap_or(&EMPTY)
     }
@@ -90,7 +130,9 @@ impl Table {
         if row.get_filled_cells().is_empty() {
             return Ok(());
         }
-        if self.rows.len() == MAX_ROW_COUNT || row.cells.len() > MAX_COLUMN_COUNT {
+        if self.rows.len() == MAX_ROW_COUNT + MAX_OTHER_ROW_COUNT
+            || row.cells.len() > MAX_COLUMN_COUNT
+        {
             return Err(PayrollFileError::TooManyCells);
         }
         self.rows.push(row);

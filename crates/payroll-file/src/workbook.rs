@@ -1,8 +1,12 @@
 //! Office Open XML workbooks.
 //!
-//! The sheets are parsed here because spreadsheet libraries return numeric cells as `f64`.
+//! The sheets are parsed here because spreadsheet libraries report neither hidden rows and columns
+//! nor number formats, and do not limit decompression.
 
-use std::io::{Cursor, Read};
+use std::{
+    collections::HashMap,
+    io::{Cursor, Read},
+};
 
 use roxmltree::{Document, Node};
 use rust_decimal::Decimal;
@@ -12,11 +16,21 @@ use crate::{
     MAX_COLUMN_COUNT, MAX_FILE_SIZE,
     columns::parse_column_letters,
     error::PayrollFileError,
-    table::{Cell, Row, Table},
+    number_format::NumberFormat,
+    table::{Cell, CellKind, Row, Table},
 };
 
-/// A spreadsheet computes with 15 digits and stores 17, as in 1234.5600000000002.
-const SIGNIFICANT_DIGIT_COUNT: u32 = 15;
+/// A value within 0.0001 of a whole cent is that cent: binary arithmetic makes 50.0999999999999 of
+/// `1250.1-1200`.
+const MAX_ROUNDING_ERROR: Decimal = Decimal::from_parts(1, 0, 0, false, 4);
+
+/// What the cells of all sheets refer to.
+#[derive(Default)]
+struct SharedParts {
+    strings: Vec<String>,
+    /// By style index.
+    formats: Vec<NumberFormat>,
+}
 
 /// The parts of a workbook, with one limit on the sum of their uncompressed sizes.
 struct Package<'a> {
@@ -24,7 +38,7 @@ struct Package<'a> {
     remaining_size: usize,
 }
 
-/// Returns the sheet named `sheet_name`, or else the only sheet that holds an address.
+/// Returns the sheet named `sheet_name`, or else the only visible sheet that holds an address.
 pub(crate) fn read_table(
     contents: &[u8],
     sheet_name: Option<&str>,
@@ -43,19 +57,28 @@ pub(crate) fn read_table(
             .attribute("Target")
     };
 
-    let mut shared_strings = Vec::new();
-    if let Some(target) = find_target(&|node| {
-        node.attribute("Type")
-            .is_some_and(|kind| kind.ends_with("/sharedStrings"))
-    }) {
-        let part = package.read_part(target)?;
+    let mut read_related_part = |suffix: &str| {
+        find_target(&|node| {
+            node.attribute("Type")
+                .is_some_and(|kind| kind.ends_with(suffix))
+        })
+        .map(|target| package.read_part(target))
+        .transpose()
+    };
+    let mut shared = SharedParts::default();
+    if let Some(part) = read_related_part("/sharedStrings")? {
         let document = Document::parse(&part).map_err(describe_error)?;
-        shared_strings.extend(list_elements(document.root(), "si").map(collect_text));
+        shared
+            .strings
+            .extend(list_elements(document.root(), "si").map(collect_text));
+    }
+    if let Some(part) = read_related_part("/styles")? {
+        shared.formats = parse_formats(Document::parse(&part).map_err(describe_error)?.root());
     }
 
     let workbook = package.read_part("workbook.xml")?;
     let workbook = Document::parse(&workbook).map_err(describe_error)?;
-    let mut candidates = Vec::new();
+    let (mut candidates, mut hidden_names) = (Vec::new(), Vec::new());
     for sheet in list_elements(workbook.root(), "sheet") {
         let name = sheet.attribute("name").unwrap_or_default();
         let id = sheet
@@ -64,19 +87,23 @@ pub(crate) fn read_table(
             .map(|attribute| attribute.value());
         let target = find_target(&|node| id.is_some() && node.attribute("Id") == id)
             .ok_or_else(|| describe_error(format!("sheet {name:?} has no part")))?;
-        let table = parse_sheet(
-            &package.read_part(target)?,
-            &shared_strings,
-            &mut package.remaining_size,
-        )?;
+        let part = package.read_part(target)?;
+        let mut table = parse_sheet(&part, &shared, &mut package.remaining_size)?;
+        table.sheet_name = Some(name.to_owned());
         if sheet_name == Some(name) {
             return Ok(table);
         }
         if table.rows.iter().any(Row::contains_address) {
-            candidates.push((name.to_owned(), table));
+            match sheet.attribute("state") {
+                None | Some("visible") => candidates.push((name.to_owned(), table)),
+                Some(_) => hidden_names.push(name.to_owned()),
+            }
         }
     }
     match candidates.len() {
+        0 if !hidden_names.is_empty() => Err(PayrollFileError::HiddenSheet {
+            sheet_names: hidden_names,
+        }),
         0 => Err(PayrollFileError::NoAddress),
         1 if sheet_name.is_none() => Ok(candidates.remove(0).1),
         _ => Err(PayrollFileError::AmbiguousSheet {
@@ -91,10 +118,13 @@ impl Package<'_> {
         let path = target
             .strip_prefix('/')
             .map_or_else(|| format!("xl/{target}"), str::to_owned);
-        let part = self
+        // The names of parts are not case-sensitive.
+        let index = self
             .archive
-            .by_name(&path)
-            .map_err(|error| describe_error(format!("{path}: {error}")))?;
+            .file_names()
+            .position(|name| name.is_ok_and(|name| name.eq_ignore_ascii_case(&path)))
+            .ok_or_else(|| describe_error(format!("the part {path:?} is missing")))?;
+        let part = self.archive.by_index(index).map_err(describe_error)?;
         let mut bytes = Vec::new();
         part.take(self.remaining_size as u64 + 1)
             .read_to_end(&mut bytes)
@@ -111,13 +141,58 @@ fn consume_size(remaining_size: &mut usize, size: usize) -> Result<(), PayrollFi
     Ok(())
 }
 
+fn parse_formats(styles: Node) -> Vec<NumberFormat> {
+    let parse_id = |node: Node| {
+        node.attribute("numFmtId")
+            .and_then(|id| id.parse::<u32>().ok())
+    };
+    let defined_formats: HashMap<_, _> = list_elements(styles, "numFmts")
+        .flat_map(|list| list_elements(list, "numFmt"))
+        .filter_map(|node| {
+            Some((
+                parse_id(node)?,
+                NumberFormat::from_code(node.attribute("formatCode")?),
+            ))
+        })
+        .collect();
+    list_elements(styles, "cellXfs")
+        .flat_map(|list| list_elements(list, "xf"))
+        .map(|style| parse_id(style).unwrap_or(0))
+        .map(|id| {
+            defined_formats
+                .get(&id)
+                .copied()
+                .unwrap_or(NumberFormat::from_builtin_id(id))
+        })
+        .collect()
+}
+
+/// `size_attribute` holds the height of a row or the width of a column.
+fn is_hidden(node: Node, size_attribute: &str) -> bool {
+    matches!(node.attribute("hidden"), Some("1" | "true"))
+        || node
+            .attribute(size_attribute)
+            .is_some_and(|size| size.parse() == Ok(0.0))
+}
+
 fn parse_sheet(
     part: &str,
-    shared_strings: &[String],
+    shared: &SharedParts,
     remaining_size: &mut usize,
 ) -> Result<Table, PayrollFileError> {
     let document = Document::parse(part).map_err(describe_error)?;
     let mut table = Table::default();
+    for columns in list_elements(document.root(), "col").filter(|&node| is_hidden(node, "width")) {
+        let [first, last] = ["min", "max"].map(|name| {
+            columns
+                .attribute(name)
+                .and_then(|number| number.parse().ok())
+                .unwrap_or(0usize)
+        });
+        table
+            .hidden_columns
+            .extend(first.saturating_sub(1)..last.min(MAX_COLUMN_COUNT));
+    }
     let mut line_number: u64 = 0;
     for row in list_elements(document.root(), "row") {
         line_number = row
@@ -134,7 +209,7 @@ fn parse_sheet(
                 .and_then(parse_column_letters)
                 .unwrap_or(next_column_index);
             next_column_index = column_index + 1;
-            let cell = parse_cell(node, shared_strings)?;
+            let cell = parse_cell(node, shared)?;
             if cell.text.is_empty() {
                 continue;
             }
@@ -152,43 +227,97 @@ fn parse_sheet(
         table.push_row(Row {
             line_number,
             cells,
-            is_hidden: matches!(row.attribute("hidden"), Some("1" | "true")),
+            is_hidden: is_hidden(row, "ht"),
         })?;
     }
     Ok(table)
 }
 
-fn parse_cell(node: Node, shared_strings: &[String]) -> Result<Cell, PayrollFileError> {
+fn parse_cell(node: Node, shared: &SharedParts) -> Result<Cell, PayrollFileError> {
     let value = list_elements(node, "v")
         .next()
-        .and_then(|value| value.text())
-        .unwrap_or_default();
+        .map(|value| value.text().unwrap_or_default());
+    // Only a formula of type `str` can have the empty text as its result.
+    let has_result =
+        value.is_some_and(|value| !value.is_empty() || node.attribute("t") == Some("str"));
+    if !has_result && list_elements(node, "f").next().is_some() {
+        return Ok(Cell {
+            text: "=".into(),
+            kind: CellKind::UncomputedFormula,
+        });
+    }
+    let value = value.unwrap_or_default();
     Ok(match node.attribute("t") {
         Some("inlineStr") => Cell::from_text(&collect_text(node)),
         Some("s") => {
             let text = value
                 .parse()
                 .ok()
-                .and_then(|index: usize| shared_strings.get(index));
+                .and_then(|index: usize| shared.strings.get(index));
             Cell::from_text(
                 text.ok_or_else(|| describe_error(format!("shared string {value:?} is missing")))?,
             )
         }
         Some("b") => Cell::from_text(if value == "1" { "TRUE" } else { "FALSE" }),
+        Some("e") => Cell {
+            text: value.into(),
+            kind: CellKind::Error,
+        },
         None | Some("n") => {
-            let number =
-                Decimal::from_str_exact(value).or_else(|_| Decimal::from_scientific(value));
-            let rounded = number
-                .ok()
-                .and_then(|number| number.round_sf(SIGNIFICANT_DIGIT_COUNT));
-            Cell {
-                text: rounded
-                    .map_or_else(|| value.to_owned(), |number| number.normalize().to_string()),
-                is_number: true,
-            }
+            let style_index = node.attribute("s").and_then(|index| index.parse().ok());
+            let format = shared.formats.get(style_index.unwrap_or(0usize));
+            parse_number(value, format.copied().unwrap_or(NumberFormat::General))
         }
-        Some(_) => Cell::from_text(value),
+        Some(_) => Cell::from_text(&unescape_text(value)),
     })
+}
+
+fn parse_number(value: &str, format: NumberFormat) -> Cell {
+    let Ok(exact) = Decimal::from_str_exact(value).or_else(|_| Decimal::from_scientific(value))
+    else {
+        return Cell {
+            text: value.into(),
+            kind: CellKind::FormattedNumber,
+        };
+    };
+    let cents = exact.round_dp(2);
+    let number = if (exact - cents).abs() <= MAX_ROUNDING_ERROR {
+        cents
+    } else {
+        exact
+    }
+    .normalize();
+    let kind = match format {
+        NumberFormat::Fixed(place_count) if place_count < number.scale() as usize => {
+            CellKind::RoundedNumber
+        }
+        NumberFormat::General | NumberFormat::Fixed(_) => CellKind::Number,
+        NumberFormat::Other => CellKind::FormattedNumber,
+    };
+    Cell {
+        text: number.to_string(),
+        kind,
+    }
+}
+
+/// Decodes escapes such as `_x000D_`.
+fn unescape_text(mut text: &str) -> String {
+    let mut unescaped = String::new();
+    while let Some((prefix, suffix)) = text.split_once("_x") {
+        unescaped += prefix;
+        let escape = suffix.split_at_checked(4).and_then(|(digits, rest)| {
+            Some((
+                char::from_u32(u32::from_str_radix(digits, 16).ok()?)?,
+                rest.strip_prefix('_')?,
+            ))
+        });
+        match escape {
+            Some((character, _)) => unescaped.push(character),
+            None => unescaped += "_x",
+        }
+        text = escape.map_or(suffix, |(_, rest)| rest);
+    }
+    unescaped + text
 }
 
 /// Joins the runs of a rich text, without phonetic guides.
@@ -197,7 +326,8 @@ fn collect_text(node: Node) -> String {
         !run.parent()
             .is_some_and(|parent| parent.has_tag_name("rPh"))
     });
-    runs.filter_map(|run| run.text()).collect()
+    runs.filter_map(|run| run.text().map(unescape_text))
+        .collect()
 }
 
 /// Skips a match within another one, which would multiply the time and memory of reading its text.

@@ -1,6 +1,8 @@
 //! Files as clerks save them. `@1`, `@2` and `@3` stand for addresses.
 
-use rust_xlsxwriter::Workbook;
+use std::io::{Cursor, Read, Write};
+
+use rust_xlsxwriter::{Format, Formula, Workbook, Worksheet};
 use shardnote_payroll_file::{
     DecimalSeparator, MAX_ROW_COUNT, PayrollFileError, ReadOptions, read_payroll,
 };
@@ -36,14 +38,16 @@ fn read_text(text: &str) -> Result<Vec<(u8, u64)>, PayrollFileError> {
 #[test]
 fn reads_the_same_wages_from_every_layout() {
     for text in [
-        "@1,1234.50\n@2,987",
+        "No,Name,Account,Salary\n1041,x,@1,₦1234.50\n1042,y,@2,₦987",
+        "Account;Amount\n@1;kr.1234,50\n\u{200e}@2\u{200f};987 kr.",
+        "to,amount\n@1,1.23450E+03\n@2,9.87000E+02",
         "address,amount\r\n@1,\"1,234.50\"\r\n@2,987.00\r\n",
         "amount,address\r1234.5,@1\r987,@2\r",
         "\u{feff}sep=;\nName;Lohn;Konto\nMüller, A.;1.234,50 €;@1\nB;987,00 €;@2\nSumme;2.221,50 €;\n",
         "Payroll, January 2027\n\n\nid\tname\twallet\tgross\tNet pay\n7\tA\t@1\t2000\t1 234,50\n\t\t\t\t\n8\tB\t @2 \t1500\t987\n\nApproved by: C\n",
         "工号,姓名,钱包地址,实发金额（元）\n1,张三,@1,\"￥1,234.50\"\n2,李四,@2,９８７\n合计,,,2221.50\n",
         "to,amount\n@1,1'234.500\nSubtotal,1234.50\nto,amount\n@2,987\nSubtotal,987\nTotal,2221.50\n",
-        "to,palkka\n@1,1234.50\n@2,987\nYhteensä,2221.50\n",
+        "to,amount\n@1,1234.50\n@2,987\nYhteensä,2221.50\n",
         "to,amount,note\n@1,1234.50,\"two\nlines\"\n@2,987,\n",
     ] {
         assert_eq!(read_text(text), Ok(EXPECTED.into()), "{text}");
@@ -84,10 +88,6 @@ fn refuses_with_the_line_and_cause() {
         (
             "to,amount\nsn1qq,5\n@1,1\n@2,2",
             "line 2: the row has no complete address",
-        ),
-        (
-            "A,sn1qq,5\nB,@1,1\nC,@2,2",
-            "line 1: the row has no complete address",
         ),
         (
             "name,to,amount\nA,@1,5\nB,,5",
@@ -143,8 +143,42 @@ fn refuses_with_the_line_and_cause() {
             "line 3: the sum of the amounts",
         ),
         (
-            "id,to,wage\n1,@1,5",
-            "--amount-column; the candidates are A (\"id\"), C (\"wage\")",
+            "to,Amount,Tax,Payable\n@1,10,2,8",
+            "--amount-column; the candidates are B (\"Amount\"), C (\"Tax\"), D (\"Payable\")",
+        ),
+        ("@1,1041\n@2,1042", "--amount-column; the candidates are B"),
+        ("to,palkka\n@1,5", "--amount-column"),
+        ("to,Salary,Tax\n@1,10,2", "--amount-column"),
+        ("to,Net pay,After advance\n@1,10,2", "--amount-column"),
+        ("to,Salary (annual)\n@1,12000", "--amount-column"),
+        (
+            "Employee ID,Name,Account\n1001,x,@1",
+            "no column beside the addresses",
+        ),
+        (
+            "Employee ID,Name,Account,Bonus\n1001,x,@1,\n1002,y,@2,",
+            "line 3: the amount is empty",
+        ),
+        ("to,amount\n@1,USD.50", "is not a decimal"),
+        (
+            "name,to,amount\nx,#N/A,#N/A\ny,@2,5",
+            "line 2: the address or the amount is the error",
+        ),
+        (
+            "Name,Account,Amount\nx,@1,900\ny,@1,800",
+            "line 3: the row has the address of line 2",
+        ),
+        (
+            "Nimi,Tili,Amount\nx,@1,900\ny,@1,800",
+            "line 3: the row has the address of line 2",
+        ),
+        (
+            "to,amount\n@1,900\n@1,900.00",
+            "line 3: the row repeats line 2",
+        ),
+        (
+            "to,amount\n@x,1\n@y,1\n@1,1\n@z,1",
+            "line 2: bad address\nline 3: bad address\nline 5: bad address",
         ),
         ("to,amount\n", "no cell with a shardnote address"),
         ("to,name\n@1,A", "no column beside the addresses"),
@@ -162,7 +196,7 @@ fn options_settle_an_ambiguous_file() {
         amount_column: Some("D".into()),
         memo_column: Some("Text".into()),
         decimal_separator: Some(DecimalSeparator::Comma),
-        sheet: None,
+        ..ReadOptions::default()
     };
     assert_eq!(
         read_bytes(text.as_bytes(), &options),
@@ -170,7 +204,10 @@ fn options_settle_an_ambiguous_file() {
     );
     let payroll = read_payroll(text.as_bytes(), &options, |_| Ok(())).unwrap();
     assert_eq!(
-        (payroll.rows[1].memo.to_string(), payroll.amount_column),
+        (
+            payroll.rows[1].memo.to_string(),
+            payroll.reading.amount_column
+        ),
         ("Bonus".into(), "D (\"Lohn\")".into())
     );
     options.amount_column = Some("Gehalt".into());
@@ -237,7 +274,215 @@ fn refuses_other_formats_and_too_many_rows() {
         PayrollFileError::InvalidWorkbook { .. }
     ));
     assert_eq!(
-        read("x\n".repeat(MAX_ROW_COUNT + 1).as_bytes()),
+        read("x\n".repeat(2 * MAX_ROW_COUNT).as_bytes()),
         PayrollFileError::TooManyCells
     );
+}
+
+#[test]
+fn a_file_without_a_header_is_read_from_the_named_column() {
+    let options = ReadOptions {
+        amount_column: Some("C".into()),
+        ..ReadOptions::default()
+    };
+    let read = |text| {
+        read_bytes(expand_addresses(text).as_bytes(), &options).map_err(|error| error.to_string())
+    };
+    assert_result(read("A,@1,1234.50\nB,@2,987"), None);
+    assert_result(
+        read("A,sn1qq,5\nB,@1,1\nC,@2,2"),
+        Some("line 1: the row has no complete address"),
+    );
+}
+
+#[test]
+fn the_row_limit_counts_only_wages() {
+    let rows: String = (0..MAX_ROW_COUNT)
+        .map(|index| format!("@{index},1\n"))
+        .collect();
+    let read = |text: String| {
+        read_payroll(
+            expand_addresses(&text).as_bytes(),
+            &ReadOptions::default(),
+            |_| Ok(()),
+        )
+        .map(|payroll| payroll.rows.len())
+    };
+    assert_eq!(read(format!("to,amount\n{rows}")), Ok(MAX_ROW_COUNT));
+    assert_eq!(
+        read(format!("to,amount\n{rows}@1,2")),
+        Err(PayrollFileError::TooManyCells)
+    );
+}
+
+#[test]
+fn lists_skipped_rows_shared_addresses_the_encoding_and_a_memo() {
+    let text = expand_addresses(
+        "Wages\nName,Account,Amount,Note\nz,none yet,,\nx,@1,900,pay\nx,@1,80,工资\ny,@1,5,pay\n",
+    );
+    let options = ReadOptions {
+        memo_column: Some("Note".into()),
+        encoding: Some(encoding_rs::GBK),
+        allows_shared_address: true,
+        ..ReadOptions::default()
+    };
+    let contents = encoding_rs::GBK.encode(&text).0;
+    let payroll = read_payroll(&contents, &options, |_| Ok(())).unwrap();
+    assert_eq!(
+        payroll.reading.to_string().lines().collect::<Vec<_>>(),
+        [
+            "Amounts: column C (\"Amount\") of a file in GBK",
+            "Memos:   such as \"工资\"",
+            "Skipped: line 1 has no address and no amount: \"Wages\"",
+            "Skipped: line 3 has no address and no amount: \"z, none yet\"",
+            "Shared:  lines [4, 5, 6] pay the same address",
+        ]
+    );
+    let options = ReadOptions {
+        encoding: Some(encoding_rs::UTF_8),
+        ..options
+    };
+    assert_eq!(
+        read_bytes(&contents, &options),
+        Err(PayrollFileError::InvalidText { encoding: "UTF-8" })
+    );
+    assert_eq!(
+        read_text("No,Name,Account,Type,Amount\n1,x,@1,Salary,9\n2,X,@1,Overtime,1"),
+        Ok(vec![(1, 900), (1, 100)])
+    );
+}
+
+/// Reads a sheet with the wages of `EXPECTED`, after `edit` and after replacing text in its XML.
+fn read_sheet(
+    edit: impl Fn(&mut Worksheet),
+    replacement: [&str; 2],
+) -> Result<Vec<(u8, u64)>, String> {
+    let mut workbook = Workbook::new();
+    for amounts in [[1234.5, 987.0], [10_417.0, 10_422.0]] {
+        let sheet = workbook.add_worksheet();
+        sheet
+            .write_column(0, 0, ["Account", "@1", "@2"].map(expand_addresses))
+            .unwrap();
+        sheet
+            .write(0, 1, "Net pay")
+            .unwrap()
+            .write_column(1, 1, amounts)
+            .unwrap();
+    }
+    workbook.add_worksheet().set_active(true);
+    workbook.worksheet_from_index(1).unwrap().set_hidden(true);
+    edit(workbook.worksheet_from_index(0).unwrap());
+    let mut archive =
+        zip::ZipArchive::new(Cursor::new(workbook.save_to_buffer().unwrap())).unwrap();
+    let mut writer = zip::ZipWriter::new(Cursor::new(Vec::new()));
+    for index in 0..archive.len() {
+        let (mut part, mut text) = (archive.by_index(index).unwrap(), String::new());
+        part.read_to_string(&mut text).unwrap();
+        let name = part
+            .name()
+            .unwrap()
+            .replace("sharedStrings", "SharedStrings");
+        writer
+            .start_file(name, zip::write::SimpleFileOptions::default())
+            .unwrap();
+        writer
+            .write_all(text.replace(replacement[0], replacement[1]).as_bytes())
+            .unwrap();
+    }
+    read_bytes(
+        &writer.finish().unwrap().into_inner(),
+        &ReadOptions::default(),
+    )
+    .map_err(|error| error.to_string())
+}
+
+#[track_caller]
+fn assert_result(result: Result<Vec<(u8, u64)>, String>, expected_error: Option<&str>) {
+    match expected_error {
+        None => assert_eq!(result, Ok(EXPECTED.into())),
+        Some(expected) => assert!(
+            result
+                .as_ref()
+                .is_err_and(|message| message.contains(expected)),
+            "{expected}: {result:?}"
+        ),
+    }
+}
+
+#[test]
+fn pays_only_what_a_cell_displays() {
+    let (formatted, rounded) = (
+        Some("line 2: cell B2 is formatted"),
+        Some("line 2: the amount is displayed rounded, but is 1234.5"),
+    );
+    let from_code = |code| Format::new().set_num_format(code);
+    for (format, expected_error) in [
+        (from_code("#,##0.00 [$€-407];[Red]-#,##0"), None),
+        (from_code("_(\"USD\"* #,##0.0_)"), None),
+        (Format::new().set_num_format_index(4), None),
+        (Format::new().set_num_format_index(14), formatted),
+        (from_code("d.m"), formatted),
+        (from_code("0.00%"), formatted),
+        (from_code("#,##0.00,"), formatted),
+        (from_code(";;;"), formatted),
+        (from_code("#,##0"), rounded),
+    ] {
+        let edit = |sheet: &mut Worksheet| {
+            sheet.write_with_format(1, 1, 1234.5, &format).unwrap();
+        };
+        assert_result(read_sheet(edit, ["", ""]), expected_error);
+    }
+}
+
+#[test]
+fn never_selects_hidden_content() {
+    assert_result(read_sheet(|_| {}, ["", ""]), None);
+    assert_result(
+        read_sheet(
+            |sheet| {
+                sheet.set_hidden(true);
+            },
+            ["", ""],
+        ),
+        Some("sheets with addresses are hidden"),
+    );
+    assert_result(
+        read_sheet(
+            |sheet| {
+                sheet.set_column_hidden(1).unwrap();
+            },
+            ["", ""],
+        ),
+        Some("column B (\"Net pay\") is hidden"),
+    );
+}
+
+#[test]
+fn reads_the_results_of_formulas_and_refuses_failed_ones() {
+    let edit = |sheet: &mut Worksheet| {
+        sheet
+            .write(2, 1, Formula::new("X").set_result("987"))
+            .unwrap();
+    };
+    for (cell, expected_error) in [
+        ("><f>X</f><v>986.999999999</v>", None),
+        (
+            "><f>X</f><v>986.995</v>",
+            Some("more than 2 decimal places"),
+        ),
+        (
+            " t=\"e\"><f>X</f><v>#N/A</v>",
+            Some("line 3: the address or the amount is the error"),
+        ),
+        (
+            "><f>X</f><v/>",
+            Some("line 3: the address or the amount is a formula without"),
+        ),
+    ] {
+        assert_result(
+            read_sheet(edit, ["><f>X</f><v>987</v>", cell]),
+            expected_error,
+        );
+    }
+    assert_result(read_sheet(|_| {}, ["q1</t>", "q1_x000D_</t>"]), None);
 }

@@ -14,7 +14,9 @@ use shardnote_command::{
     files::write_secret,
     output::{Report, print_progress},
 };
-use shardnote_payroll_file::{DecimalSeparator, MAX_FILE_SIZE, Payroll, ReadOptions, read_payroll};
+use shardnote_payroll_file::{
+    DecimalSeparator, Encoding, MAX_FILE_SIZE, Payroll, ReadOptions, Reading, read_payroll,
+};
 use shardnote_protocol::{request::PaymentUri, text::PaymentId};
 use shardnote_wallet::{
     PaymentEvent, PaymentStatus, PayrollPlan, WageResult, Wallet, WalletError, format_payroll_csv,
@@ -62,6 +64,17 @@ struct FormatArguments {
     /// The sheet of a workbook
     #[arg(long, value_name = "NAME")]
     sheet: Option<String>,
+    /// The encoding of a CSV file, such as GBK or windows-1252 [default: detected]
+    #[arg(long, value_name = "NAME", value_parser = parse_encoding)]
+    encoding: Option<&'static Encoding>,
+    /// Pay different persons to one address
+    #[arg(long = "allow-shared-address")]
+    allows_shared_address: bool,
+}
+
+fn parse_encoding(label: &str) -> Result<&'static Encoding> {
+    Encoding::for_label_no_replacement(label.as_bytes())
+        .context("expected a name such as UTF-8, GBK, Big5 or windows-1252")
 }
 
 fn parse_decimal_separator(text: &str) -> Result<DecimalSeparator> {
@@ -87,6 +100,8 @@ impl FormatArguments {
             memo_column: self.memo_column,
             decimal_separator: self.decimal_separator,
             sheet: self.sheet,
+            encoding: self.encoding,
+            allows_shared_address: self.allows_shared_address,
         };
         Ok(read_payroll(&contents, &options, |text| {
             PaymentUri::parse_payee(text, wallet.genesis().id()).map_err(|error| error.to_string())
@@ -100,12 +115,7 @@ impl PayrollArguments {
             self.is_dry_run || !wallet.is_view_only(),
             WalletError::ViewOnly
         );
-        let Payroll {
-            rows,
-            amount_column,
-            totals_line_numbers,
-            ..
-        } = self.format.read_file(&self.file, wallet)?;
+        let Payroll { rows, reading, .. } = self.format.read_file(&self.file, wallet)?;
         let counter = Arc::new(ProgressCounter::default());
         let event_counter = Arc::clone(&counter);
         let options = self.common.build_options(Arc::new(move |event| {
@@ -118,11 +128,12 @@ impl PayrollArguments {
         }));
         let plan = wallet.plan_payroll(self.id, rows, &options).await?;
         let results = wallet.list_wage_results(&plan).await?;
-        let summary = describe_plan(&plan, results.len(), &amount_column, &totals_line_numbers);
+        let summary = describe_plan(&plan, results.len(), &reading);
         let build_json = |results: &[WageResult]| {
             let mut json = build_payroll_json(&plan, results);
-            json["amount_column"] = json!(amount_column);
-            json["totals_line_numbers"] = json!(totals_line_numbers);
+            for (key, value) in json!(reading).as_object().into_iter().flatten() {
+                json[key] = value.clone();
+            }
             json
         };
         if self.is_dry_run {
@@ -206,19 +217,11 @@ pub(super) fn describe_shortfall(
     ))
 }
 
-fn describe_plan(
-    plan: &PayrollPlan,
-    row_count: usize,
-    amount_column: &str,
-    totals_line_numbers: &[u64],
-) -> String {
+fn describe_plan(plan: &PayrollPlan, row_count: usize, reading: &Reading) -> String {
     let mut text = format!(
-        "Payroll {}\nFile:    {row_count} wages, total {}, from column {amount_column}\n",
+        "Payroll {}\nFile:    {row_count} wages, total {}\n{reading}",
         plan.id, plan.total
     );
-    if !totals_line_numbers.is_empty() {
-        text += &format!("Totals:  lines {totals_line_numbers:?} match and are not paid\n");
-    }
     if plan.due_count < row_count {
         let paid_count = row_count - plan.due_count;
         text += &format!(

@@ -1,0 +1,65 @@
+//! What the header of a column says about its cells.
+
+use crate::{number::is_currency, table::fold_label};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum HeaderKind {
+    /// What is due after deductions.
+    Net,
+    /// An amount that may be either net or gross.
+    Amount,
+    /// Pay from which something may be deducted.
+    Earning,
+    /// Tells one person from another.
+    Person,
+    /// Neither money nor a person, such as a row number or a note.
+    Detail,
+    Unknown,
+}
+
+/// Folded headers, separated by spaces.
+const HEADERS: [(HeaderKind, &str); 5] = [
+    (
+        HeaderKind::Net,
+        "net netpay netamount netsalary netwage netwages netpayable payable amountpayable topay \
+         amounttopay amountdue takehomepay netto nettolohn auszahlung auszahlungsbetrag netàpayer \
+         neto líquido 实发 实发工资 实发金额 实付金额 實發 實發工資 實發金額",
+    ),
+    (
+        HeaderKind::Amount,
+        "amount payment payout betrag montant importe importo monto valor bedrag 金额 金額",
+    ),
+    (
+        HeaderKind::Earning,
+        "salary wage wages pay bonus lohn gehalt salaire salario salário sueldo stipendio loon \
+         工资 工資 薪资 薪資 薪水 奖金 獎金",
+    ),
+    (
+        HeaderKind::Person,
+        "name fullname firstname lastname surname employee employeename employeeid employeeno \
+         employeenumber empid empno staff staffname staffid staffno staffnumber worker workername \
+         workerid member membername memberid memberno payee payeename vorname nachname mitarbeiter \
+         personalnummer nom prénom matricule nombre nome naam 姓名 名字 员工 員工 员工姓名 員工姓名 \
+         工号 工號 员工编号 員工編號",
+    ),
+    (
+        HeaderKind::Detail,
+        "no nr sn id row line date paydate period month year hours days phone mobile department \
+         note notes memo comment comments remark remarks description type item reason reference \
+         datum text verwendungszweck 序号 序號 编号 編號 日期 月份 部门 部門 电话 手机号 备注 備註",
+    ),
+];
+
+/// Ignores a currency, as in "Amount (CNY)", but no other remark, as in "Amount (annual)".
+pub(crate) fn classify_header(text: &str) -> HeaderKind {
+    let name = match text.split_once(['(', '（', '[']) {
+        Some((name, unit)) if is_currency(unit.trim_matches([')', '）', ']', ' ', '.'])) => name,
+        _ if text == "#" => return HeaderKind::Detail,
+        _ => text,
+    };
+    let label = fold_label(name);
+    HEADERS
+        .iter()
+        .find(|(_, labels)| labels.split(' ').any(|known| known == label))
+        .map_or(HeaderKind::Unknown, |(kind, _)| *kind)
+}
