@@ -9,6 +9,7 @@ mod schedule;
 mod secrets;
 mod serve;
 mod setup;
+mod terminal;
 
 use std::{path::PathBuf, sync::Arc};
 

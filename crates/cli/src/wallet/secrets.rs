@@ -6,12 +6,16 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use shardnote_command::output::print_progress;
 use shardnote_protocol::keys::Mnemonic;
 use zeroize::Zeroizing;
+
+use super::terminal::HiddenInput;
 
 const PASSPHRASE_VARIABLE: &str = "SHARDNOTE_PASSPHRASE";
 /// A mnemonic needs at most 216 bytes, and a viewing key about 340.
 const MAX_SECRET_BYTE_COUNT: usize = 4096;
+const MAX_WORD_COUNT: usize = 24;
 
 /// Returns the passphrase of an existing wallet.
 pub(super) fn read_passphrase() -> Result<Zeroizing<String>> {
@@ -31,20 +35,33 @@ pub(super) fn read_new_passphrase() -> Result<Zeroizing<String>> {
 }
 
 pub(super) fn read_mnemonic() -> Result<Mnemonic> {
-    Ok(Mnemonic::parse(&read_secret("mnemonic")?)?)
+    // The first 12 of 24 words have a valid checksum in 1 mnemonic of 16.
+    let is_complete = |text: &str| Mnemonic::split_words(text).count() >= MAX_WORD_COUNT;
+    Ok(Mnemonic::parse(&read_secret("mnemonic", is_complete)?)?)
 }
 
-/// Reads the secret `name` from stdin: one line from a terminal, otherwise all input.
-pub(super) fn read_secret(name: &str) -> Result<Zeroizing<String>> {
-    let mut secret = Zeroizing::new(String::with_capacity(MAX_SECRET_BYTE_COUNT));
-    let result = if io::stdin().is_terminal() {
-        rpassword::prompt_password(format!("Enter the {name}: ")).map(|line| *secret = line)
-    } else {
-        let mut input = io::stdin().take(MAX_SECRET_BYTE_COUNT as u64);
-        input.read_to_string(&mut secret).map(drop)
+/// Reads the secret `name` from stdin. A terminal is read until the text `is_complete` or a line is
+/// empty, and any other input to its end.
+pub(super) fn read_secret(
+    name: &str,
+    is_complete: impl Fn(&str) -> bool,
+) -> Result<Zeroizing<String>> {
+    let read_text = || -> Result<_> {
+        let mut bytes = Zeroizing::new(Vec::with_capacity(MAX_SECRET_BYTE_COUNT));
+        if io::stdin().is_terminal() {
+            let input = HiddenInput::open()?;
+            print_progress(&format!(
+                "Enter the {name} on one or more lines. It is not shown, and an empty line ends it."
+            ));
+            bytes = input.read_lines(MAX_SECRET_BYTE_COUNT, is_complete)?;
+        } else {
+            io::stdin()
+                .take(MAX_SECRET_BYTE_COUNT as u64)
+                .read_to_end(&mut bytes)?;
+        }
+        Ok(Zeroizing::new(str::from_utf8(&bytes)?.to_owned()))
     };
-    result.with_context(|| format!("cannot read the {name} from stdin"))?;
-    Ok(secret)
+    read_text().with_context(|| format!("cannot read the {name} from stdin"))
 }
 
 fn read_passphrase_variable() -> Result<Option<Zeroizing<String>>> {

@@ -78,8 +78,10 @@ impl SetupArguments {
 impl NetworkArguments {
     pub async fn import_viewing_key(self, location: &WalletLocation) -> Result<Report> {
         let network = read_network(&self.network_file)?;
-        let key =
-            ViewOnlyKey::from_text(&secrets::read_secret("viewing key")?, network.genesis.id())?;
+        let parse_key = |text: &str| ViewOnlyKey::from_text(text, network.genesis.id());
+        let key = parse_key(&secrets::read_secret("viewing key", |text| {
+            parse_key(text).is_ok()
+        })?)?;
         let setup = self.into_setup(location, key.shard)?;
         let passphrase = secrets::read_new_passphrase()?;
         let options = location.connection.build_options()?;
