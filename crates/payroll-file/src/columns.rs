@@ -165,9 +165,12 @@ pub(crate) fn find_columns<'a>(
         .as_ref()
         .map(|name| find_named(&columns, "memo", name))
         .transpose()?;
+    // In a text file, a row with a cell beyond the header is refused for that reason.
+    let text_header = columns.header.filter(|_| table.encoding.is_some());
+    let column_count = text_header.map_or(column_indexes.end, |header| header.cells.len());
     columns.amount_index = match &options.amount_column {
         Some(name) => find_named(&columns, "amount", name)?,
-        None => columns.select_amount(column_indexes.end, &address_rows)?,
+        None => columns.select_amount(column_count, &address_rows)?,
     };
     for (role, name, index) in [
         ("address", &options.address_column, columns.address_index),
