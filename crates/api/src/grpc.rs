@@ -6,6 +6,7 @@ use axum::http::Uri;
 use axum::http::uri::PathAndQuery;
 use bytes::{Buf, BufMut, Bytes};
 use futures::TryStreamExt;
+use hyper_util::client::legacy::connect::{HttpConnector, dns::Name};
 use hyper_util::rt::TokioIo;
 use shardnote_protocol::chain::NetworkId;
 use tokio_socks::tcp::Socks5Stream;
@@ -14,11 +15,13 @@ use tonic::codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
 use tonic::metadata::AsciiMetadataValue;
 use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
-use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
+use tonic::transport::{Certificate, ClientTlsConfig, Endpoint};
 use tonic::{Request, Response, Status, Streaming};
 
 use crate::error::describe_root_cause;
 use crate::portable::BoxFuture;
+use crate::resolver::Resolver;
+use crate::session::{AuthenticatedChannel, Credentials};
 use crate::{
     ApiError, CONNECTION_WINDOW_BYTES, KEEPALIVE_INTERVAL, KEEPALIVE_TIMEOUT, MAX_RESPONSE_BYTES,
     NETWORK_ID_HEADER, ResponseStream, Transport,
@@ -35,6 +38,8 @@ pub struct ClientOptions {
     pub ca_certificate_pem: Option<String>,
     /// The `host:port` of a SOCKS5 proxy, which then also resolves the server's name.
     pub socks5_proxy: Option<String>,
+    /// Authenticates every request as an operator's, which then has its own quota on the server.
+    pub credentials: Option<Credentials>,
 }
 
 impl Default for ClientOptions {
@@ -44,11 +49,12 @@ impl Default for ClientOptions {
             request_timeout: Duration::from_secs(30),
             ca_certificate_pem: None,
             socks5_proxy: None,
+            credentials: None,
         }
     }
 }
 
-pub(crate) type Connection = InterceptedService<Channel, NetworkIdInterceptor>;
+pub(crate) type Connection = InterceptedService<AuthenticatedChannel, NetworkIdInterceptor>;
 
 /// Adds the network id to every request.
 #[derive(Clone)]
@@ -94,7 +100,14 @@ pub(crate) fn create_connection(
         _ => return Err(build_error("the scheme must be http or https".into())),
     };
     let channel = match options.socks5_proxy.clone() {
-        None => endpoint.connect_lazy(),
+        None => endpoint.connect_with_connector_lazy({
+            let resolver = Resolver::default();
+            let resolve_name = move |name: Name| resolver.clone().resolve_host(name.to_string());
+            let mut connector = HttpConnector::new_with_resolver(tower::service_fn(resolve_name));
+            connector.enforce_http(false);
+            connector.set_nodelay(true);
+            connector
+        }),
         Some(proxy) => endpoint.connect_with_connector_lazy(tower::service_fn(move |uri| {
             connect_through_proxy(proxy.clone(), uri, default_port)
         })),
@@ -104,7 +117,7 @@ pub(crate) fn create_connection(
         .parse()
         .expect("hexadecimal digits are a valid header value");
     Ok(InterceptedService::new(
-        channel,
+        AuthenticatedChannel::new(channel, *network_id, options.credentials.clone()),
         NetworkIdInterceptor(header_value),
     ))
 }

@@ -9,6 +9,9 @@ use shardnote_protocol::spend_context::{DecidedBatch, SavedTransaction};
 
 use crate::proto::Payload;
 
+/// Part of the API: gateways compare a node's refusal with this text.
+const EXHAUSTED_BUDGET_DETAIL: &str = "the sender has exhausted its budget of invalid proofs";
+
 /// `Ok` means that a mempool holds the transaction, not that it is saved. Resubmission is safe.
 pub type SubmitResult = Result<(), SubmitError>;
 
@@ -50,6 +53,17 @@ impl SubmitError {
             code,
             detail: cause.to_string(),
         }
+    }
+
+    /// Returns a node's refusal of a sender that has exhausted its budget of invalid proofs.
+    pub fn from_exhausted_budget() -> Self {
+        Self::new(SubmitErrorCode::Overloaded, EXHAUSTED_BUDGET_DETAIL)
+    }
+
+    /// Whether this is [`Self::from_exhausted_budget`]. An operator's screened submissions have
+    /// another budget, so its gateway can verify the transaction and submit it again.
+    pub fn is_exhausted_budget(&self) -> bool {
+        self.code == SubmitErrorCode::Overloaded && self.detail == EXHAUSTED_BUDGET_DETAIL
     }
 
     /// Whether the same transaction can be accepted later.

@@ -5,8 +5,8 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 use shardnote_api::key_file::read_key_file;
-use shardnote_api::server::ServerOptions;
-use shardnote_api::{Limits, TlsFiles};
+use shardnote_api::server::{OperatorAuthenticator, ServerOptions};
+use shardnote_api::{Limits, ServerId, TlsFiles};
 use shardnote_protocol::chain::{ChainId, ShardId};
 use shardnote_protocol::genesis::{COMMITTEE_SIZE, Genesis, QUORUM_SIZE};
 use shardnote_protocol::network::Network;
@@ -68,6 +68,23 @@ fn get_default_table_cache_bytes() -> u64 {
     8 << 30
 }
 
+/// The file descriptors of the archive and the tables.
+const STORE_DESCRIPTOR_COUNT: u64 = 256;
+
+/// Makes `options` authenticate other operators, and reserve a descriptor for each server of `network`.
+pub(crate) fn add_network_options(
+    options: &mut ServerOptions,
+    network: &Network,
+    operator_key: Option<&OperatorKey>,
+) {
+    let server_count = network.nodes.len() + network.gateways.len();
+    options.reserved_descriptor_count = STORE_DESCRIPTOR_COUNT + server_count as u64;
+    options.authenticator = operator_key.map(|key| {
+        let server = ServerId::Gateway(key.public_key());
+        OperatorAuthenticator::new(*network.genesis.id(), server, &network.operators).into()
+    });
+}
+
 impl GatewayConfig {
     /// Returns a configuration with the default of every optional setting.
     pub fn new(network_file: PathBuf, data_directory: PathBuf, listen_address: SocketAddr) -> Self {
@@ -104,7 +121,7 @@ impl GatewayConfig {
             limits: self.limits.clone(),
             tls_acceptor: self.tls.as_ref().map(TlsFiles::load_acceptor).transpose()?,
             is_behind_proxy: self.behind_tls_proxy,
-            counters: Default::default(),
+            ..ServerOptions::default()
         })
     }
 

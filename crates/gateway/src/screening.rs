@@ -1,8 +1,9 @@
 //! Verifies proofs at the gateway while a shard receives a flood of invalid ones.
 //!
-//! Nodes refuse a connection that sends many invalid proofs, and all clients of a gateway share its
-//! connections. Verifying everything would cost a gateway as much as one node of every shard, so it
-//! verifies a shard's submissions only while the flood lasts.
+//! Verifying everything would cost a gateway as much as one node of every shard, so it verifies a
+//! shard's submissions only while a flood lasts. Nodes give an operator one budget of invalid proofs
+//! for unscreened submissions and one for screened ones. Its clients can exhaust only the first, and
+//! the gateway then screens what the nodes have refused and submits it again.
 
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -73,35 +74,34 @@ impl ProofScreen {
         }
     }
 
-    /// Returns `transactions` with a result for each. Without a flood, all results are `Ok`.
-    pub async fn check_transactions(
-        &self,
-        transactions: Vec<Transaction>,
-    ) -> (Arc<[Transaction]>, Vec<SubmitResult>) {
-        let transactions: Arc<[Transaction]> = transactions.into();
-        let is_flooded = self
-            .detector
+    /// Starts screening at once, because a node has refused further unscreened submissions.
+    pub fn start_screening(&self) {
+        self.record_invalid_answers(FLOOD_THRESHOLD);
+    }
+
+    pub fn is_screening(&self) -> bool {
+        self.detector
             .lock()
             .expect("no update panics")
             .screening_end
-            > Some(Instant::now());
-        let results = match self.verifier.clone().filter(|_| is_flooded) {
-            None => vec![Ok(()); transactions.len()],
-            Some(verifier) => self
-                .verify_transactions(verifier, transactions.clone())
-                .await
-                .unwrap_or_else(|| {
-                    vec![
-                        Err(SubmitError::new(
-                            SubmitErrorCode::Overloaded,
-                            "the gateway's proof verification is saturated"
-                        ));
-                        transactions.len()
-                    ]
-                }),
+            > Some(Instant::now())
+    }
+
+    /// Returns a result for each of `transactions`.
+    pub async fn check_transactions(&self, transactions: &Arc<[Transaction]>) -> Vec<SubmitResult> {
+        let Some(verifier) = self.verifier.clone() else {
+            return vec![Ok(()); transactions.len()];
+        };
+        let Some(results) = self
+            .verify_transactions(verifier, transactions.clone())
+            .await
+        else {
+            let detail = "the gateway's proof verification is saturated";
+            let refusal = SubmitError::new(SubmitErrorCode::Overloaded, detail);
+            return vec![Err(refusal); transactions.len()];
         };
         self.record_invalid_answers(count_invalid_results(&results));
-        (transactions, results)
+        results
     }
 
     /// Returns `None` if no worker becomes free within an epoch.

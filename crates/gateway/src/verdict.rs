@@ -82,7 +82,7 @@ impl Verdict {
                 .filter(|other| other.code == error.code)
                 .count()
         };
-        Err(refusals.iter().max_by_key(count_equal_codes).cloned().unwrap_or_else(|| {
+        Err(refusals.iter().max_by_key(|error| (count_equal_codes(error), error.is_exhausted_budget())).cloned().unwrap_or_else(|| {
             SubmitError::new(SubmitErrorCode::Unavailable, format!("too few nodes of the shard accepted the transaction, and only refusal_count={refusal_count} refused it"))
         }))
     }

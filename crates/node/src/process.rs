@@ -84,7 +84,8 @@ pub fn load_checkpoint(config: &NodeConfig) -> Result<(), NodeError> {
 pub fn run(config: NodeConfig) -> Result<(), NodeError> {
     let network = config.load_network()?;
     let membership = Arc::new(config.load_membership(&network)?);
-    tracing::info!(node = %membership.local_peer, "starting");
+    let descriptor_limit = shardnote_api::server::raise_descriptor_limit();
+    tracing::info!(node = %membership.local_peer, descriptor_limit, "starting");
     let may_resume = Arc::new(AtomicBool::new(take_resume_permission(&config)?));
     let mut failure_count = 0;
     let mut has_failed_while_full = false;
@@ -169,7 +170,12 @@ fn run_until_failure(
             let address = config.api_listen_address;
             NodeError::Listen { address, cause }
         })?;
-        let api = serve_api(api_listener, *network.genesis.id(), Arc::new(node.services));
+        let api = serve_api(
+            api_listener,
+            network,
+            membership.local_peer,
+            Arc::new(node.services),
+        );
         select! {
             error = node.task.wait_for_failure() => Err(error),
             _ = network_task => Err(NodeError::TaskStopped { task: "network" }),

@@ -128,10 +128,7 @@ pub(crate) fn run_on_nodes(
                     .services
                     .clone();
                 context.child("client").spawn(|_| async move {
-                    let origin = SubmitOrigin {
-                        connection_id: 0,
-                        is_backup: false,
-                    };
+                    let origin = SubmitOrigin::from_operator(0);
                     let results = handle
                         .submit_transactions(origin, vec![(*transaction).clone()])
                         .await;

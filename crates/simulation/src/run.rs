@@ -193,8 +193,8 @@ async fn submit_transaction(
 ) -> Result<(), SubmitErrorCode> {
     let requests = handles.into_iter().enumerate().map(|(index, handle)| {
         let origin = SubmitOrigin {
-            connection_id: 0,
             is_backup: index > 0,
+            ..SubmitOrigin::from_operator(0)
         };
         let transactions = vec![(*transaction).clone()];
         let request = async move { handle.submit_transactions(origin, transactions).await };

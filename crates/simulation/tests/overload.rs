@@ -136,10 +136,7 @@ fn run_traffic(
                     .collect();
                 let (sender, submitted_ms) = (sender.clone(), context.current().epoch_millis());
                 context.child("client").spawn(move |_| async move {
-                    let origin = SubmitOrigin {
-                        connection_id: 1,
-                        is_backup: false,
-                    };
+                    let origin = SubmitOrigin::from_operator(1);
                     let results = (handle.submit_transactions(origin, transactions.clone())).await;
                     for (transaction, result) in transactions.into_iter().zip(results) {
                         sender

@@ -1,22 +1,27 @@
 //! Applies the limits to each request before a handler sees it, and accounts for its response.
 
-use std::net::IpAddr;
-use std::sync::Arc;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use axum::Router;
 use axum::body::Body;
-use axum::http::{HeaderMap, Request, Response, StatusCode, header};
+use axum::http::{HeaderMap, HeaderValue, Request, Response, StatusCode, header};
 use axum::response::IntoResponse;
 use bytes::{Bytes, BytesMut};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use tokio::sync::{Notify, OwnedSemaphorePermit};
 use tokio::task::AbortHandle;
+use tonic::{Code, Status};
 use tower::ServiceExt;
 
-use super::limits::{ClientQuota, ClientTable, acquire_permits, build_limit_error};
+use super::ServerOptions;
+use super::clients::ClientTable;
+use super::connections::{ConnectionHandle, ConnectionTable};
+use super::quota::ClientQuota;
+use crate::session::{CHALLENGE_PATH, SESSION_HEADER};
 use crate::{ApiError, MAX_REQUEST_BYTES};
 
 const REQUEST_BODY_TIMEOUT: Duration = Duration::from_secs(20);
@@ -24,75 +29,161 @@ const REQUEST_BODY_TIMEOUT: Duration = Duration::from_secs(20);
 const SEND_TIMEOUT: Duration = Duration::from_secs(120);
 const LARGE_FRAME_BYTES: usize = 16 << 10;
 
-/// The sequence number of a connection, in the extensions of each of its requests.
-#[derive(Clone, Copy)]
-pub(crate) struct ConnectionId(pub(crate) u64);
+/// Requests for these paths have a quota that no other request can exhaust.
+const PROBE_PATHS: [&str; 7] = [
+    "/health",
+    "/serving",
+    "/ready",
+    "/metrics",
+    "/shardnote.v1.Node/GetStatus",
+    "/shardnote.v1.Node/GetHealth",
+    CHALLENGE_PATH,
+];
+
+/// What the connections of one server share.
+pub(super) struct ServerContext {
+    pub(super) router: Router,
+    pub(super) options: ServerOptions,
+    pub(super) clients: ClientTable,
+    pub(super) connections: ConnectionTable,
+}
 
 /// What the requests of one connection share.
 pub(super) struct ConnectionContext {
-    pub(super) id: ConnectionId,
-    pub(super) router: Router,
-    pub(super) clients: Arc<ClientTable>,
-    pub(super) peer_address: IpAddr,
-    pub(super) is_behind_proxy: bool,
+    pub(super) server: Arc<ServerContext>,
+    pub(super) handle: Arc<ConnectionHandle>,
     /// Notified when a request starts.
     pub(super) activity: Notify,
-    /// Notified when the connection must be closed.
-    pub(super) send_timeout: Notify,
+    peer_address: IpAddr,
+    /// The quota against whose `client_max_connections` this connection counts.
+    owner: Mutex<Option<(Arc<ClientQuota>, OwnedSemaphorePermit)>>,
 }
 
 impl ConnectionContext {
+    pub(super) fn new(server: Arc<ServerContext>, peer_address: IpAddr) -> Self {
+        Self {
+            handle: server.connections.insert_connection(peer_address),
+            server,
+            activity: Notify::new(),
+            peer_address,
+            owner: Mutex::default(),
+        }
+    }
+
     pub(super) async fn handle_request(
         self: Arc<Self>,
         request: Request<Incoming>,
     ) -> Response<Body> {
         self.activity.notify_one();
-        let content_type = request.headers().get(header::CONTENT_TYPE);
-        let is_grpc =
-            content_type.is_some_and(|value| value.as_bytes().starts_with(b"application/grpc"));
-        let counters = self.clients.shared.counters.clone();
-        match self.admit_request(request).await {
-            Ok(response) => {
-                counters.admitted_requests.fetch_add(1, Ordering::Relaxed);
-                response
-            }
-            Err(error) => {
-                counters.refused_requests.fetch_add(1, Ordering::Relaxed);
-                match error {
-                    error if is_grpc => tonic::Status::from(error).into_http(),
-                    ApiError::Overloaded { detail } => {
-                        (StatusCode::TOO_MANY_REQUESTS, detail).into_response()
-                    }
-                    error => (StatusCode::BAD_REQUEST, error.to_string()).into_response(),
-                }
+        let options = &self.server.options;
+        let grpc_content_type = (request.headers().get(header::CONTENT_TYPE).cloned())
+            .filter(|value| value.as_bytes().starts_with(b"application/grpc"));
+        let result = match self.find_quota(&request) {
+            Some(quota) => self
+                .admit_request(request, quota)
+                .await
+                .map_err(Status::from),
+            None => Err(Status::unauthenticated(
+                "the session is invalid, or the request is a replay",
+            )),
+        };
+        let counter = match result {
+            Ok(_) => &options.counters.admitted_requests,
+            Err(_) => &options.counters.refused_requests,
+        };
+        counter.fetch_add(1, Ordering::Relaxed);
+        let mut response = result.unwrap_or_else(|status| build_refusal(status, grpc_content_type));
+        response
+            .headers_mut()
+            .extend(options.response_headers.clone());
+        response
+    }
+
+    /// Returns the quota of the request's owner, or `None` if it claims an operator without proof.
+    fn find_quota(&self, request: &Request<Incoming>) -> Option<Arc<ClientQuota>> {
+        let ServerContext {
+            options, clients, ..
+        } = &*self.server;
+        let (path, headers) = (request.uri().path(), request.headers());
+        let forwarded_address =
+            parse_forwarded_address(headers).filter(|_| options.is_behind_proxy);
+        let address = forwarded_address.unwrap_or(self.peer_address);
+        if headers.contains_key(SESSION_HEADER) {
+            let admit_verification = || {
+                clients
+                    .probes
+                    .get_quota(address)
+                    .request_rate
+                    .take_tokens(1)
+                    == 1
+            };
+            let authenticator = options.authenticator.as_ref()?;
+            let operator_index =
+                authenticator.authenticate_request(path, headers, admit_verification)?;
+            return Some(clients.operators[operator_index].clone());
+        }
+        if PROBE_PATHS.contains(&path) {
+            return Some(clients.probes.get_quota(address));
+        }
+        if options.is_behind_proxy && forwarded_address.is_none() {
+            let counter = &options.counters.unattributed_requests;
+            let request_count = counter.fetch_add(1, Ordering::Relaxed) + 1;
+            if request_count.is_power_of_two() {
+                tracing::warn!(
+                    request_count,
+                    "the proxy sends no usable X-Forwarded-For header, so its clients share one quota"
+                );
             }
         }
+        Some(clients.unauthenticated.get_quota(address))
+    }
+
+    /// Counts this connection against the `client_max_connections` of `quota`.
+    ///
+    /// Within that limit an operator's connection is exempt from eviction, and beyond it the
+    /// connection still works. A proxy's connections belong to none of its unauthenticated clients.
+    fn assign_owner(&self, quota: &Arc<ClientQuota>) -> Result<(), ApiError> {
+        let mut owner = self.owner.lock().expect("no update panics");
+        if quota.operator().is_some() {
+            if owner
+                .as_ref()
+                .is_none_or(|(owner, _)| owner.operator().is_none())
+                && let Ok(permit) = quota.connections.clone().try_acquire_owned()
+            {
+                self.server.connections.remove_connection(&self.handle);
+                *owner = Some((quota.clone(), permit));
+            }
+        } else if owner.is_none() && !self.server.options.is_behind_proxy {
+            let limit = quota.pool.limits.client_max_connections;
+            let permit =
+                quota.acquire_permits(&quota.connections, 1, "client_max_connections", limit)?;
+            *owner = Some((quota.clone(), permit));
+        }
+        Ok(())
     }
 
     async fn admit_request(
-        self: Arc<Self>,
+        &self,
         request: Request<Incoming>,
+        quota: Arc<ClientQuota>,
     ) -> Result<Response<Body>, ApiError> {
-        let forwarded_address = self
-            .is_behind_proxy
-            .then(|| parse_forwarded_address(request.headers()))
-            .flatten();
-        let quota = self
-            .clients
-            .get_quota(forwarded_address.unwrap_or(self.peer_address));
-        let limits = &quota.shared.limits;
+        let limits = &quota.pool.limits;
+        if !PROBE_PATHS.contains(&request.uri().path()) || quota.operator().is_some() {
+            self.assign_owner(&quota)?;
+        }
         if quota.request_rate.take_tokens(1) == 0 {
-            return Err(build_limit_error(
+            return Err(quota.refuse_request(
                 "client_requests_per_second",
                 limits.client_requests_per_second,
             ));
         }
-        let request_permit = acquire_permits(
+        let request_permit = quota.acquire_permits(
             &quota.requests,
             1,
             "client_max_requests",
             limits.client_max_requests,
         )?;
+        let (handle, request_reference) = (self.handle.clone(), self.handle.requests.clone());
         let (mut parts, body) = request.into_parts();
         let (body, _byte_permits) =
             tokio::time::timeout(REQUEST_BODY_TIMEOUT, read_body(body, &quota))
@@ -103,8 +194,8 @@ impl ConnectionContext {
                     ),
                 })??;
         parts.extensions.insert(quota.clone());
-        parts.extensions.insert(self.id);
         let Ok(response) = self
+            .server
             .router
             .clone()
             .oneshot(Request::from_parts(parts, Body::from(body)))
@@ -112,19 +203,39 @@ impl ConnectionContext {
         Ok(response.map(|body| {
             Body::new(body.map_frame(move |frame| {
                 // The request counts against `client_max_requests` until its response body is dropped.
-                let _ = &request_permit;
+                let _ = (&request_permit, &request_reference);
                 frame.map_data(|data| {
-                    Bytes::from_owner(UnsentFrame::new(data, quota.clone(), &self))
+                    Bytes::from_owner(UnsentFrame::new(data, quota.clone(), &handle))
                 })
             }))
         }))
     }
 }
 
+/// Answers a gRPC or gRPC-Web request with its own content type, and any other with plain text.
+fn build_refusal(status: Status, grpc_content_type: Option<HeaderValue>) -> Response<Body> {
+    let Some(content_type) = grpc_content_type else {
+        let code = match status.code() {
+            Code::ResourceExhausted => StatusCode::TOO_MANY_REQUESTS,
+            _ => StatusCode::BAD_REQUEST,
+        };
+        return (code, status.message().to_owned()).into_response();
+    };
+    let mut response = status.into_http();
+    response
+        .headers_mut()
+        .insert(header::CONTENT_TYPE, content_type);
+    response
+}
+
 /// Returns the address that the nearest proxy appended. The client controls all earlier ones.
 fn parse_forwarded_address(headers: &HeaderMap) -> Option<IpAddr> {
     let value = headers.get_all("x-forwarded-for").iter().next_back()?;
-    value.to_str().ok()?.rsplit(',').next()?.trim().parse().ok()
+    let entry = value.as_bytes().rsplit(|&byte| byte == b',').next()?;
+    let entry = str::from_utf8(entry).ok()?.trim();
+    // Some proxies append the client's port.
+    let parse_with_port = |_| entry.parse().map(|address: SocketAddr| address.ip());
+    entry.parse().or_else(parse_with_port).ok()
 }
 
 /// Reads a whole request body, and reserves each byte from both budgets as it arrives.
@@ -132,17 +243,17 @@ async fn read_body(
     mut body: Incoming,
     quota: &ClientQuota,
 ) -> Result<(Bytes, [OwnedSemaphorePermit; 2]), ApiError> {
-    let limits = &quota.shared.limits;
+    let limits = &quota.pool.limits;
     let reserve_bytes = |count| {
         Ok::<_, ApiError>([
-            acquire_permits(
+            quota.acquire_permits(
                 &quota.request_bytes,
                 count,
                 "client_max_buffered_bytes",
                 limits.client_max_buffered_bytes,
             )?,
-            acquire_permits(
-                &quota.shared.request_bytes,
+            quota.acquire_permits(
+                &quota.pool.request_bytes,
                 count,
                 "max_buffered_bytes",
                 limits.max_buffered_bytes,
@@ -164,10 +275,9 @@ async fn read_body(
             });
         }
         if quota.request_byte_rate.take_tokens(data.len()) < data.len() {
-            return Err(build_limit_error(
-                "client_bytes_per_second",
-                limits.client_bytes_per_second,
-            ));
+            return Err(
+                quota.refuse_request("client_bytes_per_second", limits.client_bytes_per_second)
+            );
         }
         for (permit, addition) in permits.iter_mut().zip(reserve_bytes(data.len() as u32)?) {
             permit.merge(addition);
@@ -185,13 +295,13 @@ struct UnsentFrame {
 }
 
 impl UnsentFrame {
-    fn new(data: Bytes, quota: Arc<ClientQuota>, connection: &Arc<ConnectionContext>) -> Self {
+    fn new(data: Bytes, quota: Arc<ClientQuota>, connection: &Arc<ConnectionHandle>) -> Self {
         quota.add_unsent_bytes(data.len());
         let timer = (data.len() >= LARGE_FRAME_BYTES).then(|| {
             let connection = connection.clone();
             let close_connection = async move {
                 tokio::time::sleep(SEND_TIMEOUT).await;
-                connection.send_timeout.notify_one();
+                connection.close_signal.notify_one();
             };
             tokio::spawn(close_connection).abort_handle()
         });

@@ -187,6 +187,7 @@ async fn start_gateway(ledger: Arc<TestLedger>, network_file: &Path) -> Result<(
             *genesis.id(),
             replay,
             Default::default(),
+            Default::default(),
         ));
     }
     let mut network = Network {

@@ -320,7 +320,20 @@ async fn keeps_a_flood_of_invalid_proofs_away_from_the_nodes() {
     network.set_chain_behavior(SHARD_CHAIN, Correct);
     // The mock nodes would now accept the invalid proof.
     assert_eq!(
-        submit(&gateway, &[invalid, valid]).await,
+        submit(&gateway, &[invalid.clone(), valid.clone()]).await,
         [Some(Invalid), None]
+    );
+
+    // A gateway that has not seen the flood learns of it from the first refusal.
+    drop(gateway);
+    let gateway = network.start_gateway().await;
+    network.set_chain_behavior(SHARD_CHAIN, Behavior::BudgetExhausted);
+    assert_eq!(
+        submit(&gateway, &[invalid.clone(), valid]).await,
+        [Some(Invalid), None]
+    );
+    let requests = take_requests(&network, SHARD);
+    assert!(
+        !(requests.iter()).any(|(origin, batch)| origin.is_screened && batch.contains(&invalid))
     );
 }

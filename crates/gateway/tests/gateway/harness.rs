@@ -84,6 +84,7 @@ impl MockNetwork {
             for &public_key in &genesis.get_committee(chain).unwrap().members {
                 let node = Arc::new(MockNode::new(
                     chain,
+                    committee.len() as u8,
                     *genesis.id(),
                     store.clone(),
                     height.subscribe(),

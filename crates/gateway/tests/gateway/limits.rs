@@ -10,8 +10,6 @@ use shardnote_api::{
     ApiError, Limits, MAX_REQUEST_BYTES, MAX_SUBMIT_COUNT, NETWORK_ID_HEADER, SubmitErrorCode,
 };
 use shardnote_protocol::encoding::encode;
-use tokio::io::AsyncReadExt;
-use tokio::net::TcpStream;
 
 use crate::harness::*;
 
@@ -109,12 +107,13 @@ async fn counts_open_streams_and_connections() {
     );
     drop(stream);
     wait_until(async || gateway.client.list_chain_tips().await.ok()).await;
-    let mut second_connection = TcpStream::connect(gateway.address).await.unwrap();
-    let read = tokio::time::timeout(Duration::from_secs(9), second_connection.read(&mut [0])).await;
-    assert!(
-        matches!(read, Ok(Ok(0))),
-        "the gateway must close it before the 10 s handshake timeout"
+    let second_client =
+        network.create_client(&format!("http://{}", gateway.address), &Default::default());
+    assert_overloaded(
+        second_client.list_chain_tips().await,
+        "client_max_connections=1",
     );
+    assert_eq!(gateway.get_page("/health").await.0, 200);
 }
 
 #[tokio::test]
@@ -130,7 +129,7 @@ async fn trusts_only_the_address_that_the_proxy_appended() {
         .await;
     let get_code = async |addresses: &str| {
         gateway
-            .get_page_with("/health", &format!("X-Forwarded-For: {addresses}\r\n"))
+            .get_page_with("/status.css", &format!("X-Forwarded-For: {addresses}\r\n"))
             .await
             .0
     };
@@ -139,6 +138,9 @@ async fn trusts_only_the_address_that_the_proxy_appended() {
         (1..=100).map(async |index| get_code(&format!("192.0.2.{index}, 2001:db8::{index}")).await);
     assert!(futures::future::join_all(requests).await.contains(&429));
     assert_eq!(get_code("2001:db8::1, 2001:db8:1::1").await, 200);
+    for index in 1..=20 {
+        assert_eq!(get_code(&format!("192.0.2.{index}:443")).await, 200);
+    }
 }
 
 #[tokio::test]

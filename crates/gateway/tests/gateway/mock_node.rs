@@ -4,16 +4,25 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use shardnote_api::server::{OperatorAuthenticator, ServerOptions};
 use shardnote_api::*;
 use shardnote_protocol::block::{Block, Body};
 use shardnote_protocol::certificate::Segment;
 use shardnote_protocol::chain::{ChainId, NetworkId};
+use shardnote_protocol::operator::{Operator, OperatorKey};
 use shardnote_protocol::transaction::Transaction;
 use shardnote_store::MemoryStore;
 use shardnote_store::archive::{ArchiveReader, SEGMENT_LIMIT};
 use tokio::net::TcpSocket;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
+
+/// The seed of the only operator that mock nodes know.
+pub const KNOWN_OPERATOR_SEED: [u8; 32] = [0x77; 32];
+
+pub fn create_known_operator() -> Operator {
+    OperatorKey::from_seed(&KNOWN_OPERATOR_SEED).to_operator("known", Vec::new())
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Behavior {
@@ -28,6 +37,8 @@ pub enum Behavior {
     Refusing(SubmitErrorCode),
     /// Accepts this many transactions of each request, and refuses the others as overloaded.
     Limited(usize),
+    /// Refuses each unscreened submission because its sender has sent too many invalid proofs.
+    BudgetExhausted,
     /// Removes a signature from each certificate.
     ShortCertificate,
     /// Empties the body of the first block of each segment.
@@ -36,6 +47,7 @@ pub enum Behavior {
 
 pub struct MockNode {
     chain: ChainId,
+    signer_index: u8,
     network_id: NetworkId,
     store: Arc<MemoryStore>,
     height: watch::Receiver<u64>,
@@ -50,12 +62,14 @@ impl MockNode {
     /// Creates a dead node that serves `store` up to `height` once it is alive.
     pub fn new(
         chain: ChainId,
+        signer_index: u8,
         network_id: NetworkId,
         store: Arc<MemoryStore>,
         height: watch::Receiver<u64>,
     ) -> Self {
         Self {
             chain,
+            signer_index,
             network_id,
             store,
             height,
@@ -79,11 +93,21 @@ impl MockNode {
         socket
             .bind(self.reserved_socket.local_addr().unwrap())
             .unwrap();
+        let server_id = ServerId::Node {
+            chain: self.chain,
+            signer_index: self.signer_index,
+        };
+        let authenticator =
+            OperatorAuthenticator::new(self.network_id, server_id, &[create_known_operator()]);
         let server = serve_node(
             socket.listen(64).unwrap(),
             self.network_id,
             self.clone(),
             Default::default(),
+            ServerOptions {
+                authenticator: Some(Arc::new(authenticator)),
+                ..ServerOptions::default()
+            },
         );
         let mut behavior = self.behavior.subscribe();
         tasks.spawn(async move {
@@ -122,6 +146,9 @@ impl NodeHandler for MockNode {
         let behavior = self.wait_while_silent().await;
         let get_result = |index| match behavior {
             Behavior::Refusing(code) => Err(SubmitError::new(code, "mock refusal")),
+            Behavior::BudgetExhausted if !origin.is_screened => {
+                Err(SubmitError::from_exhausted_budget())
+            }
             Behavior::Limited(limit) if index >= limit => {
                 Err(SubmitError::new(SubmitErrorCode::Overloaded, "mock limit"))
             }

@@ -42,6 +42,16 @@ pub(super) enum Overload {
     },
 }
 
+impl Overload {
+    pub fn limit_name(self) -> &'static str {
+        match self {
+            Self::Retail { .. } => "shard_backlog",
+            Self::Bulk { .. } => "bulk_backlog",
+            Self::Parent { .. } => "parent_backlog",
+        }
+    }
+}
+
 pub(super) struct OverloadDetector {
     timing: Timing,
     /// The time and retail count of each block of the epoch that ends at the newest block.

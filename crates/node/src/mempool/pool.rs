@@ -1,6 +1,10 @@
 //! The verified transactions that wait for a block. No two of them conflict.
 
-use super::{class::ByClass, gossip::RelayState, overload::Waiting, recent::RecentMap};
+use super::{
+    class::ByClass, debits::DebitIndex, gossip::RelayState, overload::Waiting, queue::Source,
+    recent::RecentMap,
+};
+use shardnote_ledger::Account;
 use shardnote_protocol::{
     block::Block,
     note::Nullifier,
@@ -13,9 +17,6 @@ use std::{
 };
 
 pub(super) const MAX_POOL_SIZE: usize = 16_384;
-/// A debit that is not its account's next may never execute, and then pays no fee. Such debits are
-/// refused once the pool holds this many debits.
-pub(super) const MAX_WAITING_DEBIT_COUNT: usize = MAX_POOL_SIZE / 4;
 const FINALIZED_ID_COUNT: usize = 65_536;
 
 /// Why a valid transaction does not enter the pool.
@@ -23,6 +24,8 @@ const FINALIZED_ID_COUNT: usize = 65_536;
 pub(super) enum PoolRefusal {
     #[error("the mempool has reached its limit={limit}")]
     Full { limit: usize },
+    #[error("the debit cannot execute yet, and its sender has reached the limit of such debits")]
+    WaitingDebit,
     #[error("another pending transaction uses the same nullifier or nonce")]
     Conflict,
 }
@@ -33,14 +36,6 @@ pub(super) struct Entry {
     /// When it entered the verification queue.
     pub arrival_ms: u64,
     pub relay: RelayState,
-}
-
-/// The pooled debits of one account.
-#[derive(Default)]
-struct Debits {
-    /// The account's nonce in the finalized state.
-    next_nonce: u64,
-    sequences: BTreeMap<u64, u64>,
 }
 
 /// The entries of one class that have no debit. A debit may wait for its nonce on an idle shard.
@@ -56,8 +51,7 @@ pub(super) struct Pool {
     next_sequence: u64,
     ids: HashMap<TransactionId, u64>,
     nullifiers: HashMap<Nullifier, u64>,
-    accounts: BTreeMap<PublicKey, Debits>,
-    debit_count: usize,
+    debits: DebitIndex,
     classes: ByClass<ClassIndex>,
     anchor_heights: BTreeSet<(u64, u64)>,
     finalized_ids: RecentMap<()>,
@@ -70,8 +64,7 @@ impl Pool {
             next_sequence: 0,
             ids: HashMap::new(),
             nullifiers: HashMap::new(),
-            accounts: BTreeMap::new(),
-            debit_count: 0,
+            debits: DebitIndex::default(),
             classes: ByClass::default(),
             anchor_heights: BTreeSet::new(),
             finalized_ids: RecentMap::new(FINALIZED_ID_COUNT),
@@ -80,6 +73,11 @@ impl Pool {
 
     pub fn size(&self) -> usize {
         self.entries.len()
+    }
+
+    /// Returns the number of entries other than waiting debits.
+    pub fn count_executable(&self) -> usize {
+        self.entries.len() - self.debits.count_waiting()
     }
 
     /// Describes the entries without a debit.
@@ -111,16 +109,22 @@ impl Pool {
     }
 
     /// Returns the transactions for which `selector` returns true, in order of arrival.
+    /// Its second argument is the size of the pool, without the waiting debits unless the entry is one.
     pub fn select_relays(
         &mut self,
-        mut selector: impl FnMut(&mut RelayState) -> bool,
+        mut selector: impl FnMut(&mut RelayState, usize) -> bool,
     ) -> Vec<Arc<Transaction>> {
-        (self.entries.values_mut())
-            .filter_map(|entry| selector(&mut entry.relay).then(|| entry.transaction.clone()))
-            .collect()
+        let (size, executable_count) = (self.size(), self.count_executable());
+        let select_entry = |entry: &mut Entry| {
+            let debit = entry.transaction.effects.debit;
+            let is_waiting = debit.is_some_and(|debit| self.debits.is_waiting(&debit));
+            let pool_size = if is_waiting { size } else { executable_count };
+            selector(&mut entry.relay, pool_size).then(|| entry.transaction.clone())
+        };
+        self.entries.values_mut().filter_map(select_entry).collect()
     }
 
-    /// Checks that the pool holds fewer than `limit` entries and none that conflicts.
+    /// Checks that the pool holds fewer than `limit` executable entries and none that conflicts.
     pub fn check_vacancy(
         &self,
         transaction: &Transaction,
@@ -129,25 +133,25 @@ impl Pool {
         if self.list_conflicts(transaction).next().is_some() {
             return Err(PoolRefusal::Conflict);
         }
-        if self.size() >= limit {
+        if self.count_executable() >= limit {
             return Err(PoolRefusal::Full { limit });
         }
         Ok(())
     }
 
-    /// Inserts a new entry. `next_nonce` is the finalized nonce of its debited account, if any.
-    pub fn insert_entry(&mut self, entry: Entry, next_nonce: u64) -> Result<(), PoolRefusal> {
+    /// Inserts a new entry of `source`. `state` is the finalized one of its debited account, if any.
+    pub fn insert_entry(
+        &mut self,
+        entry: Entry,
+        source: Source,
+        state: Account,
+    ) -> Result<(), PoolRefusal> {
         self.check_vacancy(&entry.transaction, MAX_POOL_SIZE)?;
         let (effects, sequence) = (&entry.transaction.effects, self.next_sequence);
         if let Some(debit) = &effects.debit {
-            if debit.nonce > next_nonce && self.debit_count >= MAX_WAITING_DEBIT_COUNT {
-                let limit = MAX_WAITING_DEBIT_COUNT;
-                return Err(PoolRefusal::Full { limit });
+            if !self.debits.insert_debit(debit, sequence, source, state) {
+                return Err(PoolRefusal::WaitingDebit);
             }
-            let debits = self.accounts.entry(debit.account).or_default();
-            debits.next_nonce = debits.next_nonce.max(next_nonce);
-            debits.sequences.insert(debit.nonce, sequence);
-            self.debit_count += 1;
         } else {
             let class = self.classes.get_mut(effects.is_bulk());
             class.sequences.insert(sequence);
@@ -175,10 +179,15 @@ impl Pool {
         for sequence in self.list_conflicts(transaction).collect::<Vec<_>>() {
             self.remove_sequence(sequence);
         }
-        if let Some(debit) = &transaction.effects.debit
-            && let Some(debits) = self.accounts.get_mut(&debit.account)
-        {
-            debits.next_nonce = debits.next_nonce.max(debit.nonce + 1);
+        if let Some(debit) = &transaction.effects.debit {
+            self.debits.record_finalized(debit);
+        }
+    }
+
+    /// Removes the debits that finalized blocks have invalidated. `read_state` reads an account.
+    pub fn revalidate_debits(&mut self, read_state: impl Fn(&PublicKey) -> Option<Account>) {
+        for sequence in self.debits.list_invalidated(read_state) {
+            self.remove_sequence(sequence);
         }
     }
 
@@ -204,10 +213,10 @@ impl Pool {
                 return Some(entry).filter(&is_unspent);
             };
             // The turn of any debit of an account goes to the account's next nonce.
-            let debits = &self.accounts[&debit.account];
             let nonce = next_nonces.entry(debit.account).or_default();
-            *nonce = debits.next_nonce.max(*nonce);
-            let entry = Some(&self.entries[debits.sequences.get(nonce)?]).filter(&is_unspent)?;
+            *nonce = self.debits.get_next_nonce(&debit.account).max(*nonce);
+            let sequence = self.debits.find_sequence(&debit.account, *nonce)?;
+            let entry = Some(&self.entries[&sequence]).filter(&is_unspent)?;
             *nonce += 1;
             Some(entry)
         })
@@ -215,16 +224,12 @@ impl Pool {
 
     fn list_conflicts(&self, transaction: &Transaction) -> impl Iterator<Item = u64> {
         let effects = &transaction.effects;
-        let same_nonce = (effects.debit.as_ref()).and_then(|debit| {
-            self.accounts
-                .get(&debit.account)?
-                .sequences
-                .get(&debit.nonce)
-        });
+        let same_nonce = (effects.debit)
+            .and_then(|debit| self.debits.find_sequence(&debit.account, debit.nonce));
         (effects.nullifiers.iter())
             .filter_map(|nullifier| self.nullifiers.get(nullifier))
-            .chain(same_nonce)
             .copied()
+            .chain(same_nonce)
     }
 
     fn remove_sequence(&mut self, sequence: u64) {
@@ -241,14 +246,8 @@ impl Pool {
         if class.sequences.remove(&sequence) {
             class.output_count -= effects.outputs.len();
         }
-        if let Some(debit) = &effects.debit
-            && let Some(debits) = self.accounts.get_mut(&debit.account)
-        {
-            debits.sequences.remove(&debit.nonce);
-            self.debit_count -= 1;
-            if debits.sequences.is_empty() {
-                self.accounts.remove(&debit.account);
-            }
+        if let Some(debit) = &effects.debit {
+            self.debits.remove_debit(debit);
         }
     }
 }

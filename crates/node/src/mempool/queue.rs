@@ -1,6 +1,7 @@
 //! The transactions that wait for verification, with one queue and one budget for each source.
 
 use super::class::ByClass;
+use shardnote_api::SubmitOrigin;
 use std::{
     collections::{BTreeMap, VecDeque},
     ops::Bound,
@@ -14,15 +15,27 @@ pub(super) const MIN_BATCH_SHARE: usize = 8;
 pub(super) const INVALID_PROOF_BUDGET: u64 = 50;
 /// While retail items wait, bulk items get one index of a batch in this many.
 const BULK_INDEX_PERIOD: usize = 4;
-const MAX_RECORD_COUNT: usize = 16_384;
 
 /// Who sent a transaction to this node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Source {
     /// The committee member with this index.
     Peer(u8),
-    /// A connection to the API.
-    Connection(u64),
+    /// The operator with this index in the network file. What its gateways have verified is a
+    /// separate source, whose budget no client of theirs can exhaust.
+    Operator { index: u16, is_screened: bool },
+    /// All other clients of the API together.
+    Unauthenticated,
+}
+
+impl From<SubmitOrigin> for Source {
+    fn from(origin: SubmitOrigin) -> Self {
+        let is_screened = origin.is_screened;
+        (origin.operator_index).map_or(Self::Unauthenticated, |index| Self::Operator {
+            index,
+            is_screened,
+        })
+    }
 }
 
 /// Why a source cannot queue a transaction now.
@@ -32,6 +45,15 @@ pub(super) enum QueueRefusal {
     Full { limit: usize },
     #[error("this source has sent more than {INVALID_PROOF_BUDGET} invalid proofs per epoch")]
     BudgetExceeded,
+}
+
+impl QueueRefusal {
+    pub fn limit_name(self) -> &'static str {
+        match self {
+            Self::Full { .. } => "verification_queue",
+            Self::BudgetExceeded => "invalid_proof_budget",
+        }
+    }
 }
 
 /// The recent behaviour of a source.
@@ -79,7 +101,7 @@ impl<T> FairQueue<T> {
 
     /// Checks that `source` is within its budget and its share of the queue.
     ///
-    /// Once `capacity` items wait, a connection is limited to an equal share of it. Peers keep a
+    /// Once `capacity` items wait, a client is limited to an equal share of it. Peers keep a
     /// whole `capacity`, because their transactions will be in blocks and need verification anyway.
     pub fn check_vacancy(&self, source: Source, now_ms: u64) -> Result<(), QueueRefusal> {
         if self.is_over_budget(source, now_ms) {
@@ -88,7 +110,8 @@ impl<T> FairQueue<T> {
         let own_length = self.queues.get(&source).map_or(0, SourceQueue::length);
         let source_count = self.queues.len() + usize::from(own_length == 0);
         let limit = match source {
-            Source::Connection(_) if self.length >= self.capacity => self.capacity / source_count,
+            Source::Peer(_) => self.capacity,
+            _ if self.length >= self.capacity => self.capacity / source_count,
             _ => self.capacity,
         };
         if own_length >= limit {
@@ -141,9 +164,6 @@ impl<T> FairQueue<T> {
     /// removes and returns its queued items.
     pub fn record_verdict(&mut self, source: Source, is_valid: bool, now_ms: u64) -> VecDeque<T> {
         let now_us = now_ms * 1000;
-        if self.records.len() >= MAX_RECORD_COUNT {
-            (self.records).retain(|_, record| record.recovery_time_us > now_us);
-        }
         let record = self.records.entry(source).or_default();
         if is_valid {
             record.valid_count = MAX_BATCH_SIZE.min(record.valid_count + 1);
@@ -174,8 +194,15 @@ impl<T> FairQueue<T> {
 mod tests {
     use super::*;
 
-    const FLOODER: Source = Source::Connection(1);
-    const CLIENT: Source = Source::Connection(2);
+    const fn create_operator(index: u16) -> Source {
+        Source::Operator {
+            index,
+            is_screened: false,
+        }
+    }
+
+    const FLOODER: Source = Source::Unauthenticated;
+    const CLIENT: Source = create_operator(2);
 
     /// Returns how many items `source` can queue.
     fn fill_queue(queue: &mut FairQueue<()>, source: Source) -> usize {
@@ -191,9 +218,9 @@ mod tests {
     }
 
     #[test]
-    fn full_queue_leaves_a_share_for_each_connection_and_a_capacity_for_each_peer() {
+    fn full_queue_leaves_a_share_for_each_client_and_a_capacity_for_each_peer() {
         let mut queue = FairQueue::new(600, 1000);
-        let sources = [FLOODER, CLIENT, Source::Peer(3), Source::Connection(3)];
+        let sources = [FLOODER, CLIENT, Source::Peer(3), create_operator(3)];
         let counts = sources.map(|source| fill_queue(&mut queue, source));
         assert_eq!(counts, [600, 300, 600, 150]);
     }
@@ -220,11 +247,11 @@ mod tests {
     #[test]
     fn every_source_is_served_when_there_are_more_than_fit_a_batch() {
         let mut queue = FairQueue::new(1000, 1000);
-        for connection_id in (0..200).chain(0..200) {
-            queue.push_item(Source::Connection(connection_id), false, ());
+        for index in (0..200).chain(0..200) {
+            queue.push_item(create_operator(index), false, ());
         }
         let served = [queue.take_batch(), queue.take_batch()].concat();
-        assert!((0..200).all(|id| count_items(&served, Source::Connection(id)) >= 1));
+        assert!((0..200).all(|id| count_items(&served, create_operator(id)) >= 1));
     }
 
     #[test]

@@ -8,7 +8,7 @@ const BACKUP: SubmitOrigin = SubmitOrigin {
     ..PRIMARY
 };
 const FLOODER: SubmitOrigin = SubmitOrigin {
-    connection_id: 2,
+    operator_index: None,
     ..PRIMARY
 };
 
@@ -238,7 +238,7 @@ fn acknowledged_transaction_survives_the_crash_of_its_node() {
 }
 
 #[test]
-fn flood_of_invalid_proofs_is_refused_and_starves_no_other_connection() {
+fn flood_of_invalid_proofs_is_refused_and_starves_no_other_source() {
     run_network(&[SHARD], async |network| {
         let shield = [network.build_shield(0)];
         let flood: Vec<_> = (0..4000)
@@ -268,6 +268,68 @@ fn flood_of_invalid_proofs_is_refused_and_starves_no_other_connection() {
             network.submit_transactions(0, FLOODER, &transfers).await,
             [Ok(())]
         );
+    });
+}
+
+#[test]
+fn invalid_proofs_that_an_operator_forwards_leave_its_screened_budget_whole() {
+    run_network(&[SHARD], async |network| {
+        let shield = [network.build_shield(0)];
+        let flood: Vec<_> = (0..200)
+            .map(|index| forge_payment(&shield[0], index))
+            .collect();
+        // An unauthenticated client gains nothing by claiming that it has screened.
+        for (origin, expected) in [(FLOODER, Err(Overloaded)), (PRIMARY, Ok(()))] {
+            network.submit_transactions(0, origin, &flood).await;
+            assert_eq!(
+                network.submit_transactions(0, origin, &shield).await,
+                [Err(Overloaded)]
+            );
+            let screened = SubmitOrigin {
+                is_screened: true,
+                ..origin
+            };
+            assert_eq!(
+                network.submit_transactions(0, screened, &shield).await,
+                [expected]
+            );
+        }
+    });
+}
+
+#[test]
+fn debits_that_cannot_execute_are_limited_and_block_no_executable_one() {
+    run_network(&[SHARD], async |network| {
+        let waiting = build_transfers(network, 2..1002);
+        let results = network.submit_transactions(0, PRIMARY, &waiting).await;
+        assert_eq!(results.iter().filter(|result| result.is_ok()).count(), 512);
+        assert_eq!(results.last(), Some(&Err(Overloaded)));
+        let results = network
+            .submit_transactions(0, FLOODER, &waiting[999..])
+            .await;
+        assert_eq!(results, [Ok(())], "each source has its own limit");
+
+        let executable = build_transfers(network, 0..1);
+        assert_eq!(
+            network.submit_transactions(0, PRIMARY, &executable).await,
+            [Ok(())]
+        );
+        network.wait_until_saved(&executable).await;
+    });
+}
+
+#[test]
+fn every_node_evicts_an_overdraft_when_its_predecessor_is_final() {
+    run_network(&[SHARD], async |network| {
+        let anchor = network.anchor();
+        let transfers = [0, 1].map(|nonce| network.build_transfer(&anchor, nonce, 600_000_000_000));
+        assert_eq!(
+            network.submit_transactions(0, PRIMARY, &transfers).await,
+            [Ok(()); 2]
+        );
+        network.wait_until_saved(&transfers[..1]).await;
+        network.sleep(100).await;
+        assert_eq!(network.sum_metric("mempool_pooled_transactions"), 0);
     });
 }
 

@@ -22,10 +22,7 @@ use std::{sync::Arc, time::Duration};
 
 pub const SHARD: ChainId = ChainId::Shard(ShardId(0));
 pub const ZONE: ChainId = ChainId::Zone(ZoneId(0));
-pub const PRIMARY: SubmitOrigin = SubmitOrigin {
-    connection_id: 1,
-    is_backup: false,
-};
+pub const PRIMARY: SubmitOrigin = SubmitOrigin::from_operator(1);
 
 pub struct Network {
     pub cluster: Cluster<NodeHandle>,
