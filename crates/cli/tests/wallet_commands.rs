@@ -311,7 +311,13 @@ fn killed_and_reordered_payroll_pays_each_row_once() {
         .map(|cents| format!("{},1.{cents}\n", worker.address))
         .collect();
     fs::write(&path, rows.concat()).unwrap();
-    let arguments = ["payroll", path.to_str().unwrap(), "--allow-delay"];
+    let arguments = [
+        "payroll",
+        path.to_str().unwrap(),
+        "--amount-column=B",
+        "--allow-shared-address",
+        "--allow-delay",
+    ];
     let quote = employer
         .run_command(&[&arguments[..], &["--dry-run"]].concat())
         .expect_success();

@@ -233,9 +233,10 @@ async fn make_payments(
     let invoice = PaymentUri {
         kind: RequestKind::Invoice,
         memo: Some(generate_memo()),
+        tag_key: Some(shardnote_protocol::request::TagKey(rand::random())),
         ..PaymentUri::from_address(light.generate_address())
     };
-    let invoice = light.register_request(invoice).await?;
+
     let tag_key = invoice.tag_key.context("the invoice has no tag key")?;
     patterns.add_bytes(Label::Private("key"), &tag_key.0);
 

@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
+use rand::RngExt;
 use shardnote_protocol::{
     address::{Address, ClearAddress},
     chain::ShardId,
     committee_tracker::CommitteeTracker,
     genesis::Genesis,
-    keys::ViewingKey,
+    keys::{Diversifier, ViewingKey},
     signature::PublicKey,
 };
 
@@ -26,6 +27,12 @@ pub struct Account {
 impl Account {
     pub fn derive_default_address(&self) -> Address {
         (self.viewing_key).derive_address(self.shard, self.viewing_key.derive_diversifier(0))
+    }
+
+    /// Returns a fresh address that nobody can link to the wallet's others.
+    pub fn generate_address(&self) -> Address {
+        self.viewing_key
+            .derive_address(self.shard, Diversifier(rand::rng().random()))
     }
 
     pub fn clear_address(&self) -> ClearAddress {

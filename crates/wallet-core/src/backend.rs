@@ -54,6 +54,10 @@ pub trait Backend: MaybeSendSync {
     /// Returns [`Step::Skip`] if another transaction has taken one of them.
     fn plan_sweep(&self, store: &Store, inputs: &[Nullifier]) -> Result<Step>;
 
+    /// Returns the values of the notes that the wallet has once its transactions in progress are
+    /// saved, in the order in which payments spend them.
+    fn list_expected_values(&self, store: &Store) -> Result<Vec<u64>>;
+
     /// Returns the most notes that a payment with `output_count` outputs besides its change spends.
     fn get_max_input_count(&self, output_count: usize) -> usize;
 

@@ -2,12 +2,15 @@
 
 use std::{sync::Arc, time::Duration};
 
-use shardnote_protocol::{chain::ShardId, committee_tracker::CommitteeTracker, genesis::Genesis};
+use shardnote_protocol::{
+    chain::ShardId, committee_tracker::CommitteeTracker, genesis::Genesis, text::PaymentId,
+};
 
 use crate::{
     account::Account,
     error::Result,
     gateways::Gateways,
+    payment::Payment,
     platform::{Clock, Executor, MaybeSend},
     storage::{Access, Storage},
     store::{Cursor, Store, SyncState},
@@ -68,6 +71,12 @@ impl Context {
 
     pub async fn read_sync_state(&self) -> Result<SyncState> {
         self.read_store(|store| store.read_sync_state()).await
+    }
+
+    /// Returns the latest attempt of each part of the wallet's own payment `id`, by part index.
+    pub async fn list_parts(&self, id: &PaymentId) -> Result<Vec<Payment>> {
+        let id = id.clone();
+        self.read_store(move |store| store.list_parts(&id)).await
     }
 
     async fn run_transaction<T: MaybeSend + 'static>(

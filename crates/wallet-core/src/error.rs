@@ -20,7 +20,7 @@ use shardnote_protocol::{
     tree::TreeFull,
 };
 
-use crate::status::{PaymentKind, PaymentStatus};
+use crate::status::{PaymentKind, PaymentState, PaymentStatus};
 
 pub type Result<T, E = WalletError> = std::result::Result<T, E>;
 
@@ -169,6 +169,14 @@ pub enum WalletError {
         timeout: Duration,
         last_error: Option<String>,
     },
+    #[error("the payment has status={status}, and a later sync may complete it: {cause}")]
+    PaymentIncomplete {
+        id: PaymentId,
+        status: PaymentState,
+        cause: Box<WalletError>,
+    },
+    #[error("the call was interrupted")]
+    Interrupted,
     #[error("the wallet is view-only; spending needs the wallet that has the mnemonic")]
     ViewOnly,
     #[error("the payee asks for no particular amount, and none is given")]
@@ -241,6 +249,16 @@ impl WalletError {
         matches!(self, Self::GatewaysFailed { .. })
     }
 
+    /// Returns the payment that a failed call may still make. For an error of `Wallet::pay`, `None`
+    /// means that the call has paid nothing and will pay nothing.
+    pub fn unfinished_payment(&self) -> Option<(&PaymentId, PaymentState)> {
+        match self {
+            Self::WaitTimeout { id, status, .. } => Some((id, PaymentState::Stored(*status))),
+            Self::PaymentIncomplete { id, status, .. } => Some((id, *status)),
+            _ => None,
+        }
+    }
+
     /// Returns a function that attributes an I/O error to `path`.
     pub fn from_path(path: &Path) -> impl Fn(io::Error) -> Self {
         move |cause| Self::Io {
@@ -289,6 +307,8 @@ impl WalletError {
             Self::FundsLocked { .. } => (Unavailable, "funds_locked"),
             Self::SweepIncomplete { .. } => (Unavailable, "sweep_incomplete"),
             Self::WaitTimeout { .. } => (Unavailable, "wait_timeout"),
+            Self::PaymentIncomplete { cause, .. } => (cause.kind(), "payment_incomplete"),
+            Self::Interrupted => (Unavailable, "interrupted"),
             Self::ViewOnly => (ViewOnly, "view_only"),
             Self::MissingAmount => (InvalidInput, "missing_amount"),
             Self::AmountMismatch => (InvalidInput, "amount_mismatch"),

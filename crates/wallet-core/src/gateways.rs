@@ -99,9 +99,8 @@ impl Gateway {
 }
 
 impl Gateways {
-    /// `urls` are in order of preference. If there are none, those of `network` are shuffled.
-    pub fn new(network: &Network, urls: &[String], platform: &Platform) -> Result<Self> {
-        let (genesis, mut urls) = (&network.genesis, urls.to_vec());
+    pub fn new(network: &Network, platform: &Platform) -> Result<Self> {
+        let (genesis, mut urls) = (&network.genesis, platform.gateway_urls.clone());
         if urls.is_empty() {
             urls.clone_from(&network.gateways);
             urls.shuffle(&mut rand::rng());

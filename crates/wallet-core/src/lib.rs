@@ -1,14 +1,60 @@
 //! The wallet's logic, without I/O, clock or threads. It builds for wasm32.
+//!
+//! A host implements the traits of [`storage`] and [`platform`], opens the database with [`setup`],
+//! and calls [`Wallet`]. `docs/wallet.md` describes the behaviour.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `store` | The tables: notes with their tree paths, payments, reservations |
+//! | `plan` | Compares a payment with the history, and selects notes |
+//! | `backend` | The interface that a scan wallet and a light wallet implement |
+//! | `scan` | The scan wallet: fills the store from certified blocks and epochs |
+//! | `spend` | Proves, stores, submits and waits |
+//! | `payroll` | Pays many wages, each exactly once |
+//! | `requests`, `history`, `disclosure` | Invoices, exports and proofs of payment |
 
 pub mod account;
 pub mod backend;
 pub mod context;
+mod disclosure;
 pub mod error;
 pub mod gateways;
+mod history;
 pub mod keystore;
 pub mod payment;
+mod payroll;
 pub mod plan;
 pub mod platform;
+mod requests;
+pub mod scan;
+pub mod setup;
+mod spend;
+mod spreadsheet;
 pub mod status;
 pub mod storage;
 pub mod store;
+mod wallet;
+
+pub use self::{types::*, wallet::Wallet};
+
+/// The arguments, results and errors of [`Wallet`]'s methods.
+pub mod types {
+    pub use crate::{
+        backend::SyncProgress,
+        disclosure::{DisclosedPayment, Disclosure},
+        error::{ErrorKind, GatewayFailure, GatewayFault, WalletError},
+        history::{HistoryEntry, format_history_csv},
+        keystore::{KeyDerivation, ViewOnlyKey},
+        payment::{Balance, Payee, Payment},
+        payroll::{PayrollPlan, Wage, WageResult, format_payroll_csv},
+        plan::{Operation, PaymentRequest, generate_payment_id},
+        platform::Callback,
+        requests::{RequestEntry, RequestTerms},
+        spend::{
+            ActivePayment, PaymentEvent, PaymentOptions, PaymentOutcome, ProvenTransaction, Quote,
+            Sweeper, Transfer, TransferAmount, WaitTarget,
+        },
+        status::{Direction, PaymentKind, PaymentState, PaymentStatus, RequestStatus},
+        store::{HistoryQuery, SyncState},
+    };
+}

@@ -21,9 +21,11 @@ pub type Callback<T> = Arc<dyn Fn(T) + Send + Sync>;
 #[cfg(target_family = "wasm")]
 pub type Callback<T> = Arc<dyn Fn(T)>;
 
-/// The services that all wallets of one program can share.
+/// The host's services.
 #[derive(Clone)]
 pub struct Platform {
+    /// The gateway URLs in order of preference. If empty, the network file's in random order.
+    pub gateway_urls: Vec<String>,
     pub connector: Arc<dyn Connector>,
     pub clock: Arc<dyn Clock>,
     pub executor: Arc<dyn Executor>,
@@ -63,14 +65,14 @@ pub trait Executor: MaybeSendSync {
 
 /// Proves transactions, and keeps the proving keys.
 pub trait Prover: MaybeSendSync {
-    /// Proves `unproven`, which is one of `batch_size` transactions that share the cores.
+    /// Proves `unproven`, alone or as one of `batch_size` transactions that share the cores.
     ///
     /// Awaiting `download_key` fetches the key file of the transaction's shape, and checks it
     /// against the genesis. A prover that has the key drops the future.
     fn prove_transaction<'a>(
         &'a self,
         unproven: UnprovenTransaction,
-        batch_size: usize,
+        batch_size: Option<usize>,
         download_key: BoxFuture<'a, Result<Vec<u8>>>,
     ) -> BoxFuture<'a, Result<Transaction>>;
 
@@ -87,6 +89,16 @@ impl dyn Clock {
     /// Completes once [`Clock::monotonic_time`] has reached `deadline`.
     pub fn sleep_until(&self, deadline: Duration) -> BoxFuture<'static, ()> {
         self.sleep(deadline.saturating_sub(self.monotonic_time()))
+    }
+
+    /// Awaits `future`, or returns `None` once [`Clock::monotonic_time`] has reached `deadline`.
+    pub async fn run_until<T>(
+        &self,
+        deadline: Duration,
+        future: impl Future<Output = T>,
+    ) -> Option<T> {
+        self.run_with_timeout(deadline.saturating_sub(self.monotonic_time()), future)
+            .await
     }
 
     /// Awaits `future`, or returns `None` after `timeout`.

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 
 /// Defines an enum whose variants have one name in JSON, messages and the database.
 macro_rules! define_named_enum {
@@ -76,7 +76,46 @@ define_named_enum! {
     }
 }
 
+/// What the wallet knows of one payment id. Its JSON form is its text.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PaymentState {
+    /// A call is selecting funds or proving. Nothing is stored yet.
+    Preparing,
+    /// The wallet cannot tell whether the payment is stored. Repeating its id is safe.
+    Unknown,
+    Stored(PaymentStatus),
+}
+
+impl fmt::Display for PaymentState {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Preparing => formatter.pad("preparing"),
+            Self::Unknown => formatter.pad("unknown"),
+            Self::Stored(status) => status.fmt(formatter),
+        }
+    }
+}
+
+impl Serialize for PaymentState {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
+}
+
 impl PaymentStatus {
+    /// Returns the least advanced of `statuses`, which is the status of a payment with several parts.
+    pub fn combine(statuses: impl Iterator<Item = Self> + Clone) -> Option<Self> {
+        [
+            Self::Pending,
+            Self::Saved,
+            Self::Failed,
+            Self::Refunded,
+            Self::Settled,
+        ]
+        .into_iter()
+        .find(|status| statuses.clone().any(|other| other == *status))
+    }
+
     /// Tells whether the payment has reached its payee or still can.
     pub fn is_live(self) -> bool {
         matches!(self, Self::Pending | Self::Saved | Self::Settled)

@@ -2,10 +2,11 @@
 
 mod account;
 mod disclosure;
+mod messages;
 mod payments;
 mod payroll;
 mod requests;
-mod schedule;
+mod results;
 mod secrets;
 mod serve;
 mod setup;
@@ -16,10 +17,14 @@ use std::{path::PathBuf, sync::Arc};
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use indicatif::{ProgressBar, ProgressDrawTarget, ProgressStyle};
-use shardnote_command::{block_on, output::Report};
+use shardnote_command::{
+    block_on,
+    output::{Report, print_progress},
+};
 use shardnote_wallet::{Callback, SyncProgress, Wallet, WalletError, WalletOptions};
 
 pub use self::disclosure::VerifyDisclosureCommand;
+use self::results::Failure;
 use crate::connection::Connection;
 
 /// A download of fewer blocks shows no progress bar.
@@ -58,14 +63,14 @@ enum Action {
     Address(account::AddressArguments),
     /// Scan the ledger for new payments and resubmit pending ones
     Sync,
-    /// Print or change how much every sync of a light wallet queries
-    Schedule(schedule::ScheduleArguments),
     /// Sync and print the balances
     Balance,
     /// Sync and list all payments, oldest first
     History(account::HistoryArguments),
     /// Pay a private address or a payment request on any shard
     Send(payments::SendArguments),
+    /// Sync and print the status of one of the wallet's payments
+    Payment(payments::LookupArguments),
     /// Move a public amount from the clear to the private balance
     Shield(payments::MoveArguments),
     /// Move a public amount from the private to the clear balance
@@ -101,12 +106,10 @@ impl WalletCommand {
                 Action::ViewingKey => Ok(account::report_viewing_key(&open_wallet().await?)),
                 Action::Address(arguments) => arguments.report_address(&open_wallet().await?).await,
                 Action::Sync => account::report_sync(&open_wallet().await?).await,
-                Action::Schedule(arguments) => {
-                    arguments.update_schedule(&open_wallet().await?).await
-                }
                 Action::Balance => account::report_balance(&open_wallet().await?).await,
                 Action::History(arguments) => arguments.report_history(&open_wallet().await?).await,
                 Action::Send(arguments) => arguments.send_private(&open_wallet().await?).await,
+                Action::Payment(arguments) => arguments.report_payment(&open_wallet().await?).await,
                 Action::Shield(arguments) => arguments.shield_amount(&open_wallet().await?).await,
                 Action::Unshield(arguments) => {
                     arguments.unshield_amount(&open_wallet().await?).await
@@ -129,6 +132,7 @@ impl WalletCommand {
                 }
             }
         })
+        .or_else(Failure::report_error)
     }
 }
 
@@ -139,12 +143,12 @@ impl WalletLocation {
             return Err(WalletError::NotFound { directory }.into());
         }
         let passphrase = secrets::read_passphrase()?;
-        Ok(Wallet::open(
-            &self.directory,
-            &passphrase,
-            self.connection.build_options()?,
-        )
-        .await?)
+        let options = self.connection.build_options()?;
+        let wallet = Wallet::open(&self.directory, &passphrase, options).await?;
+        if wallet.was_light() {
+            print_progress(messages::FORMER_LIGHT_WALLET_NOTICE);
+        }
+        Ok(wallet)
     }
 }
 

@@ -9,10 +9,13 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use clap::{Args, ValueEnum};
 use serde_json::json;
-use shardnote_command::output::{Report, print_progress};
+use shardnote_command::{
+    output::{Report, print_progress},
+    wait_for_signal,
+};
 use shardnote_protocol::{
     address::{ClearAddress, TextForm},
     amount::Amount,
@@ -20,12 +23,15 @@ use shardnote_protocol::{
     text::{Memo, PaymentId},
 };
 use shardnote_wallet::{
-    Callback, Operation, PaymentEvent, PaymentOptions, PaymentOutcome, PaymentRequest,
-    PaymentStatus, Quote, Transfer, TransferAmount, WaitTarget, Wallet, WalletError,
+    Callback, ErrorKind, Operation, PaymentEvent, PaymentOptions, PaymentOutcome, PaymentRequest,
+    PaymentState, PaymentStatus, Quote, Transfer, TransferAmount, WaitTarget, Wallet,
     generate_payment_id,
 };
 
-use super::schedule::BacklogWarning;
+use super::{
+    account::sync_or_read_stored_state,
+    results::{Failure, LookupResult, PaymentResult, build_report},
+};
 
 /// A long run prints one line for each of this many steps.
 const PROGRESS_LINE_COUNT: usize = 20;
@@ -52,6 +58,13 @@ pub(super) struct SendArguments {
     is_dry_run: bool,
     #[command(flatten)]
     common: WaitArguments,
+}
+
+#[derive(Args)]
+pub(super) struct LookupArguments {
+    /// The id of a payment or a payroll
+    #[arg(long, value_name = "KEY")]
+    id: PaymentId,
 }
 
 #[derive(Args)]
@@ -180,7 +193,7 @@ impl SweepArguments {
             print_progress(&format!("Planned: {}", describe_quote(quote)));
             quote = wallet.sweep_notes(self.note_count, &options).await?;
         }
-        let note_count = wallet.count_notes().await?;
+        let note_count = wallet.sweeper().count_notes().await?;
         let mut json = json!(quote);
         json["note_count"] = json!(note_count);
         let text = format!(
@@ -216,47 +229,58 @@ impl WaitArguments {
             operation,
         };
         let options = self.build_options(create_event_printer());
-        let outcome = wallet.pay(&request, &options).await;
-        let state = wallet.read_sync_state().await?;
-        (BacklogWarning::default().report_state(wallet, state)).await?;
-        let (id, status, error) = match outcome {
-            Ok(PaymentOutcome { id, status }) => (id, status, describe_failure(status)),
-            Err(ref error @ WalletError::WaitTimeout { ref id, status, .. }) => {
-                (id.clone(), status, Some(error.to_string()))
-            }
-            Err(error) if error.is_gateway_failure() => {
-                let parts = wallet.list_payment_parts(&request.id).await?;
-                let Some(part) = parts.iter().find(|part| part.status.is_live()) else {
-                    bail!("the payment was not submitted: {error}");
-                };
-                let error = format!(
-                    "the payment is stored with status={}, and any later sync continues it: {error}",
-                    part.status
-                );
-                (request.id, part.status, Some(error))
-            }
-            Err(error) => return Err(error.into()),
+        let interrupt = async { drop(wait_for_signal().await) };
+        let PaymentOutcome { id, status } =
+            match wallet.pay_until(&request, &options, interrupt).await {
+                Err(error)
+                    if error.unfinished_payment().is_none()
+                        && matches!(error.kind(), ErrorKind::Unavailable | ErrorKind::Internal) =>
+                {
+                    return Err(anyhow::Error::new(error).context("the payment was not submitted"));
+                }
+                outcome => outcome?,
+            };
+        let payment = PaymentResult::new(&id, PaymentState::Stored(status));
+        let text = payment.format_text();
+        let Some((error_code, error)) = describe_failure(status) else {
+            return Ok(Report::new(json!(payment), text));
         };
-        let mut json = json!({ "id": id.to_string(), "status": status });
-        if let Some(error) = &error {
-            print_progress(&format!("error: {error}"));
-            json["error"] = json!(error);
-        }
-        Ok(Report::new(json, format!("Payment {id}: {status}")).with_success(error.is_none()))
+        let failure = Failure {
+            error: error.into(),
+            error_code,
+            payment: Some(payment),
+        };
+        Ok(build_report(&failure, text, Some(&failure)))
     }
 }
 
-fn describe_failure(status: PaymentStatus) -> Option<String> {
-    let cause = match status {
-        PaymentStatus::Refunded => {
-            "the payment did not reach the payee's shard within the refund timeout; the amount is back in the wallet, without the fee"
-        }
-        PaymentStatus::Failed => {
-            "the transaction expired, or another copy of the wallet spent its funds; nothing was paid"
-        }
-        _ => return None,
-    };
-    Some(cause.into())
+impl LookupArguments {
+    pub async fn report_payment(self, wallet: &Wallet) -> Result<Report> {
+        let sync = sync_or_read_stored_state(wallet).await?;
+        let LookupResult { id, status, parts } = LookupResult::read(wallet, &self.id).await?;
+        let mut json = json!(sync);
+        (json["id"], json["status"], json["parts"]) = (json!(id), json!(status), json!(parts));
+        Ok(build_report(
+            &json,
+            format!("Payment {id}: {status}"),
+            sync.failure.as_ref(),
+        ))
+    }
+}
+
+/// Returns the error code and the message of a status that fails a command.
+fn describe_failure(status: PaymentStatus) -> Option<(&'static str, &'static str)> {
+    match status {
+        PaymentStatus::Refunded => Some((
+            "payment_refunded",
+            "the payment did not reach the payee's shard within the refund timeout; the amount is back in the wallet, without the fee",
+        )),
+        PaymentStatus::Failed => Some((
+            "payment_failed",
+            "the transaction expired, or another copy of the wallet spent its funds; nothing was paid",
+        )),
+        _ => None,
+    }
 }
 
 pub(super) fn describe_quote(quote: Quote) -> String {

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use serde_json::{Value, json};
+use serde_json::json;
 use shardnote_command::{
     files::write_secret,
     output::{Report, print_progress},
@@ -19,10 +19,13 @@ use shardnote_payroll_file::{
 };
 use shardnote_protocol::{request::PaymentUri, text::PaymentId};
 use shardnote_wallet::{
-    PaymentEvent, PaymentStatus, PayrollPlan, WageResult, Wallet, WalletError, format_payroll_csv,
+    PaymentEvent, PaymentStatus, PayrollPlan, Wage, Wallet, WalletError, format_payroll_csv,
 };
 
-use super::payments::{ProgressCounter, WaitArguments, describe_quote};
+use super::{
+    payments::{ProgressCounter, WaitArguments, describe_quote},
+    results::{PayrollResult, build_report},
+};
 
 #[derive(Args)]
 pub(super) struct PayrollArguments {
@@ -126,11 +129,19 @@ impl PayrollArguments {
                 event_counter.record_submission();
             }
         }));
-        let plan = wallet.plan_payroll(self.id, rows, &options).await?;
-        let results = wallet.list_wage_results(&plan).await?;
-        let summary = describe_plan(&plan, results.len(), &reading);
-        let build_json = |results: &[WageResult]| {
-            let mut json = build_payroll_json(&plan, results);
+        let wages = rows.into_iter().map(|row| Wage {
+            line_number: row.line_number,
+            payee: row.payee,
+            amount: row.amount,
+            memo: row.memo,
+        });
+        let plan = wallet
+            .plan_payroll(self.id, wages.collect(), &options)
+            .await?;
+        let result = PayrollResult::read(wallet, &plan).await?;
+        let summary = describe_plan(&plan, result.payments.len(), &reading);
+        let build_json = |result: &PayrollResult| {
+            let mut json = json!(result);
             for (key, value) in json!(reading).as_object().into_iter().flatten() {
                 json[key] = value.clone();
             }
@@ -138,7 +149,7 @@ impl PayrollArguments {
         };
         if self.is_dry_run {
             return Ok(Report::new(
-                build_json(&results),
+                build_json(&result),
                 summary + "Dry run: nothing was paid.",
             ));
         }
@@ -154,67 +165,39 @@ impl PayrollArguments {
         if !self.is_confirmed && plan.due_count > 0 {
             ask_for_confirmation()?;
         }
-        write_secret(&result_file, &format_payroll_csv(&plan.id, &results, true))
-            .context("nothing was paid; choose another path with --result")?;
+        write_secret(
+            &result_file,
+            &format_payroll_csv(&plan.id, &result.payments, true),
+        )
+        .context("nothing was paid; choose another path with --result")?;
         counter.restart(plan.quote.transaction_count);
         let outcome = wallet.run_payroll(&plan, &options).await;
-        let results = wallet.list_wage_results(&plan).await?;
-        write_secret(&result_file, &format_payroll_csv(&plan.id, &results, false))?;
+        let result = PayrollResult::read(wallet, &plan)
+            .await?
+            .with_outcome(outcome);
+        write_secret(
+            &result_file,
+            &format_payroll_csv(&plan.id, &result.payments, false),
+        )?;
 
-        let mut json = build_json(&results);
+        let mut json = build_json(&result);
         json["result_file"] = json!(result_file.to_string_lossy());
-        let error = describe_shortfall(outcome, &results);
-        if let Some(error) = &error {
-            print_progress(&format!("error: {error}"));
-            json["error"] = json!(error);
-        }
         let count_status = |status| {
-            results
+            result
+                .payments
                 .iter()
                 .filter(|result| result.status == Some(status))
                 .count()
         };
         let text = format!(
             "Of {} wages, {} are settled and {} are on their way. Results: {}",
-            results.len(),
+            result.payments.len(),
             count_status(PaymentStatus::Settled),
             count_status(PaymentStatus::Saved) + count_status(PaymentStatus::Pending),
             result_file.display()
         );
-        Ok(Report::new(json, text).with_success(error.is_none()))
+        Ok(build_report(&json, text, result.failure.as_ref()))
     }
-}
-
-/// Returns the keys that the command and the HTTP API share.
-pub(super) fn build_payroll_json(plan: &PayrollPlan, results: &[WageResult]) -> Value {
-    json!({
-        "id": plan.id.to_string(),
-        "payments": results,
-        "total": plan.total,
-        "due_count": plan.due_count,
-        "due_total": plan.due_total,
-        "recurring_count": plan.recurring_count,
-        "transaction_count": plan.quote.transaction_count,
-        "fees": plan.quote.fees,
-    })
-}
-
-/// Returns why a run is incomplete, if it is.
-pub(super) fn describe_shortfall(
-    outcome: Result<(), WalletError>,
-    results: &[WageResult],
-) -> Option<String> {
-    let is_unpaid = |result: &&WageResult| !result.status.is_some_and(PaymentStatus::is_live);
-    let cause = match (outcome, results.iter().filter(is_unpaid).count()) {
-        (Err(error), _) => error.to_string(),
-        (Ok(()), 0) => return None,
-        (Ok(()), unpaid_count) => {
-            format!("unpaid_count={unpaid_count} wages were refunded or failed")
-        }
-    };
-    Some(format!(
-        "the payroll is incomplete, and repeating it pays only the rest: {cause}"
-    ))
 }
 
 fn describe_plan(plan: &PayrollPlan, row_count: usize, reading: &Reading) -> String {

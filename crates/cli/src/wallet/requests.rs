@@ -17,7 +17,7 @@ use shardnote_protocol::{
 };
 use shardnote_wallet::{HistoryQuery, RequestTerms, Wallet, generate_payment_id};
 
-use super::{account::sync_wallet, schedule::BacklogWarning};
+use super::account::sync_wallet;
 
 #[derive(Args)]
 pub(super) struct RequestArguments {
@@ -84,7 +84,7 @@ impl RequestArguments {
 
 impl ListArguments {
     pub async fn report_requests(self, wallet: &Wallet) -> Result<Report> {
-        let mut json = sync_wallet(wallet).await?;
+        let mut json = json!(sync_wallet(wallet).await?);
         let entries = match self.id {
             Some(id) => vec![wallet.get_request(id).await?],
             None => wallet.list_requests().await?,
@@ -115,7 +115,7 @@ pub(super) async fn watch_payments(wallet: &Wallet) -> Result<Report> {
     query.after_sequence =
         (wallet.list_history(query).await?.last()).map_or(0, |entry| entry.sequence);
     print_progress("Watching for payments; press Ctrl-C to stop.");
-    let (mut payment_count, mut backlog_warning) = (0, BacklogWarning::default());
+    let mut payment_count = 0;
     let print_payments = async {
         let mut is_failing = false;
         loop {
@@ -126,7 +126,7 @@ pub(super) async fn watch_payments(wallet: &Wallet) -> Result<Report> {
                     }
                 }
                 result => {
-                    backlog_warning.report_state(wallet, result?).await?;
+                    result?;
                     is_failing = false;
                 }
             }

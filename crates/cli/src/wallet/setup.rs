@@ -9,11 +9,7 @@ use shardnote_command::{files::read_network, output::Report};
 use shardnote_protocol::{address::TextForm, chain::ShardId};
 use shardnote_wallet::{ViewOnlyKey, Wallet, WalletError, WalletSetup};
 
-use super::{
-    WalletLocation,
-    account::{read_balance, sync_wallet},
-    secrets,
-};
+use super::{WalletLocation, account::sync_wallet, results::BalanceResult, secrets};
 
 #[derive(Args)]
 pub(super) struct SetupArguments {
@@ -40,6 +36,11 @@ pub(super) struct NetworkArguments {
 
 impl SetupArguments {
     fn into_setup(self, location: &WalletLocation) -> Result<WalletSetup> {
+        if self.is_light {
+            shardnote_command::output::print_progress(
+                "warning: this version makes only scan wallets",
+            );
+        }
         Ok(WalletSetup {
             is_light: self.is_light,
             ..self.network.into_setup(location, ShardId(self.shard))?
@@ -51,7 +52,7 @@ impl SetupArguments {
         let passphrase = secrets::read_new_passphrase()?;
         let (wallet, mnemonic) =
             Wallet::create(&setup, &passphrase, location.connection.build_options()?).await?;
-        let (address, phrase) = (format_address(&wallet), mnemonic.to_phrase());
+        let (address, phrase) = (format_address(&wallet).await?, mnemonic.to_phrase());
         let text = format!(
             "Address: {address}\n\nMnemonic: {}\n\nWrite down the mnemonic and the shard, {}. They restore the wallet, and they are not shown again.\nAnyone who has the mnemonic can spend the money.",
             *phrase, setup.shard
@@ -106,17 +107,17 @@ impl NetworkArguments {
 }
 
 async fn report_restore(wallet: &Wallet) -> Result<Report> {
-    let json = (sync_wallet(wallet).await)
+    let sync = (sync_wallet(wallet).await)
         .context("the wallet is restored, but its scan is incomplete; `sync` resumes it")?;
-    let (mut json, balance_text) = read_balance(wallet, json).await?;
-    let address = format_address(wallet);
+    let balance = BalanceResult::read(wallet, sync).await?;
+    let (mut json, balance_text) = (json!(balance), balance.format_text());
+    let address = format_address(wallet).await?;
     let text = format!("Address: {address}\n\n{balance_text}");
     json["address"] = address.into();
     Ok(Report::new(json, text))
 }
 
-fn format_address(wallet: &Wallet) -> String {
-    wallet
-        .default_request()
-        .to_payee_text(wallet.genesis().id())
+async fn format_address(wallet: &Wallet) -> Result<String> {
+    let request = wallet.read_default_request().await?;
+    Ok(request.to_payee_text(wallet.genesis().id()))
 }

@@ -6,6 +6,5 @@ mod fixtures;
 mod genesis;
 mod guides;
 mod lifecycle;
-mod light;
 mod payments;
 mod support;

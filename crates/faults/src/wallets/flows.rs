@@ -93,7 +93,7 @@ impl<'a> Flow<'a> {
             group.kill_command(&mut command, &mut self.rng).await?;
             group.complete_command(&mut command, self.end_ms).await?;
             // A gateway may show the shop its last payment only after the sweep has begun.
-            let note_count = shop.count_notes().await?;
+            let note_count = shop.sweeper().count_notes().await?;
             group.record_violation(
                 (note_count > 2).then(|| format!("a sweep left note_count={note_count}")),
             );
@@ -112,7 +112,7 @@ impl<'a> Flow<'a> {
             for (payer_index, payee_index) in
                 [(PAYER_INDEX, PAYEE_INDEX), (PAYEE_INDEX, PAYER_INDEX)]
             {
-                let request = group.wallets[payee_index].default_request();
+                let request = group.wallets[payee_index].read_default_request().await?;
                 let amount = group.expect_payment(payee_index);
                 self.interrupt_payment(payer_index, &request, amount)
                     .await?;

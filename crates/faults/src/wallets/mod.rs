@@ -101,7 +101,9 @@ impl FaultWallets {
         rng: &mut impl Rng,
     ) -> Result<Option<String>> {
         let payee_index = self.send.wallets.len() - 1;
-        let payee = self.send.wallets[payee_index].default_request();
+        let payee = self.send.wallets[payee_index]
+            .read_default_request()
+            .await?;
         let payment = (PAYER_INDEX, &payee, self.send.expect_payment(payee_index));
         (self.send.interrupt_payment(devnet, payment, end_ms, rng)).await
     }

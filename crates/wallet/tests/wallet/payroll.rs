@@ -64,7 +64,7 @@ async fn interrupted_and_restored_payroll_pays_once_at_quoted_fees() {
         let plan = plan_wages(&employer, None, &wages).await.unwrap();
         assert_refusal(&employer, None, &wages, "a payroll is running").await;
         let sweep = employer.sweep_notes(NonZeroUsize::MIN, &options).await;
-        assert!(matches!(sweep, Err(WalletError::Payroll(_))));
+        assert!(matches!(sweep, Err(WalletError::PayrollInProgress)));
         tokio::select! {
             biased;
             () = submitted.notified() => wages.rotate_left(7),
@@ -114,7 +114,7 @@ async fn edited_file_is_continued_or_refused() {
         &employer,
         None,
         &wages[..2],
-        "line 1: payroll \"may\" has already paid this address;",
+        "line 1: payroll \"may\" has already paid this address",
     )
     .await;
     assert_refusal(&employer, Some("may"), &wages[1..3], "missing_row_count=1").await;
@@ -127,7 +127,8 @@ async fn edited_file_is_continued_or_refused() {
         "line 2: payroll \"may\" has already paid this address another",
     )
     .await;
-    assert_refusal(&employer, None, &corrected[1..2], "pass --id \"may\"").await;
+    let result = plan_wages(&employer, None, &corrected[1..2]).await;
+    assert_eq!(result.unwrap_err().code(), "ambiguous_payroll");
     corrected[1] = build_wages(&workers, [20]).remove(0);
     assert_refusal(&employer, Some("may"), &corrected, "missing_row_count=1").await;
     assert_eq!(
@@ -153,7 +154,7 @@ async fn refunded_wages_are_paid_again() {
     let mut wages = [build_wages(&cut_off, [10, 20]), build_wages(&healthy, [30])].concat();
     harness.cut_off_shard(1);
     harness.lock_chains().advance_epochs(12);
-    assert_refusal(&employer, Some("may"), &wages, "WALLET-3").await;
+    assert_refusal(&employer, Some("may"), &wages, "chain=shard-1").await;
     let options = PaymentOptions {
         allow_delay: true,
         ..PaymentOptions::default()

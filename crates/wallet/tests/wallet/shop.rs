@@ -157,7 +157,10 @@ async fn sweep_merges_notes_at_quoted_fees() {
     let quote = shop.quote_sweep(note_count, &options).await.unwrap();
     assert_eq!(shop.sweep_notes(note_count, &options).await.unwrap(), quote);
     assert_eq!(
-        (quote.transaction_count, shop.count_notes().await.unwrap()),
+        (
+            quote.transaction_count,
+            shop.sweeper().count_notes().await.unwrap()
+        ),
         (2, 1)
     );
     assert_eq!(fetch_private_balance(&shop).await, 100 - quote.fees.0);

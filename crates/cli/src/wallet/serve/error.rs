@@ -1,4 +1,4 @@
-//! Every failure is an HTTP status with `{"code", "error"}`.
+//! Every failure is an HTTP status with `{"code", "error", "error_code"}`.
 
 use std::fmt::Display;
 
@@ -9,12 +9,14 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use serde_json::json;
-use shardnote_wallet::{PayrollError, WalletError};
+use shardnote_wallet::{ErrorKind, WalletError};
+
+use crate::wallet::results::Failure;
 
 pub(super) struct HttpError {
     status: StatusCode,
     code: &'static str,
-    message: String,
+    failure: Box<Failure>,
 }
 
 impl HttpError {
@@ -22,7 +24,11 @@ impl HttpError {
         Self {
             status,
             code,
-            message: message.to_string(),
+            failure: Box::new(Failure {
+                error: message.to_string(),
+                error_code: code,
+                payment: None,
+            }),
         }
     }
 
@@ -40,11 +46,9 @@ impl HttpError {
 
 impl IntoResponse for HttpError {
     fn into_response(self) -> Response {
-        (
-            self.status,
-            Json(json!({ "code": self.code, "error": self.message })),
-        )
-            .into_response()
+        let mut json = json!(self.failure);
+        json["code"] = json!(self.code);
+        (self.status, Json(json)).into_response()
     }
 }
 
@@ -73,40 +77,19 @@ impl From<PathRejection> for HttpError {
 
 impl From<WalletError> for HttpError {
     fn from(error: WalletError) -> Self {
-        use PayrollError::{AmbiguousRun, InProgress, PaidRowChanged, PaidRowMissing};
-        use WalletError::*;
-        let (status, code) = match error {
-            InsufficientPrivateFunds { .. } => (StatusCode::PAYMENT_REQUIRED, "insufficient_funds"),
-            ViewOnly => (StatusCode::FORBIDDEN, "view_only"),
-            UnknownPayment | UnknownRequest => (StatusCode::NOT_FOUND, "not_found"),
-            PaymentIdReused { .. }
-            | RequestIdReused
-            | InvoiceAlreadyPaid { .. }
-            | PayrollIdReused
-            | Payroll(PaidRowChanged { .. } | PaidRowMissing { .. } | AmbiguousRun { .. }) => {
-                (StatusCode::CONFLICT, "conflict")
-            }
-            GatewaysFailed { .. }
-            | LightSyncFailed { .. }
-            | RestoreIncomplete
-            | Stale { .. }
-            | NotSynced { .. }
-            | ChainBehind { .. }
-            | FundsLocked { .. }
-            | ReservationLost
-            | SweepIncomplete { .. }
-            | Payroll(InProgress) => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
-            ZeroAmount
-            | MissingAmount
-            | AmountMismatch
-            | RequestExpired { .. }
-            | InvoiceLifetime { .. }
-            | TooManyRequests { .. }
-            | EmptyPaymentId
-            | UnknownShard { .. }
-            | Payroll(_) => (StatusCode::BAD_REQUEST, "invalid_request"),
-            _ => (StatusCode::INTERNAL_SERVER_ERROR, "internal"),
+        let (status, code) = match error.kind() {
+            ErrorKind::InvalidInput => (StatusCode::BAD_REQUEST, "invalid_request"),
+            ErrorKind::InsufficientFunds => (StatusCode::PAYMENT_REQUIRED, "insufficient_funds"),
+            ErrorKind::ViewOnly => (StatusCode::FORBIDDEN, "view_only"),
+            ErrorKind::NotFound => (StatusCode::NOT_FOUND, "not_found"),
+            ErrorKind::Conflict => (StatusCode::CONFLICT, "conflict"),
+            ErrorKind::Unavailable => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
+            ErrorKind::Internal => (StatusCode::INTERNAL_SERVER_ERROR, "internal"),
         };
-        Self::new(status, code, error)
+        Self {
+            status,
+            code,
+            failure: Box::new(Failure::new(&error)),
+        }
     }
 }

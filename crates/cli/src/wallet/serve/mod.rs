@@ -3,7 +3,7 @@
 mod error;
 mod routes;
 
-use std::{env, net::SocketAddr, num::NonZeroUsize, path::Path, time::Duration};
+use std::{env, net::SocketAddr, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
@@ -14,19 +14,12 @@ use shardnote_command::{
     output::{Report, print_progress},
     wait_for_signal,
 };
-use shardnote_wallet::{PaymentOptions, SyncState, Wallet, WalletError};
+use shardnote_wallet::{SyncState, Wallet};
 use tokio::{net::TcpListener, sync::watch};
-
-use super::schedule::BacklogWarning;
 
 const TOKEN_VARIABLE: &str = "SHARDNOTE_API_TOKEN";
 const TOKEN_FILE_NAME: &str = "api-token";
 const MIN_TOKEN_BYTE_COUNT: usize = 16;
-const DEFAULT_MAX_NOTE_COUNT: usize = 64;
-/// One transaction spends this many notes, so any payment then needs no sweep.
-const SWEPT_NOTE_COUNT: NonZeroUsize = NonZeroUsize::new(8).unwrap();
-/// How often the notes are counted, so that a sweep does not mark the time of a payment.
-const SWEEP_INTERVAL_EPOCH_COUNT: u64 = 10;
 
 #[derive(Args)]
 pub(super) struct ServeArguments {
@@ -57,16 +50,17 @@ impl ServeArguments {
         let router = routes::build_router(wallet.clone(), &token, sync_states);
         let url = format!("http://{}", listener.local_addr()?);
         print_progress(&format!("Listening on {url}"));
-        let max_note_count = self.max_note_count.unwrap_or(match wallet.is_light() {
-            true => 0,
-            false => DEFAULT_MAX_NOTE_COUNT,
+        let sweeper = wallet.sweeper();
+        let sweeps = sweeper.sweep_in_background(self.max_note_count, |error| {
+            print_progress(&format!(
+                "warning: the background sweep will be repeated: {error}"
+            ));
         });
-        let is_sweeping = max_note_count > 0 && !wallet.is_view_only();
         // Every payment is stored before it is submitted, so stopping at any point is safe.
         tokio::select! {
             result = axum::serve(listener, router) => result?,
             result = follow_chain(&wallet, state_sender) => result?,
-            () = sweep_periodically(&wallet, max_note_count), if is_sweeping => {}
+            never = sweeps => match never {},
             result = wait_for_signal() => result.map(drop)?,
         }
         Ok(Report::new(json!({ "url": url }), ""))
@@ -94,12 +88,12 @@ fn load_token(directory: &Path) -> Result<String> {
 }
 
 async fn follow_chain(wallet: &Wallet, states: watch::Sender<SyncState>) -> Result<()> {
-    let (mut is_failing, mut backlog_warning) = (false, BacklogWarning::default());
+    let mut is_failing = false;
     loop {
         match wallet.poll_chain().await {
             Ok(state) => {
                 states.send_replace(state);
-                backlog_warning.report_state(wallet, state).await?;
+
                 is_failing = false;
             }
             Err(error) if error.is_gateway_failure() => {
@@ -109,28 +103,5 @@ async fn follow_chain(wallet: &Wallet, states: watch::Sender<SyncState>) -> Resu
             }
             Err(error) => return Err(error.into()),
         }
-    }
-}
-
-async fn sweep_periodically(wallet: &Wallet, max_note_count: usize) {
-    let interval =
-        Duration::from_millis(wallet.genesis().timing.epoch_ms * SWEEP_INTERVAL_EPOCH_COUNT);
-    let sweep_notes = async || -> Result<(), WalletError> {
-        if wallet.count_notes().await? > max_note_count {
-            wallet
-                .sweep_notes(SWEPT_NOTE_COUNT, &PaymentOptions::default())
-                .await?;
-        }
-        Ok(())
-    };
-    loop {
-        if let Err(error) = sweep_notes().await
-            && !matches!(error, WalletError::Payroll(_))
-        {
-            print_progress(&format!(
-                "warning: the background sweep will be repeated: {error}"
-            ));
-        }
-        tokio::time::sleep(interval).await;
     }
 }

@@ -19,7 +19,7 @@ use axum::{
 use futures::{TryStreamExt, stream};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use shardnote_command::get_unix_time_ms;
+
 use shardnote_protocol::{
     amount::Amount,
     digest::Digest,
@@ -27,15 +27,15 @@ use shardnote_protocol::{
     text::{Memo, PaymentId},
 };
 use shardnote_wallet::{
-    HistoryQuery, PaymentOptions, RequestTerms, SyncState, Transfer, TransferAmount, Wage,
-    WaitTarget, Wallet, WalletError,
+    HistoryQuery, PaymentOptions, PaymentState, RequestTerms, SyncState, Transfer, TransferAmount,
+    Wage, WaitTarget, Wallet, WalletError,
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
 use super::error::HttpError;
 use crate::wallet::{
-    payroll::{build_payroll_json, describe_shortfall},
     requests::select_request_kind,
+    results::{BalanceResult, LookupResult, PaymentResult, PayrollResult},
 };
 
 const MAX_BODY_SIZE: usize = 16 << 10;
@@ -228,17 +228,12 @@ impl WaitQuery {
 }
 
 async fn get_balance(State(service): State<Service>) -> Reply {
-    let (wallet, state) = (&service.wallet, *service.sync_states.borrow());
-    let genesis = wallet.genesis();
-    let mut json = json!(wallet.get_balance().await?);
-    json["address"] = json!(wallet.default_request().to_payee_text(genesis.id()));
-    json["note_count"] = json!(wallet.count_notes().await?);
-    json["height"] = json!(state.height);
-    json["timestamp_ms"] = json!(state.timestamp_ms);
-    json["backlog"] = json!(state.backlog_age_ms.is_some());
-    json["stale"] = json!(
-        get_unix_time_ms().saturating_sub(state.timestamp_ms) > genesis.timing.refund_timeout_ms
-    );
+    let wallet = &service.wallet;
+    let sync = wallet.read_sync_state().await?.into();
+    let mut json = json!(BalanceResult::read(wallet, sync).await?);
+    let request = wallet.read_default_request().await?;
+    json["address"] = json!(request.to_payee_text(wallet.genesis().id()));
+    json["note_count"] = json!(wallet.sweeper().count_notes().await?);
     Ok(Json(json))
 }
 
@@ -264,18 +259,7 @@ async fn get_payment(
     id: Result<Path<String>, PathRejection>,
 ) -> Reply {
     let id: PaymentId = id?.parse().map_err(HttpError::from_field("id"))?;
-    let parts = service.wallet.list_payment_parts(&id).await?;
-    if parts.is_empty() {
-        return Err(WalletError::UnknownPayment.into());
-    }
-    let network_id = service.wallet.genesis().id();
-    let parts = parts.into_iter().map(|part| {
-        let to = part.payee.map(|payee| payee.to_text(network_id, true));
-        json!({ "part_index": part.part_index, "to": to, "amount": Amount(part.amount), "status": part.status })
-    });
-    Ok(Json(
-        json!({ "id": id.to_string(), "parts": parts.collect::<Value>() }),
-    ))
+    Ok(Json(json!(LookupResult::read(&service.wallet, &id).await?)))
 }
 
 async fn create_payment(
@@ -285,8 +269,10 @@ async fn create_payment(
     body: Result<Json<PaymentBody>, JsonRejection>,
 ) -> Reply {
     let (Json(body), options) = (body?, query?.build_options());
+    let id = parse_idempotency_key(&headers)?;
+    let _active = service.wallet.begin_payment(&id);
     let transfer = Transfer {
-        id: Some(parse_idempotency_key(&headers)?),
+        id: Some(id),
         payee: service.parse_payee(&body.to, "to")?,
         amount: match (body.amount, body.all) {
             (Some(_), true) => return Err(HttpError::from_field("all")("it excludes amount")),
@@ -302,9 +288,10 @@ async fn create_payment(
         Err(WalletError::WaitTimeout { status, .. }) => status,
         Err(error) => return Err(error.into()),
     };
-    Ok(Json(
-        json!({ "id": request.id.to_string(), "amount": amount, "status": status }),
-    ))
+    Ok(Json(json!(PaymentResult {
+        amount: Some(amount),
+        ..PaymentResult::new(&request.id, PaymentState::Stored(status))
+    })))
 }
 
 async fn create_payroll(
@@ -332,17 +319,14 @@ async fn create_payroll(
             })
         });
     let wages = wages.collect::<Result<_, HttpError>>()?;
+    let _active = (!body.dry_run).then(|| wallet.begin_payment(&id));
     let plan = wallet.plan_payroll(Some(id), wages, &options).await?;
-    let outcome = match body.dry_run {
-        true => None,
-        false => Some(wallet.run_payroll(&plan, &options).await),
-    };
-    let results = wallet.list_wage_results(&plan).await?;
-    let mut json = build_payroll_json(&plan, &results);
-    if let Some(error) = outcome.and_then(|outcome| describe_shortfall(outcome, &results)) {
-        json["error"] = json!(error);
+    if body.dry_run {
+        return Ok(Json(json!(PayrollResult::read(wallet, &plan).await?)));
     }
-    Ok(Json(json))
+    let outcome = wallet.run_payroll(&plan, &options).await;
+    let result = PayrollResult::read(wallet, &plan).await?;
+    Ok(Json(json!(result.with_outcome(outcome))))
 }
 
 async fn create_request(

@@ -1,0 +1,100 @@
+//! The history as people and other programs read it.
+
+use serde::Serialize;
+use shardnote_protocol::amount::Amount;
+
+use crate::{
+    error::Result,
+    spreadsheet::{escape_text, format_csv},
+    status::{Direction, PaymentKind, PaymentStatus},
+    store::{HistoryQuery, Store},
+};
+
+/// A [`crate::Payment`] in text form. The fields are the keys of its JSON form.
+#[derive(Clone, PartialEq, Eq, Serialize)]
+pub struct HistoryEntry {
+    /// Increases within one wallet directory. An incoming entry keeps its number and never
+    /// changes; an own payment gets a new number when it is saved.
+    #[serde(skip)]
+    pub sequence: u64,
+    pub id: String,
+    pub part_index: u32,
+    pub direction: Direction,
+    pub kind: PaymentKind,
+    pub amount: Amount,
+    pub fee: Amount,
+    pub status: PaymentStatus,
+    /// A private address is abbreviated.
+    pub to: Option<String>,
+    pub memo: String,
+    /// The wallet's request that an incoming payment pays.
+    pub request_id: Option<String>,
+    pub height: Option<u64>,
+    pub timestamp_ms: u64,
+}
+
+shardnote_protocol::impl_redacted_debug!(HistoryEntry);
+
+impl HistoryEntry {
+    /// Returns `timestamp_ms` in UTC, such as `2027-01-31 23:59:59`.
+    pub fn format_time(&self) -> String {
+        let milliseconds = i64::try_from(self.timestamp_ms).unwrap_or(i64::MAX);
+        let time = jiff::Timestamp::from_millisecond(milliseconds).unwrap_or(jiff::Timestamp::MAX);
+        time.strftime("%F %T").to_string()
+    }
+}
+
+pub(crate) fn list_history(store: &Store, query: HistoryQuery) -> Result<Vec<HistoryEntry>> {
+    let network_id = store.account.genesis.id();
+    let entries = store.list_history(query)?.into_iter();
+    let entries = entries.map(|(sequence, payment, request_id)| HistoryEntry {
+        sequence,
+        id: payment.id.to_string(),
+        part_index: payment.part_index,
+        direction: payment.direction,
+        kind: payment.kind,
+        amount: Amount(payment.amount),
+        fee: Amount(payment.fee),
+        status: payment.status,
+        // The ledger does not record whether the payee's address needs a tag.
+        to: payment.payee.map(|payee| payee.to_text(network_id, true)),
+        memo: payment.memo.to_string(),
+        request_id: request_id.map(|id| id.to_string()),
+        height: payment.height,
+        timestamp_ms: payment.timestamp_ms,
+    });
+    Ok(entries.collect())
+}
+
+/// Returns `entries` as CSV that is safe to open in a spreadsheet.
+pub fn format_history_csv(entries: &[HistoryEntry]) -> Vec<u8> {
+    let header = [
+        "time_utc",
+        "direction",
+        "kind",
+        "amount",
+        "fee",
+        "status",
+        "id",
+        "part_index",
+        "request_id",
+        "to",
+        "memo",
+    ];
+    let rows = entries.iter().map(|entry| {
+        [
+            entry.format_time(),
+            entry.direction.to_string(),
+            entry.kind.to_string(),
+            entry.amount.to_string(),
+            entry.fee.to_string(),
+            entry.status.to_string(),
+            escape_text(&entry.id),
+            entry.part_index.to_string(),
+            escape_text(entry.request_id.as_deref().unwrap_or_default()),
+            entry.to.clone().unwrap_or_default(),
+            escape_text(&entry.memo),
+        ]
+    });
+    format_csv(header, rows)
+}

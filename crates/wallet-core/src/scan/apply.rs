@@ -1,0 +1,235 @@
+//! Applies scanned blocks and epochs to the store, in the order in which the shard did.
+
+use std::collections::HashSet;
+
+use shardnote_protocol::{
+    encryption::SentNote, field::FieldElement, header::Header, settlement::Leaf,
+    transaction::Effects, tree::MerklePath, witness::TreeKind,
+};
+
+use super::decrypt::{FoundNote, ScannedBlock, ScannedEpoch, build_batch_tree, list_outputs};
+use crate::{
+    error::Result,
+    payment::{Payee, Payment, StatusEvent, derive_own_payments, derive_payment_id},
+    status::{Direction, PaymentKind},
+    store::{Cursor, NoteOpening, OwnedNote, Resource, Store, UndecidedPayment},
+};
+
+/// Applies `blocks`, skipping what another process has applied already, and returns the height.
+/// `epochs` must hold every epoch that the blocks mint.
+pub(super) fn apply_blocks(
+    store: &Store,
+    blocks: Vec<ScannedBlock>,
+    epochs: Vec<ScannedEpoch>,
+) -> Result<u64> {
+    let mut cursor = store.read_cursor()?;
+    let (start_height, start_epoch) = (cursor.height(), cursor.minted_epoch());
+    let mut epochs = (epochs.into_iter().filter(|epoch| epoch.epoch > start_epoch)).peekable();
+    for scanned in blocks {
+        let header = scanned.block.header.clone();
+        if header.height <= start_height {
+            continue;
+        }
+        let mut applier = BlockApplier {
+            store,
+            cursor: &mut cursor,
+            header: &header,
+        };
+        while let Some(epoch) = epochs.next_if(|epoch| epoch.epoch <= scanned.minted_epoch) {
+            applier.apply_epoch(epoch)?;
+        }
+        applier.apply_block(scanned)?;
+        cursor.header = Some(header);
+    }
+    if cursor.height() > start_height {
+        store.write_cursor(&cursor)?;
+        store.fail_expired_reservations(cursor.timestamp_ms())?;
+        store.settle_payments()?;
+    }
+    Ok(cursor.height())
+}
+
+struct BlockApplier<'a> {
+    store: &'a Store<'a>,
+    cursor: &'a mut Cursor,
+    header: &'a Header,
+}
+
+impl BlockApplier<'_> {
+    fn apply_epoch(&mut self, epoch: ScannedEpoch) -> Result<()> {
+        for batch in epoch.batches {
+            let leaf = batch.decision.leaf();
+            if leaf.source_shard == self.store.account.shard {
+                let batch_index = batch.decision.batch.index;
+                for opening in self.store.record_decision(batch_index, leaf, epoch.epoch)? {
+                    self.insert_note(opening, leaf, TreeKind::Receipt)?;
+                }
+            }
+            self.receive_notes(batch.notes, leaf, TreeKind::Receipt, &HashSet::new())?;
+            (self.store).append_leaf(self.cursor, TreeKind::Receipt, batch.leaf_hash)?;
+        }
+        Ok(())
+    }
+
+    fn apply_block(&mut self, scanned: ScannedBlock) -> Result<()> {
+        let ScannedBlock {
+            block,
+            notes,
+            mut batch_tree,
+            ..
+        } = scanned;
+        let account = self.store.account;
+        let mut change_commitments = HashSet::new();
+        let mut first_output_index = 0;
+        for effects in &block.transactions {
+            if self.consume_inputs(effects)? {
+                change_commitments.extend(
+                    effects
+                        .outputs
+                        .iter()
+                        .map(|output| output.compact.commitment),
+                );
+                for (payment, sent) in derive_own_payments(account, effects) {
+                    if let Some((commitment, _)) = &payment.output {
+                        change_commitments.remove(commitment);
+                    }
+                    let sent = sent.map(|(output_index, sent)| {
+                        let batch_tree = batch_tree
+                            .get_or_insert_with(|| build_batch_tree(&list_outputs(&block)));
+                        (sent, batch_tree.get_path(first_output_index + output_index))
+                    });
+                    self.record_own_payment(payment, sent)?;
+                }
+                // An unshield is already recorded, but a clear transfer to oneself has two entries.
+                self.receive_credit(effects, effects.debit.is_some())?;
+            } else {
+                self.receive_credit(effects, true)?;
+            }
+            first_output_index += effects.outputs.len();
+        }
+        let shard_genesis = account.genesis.get_shard(account.shard);
+        if shard_genesis.is_some_and(|shard| shard.treasury == account.clear_account) {
+            self.cursor.clear_balance += account.genesis.fee.0 * block.transactions.len() as u64;
+        }
+        if let Some(batch) = self.header.batch_header() {
+            let leaf = batch.local_leaf();
+            self.receive_notes(notes, leaf, TreeKind::Local, &change_commitments)?;
+            (self.store).append_leaf(self.cursor, TreeKind::Local, leaf.compute_hash())?;
+        }
+        Ok(())
+    }
+
+    /// Removes what `effects` takes from the wallet, and tells whether it takes anything.
+    ///
+    /// Only then is the transaction the wallet's own: a payer ciphertext proves nothing, because
+    /// a holder of the viewing key can write one.
+    fn consume_inputs(&mut self, effects: &Effects) -> Result<bool> {
+        let account = self.store.account;
+        let mut resources = Vec::new();
+        for &nullifier in &effects.nullifiers {
+            if self.store.delete_note(nullifier)? {
+                resources.push(Resource::Note(nullifier));
+            }
+        }
+        if let Some(debit) = effects
+            .debit
+            .filter(|debit| debit.account == account.clear_account)
+        {
+            self.cursor.clear_balance = self.cursor.clear_balance.saturating_sub(debit.amount);
+            self.cursor.clear_nonce = debit.nonce + 1;
+            resources.push(Resource::ClearNonce);
+        }
+        if resources.is_empty() {
+            return Ok(false);
+        }
+        (self.store).complete_reservation(&effects.compute_id(account.genesis.id()))?;
+        // Another copy of the wallet made this transaction if a holder remains.
+        for resource in &resources {
+            self.store.fail_lock_holder(resource)?;
+        }
+        Ok(true)
+    }
+
+    fn record_own_payment(
+        &self,
+        payment: Payment,
+        sent: Option<(SentNote, MerklePath)>,
+    ) -> Result<()> {
+        let batch_index = self.cursor.get_frontier(TreeKind::Local).leaf_count();
+        let undecided = sent.map(|(sent, batch_path)| {
+            UndecidedPayment::new(self.store.account.shard, batch_index, &sent, batch_path)
+        });
+        self.store
+            .insert_payment(&self.mark_saved(payment), None, undecided)
+    }
+
+    fn receive_credit(&mut self, effects: &Effects, is_incoming_payment: bool) -> Result<()> {
+        let account = self.store.account;
+        let Some(credit) = effects
+            .credit
+            .filter(|credit| credit.account == account.clear_account)
+        else {
+            return Ok(());
+        };
+        self.cursor.clear_balance += credit.amount;
+        if !is_incoming_payment {
+            return Ok(());
+        }
+        let id = derive_payment_id(&effects.compute_id(account.genesis.id()).0);
+        let payment = Payment {
+            payee: Some(Payee::Clear(account.clear_address())),
+            ..Payment::new(id, Direction::Incoming, PaymentKind::Clear, credit.amount)
+        };
+        self.store
+            .insert_payment(&self.mark_saved(payment), None, None)
+    }
+
+    /// Inserts `notes`, with an incoming payment for each that is not change.
+    fn receive_notes(
+        &self,
+        notes: Vec<FoundNote>,
+        leaf: Leaf,
+        tree: TreeKind,
+        change_commitments: &HashSet<FieldElement>,
+    ) -> Result<()> {
+        let account = self.store.account;
+        for FoundNote {
+            opened,
+            commitment,
+            batch_path,
+        } in notes
+        {
+            if !change_commitments.contains(&commitment) {
+                let payment = Payment::from_incoming_note(account, &opened, commitment);
+                self.store
+                    .insert_payment(&self.mark_saved(payment), None, None)?;
+            }
+            let opening = NoteOpening {
+                note: opened.note.clone(),
+                diversifier: opened.diversifier,
+                batch_path,
+            };
+            self.insert_note(opening, leaf, tree)?;
+        }
+        Ok(())
+    }
+
+    /// Inserts a note under `leaf`, which is the next one that `tree` gets.
+    fn insert_note(&self, opening: NoteOpening, leaf: Leaf, tree: TreeKind) -> Result<()> {
+        self.store.insert_note(&OwnedNote {
+            opening,
+            leaf,
+            tree,
+            position: self.cursor.get_frontier(tree).leaf_count(),
+        })
+    }
+
+    fn mark_saved(&self, mut payment: Payment) -> Payment {
+        let event = StatusEvent::Saved {
+            height: Some(self.header.height),
+            timestamp_ms: self.header.context.timestamp_ms,
+        };
+        payment.apply_event(self.store.account.shard, event);
+        payment
+    }
+}

@@ -1,0 +1,138 @@
+//! Verifies segments and trial-decrypts their outputs on all cores. It reads no wallet state, so
+//! its results stay valid when another process advances the same wallet meanwhile.
+
+use rayon::prelude::*;
+use shardnote_protocol::{
+    certificate::{CertificateError, Segment},
+    chain::ChainId,
+    compact::{CompactBlock, CompactEpoch},
+    encryption::{CompactOutput, OpenedNote, OutputScanner},
+    field::FieldElement,
+    settlement::Decision,
+    tree::{BatchTree, MerklePath},
+};
+
+use crate::account::Account;
+
+/// An output that pays the wallet on its shard.
+pub(super) struct FoundNote {
+    pub opened: OpenedNote,
+    pub commitment: FieldElement,
+    pub batch_path: MerklePath,
+}
+
+pub(super) struct ScannedBlock {
+    pub block: CompactBlock,
+    pub minted_epoch: u64,
+    pub notes: Vec<FoundNote>,
+    /// Present if `notes` is not empty.
+    pub batch_tree: Option<BatchTree>,
+}
+
+/// What remains of an epoch after its outputs are dropped.
+pub(super) struct ScannedEpoch {
+    pub epoch: u64,
+    pub batches: Vec<ScannedBatch>,
+}
+
+pub(super) struct ScannedBatch {
+    pub decision: Decision,
+    pub leaf_hash: FieldElement,
+    pub notes: Vec<FoundNote>,
+}
+
+pub(super) fn list_outputs(block: &CompactBlock) -> Vec<&CompactOutput> {
+    let outputs = block
+        .transactions
+        .iter()
+        .flat_map(|effects| &effects.outputs);
+    outputs.map(|output| &output.compact).collect()
+}
+
+pub(super) fn build_batch_tree(outputs: &[&CompactOutput]) -> BatchTree {
+    BatchTree::new(outputs.iter().map(|output| output.commitment).collect())
+}
+
+pub(super) fn scan_blocks(
+    account: &Account,
+    segment: Segment<CompactBlock>,
+    first_height: u64,
+) -> Result<Vec<ScannedBlock>, CertificateError> {
+    let segment = segment.verify(
+        &account.committees,
+        ChainId::Shard(account.shard),
+        first_height,
+    )?;
+    let scanner = OutputScanner::new(&account.viewing_key);
+    let blocks = segment.into_inner().blocks.into_par_iter().map(|block| {
+        let height = block.header.height;
+        let summary = block.header.shard_summary();
+        let (_, summary) = summary.ok_or(CertificateError::ContentsMismatch { height })?;
+        let (notes, batch_tree) = find_notes(account, &scanner, &list_outputs(&block));
+        Ok(ScannedBlock {
+            minted_epoch: summary.minted_epoch,
+            block,
+            notes,
+            batch_tree,
+        })
+    });
+    blocks.collect()
+}
+
+pub(super) fn scan_epochs(
+    account: &Account,
+    segment: Segment<CompactEpoch>,
+    first_epoch: u64,
+    last_epoch: u64,
+) -> Result<Vec<ScannedEpoch>, CertificateError> {
+    let segment = segment.verify(&account.committees, ChainId::Root, first_epoch)?;
+    let scanner = OutputScanner::new(&account.viewing_key);
+    let scan_batch = |(&decision, outputs): (&Decision, &Vec<CompactOutput>)| {
+        // Rule WALLET-1: a receipt counts only under a set bit. The notes that the home shard
+        // created for itself are already in the local tree.
+        let is_minted_here = decision.batch.source_shard != account.shard
+            && decision.accept_mask.accepts(account.shard);
+        let outputs: Vec<_> = outputs.iter().filter(|_| is_minted_here).collect();
+        ScannedBatch {
+            decision,
+
+            leaf_hash: decision.leaf().compute_hash(),
+            notes: find_notes(account, &scanner, &outputs).0,
+        }
+    };
+    let epochs = (segment.blocks.par_iter())
+        .filter(|epoch| epoch.header.height <= last_epoch)
+        .map(|epoch| ScannedEpoch {
+            epoch: epoch.header.height,
+            batches: epoch
+                .decisions
+                .par_iter()
+                .zip(&epoch.outputs)
+                .map(scan_batch)
+                .collect(),
+        });
+    Ok(epochs.collect())
+}
+
+/// Rule WALLET-1: returns the notes of one batch that have a value and name the wallet's shard.
+fn find_notes(
+    account: &Account,
+    scanner: &OutputScanner,
+    outputs: &[&CompactOutput],
+) -> (Vec<FoundNote>, Option<BatchTree>) {
+    let opened_notes: Vec<_> = (outputs.par_iter().enumerate())
+        .filter_map(|(index, output)| Some((index, scanner.open_as_payee(output)?)))
+        .filter(|(_, opened)| opened.note.shard == account.shard && opened.note.value > 0)
+        .collect();
+    if opened_notes.is_empty() {
+        return (Vec::new(), None);
+    }
+    let batch_tree = build_batch_tree(outputs);
+    let notes = opened_notes.into_iter().map(|(index, opened)| FoundNote {
+        opened,
+        commitment: outputs[index].commitment,
+
+        batch_path: batch_tree.get_path(index),
+    });
+    (notes.collect(), Some(batch_tree))
+}

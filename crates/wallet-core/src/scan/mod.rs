@@ -1,0 +1,128 @@
+//! The scan wallet, which trial-decrypts every output of its shard and every sealed output.
+
+mod apply;
+mod decrypt;
+mod download;
+mod funding;
+mod payroll;
+mod planner;
+mod submit;
+mod sync;
+
+use std::time::Duration;
+
+use shardnote_protocol::{
+    builder::PlannedOutput, note::Nullifier, request::PaymentUri, text::PaymentId,
+    transaction::Transaction,
+};
+use tokio::sync::Mutex;
+
+use self::{planner::Planner, submit::Submitter};
+use crate::{
+    backend::{Backend, SyncProgress},
+    context::Context,
+    error::Result,
+    plan::{DueRequest, Job, Step, selection::get_max_input_count},
+    platform::{BoxFuture, Callback},
+    store::{Store, SyncState},
+};
+
+/// The [`Backend`] of a scan wallet.
+pub struct ScanBackend {
+    context: Context,
+    on_progress: Option<Callback<SyncProgress>>,
+    /// Holding it lets one task of a process download at a time.
+    last_poll_end: Mutex<Option<Duration>>,
+    submitter: Submitter,
+}
+
+impl ScanBackend {
+    /// `on_progress` is called after each commit of scanned blocks.
+    pub fn new(context: Context, on_progress: Option<Callback<SyncProgress>>) -> Self {
+        Self {
+            submitter: Submitter::new(context.clone()),
+            context,
+            on_progress,
+            last_poll_end: Mutex::default(),
+        }
+    }
+}
+
+impl Backend for ScanBackend {
+    fn sync(&self) -> BoxFuture<'_, Result<SyncState>> {
+        Box::pin(self.scan_to_tip())
+    }
+
+    fn prepare_spend(&self) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async { self.scan_to_tip().await.map(drop) })
+    }
+
+    fn poll_chain(&self) -> BoxFuture<'_, Result<SyncState>> {
+        Box::pin(self.scan_next_blocks())
+    }
+
+    fn poll_transactions(&self) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async { self.scan_next_blocks().await.map(drop) })
+    }
+
+    fn submit_transaction<'a>(&'a self, transaction: &'a Transaction) -> BoxFuture<'a, Result<()>> {
+        Box::pin(self.submitter.submit_transaction(transaction))
+    }
+
+    fn last_submit_error(&self) -> Option<String> {
+        self.submitter.last_error()
+    }
+
+    fn plan_transaction(&self, store: &Store, request: DueRequest) -> Result<Step> {
+        Planner::new(store)?.plan_transaction(request)
+    }
+
+    fn plan_sweep(&self, store: &Store, inputs: &[Nullifier]) -> Result<Step> {
+        Planner::new(store)?.plan_sweep(inputs)
+    }
+
+    fn list_expected_values(&self, store: &Store) -> Result<Vec<u64>> {
+        store.list_expected_values()
+    }
+
+    fn get_max_input_count(&self, output_count: usize) -> usize {
+        get_max_input_count(output_count)
+    }
+
+    fn count_payroll_transactions(
+        &self,
+        store: &Store,
+        id: &PaymentId,
+        due_outputs: &[PlannedOutput],
+    ) -> Result<Option<usize>> {
+        payroll::count_transactions(store, id, due_outputs)
+    }
+
+    fn plan_payroll_round(
+        &self,
+        store: &Store,
+        id: &PaymentId,
+        due_outputs: &[PlannedOutput],
+        allow_delay: bool,
+    ) -> Result<Vec<Job>> {
+        payroll::plan_round(store, id, due_outputs, allow_delay)
+    }
+
+    fn issue_request(
+        &self,
+        store: &Store,
+        _id: &PaymentId,
+        request: &mut PaymentUri,
+    ) -> Result<()> {
+        request.address = store.account.generate_address();
+        Ok(())
+    }
+
+    fn read_default_request(&self, store: &Store) -> Result<PaymentUri> {
+        Ok(store.account.derive_default_address().into())
+    }
+
+    fn allows_background_sweeps(&self) -> bool {
+        true
+    }
+}

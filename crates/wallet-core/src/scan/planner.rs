@@ -1,0 +1,204 @@
+//! Selects and reserves the inputs of a scan wallet's transactions.
+
+use shardnote_protocol::{
+    builder::{ClearLeg, PlannedOutput, TransactionPlan},
+    chain::ChainId,
+    encryption::OutputRole,
+    header::Header,
+    note::Nullifier,
+    settlement::AnchorOpening,
+    text::PaymentId,
+    transaction::ClearCredit,
+};
+
+use crate::{
+    error::{Result, WalletError},
+    plan::{
+        DueRequest, Operation, Plan, ReservedPlan, Step, generate_payment_id,
+        selection::{Selection, get_max_input_count, select_notes},
+    },
+    store::{Cursor, ReservationTerms, Resource, Store},
+};
+
+/// Builds plans under the newest anchor (rule PRIV-2).
+pub(super) struct Planner<'a> {
+    store: &'a Store<'a>,
+    cursor: Cursor,
+    anchor_opening: AnchorOpening,
+}
+
+impl<'a> Planner<'a> {
+    pub fn new(store: &'a Store<'a>) -> Result<Self> {
+        let cursor = store.read_cursor()?;
+        let anchor_opening = cursor.header.as_ref().and_then(Header::anchor_opening);
+        let anchor_opening = anchor_opening.ok_or(WalletError::NotSynced {
+            chain: ChainId::Shard(store.account.shard),
+        })?;
+        Ok(Self {
+            store,
+            cursor,
+            anchor_opening,
+        })
+    }
+
+    pub fn plan_transaction(&self, request: DueRequest) -> Result<Step> {
+        let DueRequest {
+            id,
+            operation,
+            resources,
+        } = request;
+        let nonce = self.cursor.clear_nonce;
+        match operation {
+            Operation::Private(mut outputs) => {
+                let anchor = self
+                    .cursor
+                    .header
+                    .as_ref()
+                    .expect("`new` requires an anchor");
+                self.store.assign_tags(&mut outputs, anchor)?;
+                self.reserve_notes(id, resources, outputs, None)
+            }
+            Operation::Unshield { amount } => {
+                let account = self.store.account.clear_account;
+                let credit = ClearCredit { account, amount };
+                self.reserve_notes(id, resources, Vec::new(), Some(credit))
+            }
+            Operation::Shield { amount } => {
+                let clear_leg = ClearLeg::Shield {
+                    nonce,
+                    debit_amount: self.compute_debit(amount)?,
+                };
+                let plan = self.create_plan(id, &[], Vec::new(), Some(clear_leg))?;
+                self.reserve_plan(plan, resources, amount)
+            }
+            Operation::Clear { payee, amount } => {
+                self.compute_debit(amount)?;
+                let plan = Plan::Clear {
+                    anchor_opening: self.anchor_opening,
+                    nonce,
+                    payee: payee.account,
+                    amount,
+                };
+                self.reserve_plan(plan, resources, 0)
+            }
+        }
+    }
+
+    pub fn plan_sweep(&self, inputs: &[Nullifier]) -> Result<Step> {
+        let values = inputs
+            .iter()
+            .map(|&input| self.store.read_free_value(input));
+        let Some(input_total) = values.sum::<Result<Option<u64>>>()? else {
+            return Ok(Step::Skip);
+        };
+        let plan = self.create_plan(generate_payment_id(), inputs, Vec::new(), None)?;
+        let resources = inputs.iter().copied().map(Resource::Note).collect();
+        self.reserve_plan(
+            plan,
+            resources,
+            input_total - self.store.account.genesis.fee.0,
+        )
+    }
+
+    /// Returns `amount` plus the fee, if the clear balance covers it.
+    fn compute_debit(&self, amount: u64) -> Result<u64> {
+        let fee = self.store.account.genesis.fee;
+        (amount.checked_add(fee.0))
+            .filter(|&debit| debit <= self.cursor.clear_balance)
+            .ok_or(WalletError::InsufficientClearFunds { fee })
+    }
+
+    fn reserve_notes(
+        &self,
+        id: PaymentId,
+        mut resources: Vec<Resource>,
+        outputs: Vec<PlannedOutput>,
+        credit: Option<ClearCredit>,
+    ) -> Result<Step> {
+        let fee = self.store.account.genesis.fee;
+        let sum_outputs = |is_counted: fn(OutputRole) -> bool| -> u128 {
+            let counted = outputs.iter().filter(|output| is_counted(output.role));
+            counted.map(|output| u128::from(output.value)).sum()
+        };
+        let spent_total = sum_outputs(|role| role == OutputRole::Payment)
+            + u128::from(credit.map_or(0, |credit| credit.amount))
+            + u128::from(fee.0);
+        let required_total = spent_total + sum_outputs(|role| role != OutputRole::Payment);
+        let (nullifiers, values): (Vec<_>, Vec<_>) =
+            self.store.list_free_notes()?.into_iter().unzip();
+        let resolve_notes = |indexes: &[usize]| -> (Vec<Nullifier>, u64) {
+            let total = indexes.iter().map(|&index| values[index]).sum();
+            (
+                indexes.iter().map(|&index| nullifiers[index]).collect(),
+                total,
+            )
+        };
+        match select_notes(
+            &values,
+            required_total,
+            get_max_input_count(outputs.len()),
+            fee.0,
+        ) {
+            Some(Selection::Inputs(indexes)) => {
+                let (inputs, input_total) = resolve_notes(&indexes);
+                let plan =
+                    self.create_plan(id, &inputs, outputs, credit.map(ClearLeg::Unshield))?;
+                resources.extend(inputs.into_iter().map(Resource::Note));
+                let change_total = input_total - spent_total as u64;
+                self.reserve_plan(plan, resources, change_total)
+            }
+            Some(Selection::Sweeps(groups)) => {
+                let groups = groups.iter().map(|indexes| resolve_notes(indexes).0);
+                Ok(Step::Sweep(groups.collect()))
+            }
+            None => {
+                let expected_change = self.store.compute_expected_change()?;
+                let expected_total = values.iter().sum::<u64>() + expected_change;
+                if expected_change > 0 && u128::from(expected_total) >= required_total {
+                    Ok(Step::Wait)
+                } else {
+                    Err(WalletError::InsufficientPrivateFunds { fee })
+                }
+            }
+        }
+    }
+
+    fn create_plan(
+        &self,
+        payment_id: PaymentId,
+        inputs: &[Nullifier],
+        outputs: Vec<PlannedOutput>,
+        clear_leg: Option<ClearLeg>,
+    ) -> Result<Plan> {
+        let inputs = inputs
+            .iter()
+            .map(|&nullifier| self.store.build_input(&self.cursor, nullifier));
+        let plan = TransactionPlan {
+            anchor_opening: self.anchor_opening,
+            payment_id,
+            inputs: inputs.collect::<Result<_>>()?,
+            outputs,
+            change_address: self.store.account.derive_default_address(),
+            change_tag: None,
+            clear_leg,
+        };
+        Ok(Plan::Private {
+            id: plan.payment_id.clone(),
+            build: Box::new(|genesis, key| plan.build(genesis, key, &mut rand::rng())),
+        })
+    }
+
+    fn reserve_plan(
+        &self,
+        plan: Plan,
+        resources: Vec<Resource>,
+        change_total: u64,
+    ) -> Result<Step> {
+        let reservation = self.store.insert_reservation(&ReservationTerms {
+            resources,
+            anchor_timestamp_ms: self.cursor.timestamp_ms(),
+            change_total,
+        })?;
+        Ok(Step::Prove(Box::new(ReservedPlan { reservation, plan })))
+    }
+}

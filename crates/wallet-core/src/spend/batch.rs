@@ -1,0 +1,103 @@
+//! Proves and submits many independent transactions on all cores.
+
+use std::{convert::Infallible, pin::pin};
+
+use futures::{
+    StreamExt, TryStreamExt,
+    future::{Either, select},
+    stream,
+};
+use shardnote_protocol::text::PaymentId;
+
+use super::{Payer, PaymentOptions, WaitTarget, wait_for_payment};
+use crate::{
+    error::{Result, WalletError},
+    plan::Job,
+    status::PaymentStatus,
+};
+
+/// Proves and submits `jobs`, and returns the payment ids of those that were not skipped.
+/// A job reserves its notes only when it starts, so no anchor expires in the queue.
+pub(crate) async fn run_batch(
+    payer: &Payer,
+    jobs: Vec<Job>,
+    options: &PaymentOptions,
+) -> Result<Vec<PaymentId>> {
+    let batch_size = jobs.len();
+    let submissions = jobs.into_iter().map(|job| async move {
+        match payer.prove_job(&job, options, Some(batch_size)).await? {
+            Some(proven) => payer.submit_transaction(proven, options).await.map(Some),
+            None => Ok(None),
+        }
+    });
+    run_concurrently(payer, submissions.collect()).await
+}
+
+pub(super) async fn run_concurrently(
+    payer: &Payer,
+    submissions: Vec<impl Future<Output = Result<Option<PaymentId>>>>,
+) -> Result<Vec<PaymentId>> {
+    // The surplus keeps the cores busy while other jobs wait for the disk or a gateway.
+    let concurrent_count = (payer.prover.parallelism() * 5).div_ceil(4);
+    let ids = stream::iter(submissions).buffer_unordered(concurrent_count);
+    match select(ids.try_collect::<Vec<_>>(), pin!(refresh_anchor(payer))).await {
+        Either::Left((ids, _)) => Ok(ids?.into_iter().flatten().collect()),
+        Either::Right((Err(error), _)) => Err(error),
+    }
+}
+
+async fn refresh_anchor(payer: &Payer) -> Result<Infallible> {
+    let context = &payer.context;
+    loop {
+        context.clock.sleep(context.get_epoch_duration(1)).await;
+        match payer.backend.prepare_spend().await {
+            Err(error) if !error.is_gateway_failure() => return Err(error),
+            _ => {}
+        }
+    }
+}
+
+/// Waits until the transactions `ids`, which merge or split the wallet's notes, are saved.
+pub(crate) async fn wait_for_sweeps(
+    payer: &Payer,
+    ids: &[PaymentId],
+    options: &PaymentOptions,
+) -> Result<()> {
+    let options = PaymentOptions {
+        wait_target: WaitTarget::Saved,
+        on_event: None,
+        ..options.clone()
+    };
+    for id in ids {
+        match wait_for_payment(payer, id, &options).await {
+            Ok(PaymentStatus::Settled) => {}
+            Ok(status) | Err(WalletError::WaitTimeout { status, .. }) => {
+                return Err(WalletError::SweepIncomplete { status });
+            }
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(())
+}
+
+/// Waits until the transactions that are pending now, such as those of a killed process, are saved
+/// or failed. Then the notes are known exactly.
+pub(crate) async fn finish_pending_transactions(
+    payer: &Payer,
+    options: &PaymentOptions,
+) -> Result<()> {
+    let context = &payer.context;
+    payer.backend.prepare_spend().await?;
+    let list_pending_ids = || context.read_store(|store| store.list_pending_transaction_ids());
+    let (started_at, timeout) = (context.clock.monotonic_time(), options.get_timeout(context));
+    let mut remaining_ids = list_pending_ids().await?;
+    while !remaining_ids.is_empty() {
+        if context.clock.measure_since(started_at) > timeout {
+            return Err(WalletError::FundsLocked { timeout });
+        }
+        payer.backend.poll_transactions().await?;
+        let pending_ids = list_pending_ids().await?;
+        remaining_ids.retain(|id| pending_ids.contains(id));
+    }
+    Ok(())
+}

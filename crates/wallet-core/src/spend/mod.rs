@@ -1,0 +1,63 @@
+//! The payment pipeline: reserve, prove, store, submit, wait.
+
+mod batch;
+mod options;
+mod pay;
+mod prove;
+mod sweep;
+mod transfer;
+mod wait;
+
+use std::sync::Arc;
+
+use shardnote_protocol::keys::SpendingKey;
+
+pub(crate) use self::{
+    batch::{finish_pending_transactions, run_batch, wait_for_sweeps},
+    pay::{ActiveIds, pay, read_payment},
+    transfer::{prepare_transfer, quote_transfer},
+    wait::wait_for_payment,
+};
+pub use self::{
+    options::{PaymentEvent, PaymentOptions, WaitTarget},
+    pay::{ActivePayment, PaymentOutcome},
+    prove::ProvenTransaction,
+    sweep::{Quote, Sweeper},
+    transfer::{Transfer, TransferAmount},
+};
+use crate::{
+    backend::Backend,
+    context::Context,
+    error::{Result, WalletError},
+    platform::Prover,
+    storage::{Lease, LeaseName},
+};
+
+/// What the steps of a payment share.
+pub(crate) struct Payer {
+    pub context: Context,
+    pub backend: Arc<dyn Backend>,
+    pub prover: Arc<dyn Prover>,
+    /// `None` in a view-only wallet.
+    pub spending_key: Option<SpendingKey>,
+    pub active_ids: ActiveIds,
+}
+
+impl Payer {
+    pub fn get_spending_key(&self) -> Result<&SpendingKey> {
+        self.spending_key.as_ref().ok_or(WalletError::ViewOnly)
+    }
+
+    /// Fails while a payroll plan of any process exists.
+    pub fn lock_payroll(&self) -> Result<Lease> {
+        let lease = self.context.storage.try_acquire_lease(LeaseName::Payroll)?;
+        lease.ok_or(WalletError::PayrollInProgress)
+    }
+
+    async fn list_expected_values(&self) -> Result<Vec<u64>> {
+        let backend = Arc::clone(&self.backend);
+        self.context
+            .write_store(move |store| backend.list_expected_values(store))
+            .await
+    }
+}

@@ -1,0 +1,75 @@
+//! How a caller configures and observes a payment.
+
+use std::{sync::Arc, time::Duration};
+
+use shardnote_protocol::transaction::Transaction;
+
+use crate::{context::Context, platform::Callback};
+
+/// By how many epochs the default timeout exceeds the anchor window.
+const TIMEOUT_MARGIN_EPOCH_COUNT: u32 = 30;
+
+/// The status for which a payment waits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum WaitTarget {
+    Saved,
+    /// Settled or refunded.
+    #[default]
+    Settled,
+}
+
+/// A step of a payment, reported when the wallet takes or observes it.
+#[derive(Clone, Debug)]
+pub enum PaymentEvent {
+    /// Other payments of the wallet hold the notes, the clear nonce or the payment id; or a
+    /// chain has fallen behind after the work began.
+    WaitingForFunds,
+    /// A round of parallel sweeps begins. Each round merges the notes of the one before.
+    Sweeping {
+        transaction_count: usize,
+    },
+    /// One of these sweeps is stored and submitted.
+    SweepSubmitted,
+    Proving,
+    Proved,
+    /// The transaction is stored, and its first submission starts.
+    Submitted(Arc<Transaction>),
+    /// A certified block of the wallet's shard holds every part.
+    Saved {
+        height: u64,
+    },
+    /// The zone has certified the batch of every part, and the root has decided it.
+    Certified {
+        epoch: u64,
+    },
+    /// Every payee can spend: within a shard at once, across shards after the mint.
+    Settled,
+    Refunded,
+    Failed,
+}
+
+/// How a payment is made.
+#[derive(Clone, Default)]
+pub struct PaymentOptions {
+    pub wait_target: WaitTarget,
+    /// Pays even if a chain is behind (rule WALLET-3).
+    pub allow_delay: bool,
+    /// Limits each wait, for funds and for the target. By default it outlasts the anchor window,
+    /// so that a transaction that is never saved is reported as failed.
+    pub timeout: Option<Duration>,
+    pub on_event: Option<Callback<PaymentEvent>>,
+}
+
+impl PaymentOptions {
+    pub(crate) fn report_event(&self, event: PaymentEvent) {
+        if let Some(callback) = &self.on_event {
+            callback(event);
+        }
+    }
+
+    pub(crate) fn get_timeout(&self, context: &Context) -> Duration {
+        let anchor_window = Duration::from_millis(context.genesis().timing.anchor_window_ms);
+        (self.timeout)
+            .unwrap_or(anchor_window + context.get_epoch_duration(TIMEOUT_MARGIN_EPOCH_COUNT))
+    }
+}

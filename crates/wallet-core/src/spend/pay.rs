@@ -1,0 +1,145 @@
+//! Runs one payment from start to end, and tells at any moment what state its id is in.
+
+use std::{
+    pin::pin,
+    sync::{Mutex, MutexGuard},
+};
+
+use futures::future::{Either, select};
+use shardnote_protocol::text::PaymentId;
+
+use super::{Payer, PaymentOptions, wait_for_payment};
+use crate::{
+    error::{ErrorKind, Result, WalletError},
+    payment::Payment,
+    plan::PaymentRequest,
+    status::{PaymentState, PaymentStatus},
+    store::Resource,
+};
+
+/// The result of [`crate::Wallet::pay`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PaymentOutcome {
+    pub id: PaymentId,
+    pub status: PaymentStatus,
+}
+
+/// The ids of this process's calls in progress, each as often as it has calls.
+#[derive(Default)]
+pub(crate) struct ActiveIds(Mutex<Vec<PaymentId>>);
+
+/// Keeps a payment id in the state `Preparing` at least.
+pub struct ActivePayment<'a> {
+    ids: &'a ActiveIds,
+    id: PaymentId,
+}
+
+impl ActiveIds {
+    pub fn register(&self, id: &PaymentId) -> ActivePayment<'_> {
+        self.lock().push(id.clone());
+        ActivePayment {
+            ids: self,
+            id: id.clone(),
+        }
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Vec<PaymentId>> {
+        self.0.lock().expect("no holder panics")
+    }
+}
+
+impl Drop for ActivePayment<'_> {
+    fn drop(&mut self) {
+        let mut ids = self.ids.lock();
+        let index = ids.iter().position(|id| *id == self.id);
+        ids.swap_remove(index.expect("the id is registered"));
+    }
+}
+
+pub(crate) async fn pay(
+    payer: &Payer,
+    request: &PaymentRequest,
+    options: &PaymentOptions,
+    interrupt: impl Future<Output = ()>,
+) -> Result<PaymentOutcome> {
+    let _active = payer.active_ids.register(&request.id);
+    let mut stored_id = None;
+    let payment = make_payment(payer, request, options, &mut stored_id);
+    let cause = match select(pin!(interrupt), pin!(payment)).await {
+        Either::Left(_) => WalletError::Interrupted,
+        Either::Right((Ok(outcome), _)) => return Ok(outcome),
+        Either::Right((Err(cause), _)) => cause,
+    };
+    // After a conflict, the stored parts are those of another payment.
+    let is_refusal = matches!(
+        cause.kind(),
+        ErrorKind::Conflict | ErrorKind::InvalidInput | ErrorKind::ViewOnly
+    );
+    if is_refusal || cause.unfinished_payment().is_some() {
+        return Err(cause);
+    }
+    let id = stored_id.clone().unwrap_or_else(|| request.id.clone());
+    let status = match payer
+        .context
+        .list_parts(&id)
+        .await
+        .map(|parts| combine_statuses(&parts))
+    {
+        Ok(Some(status)) if status.is_live() => PaymentState::Stored(status),
+        Ok(_) if stored_id.is_none() => return Err(cause),
+        // An interrupted commit may still be running, and a failed one may be on the disk.
+        _ => PaymentState::Unknown,
+    };
+    Err(WalletError::PaymentIncomplete {
+        id,
+        status,
+        cause: Box::new(cause),
+    })
+}
+
+/// Sets `stored_id` while a transaction of this call may be stored.
+async fn make_payment(
+    payer: &Payer,
+    request: &PaymentRequest,
+    options: &PaymentOptions,
+    stored_id: &mut Option<PaymentId>,
+) -> Result<PaymentOutcome> {
+    if let Some(proven) = payer.prove_transaction(request, options).await? {
+        *stored_id = Some(proven.id.clone());
+        let submission = payer.submit_transaction(proven, options).await;
+        if matches!(submission, Err(WalletError::ReservationLost)) {
+            *stored_id = None;
+        }
+        submission?;
+    }
+    let id = stored_id.clone().unwrap_or_else(|| request.id.clone());
+    let status = wait_for_payment(payer, &id, options).await?;
+    Ok(PaymentOutcome { id, status })
+}
+
+fn combine_statuses(parts: &[Payment]) -> Option<PaymentStatus> {
+    PaymentStatus::combine(parts.iter().map(|part| part.status))
+}
+
+pub(crate) async fn read_payment(
+    payer: &Payer,
+    id: &PaymentId,
+) -> Result<(PaymentState, Vec<Payment>)> {
+    // A call stores its parts before it ends, so this is read first.
+    let is_active = payer.active_ids.lock().contains(id);
+    let id = id.clone();
+    payer
+        .context
+        .write_store(move |store| {
+            store.release_abandoned_reservations()?;
+            let parts = store.list_parts(&id)?;
+            let is_reserved = store.find_lock_holder(&Resource::Part(id, 0))?.is_some();
+            let state = match combine_statuses(&parts) {
+                Some(status) if status.is_live() => PaymentState::Stored(status),
+                _ if is_active || is_reserved => PaymentState::Preparing,
+                status => PaymentState::Stored(status.ok_or(WalletError::UnknownPayment)?),
+            };
+            Ok((state, parts))
+        })
+        .await
+}

@@ -1,0 +1,122 @@
+//! Turns a payee's address or request, and the payer's choices, into one priced payment.
+
+use shardnote_protocol::{
+    amount::Amount,
+    digest::Digest,
+    request::{PaymentUri, RequestKind},
+    text::{Memo, PaymentId},
+};
+
+use super::{Payer, PaymentOptions, Quote, finish_pending_transactions};
+use crate::{
+    error::{Result, WalletError},
+    payment::derive_payment_id,
+    plan::{
+        Operation, PaymentRequest, check_invoice, generate_payment_id, plan_payment_output,
+        selection::{compute_max_total, count_required_sweeps},
+    },
+};
+
+/// How much a [`Transfer`] pays.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum TransferAmount {
+    /// What the payee's request asks for.
+    Requested,
+    /// In minor units. It must equal the amount of the request, if that has one.
+    Exact(u64),
+    /// The private balance, less the fees and the notes that are worth less than their sweep.
+    All,
+}
+
+/// A private payment to one payee.
+#[derive(Clone)]
+pub struct Transfer {
+    /// The idempotency key. By default it is random, or derived from an invoice.
+    pub id: Option<PaymentId>,
+    pub payee: PaymentUri,
+    pub amount: TransferAmount,
+    /// Unless it is empty, it replaces the memo of the request.
+    pub memo: Memo,
+}
+
+shardnote_protocol::impl_redacted_debug!(TransferAmount, Transfer);
+
+/// Returns the request that [`crate::Wallet::pay`] takes, and its amount.
+/// It contacts a gateway only for [`TransferAmount::All`].
+pub(crate) async fn prepare_transfer(
+    payer: &Payer,
+    transfer: Transfer,
+    options: &PaymentOptions,
+) -> Result<(PaymentRequest, Amount)> {
+    let Transfer {
+        id,
+        payee,
+        amount,
+        memo,
+    } = transfer;
+    let id = id.unwrap_or_else(|| match payee.kind {
+        RequestKind::Invoice => derive_payment_id(
+            &Digest::from_value("shardnote 1 invoice payment id", &payee.address).0,
+        ),
+        RequestKind::Standing => generate_payment_id(),
+    });
+    let amount = match amount {
+        TransferAmount::Requested => payee.amount.ok_or(WalletError::MissingAmount)?,
+        TransferAmount::Exact(amount) => amount,
+        TransferAmount::All => compute_max_amount(payer, &id, options).await?,
+    };
+    let output = plan_payment_output(&payee, amount, &memo)?;
+    let request = PaymentRequest {
+        id: id.clone(),
+        operation: Operation::Private(vec![output.clone()]),
+    };
+    request.validate(&payer.context.account)?;
+    payer
+        .context
+        .read_store(move |store| check_invoice(store, &output, &id))
+        .await?;
+    Ok((request, Amount(amount)))
+}
+
+/// Syncs and prices the payment `id` of `amount` to one payee. A repeated one costs nothing.
+pub(crate) async fn quote_transfer(
+    payer: &Payer,
+    id: &PaymentId,
+    amount: Amount,
+    options: &PaymentOptions,
+) -> Result<Quote> {
+    finish_pending_transactions(payer, options).await?;
+    let fee = payer.context.genesis().fee;
+    if (payer.context.list_parts(id).await?.iter()).any(|part| part.status.is_live()) {
+        return Ok(Quote::new(0, fee));
+    }
+    let required_total = u128::from(amount.0) + u128::from(fee.0);
+    count_required_sweeps(
+        &payer.list_expected_values().await?,
+        required_total,
+        payer.backend.get_max_input_count(1),
+        fee.0,
+    )
+    .map(|sweep_count| Quote::new(sweep_count + 1, fee))
+    .ok_or(WalletError::InsufficientPrivateFunds { fee })
+}
+
+/// Returns the most that one payee can be paid, or the amount of an earlier attempt of `id`.
+async fn compute_max_amount(
+    payer: &Payer,
+    id: &PaymentId,
+    options: &PaymentOptions,
+) -> Result<u64> {
+    finish_pending_transactions(payer, options).await?;
+    if let Some(attempt) = payer.context.list_parts(id).await?.first() {
+        return Ok(attempt.amount);
+    }
+    let fee = payer.context.genesis().fee;
+    let total = compute_max_total(
+        &payer.list_expected_values().await?,
+        payer.backend.get_max_input_count(1),
+        fee.0,
+    );
+    (total.checked_sub(fee.0).filter(|&amount| amount > 0))
+        .ok_or(WalletError::InsufficientPrivateFunds { fee })
+}

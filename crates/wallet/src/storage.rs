@@ -1,0 +1,203 @@
+//! The core's storage in a directory: one SQLite file, and file locks as leases.
+
+use std::{
+    fs::{self, File},
+    path::{Path, PathBuf},
+    sync::{Mutex, MutexGuard, PoisonError},
+    time::Duration,
+};
+
+use nix::{
+    errno::Errno,
+    fcntl::{Flock, FlockArg},
+};
+use rusqlite::{
+    Connection, ErrorCode, OpenFlags,
+    types::{Null, ValueRef},
+};
+use shardnote_wallet_core::{
+    error::{Result, WalletError},
+    storage::{Access, Lease, LeaseName, SqlTransaction, SqlValue, Storage},
+    store::has_wallet,
+};
+
+use crate::files::{create_private_directory, open_private_file};
+
+const DATABASE_FILE_NAME: &str = "wallet.sqlite";
+const LOCK_DIRECTORY_NAME: &str = "locks";
+const PAYROLL_LOCK_FILE_NAME: &str = "payroll.lock";
+/// How long a write waits for another process's write.
+const BUSY_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A wallet's directory.
+pub struct DirectoryStorage {
+    directory: PathBuf,
+    connection: Mutex<Connection>,
+}
+
+struct SqliteTransaction<'a>(MutexGuard<'a, Connection>);
+
+/// A lock whose file is deleted with it.
+struct TemporaryLock {
+    path: PathBuf,
+    _lock: Flock<File>,
+}
+
+fn convert_error(error: rusqlite::Error) -> WalletError {
+    match error.sqlite_error_code() {
+        Some(ErrorCode::DiskFull) => WalletError::DiskFull,
+        Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase) => WalletError::Corrupt {
+            detail: "SQLite cannot read the file",
+        },
+        _ => WalletError::Database(error.into()),
+    }
+}
+
+/// Returns `None` if `path` is locked. `File::try_lock` is not supported on Android.
+fn try_lock_file(path: &Path) -> Result<Option<Flock<File>>> {
+    match Flock::lock(open_private_file(path)?, FlockArg::LockExclusiveNonblock) {
+        Ok(lock) => Ok(Some(lock)),
+        Err((_, Errno::EWOULDBLOCK)) => Ok(None),
+        Err((_, errno)) => Err(WalletError::from_path(path)(errno.into())),
+    }
+}
+
+impl DirectoryStorage {
+    /// Opens the database in `directory`, and creates both if they are missing.
+    pub fn create(directory: &Path) -> Result<Self> {
+        create_private_directory(directory)?;
+        let path = directory.join(DATABASE_FILE_NAME);
+        // SQLite gives its journal files the mode of the database file. An existing file is not
+        // opened, because closing it would release this process's SQLite locks on it.
+        if !path.exists() {
+            open_private_file(&path)?;
+        }
+        Self::connect(directory, "PRAGMA journal_mode = WAL;")
+    }
+
+    /// Opens the database of the wallet in `directory`.
+    pub fn open(directory: &Path) -> Result<Self> {
+        let path = directory.join(DATABASE_FILE_NAME);
+        if path.try_exists().map_err(WalletError::from_path(&path))? {
+            let storage = Self::connect(directory, "")?;
+            if has_wallet(&storage)? {
+                return Ok(storage);
+            }
+        }
+        Err(WalletError::NotFound {
+            directory: directory.into(),
+        })
+    }
+
+    fn connect(directory: &Path, extra_pragmas: &str) -> Result<Self> {
+        let connect = || {
+            let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+            let connection =
+                Connection::open_with_flags(directory.join(DATABASE_FILE_NAME), flags)?;
+            connection.busy_timeout(BUSY_TIMEOUT)?;
+            connection.set_prepared_statement_cache_capacity(128);
+            connection.execute_batch("PRAGMA synchronous = FULL; PRAGMA foreign_keys = ON;")?;
+            connection.execute_batch(extra_pragmas)?;
+            Ok(connection)
+        };
+        Ok(Self {
+            directory: directory.into(),
+            connection: Mutex::new(connect().map_err(convert_error)?),
+        })
+    }
+}
+
+impl Storage for DirectoryStorage {
+    fn begin_transaction(&self, access: Access) -> Result<Box<dyn SqlTransaction + '_>> {
+        // A panic rolls its transaction back, which leaves the connection usable.
+        let connection = self
+            .connection
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner);
+        let transaction = SqliteTransaction(connection);
+        transaction.run_script(match access {
+            Access::Read => "BEGIN DEFERRED",
+            Access::Write => "BEGIN IMMEDIATE",
+        })?;
+        Ok(Box::new(transaction))
+    }
+
+    fn try_acquire_lease(&self, name: LeaseName) -> Result<Option<Lease>> {
+        match name {
+            LeaseName::Payroll => {
+                let lock = try_lock_file(&self.directory.join(PAYROLL_LOCK_FILE_NAME))?;
+                Ok(lock.map(|lock| Box::new(lock) as Lease))
+            }
+            LeaseName::Reservation(id) => {
+                let lock_directory = self.directory.join(LOCK_DIRECTORY_NAME);
+                create_private_directory(&lock_directory)?;
+                let path = lock_directory.join(format!("{id:016x}"));
+                let lock = try_lock_file(&path)?;
+                Ok(lock.map(|lock| Box::new(TemporaryLock { path, _lock: lock }) as Lease))
+            }
+        }
+    }
+}
+
+impl SqlTransaction for SqliteTransaction<'_> {
+    fn run_statement(
+        &self,
+        sql: &str,
+        parameters: &[SqlValue],
+        max_row_count: usize,
+    ) -> Result<Vec<Vec<SqlValue>>> {
+        let run = || {
+            let mut statement = self.0.prepare_cached(sql)?;
+            assert_eq!(statement.parameter_count(), parameters.len(), "{sql}");
+            for (parameter, index) in parameters.iter().zip(1usize..) {
+                match parameter {
+                    SqlValue::Null => statement.raw_bind_parameter(index, Null),
+                    SqlValue::Integer(integer) => statement.raw_bind_parameter(index, integer),
+                    SqlValue::Text(text) => statement.raw_bind_parameter(index, text),
+                    SqlValue::Blob(bytes) => statement.raw_bind_parameter(index, bytes),
+                }?;
+            }
+            let column_count = statement.column_count();
+            let rows = statement.raw_query().mapped(|row| {
+                (0..column_count)
+                    .map(|index| read_column(row, index))
+                    .collect()
+            });
+            rows.take(max_row_count).collect::<rusqlite::Result<_>>()
+        };
+        run().map_err(convert_error)
+    }
+
+    fn run_script(&self, sql: &str) -> Result<()> {
+        self.0.execute_batch(sql).map_err(convert_error)
+    }
+
+    fn commit(self: Box<Self>) -> Result<()> {
+        self.run_script("COMMIT")
+    }
+}
+
+fn read_column(row: &rusqlite::Row, index: usize) -> rusqlite::Result<SqlValue> {
+    Ok(match row.get_ref(index)? {
+        ValueRef::Null => SqlValue::Null,
+        ValueRef::Integer(_) | ValueRef::Real(_) => SqlValue::Integer(row.get(index)?),
+        ValueRef::Text(_) => SqlValue::Text(row.get(index)?),
+        ValueRef::Blob(bytes) => SqlValue::Blob(bytes.into()),
+    })
+}
+
+impl Drop for SqliteTransaction<'_> {
+    fn drop(&mut self) {
+        // If the rollback fails, the next transaction reports it.
+        if !self.0.is_autocommit() {
+            let _ = self.run_script("ROLLBACK");
+        }
+    }
+}
+
+impl Drop for TemporaryLock {
+    fn drop(&mut self) {
+        // If this fails, closing the file still releases the lock.
+        let _ = fs::remove_file(&self.path);
+    }
+}
