@@ -3,7 +3,7 @@
 //! ```text
 //! devnet.toml                  the manifest; written last
 //! network.toml, parameters/    what wallets and auditors need
-//! processes/NAME/              config.toml, node.key or operator.key, node.key.votes, log, pid
+//! processes/NAME/              config.toml, node.key or operator.key, node.key.{0,1}.wal, log, pid
 //! data/NAME/                   the data directory
 //! treasury/                    the mnemonic and wallet that hold the supply
 //! ```

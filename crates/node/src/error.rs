@@ -2,7 +2,7 @@
 
 use shardnote_protocol::{chain::ChainId, network::NetworkError, signature::PublicKey};
 use shardnote_store::StoreError;
-use std::{io, net::SocketAddr, path::PathBuf, time::Duration};
+use std::{io, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
 /// Why a node cannot start or has stopped.
 #[derive(Debug, thiserror::Error)]
@@ -25,19 +25,19 @@ pub enum NodeError {
         cause: io::Error,
     },
     #[error(
-        "the vote mark path={path:?} exists: this key has been initialized, and a second initialization could make it vote twice"
+        "path={path:?} exists: this key has been initialized, and a second initialization could make it vote twice"
     )]
     AlreadyInitialized { path: PathBuf },
     #[error("the data directory belongs to another network or to a chain other than chain={chain}")]
     ForeignStore { chain: ChainId },
     #[error("cannot start the mempool and delivery services: {cause}")]
     Services { cause: String },
-    #[error("cannot access the vote mark: {0}")]
-    VoteMark(io::Error),
+    #[error("another process runs the key in key_file={path:?}; one key must never run twice")]
+    KeyInUse { path: PathBuf },
+    #[error(transparent)]
+    Log(#[from] LogError),
     #[error(transparent)]
     Store(#[from] StoreError),
-    #[error("cannot access the consensus files: {0}")]
-    ConsensusFiles(#[from] commonware_runtime::Error),
     #[error("the wall clock has stepped back by step={step:?}")]
     ClockStepped { step: Duration },
     #[error("task={task:?} stopped unexpectedly")]
@@ -50,12 +50,10 @@ impl NodeError {
         match self {
             Self::Store(StoreError::Locked | StoreError::UnsupportedVersion { .. }) => false,
             Self::Store(_)
-            | Self::ConsensusFiles(_)
+            | Self::Log(LogError::Io(_))
             | Self::TaskStopped { .. }
             | Self::ClockStepped { .. } => true,
-            Self::VoteMark(cause) | Self::File { cause, .. } => {
-                cause.kind() == io::ErrorKind::StorageFull
-            }
+            Self::File { cause, .. } => cause.kind() == io::ErrorKind::StorageFull,
             _ => false,
         }
     }
@@ -63,5 +61,27 @@ impl NodeError {
     pub(crate) fn from_file_error(path: impl Into<PathBuf>) -> impl FnOnce(io::Error) -> Self {
         let path = path.into();
         |cause| Self::File { path, cause }
+    }
+}
+
+/// A failed operation on the log.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum LogError {
+    #[error("cannot access the log beside the key: {0}")]
+    Io(Arc<io::Error>),
+    #[error(
+        "the log has format_version={format_version}, not supported_version={supported_version}"
+    )]
+    UnsupportedVersion {
+        format_version: u8,
+        supported_version: u8,
+    },
+    #[error("the log's frame with sequence={sequence} has valid checksums but cannot be decoded")]
+    MalformedFrame { sequence: u64 },
+}
+
+impl From<io::Error> for LogError {
+    fn from(error: io::Error) -> Self {
+        Self::Io(Arc::new(error))
     }
 }

@@ -2,10 +2,12 @@
 
 use crate::{
     EntrySource, FinalizedChain, NodeError,
-    consensus::{ConsensusNetwork, Partitions},
+    consensus::{ConsensusNetwork, VoteTap},
+    log::{Log, LogFiles, derive_checksum_key},
     membership::{Membership, PeerId},
-    recovery::{MarkStorage, VoteRecorder, run_replica},
-    replica::Replica,
+    peers::PeerTable,
+    recovery::run_replica,
+    replica::{Replica, compare_log_with_store},
     runtime::Runtime,
     timing::Timing,
     transport::{Channel, ChannelId, CommitteeChannel, Transport},
@@ -23,17 +25,12 @@ use std::{
 pub struct NodeInputs {
     pub membership: Arc<Membership>,
     pub store: Arc<dyn Store>,
-    pub mark_storage: Arc<dyn MarkStorage>,
+    pub log_files: Arc<dyn LogFiles>,
     pub transport: Transport,
-    /// Names the node's partitions in the runtime's storage.
-    pub partition_prefix: String,
     /// How many verification jobs may run in parallel.
     pub worker_count: usize,
     /// The node signs only while this returns true.
     pub has_free_space: Arc<dyn Fn() -> bool + Send + Sync>,
-    /// Set after repeated failures. The node then deletes its vote journal and block cache if the
-    /// committee moves past its last vote without it.
-    pub distrusts_consensus_files: bool,
     /// Rule RESUME-1: the operator lets the node give up lost votes. The node clears it when it votes.
     pub may_resume: Arc<AtomicBool>,
 }
@@ -46,6 +43,7 @@ pub struct ServiceInputs {
     pub local_peer: PeerId,
     pub timing: Timing,
     pub chain: FinalizedChain,
+    pub peers: Arc<PeerTable>,
     /// How many verification jobs may run in parallel.
     pub worker_count: usize,
     /// Reaches the own committee.
@@ -77,15 +75,25 @@ impl NodeTask {
 
 /// Starts a node of any tier. `start_services` supplies the contents of its blocks.
 pub fn start_node<E: Runtime, S, F: Display>(
-    context: E,
+    mut context: E,
     inputs: NodeInputs,
     start_services: impl FnOnce(E, ServiceInputs) -> Result<(Arc<dyn EntrySource>, S), F>,
 ) -> Result<RunningNode<S>, NodeError> {
     let (membership, mut transport) = (inputs.membership, inputs.transport);
     let (genesis, local_peer) = (&membership.genesis, membership.local_peer);
-    let votes = Arc::new(VoteRecorder::new(inputs.mark_storage).map_err(NodeError::VoteMark)?);
-    let is_new_node = votes.mark().is_some_and(|mark| mark.marked_view == 0);
-    let chain = FinalizedChain::open(genesis, local_peer.chain, inputs.store, is_new_node)?;
+    let log = Arc::new(Log::open(
+        inputs.log_files,
+        derive_checksum_key(&membership),
+    )?);
+    let is_new_node = log.read_votes(|votes| votes.last_view() == Some(0));
+    let chain = FinalizedChain::open(genesis, local_peer.chain, inputs.store.clone(), is_new_node)?;
+    compare_log_with_store(&log, &*inputs.store, &membership)?;
+    let peers = Arc::new(PeerTable::new(membership.committee.list_peers()));
+    peers.set_process_id(local_peer, context.next_u64());
+    let vote_tap = Arc::new(VoteTap {
+        log: log.clone(),
+        peers: peers.clone(),
+    });
     let committees = CommitteeTracker::new(genesis.clone(), &membership.network_key_changes);
     let committees = Arc::new(committees);
     committees.restore_changes(&chain.read_key_changes()?);
@@ -101,6 +109,7 @@ pub fn start_node<E: Runtime, S, F: Display>(
         committees: committees.clone(),
         local_peer,
         chain: chain.clone(),
+        peers: peers.clone(),
         worker_count: inputs.worker_count,
         gossip: open_channel(ChannelId::Gossip, committee),
         delivery: open_channel(ChannelId::Delivery, &membership.neighbors),
@@ -109,7 +118,7 @@ pub fn start_node<E: Runtime, S, F: Display>(
     let mut open_channel =
         |id, tap| CommitteeChannel::new(transport.take_channel(id), &membership, tap);
     let network = ConsensusNetwork {
-        votes: open_channel(ChannelId::Votes, Some(votes.clone() as _)),
+        votes: open_channel(ChannelId::Votes, Some(vote_tap as _)),
         certificates: open_channel(ChannelId::Certificates, None),
         certificate_requests: open_channel(ChannelId::CertificateRequests, None),
         blocks: open_channel(ChannelId::Blocks, None),
@@ -126,10 +135,9 @@ pub fn start_node<E: Runtime, S, F: Display>(
         timing,
         chain: chain.clone(),
         source,
-        votes,
-        partitions: Partitions::new(inputs.partition_prefix),
+        log,
+        peers,
         has_free_space: inputs.has_free_space,
-        distrusts_consensus_files: inputs.distrusts_consensus_files,
         may_resume: inputs.may_resume,
         membership,
         committees,

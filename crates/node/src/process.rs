@@ -4,12 +4,13 @@
 //! memory and starts again from disk.
 
 use crate::{
-    FinalizedChain, NodeConfig, NodeError, NodeInputs,
+    FinalizedChain, LogError, NodeConfig, NodeError, NodeInputs,
+    log::{Bounds, JournalFiles, KeyLogFiles, Log, derive_checksum_key, list_log_paths},
     membership::Membership,
-    recovery::{MarkFile, MarkStorage, VoteMark},
+    migration::{get_mark_path, migrate_votes},
     server::serve_api,
     start_node, start_services,
-    timing::{CONNECTION_TIMEOUT, REPEATED_FAILURE_WINDOW, RESTART_DELAY},
+    timing::{CONNECTION_TIMEOUT, RESTART_DELAY},
     transport::start_network,
 };
 use commonware_macros::select;
@@ -19,17 +20,20 @@ use shardnote_protocol::network::Network;
 use shardnote_store::{FjallStore, StoreError, quarantine_store};
 use std::{
     convert::Infallible,
-    fs, io,
+    fs::{self, File, TryLockError},
+    io,
     net::{SocketAddr, TcpListener},
     panic::{AssertUnwindSafe, catch_unwind},
     path::{Path, PathBuf},
     sync::{Arc, atomic::AtomicBool},
     thread,
-    time::{Duration, Instant, SystemTime},
+    time::{Duration, SystemTime},
 };
+use tempfile::TempDir;
 
 const STORE_DIRECTORY: &str = "store";
-const CONSENSUS_DIRECTORY: &str = "consensus";
+/// A file system in memory.
+const MEMORY_DIRECTORY: &str = "/dev/shm";
 /// The node stops signing below this much free space, before any write fails.
 const MIN_FREE_BYTES: u64 = 32 << 20;
 
@@ -38,13 +42,59 @@ const MIN_FREE_BYTES: u64 = 32 << 20;
 /// Call it once for each node of a new network. A node that was not initialized assumes that it has
 /// lost its disk, and waits for the other nodes to make progress first.
 pub fn initialize(config: &NodeConfig) -> Result<(), NodeError> {
-    config.load_membership(&config.load_network()?)?;
-    let file = MarkFile::new(&config.key_file);
-    if file.read_record().map_err(NodeError::VoteMark)?.is_some() {
-        let path = file.path().to_owned();
-        return Err(NodeError::AlreadyInitialized { path });
+    let membership = config.load_membership(&config.load_network()?)?;
+    let _lock = lock_key(&config.key_file)?;
+    let paths = list_log_paths(&config.key_file).into_iter();
+    for path in paths.chain([get_mark_path(&config.key_file)]) {
+        // A start without a log leaves empty files until the node rejoins.
+        match fs::metadata(&path) {
+            Ok(metadata) if metadata.len() > 0 => {
+                return Err(NodeError::AlreadyInitialized { path });
+            }
+            Err(cause) if cause.kind() != io::ErrorKind::NotFound => {
+                return Err(NodeError::File { path, cause });
+            }
+            _ => {}
+        }
     }
-    (VoteMark::new(0).save(&file)).map_err(NodeError::VoteMark)
+    let log = Log::open(open_log_files(config)?, derive_checksum_key(&membership))?;
+    Ok(log.replace_votes(Bounds::new(0).into(), JournalFiles::new())?)
+}
+
+/// Locks `key_file` until the result is dropped. A killed process may hold the lock a little longer.
+fn lock_key(key_file: &Path) -> Result<File, NodeError> {
+    let (file, path) = (
+        File::open(key_file).map_err(NodeError::from_file_error(key_file))?,
+        key_file.to_owned(),
+    );
+    for _ in 0..20 {
+        match file.try_lock() {
+            Ok(()) => return Ok(file),
+            Err(TryLockError::Error(cause)) => return Err(NodeError::File { path, cause }),
+            Err(TryLockError::WouldBlock) => thread::sleep(RESTART_DELAY / 5),
+        }
+    }
+    Err(NodeError::KeyInUse { path })
+}
+
+fn open_log_files(config: &NodeConfig) -> Result<Arc<KeyLogFiles>, NodeError> {
+    KeyLogFiles::open(&config.key_file)
+        .map(Arc::new)
+        .map_err(|cause| match cause.kind() {
+            io::ErrorKind::PermissionDenied | io::ErrorKind::ReadOnlyFilesystem => {
+                let [path, _] = list_log_paths(&config.key_file);
+                NodeError::File { path, cause }
+            }
+            _ => LogError::from(cause).into(),
+        })
+}
+
+/// Returns the storage directory of Commonware's runtime, in which the node stores nothing.
+///
+/// The runtime calls `syncfs` on it at each start, which would wait for every writer of a disk.
+fn create_runtime_directory(data_directory: &Path) -> Result<TempDir, NodeError> {
+    (TempDir::new_in(MEMORY_DIRECTORY).or_else(|_| TempDir::new_in(data_directory)))
+        .map_err(NodeError::from_file_error(data_directory))
 }
 
 /// Rule RESUME-1: lets the node's next run restart a chain that has lost the votes of 4 or more nodes.
@@ -84,22 +134,13 @@ pub fn load_checkpoint(config: &NodeConfig) -> Result<(), NodeError> {
 pub fn run(config: NodeConfig) -> Result<(), NodeError> {
     let network = config.load_network()?;
     let membership = Arc::new(config.load_membership(&network)?);
+    let _lock = lock_key(&config.key_file)?;
     let descriptor_limit = shardnote_api::server::raise_descriptor_limit();
     tracing::info!(node = %membership.local_peer, descriptor_limit, "starting");
     let may_resume = Arc::new(AtomicBool::new(take_resume_permission(&config)?));
-    let mut failure_count = 0;
     let mut has_failed_while_full = false;
     loop {
-        let start_time = Instant::now();
-        let attempt = || {
-            run_until_failure(
-                &config,
-                &network,
-                &membership,
-                &may_resume,
-                failure_count >= 2,
-            )
-        };
+        let attempt = || run_until_failure(&config, &network, &membership, &may_resume);
         let Err(error) = catch_unwind(AssertUnwindSafe(attempt))
             .unwrap_or(Err(NodeError::TaskStopped { task: "runtime" }));
         if !error.is_recoverable() {
@@ -110,10 +151,10 @@ pub fn run(config: NodeConfig) -> Result<(), NodeError> {
             continue;
         }
         thread::sleep(RESTART_DELAY);
-        if !has_free_space(&config.data_directory) {
+        if !has_free_space(&config) {
             tracing::error!("the disk is full: not signing until there is free space");
             // One start is attempted at once, so that the API can report the full disk.
-            while has_failed_while_full && !has_free_space(&config.data_directory) {
+            while has_failed_while_full && !has_free_space(&config) {
                 thread::sleep(RESTART_DELAY);
             }
             has_failed_while_full = !has_failed_while_full;
@@ -121,10 +162,6 @@ pub fn run(config: NodeConfig) -> Result<(), NodeError> {
             let path = config.data_directory.join(STORE_DIRECTORY);
             tracing::error!(?path, "moving the corrupt store aside");
             quarantine_store(&path).map_err(NodeError::from_file_error(&path))?;
-        } else if start_time.elapsed() < REPEATED_FAILURE_WINDOW {
-            failure_count += 1;
-        } else {
-            failure_count = 1;
         }
     }
 }
@@ -134,20 +171,29 @@ fn run_until_failure(
     network: &Network,
     membership: &Arc<Membership>,
     may_resume: &Arc<AtomicBool>,
-    distrusts_consensus_files: bool,
 ) -> Result<Infallible, NodeError> {
-    let directory = config.data_directory.clone();
-    let store = open_store(&directory)?;
+    let directory = &config.data_directory;
+    let store = open_store(directory)?;
     // Commonware panics if it cannot bind, which would look like a recoverable failure.
     drop(bind_listener(config.peer_listen_address)?);
     let api_listener = bind_listener(config.api_listen_address)?;
+    let log_files = open_log_files(config)?;
+    let runtime_directory = create_runtime_directory(directory)?;
     let runtime_config = runtime::Config::new()
         .with_worker_threads(config.worker_thread_count.max(1))
         .with_max_blocking_threads(64)
         .with_tcp_nodelay(Some(true))
         .with_read_write_timeout(CONNECTION_TIMEOUT)
-        .with_storage_directory(directory.join(CONSENSUS_DIRECTORY));
+        .with_storage_directory(runtime_directory.path());
     runtime::Runner::new(runtime_config).start(|context| async move {
+        drop(runtime_directory);
+        migrate_votes(
+            context.child("migration"),
+            config,
+            membership,
+            log_files.clone(),
+        )
+        .await?;
         let (transport, network_task) = start_network(
             context.child("network"),
             network,
@@ -157,12 +203,13 @@ fn run_until_failure(
         let inputs = NodeInputs {
             membership: membership.clone(),
             store,
-            mark_storage: Arc::new(MarkFile::new(&config.key_file)),
+            log_files,
             transport,
-            partition_prefix: "v1".to_owned(),
             worker_count: config.worker_thread_count.max(1),
-            has_free_space: Arc::new(move || has_free_space(&directory)),
-            distrusts_consensus_files,
+            has_free_space: {
+                let config = config.clone();
+                Arc::new(move || has_free_space(&config))
+            },
             may_resume: may_resume.clone(),
         };
         let node = start_node(context.child("node"), inputs, start_services)?;
@@ -214,9 +261,14 @@ fn bind_listener(address: SocketAddr) -> Result<TcpListener, NodeError> {
         .map_err(|cause| NodeError::Listen { address, cause })
 }
 
-/// A directory that cannot be inspected counts as free, so that a write reports the real cause.
-fn has_free_space(directory: &Path) -> bool {
-    nix::sys::statvfs::statvfs(directory).map_or(true, |volume| {
-        volume.blocks_available() * volume.fragment_size() >= MIN_FREE_BYTES
-    })
+/// Checks the volumes of the data and of the log. One that cannot be inspected counts as free, so that
+/// a write reports the real cause.
+fn has_free_space(config: &NodeConfig) -> bool {
+    [&config.data_directory, &config.key_file]
+        .into_iter()
+        .all(|path| {
+            nix::sys::statvfs::statvfs(path).map_or(true, |volume| {
+                volume.blocks_available() * volume.fragment_size() >= MIN_FREE_BYTES
+            })
+        })
 }

@@ -4,14 +4,15 @@ use crate::{
     EntrySource, FinalizedChain, NodeError,
     branch::Branch,
     chain::StoredBlock,
-    consensus::Partitions,
+    log::{Log, VoteId},
     membership::Membership,
-    recovery::VoteRecorder,
+    peers::PeerTable,
     timing::{Timeouts, Timing},
 };
+use commonware_cryptography::Signer;
 use shardnote_ledger::ExecutedBlock;
-use shardnote_protocol::{committee_tracker::CommitteeTracker, digest::Digest};
-use shardnote_store::StoreError;
+use shardnote_protocol::{committee_tracker::CommitteeTracker, digest::Digest, encoding::encode};
+use shardnote_store::{Store, StoreError, Table, WriteBatch, archive::read_metadata};
 use std::{
     fmt::Display,
     sync::{Arc, atomic::AtomicBool},
@@ -23,11 +24,33 @@ pub(crate) struct Replica {
     pub timing: Timing,
     pub chain: FinalizedChain,
     pub source: Arc<dyn EntrySource>,
-    pub votes: Arc<VoteRecorder>,
-    pub partitions: Partitions,
+    pub log: Arc<Log>,
+    pub peers: Arc<PeerTable>,
     pub has_free_space: Arc<dyn Fn() -> bool + Send + Sync>,
-    pub distrusts_consensus_files: bool,
     pub may_resume: Arc<AtomicBool>,
+}
+
+/// A data directory may be a copy of another node's, so the key names the signer.
+fn get_last_vote_key(membership: &Membership) -> Vec<u8> {
+    [b"last_vote/", &membership.private_key.public_key()[..]].concat()
+}
+
+/// Rule LOG-6: marks `log` as lost if it is older than `store`.
+pub(crate) fn compare_log_with_store(
+    log: &Log,
+    store: &dyn Store,
+    membership: &Membership,
+) -> Result<(), NodeError> {
+    let vote = read_metadata::<VoteId>(store, &get_last_vote_key(membership))?;
+    if let Some(vote) = vote
+        && log.reject_unless_covered(vote)?
+    {
+        tracing::error!(
+            ?vote,
+            "LOG-6: the store names a vote that is not in the log"
+        );
+    }
+    Ok(())
 }
 
 impl Replica {
@@ -36,8 +59,30 @@ impl Replica {
         self.timing.timeouts()
     }
 
+    /// Rule LOG-3: every batch of blocks records the last vote that the log has synced.
+    fn create_vote_batch(&self) -> WriteBatch {
+        let (mut batch, key) = (WriteBatch::new(), get_last_vote_key(&self.membership));
+        match self.log.last_synced_vote() {
+            Some(vote) => batch.put(Table::Metadata, key, encode(&vote)),
+            None => batch.delete(Table::Metadata, key),
+        }
+        batch
+    }
+
+    /// Rule LOG-4: makes the head durable, and then makes its view the floor of the log.
+    pub fn sync_store(&self) -> Result<(), NodeError> {
+        self.chain.write_chain(|writer| {
+            writer.sync_store(self.create_vote_batch())?;
+            self.log
+                .raise_floor(self.chain.head().state.header.context.view);
+            Ok(())
+        })
+    }
+
     /// Executes and stores consecutive finalized blocks, of which the last has a certificate, and
     /// returns the new height. `find_execution` may supply the result of an earlier execution.
+    ///
+    /// They are durable after [`Self::sync_store`].
     ///
     /// Proofs are not verified again: at least four honest signers have verified them.
     pub fn append_blocks(
@@ -58,7 +103,8 @@ impl Replica {
                 branch.blocks.push(executed);
             }
             let certificates = blocks.iter().map(|(_, certificate)| certificate.as_ref());
-            writer.append_blocks(branch.blocks.iter().map(Arc::as_ref).zip(certificates))?;
+            let blocks = branch.blocks.iter().map(Arc::as_ref).zip(certificates);
+            writer.append_blocks(blocks, self.create_vote_batch())?;
             for executed in &branch.blocks {
                 (self.source).observe_finalized(&executed.block, &executed.state);
             }

@@ -86,7 +86,15 @@ fn a_key_is_initialized_only_once() {
     let fixture = Fixture::new(NetworkKind::Development);
     initialize(&fixture.config).unwrap();
     let message = initialize(&fixture.config).unwrap_err().to_string();
-    assert!(message.contains("node.key.votes"), "message={message:?}");
+    assert!(message.contains("node.key.0.wal"), "message={message:?}");
+}
+
+#[test]
+fn refuses_a_key_that_another_process_has_locked() {
+    let fixture = Fixture::new(NetworkKind::Development);
+    let key_file = fs::File::open(&fixture.config.key_file).unwrap();
+    key_file.lock().unwrap();
+    fixture.assert_run_fails("one key must never run twice");
 }
 
 #[test]

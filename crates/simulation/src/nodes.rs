@@ -132,7 +132,7 @@ impl Nodes {
             })
             .count();
 
-        let image = (self.cluster.disks[&peer].copy_data(&self.cluster.context)).await;
+        let image = self.cluster.disks[&peer].copy_data();
         let previous_image = self.images.insert(peer, image);
         let loss = match (disk, previous_image) {
             _ if lost_count > MAX_FAULTY_COUNT => None,
@@ -140,7 +140,7 @@ impl Nodes {
             (DiskOutcome::RolledBack, Some(image)) => Some(("rolled_back_disk", image)),
             (DiskOutcome::Replaced, _) => {
                 let disk = self.cluster.disks.get_mut(&peer).expect("the node exists");
-                disk.mark = Arc::default();
+                disk.log = Arc::default();
                 Some(("replaced_machine", DataImage::default()))
             }
             _ => Some(("wiped_disk", DataImage::default())),

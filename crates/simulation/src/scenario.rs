@@ -29,7 +29,7 @@ pub enum DiskOutcome {
     /// The data directory is as it was at the node's previous crash.
     RolledBack,
     Wiped,
-    /// A new machine: only the key is left, without its vote mark.
+    /// A new machine: only the key is left, without its log.
     Replaced,
 }
 

@@ -12,8 +12,8 @@ use std::time::{Duration, Instant};
 use fjall::{AbstractTree, KvSeparationOptions, SeqNo};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
-use crate::StoreError;
 use crate::sync_marker::{SECTOR_SIZE, SyncMarker, is_zero};
+use crate::{StoreError, sync_and_evict};
 
 // The journal format of fjall 3. Integers are little-endian, and unwritten space is zero.
 const START_TAG: u8 = 1;
@@ -82,8 +82,10 @@ fn repair_journals(directory: &Path) -> Result<(), StoreError> {
     journals.sort();
     let marker = SyncMarker::load(directory)?;
     for (index, (_, path)) in journals.iter().enumerate() {
+        let file = File::open(path)?;
+        sync_and_evict(&file)?;
         let mut reader = JournalReader {
-            file: BufReader::new(File::open(path)?),
+            file: BufReader::new(file),
             offset: 0,
             batch: Vec::new(),
         };

@@ -14,6 +14,7 @@ mod fjall_store;
 mod ingestion;
 mod key_value;
 mod memory_store;
+mod page_cache;
 mod quarantine;
 mod scrub;
 mod sync_marker;
@@ -26,5 +27,6 @@ pub use key_value::{
     Durability, Entry, KeyRange, ScanLimit, Store, StoreReader, Table, WriteBatch,
 };
 pub use memory_store::MemoryStore;
+pub use page_cache::sync_and_evict;
 pub use quarantine::quarantine_store;
 pub use scrub::Scrub;

@@ -1,7 +1,7 @@
 //! Reads a whole table in the background, which verifies the checksum of each of its data blocks.
 
+use std::fs::File;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
 use fjall::{AbstractTree, Database, Keyspace};
@@ -9,6 +9,7 @@ use lsm_tree::Guard;
 
 use crate::StoreError;
 use crate::background::{BackgroundThreads, FULL_PAUSE};
+use crate::page_cache::evict_pages;
 
 /// On a busy core the scrub gets at least 0.2%.
 const MAX_PAUSE_COUNT: u32 = 5;
@@ -46,7 +47,8 @@ pub(crate) fn start_scrub(
                 let key = entry.key()?;
                 entry_count += 1;
                 while let Some((_, path)) = unread_files.pop_if(|(last_key, _)| *last_key <= key) {
-                    release_page_cache(&path);
+                    // A table larger than memory must not evict other files' pages.
+                    File::open(&*path).and_then(|file| evict_pages(&file)).ok();
                 }
                 if pacer.record_entry(|| FULL_PAUSE).is_err() {
                     return Ok(None);
@@ -63,13 +65,4 @@ pub(crate) fn start_scrub(
         }
     })?;
     Ok(scrub)
-}
-
-/// Frees the cached pages of a file, so that a table larger than memory evicts no other file's.
-fn release_page_cache(path: &Path) {
-    #[cfg(target_os = "linux")]
-    if let Ok(file) = std::fs::File::open(path) {
-        use nix::fcntl::{PosixFadviseAdvice::POSIX_FADV_DONTNEED, posix_fadvise};
-        posix_fadvise(file, 0, 0, POSIX_FADV_DONTNEED).ok();
-    }
 }

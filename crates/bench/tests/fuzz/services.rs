@@ -206,7 +206,13 @@ fn list_node_targets(fixture: &'static Fixture) -> Vec<Target> {
     let (request, response) = ((0u8, 9u64), (1u8, 9u64));
     let recovery_messages = vec![
         encode(&(request, 3u8, 5u64, vec![1u8; 33])),
-        encode(&(response, 0u8, 5u64, Some(7u64), Some(vec![1u8; 70]))),
+        encode(&(
+            response,
+            0u8,
+            (5u64, Some(ledger.certify_block(block))),
+            (Some(7u64), Some(vec![1u8; 70])),
+            ([true; 3], [9u64; 11]),
+        )),
         encode(&(response, 1u8, vec![&segment])),
         encode(&(
             response,
@@ -231,6 +237,11 @@ fn list_node_targets(fixture: &'static Fixture) -> Vec<Target> {
         encode(&(1u8, header, None::<u8>, 2u32, entries)),
     ];
     let blocks = blocks.chain(extensions.map(|extension| [vec![0], extension].concat()));
+    let (bounds, files) = (
+        (0u8, 4u64, 3u64, Some(4u64)),
+        vec![(vec![2u8], Some(vec![3u8; 40]))],
+    );
+    let log_snapshot = encode(&(0u8, true, bounds, vec![(5u64, 2u8)], files));
     let journal_record = encode(&(1u64, vec![vec![1u8]], vec![(vec![2u8], vec![3u8; 40])]));
     vec![
         Target::new("delivery_message", delivery_messages, |bytes| {
@@ -242,6 +253,7 @@ fn list_node_targets(fixture: &'static Fixture) -> Vec<Target> {
         Target::new("consensus_block", blocks.collect(), |bytes| {
             decoders::check_consensus_block(genesis, bytes)
         }),
+        Target::new("log", vec![log_snapshot], decoders::check_log),
         Target::new(
             "vote_mark",
             vec![

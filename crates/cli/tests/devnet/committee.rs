@@ -83,7 +83,6 @@ fn a_replaced_root_key_seals_a_payment_that_everyone_accepts() {
     }
     let node_directory = root.join("net/processes/root-9");
     fs::write(node_directory.join("node.key"), hex::encode(NEW_SEED)).unwrap();
-    fs::remove_file(node_directory.join("node.key.votes")).unwrap();
     // No network file has the new address, so every connection of this node is one that it dials.
     let old_address = read_node_config(&devnet, "root-9").peer_listen_address;
     let config_path = node_directory.join("config.toml");
@@ -118,7 +117,9 @@ fn a_root_that_lost_five_disks_resumes_and_settles_a_payment() {
     for index in 0..5 {
         let config = read_node_config(&devnet, &format!("root-{index}"));
         fs::remove_dir_all(config.data_directory).unwrap();
-        fs::remove_file(config.key_file.with_added_extension("votes")).unwrap();
+        for path in shardnote_node::list_log_paths(&config.key_file) {
+            fs::remove_file(path).unwrap();
+        }
         devnet.run(&format!(
             "node --config net/processes/root-{index}/config.toml --allow-resume"
         ));

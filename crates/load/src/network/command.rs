@@ -104,7 +104,7 @@ impl NetworkCommand {
 
 /// Copies the files of the host's processes, durably, loads their genesis checkpoints, and copies the
 /// manifest last. A node without its
-/// vote mark does not assume that it has never voted.
+/// log does not assume that it has never voted.
 fn install_host(
     template: &Devnet,
     data_directory: &Path,
@@ -117,11 +117,7 @@ fn install_host(
         let process_directory = process.get_directory(Path::new(""));
         for entry in fs::read_dir(directory.join(&process_directory))? {
             let path = process_directory.join(entry?.file_name());
-            if !(is_rejoin
-                && path
-                    .extension()
-                    .is_some_and(|extension| extension == "votes"))
-            {
+            if !(is_rejoin && path.extension().is_some_and(|extension| extension == "wal")) {
                 copy_file(directory, data_directory, &path)?;
             }
         }

@@ -28,7 +28,7 @@ use std::{
     ops::Range,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
 };
 use writer::put_writes;
@@ -67,8 +67,9 @@ struct Shared {
     head: Watch<Arc<Head>>,
     /// The ranges of heights that snapshots skipped, in order.
     history_gaps: Watch<Vec<Range<u64>>>,
-    /// Held during every write. It is false while a snapshot is partly installed.
-    has_state: Mutex<bool>,
+    write_lock: Mutex<()>,
+    /// Whether the state table belongs to the head. It changes only under `write_lock`.
+    has_state: AtomicBool,
     phase: Watch<Phase>,
     view: AtomicU64,
     failure: Arc<Failure>,
@@ -134,7 +135,8 @@ impl FinalizedChain {
             genesis_block: Arc::new(block),
             head: Watch::new(Head::new(record, &head_block, &*store, &failure)),
             history_gaps: Watch::new(history_gaps.unwrap_or_default()),
-            has_state: Mutex::new(store.get(Table::Metadata, INSTALLING_KEY)?.is_none()),
+            write_lock: Mutex::default(),
+            has_state: AtomicBool::new(store.get(Table::Metadata, INSTALLING_KEY)?.is_none()),
             phase: Watch::new(Phase::CatchingUp),
             view: AtomicU64::new(0),
             store,
@@ -220,15 +222,17 @@ impl FinalizedChain {
     }
 
     pub(crate) fn has_state(&self) -> bool {
-        *self.0.has_state.lock()
+        self.0.has_state.load(Ordering::SeqCst)
     }
 
     /// Starts a scrub of the state table, unless a snapshot is partly installed, and returns it with
     /// the entry count that it must find.
     pub(crate) fn start_scrub(&self) -> Result<Option<(Scrub, u64)>, StoreError> {
-        let has_state = self.0.has_state.lock();
+        let _guard = self.0.write_lock.lock();
         let expected_count = self.head().state.entries_hash().entry_count();
-        let scrub = has_state.then(|| self.0.store.start_scrub(Table::State));
+        let scrub = self
+            .has_state()
+            .then(|| self.0.store.start_scrub(Table::State));
         Ok(scrub.transpose()?.map(|scrub| (scrub, expected_count)))
     }
 

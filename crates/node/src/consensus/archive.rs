@@ -1,9 +1,8 @@
 //! Marshal's archives of finalized blocks and certificates, backed by the node's own store.
 //!
 //! What marshal puts here stays in memory until the finalizer writes it together with the state.
-//! That is safe although marshal expects a sync: it keeps every block that this node voted for in
-//! its own synced cache until the finalizer acknowledges it. It saves four syncs and one copy of
-//! each block.
+//! That is safe although marshal expects a sync, because the log holds every block that this node
+//! has voted for until the store has synced it (rule LOG-3).
 
 use super::{
     Digest, Finalization, Scheme,

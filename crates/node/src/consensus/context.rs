@@ -1,11 +1,10 @@
-//! The runtime context of simplex and marshal. Its storage is a [`RoutedStorage`], and the sleep of
+//! The runtime context of simplex and marshal. Its storage is a [`MemoryStorage`], and the sleep of
 //! simplex's voter also ends at the early deadline. Everything else is forwarded.
 
 use super::{
-    Partitions,
     deadline::wait_for_expiry,
-    files::storage::{RoutedBlob, RoutedStorage},
     progress::Progress,
+    storage::{MemoryBlob, MemoryStorage},
 };
 use crate::{runtime::Runtime, watch::Watch};
 use commonware_macros::select;
@@ -25,23 +24,21 @@ use std::{
 /// The label of simplex's voter, which sleeps only until the timeout of its view.
 const VOTER_LABEL: &str = "voter";
 
-pub(crate) struct RoutedContext<E: Storage> {
+pub(crate) struct RoutedContext<E> {
     runtime: E,
-    storage: Arc<RoutedStorage<E>>,
+    storage: Arc<MemoryStorage>,
     progress: Option<Arc<Watch<Progress>>>,
     is_voter: bool,
 }
 
 impl<E: Runtime> RoutedContext<E> {
-    /// Loads the vote log. Only one such context may exist for `partitions`.
-    pub async fn open(runtime: E, partitions: &Partitions) -> Result<Self, Error> {
-        let storage = Arc::new(RoutedStorage::open(runtime.child("storage"), partitions).await?);
-        Ok(Self {
+    pub fn new(runtime: E, storage: MemoryStorage) -> Self {
+        Self {
             runtime,
-            storage,
+            storage: Arc::new(storage),
             progress: None,
             is_voter: false,
-        })
+        }
     }
 
     /// Makes a voter below this context follow the deadlines in `progress`.
@@ -57,7 +54,7 @@ impl<E: Runtime> RoutedContext<E> {
 }
 
 impl<E: Runtime> Storage for RoutedContext<E> {
-    type Blob = RoutedBlob<E::Blob>;
+    type Blob = MemoryBlob;
 
     async fn open_versioned(
         &self,

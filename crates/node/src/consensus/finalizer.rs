@@ -1,4 +1,4 @@
-//! Writes the blocks that marshal finalizes to the store, and acknowledges them once they are synced.
+//! Writes the blocks that marshal finalizes to the store, acknowledges them, and syncs the store.
 
 use super::{archive::MarshalArchive, block::ConsensusBlock, pending::PendingBlocks};
 use crate::{
@@ -11,20 +11,25 @@ use commonware_consensus::{Reporter, marshal::Update};
 use commonware_utils::{Acknowledgement, acknowledgement::Exact, sync::Mutex};
 use std::{collections::VecDeque, convert::Infallible, sync::Arc};
 
+/// Rule LOG-3: the store is synced after this many blocks, or when the log holds this many bytes of
+/// blocks, which it keeps in memory and copies at each rotation.
+const SYNC_BLOCK_COUNT: u64 = 32;
+const SYNC_BYTE_COUNT: usize = 8 << 20;
+
 /// Holds marshal's acknowledgements, of which at most `max_pending_acks` exist.
 #[derive(Clone)]
 pub(super) struct AcknowledgementQueue(Arc<Mutex<QueueState>>);
 
 struct QueueState {
-    synced_height: u64,
+    stored_height: u64,
     waiting: VecDeque<(u64, Exact)>,
 }
 
 impl QueueState {
-    fn acknowledge_synced_blocks(&mut self) {
-        let synced_height = self.synced_height;
-        let is_synced = |(height, _): &mut (u64, Exact)| *height <= synced_height;
-        while let Some((_, acknowledgement)) = self.waiting.pop_front_if(is_synced) {
+    fn acknowledge_stored_blocks(&mut self) {
+        let stored_height = self.stored_height;
+        let is_stored = |(height, _): &mut (u64, Exact)| *height <= stored_height;
+        while let Some((_, acknowledgement)) = self.waiting.pop_front_if(is_stored) {
             acknowledgement.acknowledge();
         }
     }
@@ -38,7 +43,7 @@ impl Reporter for AcknowledgementQueue {
             let height = block.inner().block.header.height;
             let mut state = self.0.lock();
             state.waiting.push_back((height, acknowledgement));
-            state.acknowledge_synced_blocks();
+            state.acknowledge_stored_blocks();
         }
         Feedback::Ok
     }
@@ -57,7 +62,7 @@ pub(super) fn create_finalizer(
     pending: &Arc<PendingBlocks>,
 ) -> (AcknowledgementQueue, Finalizer) {
     let queue = AcknowledgementQueue(Arc::new(Mutex::new(QueueState {
-        synced_height: replica.chain.head().height(),
+        stored_height: replica.chain.head().height(),
         waiting: VecDeque::new(),
     })));
     let finalizer = Finalizer {
@@ -71,18 +76,30 @@ pub(super) fn create_finalizer(
 
 impl Finalizer {
     pub async fn run(self, context: &impl Runtime) -> Result<Infallible, NodeError> {
+        let mut synced_height = self.replica.chain.head().height();
         loop {
             let run = self.archive.wait_for_run().await;
             let (replica, pending) = (self.replica.clone(), self.pending.clone());
             let height = run_blocking(context, move || {
+                run.iter()
+                    .for_each(|(block, _)| replica.log.add_block(block));
                 replica.append_blocks(run, |digest| pending.get_execution(digest))
             })
             .await?;
             self.archive.release_blocks(height);
             self.pending.remove_finalized(height);
-            let mut state = self.queue.0.lock();
-            state.synced_height = height;
-            state.acknowledge_synced_blocks();
+            {
+                let mut state = self.queue.0.lock();
+                state.stored_height = height;
+                state.acknowledge_stored_blocks();
+            }
+            if height >= synced_height + SYNC_BLOCK_COUNT
+                || self.replica.log.block_byte_count() >= SYNC_BYTE_COUNT
+            {
+                let replica = self.replica.clone();
+                run_blocking(context, move || replica.sync_store()).await?;
+                synced_height = height;
+            }
         }
     }
 }

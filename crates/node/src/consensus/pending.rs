@@ -1,6 +1,6 @@
 //! The executions of unfinalized blocks. They are only a cache: a restart rebuilds them from marshal.
 
-use crate::{branch::Branch, chain::Head};
+use crate::{branch::Branch, chain::Head, log::Log};
 use commonware_utils::sync::Mutex;
 use shardnote_ledger::ExecutedBlock;
 use shardnote_protocol::digest::Digest;
@@ -9,12 +9,19 @@ use std::{collections::BTreeMap, sync::Arc};
 /// Reached only if views notarize for a long time and none finalizes.
 const MAX_PENDING_BLOCK_COUNT: usize = 128;
 
-#[derive(Default)]
-pub(super) struct PendingBlocks(Mutex<BTreeMap<Digest, Arc<ExecutedBlock>>>);
+pub(super) struct PendingBlocks {
+    executions: Mutex<BTreeMap<Digest, Arc<ExecutedBlock>>>,
+    log: Arc<Log>,
+}
 
 impl PendingBlocks {
+    pub fn new(log: Arc<Log>) -> Self {
+        let executions = Mutex::default();
+        Self { executions, log }
+    }
+
     pub fn get_execution(&self, digest: &Digest) -> Option<Arc<ExecutedBlock>> {
-        self.0.lock().get(digest).cloned()
+        self.executions.lock().get(digest).cloned()
     }
 
     /// Returns the branch from `head` to the block with `digest`, if no execution is missing.
@@ -29,9 +36,11 @@ impl PendingBlocks {
         Some(Branch { head, blocks })
     }
 
+    /// Rule LOG-3: also adds the block to the log.
     pub fn insert_execution(&self, executed: Arc<ExecutedBlock>) {
+        self.log.add_block(&executed.block);
         let digest = executed.block.header.compute_digest();
-        let mut blocks = self.0.lock();
+        let mut blocks = self.executions.lock();
         if blocks.len() == MAX_PENDING_BLOCK_COUNT {
             let views = blocks.values().map(|block| block.block.header.context.view);
             let oldest_view = views.min();
@@ -41,6 +50,6 @@ impl PendingBlocks {
     }
 
     pub fn remove_finalized(&self, height: u64) {
-        (self.0.lock()).retain(|_, executed| executed.block.header.height > height);
+        (self.executions.lock()).retain(|_, executed| executed.block.header.height > height);
     }
 }

@@ -4,7 +4,10 @@
 //! leader order nor the engine's epoch. Only signatures and connections use the seat's current key.
 
 use super::Finalization;
-use crate::membership::{Membership, convert_key};
+use crate::{
+    log::{Log, VoteId, VoteKind},
+    membership::{Membership, convert_key},
+};
 use commonware_codec::Read;
 use commonware_consensus::{
     Viewable,
@@ -25,6 +28,7 @@ use commonware_parallel::{Sequential, Strategy};
 use commonware_utils::{N3f1, Participant, iter::NonEmpty, ordered::Set};
 use rand::CryptoRng;
 use shardnote_protocol::{
+    digest,
     genesis::{COMMITTEE_SIZE, QUORUM_SIZE},
     key_change::KeyChange,
 };
@@ -39,8 +43,8 @@ pub(crate) struct Scheme {
     changes: Arc<[KeyChange]>,
     /// A certificate up to this view may have been stored before the node learned of a change.
     stored_view: u64,
-    /// From the vote mark; 0 unless the node has given up lost votes.
-    pub(super) resume_view: u64,
+    /// Records each signature. A scheme without it only verifies.
+    pub(super) log: Option<Arc<Log>>,
 }
 
 impl Scheme {
@@ -71,7 +75,7 @@ impl Scheme {
             key_sets: key_sets.into(),
             changes: membership.key_changes.clone().into(),
             stored_view,
-            resume_view: 0,
+            log: None,
         }
     }
 
@@ -184,12 +188,19 @@ impl certificate::Scheme for Scheme {
         &self.signer.participants
     }
 
-    /// Rule RESUME-1. Simplex treats a missing signature as that of a node without a seat.
+    /// Rules LOG-2 to LOG-4. Simplex treats a missing signature as that of a node without a seat.
     fn sign<D: Digest>(&self, subject: Subject<'_, D>) -> Option<Attestation<Self>> {
-        let is_allowed = match subject {
-            Subject::Nullify { .. } => subject.view().get() >= self.resume_view,
-            _ => subject.view().get() > self.resume_view,
+        let (kind, proposal) = match subject {
+            Subject::Notarize { proposal } => (VoteKind::Notarize, Some(proposal)),
+            Subject::Nullify { .. } => (VoteKind::Nullify, None),
+            Subject::Finalize { proposal } => (VoteKind::Finalize, Some(proposal)),
         };
+        let payload = proposal.and_then(|proposal| proposal.payload.as_ref().try_into().ok());
+        let (view, payload) = (subject.view().get(), payload.map(digest::Digest));
+        let is_allowed = self
+            .log
+            .as_ref()?
+            .record_vote(VoteId { view, kind }, payload);
         is_allowed.then(|| self.signer.sign(subject))?
     }
 
@@ -244,32 +255,6 @@ mod tests {
     use rand::{SeedableRng, rngs::StdRng};
     use shardnote_ledger::create_genesis_block;
     use shardnote_protocol::{chain::ChainId, testing::TestNetwork};
-
-    /// Rule RESUME-1.
-    #[test]
-    fn a_resumed_node_only_nullifies_its_resume_view_and_signs_nothing_below() {
-        use commonware_consensus::{
-            simplex::types::Proposal,
-            types::{Epoch, Round, View},
-        };
-        let network = TestNetwork::new(0, 1, 1);
-        let seed = &network.node_seeds[&ChainId::Root][0];
-        let membership = Membership::new(network.genesis.clone(), &[], seed).unwrap();
-        let mut scheme = Scheme::new(&membership, 0);
-        scheme.resume_view = 10;
-        for (view, expected) in [(9, [false; 3]), (10, [false, true, false]), (11, [true; 3])] {
-            let round = Round::new(Epoch::new(0), View::new(view));
-            let digest = convert_digest(*network.genesis.id());
-            let proposal = &Proposal::new(round, View::new(0), digest);
-            let subjects = [
-                Subject::Notarize { proposal },
-                Subject::Nullify { round },
-                Subject::Finalize { proposal },
-            ];
-            let is_signed = subjects.map(|s| certificate::Scheme::sign(&scheme, s).is_some());
-            assert_eq!(is_signed, expected, "view={view}");
-        }
-    }
 
     /// Rules CERT-2 and SEAT-3. Seat 0 has a new key from view 10.
     #[test]

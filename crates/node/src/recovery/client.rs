@@ -1,26 +1,24 @@
-//! Sends recovery requests and matches the responses to them.
+//! Sends recovery requests and matches the responses to them, however late they are.
 
-use super::message::{Message, PeerStatus, Request, Response};
+use super::message::{Message, Request, Response};
 use crate::{
-    membership::PeerId,
-    replica::Replica,
-    runtime::Runtime,
-    timing::{PollSample, Timeouts, Timing},
+    membership::PeerId, replica::Replica, runtime::Runtime, timing::Timing,
     transport::ChannelSender,
 };
 use commonware_macros::select;
 use commonware_utils::{channel::oneshot, sync::Mutex};
-use futures::{StreamExt, stream::FuturesUnordered};
-use shardnote_protocol::{encoding::encode, genesis::QUORUM_SIZE};
+use futures::future::select_all;
+use shardnote_protocol::{encoding::encode, genesis::MAX_FAULTY_COUNT};
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::atomic::{AtomicU64, Ordering},
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
-/// With the local node, this many peers are a quorum.
-pub(super) const QUORUM_PEER_COUNT: usize = QUORUM_SIZE - 1;
-const MAX_OPEN_POLL_COUNT: usize = 1024;
+/// How many copies of one repeated request wait for a response.
+const MAX_REPEAT_COUNT: usize = 64;
+/// The timeout of a download doubles at most this often.
+const MAX_DOUBLING_COUNT: u32 = 5;
 
 pub(super) struct RecoveryClient<E> {
     context: E,
@@ -30,8 +28,22 @@ pub(super) struct RecoveryClient<E> {
     /// Starts at a random value, so that no response to an earlier process is accepted.
     next_id: AtomicU64,
     waiters: Mutex<BTreeMap<(PeerId, u64), oneshot::Sender<Response>>>,
-    /// The peer, id and start of recent status requests. An answer after the timeout is measured too.
-    polls: Mutex<VecDeque<(PeerId, u64, SystemTime)>>,
+    /// The last request to each peer that has timed out.
+    late_requests: Mutex<BTreeMap<PeerId, LateRequest>>,
+    timeout_counts: Mutex<BTreeMap<PeerId, u32>>,
+}
+
+struct LateRequest {
+    encoding: Vec<u8>,
+    response: oneshot::Receiver<Response>,
+}
+
+/// Returns how often the timeout for `peer` doubles. Faulty peers alone cannot raise it.
+fn count_doublings(timeout_counts: &BTreeMap<PeerId, u32>, peer: PeerId) -> u32 {
+    let mut counts = Vec::from_iter(timeout_counts.values());
+    counts.sort_unstable();
+    let honest_count = counts.into_iter().nth_back(MAX_FAULTY_COUNT);
+    (honest_count.min(timeout_counts.get(&peer))).map_or(0, |count| MAX_DOUBLING_COUNT.min(*count))
 }
 
 impl<E: Runtime> RecoveryClient<E> {
@@ -42,49 +54,20 @@ impl<E: Runtime> RecoveryClient<E> {
             sender,
             peers: replica.membership.committee.list_peers(),
             timing: replica.timing.clone(),
-            polls: Mutex::default(),
             waiters: Mutex::default(),
+            late_requests: Mutex::default(),
+            timeout_counts: Mutex::default(),
         }
     }
 
     pub fn deliver_response(&self, peer: PeerId, id: u64, response: Response) {
-        self.measure_poll(peer, id);
         if let Some(waiter) = self.waiters.lock().remove(&(peer, id)) {
             waiter.send(response).ok();
         }
     }
 
-    fn measure_poll(&self, peer: PeerId, id: u64) {
-        let mut polls = self.polls.lock();
-        let index = polls
-            .iter()
-            .rposition(|poll| (poll.0, poll.1) == (peer, id));
-        if let Some((_, _, start_time)) = index.and_then(|index| polls.remove(index)) {
-            let now = self.context.current();
-            let sample = PollSample {
-                peer_index: peer.index,
-                round_trip: now.duration_since(start_time).unwrap_or_default(),
-                sync_time: Duration::ZERO,
-            };
-            self.timing.record_poll(sample, now);
-        }
-    }
-
-    /// Returns `None` on a timeout.
-    pub async fn send_request(&self, peer: PeerId, request: Request) -> Option<Response> {
-        let is_small = matches!(request, Request::Status | Request::Progress);
-        let select_timeout = |timeouts: &Timeouts| match is_small {
-            true => timeouts.fetch,
-            false => timeouts.bulk_fetch,
-        };
+    fn start_request(&self, peer: PeerId, request: Request) -> oneshot::Receiver<Response> {
         let id = self.next_id.fetch_add(1, Ordering::Relaxed);
-        if matches!(request, Request::Status) {
-            let mut polls = self.polls.lock();
-            if polls.len() == MAX_OPEN_POLL_COUNT {
-                polls.pop_front();
-            }
-            polls.push_back((peer, id, self.context.current()));
-        }
         let (waiter, response) = oneshot::channel();
         {
             let mut waiters = self.waiters.lock();
@@ -93,10 +76,33 @@ impl<E: Runtime> RecoveryClient<E> {
         }
         let message = encode(&Message::Request { id, request });
         self.sender.send(&[peer], message.into());
-        select! {
-            response = response => response.ok(),
-            _ = self.timing.sleep(&self.context, select_timeout) => None,
+        response
+    }
+
+    /// Requests a download, and returns `None` on a timeout. A later response still answers the next
+    /// equal request to `peer`.
+    pub async fn send_request(&self, peer: PeerId, request: Request) -> Option<Response> {
+        let encoding = encode(&request);
+        let is_equal = |_: &PeerId, late: &mut LateRequest| late.encoding == encoding;
+        let late = (self.late_requests.lock().extract_if(peer..=peer, is_equal)).next();
+        let mut late_response = late.map(|(_, late)| late.response);
+        if let Some(Ok(response)) = late_response.as_mut().map(oneshot::Receiver::try_recv) {
+            return Some(response);
         }
+        let (start_time, min_timeout) = (self.context.current(), self.timing.timeouts().bulk_fetch);
+        let timeout = min_timeout * (1 << count_doublings(&self.timeout_counts.lock(), peer));
+        let mut response = self.start_request(peer, request);
+        let result = select! {
+            (result, ..) = select_all(late_response.iter_mut().chain([&mut response])) => result.ok(),
+            _ = self.context.sleep(timeout) => None,
+        };
+        if result.is_none() {
+            *self.timeout_counts.lock().entry(peer).or_default() += 1;
+            (self.late_requests.lock()).insert(peer, LateRequest { encoding, response });
+        } else if self.context.current() < start_time + min_timeout {
+            self.timeout_counts.lock().remove(&peer);
+        }
+        result
     }
 
     /// Like [`Self::send_request`], and also returns how long it waited.
@@ -111,34 +117,51 @@ impl<E: Runtime> RecoveryClient<E> {
         (response, wait.unwrap_or_default())
     }
 
-    /// Waits until `QUORUM_PEER_COUNT` peers have reported their status. The fastest comes first.
-    pub async fn poll_statuses(&self) -> Vec<(PeerId, PeerStatus)> {
-        let poll_peer = |peer| async move {
-            loop {
-                match self.send_request(peer, Request::Status).await {
-                    Some(Response::Status(status)) => return (peer, status),
-                    Some(_) => {
-                        self.context
-                            .sleep(self.timing.timeouts().recovery_retry)
-                            .await
-                    }
-                    None => {}
-                }
-            }
-        };
-        let polls: FuturesUnordered<_> = self.peers.iter().copied().map(poll_peer).collect();
-        polls.take(QUORUM_PEER_COUNT).collect().await
+    /// Repeats a small request until `peer` answers any copy. Returns that copy's round trip too.
+    pub async fn repeat_request(&self, peer: PeerId, request: Request) -> (Response, Duration) {
+        let mut copies = VecDeque::new();
+        loop {
+            copies.truncate(MAX_REPEAT_COUNT - 1);
+            copies.push_front((
+                self.context.current(),
+                self.start_request(peer, request.clone()),
+            ));
+            let (result, copy_index) = select! {
+                (result, index, _) = select_all(copies.iter_mut().map(|copy| &mut copy.1)) => (result, index),
+                _ = self.context.sleep(self.timing.timeouts().fetch) => continue,
+            };
+            let round_trip = self.context.current().duration_since(copies[copy_index].0);
+            let response = result.expect("a waiter is dropped only after its receiver");
+            return (response, round_trip.unwrap_or_default());
+        }
     }
+}
 
-    /// Asks every peer once, and returns the statuses that arrive before the request timeout.
-    pub async fn poll_all_statuses(&self) -> Vec<(PeerId, PeerStatus)> {
-        let poll_peer = |peer| async move {
-            match self.send_request(peer, Request::Status).await? {
-                Response::Status(status) => Some((peer, status)),
-                _ => None,
-            }
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use shardnote_protocol::chain::ChainId;
+
+    #[test]
+    fn a_timeout_doubles_only_once_four_peers_have_missed_theirs() {
+        let get_peer = |index| PeerId {
+            chain: ChainId::Root,
+            index,
         };
-        let polls = futures::future::join_all(self.peers.iter().copied().map(poll_peer));
-        polls.await.into_iter().flatten().collect()
+        let rows: [(&[u32], u32); 5] = [
+            (&[], 0),
+            (&[9, 9, 9], 0),
+            (&[9, 9, 9, 1], 1),
+            (&[2, 9, 9, 9, 9], 2),
+            (&[9; 4], MAX_DOUBLING_COUNT),
+        ];
+        for (counts, expected) in rows {
+            let timeout_counts = (0..).map(get_peer).zip(counts.iter().copied()).collect();
+            assert_eq!(
+                count_doublings(&timeout_counts, get_peer(0)),
+                expected,
+                "counts={counts:?}"
+            );
+        }
     }
 }

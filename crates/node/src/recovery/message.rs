@@ -1,5 +1,6 @@
 //! The messages of the recovery channel, between members of one committee unless stated otherwise.
 
+use super::{resume::PeerProgress, status::PeerStatus};
 use crate::chain::HeadRecord;
 use borsh::{BorshDeserialize, BorshSerialize};
 use shardnote_protocol::{block::Block, certificate::Segment, key_change::KeyChange};
@@ -21,7 +22,10 @@ pub(crate) enum Message {
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Request {
-    Status,
+    /// The sender has verified a certificate of `known_height`.
+    Status {
+        known_height: u64,
+    },
     Blocks {
         first_height: u64,
     },
@@ -45,25 +49,4 @@ pub(crate) enum Response {
     SnapshotChunk(Vec<Entry>),
     Unavailable,
     Progress(PeerProgress),
-}
-
-/// What a peer claims about itself and the requester.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct PeerStatus {
-    pub height: u64,
-    /// From the peer's vote mark, if it has one.
-    pub marked_view: Option<u64>,
-    /// The last vote that the peer received from the requester.
-    pub held_vote: Option<Vec<u8>>,
-}
-
-/// What a resuming node needs to know of each peer (rule RESUME-1).
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct PeerProgress {
-    pub is_voting: bool,
-    pub height: u64,
-    /// The peer knows of no vote above this view, and of no finalize vote in it.
-    pub open_view: u64,
-    /// Whether the peer has received a vote from the requester since its own start.
-    pub holds_vote: bool,
 }

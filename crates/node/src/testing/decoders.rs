@@ -1,20 +1,17 @@
 //! The node's private decoders with their stateless checks, for fuzzing. Each function returns
 //! whether its input is valid.
 
-use super::MemoryMark;
+use super::MemoryLogFiles;
 use crate::{
-    MarkStorage,
-    consensus::{
-        block::ConsensusBlock,
-        block_channel::Extension,
-        files::vote_log::{compute_checksum, replay_records},
-    },
+    consensus::{block::ConsensusBlock, block_channel::Extension},
     delivery::message::{self as delivery, Cursor},
-    membership::convert_key,
-    recovery::{
-        VoteMark,
-        message::{self as recovery, Response},
+    log::{
+        Log, LogFiles,
+        page::{PAGE_SIZE, append_frame, seal_page},
     },
+    membership::convert_key,
+    migration::{decode_mark, replay_records},
+    recovery::message::{self as recovery, Response},
 };
 use commonware_codec::{Copying, Decode};
 use commonware_utils::ordered::Set;
@@ -80,17 +77,30 @@ pub fn check_consensus_block(genesis: &Genesis, bytes: &[u8]) -> bool {
 
 /// Loads `payload` as a vote mark, without and then with a valid checksum.
 pub fn check_vote_mark(payload: &[u8]) -> bool {
-    let load_record = |record: &[u8]| {
-        let storage = MemoryMark::default();
-        let mark = (storage.write_record(record)).and_then(|()| VoteMark::load(&storage));
-        mark.is_ok_and(|mark| mark.is_some())
-    };
+    let load_record = |record: &[u8]| decode_mark(record).is_some();
     load_record(payload) | load_record(&[blake3::hash(payload).as_bytes(), payload].concat())
 }
 
 /// Replays `payload` as a vote journal, without and then with a valid checksum and length.
 pub fn check_vote_journal(payload: &[u8]) -> bool {
-    let record = (compute_checksum(&[0; 32], payload), payload);
+    let record = (*blake3::keyed_hash(&[0; 32], payload).as_bytes(), payload);
     let file = borsh::to_vec(&record).expect("writing to a Vec cannot fail");
     replay_records(payload).is_some() | replay_records(&file).is_some()
+}
+
+/// Opens a log with `payload` as a frame in one file, and as a page with a valid checksum in the other.
+pub fn check_log(payload: &[u8]) -> bool {
+    let key = [0; 32];
+    let (mut frame, mut page) = (Vec::new(), [0; PAGE_SIZE]);
+    append_frame(&key, 1, payload, &mut frame);
+    (page[blake3::OUT_LEN..].iter_mut().zip(payload)).for_each(|(target, byte)| *target = *byte);
+    seal_page(&key, &mut page);
+    let open_with = |second_file: &[u8]| {
+        let files = MemoryLogFiles::default();
+        let written = files
+            .write_at(0, 0, &frame)
+            .and(files.write_at(1, 0, second_file));
+        written.is_ok() && Log::open(Arc::new(files), key).is_ok_and(|log| log.is_intact())
+    };
+    open_with(&page) | open_with(&frame)
 }

@@ -11,8 +11,7 @@ mod timeouts;
 pub use backoff::PollSample;
 pub use timeouts::Timeouts;
 pub(crate) use timeouts::{
-    CONNECTION_TIMEOUT, HANDSHAKE_CLOCK_TOLERANCE, PING_INTERVAL, REPEATED_FAILURE_WINDOW,
-    RESTART_DELAY,
+    CONNECTION_TIMEOUT, HANDSHAKE_CLOCK_TOLERANCE, PING_INTERVAL, RESTART_DELAY,
 };
 
 use crate::watch::Watch;

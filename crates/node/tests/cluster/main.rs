@@ -2,6 +2,7 @@
 
 mod consensus;
 mod key_change;
+mod log;
 mod pruning;
 mod recovery;
 mod resume;

@@ -1,12 +1,8 @@
 //! Restarts, lost and damaged disks, snapshots and retention, all under load.
 
 use crate::support::{Shard, get_peer, run_shard};
-use rand::RngExt;
 use shardnote_ledger::EntriesHash;
-use shardnote_node::{
-    ChannelId, Phase, SendFunction,
-    testing::{DEFAULT_LINK, DataImage},
-};
+use shardnote_node::{ChannelId, Phase, SendFunction, testing::DEFAULT_LINK};
 use shardnote_store::{Durability, ScanLimit, Store, StoreReader, Table, WriteBatch};
 use std::{
     ops::Bound::Unbounded,
@@ -18,13 +14,8 @@ use std::{
 
 const NODE: u8 = 0;
 
-async fn copy_data(shard: &Shard, index: u8) -> DataImage {
-    let disk = &shard.cluster.disks[&get_peer(index)];
-    disk.copy_data(&shard.cluster.context).await
-}
-
 /// Rule BLOCK-4: the node's state table holds exactly the entries that its head commits to.
-fn assert_entries_match_head(shard: &Shard, index: u8) {
+pub fn assert_entries_match_head(shard: &Shard, index: u8) {
     let limit = ScanLimit {
         max_count: usize::MAX,
         max_bytes: usize::MAX,
@@ -35,120 +26,6 @@ fn assert_entries_match_head(shard: &Shard, index: u8) {
         hash.add_entry(&key, &value);
     }
     assert!(hash == *shard.get_chain(index).head().state.entries_hash());
-}
-
-#[test]
-fn any_number_of_nodes_resumes_after_a_power_loss() {
-    run_shard(10, async |shard| {
-        for crashed_count in [1, 3, 4, 7, 10, 10, 10] {
-            let load_ms = shard.cluster.context.random_range(200..400);
-            shard.run_load(load_ms).await;
-            shard.sleep_ms(load_ms % 50).await;
-            let saved = shard.get_chain(NODE).head();
-            shard.crash_nodes(0..crashed_count).await;
-            shard.sleep_ms(load_ms).await;
-            shard.start_nodes(0..crashed_count).await;
-            shard.wait_for_progress().await;
-            let block = shard.get_chain(9).read_block(saved.height());
-            assert_eq!(block.unwrap().unwrap().header, saved.state.header);
-        }
-        shard.assert_node_votes(NODE).await;
-    });
-}
-
-/// A block is saved once its signers hold it, even if no store has it yet.
-#[test]
-fn blocks_that_every_store_lost_are_rebuilt_from_the_signers_caches() {
-    run_shard(11, async |shard| {
-        shard.run_load(500).await;
-        let get_store = |index| (*shard.cluster.disks[&get_peer(index)].store).clone();
-        let old_stores: Vec<_> = (0..10).map(get_store).collect();
-        let old_height = shard.get_height(NODE);
-        shard.run_load(300).await;
-        let saved = shard.get_chain(NODE).head();
-        shard.crash_nodes(0..10).await;
-        for (index, store) in (0..10).zip(old_stores) {
-            shard.cluster.disks.get_mut(&get_peer(index)).unwrap().store = Arc::new(store);
-        }
-        shard.start_nodes(0..10).await;
-        assert!(old_height + 1 < saved.height());
-        shard.run_load(2000).await;
-        let blocks = shard.assert_chains_agree().await;
-        assert_eq!(
-            blocks[saved.height() as usize - 1].header,
-            saved.state.header
-        );
-    });
-}
-
-#[derive(Clone, Copy, Debug)]
-enum Damage {
-    Empty,
-    EmptyWithoutMark,
-    RolledBack,
-    RolledBackWithMark,
-    CorruptJournal,
-    MissingJournalFiles,
-}
-
-/// Damages the disk of a node while its committee is stalled in a view in which that node has voted.
-/// The node is then needed for a quorum, which is when a second vote in the view would be harmful.
-fn check_rejoin(seed: u64, damage: Damage) {
-    run_shard(seed, async |shard| {
-        let peer = get_peer(NODE);
-        shard.run_load(500).await;
-        shard.crash_nodes([NODE]).await;
-        let old_image = copy_data(shard, NODE).await;
-        let old_mark = (*shard.cluster.disks[&peer].mark).clone();
-        shard.start_nodes([NODE]).await;
-        shard.run_load(1000).await;
-        shard.crash_nodes(6..10).await;
-        shard.run_load(1000).await;
-        shard.crash_nodes([NODE]).await;
-
-        let mut image = copy_data(shard, NODE).await;
-        let mark = &mut shard.cluster.disks.get_mut(&peer).unwrap().mark;
-        let is_journal = |partition: &str| partition.ends_with("-votes");
-        match damage {
-            Damage::Empty => image = DataImage::default(),
-            Damage::EmptyWithoutMark => (image, *mark) = Default::default(),
-            Damage::RolledBack => image = old_image,
-            Damage::RolledBackWithMark => (image, *mark) = (old_image, Arc::new(old_mark)),
-            Damage::CorruptJournal => (image.files.iter_mut())
-                .filter(|file| is_journal(&file.partition))
-                .for_each(|file| file.contents.iter_mut().step_by(1000).for_each(|b| *b ^= 1)),
-            Damage::MissingJournalFiles => image.files.retain(|file| !is_journal(&file.partition)),
-        }
-        shard.cluster.restore_data(peer, image).await;
-        let voted_views = shard.cluster.votes.list_views(peer);
-        shard.start_nodes([NODE, 6]).await;
-        shard.run_load(3000).await;
-        assert_eq!(shard.get_chain(NODE).phase(), Phase::Rejoining);
-        assert!(!shard.get_chain(NODE).is_caught_up());
-        assert_eq!(shard.cluster.votes.list_views(peer), voted_views);
-
-        shard.start_nodes(7..10).await;
-        shard.assert_node_votes(NODE).await;
-        assert_entries_match_head(shard, NODE);
-    });
-}
-
-#[test]
-fn rejoins_with_an_empty_disk() {
-    check_rejoin(12, Damage::Empty);
-    check_rejoin(13, Damage::EmptyWithoutMark);
-}
-
-#[test]
-fn rejoins_with_a_rolled_back_disk() {
-    check_rejoin(14, Damage::RolledBack);
-    check_rejoin(15, Damage::RolledBackWithMark);
-}
-
-#[test]
-fn rejoins_with_a_damaged_vote_journal() {
-    check_rejoin(16, Damage::CorruptJournal);
-    check_rejoin(17, Damage::MissingJournalFiles);
 }
 
 #[test]
@@ -247,21 +124,6 @@ fn stops_signing_on_a_full_disk_and_resumes_with_free_space() {
         shard.cluster.disks[&peer].store.set_disk_full(false);
         has_free_space.store(true, Ordering::Relaxed);
         shard.assert_node_votes(NODE).await;
-    });
-}
-
-#[test]
-fn journal_and_caches_hold_a_bounded_number_of_views() {
-    run_shard(21, async |shard| {
-        shard.run_load(20_000).await;
-        let (view, _) = shard.get_chain(NODE).view();
-        assert!(view > 300, "view={view}");
-        shard.crash_nodes([NODE]).await;
-        let files = copy_data(shard, NODE).await.files;
-        let list_files = |suffix| files.iter().filter(move |f| f.partition.ends_with(suffix));
-        let journal_size: usize = list_files("-votes").map(|file| file.contents.len()).sum();
-        assert!((2 << 20..3 << 20).contains(&journal_size), "{journal_size}");
-        assert!((1..=2).contains(&list_files("-verified-value").count()));
     });
 }
 

@@ -25,13 +25,11 @@ async fn start_resuming_nodes(shard: &mut Shard, indexes: Range<u8>) {
     }
 }
 
-/// Wipes the data directories, and every second vote mark too.
+/// Wipes the data directories and the logs.
 async fn wipe_nodes(shard: &mut Shard, indexes: Range<u8>) {
     for peer in indexes.map(get_peer) {
         shard.cluster.restore_data(peer, DataImage::default()).await;
-        if peer.index % 2 == 0 {
-            shard.cluster.disks.get_mut(&peer).unwrap().mark = Arc::default();
-        }
+        shard.cluster.disks.get_mut(&peer).unwrap().log = Arc::default();
     }
 }
 
@@ -108,18 +106,21 @@ fn resumes_without_losing_a_block_that_only_the_wiped_nodes_had_finalized() {
     }
 }
 
-/// A node that distrusts its consensus files is `Rejoining` for 20 epochs, and then votes with them.
 #[test]
 fn waits_for_peers_whose_intact_votes_are_not_in_use_yet() {
     run_shard(46, async |shard| {
         let saved = lose_finalizing_nodes(shard, 4).await;
-        for peer in (4..10).map(get_peer) {
-            let distrust_files = |inputs: &mut NodeInputs| inputs.distrusts_consensus_files = true;
-            (shard.cluster.start_modified_node(peer, distrust_files)).await;
-        }
+        let set_free_space = |shard: &Shard, has_free_space| {
+            for peer in (4..10).map(get_peer) {
+                (shard.cluster.disks[&peer].has_free_space)
+                    .store(has_free_space, Ordering::Relaxed);
+            }
+        };
+        set_free_space(shard, false);
+        shard.start_nodes(4..10).await;
         start_resuming_nodes(shard, 0..4).await;
-        assert_rejoining(shard, 0..10).await;
-        shard.sleep_ms(16_000).await;
+        assert_rejoining(shard, 0..4).await;
+        set_free_space(shard, true);
         assert_resumes_with_block(shard, &saved).await;
     });
 }
@@ -130,10 +131,11 @@ fn resumes_from_one_store_when_every_vote_is_lost() {
         shard.run_load(1000).await;
         shard.sleep_ms(500).await;
         let saved = shard.get_chain(9).head();
+        // A process that is stopped keeps its unsynced writes.
+        let image = shard.cluster.disks[&get_peer(9)].copy_data();
         shard.crash_nodes(0..10).await;
-        let store = (*shard.cluster.disks[&get_peer(9)].store).clone();
         wipe_nodes(shard, 0..10).await;
-        shard.cluster.disks.get_mut(&get_peer(9)).unwrap().store = Arc::new(store);
+        shard.cluster.restore_data(get_peer(9), image).await;
         shard
             .cluster
             .votes
@@ -148,10 +150,6 @@ fn does_not_resume_while_a_peer_is_missing_or_holds_a_lost_vote() {
         shard.run_load(500).await;
         shard.crash_nodes(0..4).await;
         wipe_nodes(shard, 0..4).await;
-        // With its mark, a node whose last vote is final would rejoin in the ordinary way.
-        for peer in (0..4).map(get_peer) {
-            shard.cluster.disks.get_mut(&peer).unwrap().mark = Arc::default();
-        }
         shard.crash_nodes(4..9).await;
         shard.start_nodes(4..9).await;
         start_resuming_nodes(shard, 0..4).await;
@@ -172,19 +170,15 @@ fn rolled_back_nodes_still_distrust_their_votes_after_the_restart_and_resume() {
         let mut backups = Vec::new();
         for peer in (0..4).map(get_peer) {
             let disk = &shard.cluster.disks[&peer];
-            backups.push((
-                peer,
-                disk.copy_data(&shard.cluster.context).await,
-                (*disk.mark).clone(),
-            ));
+            backups.push((peer, disk.copy_data(), (*disk.log).clone()));
         }
         shard.start_nodes(0..4).await;
         shard.wait_for_progress().await;
         let saved = shard.get_chain(0).head();
         shard.crash_nodes(0..4).await;
-        for (peer, image, mark) in backups {
+        for (peer, image, log) in backups {
             shard.cluster.restore_data(peer, image).await;
-            shard.cluster.disks.get_mut(&peer).unwrap().mark = Arc::new(mark);
+            shard.cluster.disks.get_mut(&peer).unwrap().log = Arc::new(log);
         }
         shard.start_nodes(0..4).await;
         assert_rejoining(shard, 0..4).await;

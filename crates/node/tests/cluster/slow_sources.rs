@@ -30,7 +30,8 @@ async fn slow_down_sources(shard: &mut Shard, min_size: usize, period: usize) ->
             let channel = (inputs.transport.channels.get_mut(&ChannelId::Recovery)).unwrap();
             let (send, large_count) = (channel.send.clone(), AtomicUsize::new(1));
             channel.send = Arc::new(move |recipients, message, is_priority| {
-                if message.len() <= min_size {
+                // A status with a certified header is as large as a block. Its tag follows the id.
+                if message.len() <= min_size || message[10] == 0 {
                     send(recipients, message, is_priority);
                 } else if large_count
                     .fetch_add(1, Ordering::Relaxed)

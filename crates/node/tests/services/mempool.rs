@@ -338,7 +338,10 @@ fn node_that_has_not_caught_up_does_not_answer() {
     run_network(&[SHARD], async |network| {
         network.sleep(1500).await;
         let (peer, transfers) = (get_shard_peer(0), build_transfers(network, 0..1));
+        // A process that is stopped keeps its unsynced blocks.
+        let image = network.cluster.disks[&peer].copy_data();
         network.cluster.crash_node(peer).await;
+        network.cluster.restore_data(peer, image).await;
         network.cluster.set_all_links(peer, None).await;
         network.cluster.start_node(peer).await;
         network.sleep(500).await;

@@ -2,10 +2,9 @@
 
 use super::*;
 use crate::{
-    Backlog, EntrySource, FinalizedChain, Membership,
-    consensus::Partitions,
-    recovery::VoteRecorder,
-    testing::{MemoryMark, create_runner},
+    Backlog, EntrySource, FinalizedChain, Membership, PeerTable,
+    log::Log,
+    testing::{MemoryLogFiles, create_runner},
     timing::Timing,
 };
 use commonware_consensus::{CertifiableBlock, marshal::ancestry::from_iter};
@@ -88,18 +87,14 @@ impl Fixture {
             timing: Timing::new(1000),
             chain: FinalizedChain::open(&network.genesis, SHARD, self.store.clone(), true).unwrap(),
             source: Arc::new(AcceptingSource::default()),
-            votes: Arc::new(VoteRecorder::new(Arc::new(MemoryMark::default())).unwrap()),
-            partitions: Partitions::new(String::new()),
+            log: Arc::new(Log::open(Arc::new(MemoryLogFiles::default()), [0; 32]).unwrap()),
+            peers: Arc::new(PeerTable::new(Vec::new())),
             has_free_space: Arc::new(|| true),
-            distrusts_consensus_files: false,
             may_resume: Arc::default(),
         };
         let progress = Progress::new(0, replica.chain.head().digest, self.context.current());
-        LedgerApplication::new(
-            Arc::new(replica),
-            Arc::default(),
-            Arc::new(Watch::new(progress)),
-        )
+        let pending = Arc::new(PendingBlocks::new(replica.log.clone()));
+        LedgerApplication::new(Arc::new(replica), pending, Arc::new(Watch::new(progress)))
     }
 
     /// Appends a block to the leader's chain. The leader first forgets all nullifiers, so the block

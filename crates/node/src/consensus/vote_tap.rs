@@ -1,0 +1,76 @@
+//! Observes the vote channel: keeps each peer's latest vote, and checks that the own ones are durable.
+
+use super::{Digest, Scheme, Vote};
+use crate::{
+    log::{Log, VoteId, VoteKind},
+    membership::{Membership, PeerId},
+    peers::PeerTable,
+    transport::Tap,
+};
+use bytes::Bytes;
+use commonware_codec::{Copying, DecodeExt};
+use commonware_consensus::{Viewable, simplex::types::Attributable};
+use commonware_parallel::Sequential;
+use rand::CryptoRng;
+use std::sync::Arc;
+
+/// An encoded vote has at most 132 bytes.
+const MAX_VOTE_SIZE: usize = 256;
+
+impl From<&Vote> for VoteId {
+    fn from(vote: &Vote) -> Self {
+        let kind = match vote {
+            Vote::Notarize(_) => VoteKind::Notarize,
+            Vote::Nullify(_) => VoteKind::Nullify,
+            Vote::Finalize(_) => VoteKind::Finalize,
+        };
+        let view = vote.view().get();
+        Self { view, kind }
+    }
+}
+
+pub(crate) struct VoteTap {
+    pub log: Arc<Log>,
+    pub peers: Arc<PeerTable>,
+}
+
+impl Tap for VoteTap {
+    /// # Panics
+    ///
+    /// If simplex no longer syncs its journal between signing a vote and sending it.
+    fn observe_outbound(&self, message: &Bytes) {
+        let vote = Vote::decode(message.clone()).expect("the voter sends only valid votes");
+        let vote = VoteId::from(&vote);
+        assert!(
+            !self.log.is_vote_unsynced(vote),
+            "LOG-2: simplex sends vote={vote:?} before it has synced its journal"
+        );
+    }
+
+    fn observe_inbound(&self, sender: PeerId, message: &Bytes) {
+        if message.len() <= MAX_VOTE_SIZE {
+            self.peers.set_latest_vote(sender, message.to_vec());
+        }
+    }
+}
+
+/// Returns the vote in `bytes` if `log` does not cover it, although the node's key has signed it.
+pub(crate) fn find_uncovered_vote(
+    rng: &mut impl CryptoRng,
+    membership: &Membership,
+    log: &Log,
+    bytes: &[u8],
+) -> Option<VoteId> {
+    let vote = Vote::decode(Copying(bytes)).ok()?;
+    let id = VoteId::from(&vote);
+    if log.read_votes(|votes| votes.covers_vote(id)) {
+        return None;
+    }
+    let scheme = Scheme::new(membership, 0);
+    let (signer, is_valid) = match &vote {
+        Vote::Notarize(v) => (v.signer(), v.verify(rng, &scheme, &Sequential)),
+        Vote::Nullify(v) => (v.signer(), v.verify::<_, Digest>(rng, &scheme, &Sequential)),
+        Vote::Finalize(v) => (v.signer(), v.verify(rng, &scheme, &Sequential)),
+    };
+    (is_valid && signer.get() == u32::from(membership.local_peer.index)).then_some(id)
+}

@@ -1,0 +1,279 @@
+//! Moves the votes and blocks of a release without the log into the log.
+//!
+//! Such a release kept a *vote mark* beside the key, and its vote journal and block cache in the data
+//! directory. The mark tells whether the journal is current. These files are deleted only after the
+//! log is durable, the mark first, so a crash at any point repeats or completes the migration.
+
+use crate::{
+    NodeConfig, NodeError,
+    consensus::{
+        Digest, RoutedContext, Scheme, Vote,
+        block::ConsensusBlock,
+        storage::{BUFFER_SIZE, JOURNAL_PARTITION, MemoryStorage, create_page_cache},
+    },
+    log::{Bounds, Integrity, JournalFiles, Log, LogFiles, VoteId, Votes, derive_checksum_key},
+    membership::Membership,
+    runtime::Runtime,
+};
+use borsh::BorshDeserialize;
+use bytes::{Buf, Bytes};
+use commonware_codec::Read;
+use commonware_consensus::{Viewable, simplex::types::Artifact};
+use commonware_runtime::ReadOptions;
+use commonware_storage::journal::{
+    self,
+    segmented::variable::{Config, Journal},
+};
+use shardnote_protocol::{encoding::decode, genesis::COMMITTEE_SIZE};
+use std::{
+    fs::{self, File},
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+const MARK_VERSION: u8 = 1;
+/// The size of Commonware's file header, and the alignment of the vote journal's records.
+const PAGE_SIZE: usize = 4096;
+
+type Checksum = [u8; blake3::OUT_LEN];
+
+#[derive(Debug, BorshDeserialize)]
+pub(crate) struct VoteMark {
+    /// No vote above this view has left the node.
+    marked_view: u64,
+    /// Every vote above this view that has left the node is in `recent_votes`.
+    evicted_view: u64,
+    recent_votes: Vec<VoteId>,
+    /// Rule RESUME-1, or 0.
+    resume_view: u64,
+}
+
+#[derive(Default, BorshDeserialize)]
+pub(crate) struct JournalRecord {
+    generation: u64,
+    removed_names: Vec<Vec<u8>>,
+    files: JournalFiles,
+}
+
+pub(crate) fn get_mark_path(key_file: &Path) -> PathBuf {
+    key_file.with_added_extension("votes")
+}
+
+/// Returns `None` for a damaged mark.
+pub(crate) fn decode_mark(bytes: &[u8]) -> Option<VoteMark> {
+    let (checksum, payload) = bytes.split_at_checked(size_of::<Checksum>())?;
+    let (version, mark) = <(u8, VoteMark)>::deserialize(&mut &*payload).ok()?;
+    (blake3::hash(payload) == *checksum && version == MARK_VERSION).then_some(mark)
+}
+
+/// Returns the state after the valid records at the start of `bytes`, if there is one. The checksum
+/// of each record is keyed with that of the previous one.
+pub(crate) fn replay_records(mut bytes: &[u8]) -> Option<JournalRecord> {
+    let mut state: Option<JournalRecord> = None;
+    let mut previous = Checksum::default();
+    while let Ok((checksum, payload)) = <(Checksum, Vec<u8>)>::deserialize(&mut &*bytes)
+        && blake3::keyed_hash(&previous, &payload) == checksum
+        && let Ok(record) = decode::<JournalRecord>(&payload)
+    {
+        let state = state.get_or_insert_default();
+        state.generation = record.generation;
+        (state.files).retain(|name, _| !record.removed_names.contains(name));
+        state.files.extend(record.files);
+        let record_size = size_of::<Checksum>() + size_of::<u32>() + payload.len();
+        bytes = (bytes.get(record_size.next_multiple_of(PAGE_SIZE)..)).unwrap_or_default();
+        previous = checksum;
+    }
+    state
+}
+
+/// Runs `operation` on `path`, and returns `None` if that does not exist.
+fn access_path<'a, T>(
+    path: &'a Path,
+    operation: impl FnOnce(&'a Path) -> io::Result<T>,
+) -> Result<Option<T>, NodeError> {
+    match operation(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some).map_err(NodeError::from_file_error(path)),
+    }
+}
+
+fn read_journal_files(directory: &Path) -> Result<JournalFiles, NodeError> {
+    let mut states = Vec::new();
+    for name in ["v1-votes/00", "v1-votes/01"] {
+        let bytes = access_path(&directory.join(name), fs::read)?.unwrap_or_default();
+        states.extend(bytes.get(PAGE_SIZE..).and_then(replay_records));
+    }
+    let newest = states.into_iter().max_by_key(|state| state.generation);
+    Ok(newest.unwrap_or_default().files)
+}
+
+/// Returns the votes in `files`. Their floor is the highest finalization, below which simplex prunes.
+async fn read_votes(context: impl Runtime, files: JournalFiles) -> Result<Votes, journal::Error> {
+    let config = Config {
+        partition: JOURNAL_PARTITION.to_owned(),
+        compression: None,
+        codec_config: COMMITTEE_SIZE,
+        page_cache: create_page_cache(),
+        write_buffer: BUFFER_SIZE,
+    };
+    let context = RoutedContext::new(context, MemoryStorage::from_journal(files));
+    let journal: Journal<_, Artifact<Scheme, Digest>> = Journal::init(context, config).await?;
+    let mut replay = (journal.replay(0, 0, BUFFER_SIZE, ReadOptions::default())).await?;
+    let mut votes = Votes::from(Bounds::new(0));
+    while let Some(item) = replay.next().await {
+        let (_, _, _, artifact) = item?;
+        let vote = match artifact {
+            Artifact::Notarize(vote) => Vote::Notarize(vote),
+            Artifact::Nullify(vote) => Vote::Nullify(vote),
+            Artifact::Finalize(vote) => Vote::Finalize(vote),
+            Artifact::Finalization(finalization) => {
+                votes.bounds.floor_view = votes.bounds.floor_view.max(finalization.view().get());
+                continue;
+            }
+            _ => continue,
+        };
+        votes.ids.insert(VoteId::from(&vote));
+    }
+    replay.finish()?;
+    Ok(votes)
+}
+
+/// Combines the votes of a readable `journal` with the `mark`, which proves whether they are all.
+fn assess_votes(mark: Option<&VoteMark>, journal: Option<Votes>) -> Votes {
+    if let (Some(mark), Some(mut votes)) = (mark, journal) {
+        votes.bounds.floor_view = votes.bounds.floor_view.max(mark.resume_view);
+        votes.bounds.resume_view = (mark.resume_view > 0).then_some(mark.resume_view);
+        if mark
+            .recent_votes
+            .iter()
+            .all(|vote| votes.covers_vote(*vote))
+            && votes.last_view() >= Some(mark.evicted_view)
+        {
+            return votes;
+        }
+    }
+    let last_view = mark.map(|mark| mark.marked_view);
+    Votes::from(Bounds {
+        integrity: Integrity::Lost { last_view },
+        floor_view: last_view.unwrap_or(0),
+        ..Bounds::new(0)
+    })
+}
+
+/// Adds every intact block in the value files of marshal's cache to `log`. A block matches its own
+/// header, so searching the bytes for blocks needs no index and skips any damage.
+fn import_blocks(directory: &Path, membership: &Membership, log: &Log) -> Result<(), NodeError> {
+    let list_paths = |path: &Path| -> io::Result<Vec<_>> {
+        fs::read_dir(path)?.map(|entry| Ok(entry?.path())).collect()
+    };
+    for archive in ["verified", "notarized", "certified"] {
+        let partition = directory.join(format!("v1-marshal-cache-cache-0-{archive}-value"));
+        for path in access_path(&partition, list_paths)?.unwrap_or_default() {
+            let mut bytes = Bytes::from(access_path(&path, fs::read)?.unwrap_or_default());
+            while bytes.has_remaining() {
+                let mut rest = bytes.clone();
+                match ConsensusBlock::read_cfg(&mut rest, &membership.committee_keys) {
+                    Ok(block) => {
+                        log.add_block(&block.block);
+                        bytes = rest;
+                    }
+                    Err(_) => bytes.advance(1),
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Does nothing but remove leftover files unless there is a vote mark.
+pub(crate) async fn migrate_votes(
+    context: impl Runtime,
+    config: &NodeConfig,
+    membership: &Membership,
+    log_files: Arc<dyn LogFiles>,
+) -> Result<(), NodeError> {
+    let (mark_path, directory) = (
+        get_mark_path(&config.key_file),
+        config.data_directory.join("consensus"),
+    );
+    if let Some(bytes) = access_path(&mark_path, fs::read)? {
+        let mark = decode_mark(&bytes);
+        let log = Log::open(log_files, derive_checksum_key(membership))?;
+        if log.is_unwritten() {
+            let files = read_journal_files(&directory)?;
+            let journal = read_votes(context, files.clone()).await;
+            let journal =
+                journal.inspect_err(|error| tracing::warn!(%error, "cannot read the vote journal"));
+            let votes = assess_votes(mark.as_ref(), journal.ok());
+            tracing::info!(?votes.bounds, "moving the vote journal and the block cache to the log");
+            import_blocks(&directory, membership, &log)?;
+            log.replace_votes(votes, files)?;
+        }
+        // An earlier release may have run after the log was written.
+        for vote in mark.iter().flat_map(|mark| &mark.recent_votes) {
+            log.reject_unless_covered(*vote)?;
+        }
+        // With a stale mark and journal, an earlier release would vote twice.
+        access_path(&mark_path, |path| {
+            fs::remove_file(path)?;
+            File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()
+        })?;
+    }
+    access_path(&directory, fs::remove_dir_all).map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::log::VoteKind::{Finalize, Notarize};
+
+    #[test]
+    fn reads_a_mark_that_the_first_release_wrote_and_detects_any_damaged_byte() {
+        let record = include_bytes!("../../cli/tests/fixtures/v1/node.key.votes");
+        let mark = decode_mark(record).unwrap();
+        let views = [mark.marked_view, mark.evicted_view, mark.resume_view];
+        assert_eq!((views, mark.recent_votes.len()), ([51, 8, 0], 48));
+        let (view, kind) = (46, Finalize);
+        assert_eq!(mark.recent_votes.last(), Some(&VoteId { view, kind }));
+        for index in 0..record.len() {
+            let mut damaged = *record;
+            damaged[index] ^= 1;
+            assert!(decode_mark(&damaged).is_none(), "index={index}");
+        }
+    }
+
+    #[test]
+    fn trusts_a_journal_only_if_it_has_every_vote_of_the_mark() {
+        let ids = [(9, Notarize), (9, Finalize), (10, Notarize), (10, Finalize)]
+            .map(|(view, kind)| VoteId { view, kind });
+        let lost = |last_view| Integrity::Lost { last_view };
+        // Each row gives how many of `ids` the mark and the journal hold.
+        let rows = [
+            ("restart", Some(4), Some(4), Integrity::Intact),
+            ("power loss", Some(3), Some(4), Integrity::Intact),
+            ("new node", Some(0), Some(0), Integrity::Intact),
+            ("empty disk", Some(4), Some(0), lost(Some(10))),
+            ("old disk", Some(4), Some(3), lost(Some(10))),
+            ("damaged journal", Some(2), None, lost(Some(9))),
+            ("damaged mark", None, Some(4), lost(None)),
+        ];
+        for (name, mark_count, journal_count, expected) in rows {
+            let mark = mark_count.map(|count: usize| VoteMark {
+                marked_view: ids[..count].last().map_or(0, |vote| vote.view),
+                evicted_view: 0,
+                recent_votes: ids[..count].to_vec(),
+                resume_view: 0,
+            });
+            let journal = journal_count.map(|count| Votes {
+                bounds: Bounds::new(0),
+                ids: ids[..count].iter().copied().collect(),
+            });
+            assert_eq!(
+                assess_votes(mark.as_ref(), journal).bounds.integrity,
+                expected,
+                "{name}"
+            );
+        }
+    }
+}

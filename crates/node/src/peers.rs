@@ -1,0 +1,115 @@
+//! What the status poll has learned about the other members of the committee.
+
+use crate::{membership::PeerId, watch::Watch};
+use shardnote_protocol::{genesis::COMMITTEE_SIZE, header::Header};
+use std::{
+    collections::BTreeMap,
+    time::{Duration, SystemTime},
+};
+
+/// The newest header of the chain whose certificate this node has verified.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Tip {
+    pub height: u64,
+    pub timestamp_ms: u64,
+}
+
+/// The result of polling one peer.
+#[derive(Clone, Copy, Debug)]
+pub struct PeerReport {
+    pub peer: PeerId,
+    /// When the last status arrived. Until one has, the peer's own values are zero or false.
+    pub reply_time: Option<SystemTime>,
+    /// When the poll that is still unanswered was first sent.
+    pub pending_since: Option<SystemTime>,
+    /// At most the height of [`PeerTable::verified_tip`].
+    pub height: u64,
+    pub is_voting: bool,
+    /// Whether the peer can serve a snapshot.
+    pub has_state: bool,
+    pub has_full_history: bool,
+}
+
+/// One [`PeerReport`] for each other member of the committee.
+pub struct PeerTable(Watch<Contents>);
+
+struct Contents {
+    tip: Tip,
+    local_sync_time: Duration,
+    reports: BTreeMap<PeerId, PeerReport>,
+    /// Still encoded and unverified.
+    latest_votes: BTreeMap<PeerId, Vec<u8>>,
+    process_ids: [u64; COMMITTEE_SIZE],
+}
+
+impl PeerTable {
+    pub(crate) fn new(peers: Vec<PeerId>) -> Self {
+        let create_report = |peer| PeerReport {
+            peer,
+            reply_time: None,
+            pending_since: None,
+            height: 0,
+            is_voting: false,
+            has_state: false,
+            has_full_history: false,
+        };
+        Self(Watch::new(Contents {
+            tip: Tip::default(),
+            latest_votes: BTreeMap::new(),
+            process_ids: [0; COMMITTEE_SIZE],
+            local_sync_time: Duration::ZERO,
+            reports: (peers.into_iter().map(|peer| (peer, create_report(peer)))).collect(),
+        }))
+    }
+
+    /// The local head may be newer, by up to one poll interval.
+    pub fn verified_tip(&self) -> Tip {
+        self.0.read(|contents| contents.tip)
+    }
+
+    pub fn list_peers(&self) -> Vec<PeerReport> {
+        (self.0).read(|contents| contents.reports.values().copied().collect())
+    }
+
+    /// The moving average of the duration of a sync of the local log.
+    pub fn local_sync_time(&self) -> Duration {
+        self.0.read(|contents| contents.local_sync_time)
+    }
+
+    pub(crate) fn record_local_sync(&self, duration: Duration) {
+        self.0.update(|contents| {
+            contents.local_sync_time = (contents.local_sync_time * 3 + duration) / 4;
+        });
+    }
+
+    /// The certificate of `header` must have been verified.
+    pub(crate) fn raise_tip(&self, header: &Header) {
+        let tip = Tip {
+            height: header.height,
+            timestamp_ms: header.context.timestamp_ms,
+        };
+        (self.0).update(|contents| contents.tip = contents.tip.max(tip));
+    }
+
+    /// Returns the last vote that the vote channel has received from `peer`.
+    pub(crate) fn get_latest_vote(&self, peer: PeerId) -> Option<Vec<u8>> {
+        (self.0).read(|contents| contents.latest_votes.get(&peer).cloned())
+    }
+
+    pub(crate) fn set_latest_vote(&self, peer: PeerId, vote: Vec<u8>) {
+        (self.0).update(|contents| contents.latest_votes.insert(peer, vote));
+    }
+
+    /// By seat, the random id of the local process and of those that have answered last, or 0.
+    pub(crate) fn process_ids(&self) -> [u64; COMMITTEE_SIZE] {
+        self.0.read(|contents| contents.process_ids)
+    }
+
+    pub(crate) fn set_process_id(&self, peer: PeerId, id: u64) {
+        (self.0).update(|contents| contents.process_ids[usize::from(peer.index)] = id);
+    }
+
+    pub(crate) fn update_report(&self, peer: PeerId, update: impl FnOnce(&mut PeerReport)) {
+        (self.0).update(|contents| contents.reports.get_mut(&peer).map(update));
+    }
+}

@@ -1,0 +1,201 @@
+//! The status poll, by which a node learns its peers' heights, and what they know of its own key.
+
+use super::{
+    Recovery,
+    message::{Request, Response},
+    rejoin::RejoinBound,
+};
+use crate::{
+    NodeError, Phase, consensus::find_uncovered_vote, membership::PeerId, replica::Replica,
+    runtime::Runtime, timing::PollSample,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures::{StreamExt, TryStreamExt, stream::FuturesUnordered};
+use shardnote_protocol::{
+    certificate::HeaderProof,
+    genesis::{COMMITTEE_SIZE, QUORUM_SIZE},
+};
+use std::{
+    convert::Infallible,
+    time::{Duration, SystemTime},
+};
+
+/// With the local node, this many peers are a quorum.
+const QUORUM_PEER_COUNT: usize = QUORUM_SIZE - 1;
+/// A conflict of process ids is logged when this many consecutive statuses of one peer show it. A
+/// restart causes one for a poll or two.
+const CONFLICT_STATUS_COUNT: u32 = 5;
+
+/// What a peer claims about itself and the requester.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct PeerStatus {
+    /// [`Recovery::poll_peer`] lowers it to the highest height that a certificate has proved.
+    pub height: u64,
+    /// The peer's head, if that is above the height in the request.
+    pub head: Option<Box<HeaderProof>>,
+    /// A view above which the peer has not voted, unless its log is lost.
+    pub last_view: Option<u64>,
+    /// The last vote that the peer received from the requester.
+    pub held_vote: Option<Vec<u8>>,
+    pub is_voting: bool,
+    pub has_state: bool,
+    pub has_full_history: bool,
+    pub sync_time_us: u64,
+    /// By seat, the random id of the process that answers the peer's polls; 0 if none does.
+    pub process_ids: [u64; COMMITTEE_SIZE],
+}
+
+pub(super) type Statuses = Vec<(PeerId, PeerStatus)>;
+
+/// Returns [`PeerStatus::process_ids`] of the local node.
+fn list_process_ids(replica: &Replica, now: SystemTime) -> [u64; COMMITTEE_SIZE] {
+    let mut ids = replica.peers.process_ids();
+    for report in replica.peers.list_peers() {
+        if report
+            .pending_since
+            .is_some_and(|time| time + replica.timeouts().status_interval < now)
+        {
+            ids[usize::from(report.peer.index)] = 0;
+        }
+    }
+    ids
+}
+
+/// Answers `requester`, which has verified a certificate of `known_height`.
+pub(super) fn answer_status(
+    replica: &Replica,
+    requester: PeerId,
+    known_height: u64,
+    now: SystemTime,
+) -> Response {
+    let (chain, head) = (&replica.chain, replica.chain.head());
+    let certificate = (head.certificate.as_ref()).filter(|_| head.height() > known_height);
+    Response::Status(PeerStatus {
+        height: head.height(),
+        head: certificate.map(|certificate| {
+            Box::new(HeaderProof {
+                header: head.state.header.clone(),
+                descendants: Vec::new(),
+                certificate: certificate.clone(),
+            })
+        }),
+        last_view: replica.log.read_votes(|votes| votes.last_view()),
+        held_vote: replica.peers.get_latest_vote(requester),
+        is_voting: chain.phase() == Phase::Voting,
+        has_state: chain.has_state(),
+        has_full_history: chain.has_full_history(),
+        sync_time_us: replica.peers.local_sync_time().as_micros() as u64,
+        process_ids: list_process_ids(replica, now),
+    })
+}
+
+impl<E: Runtime> Recovery<E> {
+    /// Polls every peer once in each epoch, in every phase.
+    pub(super) async fn poll_continuously(&self) -> Result<Infallible, NodeError> {
+        let poll_peer = async |&peer: &PeerId| -> Result<Infallible, NodeError> {
+            let mut conflict_count = 0;
+            loop {
+                let status = self.poll_peer(peer).await?;
+                let own_ids = list_process_ids(&self.replica, self.context.current());
+                let seat_index = (own_ids.into_iter().zip(status.process_ids))
+                    .position(|(own_id, id)| own_id != 0 && id != 0 && own_id != id);
+                conflict_count = seat_index.map_or(0, |_| conflict_count + 1);
+                if let Some(index) =
+                    seat_index.filter(|_| conflict_count % CONFLICT_STATUS_COUNT == 0)
+                {
+                    let node = PeerId {
+                        index: index as u8,
+                        ..peer
+                    };
+                    tracing::error!(%node, witness = %peer, "one key runs twice: the witness is connected to another process of this node. Stop one of them");
+                }
+                self.context
+                    .sleep(self.replica.timeouts().status_interval)
+                    .await;
+            }
+        };
+        let mut polls: FuturesUnordered<_> = self.client.peers.iter().map(poll_peer).collect();
+        polls.next().await.expect("a committee has other members")
+    }
+
+    /// Waits until `QUORUM_PEER_COUNT` peers have reported their status. The fastest comes first.
+    pub(super) async fn poll_quorum(&self) -> Result<Statuses, NodeError> {
+        let poll_peer = async |&peer: &PeerId| Ok((peer, self.poll_peer(peer).await?));
+        let polls: FuturesUnordered<_> = self.client.peers.iter().map(poll_peer).collect();
+        polls.take(QUORUM_PEER_COUNT).try_collect().await
+    }
+
+    /// Waits for the status of `peer`, verifies what it can, and records the result.
+    async fn poll_peer(&self, peer: PeerId) -> Result<PeerStatus, NodeError> {
+        let (replica, start_time) = (&self.replica, self.context.current());
+        replica.peers.update_report(peer, |report| {
+            report.pending_since.get_or_insert(start_time);
+        });
+        let (mut status, round_trip) = loop {
+            let request = Request::Status {
+                known_height: self.raise_tip_to_head(),
+            };
+            match self.client.repeat_request(peer, request).await {
+                (Response::Status(status), round_trip) => break (status, round_trip),
+                _ => self.context.sleep(replica.timeouts().recovery_retry).await,
+            }
+        };
+        if let Some(proof) = status.head.take()
+            && proof.header.height > self.raise_tip_to_head()
+        {
+            match proof.verify_tip(&replica.committees, peer.chain) {
+                Ok(header) => replica.peers.raise_tip(&header),
+                Err(error) => tracing::warn!(%peer, %error, "a peer's head is not certified"),
+            }
+        }
+        status.height = status.height.min(self.raise_tip_to_head());
+        replica
+            .peers
+            .set_process_id(peer, status.process_ids[usize::from(peer.index)]);
+        replica.peers.update_report(peer, |report| {
+            (report.reply_time, report.pending_since) = (Some(self.context.current()), None);
+            (report.height, report.is_voting) = (status.height, status.is_voting);
+            (report.has_state, report.has_full_history) =
+                (status.has_state, status.has_full_history);
+        });
+        let sync_time =
+            Duration::from_micros(status.sync_time_us).max(replica.peers.local_sync_time());
+        let sample = PollSample {
+            peer_index: peer.index,
+            round_trip,
+            sync_time,
+        };
+        replica.timing.record_poll(sample, self.context.current());
+        if let Some(view) = status.last_view {
+            self.rejoin_bound
+                .lock()
+                .add_peer_view(peer, view, start_time);
+        }
+        if let Some(bytes) = &status.held_vote {
+            self.check_held_vote(peer, bytes)?;
+        }
+        Ok(status)
+    }
+
+    /// Returns the height of the verified tip.
+    fn raise_tip_to_head(&self) -> u64 {
+        self.replica
+            .peers
+            .raise_tip(&self.replica.chain.head().state.header);
+        self.replica.peers.verified_tip().height
+    }
+
+    /// Rule LOG-6.
+    fn check_held_vote(&self, peer: PeerId, bytes: &[u8]) -> Result<(), NodeError> {
+        let (replica, mut rng) = (&self.replica, self.context.child("verifier"));
+        if let Some(vote) = find_uncovered_vote(&mut rng, &replica.membership, &replica.log, bytes)
+        {
+            if replica.log.reject_unless_covered(vote)? {
+                tracing::error!(%peer, ?vote, "LOG-6: a peer holds a vote of this key that is not in the log. The log was restored, or the key runs twice");
+                *self.rejoin_bound.lock() = RejoinBound::new(self.context.current());
+            }
+            self.rejoin_bound.lock().add_own_vote(vote.view);
+        }
+        Ok(())
+    }
+}

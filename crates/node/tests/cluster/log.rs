@@ -1,0 +1,199 @@
+//! Rules LOG-1 to LOG-6 on a committee under load: power losses, and lost or damaged disks.
+
+use crate::{
+    recovery::assert_entries_match_head,
+    support::{Shard, get_peer, run_shard},
+};
+use rand::RngExt;
+use shardnote_node::{Phase, testing::DataImage};
+use shardnote_protocol::{encoding::encode, header::Header};
+use std::{ops::Range, sync::Arc};
+
+const NODE: u8 = 0;
+
+/// Cuts the power of the nodes at one random instant. Returns the newest header that any node had saved.
+async fn cut_power(shard: &mut Shard, indexes: Range<u8>) -> Header {
+    let load_ms = shard.cluster.context.random_range(200..2500);
+    shard.run_load(load_ms).await;
+    shard.sleep_ms(load_ms % 50).await;
+    let heads = (0..10).map(|index| shard.get_chain(index).head());
+    let saved = heads.max_by_key(|head| head.height()).unwrap();
+    shard
+        .cluster
+        .crash_nodes(&Vec::from_iter(indexes.map(get_peer)))
+        .await;
+    saved.state.header.clone()
+}
+
+async fn assert_chain_continues_from(shard: &mut Shard, saved: &Header) {
+    let has_grown = |shard: &Shard| (0..10).all(|index| shard.get_height(index) > saved.height + 3);
+    shard.run_load_until("the chain grows", has_grown).await;
+    for index in 0..10 {
+        let block = shard.get_chain(index).read_block(saved.height);
+        assert_eq!(block.unwrap().unwrap().header, *saved, "index={index}");
+    }
+}
+
+/// It also tests two assumptions about Commonware: simplex replays the certificates of its journal to
+/// marshal, and marshal then finalizes the blocks that `verified` has given it.
+#[test]
+fn a_power_loss_of_1_to_10_nodes_loses_no_saved_block() {
+    run_shard(10, async |shard| {
+        let mut lost_suffix_count = 0;
+        for crashed_count in (1..=10).chain([10; 4]) {
+            let saved = cut_power(shard, 0..crashed_count).await;
+            shard.start_nodes(0..crashed_count).await;
+            lost_suffix_count +=
+                u32::from((0..10).all(|index| shard.get_height(index) < saved.height));
+            assert_chain_continues_from(shard, &saved).await;
+        }
+        assert!(
+            lost_suffix_count >= 3,
+            "only the logs must have held a saved block"
+        );
+        shard.assert_node_votes(NODE).await;
+    });
+}
+
+/// Rule LOG-1. The distances from the end cover the last record, its block and the snapshot.
+#[test]
+fn a_damaged_sector_in_every_log_loses_no_vote_and_no_block() {
+    run_shard(11, async |shard| {
+        for page_distance in [0, 1, 2, 4, 6, 9, usize::MAX] {
+            let saved = cut_power(shard, 0..10).await;
+            for index in 0..10 {
+                let log = shard.cluster.disks[&get_peer(index)].log.clone();
+                let (file_index, page_index) = log.last_page();
+                let position = (file_index, page_index.saturating_sub(page_distance));
+                log.damage_sector(position, &mut shard.cluster.context);
+            }
+            shard.start_nodes(0..10).await;
+            assert_chain_continues_from(shard, &saved).await;
+        }
+    });
+}
+
+#[test]
+fn a_block_that_nine_logs_and_all_stores_have_lost_is_fetched_again() {
+    run_shard(16, async |shard| {
+        let saved = cut_power(shard, 0..10).await;
+        for index in 0..9 {
+            let log = &shard.cluster.disks[&get_peer(index)].log;
+            assert!(log.destroy_pages_with(&encode(&saved)) > 0);
+        }
+        shard.start_nodes(0..10).await;
+        assert!((0..10).all(|index| shard.get_height(index) < saved.height));
+        assert_chain_continues_from(shard, &saved).await;
+    });
+}
+
+#[derive(Clone, Copy)]
+enum Damage {
+    None,
+    Wiped,
+    Restored,
+}
+
+/// Damages the disks of a node while its committee is stalled in a view in which that node has voted.
+/// The node is then needed for a quorum, which is when a second vote in the view would be harmful.
+fn check_restart(seed: u64, data_damage: Damage, log_damage: Damage) {
+    run_shard(seed, async |shard| {
+        let peer = get_peer(NODE);
+        shard.run_load(500).await;
+        shard.crash_nodes([NODE]).await;
+        let disk = &shard.cluster.disks[&peer];
+        let (old_image, old_log) = (disk.copy_data(), (*disk.log).clone());
+        shard.start_nodes([NODE]).await;
+        shard.run_load(3000).await;
+        shard.crash_nodes(6..10).await;
+        shard.run_load(1000).await;
+        shard.crash_nodes([NODE]).await;
+
+        let disk = shard.cluster.disks.get_mut(&peer).unwrap();
+        match log_damage {
+            Damage::None => {}
+            Damage::Wiped => disk.log = Arc::default(),
+            Damage::Restored => disk.log = Arc::new(old_log),
+        }
+        match data_damage {
+            Damage::Wiped => disk.restore_data(DataImage::default()),
+            Damage::Restored => disk.restore_data(old_image),
+            // The peers forget the node's votes, so only its store can reveal an old log.
+            Damage::None => {
+                shard.crash_nodes(1..6).await;
+                shard.start_nodes(1..6).await;
+            }
+        }
+        let voted_views = shard.cluster.votes.list_views(peer);
+        shard.start_nodes([NODE, 6]).await;
+        if let Damage::None = log_damage {
+            shard.wait_for_progress().await;
+        } else {
+            shard.run_load(3000).await;
+            assert_eq!(shard.get_chain(NODE).phase(), Phase::Rejoining);
+            assert_eq!(shard.cluster.votes.list_views(peer), voted_views);
+        }
+
+        shard.start_nodes(7..10).await;
+        shard.assert_node_votes(NODE).await;
+        assert_entries_match_head(shard, NODE);
+    });
+}
+
+/// Rule LOG-1.
+#[test]
+fn a_node_with_a_wiped_or_restored_data_directory_still_completes_a_quorum() {
+    check_restart(12, Damage::Wiped, Damage::None);
+    check_restart(14, Damage::Restored, Damage::None);
+}
+
+/// Rule LOG-6.
+#[test]
+fn a_node_without_its_log_waits_for_the_chain_to_pass_its_votes() {
+    check_restart(13, Damage::Wiped, Damage::Wiped);
+    check_restart(17, Damage::None, Damage::Wiped);
+}
+
+/// Rule LOG-6.
+#[test]
+fn the_peers_or_the_store_reveal_a_restored_log() {
+    check_restart(15, Damage::Restored, Damage::Restored);
+    check_restart(22, Damage::None, Damage::Restored);
+}
+
+#[test]
+fn nodes_that_have_all_lost_their_data_do_not_vote_at_height_0() {
+    run_shard(23, async |shard| {
+        shard.run_load(3000).await;
+        let saved = cut_power(shard, 0..10).await;
+        let backup = shard.cluster.disks[&get_peer(NODE)].copy_data();
+        (shard.cluster.disks.values_mut()).for_each(|disk| disk.restore_data(DataImage::default()));
+        shard.start_nodes(1..10).await;
+        shard.sleep_ms(3000).await;
+        assert!((1..10).all(|index| shard.get_chain(index).phase() == Phase::Rejoining));
+        shard.cluster.restore_data(get_peer(NODE), backup).await;
+        shard.start_nodes([NODE]).await;
+        assert_chain_continues_from(shard, &saved).await;
+    });
+}
+
+/// Rules LOG-2 and LOG-4. In every test, a node panics if simplex sends a vote before it has synced its
+/// journal; this one shows that those syncs take place, and no others.
+#[test]
+fn simplex_syncs_its_journal_before_each_vote_and_a_block_costs_two_syncs() {
+    run_shard(21, async |shard| {
+        let log = shard.cluster.disks[&get_peer(NODE)].log.clone();
+        shard.run_load(20_000).await;
+        let (sync_count, height) = (log.sync_count(), shard.get_height(NODE));
+        println!(
+            "sync_count={sync_count} height={height} page_counts={:?}",
+            log.page_counts()
+        );
+        assert!(height > 250 && (2 * height..height * 22 / 10).contains(&sync_count));
+        assert!(
+            log.page_counts()
+                .iter()
+                .all(|count| (256..1024).contains(count))
+        );
+    });
+}
