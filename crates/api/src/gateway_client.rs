@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use futures::StreamExt;
 use prost::Message;
-use shardnote_pir::{LeafRange, Manifest, Query};
+use shardnote_pir::Call;
 use shardnote_protocol::block::Block;
 use shardnote_protocol::certificate::Segment;
 use shardnote_protocol::chain::{ChainId, NetworkId, ShardId};
@@ -21,8 +21,7 @@ use shardnote_protocol::transaction::{Shape, Transaction};
 
 use crate::error::sanitize_detail;
 use crate::proto::{
-    CheckpointRequest, Empty, FileChunk, ManifestRequest, Payload, ProvingKeyRequest, SegmentKind,
-    SegmentRequest,
+    CheckpointRequest, Empty, FileChunk, Payload, ProvingKeyRequest, SegmentKind, SegmentRequest,
 };
 use crate::transport::{decode_response, decode_segments, submit_in_chunks};
 use crate::{
@@ -327,34 +326,15 @@ impl GatewayClient {
         Ok(contents)
     }
 
-    /// Returns the gateway's claim of the PIR tables that cover `range`.
-    pub async fn get_manifest(&self, range: LeafRange) -> Result<Manifest, ApiError> {
-        self.request_manifest(range, false).await
-    }
-
-    /// Returns the digest of what [`Self::get_manifest`] returns.
-    pub async fn get_manifest_digest(&self, range: LeafRange) -> Result<Digest, ApiError> {
-        self.request_manifest(range, true).await
-    }
-
-    /// Returns the gateway's share of the rows that `query` selects.
-    pub async fn answer_query(&self, query: &Query) -> Result<Vec<u8>, ApiError> {
-        self.call_with_payload("/shardnote.v1.Pir/AnswerQuery", query, Duration::ZERO)
-            .await
-    }
-
-    async fn request_manifest<T: BorshDeserialize>(
-        &self,
-        LeafRange { start, end }: LeafRange,
-        is_digest_only: bool,
-    ) -> Result<T, ApiError> {
-        let request = ManifestRequest {
-            start,
-            end,
-            is_digest_only,
+    /// Sends `call` to this entry gateway. The call's exchange checks the returned reply.
+    pub async fn call_tables(&self, call: &Call) -> Result<Vec<u8>, ApiError> {
+        let request = Payload {
+            data: call.request.clone().into(),
         };
-        self.get_value("/shardnote.v1.Pir/GetManifest", request)
-            .await
+        let reply: Payload = self
+            .call(call.method.path(), request, Duration::ZERO)
+            .await?;
+        Ok(reply.data.into())
     }
 
     async fn get_segment<T: BorshDeserialize>(

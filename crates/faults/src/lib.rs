@@ -48,7 +48,7 @@ use self::{
 const DEFAULT_SHARD_COUNT: usize = 4;
 const DEFAULT_ZONE_COUNT: usize = 2;
 /// As many as a light wallet needs.
-const DEFAULT_GATEWAY_COUNT: usize = shardnote_pir::GATEWAY_COUNT;
+const DEFAULT_GATEWAY_COUNT: usize = shardnote_protocol::operator::QUERY_OPERATOR_COUNT;
 const DEFAULT_RATE: u64 = 1000;
 /// With fewer cores the default rate shrinks in proportion.
 const FULL_RATE_CORE_COUNT: u64 = 32;

@@ -40,8 +40,8 @@ pub struct GatewayConfig {
     /// Follows only these shards, their zones and the root, so that several gateways can share the
     /// traffic of a load generator or an audit. Scan wallets cannot use such a gateway. The default is every chain.
     pub followed_shards: Option<Vec<ShardId>>,
-    /// The memory for PIR tables, which are otherwise read from disk; a normal day has 2 GB.
-    /// With 0, or with `followed_shards`, the gateway builds none and serves no light wallet.
+    /// The memory for the light wallets' tables, which are otherwise read from disk; a normal day
+    /// has 2.4 GB. With 0, with `followed_shards` or without `key_file`, the gateway builds none.
     #[serde(default = "get_default_table_cache_bytes")]
     pub table_cache_bytes: u64,
     /// Prunes no block and accepts no pruned one, so that a later audit can verify the certificates
@@ -121,6 +121,7 @@ impl GatewayConfig {
             limits: self.limits.clone(),
             tls_acceptor: self.tls.as_ref().map(TlsFiles::load_acceptor).transpose()?,
             is_behind_proxy: self.behind_tls_proxy,
+            accepts_browsers: true,
             ..ServerOptions::default()
         })
     }

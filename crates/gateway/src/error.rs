@@ -50,8 +50,8 @@ pub enum GatewayError {
     },
     #[error("the archive in data_directory failed")]
     Store(#[from] StoreError),
-    #[error("the PIR tables failed; delete data_directory/tables to rebuild them")]
-    Tables(#[from] shardnote_pir::TableError),
+    #[error("the URL of an operator in the network file is unusable")]
+    OperatorUrl(#[source] ApiError),
     #[error("cannot set up the runtime")]
     Runtime(#[source] io::Error),
     #[error("a task of the gateway failed")]

@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use shardnote_protocol::{
     field::FieldElement,
     poseidon::Domain,
@@ -19,15 +18,12 @@ pub(crate) struct TreeShape {
 }
 
 /// The groups of one level above the range.
-#[derive(BorshSerialize, BorshDeserialize)]
 struct Level {
     first_id: GroupId,
     groups: Vec<Group>,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct RangeTree {
-    node_count: u64,
     levels: Vec<Level>,
     pub root: FieldElement,
 }
@@ -44,8 +40,28 @@ fn get_parent_range(range: &Range<u64>) -> Range<u64> {
     range.start / GROUP_SIZE..range.end.div_ceil(GROUP_SIZE)
 }
 
+impl TreeShape {
+    /// Returns the nodes that connect `range` to the root. `get_node` takes an index into `levels`
+    /// and an index within that level.
+    #[cfg(feature = "operator")]
+    pub fn list_siblings(
+        &self,
+        mut range: Range<u64>,
+        get_node: impl Fn(usize, u64) -> FieldElement,
+    ) -> Vec<FieldElement> {
+        let mut node_count = self.node_count;
+        let mut siblings = Vec::new();
+        for level_index in 0..self.levels.len() {
+            let indexes = get_sibling_ranges(&range, node_count).into_iter().flatten();
+            siblings.extend(indexes.map(|index| get_node(level_index, index)));
+            (range, node_count) = (get_parent_range(&range), node_count.div_ceil(GROUP_SIZE));
+        }
+        siblings
+    }
+}
+
 impl RangeTree {
-    /// Hashes `nodes`, which start at `first_index`, with the result of [`Self::list_siblings`].
+    /// Hashes `nodes`, which start at `first_index`, with the result of `list_siblings`.
     /// Returns `None` unless they are exactly what one root needs.
     pub fn from_range(
         shape: TreeShape,
@@ -55,7 +71,7 @@ impl RangeTree {
     ) -> Option<Self> {
         let mut range = first_index..first_index.checked_add(nodes.len() as u64)?;
         let mut node_count = shape.node_count;
-        if range.end > node_count {
+        if range.is_empty() || range.end > node_count {
             return None;
         }
         let mut levels = Vec::new();
@@ -76,28 +92,12 @@ impl RangeTree {
             levels.push(Level { first_id, groups });
         }
         let [root] = nodes[..] else { return None };
-        siblings.is_empty().then_some(Self {
-            node_count: shape.node_count,
-            levels,
-            root,
-        })
+        siblings.is_empty().then_some(Self { levels, root })
     }
 
     /// Returns the node at `index` of the tree's level number `level_index`.
     pub fn get_node(&self, level_index: usize, index: u64) -> FieldElement {
         self.levels[level_index].get_group(index / GROUP_SIZE)[(index % GROUP_SIZE) as usize]
-    }
-
-    /// Returns the nodes that connect `range`, which is within the tree's own, to the root.
-    pub fn list_siblings(&self, mut range: Range<u64>) -> Vec<FieldElement> {
-        let mut node_count = self.node_count;
-        let mut siblings = Vec::new();
-        for level_index in 0..self.levels.len() {
-            let indexes = get_sibling_ranges(&range, node_count).into_iter().flatten();
-            siblings.extend(indexes.map(|index| self.get_node(level_index, index)));
-            (range, node_count) = (get_parent_range(&range), node_count.div_ceil(GROUP_SIZE));
-        }
-        siblings
     }
 
     /// Returns the path of `position`, which is within the range, in a tree from level 0.
@@ -107,11 +107,10 @@ impl RangeTree {
         MerklePath::from_groups(position, groups)
     }
 
-    pub fn list_groups(&self) -> impl Iterator<Item = (GroupId, Group)> {
-        self.levels.iter().flat_map(|Level { first_id, groups }| {
-            let ids = (first_id.index..).map(|index| GroupId { index, ..*first_id });
-            ids.zip(groups.iter().copied())
-        })
+    /// Returns the group with `id`, which is above the range, if the tree has its level.
+    pub fn find_group(&self, id: GroupId) -> Option<Group> {
+        let level = (self.levels.iter()).find(|level| level.first_id.level == id.level)?;
+        Some(level.get_group(id.index))
     }
 }
 

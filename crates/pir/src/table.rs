@@ -1,123 +1,123 @@
 //! Tables of equal rows, each of which ends in its path to the table's BLAKE3 Merkle root.
 
-use std::sync::Arc;
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use shardnote_protocol::encryption::PAYER_CIPHERTEXT_SIZE;
 
-use crate::{
-    RetrievalError,
-    kernel::{STRIPE_SIZE, WORD_ROW_COUNT},
-};
+use crate::geometry::Geometry;
 
-/// The most rows that one query selects from.
-pub(crate) const MAX_QUERY_ROW_COUNT: usize = 1 << 21;
-const MAX_ROW_SIZE: usize = 1 << 19;
-const NODE_SIZE: usize = 32;
+/// Balances the upload, one bit for each row, against the download at 5.5 million outputs a day.
+pub(crate) const NOTE_ROW_SIZE: usize = 8192;
+/// Holds [`PAYER_ROW_RECORD_COUNT`] ciphertexts and the path of the largest possible table.
+pub(crate) const PAYER_ROW_SIZE: usize = 2304;
+pub(crate) const PAYER_ROW_RECORD_COUNT: usize = 8;
+pub(crate) const NODE_SIZE: usize = 32;
+const MAX_ROW_SIZE: usize = 1 << 16;
 
-type Node = [u8; NODE_SIZE];
+/// The record of an output that only its payer can decrypt.
+pub type PayerCiphertext = [u8; PAYER_CIPHERTEXT_SIZE];
+pub(crate) type Node = [u8; NODE_SIZE];
 
 /// What a wallet needs to query a table and to check a row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct TableInfo {
-    row_count: u32,
-    row_size: u32,
+    pub row_count: u32,
+    pub row_size: u32,
     pub root: Node,
 }
 
+/// Tables with one row size that queries address as one sequence of rows.
 #[derive(Clone)]
-pub(crate) struct Table {
-    pub info: TableInfo,
-    pub rows: Arc<Vec<u8>>,
+pub(crate) struct TableSequence {
+    pub tables: Vec<TableInfo>,
+    /// The index of each table's first row, and then the row count.
+    first_rows: Vec<u64>,
+    span_row_count: u64,
 }
 
 /// Returns the bytes that the path takes in each row of a table of `row_count` rows.
-pub(crate) fn get_path_size(row_count: usize) -> usize {
+pub(crate) fn get_path_size(row_count: u64) -> usize {
     row_count.next_power_of_two().ilog2() as usize * NODE_SIZE
 }
 
-fn hash_payload(payload: &[u8]) -> Node {
+pub(crate) fn hash_payload(payload: &[u8]) -> Node {
     blake3::hash(payload).into()
 }
 
 /// The depth follows from `row_count`, so a node cannot be passed off as a payload.
-fn hash_children(children: [Node; 2]) -> Node {
+pub(crate) fn hash_children(children: [Node; 2]) -> Node {
     blake3::hash(children.as_flattened()).into()
 }
 
-impl Table {
-    /// Builds rows of at least `min_row_size` bytes from `payloads`, of which there is one or more.
-    pub fn new(payloads: &[Vec<u8>], min_row_size: usize) -> Self {
-        let path_size = get_path_size(payloads.len());
-        let payload_sizes = payloads.iter().map(|payload| payload.len() + path_size);
-        let row_size = (payload_sizes.fold(min_row_size, usize::max)).next_multiple_of(STRIPE_SIZE);
-        let mut rows = vec![0; payloads.len() * row_size];
-        let mut offset = row_size - path_size;
-        let mut nodes = Vec::with_capacity(payloads.len());
-        for (row, payload) in rows.chunks_mut(row_size).zip(payloads) {
-            row[..payload.len()].copy_from_slice(payload);
-            nodes.push(hash_payload(&row[..offset]));
-        }
-        for level in 0..path_size / NODE_SIZE {
-            nodes.resize(nodes.len().next_multiple_of(2), Node::default());
-            for (row_index, row) in rows.chunks_mut(row_size).enumerate() {
-                row[offset..][..NODE_SIZE].copy_from_slice(&nodes[(row_index >> level) ^ 1]);
-            }
-            let pairs = nodes.as_chunks().0.iter().copied();
-            nodes = pairs.map(hash_children).collect();
-            offset += NODE_SIZE;
-        }
-        Self {
-            info: TableInfo {
-                row_count: payloads.len() as u32,
-                row_size: row_size as u32,
-                root: nodes[0],
-            },
-            rows: Arc::new(rows),
-        }
-    }
-
-    /// Tells whether every row hashes to `info.root`.
-    pub fn matches_root(&self) -> bool {
-        let mut rows = self.rows.chunks_exact(self.info.row_size()).enumerate();
-        rows.all(|(row_index, row)| self.info.open_row(row_index, row).is_ok())
+pub(crate) fn xor_into(target: &mut [u8], source: &[u8]) {
+    for (target, source) in target.iter_mut().zip(source) {
+        *target ^= source;
     }
 }
 
 impl TableInfo {
-    pub fn row_count(&self) -> usize {
-        self.row_count as usize
-    }
-
-    pub fn row_size(&self) -> usize {
-        self.row_size as usize
-    }
-
-    /// Returns the number of words of a selection that cover the table.
-    pub fn word_count(&self) -> usize {
-        self.row_count().div_ceil(WORD_ROW_COUNT)
-    }
-
     /// Tells whether the dimensions from an untrusted source are within the limits.
     pub fn is_valid(&self) -> bool {
-        (1..=MAX_QUERY_ROW_COUNT).contains(&self.row_count())
-            && (get_path_size(self.row_count()) + 1..=MAX_ROW_SIZE).contains(&self.row_size())
+        let min_row_size = get_path_size(self.row_count.into()) + 1;
+        (min_row_size..=MAX_ROW_SIZE).contains(&(self.row_size as usize))
     }
 
     /// Rule LIGHT-2: returns the zero-padded payload if `row` is the table's row at `row_index`.
-    pub fn open_row<'a>(
-        &self,
-        row_index: usize,
-        row: &'a [u8],
-    ) -> Result<&'a [u8], RetrievalError> {
-        let (payload, path) = row.split_at(row.len() - get_path_size(self.row_count()));
+    fn open_row<'a>(&self, row_index: u64, row: &'a [u8]) -> Option<&'a [u8]> {
+        let (payload, path) = row.split_at(row.len() - get_path_size(self.row_count.into()));
         let mut node = hash_payload(payload);
         for (level, &sibling) in path.as_chunks().0.iter().enumerate() {
             let mut children = [sibling; 2];
-            children[(row_index >> level) % 2] = node;
+            children[(row_index >> level) as usize % 2] = node;
             node = hash_children(children);
         }
-        (node == self.root)
-            .then_some(payload)
-            .ok_or(RetrievalError::CorruptRow)
+        (node == self.root).then_some(payload)
+    }
+}
+
+impl TableSequence {
+    pub fn new(geometry: Geometry, tables: Vec<TableInfo>) -> Self {
+        let mut first_rows = vec![0];
+        for (index, table) in tables.iter().enumerate() {
+            first_rows.push(first_rows[index] + u64::from(table.row_count));
+        }
+        Self {
+            tables,
+            first_rows,
+            span_row_count: geometry.span_row_count.into(),
+        }
+    }
+
+    pub fn row_count(&self) -> u64 {
+        self.first_rows[self.tables.len()]
+    }
+
+    pub fn row_size(&self) -> usize {
+        (self.tables.first()).map_or(0, |table| table.row_size as usize)
+    }
+
+    /// Returns the rows of the table at `table_index`.
+    pub fn get_table_rows(&self, table_index: usize) -> Option<Range<u64>> {
+        Some(*self.first_rows.get(table_index)?..*self.first_rows.get(table_index + 1)?)
+    }
+
+    /// Returns the rows that a query with `span_index` selects from, or `None` if there are none.
+    pub fn get_span_rows(&self, span_index: u32) -> Option<Range<u64>> {
+        let start = u64::from(span_index) * self.span_row_count;
+        let end = self.row_count().min(start + self.span_row_count);
+        (start < end).then_some(start..end)
+    }
+
+    /// Returns the index of the table that holds `row_index`, and the row's index in that table.
+    pub fn locate_row(&self, row_index: u64) -> (usize, u64) {
+        let table_index = self.first_rows.partition_point(|&row| row <= row_index) - 1;
+        (table_index, row_index - self.first_rows[table_index])
+    }
+
+    /// Rule LIGHT-2: returns the zero-padded payload if `row` is the row at `row_index`.
+    pub fn open_row<'a>(&self, row_index: u64, row: &'a [u8]) -> Option<&'a [u8]> {
+        let (table_index, row_index) = self.locate_row(row_index);
+        self.tables[table_index].open_row(row_index, row)
     }
 }

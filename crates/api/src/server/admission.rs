@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::body::Body;
-use axum::http::{HeaderMap, HeaderValue, Request, Response, StatusCode, header};
+use axum::http::{HeaderMap, HeaderValue, Method, Request, Response, StatusCode, header};
 use axum::response::IntoResponse;
 use bytes::{Bytes, BytesMut};
 use http_body_util::BodyExt;
@@ -21,6 +21,7 @@ use super::ServerOptions;
 use super::clients::ClientTable;
 use super::connections::{ConnectionHandle, ConnectionTable};
 use super::quota::ClientQuota;
+use super::web::{answer_preflight, build_cors_headers};
 use crate::session::{CHALLENGE_PATH, SESSION_HEADER};
 use crate::{ApiError, MAX_REQUEST_BYTES};
 
@@ -76,6 +77,10 @@ impl ConnectionContext {
     ) -> Response<Body> {
         self.activity.notify_one();
         let options = &self.server.options;
+        // A browser hides a refused preflight from the page, so only the call after it is limited.
+        if options.accepts_browsers && request.method() == Method::OPTIONS {
+            return answer_preflight();
+        }
         let grpc_content_type = (request.headers().get(header::CONTENT_TYPE).cloned())
             .filter(|value| value.as_bytes().starts_with(b"application/grpc"));
         let result = match self.find_quota(&request) {
@@ -93,9 +98,9 @@ impl ConnectionContext {
         };
         counter.fetch_add(1, Ordering::Relaxed);
         let mut response = result.unwrap_or_else(|status| build_refusal(status, grpc_content_type));
-        response
-            .headers_mut()
-            .extend(options.response_headers.clone());
+        if options.accepts_browsers {
+            response.headers_mut().extend(build_cors_headers());
+        }
         response
     }
 

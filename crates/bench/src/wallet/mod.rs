@@ -1,5 +1,6 @@
 //! `shardnote-bench wallet`: the cost of light wallets to members and gateways, and of scanning.
 
+mod day;
 mod light;
 mod scan;
 
@@ -20,7 +21,7 @@ pub struct WalletCommand {
     /// The outputs of the measured day; the tables take 0.5 GB of memory for each million
     #[arg(long = "outputs", default_value_t = NORMAL_OUTPUT_COUNT, value_parser = clap::value_parser!(u64).range(10_000..=100_000_000))]
     output_count: u64,
-    /// Also measure a payday of 43 million outputs, which takes 17 GB of memory
+    /// Also measure a payday of 43 million outputs, which takes 22 GB of memory
     #[arg(long = "payday")]
     is_payday_included: bool,
     /// The epochs of 40,000 outputs that the scan wallet reads; 0 skips it

@@ -1,18 +1,21 @@
-//! What light wallets and gateways send each other, and the records that gateways store for it.
+//! What light wallets and operators send each other, and the files in which gateways store tables.
 
-use std::sync::Arc;
+use std::{fs, sync::Arc};
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use shardnote_pir::{
-    Backlog, DirectoryStorage, Geometry, LeafRange, MemoryStorage, Query, RecordKey, Retrieval,
-    Retrieved, Share, Storage, TableKind, Tables, WatchList, WatchedKey,
-    testing::{Commitments, SyntheticLedger, check_note_row},
+    Call, Capacity, Cursor, Exchange, Geometry, Manifest, ManifestExchange, Method, Scope,
+    messages::{ManifestRequest, PeerTask, QueryRequest},
+    operator::{EpochSource, TableDirectory, Tables},
+    testing::{MemoryOperators, SyntheticBatch, SyntheticLedger, check_note_row, create_output},
 };
 use shardnote_protocol::{
+    chain::ShardId,
     encoding::{decode, encode},
-    request::TagKey,
-    tree::Frontier,
+    genesis::Genesis,
+    request::TAG_PERIOD_MS,
+    testing::TestNetwork,
 };
 
 use crate::formats::Target;
@@ -20,215 +23,178 @@ use crate::formats::Target;
 /// 16 leaves to a page.
 const GEOMETRY: Geometry = Geometry {
     page_depth: 2,
-    generation_page_count: 2,
+    ..Geometry::STANDARD
 };
-const FIRST_PAGE: LeafRange = LeafRange { start: 0, end: 16 };
-const KEY: TagKey = TagKey([7; 16]);
 
-fn create_watch_list() -> WatchList {
-    WatchList {
-        keys: vec![WatchedKey {
-            key: KEY,
-            last_period: u64::MAX,
-        }],
-        periods: 0..2,
-        ..WatchList::default()
-    }
+fn create_rng() -> ChaCha20Rng {
+    ChaCha20Rng::seed_from_u64(0)
 }
 
-/// Runs `retrieval` against honest gateways. Returns the queries of two and the result, if it completes.
-fn run_retrieval(
-    ledger: &SyntheticLedger,
-    mut retrieval: Retrieval,
-) -> Option<(Vec<Query>, Retrieved)> {
-    let mut first_queries = Vec::new();
-    while let Some(queries) = retrieval.create_queries(&mut ChaCha20Rng::seed_from_u64(0)) {
-        let answers = ledger.tables.answer_queries(&queries).into_iter();
-        let answers: Vec<_> = answers.collect::<Result<_, _>>().ok()?;
-        retrieval.apply_answers(&answers.try_into().unwrap()).ok()?;
-        first_queries.extend([queries[0].clone(), queries[3].clone()]);
-    }
-    Some((first_queries, retrieval.finish().ok()?))
-}
-
-/// Returns a ledger of one complete generation and half a page.
-fn generate_ledger(storage: impl Storage + 'static) -> SyntheticLedger {
-    let rng = &mut ChaCha20Rng::seed_from_u64(0);
-    let mut ledger = SyntheticLedger::new(Tables::open(GEOMETRY, storage).unwrap());
-    let batches = (0..40).map(|index| {
-        Commitments::generate(2, rng).create_batch(
-            1000 * index,
-            &[KEY.derive_lookup_key(&Default::default(), 0, index * 50)],
-            rng,
-        )
-    });
-    ledger.append_batches(batches.collect());
-    ledger
-}
-
-/// Returns whether a gateway serves every kind of table from the two pages in `storage`.
-fn serve_stored_tables(storage: MemoryStorage) -> bool {
-    let Ok(tables) = Tables::open(GEOMETRY, storage) else {
-        return false;
-    };
-    // A range that ends inside a stored page makes the gateway unpack that page's rows.
-    let manifests = [(0, 32), (5, 10), (15, 20), (31, 32)]
-        .map(|(start, end)| tables.build_manifest(LeafRange { start, end }));
-    let queries = [TableKind::Tags, TableKind::Notes].map(|kind| Query {
-        kind,
-        range: LeafRange { start: 0, end: 32 },
-        shares: vec![Share::Seed(Default::default())],
-    });
-    tables.answer_queries(&queries).iter().all(Result::is_ok) && manifests.iter().all(Result::is_ok)
-}
-
-/// Returns one target for each stored record. An input replaces that record.
-pub fn list_record_targets() -> Vec<Target> {
-    let directory = tempfile::tempdir().unwrap();
-    let open_storage = || DirectoryStorage::open(directory.path().into(), 1 << 20).unwrap();
-    generate_ledger(open_storage());
-    let list_page_keys = |index| {
-        [
-            RecordKey::NoteRows,
-            RecordKey::PageIndex,
-            RecordKey::PageTags,
-            RecordKey::PageSummary,
-        ]
-        .map(|create_key| create_key(index))
-    };
-    let keys = (0..2)
-        .flat_map(list_page_keys)
-        .chain([RecordKey::TagRows(0)]);
-    let records: Vec<_> = keys
-        .map(|key| (key, open_storage().read_record(key).unwrap()))
-        .collect();
-    let create_target = |(mutated_key, seed): &(RecordKey, Arc<Vec<u8>>)| {
-        let (name, mutated_key) = (format!("pir_record_{mutated_key:?}"), *mutated_key);
-        let records = records.clone();
-        let target = Target::new(&name, vec![seed.to_vec()], move |bytes| {
-            let storage = MemoryStorage::default();
-            for (key, record) in records
-                .iter()
-                .cloned()
-                .chain([(mutated_key, Arc::new(bytes.to_vec()))])
-            {
-                storage.write_record(key, record).unwrap();
-            }
-            serve_stored_tables(storage)
+/// Returns a ledger of one page, which closes a day, and half a page.
+fn generate_ledger(genesis: &Arc<Genesis>) -> &'static SyntheticLedger {
+    let (mut ledger, rng) = (SyntheticLedger::new(genesis, GEOMETRY), &mut create_rng());
+    for batch_count in [16, 8] {
+        let batches = (0..batch_count).map(|_| {
+            SyntheticBatch::new(
+                ShardId(0),
+                genesis.timestamp_ms,
+                vec![create_output(None, rng); 2],
+            )
         });
-        target.with_cost(4)
+        ledger.seal_batches(genesis.timestamp_ms + TAG_PERIOD_MS, batches.collect());
+    }
+    Box::leak(Box::new(ledger))
+}
+
+/// Returns one target for each table file. An input replaces that file, and a scrub must restore it.
+pub fn list_record_targets() -> Vec<Target> {
+    let genesis = TestNetwork::new(1, 1, 1).genesis;
+    let source = &generate_ledger(&genesis).operators.source;
+    let create_target = |name: &str| {
+        let (genesis, directory) = (genesis.clone(), tempfile::tempdir().unwrap());
+        let path = directory.path().join(name);
+        let count_damaged_files = move || {
+            let directory = TableDirectory::open(directory.path().into()).unwrap();
+            let tables = Tables::open(
+                genesis.clone(),
+                GEOMETRY,
+                source.clone(),
+                Some(directory),
+                1 << 20,
+            );
+            tables
+                .append_epochs(source.read_epochs(1).unwrap())
+                .unwrap();
+            tables.scrub_page(0).unwrap();
+            assert_eq!(tables.metrics().unrepaired_file_count, 0);
+            tables.metrics().damaged_file_count
+        };
+        count_damaged_files();
+        let contents = fs::read(&path).unwrap();
+        let target = Target::new(
+            &format!("table_file_{name}"),
+            vec![contents.clone()],
+            move |bytes| {
+                fs::write(&path, bytes).unwrap();
+                let is_intact = count_damaged_files() == 0;
+                assert!(fs::read(&path).unwrap().starts_with(&contents));
+                is_intact
+            },
+        );
+        target.with_cost(20)
     };
-    records.iter().map(create_target).collect()
+    let tags_name = format!("tags-0-{}.v2", genesis.timestamp_ms / TAG_PERIOD_MS);
+    ["notes-0.v2", "payer-records-0.v2", &tags_name]
+        .map(create_target)
+        .into()
+}
+
+/// An input is the reply to the first call of an exchange.
+fn create_reply_target<E: Exchange>(
+    name: &str,
+    operators: &'static MemoryOperators,
+    create_exchange: impl Fn() -> E + Send + Sync + 'static,
+) -> Target {
+    let start_exchange = move || {
+        let mut exchange = create_exchange();
+        let call = exchange.create_call(&operators.select_peers(0), &mut create_rng());
+        (exchange, call.unwrap().unwrap())
+    };
+    let call = start_exchange().1;
+    let reply = operators
+        .handle_call(0, call.method, &call.request)
+        .unwrap();
+    let target = Target::new(name, vec![reply.clone()], move |bytes| {
+        let is_accepted = start_exchange().0.accept_reply(bytes).is_ok();
+        assert_eq!(is_accepted, bytes == reply);
+        is_accepted
+    });
+    target.with_cost(2)
 }
 
 pub fn list_targets() -> Vec<Target> {
-    let ledger: &SyntheticLedger = Box::leak(Box::new(generate_ledger(MemoryStorage::default())));
-    let range = ledger.get_range(&Frontier::default());
-    let retrieval = ledger.start_retrieval(&Frontier::default(), create_watch_list());
-    let (queries, _) = run_retrieval(ledger, retrieval.unwrap()).unwrap();
-    let first_row = Query {
-        kind: TableKind::Notes,
-        range: FIRST_PAGE,
-        shares: vec![Share::Words(vec![1])],
+    let ledger = generate_ledger(&TestNetwork::new(1, 1, 1).genesis);
+    let (operators, rng) = (&ledger.operators, &mut create_rng());
+    let request_manifest = |scope| ManifestExchange::new(scope, ShardId(0), &ledger.frontier);
+    let (mut manifest_requests, mut queries) =
+        (Vec::<ManifestRequest>::new(), Vec::<QueryRequest>::new());
+    let mut record_call = |call: &Call, _: &[u8]| match call.method {
+        Method::GetManifest => manifest_requests.extend(decode(&call.request)),
+        Method::Query => queries.extend(decode(&call.request)),
     };
-    let first_row = ledger
+    let sync_scope = Scope::Sync(Cursor::Pages {
+        first_page: 0,
+        closed_page_count: 0,
+    });
+    let [_, _, manifest] = [
+        Scope::Window,
+        Scope::ClosedDays(Cursor::FirstDay(0)),
+        sync_scope,
+    ]
+    .map(|scope| {
+        operators
+            .run_exchange(0, request_manifest(scope), rng, &mut record_call)
+            .unwrap()
+    });
+    let manifest: &Manifest = Box::leak(Box::new(manifest));
+    for capacity in [Capacity::Batch(8), Capacity::Plain(1)] {
+        operators
+            .run_exchange(
+                0,
+                manifest.fetch_note_rows(&[0], capacity),
+                rng,
+                &mut record_call,
+            )
+            .unwrap();
+        operators
+            .run_exchange(
+                0,
+                manifest.look_up_tags(0, &[], capacity),
+                rng,
+                &mut record_call,
+            )
+            .unwrap();
+        operators
+            .run_exchange(
+                0,
+                manifest.fetch_payer_records(&[], capacity),
+                rng,
+                &mut record_call,
+            )
+            .unwrap();
+    }
+    let note_rows = operators
         .tables
-        .answer_queries(&[first_row])
+        .answer_jobs(vec![queries[0].clone().split().0])
         .remove(0)
         .unwrap();
+    let mut peer_requests: Vec<_> = queries
+        .iter()
+        .flat_map(|query| query.clone().split().1)
+        .collect();
+    peer_requests[0].task = PeerTask::Attest(queries[0].span.manifest);
     vec![
-        Target::from_values("leaf_range", [range], |range| {
-            ledger.tables.build_manifest(range).is_ok()
+        Target::from_values("manifest_request", manifest_requests, |request| {
+            operators
+                .handle_call(0, Method::GetManifest, &encode(&request))
+                .is_ok()
         }),
-        Target::from_values("pir_query", queries, |query| {
-            ledger.tables.answer_queries(&[query])[0].is_ok()
+        Target::from_values("query_request", queries, |query| {
+            operators
+                .handle_call(0, Method::Query, &encode(&query))
+                .is_ok()
         }),
-        Target::from_values(
-            "pir_manifest",
-            ledger.tables.build_manifest(range),
-            |manifest| {
-                let retrieval = Retrieval::new(
-                    manifest,
-                    &Frontier::default(),
-                    &ledger.frontier,
-                    create_watch_list(),
-                );
-                retrieval.is_ok_and(|retrieval| run_retrieval(ledger, retrieval).is_some())
-            },
-        )
-        .with_cost(4),
-        create_backlog_target(),
-        create_sync_point_target(),
-        Target::new("note_row", vec![first_row], |row| {
-            check_note_row(GEOMETRY, FIRST_PAGE, row)
+        Target::from_values("peer_request", peer_requests, |request| {
+            operators.answer_peer(request).is_some()
+        }),
+        create_reply_target("manifest_reply", operators, move || {
+            request_manifest(sync_scope)
+        }),
+        create_reply_target("query_reply", operators, || {
+            manifest.fetch_note_rows(&[1], Capacity::Plain(2))
+        }),
+        Target::new("note_row", vec![note_rows[..8192].to_vec()], |row| {
+            check_note_row(manifest, row)
         }),
     ]
-}
-
-/// Returns a ledger with more payments than one retrieval finds, and its frontier after each half.
-fn generate_busy_ledger() -> (SyntheticLedger, [Frontier; 2]) {
-    let rng = &mut ChaCha20Rng::seed_from_u64(0);
-    let mut ledger =
-        SyntheticLedger::new(Tables::open(GEOMETRY, MemoryStorage::default()).unwrap());
-    let frontiers = [0..20, 20..40].map(|indexes| {
-        let batches = indexes.map(|index| {
-            let tags = [KEY.derive_lookup_key(&Default::default(), 0, index)];
-            Commitments::generate(16, rng).create_batch(1000 * index, &tags, rng)
-        });
-        ledger.append_batches(batches.collect());
-        ledger.frontier.clone()
-    });
-    (ledger, frontiers)
-}
-
-/// Retrieves from `start` as a wallet does whose earlier retrievals have reached `cursor`.
-fn resume_retrieval(
-    ledger: &SyntheticLedger,
-    [start, cursor]: [&Frontier; 2],
-    backlog: Option<Backlog>,
-) -> Option<Retrieved> {
-    let build_manifest = |start| ledger.tables.build_manifest(ledger.get_range(start)).ok();
-    let watch_list = WatchList {
-        backlog,
-        ..create_watch_list()
-    };
-    let end = &ledger.frontier;
-    let mut retrieval = Retrieval::new(build_manifest(start)?, start, end, watch_list).ok()?;
-    if start.leaf_count() < cursor.leaf_count() {
-        retrieval = retrieval
-            .with_cursor(build_manifest(cursor), cursor, end)
-            .ok()?;
-    }
-    Some(run_retrieval(ledger, retrieval)?.1)
-}
-
-pub fn generate_backlog() -> Backlog {
-    let (ledger, start) = (generate_busy_ledger().0, &Frontier::default());
-    let retrieved = resume_retrieval(&ledger, [start, start], None).unwrap();
-    retrieved.backlog.expect("the payments exceed one schedule")
-}
-
-/// An input is the backlog within a light wallet's `retrieval_state`.
-fn create_backlog_target() -> Target {
-    let (ledger, cursors) = generate_busy_ledger();
-    // A backlog's maps decode in any order of keys, so rule ENC-2 does not apply.
-    let seeds = vec![encode(&generate_backlog())];
-    let target = Target::new("pir_backlog", seeds, move |bytes| {
-        decode(bytes).is_ok_and(|backlog: Backlog| {
-            cursors.iter().all(|cursor| {
-                let backlog = Some(backlog.clone());
-                resume_retrieval(&ledger, [&Frontier::default(), cursor], backlog).is_some()
-            })
-        })
-    });
-    target.with_cost(4)
-}
-
-/// An input is the frontier of a row of a light wallet's `sync_points`.
-fn create_sync_point_target() -> Target {
-    let (ledger, [middle, end]) = generate_busy_ledger();
-    Target::from_values("sync_point", [Frontier::default(), middle], move |start| {
-        resume_retrieval(&ledger, [&start, &end], None).is_some()
-    })
-    .with_cost(4)
 }

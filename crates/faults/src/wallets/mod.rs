@@ -11,7 +11,7 @@ use anyhow::{Result, ensure};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use shardnote_devnet::Devnet;
-use shardnote_pir::GATEWAY_COUNT;
+use shardnote_protocol::operator::QUERY_OPERATOR_COUNT;
 use shardnote_protocol::{builder::PlannedOutput, chain::ShardId, encryption::OutputRole};
 use shardnote_wallet::{
     Operation, PaymentOptions, PaymentRequest, PaymentStatus, Wallet, WalletOptions,
@@ -58,7 +58,7 @@ impl FaultWallets {
             )
             .await?,
             shop: WalletGroup::create(devnet, "shop", pair(last_shard, first_shard, false)).await?,
-            light: match network.gateways.len() >= GATEWAY_COUNT {
+            light: match network.gateways.len() >= QUERY_OPERATOR_COUNT {
                 true => {
                     let members = pair(first_shard, shards[shards.len() / 2], true);
                     Some(WalletGroup::create(devnet, "light", members).await?)

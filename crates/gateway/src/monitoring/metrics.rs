@@ -9,6 +9,7 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use shardnote_api::server::ServerCounters;
 use shardnote_api::{SubmitErrorCode, SubmitResult};
+use shardnote_pir::operator::TableMetrics;
 use shardnote_protocol::chain::ChainId;
 
 use super::report::{ChainReport, StatusReport};
@@ -56,7 +57,7 @@ impl Counters {
     }
 
     /// Returns all metrics in the OpenMetrics text format.
-    pub fn encode_metrics(&self, report: &StatusReport) -> String {
+    pub fn encode_metrics(&self, report: &StatusReport, tables: Option<TableMetrics>) -> String {
         let mut registry = Registry::with_prefix("shardnote_gateway");
         registry.register(
             "submissions",
@@ -121,6 +122,9 @@ impl Counters {
             ConstGauge::new(unsent_bytes),
         );
         register_report_gauges(&mut registry, report);
+        if let Some(tables) = tables {
+            register_table_metrics(&mut registry, tables);
+        }
         let mut text = String::new();
         prometheus_client::encoding::text::encode(&mut text, &registry)
             .expect("writing to a String cannot fail");
@@ -206,4 +210,40 @@ fn register_gauges(
         family.get_or_create(&label).set(value);
     }
     registry.register(name, help, family);
+}
+
+fn register_table_metrics(registry: &mut Registry, tables: TableMetrics) {
+    for (name, help, value) in [
+        (
+            "damaged_table_files",
+            "Table files that failed a read or a checksum",
+            tables.damaged_file_count,
+        ),
+        (
+            "table_write_failures",
+            "Table files that could not be written",
+            tables.failed_write_count,
+        ),
+    ] {
+        registry.register(name, help, ConstCounter::new(value));
+    }
+    for (name, help, value) in [
+        (
+            "table_leaves",
+            "Decided batches that the tables cover",
+            tables.leaf_count,
+        ),
+        (
+            "table_cache_bytes",
+            "Memory of the cached tables",
+            tables.cache_bytes,
+        ),
+        (
+            "unrepaired_table_files",
+            "Damaged table files that are not yet rebuilt",
+            tables.unrepaired_file_count,
+        ),
+    ] {
+        registry.register(name, help, ConstGauge::new(value as f64));
+    }
 }

@@ -6,7 +6,7 @@ mod activity;
 mod metrics;
 mod report;
 
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, SystemTime};
 
 use axum::extract::State;
@@ -16,6 +16,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use shardnote_api::SubmitResult;
 use shardnote_api::server::ServerCounters;
+use shardnote_pir::operator::{TableMetrics, Tables};
 use shardnote_protocol::block::Block;
 use shardnote_protocol::chain::ChainId;
 use tokio::time::Instant;
@@ -35,6 +36,8 @@ pub struct Monitor {
     archive: Arc<Archive>,
     committees: Arc<Committees>,
     counters: Counters,
+    /// Unset if the gateway serves no light wallet.
+    tables: OnceLock<Arc<Tables>>,
     activity: Mutex<RecentActivity>,
     /// A report queries every node, so it is built on demand and at most once per epoch.
     cached_report: tokio::sync::Mutex<Option<(Instant, Arc<StatusReport>)>>,
@@ -57,9 +60,18 @@ impl Monitor {
             activity: Mutex::new(RecentActivity::new(archive.genesis.timing.epoch_ms)),
             counters: Counters::new(server_counters),
             cached_report: Default::default(),
+            tables: OnceLock::new(),
             archive,
             committees,
         }
+    }
+
+    pub fn watch_tables(&self, tables: Arc<Tables>) {
+        self.tables.get_or_init(|| tables);
+    }
+
+    fn table_metrics(&self) -> Option<TableMetrics> {
+        Some(self.tables.get()?.metrics())
     }
 
     pub fn record_blocks(&self, blocks: &[Block]) {
@@ -131,7 +143,9 @@ async fn serve_metrics(State(monitor): State<Arc<Monitor>>) -> impl IntoResponse
     let report = monitor.clone().get_report().await;
     (
         [(header::CONTENT_TYPE, metrics::CONTENT_TYPE)],
-        monitor.counters.encode_metrics(&report),
+        monitor
+            .counters
+            .encode_metrics(&report, monitor.table_metrics()),
     )
 }
 

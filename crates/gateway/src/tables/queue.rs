@@ -1,0 +1,68 @@
+//! The workers that pass over the tables, and the bounded queue in front of them.
+
+use std::num::NonZero;
+use std::sync::Arc;
+
+use shardnote_api::ApiError;
+use shardnote_pir::operator::{Job, MAX_BATCH_JOB_COUNT, TableError, Tables};
+use tokio::sync::{Mutex, mpsc, oneshot};
+use tokio::task::{JoinSet, spawn_blocking};
+
+use super::{Task, convert_error};
+
+/// The jobs that wait for a worker; one more is refused.
+const MAX_QUEUED_JOB_COUNT: usize = 256;
+
+type QueuedJob = (Job, oneshot::Sender<Result<Vec<u8>, TableError>>);
+
+pub struct JobQueue(mpsc::Sender<QueuedJob>);
+
+impl JobQueue {
+    pub fn start(tables: &Arc<Tables>, tasks: &mut JoinSet<Task>) -> Self {
+        let (sender, receiver) = mpsc::channel(MAX_QUEUED_JOB_COUNT);
+        let receiver = Arc::new(Mutex::new(receiver));
+        let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
+        // The other half of the cores follows the chains and forwards transactions.
+        for _ in 0..core_count.div_ceil(2) {
+            tasks.spawn(run_worker(tables.clone(), receiver.clone()));
+        }
+        Self(sender)
+    }
+
+    pub async fn answer_job(&self, job: Job) -> Result<Vec<u8>, ApiError> {
+        let (reply, answer) = oneshot::channel();
+        self.0
+            .try_send((job, reply))
+            .map_err(|_| ApiError::Overloaded {
+                detail: format!("{MAX_QUEUED_JOB_COUNT} queries are already waiting"),
+            })?;
+        let answer = answer.await.map_err(|_| ApiError::Unreachable {
+            detail: "the gateway is stopping".into(),
+        })?;
+        answer.map_err(convert_error)
+    }
+}
+
+/// Takes all waiting jobs at once, so that batches grow with the load.
+async fn run_worker(tables: Arc<Tables>, queue: Arc<Mutex<mpsc::Receiver<QueuedJob>>>) -> Task {
+    loop {
+        let mut batch = Vec::new();
+        if queue
+            .lock()
+            .await
+            .recv_many(&mut batch, MAX_BATCH_JOB_COUNT)
+            .await
+            == 0
+        {
+            return std::future::pending().await;
+        }
+        batch.retain(|(_, reply)| !reply.is_closed());
+        let (jobs, replies): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
+        let tables = tables.clone();
+        let answers = spawn_blocking(move || tables.answer_jobs(jobs)).await?;
+        for (reply, answer) in replies.into_iter().zip(answers) {
+            // The client may have cancelled its request.
+            drop(reply.send(answer));
+        }
+    }
+}

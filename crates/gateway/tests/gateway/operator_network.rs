@@ -1,0 +1,229 @@
+//! 5 operators on a mock network. Each is behind a TCP proxy, so that its URL survives a restart.
+
+use std::fs::{self, Permissions};
+use std::net::SocketAddr;
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+
+use shardnote_api::{ApiError, GatewayClient};
+use shardnote_pir::{
+    Capacity, Cursor, Exchange, Lookup, ManifestExchange, Operators, QueryError, Scope,
+};
+use shardnote_protocol::chain::ChainId;
+use shardnote_protocol::encryption::Output;
+use shardnote_protocol::network::Network;
+use shardnote_protocol::operator::OperatorKey;
+use shardnote_protocol::tree::Frontier;
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+
+use crate::harness::*;
+
+const OPERATOR_COUNT: usize = 5;
+pub const DEFAULT_PEERS: [usize; 3] = [1, 2, 3];
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum ReadError {
+    Call(ApiError),
+    Query(QueryError),
+}
+
+pub struct OperatorNetwork {
+    pub network: MockNetwork,
+    pub gateways: [Option<RunningGateway>; OPERATOR_COUNT],
+    /// Where each proxy forwards to. Without a target, it accepts connections and stays silent.
+    pub proxy_targets: [watch::Sender<Option<SocketAddr>>; OPERATOR_COUNT],
+    _proxies: JoinSet<()>,
+}
+
+fn derive_operator_key(index: usize) -> OperatorKey {
+    OperatorKey::from_seed(&[index as u8; 32])
+}
+
+async fn run_proxy(listener: TcpListener, target: watch::Receiver<Option<SocketAddr>>) {
+    let mut connections = JoinSet::new();
+    while let Ok((mut client, _)) = listener.accept().await {
+        let mut target = target.clone();
+        connections.spawn(async move {
+            let address = (*target.wait_for(Option::is_some).await.ok()?)?;
+            let mut server = TcpStream::connect(address).await.ok()?;
+            client
+                .set_nodelay(true)
+                .and(server.set_nodelay(true))
+                .ok()?;
+            copy_bidirectional(&mut client, &mut server).await.ok()
+        });
+    }
+}
+
+impl OperatorNetwork {
+    /// Lists the operators in the network file, and starts none. Operator 1 has a second URL, which
+    /// is that of operator 4's proxy under another name.
+    pub async fn create(network: MockNetwork) -> Self {
+        let (proxy_targets, mut proxies) = (
+            <[watch::Sender<_>; OPERATOR_COUNT]>::default(),
+            JoinSet::new(),
+        );
+        let mut operators = Vec::new();
+        for (index, target) in proxy_targets.iter().enumerate() {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let url = format!("http://{}", listener.local_addr().unwrap());
+            operators.push(
+                derive_operator_key(index).to_operator(format!("operator-{index}"), vec![url]),
+            );
+            proxies.spawn(run_proxy(listener, target.subscribe()));
+        }
+        let second_url = operators[4].urls[0].replace("127.0.0.1", "localhost");
+        operators[1].urls.push(second_url);
+        let path = network.build_config().network_file;
+        let mut file = Network::from_toml(&fs::read_to_string(&path).unwrap()).unwrap();
+        file.set_operators(operators).unwrap();
+        fs::write(path, file.to_toml()).unwrap();
+        Self {
+            network,
+            gateways: Default::default(),
+            proxy_targets,
+            _proxies: proxies,
+        }
+    }
+
+    /// Starts the first 4 operators on a ledger of 12 note rows or more.
+    pub async fn start() -> Self {
+        let mut network = MockNetwork::start();
+        network.run_epochs(20);
+        let mut operators = Self::create(network).await;
+        operators.start_gateways(0..4).await;
+        operators
+    }
+
+    pub fn get_data_directory(&self, index: usize) -> PathBuf {
+        self.network
+            .directory
+            .path()
+            .join(format!("gateway-{index}"))
+    }
+
+    /// Starts or restarts gateways, and waits until their tables have every leaf.
+    pub async fn start_gateways(&mut self, indexes: impl IntoIterator<Item = usize>) {
+        for index in indexes {
+            self.gateways[index] = None;
+            let data_directory = self.get_data_directory(index);
+            let key_file = data_directory.with_extension("key");
+            fs::write(&key_file, format!("{index:02x}").repeat(32)).unwrap();
+            fs::set_permissions(&key_file, Permissions::from_mode(0o600)).unwrap();
+            let gateway = self.network.start_gateway_with(|config| {
+                (config.data_directory, config.key_file) = (data_directory, Some(key_file));
+            });
+            let gateway = self.gateways[index].insert(gateway.await);
+            self.proxy_targets[index].send_replace(Some(gateway.address));
+        }
+        self.wait_for_tables().await;
+    }
+
+    pub async fn wait_for_tables(&self) {
+        for gateway in self.gateways.iter().flatten() {
+            wait_for_metric(gateway, "table_leaves", self.frontier().leaf_count()).await;
+        }
+    }
+
+    pub fn entry_gateway(&self) -> &RunningGateway {
+        self.gateways[0].as_ref().unwrap()
+    }
+
+    pub fn frontier(&self) -> &Frontier {
+        self.network.ledger.chains[&ChainId::Root].state.frontier()
+    }
+
+    pub fn request_manifest(&self) -> ManifestExchange {
+        ManifestExchange::new(
+            Scope::Sync(Cursor::from_first_day(0)),
+            SHARD,
+            self.frontier(),
+        )
+    }
+
+    pub async fn run_exchange<E: Exchange>(
+        &self,
+        client: &GatewayClient,
+        peer_indexes: [usize; 3],
+        mut exchange: E,
+    ) -> Result<E::Output, ReadError> {
+        let operators = Operators {
+            network_id: *self.network.genesis.id(),
+            peer_keys: peer_indexes.map(|index| derive_operator_key(index).encryption_key().0),
+        };
+        while let Some(call) = exchange
+            .create_call(&operators, &mut rand::rng())
+            .map_err(ReadError::Query)?
+        {
+            let reply = client.call_tables(&call).await.map_err(ReadError::Call)?;
+            exchange.accept_reply(&reply).map_err(ReadError::Query)?;
+        }
+        exchange.finish().map_err(ReadError::Query)
+    }
+
+    /// Asserts that private queries find the last output and its payer record for each of the
+    /// transactions of [`SHARD`] at `transaction_indexes`.
+    pub async fn assert_finds(
+        &self,
+        client: &GatewayClient,
+        peers: [usize; 3],
+        transaction_indexes: &[usize],
+    ) {
+        let blocks = self.network.ledger.chains[&SHARD_CHAIN].blocks.iter();
+        let transactions: Vec<_> = blocks.flat_map(|block| block.body.transactions()).collect();
+        let outputs: Vec<&Output> = transaction_indexes
+            .iter()
+            .map(|&index| &transactions[index].effects.outputs[1])
+            .collect();
+        let manifest = self
+            .run_exchange(client, peers, self.request_manifest())
+            .await
+            .unwrap();
+        let mut row_indexes = Vec::new();
+        for (table_index, table) in manifest.tag_tables().iter().enumerate() {
+            let keys = outputs
+                .iter()
+                .map(|output| output.compact.recover_lookup_key().unwrap());
+            let lookups = keys.flat_map(|key| {
+                table
+                    .days
+                    .iter()
+                    .map(move |&day| Lookup { day, key, group: 0 })
+            });
+            let exchange =
+                manifest.look_up_tags(table_index, &Vec::from_iter(lookups), Capacity::Batch(8));
+            let results = self.run_exchange(client, peers, exchange).await.unwrap();
+            row_indexes.extend(results.into_iter().flat_map(|matches| matches.row_indexes));
+        }
+        let exchange = manifest.fetch_note_rows(&row_indexes, Capacity::Plain(4));
+        let rows = self.run_exchange(client, peers, exchange).await.unwrap();
+        let find_record_id = |output: &&Output| {
+            rows.values().flatten().find_map(|slice| {
+                let index = slice
+                    .outputs
+                    .iter()
+                    .position(|other| *other == output.compact)?;
+                Some(slice.get_payer_record_id(index))
+            })
+        };
+        let ids: Option<Vec<_>> = outputs.iter().map(find_record_id).collect();
+        let exchange =
+            manifest.fetch_payer_records(&ids.expect("every output is found"), Capacity::Batch(8));
+        let expected_records = outputs
+            .iter()
+            .map(|output| output.payer_ciphertext)
+            .collect();
+        assert_eq!(
+            self.run_exchange(client, peers, exchange).await,
+            Ok(expected_records)
+        );
+    }
+}
+
+pub async fn wait_for_metric(gateway: &RunningGateway, name: &str, expected: u64) {
+    wait_until(async || (gateway.get_metric(name).await == Some(expected as f64)).then_some(()))
+        .await;
+}

@@ -1,0 +1,146 @@
+//! The one cache of all tables and of the leaves of the open page, bounded in bytes.
+
+use std::{
+    any::Any,
+    collections::VecDeque,
+    sync::{Arc, Mutex},
+};
+
+use quick_cache::{
+    DefaultHashBuilder, OptionsBuilder, Weighter,
+    sync::{Cache, DefaultLifecycle},
+};
+use shardnote_protocol::chain::ShardId;
+
+use super::{
+    Result, catalog::TagRange, note_table::PageIndex, rows::Table, source::PreparedLeaf,
+    tag_table::TagHeader,
+};
+
+/// The memory of an entry besides its value's heap data.
+const ENTRY_OVERHEAD_BYTES: usize = 256;
+const TYPICAL_ENTRY_BYTES: u64 = 1 << 20;
+const MAX_ESTIMATED_ENTRY_COUNT: u64 = 1 << 16;
+/// Each seal supersedes about 4 entries. Without this limit they would fill the whole cache.
+const MAX_TEMPORARY_ENTRY_COUNT: usize = 128;
+
+/// `end` is the leaf count at which a page ends, which for the open page is that of a window.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum CacheKey {
+    Leaves { epoch: u64 },
+    NoteTable { end: u64 },
+    PageIndex { end: u64 },
+    PayerTable { end: u64, shard: ShardId },
+    TagTable(TagRange),
+    TagHeader(TagRange),
+}
+
+pub(super) trait CacheValue: Any + Send + Sync {
+    /// Returns the size of the value's heap data.
+    fn count_bytes(&self) -> usize;
+}
+
+#[derive(Clone)]
+struct ByteWeighter;
+
+pub(super) struct TableCache {
+    entries: Cache<CacheKey, Arc<dyn CacheValue>, ByteWeighter>,
+    /// The entries that later leaves supersede, least recently used first.
+    temporary_keys: Mutex<VecDeque<CacheKey>>,
+}
+
+impl Weighter<CacheKey, Arc<dyn CacheValue>> for ByteWeighter {
+    fn weight(&self, _: &CacheKey, value: &Arc<dyn CacheValue>) -> u64 {
+        (ENTRY_OVERHEAD_BYTES + value.count_bytes()) as u64
+    }
+}
+
+impl CacheValue for Table {
+    fn count_bytes(&self) -> usize {
+        self.rows.capacity()
+    }
+}
+
+impl CacheValue for TagHeader {
+    fn count_bytes(&self) -> usize {
+        size_of_val(self.days.as_slice())
+    }
+}
+
+impl CacheValue for PageIndex {
+    fn count_bytes(&self) -> usize {
+        size_of_val(self.batches.as_slice()) + shardnote_protocol::encoding::get_encoded_size(self)
+    }
+}
+
+impl CacheValue for Vec<PreparedLeaf> {
+    fn count_bytes(&self) -> usize {
+        self.iter().map(PreparedLeaf::estimate_byte_count).sum()
+    }
+}
+
+fn downcast_value<T: CacheValue>(value: Arc<dyn CacheValue>) -> Arc<T> {
+    let value: Arc<dyn Any + Send + Sync> = value;
+    value
+        .downcast()
+        .expect("each variant of CacheKey has one value type")
+}
+
+impl TableCache {
+    pub fn new(max_bytes: u64) -> Self {
+        let entry_count = (max_bytes / TYPICAL_ENTRY_BYTES).clamp(1, MAX_ESTIMATED_ENTRY_COUNT);
+        // One shard, so that an entry may take a large part of the capacity.
+        let options = OptionsBuilder::new()
+            .shards(1)
+            .weight_capacity(max_bytes)
+            .estimated_items_capacity(entry_count as usize)
+            .build()
+            .expect("both required options are set");
+        let (hasher, lifecycle) = (DefaultHashBuilder::default(), DefaultLifecycle::default());
+        Self {
+            entries: Cache::with_options(options, ByteWeighter, hasher, lifecycle),
+            temporary_keys: Mutex::default(),
+        }
+    }
+
+    pub fn byte_count(&self) -> u64 {
+        self.entries.weight()
+    }
+
+    pub fn get<T: CacheValue>(&self, key: CacheKey) -> Option<Arc<T>> {
+        self.entries.get(&key).map(downcast_value)
+    }
+
+    /// Concurrent callers with one `key` wait for the first one's `load`.
+    pub fn get_or_load<T: CacheValue>(
+        &self,
+        key: CacheKey,
+        load: impl FnOnce() -> Result<T>,
+    ) -> Result<Arc<T>> {
+        let load = || load().map(|value| Arc::new(value) as Arc<dyn CacheValue>);
+        self.entries
+            .get_or_insert_with(&key, load)
+            .map(downcast_value)
+    }
+
+    pub fn insert(&self, key: CacheKey, value: impl CacheValue) {
+        self.entries.insert(key, Arc::new(value));
+    }
+
+    pub fn remove(&self, key: CacheKey) {
+        self.entries.remove(&key);
+    }
+
+    /// Records a use of entries that later leaves supersede, and evicts the least recently used ones.
+    pub fn mark_temporary(&self, keys: &[CacheKey]) {
+        let mut temporary_keys = self.temporary_keys.lock().expect("no holder panics");
+        temporary_keys.retain(|key| !keys.contains(key));
+        temporary_keys.extend(keys);
+        let excess_count = temporary_keys
+            .len()
+            .saturating_sub(MAX_TEMPORARY_ENTRY_COUNT);
+        temporary_keys
+            .drain(..excess_count)
+            .for_each(|key| self.remove(key));
+    }
+}

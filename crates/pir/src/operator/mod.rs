@@ -1,0 +1,53 @@
+//! The gateway's side: builds tables from sealed epochs, describes them and answers queries.
+//!
+//! Every table is a function of the archive. [`Tables`] finds one in its cache, or else in a
+//! checksummed file, or else builds it. So building, repairing and running with a full disk are
+//! one code path.
+
+mod answer;
+mod cache;
+mod catalog;
+mod files;
+mod kernel;
+mod manifests;
+mod note_table;
+mod protocol;
+mod rows;
+mod seals;
+mod source;
+mod tables;
+mod tag_table;
+
+use shardnote_protocol::encoding::DecodeError;
+
+pub use self::{
+    answer::{Job, MAX_BATCH_JOB_COUNT},
+    files::TableDirectory,
+    protocol::{OperatorIdentity, PeerAnswers, combine_answers},
+    source::{EpochSource, SealedEpoch},
+    tables::{TableMetrics, Tables},
+};
+
+/// Why an operator cannot answer a request.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TableError {
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+    #[error("{0}")]
+    InvalidRequest(String),
+    #[error(
+        "the tables reach leaf_count={leaf_count}, and the request needs {required_leaf_count}"
+    )]
+    NotBuilt {
+        leaf_count: u64,
+        required_leaf_count: u64,
+    },
+    #[error(
+        "window_end={window_end} is not the leaf count of a recent seal; request a new manifest"
+    )]
+    UnknownWindow { window_end: u64 },
+    #[error("a table cannot be built from the archive: {0}")]
+    Source(String),
+}
+
+type Result<T> = std::result::Result<T, TableError>;

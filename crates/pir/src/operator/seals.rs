@@ -1,0 +1,113 @@
+//! The recent epochs that added leaves. A window can end only at one of them.
+
+use std::collections::VecDeque;
+
+use super::source::SealedEpoch;
+
+/// A window covers the pages of this many epochs.
+pub(super) const WINDOW_EPOCHS: u64 = 30;
+/// A window stays available for this many epochs after the next seal, so that a slow sync can end.
+const RETENTION_EPOCHS: u64 = 900;
+/// With more outputs in [`WINDOW_EPOCHS`], entry gateways offer one window for each epoch's
+/// duration instead of one for each seal, because every window rebuilds the open page.
+const MAX_UNPACED_OUTPUT_COUNT: u64 = 1 << 14;
+
+#[derive(Clone, Copy)]
+pub(super) struct Seal {
+    pub epoch: u64,
+    pub timestamp_ms: u64,
+    pub first_position: u64,
+    pub leaf_count: u64,
+    output_count: u64,
+    is_offered: bool,
+}
+
+pub(super) struct Seals {
+    epoch_ms: u64,
+    seals: VecDeque<Seal>,
+}
+
+impl Seals {
+    pub fn new(epoch_ms: u64) -> Self {
+        Self {
+            epoch_ms,
+            seals: VecDeque::new(),
+        }
+    }
+
+    pub fn leaf_count(&self) -> u64 {
+        self.seals.back().map_or(0, |seal| seal.leaf_count)
+    }
+
+    /// `epoch` must add leaves.
+    pub fn append_epoch(&mut self, epoch: &SealedEpoch) {
+        let output_count = epoch
+            .batches
+            .iter()
+            .map(|(_, outputs)| outputs.len() as u64)
+            .sum();
+        let is_recent = |seal: &&Seal| {
+            seal.timestamp_ms.abs_diff(epoch.timestamp_ms) <= WINDOW_EPOCHS * self.epoch_ms
+        };
+        let recent_seals = self.seals.iter().rev().take_while(is_recent);
+        let is_paced =
+            recent_seals.map(|seal| seal.output_count).sum::<u64>() > MAX_UNPACED_OUTPUT_COUNT;
+        let previous_interval = self
+            .seals
+            .back()
+            .map(|seal| seal.timestamp_ms / self.epoch_ms);
+        self.seals.push_back(Seal {
+            epoch: epoch.epoch,
+            timestamp_ms: epoch.timestamp_ms,
+            first_position: epoch.first_position(),
+            leaf_count: epoch.leaf_count,
+            output_count,
+            is_offered: !is_paced || previous_interval != Some(epoch.timestamp_ms / self.epoch_ms),
+        });
+    }
+
+    /// Removes the expired seals that end before `open_page_start`.
+    pub fn remove_expired(&mut self, open_page_start: u64) {
+        while let (Some(next), Some(newest)) = (self.seals.get(1), self.seals.back())
+            && next.first_position < open_page_start
+            && newest.timestamp_ms.abs_diff(next.timestamp_ms) > RETENTION_EPOCHS * self.epoch_ms
+        {
+            self.seals.pop_front();
+        }
+    }
+
+    /// Returns the seals with at least `leaf_count` leaves, oldest first.
+    pub fn list_seals_from(&self, leaf_count: u64) -> impl DoubleEndedIterator<Item = Seal> {
+        let index = self
+            .seals
+            .partition_point(|seal| seal.leaf_count < leaf_count);
+        self.seals.range(index..).copied()
+    }
+
+    /// Returns the seal that added the leaf at `position`.
+    pub fn find_seal_of_leaf(&self, position: u64) -> Option<Seal> {
+        self.list_seals_from(position + 1)
+            .next()
+            .filter(|seal| seal.first_position <= position)
+    }
+
+    /// Returns the seal that ends at `leaf_count`.
+    pub fn find_seal(&self, leaf_count: u64) -> Option<Seal> {
+        self.list_seals_from(leaf_count)
+            .next()
+            .filter(|seal| seal.leaf_count == leaf_count)
+    }
+
+    /// Returns the end of the first offered window that reaches `min_leaf_count`. If that seal has
+    /// expired, as for a shard that is cut off from the root, it returns the end of the newest.
+    pub fn select_window_end(&self, min_leaf_count: u64) -> Option<u64> {
+        let mut offered_seals = self
+            .list_seals_from(min_leaf_count)
+            .filter(|seal| seal.is_offered);
+        let seal = match self.find_seal(min_leaf_count) {
+            Some(_) => offered_seals.next(),
+            None => offered_seals.next_back(),
+        };
+        Some(seal?.leaf_count)
+    }
+}

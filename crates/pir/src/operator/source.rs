@@ -1,0 +1,115 @@
+//! What tables are built from.
+
+use rayon::prelude::*;
+use shardnote_protocol::{
+    chain::ShardId, compact::CompactEpoch, encryption::CompactOutput, field::FieldElement,
+    settlement::Decision, tag::LookupKey,
+};
+
+use super::Result;
+use crate::{note_row::BatchInfo, range_tree::RangeTree, table::PayerCiphertext};
+
+/// A finalized root block with the outputs that it decided.
+#[derive(Clone, Debug)]
+pub struct SealedEpoch {
+    /// The height of the root block.
+    pub epoch: u64,
+    /// The timestamp of the root block.
+    pub timestamp_ms: u64,
+    /// The number of leaves of the receipt tree, `batches` included.
+    pub leaf_count: u64,
+    pub batches: Vec<(Decision, Vec<CompactOutput>)>,
+}
+
+/// The archive of a gateway. Both methods may block, but do not wait for missing blocks.
+pub trait EpochSource: Send + Sync {
+    /// Returns one or more epochs from `first_epoch`, without omitting one that has batches.
+    fn read_epochs(&self, first_epoch: u64) -> Result<Vec<SealedEpoch>>;
+
+    /// Returns the payer ciphertext of each output of the block at `height` of `shard`.
+    fn read_payer_ciphertexts(&self, shard: ShardId, height: u64) -> Result<Vec<PayerCiphertext>>;
+}
+
+/// A leaf of the receipt tree after the work that does not depend on its page.
+pub(super) struct PreparedLeaf {
+    pub hash: FieldElement,
+    pub epoch: u64,
+    pub seal_timestamp_ms: u64,
+    /// `None` if the tables omit the batch.
+    pub batch: Option<PreparedBatch>,
+}
+
+pub(super) struct PreparedBatch {
+    pub info: BatchInfo,
+    pub outputs: Vec<CompactOutput>,
+    pub lookup_keys: Vec<Option<LookupKey>>,
+    pub tree: RangeTree,
+}
+
+impl From<CompactEpoch> for SealedEpoch {
+    fn from(epoch: CompactEpoch) -> Self {
+        Self {
+            epoch: epoch.header.height,
+            timestamp_ms: epoch.header.context.timestamp_ms,
+            leaf_count: epoch.header.seal().map_or(0, |seal| seal.leaf_count),
+            batches: epoch.decisions.into_iter().zip(epoch.outputs).collect(),
+        }
+    }
+}
+
+impl SealedEpoch {
+    pub(super) fn first_position(&self) -> u64 {
+        self.leaf_count.saturating_sub(self.batches.len() as u64)
+    }
+
+    /// Hashes the batches and recovers their lookup keys.
+    pub(super) fn prepare_leaves(self) -> Vec<PreparedLeaf> {
+        let prepare_leaf = |(decision, outputs): (Decision, _)| PreparedLeaf {
+            hash: decision.leaf().compute_hash(),
+            epoch: self.epoch,
+            seal_timestamp_ms: self.timestamp_ms,
+            batch: PreparedBatch::new(&decision, self.epoch, outputs),
+        };
+        self.batches.into_par_iter().map(prepare_leaf).collect()
+    }
+}
+
+impl PreparedBatch {
+    /// Returns `None` for a batch with unsigned tags, and for one whose outputs do not hash to its
+    /// root. Only a captured shard certifies the latter, and it would invalidate its whole row.
+    fn new(decision: &Decision, epoch: u64, outputs: Vec<CompactOutput>) -> Option<Self> {
+        if !outputs.iter().all(CompactOutput::has_signed_tag) {
+            return None;
+        }
+        let info = BatchInfo {
+            source_shard: decision.batch.source_shard,
+            accept_mask: decision.accept_mask,
+            height: decision.batch.height,
+            timestamp_ms: decision.batch.timestamp_ms,
+            epoch,
+            output_count: outputs.len().try_into().ok()?,
+        };
+        let tree = info.build_tree(0, &outputs, &[])?;
+        (tree.root == decision.batch.contents.root).then(|| Self {
+            info,
+            lookup_keys: outputs
+                .par_iter()
+                .map(CompactOutput::recover_lookup_key)
+                .collect(),
+            outputs,
+            tree,
+        })
+    }
+}
+
+impl PreparedLeaf {
+    /// Returns an upper bound on the leaf's memory.
+    pub fn estimate_byte_count(&self) -> usize {
+        /// The 7 groups and allocations of the smallest batch tree.
+        const TREE_BYTE_COUNT: usize = 1536;
+        let output_size = size_of::<(CompactOutput, Option<LookupKey>, [FieldElement; 2])>();
+        let batch_size =
+            |batch: &PreparedBatch| TREE_BYTE_COUNT + batch.outputs.len() * output_size;
+        size_of::<Self>() + self.batch.as_ref().map_or(0, batch_size)
+    }
+}

@@ -1,0 +1,299 @@
+//! Finds each table in the cache, or else in its file, or else builds it from the archive.
+
+use std::sync::Arc;
+
+use shardnote_protocol::chain::ShardId;
+
+use super::Tables;
+use crate::{
+    operator::{
+        Result, TableError,
+        cache::CacheKey,
+        catalog::{PageSummary, TagRange},
+        files::{FileName, encode_section},
+        note_table::{PageIndex, build_page},
+        rows::Table,
+        source::PreparedLeaf,
+        tag_table::{TagHeader, TagTableBuilder},
+    },
+    table::{PAYER_ROW_RECORD_COUNT, PAYER_ROW_SIZE},
+};
+
+/// The sections of a notes file and of a tags file, which has only the first two.
+const HEADER_SECTION: usize = 0;
+const ROWS_SECTION: usize = 1;
+const INDEX_SECTION: usize = 2;
+
+/// In these methods, `end` is the leaf count at which a complete page or a window ends.
+impl Tables {
+    /// Verifies the files of the complete page at `page_index`, and of the tag tables that it
+    /// closed. Writes those that are missing or damaged.
+    pub fn scrub_page(&self, page_index: u64) -> Result<()> {
+        if !self
+            .files
+            .verify_file(FileName::Notes { page_index }, INDEX_SECTION + 1)
+        {
+            self.store_page(page_index)?;
+        }
+        let closed_tables = self
+            .read_state()
+            .catalog
+            .list_closed_tables(page_index..page_index + 1)
+            .to_vec();
+        for range in closed_tables {
+            let is_stored = || {
+                self.get_tags_file(range)
+                    .is_some_and(|name| self.files.verify_file(name, ROWS_SECTION + 1))
+            };
+            // This builds and stores a new table, and lets requests wait instead of building it too.
+            self.get_tag_header(range)?;
+            if !is_stored() {
+                self.build_tag_table(range)?;
+            }
+        }
+        let name = FileName::PayerRecords { page_index };
+        if !self
+            .files
+            .verify_file(name, self.genesis.list_shards().count())
+        {
+            let end = (page_index + 1) * self.geometry.page_size();
+            let index = self.read_page_index(end)?;
+            let tables = self
+                .genesis
+                .list_shards()
+                .map(|shard| self.build_payer_table(&index, shard));
+            let tables: Vec<_> = tables.collect::<Result<_>>()?;
+            self.files
+                .write_file(name, || tables.iter().map(encode_section).collect());
+        }
+        Ok(())
+    }
+
+    pub(super) fn read_stored_summary(&self, page_index: u64) -> Option<PageSummary> {
+        self.files
+            .read_section(FileName::Notes { page_index }, HEADER_SECTION)
+    }
+
+    /// Builds a complete page. It takes cache space only if it cannot be written.
+    pub(super) fn store_page(&self, page_index: u64) -> Result<PageSummary> {
+        let end = (page_index + 1) * self.geometry.page_size();
+        let (table, index, is_stored) = self.build_page(end)?;
+        let summary = index.summary.clone();
+        if !is_stored {
+            self.cache.insert(CacheKey::NoteTable { end }, table);
+            self.cache.insert(CacheKey::PageIndex { end }, index);
+        }
+        Ok(summary)
+    }
+
+    pub(in crate::operator) fn get_note_table(&self, end: u64) -> Result<Arc<Table>> {
+        let [table_key, index_key] = self.use_page_keys(end);
+        self.cache.get_or_load(table_key, || {
+            self.read_or_build(self.get_notes_file(end), ROWS_SECTION, || {
+                let (table, index, _) = self.build_page(end)?;
+                self.cache.insert(index_key, index);
+                Ok(table)
+            })
+        })
+    }
+
+    pub(in crate::operator) fn get_page_index(&self, end: u64) -> Result<Arc<PageIndex>> {
+        let [table_key, index_key] = self.use_page_keys(end);
+        self.cache.get_or_load(index_key, || {
+            self.read_or_build(self.get_notes_file(end), INDEX_SECTION, || {
+                let (table, index, _) = self.build_page(end)?;
+                self.cache.insert(table_key, table);
+                Ok(index)
+            })
+        })
+    }
+
+    /// Like [`Self::get_page_index`], but does not cache a stored index.
+    fn read_page_index(&self, end: u64) -> Result<Arc<PageIndex>> {
+        let stored_index = (self.get_notes_file(end))
+            .and_then(|name| self.files.read_section(name, INDEX_SECTION));
+        stored_index.map_or_else(|| self.get_page_index(end), |index| Ok(Arc::new(index)))
+    }
+
+    pub(in crate::operator) fn get_payer_table(
+        &self,
+        end: u64,
+        shard: ShardId,
+    ) -> Result<Arc<Table>> {
+        let (key, page_index) = (
+            CacheKey::PayerTable { end, shard },
+            self.get_complete_page(end),
+        );
+        if page_index.is_none() {
+            self.cache.mark_temporary(&[key]);
+        }
+        let name = page_index.map(|page_index| FileName::PayerRecords { page_index });
+        self.cache.get_or_load(key, || {
+            self.read_or_build(name, shard.0.into(), || {
+                self.build_payer_table(&*self.read_page_index(end)?, shard)
+            })
+        })
+    }
+
+    pub(in crate::operator) fn get_tag_table(&self, range: TagRange) -> Result<Arc<Table>> {
+        let [table_key, header_key] = self.use_tag_keys(range);
+        self.cache.get_or_load(table_key, || {
+            self.read_or_build(self.get_tags_file(range), ROWS_SECTION, || {
+                let (table, header) = self.build_tag_table(range)?;
+                self.cache.insert(header_key, header);
+                Ok(table)
+            })
+        })
+    }
+
+    pub(in crate::operator) fn get_tag_header(&self, range: TagRange) -> Result<Arc<TagHeader>> {
+        let [table_key, header_key] = self.use_tag_keys(range);
+        self.cache.get_or_load(header_key, || {
+            self.read_or_build(self.get_tags_file(range), HEADER_SECTION, || {
+                let (table, header) = self.build_tag_table(range)?;
+                self.cache.insert(table_key, table);
+                Ok(header)
+            })
+        })
+    }
+
+    fn read_or_build<T: borsh::BorshDeserialize>(
+        &self,
+        name: Option<FileName>,
+        section_index: usize,
+        build: impl FnOnce() -> Result<T>,
+    ) -> Result<T> {
+        (name.and_then(|name| self.files.read_section(name, section_index))).map_or_else(build, Ok)
+    }
+
+    fn get_complete_page(&self, end: u64) -> Option<u64> {
+        let page_size = self.geometry.page_size();
+        end.is_multiple_of(page_size).then(|| end / page_size - 1)
+    }
+
+    fn get_notes_file(&self, end: u64) -> Option<FileName> {
+        Some(FileName::Notes {
+            page_index: self.get_complete_page(end)?,
+        })
+    }
+
+    fn get_tags_file(&self, range: TagRange) -> Option<FileName> {
+        range.is_closed.then_some(FileName::Tags {
+            page_index: self.get_complete_page(range.end)?,
+            day: range.day?,
+        })
+    }
+
+    fn use_page_keys(&self, end: u64) -> [CacheKey; 2] {
+        let keys = [CacheKey::NoteTable { end }, CacheKey::PageIndex { end }];
+        if self.get_complete_page(end).is_none() {
+            self.cache.mark_temporary(&keys);
+        }
+        keys
+    }
+
+    fn use_tag_keys(&self, range: TagRange) -> [CacheKey; 2] {
+        let keys = [CacheKey::TagTable(range), CacheKey::TagHeader(range)];
+        if !range.is_closed {
+            self.cache.mark_temporary(&keys);
+        }
+        keys
+    }
+
+    /// Builds a page, writes it if it is complete, and returns whether it was written.
+    fn build_page(&self, end: u64) -> Result<(Table, PageIndex, bool)> {
+        let page_size = self.geometry.page_size();
+        let start = (end - 1) / page_size * page_size;
+        let epochs = self.collect_leaves(start, end)?;
+        let leaves = epochs
+            .iter()
+            .flat_map(|(first_position, leaves)| (*first_position..end).zip(leaves.iter()));
+        let leaves: Vec<_> = leaves
+            .filter_map(|(position, leaf)| (position >= start).then_some(leaf))
+            .collect();
+        let (table, index) = build_page(self.geometry, &self.genesis.timing, start, &leaves);
+        let encode_sections = || {
+            vec![
+                encode_section(&index.summary),
+                encode_section(&table),
+                encode_section(&index),
+            ]
+        };
+        let is_stored = self
+            .get_notes_file(end)
+            .is_some_and(|name| self.files.write_file(name, encode_sections));
+        Ok((table, index, is_stored))
+    }
+
+    /// Returns the first position and the leaves of each epoch with a leaf in `start..end`, which
+    /// starts a page.
+    fn collect_leaves(&self, start: u64, end: u64) -> Result<Vec<(u64, Arc<Vec<PreparedLeaf>>)>> {
+        let page_index = start / self.geometry.page_size();
+        let mut next_epoch = self
+            .read_state()
+            .catalog
+            .get_summary(page_index)
+            .map(|page| page.first_epoch);
+        let (mut epochs, mut position) = (Vec::new(), start);
+        let create_error =
+            |position| TableError::Source(format!("no epoch has the leaf at position={position}"));
+        while position < end {
+            let seal = self.read_state().seals.find_seal_of_leaf(position);
+            if let Some(seal) = seal
+                && let Some(leaves) = self.cache.get(CacheKey::Leaves { epoch: seal.epoch })
+            {
+                epochs.push((seal.first_position, leaves));
+                (position, next_epoch) = (seal.leaf_count, Some(seal.epoch + 1));
+                continue;
+            }
+            let first_epoch = seal.map(|seal| seal.epoch).max(next_epoch);
+            let segment = self
+                .source
+                .read_epochs(first_epoch.ok_or_else(|| create_error(position))?)?;
+            next_epoch = Some(segment.last().ok_or_else(|| create_error(position))?.epoch + 1);
+            for epoch in segment {
+                if position < end.min(epoch.leaf_count) {
+                    if epoch.first_position() > position {
+                        return Err(create_error(position));
+                    }
+                    position = epoch.leaf_count;
+                    epochs.push((epoch.first_position(), Arc::new(epoch.prepare_leaves())));
+                }
+            }
+        }
+        Ok(epochs)
+    }
+
+    /// Builds a tag table, and writes it if it is closed.
+    fn build_tag_table(&self, range: TagRange) -> Result<(Table, TagHeader)> {
+        let page_size = self.geometry.page_size();
+        let mut builder = TagTableBuilder::new(range.day);
+        for page_index in (range.first_page..range.end.div_ceil(page_size)).rev() {
+            builder
+                .prepend_page(&*self.read_page_index(range.end.min((page_index + 1) * page_size))?);
+        }
+        let (table, header) = builder.finish();
+        if let Some(name) = self.get_tags_file(range) {
+            self.files.write_file(name, || {
+                vec![encode_section(&header), encode_section(&table)]
+            });
+        }
+        Ok((table, header))
+    }
+
+    /// Only shard blocks hold payer ciphertexts, so this needs the archive to have reached them.
+    fn build_payer_table(&self, index: &PageIndex, shard: ShardId) -> Result<Table> {
+        let mut records = Vec::new();
+        for batch in index.batches.iter().filter(|batch| batch.shard == shard) {
+            let mut ciphertexts = self.source.read_payer_ciphertexts(shard, batch.height)?;
+            // A captured shard can certify a block that differs from its batch.
+            ciphertexts.resize(batch.output_count.into(), [0; _]);
+            records.extend(ciphertexts);
+        }
+        let payloads: Vec<_> = records
+            .chunks(PAYER_ROW_RECORD_COUNT)
+            .map(<[_]>::as_flattened)
+            .collect();
+        Ok(Table::new(&payloads, PAYER_ROW_SIZE))
+    }
+}

@@ -1,0 +1,7 @@
+//! Reads synthetic ledgers through the client API and operators in memory.
+
+mod faults;
+mod fixture;
+mod queries;
+mod storage;
+mod syncs;
