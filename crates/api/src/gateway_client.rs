@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
 use futures::StreamExt;
 use prost::Message;
 use shardnote_pir::Call;
 use shardnote_protocol::block::Block;
-use shardnote_protocol::certificate::Segment;
+use shardnote_protocol::certificate::{Linked, Segment};
 use shardnote_protocol::chain::{ChainId, NetworkId, ShardId};
+use shardnote_protocol::committee_tracker::CommitteeTracker;
 use shardnote_protocol::compact::{Checkpoint, CompactBlock, CompactEpoch, NetworkStatus};
 use shardnote_protocol::digest::Digest;
 use shardnote_protocol::genesis::Genesis;
@@ -20,10 +20,11 @@ use shardnote_protocol::spend_context::{FollowRequest, SpendContext, SpendContex
 use shardnote_protocol::transaction::{Shape, Transaction};
 
 use crate::error::sanitize_detail;
+use crate::key_changes::{CertifiedResponse, KeyChangeFetcher};
 use crate::proto::{
     CheckpointRequest, Empty, FileChunk, Payload, ProvingKeyRequest, SegmentKind, SegmentRequest,
 };
-use crate::transport::{decode_response, decode_segments, submit_in_chunks};
+use crate::transport::{decode_message, decode_response, decode_segments, submit_in_chunks};
 use crate::{
     ApiError, ChainTip, FollowEvent, MAX_WAIT, ResponseStream, SegmentStream, SubmitResult,
     Transport,
@@ -40,13 +41,8 @@ const MAX_PROVING_KEY_BYTES: u64 = 512 << 20;
 #[derive(Clone)]
 pub struct GatewayClient {
     transport: Arc<dyn Transport>,
+    key_changes: KeyChangeFetcher,
     network_id: NetworkId,
-}
-
-fn decode_message<T: Message + Default>(bytes: Bytes) -> Result<T, ApiError> {
-    T::decode(bytes).map_err(|error| ApiError::InvalidResponse {
-        detail: error.to_string(),
-    })
 }
 
 impl GatewayClient {
@@ -64,9 +60,25 @@ impl GatewayClient {
     /// Creates a client that makes its calls through `transport`.
     pub fn from_transport(transport: Arc<dyn Transport>, network_id: &NetworkId) -> Self {
         Self {
+            key_changes: KeyChangeFetcher::new(transport.clone()),
             transport,
             network_id: *network_id,
         }
+    }
+
+    /// Makes the client add to `committees` the key changes that the certificates of its responses need.
+    /// Without this, a response verifies only if the caller already has them.
+    pub fn with_committees(mut self, committees: &CommitteeTracker) -> Self {
+        self.key_changes.committees = Some(committees.clone());
+        self
+    }
+
+    /// Fetches the key changes that `response` needs; see [`Self::with_committees`].
+    pub async fn complete_response<T: CertifiedResponse>(
+        &self,
+        response: T,
+    ) -> Result<T, ApiError> {
+        self.key_changes.complete_response(response).await
     }
 
     /// Calls a unary `method` that takes and returns a `Payload`. The server may hold it for `wait`.
@@ -223,8 +235,10 @@ impl GatewayClient {
         let request = CheckpointRequest {
             shard: shard.0.into(),
         };
-        self.get_value("/shardnote.v1.Gateway/GetCheckpoint", request)
-            .await
+        let response = self
+            .get_value("/shardnote.v1.Gateway/GetCheckpoint", request)
+            .await?;
+        self.complete_response(response).await
     }
 
     /// Returns a recent checkpoint with the paths that update a wallet's notes to it.
@@ -232,12 +246,14 @@ impl GatewayClient {
         &self,
         request: &SpendContextRequest,
     ) -> Result<SpendContext, ApiError> {
-        self.call_with_payload(
-            "/shardnote.v1.Gateway/GetSpendContext",
-            request,
-            Duration::ZERO,
-        )
-        .await
+        let response = self
+            .call_with_payload(
+                "/shardnote.v1.Gateway/GetSpendContext",
+                request,
+                Duration::ZERO,
+            )
+            .await?;
+        self.complete_response(response).await
     }
 
     /// Submits a transaction, also one that is already saved, and streams its progress.
@@ -245,14 +261,18 @@ impl GatewayClient {
         &self,
         request: &FollowRequest,
     ) -> Result<ResponseStream<FollowEvent>, ApiError> {
-        self.stream_with_payload("/shardnote.v1.Gateway/SubmitAndFollow", request)
-            .await
+        let events = self
+            .stream_with_payload("/shardnote.v1.Gateway/SubmitAndFollow", request)
+            .await?;
+        Ok(self.key_changes.complete_stream(events))
     }
 
     /// Returns the newest root block with the status of all shards.
     pub async fn get_network_status(&self) -> Result<NetworkStatus, ApiError> {
-        self.get_value("/shardnote.v1.Gateway/GetNetworkStatus", Empty {})
-            .await
+        let response = self
+            .get_value("/shardnote.v1.Gateway/GetNetworkStatus", Empty {})
+            .await?;
+        self.complete_response(response).await
     }
 
     /// Returns the gateway's claim of its newest block of each chain, root first.
@@ -337,7 +357,7 @@ impl GatewayClient {
         Ok(reply.data.into())
     }
 
-    async fn get_segment<T: BorshDeserialize>(
+    async fn get_segment<T: BorshDeserialize + Linked + Send + 'static>(
         &self,
         kind: SegmentKind,
         chain: ChainId,
@@ -349,22 +369,21 @@ impl GatewayClient {
         let payload: Payload = self
             .call("/shardnote.v1.Gateway/GetSegment", request, wait)
             .await?;
-        (!payload.data.is_empty())
-            .then(|| decode_response(payload))
-            .transpose()
+        let segment = (!payload.data.is_empty()).then(|| decode_response(payload));
+        self.complete_response(segment.transpose()?).await
     }
 
-    async fn stream_segments<T: BorshDeserialize + Send + 'static>(
+    async fn stream_segments<T: BorshDeserialize + Linked + Send + 'static>(
         &self,
         kind: SegmentKind,
         chain: ChainId,
         start_height: u64,
     ) -> Result<SegmentStream<T>, ApiError> {
         let request = build_segment_request(kind, chain, start_height, Duration::ZERO);
-        Ok(decode_segments(
-            self.open_stream("/shardnote.v1.Gateway/StreamSegments", request)
-                .await?,
-        ))
+        let payloads = self
+            .open_stream("/shardnote.v1.Gateway/StreamSegments", request)
+            .await?;
+        Ok(self.key_changes.complete_stream(decode_segments(payloads)))
     }
 }
 

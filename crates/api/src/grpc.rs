@@ -172,11 +172,17 @@ impl GrpcTransport {
         network_id: &NetworkId,
         options: &ClientOptions,
     ) -> Result<Self, ApiError> {
-        let client = Grpc::new(create_connection(url, network_id, options)?);
-        Ok(Self {
-            client: client.max_decoding_message_size(MAX_RESPONSE_BYTES),
+        Ok(Self::from_connection(
+            create_connection(url, network_id, options)?,
+            options,
+        ))
+    }
+
+    pub(crate) fn from_connection(connection: Connection, options: &ClientOptions) -> Self {
+        Self {
+            client: Grpc::new(connection).max_decoding_message_size(MAX_RESPONSE_BYTES),
             timeout: options.request_timeout,
-        })
+        }
     }
 
     async fn wait_until_ready(&self) -> Result<Grpc<Connection>, Status> {

@@ -44,6 +44,12 @@ pub trait Transport: MaybeSendSync {
     ) -> BoxFuture<'_, Result<ResponseStream<Bytes>, ApiError>>;
 }
 
+pub(crate) fn decode_message<T: prost::Message + Default>(bytes: Bytes) -> Result<T, ApiError> {
+    T::decode(bytes).map_err(|error| ApiError::InvalidResponse {
+        detail: error.to_string(),
+    })
+}
+
 pub(crate) fn decode_response<T: BorshDeserialize>(payload: Payload) -> Result<T, ApiError> {
     decode(&payload.data).map_err(|error| ApiError::InvalidResponse {
         detail: error.to_string(),

@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 use shardnote_api::{ApiError, ClientOptions, GatewayClient};
 use shardnote_protocol::{
     block::Block, certificate::Segment, chain::ChainId, committee_tracker::CommitteeTracker,
-    genesis::Genesis,
 };
 use tokio::runtime::Handle;
 
@@ -37,14 +36,15 @@ impl GatewaySource {
     /// Creates a source whose requests run on the multi-threaded `runtime`.
     pub fn new(
         url: &str,
-        genesis: &Genesis,
+        committees: &CommitteeTracker,
         options: &ClientOptions,
         runtime: &Handle,
     ) -> Result<Self, ApiError> {
         let _runtime_context = runtime.enter();
         Ok(Self {
             url: url.to_owned(),
-            client: GatewayClient::new(url, genesis.id(), options)?,
+            client: GatewayClient::new(url, committees.genesis().id(), options)?
+                .with_committees(committees),
             runtime: runtime.clone(),
         })
     }

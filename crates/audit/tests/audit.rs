@@ -161,6 +161,8 @@ fn audit_sources(
         report_progress: &|_, _| {},
     };
     let committees = CommitteeTracker::new(sources[0].ledger.network.genesis.clone(), &[]);
+    let page = sources[0].ledger.committees.read_page(CHAIN, 0);
+    committees.add_candidates(CHAIN, None, &page).unwrap();
     let sources: Vec<_> = sources
         .iter()
         .map(|&source| source as &dyn BlockSource)
@@ -434,10 +436,10 @@ fn checks_the_pinned_hash_of_a_checkpoint() {
 fn refuses_the_blocks_of_a_replaced_key_after_its_change() {
     let mut ledger = create_ledger();
     (0..5).for_each(|_| ledger.advance_epoch(&[]));
-    let mut changed = ledger.network.clone();
-    changed.replace_key(CHAIN, 0, [1; 32], 3);
+    let mut changed = ledger.clone();
+    changed.replace_keys(CHAIN, 4);
     let mut source = create_source(&ledger);
-    source.other_signers = Some((4, changed));
+    source.other_signers = Some((4, changed.network));
     let report = audit_sources(&[&source], ledger.now_ms, &[]).unwrap();
     let messages: Vec<_> = report.stale_chains.iter().map(|c| c.to_string()).collect();
     assert_eq!(messages.len(), 1);

@@ -5,9 +5,9 @@ use std::{collections::BTreeSet, sync::Arc};
 use shardnote_protocol::{
     block::{Block, Body},
     certificate::{Certificate, Linked, Segment},
+    committee_tracker::CommitteeTracker,
     compact::CompactBlock,
     digest::Digest,
-    genesis::Genesis,
     header::Header,
     settlement::Decision,
     transaction::{Effects, TransactionId},
@@ -51,7 +51,7 @@ pub(crate) fn get_fingerprint(digest: &Digest) -> u64 {
     u64::from_le_bytes(*digest.0.first_chunk().expect("a digest has 32 bytes"))
 }
 
-fn collect_transactions(genesis: &Genesis, transactions: Vec<Effects>) -> Contents {
+fn collect_transactions(committees: &CommitteeTracker, transactions: Vec<Effects>) -> Contents {
     let commitments: Vec<_> = (transactions.iter())
         .flat_map(|effects| &effects.outputs)
         .map(|output| output.compact.commitment)
@@ -60,20 +60,20 @@ fn collect_transactions(genesis: &Genesis, transactions: Vec<Effects>) -> Conten
     Contents::Transactions(ShardContents {
         batch_tree: has_batch.then(|| Arc::new(BatchTree::new(commitments))),
         transactions: (transactions.into_iter())
-            .map(|effects| (effects.compute_id(genesis.id()), effects))
+            .map(|effects| (effects.compute_id(committees.genesis().id()), effects))
             .collect(),
     })
 }
 
 impl CheckedSegment {
     /// Checks full blocks of any chain.
-    pub fn from_blocks(genesis: &Genesis, segment: Segment<Block>) -> Self {
-        Self::check_segment(genesis, segment, |block| {
+    pub fn from_blocks(committees: &CommitteeTracker, segment: Segment<Block>) -> Self {
+        Self::check_segment(committees, segment, |block| {
             let is_match = block.matches_header();
             let contents = match block.body {
                 Body::Shard(body) => {
                     let effects = body.transactions.iter().map(|entry| entry.effects.clone());
-                    collect_transactions(genesis, effects.collect())
+                    collect_transactions(committees, effects.collect())
                 }
                 // No run is long enough to prune, so `is_match` is false for a pruned block.
                 Body::Zone(_) | Body::Pruned(_) => Contents::None,
@@ -84,17 +84,20 @@ impl CheckedSegment {
     }
 
     /// Checks compact blocks of a shard.
-    pub fn from_compact_blocks(genesis: &Genesis, segment: Segment<CompactBlock>) -> Self {
-        Self::check_segment(genesis, segment, |block| {
+    pub fn from_compact_blocks(
+        committees: &CommitteeTracker,
+        segment: Segment<CompactBlock>,
+    ) -> Self {
+        Self::check_segment(committees, segment, |block| {
             let is_match = block.matches_header();
-            let contents = collect_transactions(genesis, block.transactions);
+            let contents = collect_transactions(committees, block.transactions);
             (block.header, contents, is_match)
         })
     }
 
     /// Checks headers of a shard that the checker does not own.
-    pub fn from_headers(genesis: &Genesis, segment: Segment<Header>) -> Self {
-        Self::check_segment(genesis, segment, |header| (header, Contents::None, true))
+    pub fn from_headers(committees: &CommitteeTracker, segment: Segment<Header>) -> Self {
+        Self::check_segment(committees, segment, |header| (header, Contents::None, true))
     }
 
     /// Returns the height after the last block, or `None` if there is no block.
@@ -104,7 +107,7 @@ impl CheckedSegment {
 
     /// `split_block` returns the header, the contents, and whether the two match.
     fn check_segment<T>(
-        genesis: &Genesis,
+        committees: &CommitteeTracker,
         segment: Segment<T>,
         split_block: impl Fn(T) -> (Header, Contents, bool),
     ) -> Self {
@@ -131,16 +134,22 @@ impl CheckedSegment {
             }
         }
         if let Some(header) = headers.last() {
-            checked.check_certificate(genesis, header, &segment.certificate);
+            checked.check_certificate(committees, header, &segment.certificate);
         }
         checked
     }
 
-    fn check_certificate(&mut self, genesis: &Genesis, header: &Header, certificate: &Certificate) {
+    fn check_certificate(
+        &mut self,
+        committees: &CommitteeTracker,
+        header: &Header,
+        certificate: &Certificate,
+    ) {
         let digest = header.compute_digest();
-        let namespace = Certificate::get_finalize_namespace(genesis, header.chain);
+        let namespace = Certificate::get_finalize_namespace(committees.genesis(), header.chain);
         let message = certificate.encode_message(&digest);
-        let members = (certificate.list_members(genesis, header.chain)).unwrap_or_default();
+        let seats = committees.find_signing_seats(header.chain, certificate);
+        let members = seats.as_ref().map_or(&[][..], |seats| &seats.members);
         let signer_indexes: BTreeSet<u8> = (certificate.signatures.iter())
             .filter(|(signer_index, signature)| {
                 members

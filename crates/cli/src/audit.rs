@@ -96,9 +96,10 @@ fn audit_through_gateways(
     runtime: &Handle,
 ) -> Result<AuditReport> {
     let genesis = &network.genesis;
+    let committees = CommitteeTracker::new(genesis.clone(), &network.key_changes);
     let client_options = settings.connection.build_client_options()?;
     let gateways = (settings.connection.list_gateways(network).iter())
-        .map(|url| GatewaySource::new(url, genesis, &client_options, runtime))
+        .map(|url| GatewaySource::new(url, &committees, &client_options, runtime))
         .collect::<Result<Vec<_>, _>>()?;
     let sources: Vec<_> = gateways
         .iter()
@@ -120,7 +121,6 @@ fn audit_through_gateways(
             ));
         },
     };
-    let committees = CommitteeTracker::new(genesis.clone(), &network.key_changes);
     let report = audit_network(&committees, &sources, store, &options);
     spinner.finish_and_clear();
     Ok(report?)

@@ -15,13 +15,15 @@ use shardnote_command::{
 };
 use shardnote_protocol::{
     chain::ChainId,
-    genesis::{COMMITTEE_SIZE, QUORUM_SIZE},
+    genesis::{MAX_FAULTY_COUNT, QUORUM_SIZE},
     key_change::KeyChange,
     network::{Network, NodeEndpoint},
     signature::{PublicKey, SigningKey},
 };
 
 const FORMAT_VERSION: u32 = 1;
+/// The most views by which `first_view` may be ahead: under 2 hours at the peak rate, and a day when idle.
+const MAX_FIRST_VIEW_LEAD: u64 = 100_000;
 
 /// The steps of a key replacement, in order.
 #[derive(Subcommand)]
@@ -35,6 +37,8 @@ pub enum CommitteeCommand {
         /// The key file of the approving node
         #[arg(long, value_name = "FILE")]
         key_file: PathBuf,
+        #[command(flatten)]
+        view: ViewSource,
     },
     /// Add a proposal with 7 approvals to a network file
     Apply(Files),
@@ -71,6 +75,16 @@ pub struct Propose {
     /// The consensus view from which the new key votes [default: the current view, which requires that the old node is stopped]
     #[arg(long)]
     first_view: Option<u64>,
+    #[command(flatten)]
+    view: ViewSource,
+}
+
+/// Where a step gets the view against which it checks `first_view`.
+#[derive(Args)]
+pub struct ViewSource {
+    /// The chain's current view, for a machine that cannot reach its nodes [default: ask the nodes]
+    #[arg(long, value_name = "VIEW")]
+    current_view: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -91,9 +105,13 @@ impl CommitteeCommand {
     pub fn run(self) -> Result<Report> {
         match self {
             Self::Propose(command) => command.run(),
-            Self::Approve { files, key_file } => {
+            Self::Approve {
+                files,
+                key_file,
+                view,
+            } => {
                 let seed = shardnote_node::read_key_file(&key_file)?;
-                files.approve_proposal(&SigningKey::from_seed(&seed))
+                files.approve_proposal(&SigningKey::from_seed(&seed), &view)
             }
             Self::Apply(files) => files.apply_proposal(),
         }
@@ -122,36 +140,116 @@ impl Propose {
             first_view,
             approvals: Vec::new(),
         };
-        network.get_seats(chain)?.check_change(&change)?;
         let proposal = Proposal {
             format_version: FORMAT_VERSION,
             peer_address: (self.peer_address).unwrap_or_else(|| endpoint.peer_address.clone()),
             api_url: self.api_url.unwrap_or_else(|| endpoint.api_url.clone()),
             change,
         };
+        proposal.check_terms(&network)?;
+        self.view.check_first_view(&network, &proposal.change)?;
         write_toml(&self.files.proposal_file, &proposal)?;
         Ok(describe_change(&proposal.change, "Proposed"))
     }
 }
 
-/// Returns a view that an honest node has reached, if the old node has stopped voting.
-async fn fetch_first_view(network: &Network, chain: ChainId, member_index: usize) -> Result<u64> {
+/// Returns the view of each node of `chain` that answers, by signer index.
+async fn fetch_views(network: &Network, chain: ChainId) -> Vec<Option<u64>> {
     let endpoints = network.list_endpoints(chain).into_iter();
     let statuses = join_all(endpoints.map(|e| fetch_node_status(network, &e.api_url))).await;
-    let mut views: Vec<_> = statuses.iter().flatten().map(|s| s.view).collect();
-    let response_count = views.len();
-    ensure!(
-        response_count >= QUORUM_SIZE,
-        "only response_count={response_count} nodes of chain={chain} answer; pass --first-view"
-    );
+    statuses
+        .into_iter()
+        .map(|status| Some(status.ok()?.view))
+        .collect()
+}
+
+/// Returns a view that a correct node has reached, if enough nodes have answered.
+fn select_reached_view(views: &[Option<u64>]) -> Option<u64> {
+    let mut views = views.to_vec();
     views.sort_unstable_by(|a, b| b.cmp(a));
-    let view = views[COMMITTEE_SIZE - QUORUM_SIZE];
+    *views.get(MAX_FAULTY_COUNT)?
+}
+
+/// Returns the first view in which the old node cannot have voted. It must be stopped.
+async fn fetch_first_view(network: &Network, chain: ChainId, member_index: usize) -> Result<u64> {
+    let views = fetch_views(network, chain).await;
+    let response_count = views.iter().flatten().count();
+    let view = select_reached_view(&views).filter(|_| response_count >= QUORUM_SIZE);
+    let view = view.with_context(|| {
+        format!(
+            "only response_count={response_count} nodes of chain={chain} answer; pass --first-view"
+        )
+    })?;
     ensure!(
-        statuses[member_index].is_err(),
+        views[member_index].is_none(),
         "the old node is still running: stop it, or pass a --first-view that chain={chain}, now at view={view}, reaches only after all of its nodes have the change"
     );
     // The stopped node may have voted in the next view.
     Ok(view + 2)
+}
+
+impl ViewSource {
+    /// A seat cannot vote before its `first_view`, so a mistyped one costs the committee a member.
+    fn check_first_view(&self, network: &Network, change: &KeyChange) -> Result<()> {
+        let KeyChange {
+            chain, first_view, ..
+        } = *change;
+        if first_view <= MAX_FIRST_VIEW_LEAD {
+            return Ok(());
+        }
+        let current_view = match self.current_view {
+            Some(view) => view,
+            None => block_on(async {
+                select_reached_view(&fetch_views(network, chain).await).with_context(|| {
+                    format!("too few nodes of chain={chain} answer to check first_view={first_view}; pass --current-view")
+                })
+            })?,
+        };
+        ensure!(
+            first_view.saturating_sub(current_view) <= MAX_FIRST_VIEW_LEAD,
+            "first_view={first_view} is more than {MAX_FIRST_VIEW_LEAD} views after current_view={current_view} of chain={chain}; the seat could not vote until then"
+        );
+        Ok(())
+    }
+}
+
+impl Proposal {
+    /// Checks all that `apply` needs except the approvals. Every step calls it, because an approved
+    /// change cannot be revoked.
+    fn check_terms(&self, network: &Network) -> Result<()> {
+        let change = &self.change;
+        network.get_seats(change.chain)?.check_change(change)?;
+        for chain in network
+            .genesis
+            .list_chains()
+            .filter(|chain| *chain != change.chain)
+        {
+            ensure!(
+                !network
+                    .get_seats(chain)?
+                    .members
+                    .contains(&change.public_key),
+                "SEAT-2: public_key={:?} already has a seat on chain={chain}",
+                change.public_key
+            );
+        }
+        let mut network = network.clone();
+        let old_key = network.get_seats(change.chain)?.members[usize::from(change.member_index)];
+        self.replace_endpoint(&mut network, old_key, old_key);
+        Network::from_toml(&network.to_toml())?;
+        Ok(())
+    }
+
+    fn replace_endpoint(&self, network: &mut Network, old_key: PublicKey, public_key: PublicKey) {
+        network
+            .nodes
+            .retain(|node| ![old_key, public_key].contains(&node.public_key));
+        network.nodes.push(NodeEndpoint {
+            public_key,
+            peer_address: self.peer_address.clone(),
+            api_url: self.api_url.clone(),
+        });
+    }
 }
 
 impl Files {
@@ -165,11 +263,12 @@ impl Files {
         Ok((read_network(&self.network_file)?, proposal))
     }
 
-    fn approve_proposal(&self, key: &SigningKey) -> Result<Report> {
+    fn approve_proposal(&self, key: &SigningKey, view: &ViewSource) -> Result<Report> {
         let (network, mut proposal) = self.read_files()?;
         let chain = proposal.change.chain;
         let seats = network.get_seats(chain)?;
-        seats.check_change(&proposal.change)?;
+        proposal.check_terms(&network)?;
+        view.check_first_view(&network, &proposal.change)?;
         (seats.approve_change(&network.genesis, &mut proposal.change, key))
             .with_context(|| format!("this key has no seat in the committee of chain={chain}"))?;
         write_toml(&self.proposal_file, &proposal)?;
@@ -178,21 +277,17 @@ impl Files {
 
     fn apply_proposal(&self) -> Result<Report> {
         let (mut network, proposal) = self.read_files()?;
-        let change = proposal.change;
+        proposal.check_terms(&network)?;
+        let change = &proposal.change;
         let old_seats = network.get_seats(change.chain)?;
-        (old_seats.clone()).apply_change(&network.genesis, &change)?;
+        (old_seats.clone()).apply_change(&network.genesis, change)?;
         let old_key = old_seats.members[usize::from(change.member_index)];
-        network.nodes.retain(|node| node.public_key != old_key);
-        network.nodes.push(NodeEndpoint {
-            public_key: change.public_key,
-            peer_address: proposal.peer_address,
-            api_url: proposal.api_url,
-        });
+        proposal.replace_endpoint(&mut network, old_key, change.public_key);
         network.key_changes.push(change.clone());
         let text = network.to_toml();
         Network::from_toml(&text)?;
         write_bytes(&self.network_file, text.as_bytes())?;
-        Ok(describe_change(&change, "Applied"))
+        Ok(describe_change(change, "Applied"))
     }
 }
 

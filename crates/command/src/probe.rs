@@ -45,12 +45,11 @@ pub async fn fetch_network_status(
     url: &str,
     options: ClientOptions,
 ) -> Result<NetworkStatus> {
+    let committees = CommitteeTracker::new(network.genesis.clone(), &network.key_changes);
     let status = GatewayClient::new(url, network.genesis.id(), &shorten_timeouts(options))?
+        .with_committees(&committees)
         .get_network_status()
         .await?;
-    status.verify(&CommitteeTracker::new(
-        network.genesis.clone(),
-        &network.key_changes,
-    ))?;
+    status.verify(&committees)?;
     Ok(status)
 }

@@ -6,6 +6,7 @@ use shardnote_protocol::{
     block::{Block, Body, MAX_BLOCK_SIZE, ShardReport},
     certificate::HeaderProof,
     chain::ChainId,
+    committee_tracker::CommitteeTracker,
     digest::Digest,
     encoding::get_encoded_size,
     genesis::Genesis,
@@ -14,6 +15,7 @@ use shardnote_protocol::{
 };
 
 use crate::{
+    cited::CitedCommitteesBuilder,
     entries::{MemoryState, StateReader, StateWrites},
     error::LedgerError,
     root::RootBuilder,
@@ -57,11 +59,13 @@ enum TierBuilder<'a> {
 pub struct BlockBuilder<'a> {
     chain: ChainId,
     tier: TierBuilder<'a>,
+    cited: CitedCommitteesBuilder<'a>,
     entries_size: usize,
     max_entries_size: usize,
 }
 
 impl Slot<'_> {
+    /// The result has no cited committees; [`BlockBuilder::finish`] adds them.
     pub fn assemble_block(
         self,
         summary: Summary,
@@ -78,13 +82,18 @@ impl Slot<'_> {
             body_digest: body.compute_digest(),
             state_digest: data.compute_digest(),
             summary,
+            cited_committees: None,
         };
         ExecutedBlock {
             block: Block {
                 header: header.clone(),
                 body,
             },
-            state: ChainState { header, data },
+            state: ChainState {
+                header,
+                data,
+                cited: Arc::default(),
+            },
             writes,
         }
     }
@@ -112,7 +121,11 @@ impl<'a> BlockBuilder<'a> {
         reader: &'a dyn StateReader,
         context: BlockContext,
     ) -> Result<Self, LedgerError> {
-        let ChainState { header, data } = parent;
+        let ChainState {
+            header,
+            data,
+            cited,
+        } = parent;
         if version < header.version {
             return Err(LedgerError::VersionDecreased {
                 version,
@@ -153,9 +166,16 @@ impl<'a> BlockBuilder<'a> {
         Ok(Self {
             chain,
             tier,
+            cited: CitedCommitteesBuilder::new(slot, cited.clone()),
             entries_size: 0,
             max_entries_size: MAX_ENTRIES_SIZE,
         })
+    }
+
+    /// Lets the builder attach the key changes that reports and mints need. A leader passes the
+    /// `tracker` that has verified them.
+    pub fn use_committees(&mut self, tracker: &'a CommitteeTracker) {
+        self.cited.tracker = Some(tracker);
     }
 
     /// Makes the block full at `max_size` bytes of entries. The first entry always fits, as far as
@@ -174,26 +194,50 @@ impl<'a> BlockBuilder<'a> {
 
     /// Makes a shard block adopt the receipt tree of a root block.
     pub fn set_mint(&mut self, proof: &Arc<HeaderProof>) -> Result<(), LedgerError> {
+        let mut cited = self.cited.prepare_proof(proof)?;
+        let proof = &cited
+            .rewritten
+            .take()
+            .map_or_else(|| proof.clone(), Arc::new);
         self.add_entry(get_encoded_size(proof), |tier| match tier {
-            TierBuilder::Shard(builder) => Some(builder.set_mint(proof)),
+            TierBuilder::Shard(builder) => Some(builder.set_mint(proof, &cited)),
             _ => None,
-        })
+        })?;
+        self.cited.record_proof(cited);
+        Ok(())
     }
 
     /// Adds a shard's block to a zone block.
     pub fn add_shard_report(&mut self, report: &Arc<ShardReport>) -> Result<(), LedgerError> {
+        let mut cited = self.cited.prepare_proof(&report.proof)?;
+        let report = &match cited.rewritten.take() {
+            None => report.clone(),
+            Some(proof) => Arc::new(ShardReport {
+                proof,
+                outputs: report.outputs.clone(),
+            }),
+        };
         self.add_entry(get_encoded_size(report), |tier| match tier {
-            TierBuilder::Zone(builder) => Some(builder.add_report(report)),
+            TierBuilder::Zone(builder) => Some(builder.add_report(report, &cited)),
             _ => None,
-        })
+        })?;
+        self.cited.record_proof(cited);
+        Ok(())
     }
 
     /// Adds a zone's block to a root block.
     pub fn add_zone_report(&mut self, proof: &Arc<HeaderProof>) -> Result<(), LedgerError> {
+        let mut cited = self.cited.prepare_proof(proof)?;
+        let proof = &cited
+            .rewritten
+            .take()
+            .map_or_else(|| proof.clone(), Arc::new);
         self.add_entry(get_encoded_size(proof), |tier| match tier {
-            TierBuilder::Root(builder) => Some(builder.add_report(proof)),
+            TierBuilder::Root(builder) => Some(builder.add_report(proof, &cited)),
             _ => None,
-        })
+        })?;
+        self.cited.record_proof(cited);
+        Ok(())
     }
 
     /// Adds all entries of `body`, and stops at the first that is rejected.
@@ -218,11 +262,16 @@ impl<'a> BlockBuilder<'a> {
 
     /// Completes the block. On the root it fails if rule SEAL-1 makes its batches wait.
     pub fn finish(self) -> Result<ExecutedBlock, LedgerError> {
-        match self.tier {
+        let mut executed = match self.tier {
             TierBuilder::Shard(builder) => builder.finish(),
             TierBuilder::Zone(builder) => Ok(builder.finish()),
             TierBuilder::Root(builder) => builder.finish(),
-        }
+        }?;
+        let digest = self.cited.state.compute_digest();
+        executed.block.header.cited_committees = digest;
+        executed.state.header.cited_committees = digest;
+        executed.state.cited = self.cited.state;
+        Ok(executed)
     }
 
     /// `add` returns `None` if the entry belongs to another tier.

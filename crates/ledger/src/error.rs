@@ -77,6 +77,12 @@ pub enum LedgerError {
     BatchOutOfOrder { child: ChainId, expected_index: u64 },
     #[error("REPORT-3: the outputs are not those of the block of shard={shard} at height={height}")]
     OutputsMismatch { shard: ShardId, height: u64 },
+    #[error("REPORT-4: the batch of shard={shard} at height={height} has an invalid {field}")]
+    InvalidBatch {
+        shard: ShardId,
+        height: u64,
+        field: &'static str,
+    },
     #[error(
         "SEAL-1: elapsed_ms={elapsed_ms} is less than an epoch, and transfer_count={transfer_count} is too low for a seal before due_ms={due_ms}"
     )]

@@ -106,6 +106,9 @@ pub fn execute_pruned_block(
     let mut executed =
         BlockBuilder::with_version(header.version, genesis, &state, reader, header.context)?
             .finish()?;
+    if header.chain == ChainId::Root {
+        check_private_pool(header.version, state.shard_statuses())?;
+    }
     // `adopt_seal` has changed the header of `state`, and the pruned entries are unknown.
     executed.state.header.parent = parent.header.compute_digest();
     executed.state.header.body_digest = header.body_digest;
@@ -165,7 +168,7 @@ fn adopt_shard_statuses(
     Ok(citations)
 }
 
-/// Rules REPORT-1, REPORT-2, SUPPLY-2 and SUPPLY-3 on the root.
+/// Rules REPORT-1, REPORT-2 and SUPPLY-2 on the root.
 fn adopt_zones(
     genesis: &Genesis,
     state: &mut ChainState,
@@ -197,6 +200,5 @@ fn adopt_zones(
         }
         citations.push(Citation::from_zone(progress, &statuses));
     }
-    check_private_pool(&data.shards)?;
     Ok(citations)
 }

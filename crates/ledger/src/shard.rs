@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use shardnote_protocol::{
     block::{Body, MAX_BATCH_OUTPUT_COUNT, MAX_BLOCK_TRANSACTION_COUNT, ShardBody},
-    certificate::HeaderProof,
+    certificate::{CertificateVerifier, HeaderProof},
     chain::{ChainId, ShardId},
     genesis::{Genesis, ShardGenesis},
     header::{BlockVersion, ShardSummary, Summary},
@@ -245,7 +245,11 @@ impl<'a> ShardBuilder<'a> {
     }
 
     /// Rule MINT-1: the minted epoch strictly increases, so a replayed certificate is rejected.
-    pub fn set_mint(&mut self, proof: &Arc<HeaderProof>) -> Result<(), LedgerError> {
+    pub fn set_mint(
+        &mut self,
+        proof: &Arc<HeaderProof>,
+        verifier: &impl CertificateVerifier,
+    ) -> Result<(), LedgerError> {
         let (epoch, minted_epoch) = (proof.header.height, self.summary.minted_epoch);
         if epoch <= minted_epoch {
             return Err(LedgerError::EpochAlreadyMinted {
@@ -253,7 +257,7 @@ impl<'a> ShardBuilder<'a> {
                 minted_epoch,
             });
         }
-        let header = proof.verify(self.slot.genesis, ChainId::Root)?;
+        let header = proof.verify(verifier, ChainId::Root)?;
         self.summary.minted_seal = *header.seal().ok_or(LedgerError::WrongTier {
             chain: header.chain,
         })?;

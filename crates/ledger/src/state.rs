@@ -1,5 +1,7 @@
 //! The small part of a chain's state, which is copied for each block.
 
+use std::{io, sync::Arc};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use shardnote_protocol::{
     chain::ChainId,
@@ -10,13 +12,15 @@ use shardnote_protocol::{
 
 pub use shardnote_protocol::header::ChildProgress;
 
-use crate::{entries::EntriesHash, error::LedgerError};
+use crate::{cited::CitedCommittees, entries::EntriesHash, error::LedgerError};
 
 /// A chain after one block, without the entries that a [`crate::StateReader`] holds.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ChainState {
     pub header: Header,
     pub(crate) data: StateData,
+    /// Encoded only if the header commits to any.
+    pub(crate) cited: Arc<CitedCommittees>,
 }
 
 /// What `Header::state_digest` commits to. A field that a tier does not use stays empty.
@@ -34,6 +38,31 @@ pub(crate) struct StateData {
     pub shards: Vec<ShardStatus>,
 }
 
+impl BorshSerialize for ChainState {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (&self.header, &self.data).serialize(writer)?;
+        match self.header.cited_committees {
+            Some(_) => self.cited.serialize(writer),
+            None => Ok(()),
+        }
+    }
+}
+
+impl BorshDeserialize for ChainState {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (header, data) = <(Header, StateData)>::deserialize_reader(reader)?;
+        let cited = match header.cited_committees {
+            Some(_) => BorshDeserialize::deserialize_reader(reader)?,
+            None => Arc::default(),
+        };
+        Ok(Self {
+            header,
+            data,
+            cited,
+        })
+    }
+}
+
 impl ChainState {
     /// Rule BLOCK-4: tells whether the header commits to the rest of this state.
     ///
@@ -41,6 +70,7 @@ impl ChainState {
     /// [`Self::entries_hash`].
     pub fn matches_header(&self) -> bool {
         self.data.compute_digest() == self.header.state_digest
+            && self.cited.compute_digest() == self.header.cited_committees
     }
 
     /// Returns the hash of all entries.

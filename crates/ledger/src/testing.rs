@@ -6,7 +6,10 @@ use shardnote_protocol::{
     block::{Block, Body, ShardReport},
     certificate::HeaderProof,
     chain::{ChainId, ShardId},
+    committee_tracker::CommitteeTracker,
+    digest::Digest,
     header::{BlockContext, BlockVersion},
+    key_change::count_changes,
     pruning::Pruner,
     testing::TestNetwork,
     transaction::Transaction,
@@ -29,6 +32,8 @@ pub struct TestChain {
 #[derive(Clone, Debug)]
 pub struct TestLedger {
     pub network: TestNetwork,
+    /// Has the changes of [`Self::replace_keys`]. Clones of the ledger share it.
+    pub committees: CommitteeTracker,
     pub chains: BTreeMap<ChainId, TestChain>,
     /// The timestamp of the next block of any chain, unless its parent's is as late.
     pub now_ms: u64,
@@ -61,6 +66,7 @@ impl TestLedger {
             chains: chains.collect(),
             now_ms: network.genesis.timestamp_ms,
             block_version: BlockVersion::NEWEST,
+            committees: network.create_tracker(),
             network,
         }
     }
@@ -86,8 +92,21 @@ impl TestLedger {
             entries,
             context,
         )?;
+        builder.use_committees(&self.committees);
         fill(&mut builder)?;
         builder.finish()
+    }
+
+    /// Makes `count` key changes on `chain`, of seats 0 to 9 in turn. Change number n has first view n.
+    pub fn replace_keys(&mut self, chain: ChainId, count: usize) {
+        let first_index = count_changes(self.committees.get_last_change(chain));
+        for index in first_index..first_index + count {
+            let seed = Digest::from_value("shardnote test replacement", &(chain, index)).0;
+            self.network
+                .replace_key(chain, (index % 10) as u8, seed, index as u64 + 1);
+        }
+        self.committees
+            .restore_changes(&self.network.create_tracker().list_changes());
     }
 
     /// Appends a block from [`Self::build_block`] to its chain.
@@ -166,7 +185,7 @@ impl TestLedger {
         let mut pruner = Pruner::new(genesis);
         let mut blocks = self.chains[&chain].blocks.clone();
         for block in &mut blocks[1..] {
-            if let Some(pruned) = pruner.prune_block(genesis, block) {
+            if let Some(pruned) = pruner.prune_block(&self.committees, block) {
                 *block = pruned;
             }
         }

@@ -16,8 +16,8 @@ use shardnote_checker::CheckedSegment;
 use shardnote_protocol::{
     certificate::Segment,
     chain::{ChainId, ShardId},
+    committee_tracker::CommitteeTracker,
     compact::Checkpoint,
-    genesis::Genesis,
     transaction::{Transaction, TransactionId},
 };
 use tokio::{
@@ -29,7 +29,7 @@ use super::{Clock, Message};
 use crate::network::BenchmarkNetwork;
 
 /// A received segment whose stateless checks have not run yet.
-type SegmentCheck = Box<dyn FnOnce(&Genesis) -> CheckedSegment + Send>;
+type SegmentCheck = Box<dyn FnOnce(&CommitteeTracker) -> CheckedSegment + Send>;
 
 /// The gateways that follow one chain. They are tried in turn.
 struct Route {
@@ -38,7 +38,7 @@ struct Route {
 }
 
 pub(crate) struct Gateways {
-    genesis: Arc<Genesis>,
+    committees: CommitteeTracker,
     routes: BTreeMap<ChainId, Route>,
 }
 
@@ -56,9 +56,11 @@ impl Route {
 
 fn defer_checks<T: Send + 'static>(
     stream: SegmentStream<T>,
-    check: fn(&Genesis, Segment<T>) -> CheckedSegment,
+    check: fn(&CommitteeTracker, Segment<T>) -> CheckedSegment,
 ) -> BoxStream<'static, Result<SegmentCheck, ApiError>> {
-    let defer = move |segment| Box::new(move |genesis: &Genesis| check(genesis, segment)) as _;
+    let defer = move |segment| {
+        Box::new(move |committees: &CommitteeTracker| check(committees, segment)) as _
+    };
     stream.map(move |result| result.map(defer)).boxed()
 }
 
@@ -67,14 +69,17 @@ impl Gateways {
     /// follow every chain. The root is read where `first_shard` is.
     pub fn new(network: &BenchmarkNetwork, first_shard: ShardId) -> Result<Self> {
         let genesis = Arc::clone(&network.network.genesis);
+        let committees = CommitteeTracker::new(genesis.clone(), &network.network.key_changes);
         let options = ClientOptions {
             request_timeout: Duration::from_millis(2 * genesis.timing.epoch_ms),
             ..ClientOptions::default()
         };
         let connect = |urls: &[String]| -> Result<Vec<_>, ApiError> {
             let urls = urls.iter();
-            urls.map(|url| GatewayClient::new(url, genesis.id(), &options))
-                .collect()
+            urls.map(|url| {
+                Ok(GatewayClient::new(url, genesis.id(), &options)?.with_committees(&committees))
+            })
+            .collect()
         };
         let full_clients = connect(&network.network.gateways)?;
         let shard_clients = connect(&network.shard_gateways)?;
@@ -96,7 +101,7 @@ impl Gateways {
             (genesis.list_shards()).map(|shard| (ChainId::Shard(shard), create_route(shard)));
         Ok(Self {
             routes: (shard_routes.chain([(ChainId::Root, create_route(first_shard))])).collect(),
-            genesis,
+            committees,
         })
     }
 
@@ -106,7 +111,7 @@ impl Gateways {
         let (client, ticket) = route.client();
         let result = client.get_checkpoint(shard).await;
         let checkpoint = result.inspect_err(|_| route.report_failure(ticket))?;
-        checkpoint.verify(&self.genesis, shard)?;
+        checkpoint.verify(&self.committees, shard)?;
         Ok(checkpoint)
     }
 
@@ -145,7 +150,7 @@ impl Gateways {
         clock: Clock,
         sender: Sender<Message>,
     ) {
-        let epoch = Duration::from_millis(self.genesis.timing.epoch_ms);
+        let epoch = Duration::from_millis(self.committees.genesis().timing.epoch_ms);
         let route = &self.routes[&chain];
         // Every chain that is followed has a block in each epoch.
         let silence_timeout = match route.clients.len() {
@@ -173,8 +178,9 @@ impl Gateways {
                 else {
                     break;
                 };
-                let genesis = Arc::clone(&self.genesis);
-                let Ok(segment) = tokio::task::spawn_blocking(move || check(&genesis)).await else {
+                let committees = self.committees.clone();
+                let Ok(segment) = tokio::task::spawn_blocking(move || check(&committees)).await
+                else {
                     return;
                 };
                 next_height = segment.next_height().unwrap_or(next_height);

@@ -9,6 +9,7 @@ use shardnote_protocol::{
     block::Block,
     certificate::Segment,
     chain::ChainId,
+    committee_tracker::CommitteeTracker,
     network::{Network, NodeEndpoint},
 };
 use tokio::time::timeout;
@@ -46,7 +47,10 @@ pub(crate) async fn check_replicas(network: &Network, workload: &mut Workload, n
         for segment in segments.into_iter().flatten() {
             workload.observe_segment(
                 now_ms,
-                CheckedSegment::from_blocks(&network.genesis, segment),
+                CheckedSegment::from_blocks(
+                    &CommitteeTracker::new(network.genesis.clone(), &network.key_changes),
+                    segment,
+                ),
             );
         }
     }

@@ -51,7 +51,7 @@ pub(crate) async fn serve_api(
             operator_names: operators.iter().map(|entry| entry.name.clone()).collect(),
         });
     }
-    shardnote_api::serve_node(listener, network_id, handle, routes, options).await
+    shardnote_api::serve_node(listener, handle.committees.clone(), handle, routes, options).await
 }
 
 async fn get_readiness(State(handle): State<Arc<NodeHandle>>) -> impl IntoResponse {

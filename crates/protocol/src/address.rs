@@ -95,10 +95,9 @@ pub trait TextForm: BorshSerialize + BorshDeserialize {
     }
 
     /// Rule ADDR-1: the checksum, the kind and the network must all match.
-    /// White space is ignored, because mail clients wrap long lines.
     fn from_text(text: &str, network_id: &NetworkId) -> Result<Self, AddressError> {
         let kind = Self::KIND;
-        let text: String = text.split_whitespace().collect();
+        let text = remove_invisible_characters(text);
         let checked = CheckedHrpstring::new::<Bech32m>(&text).map_err(|error| match error {
             CheckedHrpstringError::Parse(error) => AddressError::Syntax {
                 kind,
@@ -163,6 +162,17 @@ impl TextForm for ClearAddress {
             cause: "its account is not a curve point or has small order",
         })
     }
+}
+
+/// Removes white space, soft hyphens, and zero-width and direction marks, which mail clients, chat
+/// programs and spreadsheets insert into long words.
+pub(crate) fn remove_invisible_characters(text: &str) -> String {
+    let is_invisible = |character: char| {
+        character.is_whitespace()
+            || matches!(character, '\u{ad}' | '\u{61c}' | '\u{feff}')
+            || matches!(character, '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{2060}'..='\u{2069}')
+    };
+    text.replace(is_invisible, "")
 }
 
 fn get_network_prefix(network_id: &NetworkId) -> NetworkPrefix {

@@ -1,6 +1,6 @@
 //! Finalization certificates, and the proofs that headers and blocks are final.
 
-use std::{ops::Deref, sync::Arc};
+use std::{io, ops::Deref, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_codec::{Write, varint::UInt};
@@ -10,7 +10,7 @@ use crate::{
     digest::Digest,
     genesis::{Genesis, QUORUM_SIZE},
     header::Header,
-    key_change::{KeyChange, Seats},
+    key_change::{ChangeId, KeyChange, Seats},
     signature::{PublicKey, Signature, verify_all},
 };
 
@@ -18,17 +18,25 @@ use crate::{
 /// that is further from a certificate, so it must not store one.
 pub const MAX_SEGMENT_HEADER_COUNT: usize = 4096;
 
+/// The most key changes in a certificate of format 1.
+const MAX_CARRIED_CHANGE_COUNT: usize = 32;
+/// The top byte of an encoded `committee_version` holds the certificate's format minus 1.
+const FORMAT_SHIFT: u32 = 56;
+
 /// The finalize votes of a quorum for one block.
 ///
 /// Nodes can hold different signer sets for one block, so its bytes identify nothing.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Certificate {
     pub committee_version: u64,
     pub view: u64,
     pub parent_view: u64,
     /// Signer indexes, strictly increasing, with their signatures.
     pub signatures: Vec<(u8, Signature)>,
-    /// The committee's key changes from genesis, up to the last one whose key has signed.
+    /// The last key change whose key has signed. With `None`, the certificate has format 1.
+    pub last_change: Option<ChangeId>,
+    /// In format 1, all changes from genesis that the signatures need. Otherwise it is empty, except
+    /// inside a block: there it holds the changes up to `last_change` that the chain has not recorded.
     pub key_changes: Vec<KeyChange>,
 }
 
@@ -71,9 +79,9 @@ pub struct Position {
 
 /// What certificates are verified against.
 ///
-/// A [`Genesis`] gives every verifier the same verdict, as block execution needs. Data from an untrusted
-/// source needs a [`CommitteeTracker`](crate::committee_tracker::CommitteeTracker), which also refuses
-/// replaced keys.
+/// A [`Genesis`] verifies only format 1, as the execution of a block of version 1 needs. Data from an
+/// untrusted source needs a [`CommitteeTracker`](crate::committee_tracker::CommitteeTracker), which
+/// knows key changes and refuses replaced keys.
 pub trait CertificateVerifier {
     /// Checks that `certificate` finalizes the block with `block_digest` at `position`.
     fn verify_certificate(
@@ -133,6 +141,13 @@ pub enum CertificateError {
     InvalidSignature,
     #[error("SEAT-1: a key change lacks the approval of its committee: {cause}")]
     UnapprovedKeyChange { cause: Box<CertificateError> },
+    /// Not a fault of the sender: the certificate may verify once the verifier has the change.
+    #[error(
+        "SEAT-1: the certificate needs key change number change_count={change_count} of chain={chain}, which is not known"
+    )]
+    UnknownKeyChange { chain: ChainId, change_count: u32 },
+    #[error("SEAT-1: the certificate does not name or carry exactly the key changes that it needs")]
+    WrongKeyChanges,
     #[error("SEAT-2: a key change is invalid: {cause}")]
     InvalidKeyChange { cause: &'static str },
     #[error("SEAT-3: view={view} is below the first_view={first_view} of a key change")]
@@ -142,13 +157,9 @@ pub enum CertificateError {
     )]
     ConflictingKeyChange { chain: ChainId, change_index: usize },
     #[error(
-        "SEAT-5: signer_index={signer_index} signed height={height} with a key that was replaced by change_height={change_height}"
+        "SEAT-5: signer_index={signer_index} signed height={height} with a key that has been replaced"
     )]
-    ReplacedKey {
-        signer_index: u8,
-        height: u64,
-        change_height: u64,
-    },
+    ReplacedKey { signer_index: u8, height: u64 },
     #[error("SEAT-6: replaced_count={replaced_count} signers used keys that have been replaced")]
     ReplacedCommittee { replaced_count: usize },
     #[error("CERT-4: the header at height={height} does not follow the previous one")]
@@ -167,7 +178,59 @@ pub enum CertificateError {
     PrunedTooEarly { height: u64, min_age_epochs: u64 },
 }
 
+impl BorshSerialize for Certificate {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let format_bits = u64::from(self.last_change.is_some()) << FORMAT_SHIFT;
+        (
+            self.committee_version | format_bits,
+            self.view,
+            self.parent_view,
+        )
+            .serialize(writer)?;
+        (&self.signatures, &self.key_changes).serialize(writer)?;
+        self.last_change.map_or(Ok(()), |id| id.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for Certificate {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let tagged_version = u64::deserialize_reader(reader)?;
+        let format = (tagged_version >> FORMAT_SHIFT) + 1;
+        if format > 2 {
+            let message = format!("certificate_format={format} is not supported by this release");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+        let (view, parent_view, signatures, key_changes) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let last_change = (format == 2).then(|| ChangeId::deserialize_reader(reader));
+        Ok(Self {
+            committee_version: tagged_version % (1 << FORMAT_SHIFT),
+            view,
+            parent_view,
+            signatures,
+            last_change: last_change.transpose()?,
+            key_changes,
+        })
+    }
+}
+
 impl Certificate {
+    /// Returns the index of each signer.
+    pub fn signer_indexes(&self) -> impl Iterator<Item = u8> {
+        self.signatures.iter().map(|(index, _)| *index)
+    }
+
+    /// Rule SEAT-4: returns the carried changes up to the last one whose key has signed. The signatures
+    /// do not cover the list, so anyone can append a change that was approved but never applied.
+    pub fn list_applied_changes(&self) -> &[KeyChange] {
+        let has_signed = |change: &KeyChange| {
+            self.signer_indexes()
+                .any(|index| index == change.member_index)
+        };
+        let last_index = self.key_changes.iter().rposition(has_signed);
+        &self.key_changes[..last_index.map_or(0, |index| index + 1)]
+    }
+
     /// Returns the namespace under which the committee of `chain` signs finalize votes.
     pub fn get_finalize_namespace(genesis: &Genesis, chain: ChainId) -> Vec<u8> {
         [
@@ -187,26 +250,46 @@ impl Certificate {
         message
     }
 
-    /// Rules CERT-1 to CERT-3: 7 distinct members of the committee voted to finalize the block.
+    /// Verifies a certificate of format 1, which needs nothing but the genesis.
     pub fn verify(
         &self,
         genesis: &Genesis,
         chain: ChainId,
         block_digest: &Digest,
     ) -> Result<(), CertificateError> {
-        let members = self.list_members(genesis, chain)?;
-        let namespace = Self::get_finalize_namespace(genesis, chain);
-        let message = self.encode_message(block_digest);
-        verify_quorum(&members, &namespace, &message, &self.signatures)
+        self.verify_votes(genesis, &self.derive_seats(genesis, chain)?, block_digest)
     }
 
-    /// Rules CERT-1 and SEAT-1 to SEAT-3: returns the key of each signer index.
-    pub fn list_members(
+    /// Rules SEAT-1 and SEAT-2: returns the seats after the changes of a certificate of format 1.
+    pub fn derive_seats(
         &self,
         genesis: &Genesis,
         chain: ChainId,
-    ) -> Result<Vec<PublicKey>, CertificateError> {
-        let (committee_version, view) = (self.committee_version, self.view);
+    ) -> Result<Seats, CertificateError> {
+        if let Some(ChangeId { change_count, .. }) = self.last_change {
+            return Err(CertificateError::UnknownKeyChange {
+                chain,
+                change_count,
+            });
+        }
+        if self.key_changes.len() > MAX_CARRIED_CHANGE_COUNT {
+            return Err(CertificateError::WrongKeyChanges);
+        }
+        let mut seats = Seats::new(genesis, chain, &[])?;
+        for change in &self.key_changes {
+            seats.apply_change(genesis, change)?;
+        }
+        Ok(seats)
+    }
+
+    /// Rules CERT-1 to CERT-3, SEAT-1 and SEAT-3: 7 distinct `seats` voted to finalize the block.
+    pub fn verify_votes(
+        &self,
+        genesis: &Genesis,
+        seats: &Seats,
+        block_digest: &Digest,
+    ) -> Result<(), CertificateError> {
+        let (chain, committee_version, view) = (seats.chain(), self.committee_version, self.view);
         if genesis
             .get_committee(chain)
             .map(|committee| committee.version)
@@ -217,15 +300,21 @@ impl Certificate {
                 committee_version,
             });
         }
-        let mut seats = Seats::new(genesis, chain, &[])?;
-        for change in &self.key_changes {
-            seats.apply_change(genesis, change)?;
+        let is_self_contained = self.last_change.is_none() && !self.key_changes.is_empty();
+        let origin = match is_self_contained {
+            true => seats.find_last_origin(0..seats.members.len() as u8),
+            false => seats.find_last_origin(self.signer_indexes()),
+        };
+        if !is_self_contained && origin.map(|origin| origin.id) != self.last_change {
+            return Err(CertificateError::WrongKeyChanges);
         }
-        let first_view = seats.first_view;
+        let first_view = origin.map_or(0, |origin| origin.first_view);
         if view < first_view {
             return Err(CertificateError::EarlyKeyChange { view, first_view });
         }
-        Ok(seats.members)
+        let namespace = Self::get_finalize_namespace(genesis, chain);
+        let message = self.encode_message(block_digest);
+        verify_quorum(&seats.members, &namespace, &message, &self.signatures)
     }
 
     /// Rule CERT-4: `first` and `rest` are a hash chain whose last header this certifies.

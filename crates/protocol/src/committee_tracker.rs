@@ -1,7 +1,10 @@
-//! A verifier's knowledge of key changes, with which it refuses replaced keys (rules SEAT-4 to SEAT-6).
+//! A verifier's knowledge of key changes, with which it finds the keys of a certificate and refuses
+//! replaced ones (rules SEAT-4 to SEAT-6).
 //!
-//! A certificate is valid from the genesis even if it omits later changes, and whoever holds 7 replaced
-//! keys chooses its view freely. So the tracker records the height at which each new key has signed.
+//! A change that a peer has supplied is a *candidate*: its approvals are valid, but the operators may
+//! have abandoned it. It becomes *known* once its key has signed a certificate. Whoever holds 7 replaced
+//! keys chooses a certificate's view freely, so the tracker records the height at which each new key has
+//! signed.
 
 use std::{
     collections::BTreeMap,
@@ -11,12 +14,18 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    certificate::{Certificate, CertificateError, CertificateVerifier, HeaderProof, Position},
+    certificate::{Certificate, CertificateError, CertificateVerifier, Position},
     chain::ChainId,
     digest::Digest,
-    genesis::{COMMITTEE_SIZE, Genesis, QUORUM_SIZE},
-    key_change::{KeyChange, Seats},
+    genesis::{Genesis, MAX_FAULTY_COUNT},
+    key_change::{
+        ChangeId, KeyChange, MAX_KEY_CHANGE_COUNT, MAX_KEY_CHANGE_PAGE_SIZE, Seats, count_changes,
+    },
 };
+
+/// Rule SEAT-5: for this many blocks after a new key has signed, the old key may still sign. Nodes that
+/// have not restarted with the change count its votes, and a parent cannot skip their blocks.
+pub const TRANSITION_BLOCK_COUNT: u64 = 1 << 20;
 
 /// The stored form of one entry of a [`CommitteeTracker`].
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -26,31 +35,50 @@ pub struct KnownChange {
     pub height: Option<u64>,
 }
 
-/// Verifies certificates, and learns the key changes that their signatures need.
-#[derive(Debug)]
+/// Verifies certificates, and learns the key changes that their signatures need. Clones share what
+/// they learn.
+#[derive(Clone, Debug)]
 pub struct CommitteeTracker {
     genesis: Arc<Genesis>,
-    state: Mutex<State>,
+    histories: Arc<BTreeMap<ChainId, Mutex<History>>>,
 }
 
-#[derive(Debug, Default)]
-struct State {
-    /// Oldest first. Their approvals have been verified.
-    changes: BTreeMap<ChainId, Vec<KnownChange>>,
+/// The changes of one committee. All their approvals have been verified.
+#[derive(Debug)]
+struct History {
+    /// Oldest first.
+    known: Vec<KnownChange>,
+    /// At genesis, and after each of `known`.
+    seats: Vec<Arc<Seats>>,
+    candidates: BTreeMap<ChangeId, Candidate>,
     has_update: bool,
+}
+
+#[derive(Debug)]
+struct Candidate {
+    change: KeyChange,
+    previous: Option<ChangeId>,
+    seats: Arc<Seats>,
 }
 
 impl CommitteeTracker {
     /// `key_changes` are those of a validated network file.
     pub fn new(genesis: Arc<Genesis>, key_changes: &[KeyChange]) -> Self {
-        let mut state = State::default();
-        for change in key_changes.iter().cloned() {
-            let known = state.changes.entry(change.chain).or_default();
-            let height = None;
-            known.push(KnownChange { change, height });
-        }
-        let state = Mutex::new(state);
-        Self { genesis, state }
+        let histories = genesis.list_chains().map(|chain| {
+            let seats = Seats::new(&genesis, chain, &[]).expect("the chain is listed");
+            let mut history = History {
+                known: Vec::new(),
+                seats: vec![Arc::new(seats)],
+                candidates: BTreeMap::new(),
+                has_update: false,
+            };
+            let changes = key_changes.iter().filter(|change| change.chain == chain);
+            history.merge_changes(0, changes.map(|change| (change, None)));
+            history.has_update = false;
+            (chain, Mutex::new(history))
+        });
+        let histories = Arc::new(histories.collect());
+        Self { genesis, histories }
     }
 
     /// Returns the genesis of the tracked network.
@@ -60,49 +88,128 @@ impl CommitteeTracker {
 
     /// Adds the result of an earlier [`Self::list_changes`]. The network file wins a conflict.
     pub fn restore_changes(&self, stored: &[KnownChange]) {
-        let mut state = self.lock_state();
         for stored in stored.chunk_by(|a, b| a.change.chain == b.change.chain) {
-            let known = state.changes.entry(stored[0].change.chain).or_default();
-            merge_changes(known, stored.iter().map(|s| (&s.change, s.height)));
+            if let Ok(mut history) = self.lock_history(stored[0].change.chain) {
+                let has_update = history.has_update;
+                history.merge_changes(0, stored.iter().map(|known| (&known.change, known.height)));
+                history.has_update = has_update;
+            }
         }
     }
 
     /// Returns all known changes, by chain and oldest first.
     pub fn list_changes(&self) -> Vec<KnownChange> {
-        let state = self.lock_state();
-        state.changes.values().flatten().cloned().collect()
+        let histories = self.histories.values();
+        histories
+            .flat_map(|history| lock(history).known.clone())
+            .collect()
     }
 
     /// Returns [`Self::list_changes`] if the tracker has learned something since the last call.
     pub fn take_update(&self) -> Option<Vec<KnownChange>> {
-        let has_update = std::mem::take(&mut self.lock_state().has_update);
+        let mut has_update = false;
+        for history in self.histories.values() {
+            has_update |= std::mem::take(&mut lock(history).has_update);
+        }
         has_update.then(|| self.list_changes())
     }
 
-    /// Returns the number of known changes of `chain`.
-    pub fn count_changes(&self, chain: ChainId) -> usize {
-        self.lock_state().changes.get(&chain).map_or(0, Vec::len)
+    /// Returns the id of the last known change of `chain`.
+    pub fn get_last_change(&self, chain: ChainId) -> Option<ChangeId> {
+        self.lock_history(chain).ok()?.seats.last()?.last_change()
     }
 
-    /// Rules SEAT-1 and SEAT-2: appends `change` if the newest known committee has approved it.
-    pub fn add_change(&self, change: &KeyChange) -> Result<(), CertificateError> {
-        let mut state = self.lock_state();
-        let known = state.changes.get(&change.chain).into_iter().flatten();
-        let changes = known.map(|known| &known.change).chain([change]);
-        let changes: Vec<_> = changes.cloned().collect();
-        Seats::new(&self.genesis, change.chain, &changes)?;
-        state.record_changes(change.chain, &changes, None);
+    /// Tells whether the change `id` of `chain` is known or a candidate.
+    pub fn has_change(&self, chain: ChainId, id: ChangeId) -> bool {
+        self.find_seats(chain, Some(id)).is_ok()
+    }
+
+    /// Returns at most [`MAX_KEY_CHANGE_PAGE_SIZE`] known changes of `chain` from `first_index`.
+    pub fn read_page(&self, chain: ChainId, first_index: usize) -> Vec<KeyChange> {
+        let Ok(history) = self.lock_history(chain) else {
+            return Vec::new();
+        };
+        let page = history
+            .known
+            .iter()
+            .skip(first_index)
+            .take(MAX_KEY_CHANGE_PAGE_SIZE);
+        page.map(|known| known.change.clone()).collect()
+    }
+
+    /// Rules SEAT-1 and SEAT-2: verifies a `page` of untrusted changes that follow `previous`, and keeps
+    /// them as candidates. Returns the id of the last one, or `previous` if there is none.
+    pub fn add_candidates(
+        &self,
+        chain: ChainId,
+        mut previous: Option<ChangeId>,
+        page: &[KeyChange],
+    ) -> Result<Option<ChangeId>, CertificateError> {
+        for change in page.iter().take(MAX_KEY_CHANGE_PAGE_SIZE) {
+            let mut seats = self.find_seats(chain, previous)?;
+            let id = change.compute_id(previous);
+            if !self.has_change(chain, id) {
+                Arc::make_mut(&mut seats).apply_change(&self.genesis, change)?;
+                let candidates = &mut self.lock_history(chain)?.candidates;
+                // Only a holder of 7 keys can create this many, and peers supply them again.
+                if candidates.len() >= MAX_KEY_CHANGE_COUNT {
+                    candidates.clear();
+                    return Err(create_unknown_error(chain, id));
+                }
+                let change = change.clone();
+                candidates.insert(
+                    id,
+                    Candidate {
+                        change,
+                        previous,
+                        seats,
+                    },
+                );
+            }
+            previous = Some(id);
+        }
+        Ok(previous)
+    }
+
+    /// Rule SEAT-7: makes the candidates up to `id` known. A correct member must have applied them.
+    pub fn confirm_change(&self, chain: ChainId, id: ChangeId) -> Result<(), CertificateError> {
+        let mut history = self.lock_history(chain)?;
+        let (first_index, changes) = history.list_candidates(chain, Some(id))?;
+        history.check_conflict(chain, first_index, &changes)?;
+        history.merge_changes(first_index, changes.iter().map(|change| (change, None)));
         Ok(())
     }
 
-    /// Rules SEAT-4 to SEAT-6 alone: verifies no signature and learns nothing.
-    pub fn check_signers(&self, proof: &HeaderProof) -> Result<(), CertificateError> {
-        let position = proof.get_position(proof.header.chain);
-        (self.lock_state()).check_signers(&proof.certificate, position)
+    /// Returns the seats that `certificate` of `chain` claims as its signers.
+    pub fn find_signing_seats(
+        &self,
+        chain: ChainId,
+        certificate: &Certificate,
+    ) -> Result<Arc<Seats>, CertificateError> {
+        match (certificate.last_change, certificate.key_changes.is_empty()) {
+            (last_change, true) => self.find_seats(chain, last_change),
+            (None, false) => certificate.derive_seats(&self.genesis, chain).map(Arc::new),
+            (Some(_), false) => Err(CertificateError::WrongKeyChanges),
+        }
     }
 
-    fn lock_state(&self) -> MutexGuard<'_, State> {
-        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    fn find_seats(
+        &self,
+        chain: ChainId,
+        id: Option<ChangeId>,
+    ) -> Result<Arc<Seats>, CertificateError> {
+        let history = self.lock_history(chain)?;
+        match id.filter(|id| !history.is_known(*id)) {
+            None => Ok(history.seats[count_changes(id)].clone()),
+            Some(id) => Ok(history.get_candidate(chain, id)?.seats.clone()),
+        }
+    }
+
+    fn lock_history(&self, chain: ChainId) -> Result<MutexGuard<'_, History>, CertificateError> {
+        (self.histories.get(&chain).map(lock)).ok_or(CertificateError::UnknownCommittee {
+            chain,
+            committee_version: 0,
+        })
     }
 }
 
@@ -114,95 +221,153 @@ impl CertificateVerifier for CommitteeTracker {
         position: Position,
     ) -> Result<(), CertificateError> {
         let Position { chain, height, .. } = position;
-        certificate.verify(&self.genesis, chain, block_digest)?;
-        let mut state = self.lock_state();
-        state.check_signers(certificate, position)?;
-        state.record_changes(chain, list_applied_changes(certificate), Some(height));
+        let seats = self.find_signing_seats(chain, certificate)?;
+        certificate.verify_votes(&self.genesis, &seats, block_digest)?;
+        let mut history = self.lock_history(chain)?;
+        let (first_index, mut changes) = history.list_candidates(chain, certificate.last_change)?;
+        changes.extend_from_slice(certificate.list_applied_changes());
+        history.check_conflict(chain, first_index, &changes)?;
+        let change_count = first_index + changes.len();
+        history.check_signers(certificate, change_count, position)?;
+        history.merge_changes(first_index, changes.iter().map(|change| (change, None)));
+        history.record_height(change_count, height);
         Ok(())
     }
 }
 
-impl State {
+impl History {
+    fn is_known(&self, id: ChangeId) -> bool {
+        let seats = self.seats.get(id.change_count as usize);
+        seats.is_some_and(|seats| seats.last_change() == Some(id))
+    }
+
+    fn get_candidate(&self, chain: ChainId, id: ChangeId) -> Result<&Candidate, CertificateError> {
+        self.candidates
+            .get(&id)
+            .ok_or(create_unknown_error(chain, id))
+    }
+
+    /// Returns the changes up to `last_change` that are not known, with the index of the first.
+    fn list_candidates(
+        &self,
+        chain: ChainId,
+        mut last_change: Option<ChangeId>,
+    ) -> Result<(usize, Vec<KeyChange>), CertificateError> {
+        let mut changes = Vec::new();
+        while let Some(id) = last_change.filter(|id| !self.is_known(*id)) {
+            let candidate = self.get_candidate(chain, id)?;
+            changes.push(candidate.change.clone());
+            last_change = candidate.previous;
+        }
+        changes.reverse();
+        Ok((count_changes(last_change), changes))
+    }
+
+    /// Rule SEAT-4: `changes`, from `first_index`, agree with the known ones.
+    fn check_conflict(
+        &self,
+        chain: ChainId,
+        first_index: usize,
+        changes: &[KeyChange],
+    ) -> Result<(), CertificateError> {
+        let mut pairs = self.known[first_index..].iter().zip(changes);
+        match pairs.position(|(known, change)| !known.change.is_same_replacement(change)) {
+            None => Ok(()),
+            Some(offset) => Err(CertificateError::ConflictingKeyChange {
+                chain,
+                change_index: first_index + offset,
+            }),
+        }
+    }
+
+    /// Rules SEAT-5 and SEAT-6, for a certificate whose keys are those after `change_count` changes.
     fn check_signers(
         &self,
         certificate: &Certificate,
+        change_count: usize,
         position: Position,
     ) -> Result<(), CertificateError> {
-        let Position { chain, height, .. } = position;
-        let known = self.changes.get(&chain).map_or(&[][..], Vec::as_slice);
-        let carried = &certificate.key_changes;
-        let is_conflict = |(a, b): (&KnownChange, _)| !a.change.is_same_replacement(b);
-        if let Some(change_index) = known.iter().zip(carried).position(is_conflict) {
-            return Err(CertificateError::ConflictingKeyChange {
-                chain,
-                change_index,
-            });
-        }
-        let omitted = known.get(carried.len()..).unwrap_or_default();
+        let height = position.height;
+        let newest_seats = &self.seats[self.known.len()];
+        let is_replaced = |&signer_index: &u8| {
+            count_changes(newest_seats.find_needed_change([signer_index].into_iter()))
+                > change_count
+        };
         let mut replaced_count = 0;
-        for &(signer_index, _) in &certificate.signatures {
-            let is_seat = |known: &&KnownChange| known.change.member_index == signer_index;
-            let Some(known) = omitted.iter().find(is_seat) else {
-                continue;
-            };
-            if let Some(change_height) = known.height.filter(|known| *known < height) {
+        for signer_index in certificate.signer_indexes().filter(is_replaced) {
+            let mut omitted = self.known[change_count..].iter();
+            let known = omitted.find(|known| known.change.member_index == signer_index);
+            let known = known.expect("a later change has replaced the signer's key");
+            let change_height = known.height.filter(|change_height| *change_height < height);
+            if let Some(change_height) = change_height
+                && (omitted.len() >= MAX_FAULTY_COUNT
+                    || height - change_height > TRANSITION_BLOCK_COUNT)
+            {
                 return Err(CertificateError::ReplacedKey {
                     signer_index,
                     height,
-                    change_height,
                 });
             }
-            // A height is never above its view. A stolen key may have signed a real certificate while
-            // the committee was restarting, so up to 3 such signers count as its faulty members.
+            // A height is never above its view.
             let is_due = certificate.view.max(height) >= known.change.first_view;
-            replaced_count += usize::from(is_due || position.is_tip);
+            replaced_count += usize::from(is_due || change_height.is_some() || position.is_tip);
         }
-        if replaced_count > COMMITTEE_SIZE - QUORUM_SIZE {
+        if replaced_count > MAX_FAULTY_COUNT {
             return Err(CertificateError::ReplacedCommittee { replaced_count });
         }
         Ok(())
     }
 
-    fn record_changes(&mut self, chain: ChainId, changes: &[KeyChange], height: Option<u64>) {
-        if !changes.is_empty() {
-            let known = self.changes.entry(chain).or_default();
-            self.has_update |= merge_changes(known, changes.iter().map(|change| (change, height)));
+    /// Records that the key of change number `change_count` has signed at `height`.
+    fn record_height(&mut self, change_count: usize, height: u64) {
+        for known in self.known[..change_count].iter_mut().rev() {
+            if known.height.is_some_and(|lowest| lowest <= height) {
+                break;
+            }
+            known.height = Some(height);
+            self.has_update = true;
+        }
+    }
+
+    /// Merges approved `changes` from `first_index`, up to the first conflict.
+    fn merge_changes<'a>(
+        &mut self,
+        first_index: usize,
+        changes: impl Iterator<Item = (&'a KeyChange, Option<u64>)>,
+    ) {
+        for (index, (change, height)) in (first_index..).zip(changes) {
+            if let Some(known) = self.known.get_mut(index) {
+                if !known.change.is_same_replacement(change) {
+                    break;
+                }
+                known.height = known.height.into_iter().chain(height).min();
+                continue;
+            }
+            let mut seats = Seats::clone(&self.seats[index]);
+            if seats.check_change(change).is_err() {
+                break;
+            }
+            self.candidates
+                .remove(&change.compute_id(seats.last_change()));
+            seats.replace_key(change);
+            self.seats.push(Arc::new(seats));
+            self.known.push(KnownChange {
+                change: change.clone(),
+                height,
+            });
+            self.has_update = true;
         }
     }
 }
 
-/// Rule SEAT-4: returns the changes up to the last one whose key has signed `certificate`. The
-/// signatures do not cover the list, so anyone can append a change that was approved but never applied.
-fn list_applied_changes(certificate: &Certificate) -> &[KeyChange] {
-    let changes = &certificate.key_changes;
-    let has_signed = |change: &KeyChange| {
-        (certificate.signatures.iter()).any(|(index, _)| *index == change.member_index)
-    };
-    &changes[..changes
-        .iter()
-        .rposition(has_signed)
-        .map_or(0, |index| index + 1)]
+fn lock(history: &Mutex<History>) -> MutexGuard<'_, History> {
+    history.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-/// Merges another history from the genesis up to its first conflict, and tells whether `known` changed.
-fn merge_changes<'a>(
-    known: &mut Vec<KnownChange>,
-    changes: impl Iterator<Item = (&'a KeyChange, Option<u64>)>,
-) -> bool {
-    let mut is_changed = false;
-    for (index, (change, height)) in changes.enumerate() {
-        match known.get_mut(index) {
-            Some(entry) if !entry.change.is_same_replacement(change) => break,
-            Some(entry) => {
-                let lowest = entry.height.into_iter().chain(height).min();
-                is_changed |= std::mem::replace(&mut entry.height, lowest) != lowest;
-            }
-            None => {
-                let change = change.clone();
-                known.push(KnownChange { change, height });
-                is_changed = true;
-            }
-        }
+fn create_unknown_error(chain: ChainId, id: ChangeId) -> CertificateError {
+    let change_count = id.change_count;
+    CertificateError::UnknownKeyChange {
+        chain,
+        change_count,
     }
-    is_changed
 }

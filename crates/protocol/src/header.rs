@@ -49,6 +49,16 @@ pub struct Header {
     /// Commits to the chain's whole state after this block.
     pub state_digest: Digest,
     pub summary: Summary,
+    /// `None` in version 1, and until the chain has recorded a key change of a chain that it cites.
+    pub cited_committees: Option<CitedCommitteesDigest>,
+}
+
+/// Commits to the keys with which a chain verifies reports or mints (rule SEAT-8).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CitedCommitteesDigest {
+    /// The last block that changed them. It is never pruned.
+    pub height: u64,
+    pub digest: Digest,
 }
 
 /// What other chains and wallets need to know of a block.
@@ -126,6 +136,14 @@ pub fn compute_state_digest(state: &impl BorshSerialize) -> Digest {
     Digest::from_value("shardnote 1 state", state)
 }
 
+/// Rule SUPPLY-3: returns the value of all notes. It is negative only if a committee has created money.
+pub fn compute_private_pool(shards: &[ShardStatus]) -> i128 {
+    shards
+        .iter()
+        .map(|status| i128::from(status.net_shielded))
+        .sum()
+}
+
 impl ChildProgress {
     /// Returns the progress of `chain` before its first report.
     pub fn at_genesis(chain: ChainId) -> Self {
@@ -173,6 +191,10 @@ impl BorshSerialize for Header {
             Summary::Shard(summary) => (first_discriminant, summary).serialize(writer),
             Summary::Zone(summary) => (first_discriminant + 1, summary).serialize(writer),
             Summary::Root(seal) => (first_discriminant + 2, seal).serialize(writer),
+        }?;
+        match self.version {
+            BlockVersion::V1 => Ok(()),
+            BlockVersion::V2 => self.cited_committees.serialize(writer),
         }
     }
 }
@@ -209,6 +231,10 @@ impl BorshDeserialize for Header {
             body_digest,
             state_digest,
             summary,
+            cited_committees: match version {
+                BlockVersion::V1 => None,
+                BlockVersion::V2 => BorshDeserialize::deserialize_reader(reader)?,
+            },
         })
     }
 }
@@ -221,6 +247,11 @@ impl Header {
             BlockVersion::V2 => "shardnote 2 header",
         };
         Digest::from_value(context, self)
+    }
+
+    /// Tells whether the block records a key change of a chain that it cites.
+    pub fn records_key_change(&self) -> bool {
+        (self.cited_committees).is_some_and(|cited| cited.height == self.height)
     }
 
     /// Returns the shard and its summary, or `None` on another tier.

@@ -1,8 +1,8 @@
 //! The replacement of one node's key, approved by a quorum of its committee.
 //!
 //! A committee keeps its ten seats and their indexes. A change gives one seat a new key from a view
-//! on. Certificates carry the changes that their signatures need, so whoever knows the genesis can
-//! verify them.
+//! on. The changes of a committee form a hash chain, and a certificate names the last one that its
+//! signatures need.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -10,13 +10,17 @@ use serde::{Deserialize, Serialize};
 use crate::{
     certificate::{CertificateError, verify_quorum},
     chain::ChainId,
+    digest::Digest,
     encoding::encode,
     genesis::Genesis,
     signature::{PublicKey, Signature, SigningKey},
 };
 
-/// Rule SEAT-2: bounds the size of a certificate and the work to verify it.
-pub const MAX_KEY_CHANGE_COUNT: usize = 32;
+/// Rule SEAT-2: bounds what a captured committee can make its verifiers store. It suffices to replace
+/// every key weekly for 30 years.
+pub const MAX_KEY_CHANGE_COUNT: usize = 16_384;
+/// The most key changes in one message or block.
+pub const MAX_KEY_CHANGE_PAGE_SIZE: usize = 64;
 
 /// Gives a seat a new key.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -32,23 +36,68 @@ pub struct KeyChange {
     pub approvals: Vec<(u8, Signature)>,
 }
 
-/// The keys of a committee's seats after some changes.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// Identifies a key change with all changes before it, apart from their approvals.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct ChangeId {
+    /// The number of the committee's changes up to this one.
+    pub change_count: u32,
+    pub digest: Digest,
+}
+
+/// The change that gave a seat its key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) struct KeyOrigin {
+    pub id: ChangeId,
+    pub first_view: u64,
+}
+
+/// A seat as it was before a change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReplacedSeat {
+    member_index: u8,
+    public_key: PublicKey,
+    origin: Option<KeyOrigin>,
+}
+
+/// The keys of a committee's seats after some changes. The size does not depend on their number.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Seats {
     /// By signer index.
     pub members: Vec<PublicKey>,
-    /// The `first_view` of the last change; 0 at genesis.
-    pub first_view: u64,
+    /// By signer index; `None` for a genesis key.
+    origins: Vec<Option<KeyOrigin>>,
+    /// The greatest `first_view` of any change; 0 at genesis.
+    max_first_view: u64,
     chain: ChainId,
-    change_count: usize,
 }
 
 impl KeyChange {
     /// Tells whether both are equal apart from their approvals.
     pub fn is_same_replacement(&self, other: &Self) -> bool {
-        let get_terms = |c: &Self| (c.chain, c.member_index, c.public_key, c.first_view);
-        get_terms(self) == get_terms(other)
+        self.terms() == other.terms()
     }
+
+    /// Returns the id of this change if it follows `previous`.
+    pub fn compute_id(&self, previous: Option<ChangeId>) -> ChangeId {
+        ChangeId {
+            change_count: previous.map_or(0, |id| id.change_count) + 1,
+            digest: Digest::from_value("shardnote 2 key change id", &(previous, self.terms())),
+        }
+    }
+
+    fn terms(&self) -> (ChainId, u8, PublicKey, u64) {
+        (
+            self.chain,
+            self.member_index,
+            self.public_key,
+            self.first_view,
+        )
+    }
+}
+
+/// Returns the number of changes up to `last_change`, which is `None` at genesis.
+pub fn count_changes(last_change: Option<ChangeId>) -> usize {
+    last_change.map_or(0, |id| id.change_count as usize)
 }
 
 impl Seats {
@@ -65,9 +114,9 @@ impl Seats {
         })?;
         let mut seats = Self {
             members: committee.members.clone(),
-            first_view: 0,
+            origins: vec![None; committee.members.len()],
+            max_first_view: 0,
             chain,
-            change_count: 0,
         };
         for change in changes.iter().filter(|change| change.chain == chain) {
             seats.apply_change(genesis, change)?;
@@ -75,36 +124,84 @@ impl Seats {
         Ok(seats)
     }
 
+    /// Returns the chain of the committee.
+    pub fn chain(&self) -> ChainId {
+        self.chain
+    }
+
+    /// Returns the id of the last change, or `None` at genesis.
+    pub fn last_change(&self) -> Option<ChangeId> {
+        self.origins.iter().flatten().map(|origin| origin.id).max()
+    }
+
+    /// Rule SEAT-1: returns the change that a certificate of `signer_indexes` names.
+    pub fn find_needed_change(&self, signer_indexes: impl Iterator<Item = u8>) -> Option<ChangeId> {
+        self.find_last_origin(signer_indexes)
+            .map(|origin| origin.id)
+    }
+
+    pub(crate) fn find_last_origin(&self, indexes: impl Iterator<Item = u8>) -> Option<KeyOrigin> {
+        (indexes.filter_map(|index| *self.origins.get(usize::from(index))?)).max()
+    }
+
     /// Rule SEAT-1: 7 of the current keys have signed `change`, these keys and the network id.
     pub fn apply_change(
         &mut self,
         genesis: &Genesis,
         change: &KeyChange,
-    ) -> Result<(), CertificateError> {
+    ) -> Result<ReplacedSeat, CertificateError> {
         self.check_change(change)?;
         let (namespace, message) = self.encode_approval(genesis, change);
         verify_quorum(&self.members, &namespace, &message, &change.approvals).map_err(|cause| {
             let cause = Box::new(cause);
             CertificateError::UnapprovedKeyChange { cause }
         })?;
-        self.members[usize::from(change.member_index)] = change.public_key;
-        self.first_view = change.first_view;
-        self.change_count += 1;
-        Ok(())
+        Ok(self.replace_key(change))
     }
 
-    /// Rule SEAT-2: checks everything but the approvals.
+    /// Applies a `change` that has passed [`Self::check_change`].
+    pub(crate) fn replace_key(&mut self, change: &KeyChange) -> ReplacedSeat {
+        let (index, first_view) = (usize::from(change.member_index), change.first_view);
+        let id = change.compute_id(self.last_change());
+        self.max_first_view = self.max_first_view.max(first_view);
+        ReplacedSeat {
+            member_index: change.member_index,
+            public_key: std::mem::replace(&mut self.members[index], change.public_key),
+            origin: self.origins[index].replace(KeyOrigin { id, first_view }),
+        }
+    }
+
+    /// Gives a seat its former key. `seat` must come from [`Self::apply_change`] on this committee.
+    pub fn restore_seat(&mut self, seat: &ReplacedSeat) {
+        let index = usize::from(seat.member_index);
+        (self.members[index], self.origins[index]) = (seat.public_key, seat.origin);
+    }
+
+    /// Rule SEAT-2: checks everything but the approvals. The `first_view` of the seat's own last
+    /// change is no lower bound, so a further change of that seat corrects one that is too great.
     pub fn check_change(&self, change: &KeyChange) -> Result<(), CertificateError> {
+        let KeyChange {
+            member_index,
+            public_key,
+            first_view,
+            ..
+        } = *change;
+        let get_first_view =
+            |origin: Option<KeyOrigin>| origin.map_or(0, |origin| origin.first_view);
+        let other_indexes = (0..self.members.len() as u8).filter(|index| *index != member_index);
+        let own_key = self.members.get(usize::from(member_index));
+        let corrects_view = own_key == Some(&public_key)
+            && first_view < get_first_view(self.origins[usize::from(member_index)]);
         let cause = if change.chain != self.chain {
             "it belongs to another chain"
-        } else if usize::from(change.member_index) >= self.members.len() {
+        } else if own_key.is_none() {
             "member_index is outside the committee"
-        } else if !change.public_key.is_valid() || self.members.contains(&change.public_key) {
+        } else if !public_key.is_valid() || (self.members.contains(&public_key) && !corrects_view) {
             "public_key is invalid or already has a seat"
-        } else if change.first_view <= self.first_view {
-            "first_view is not above that of the previous change"
-        } else if self.change_count == MAX_KEY_CHANGE_COUNT {
-            "the committee has had the most changes that a certificate can carry"
+        } else if first_view <= get_first_view(self.find_last_origin(other_indexes)) {
+            "first_view is not above that of the last change of another seat"
+        } else if count_changes(self.last_change()) == MAX_KEY_CHANGE_COUNT {
+            "the committee has reached its limit of 16,384 changes"
         } else {
             return Ok(());
         };
@@ -131,6 +228,11 @@ impl Seats {
     fn encode_approval(&self, genesis: &Genesis, change: &KeyChange) -> (Vec<u8>, Vec<u8>) {
         let namespace = encode(&("shardnote key change", genesis.id(), self.chain));
         let replacement = (change.member_index, change.public_key, change.first_view);
-        (namespace, encode(&(&self.members, replacement)))
+        // An increasing `first_view` prevents a replay. Without one, the previous change's id does.
+        let message = match change.first_view > self.max_first_view {
+            true => encode(&(&self.members, replacement)),
+            false => encode(&(&self.members, replacement, self.last_change())),
+        };
+        (namespace, message)
     }
 }

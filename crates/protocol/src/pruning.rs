@@ -11,7 +11,7 @@ use crate::{
         Block, Body, RootBody, RootBodyDigests, compute_decisions_digest,
         compute_shard_body_digest, compute_statuses_digest,
     },
-    certificate::{CertificateError, Certified, Linked, Segment},
+    certificate::{CertificateError, CertificateVerifier, Certified, Linked, Segment},
     chain::ChainId,
     committee_tracker::CommitteeTracker,
     digest::Digest,
@@ -141,7 +141,10 @@ impl PrunedBody {
             }
             _ => false,
         };
-        matches_tier && !has_batch(header) && self.compute_digest() == header.body_digest
+        matches_tier
+            && !header.records_key_change()
+            && !has_batch(header)
+            && self.compute_digest() == header.body_digest
     }
 }
 
@@ -192,7 +195,11 @@ impl Pruner {
 
     /// Returns `block` with a pruned body, or `None` if it must stay whole: it is not idle, or it
     /// holds an invalid certificate, which is evidence against its committee.
-    pub fn prune_block(&mut self, genesis: &Genesis, block: &Block) -> Option<Block> {
+    pub fn prune_block(
+        &mut self,
+        verifier: &impl CertificateVerifier,
+        block: &Block,
+    ) -> Option<Block> {
         let body = match &block.body {
             Body::Shard(body) => body.transactions.is_empty().then(|| PrunedBody::Shard {
                 evidence_digest: body.compute_evidence_digest(),
@@ -215,7 +222,7 @@ impl Pruner {
         }?;
         let mut proofs = block.body.list_cited_proofs().into_iter();
         let is_valid = body.matches_header(&block.header)
-            && proofs.all(|proof| proof.verify(genesis, proof.header.chain).is_ok());
+            && proofs.all(|proof| proof.verify(verifier, proof.header.chain).is_ok());
         is_valid.then(|| Block {
             header: block.header.clone(),
             body: Body::Pruned(body),

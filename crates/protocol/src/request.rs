@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use zeroize::Zeroize;
 
 use crate::{
-    address::{Address, AddressError, TextForm},
+    address::{Address, AddressError, TextForm, remove_invisible_characters},
     builder::{BuildError, PlannedOutput},
     chain::NetworkId,
     encryption::OutputRole,
@@ -182,7 +182,7 @@ impl PaymentUri {
 
     /// Parses a request, with or without [`URI_PREFIX`], or a private address (rule ADDR-1).
     pub fn parse_payee(text: &str, network_id: &NetworkId) -> Result<Self, AddressError> {
-        let text = text.trim();
+        let text = &remove_invisible_characters(text);
         let text = strip_prefix_ignoring_case(text, URI_PREFIX).unwrap_or(text);
         let request = if strip_prefix_ignoring_case(text, Self::PREFIX).is_some() {
             Self::from_text(text, network_id)?

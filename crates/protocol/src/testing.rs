@@ -8,6 +8,7 @@ use crate::{
     amount::Amount,
     certificate::{Certificate, HeaderProof, Linked, Segment},
     chain::{ChainId, ShardId, ZoneId},
+    committee_tracker::CommitteeTracker,
     digest::{Digest, derive_secret},
     encoding::encode,
     encryption::{CompactOutput, Output},
@@ -133,10 +134,8 @@ impl TestNetwork {
             view: header.context.view,
             parent_view: header.context.parent_view,
             signatures: Vec::new(),
-            key_changes: (self.key_changes.iter())
-                .filter(|change| change.chain == header.chain)
-                .cloned()
-                .collect(),
+            last_change: None,
+            key_changes: Vec::new(),
         };
         let namespace = Certificate::get_finalize_namespace(&self.genesis, header.chain);
         let message = certificate.encode_message(&header.compute_digest());
@@ -145,6 +144,20 @@ impl TestNetwork {
             certificate
                 .signatures
                 .push((index, key.sign(&namespace, &message)));
+        }
+        let mut id = None;
+        for change in self
+            .key_changes
+            .iter()
+            .filter(|change| change.chain == header.chain)
+        {
+            id = Some(change.compute_id(id));
+            if certificate
+                .signer_indexes()
+                .any(|index| index == change.member_index)
+            {
+                certificate.last_change = id;
+            }
         }
         certificate
     }
@@ -175,6 +188,11 @@ impl TestNetwork {
         seeds[member_index] = seed;
         self.key_changes.push(change.clone());
         change
+    }
+
+    /// Returns a verifier with the newest network file.
+    pub fn create_tracker(&self) -> CommitteeTracker {
+        CommitteeTracker::new(self.genesis.clone(), &self.key_changes)
     }
 
     /// Finalizes `header` with a quorum.

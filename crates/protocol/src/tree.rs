@@ -16,8 +16,9 @@ pub const ARITY: usize = 4;
 pub const BATCH_TREE_DEPTH: usize = 7;
 /// The depth of the local and receipt trees.
 pub const LEDGER_TREE_DEPTH: usize = 19;
-/// A ledger tree leaves its last position empty, so that a frontier always describes it.
-const MAX_LEAF_COUNT: u64 = (1 << (2 * LEDGER_TREE_DEPTH)) - 1;
+/// The most leaves of a local or receipt tree. The last position stays empty, so that a frontier always
+/// describes the tree.
+pub const TREE_CAPACITY: u64 = (1 << (2 * LEDGER_TREE_DEPTH)) - 1;
 
 /// The children of one node.
 pub type Group = [FieldElement; ARITY];
@@ -43,7 +44,7 @@ crate::impl_redacted_debug!(MerklePath);
 
 /// The tree has no free position.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("TREE-1: the tree is full at leaf_count={MAX_LEAF_COUNT}")]
+#[error("TREE-1: the tree is full at leaf_count={TREE_CAPACITY}")]
 pub struct TreeFull;
 
 static EMPTY_BATCH_NODES: LazyLock<Vec<FieldElement>> =
@@ -202,7 +203,7 @@ impl Frontier {
         mut on_group: impl FnMut(GroupId, Group),
     ) -> Result<u64, TreeFull> {
         let position = self.leaf_count();
-        if position >= MAX_LEAF_COUNT {
+        if position >= TREE_CAPACITY {
             return Err(TreeFull);
         }
         let mut node = leaf;

@@ -326,6 +326,14 @@ fn parses_requests_and_addresses_as_payees() {
     for (text, expected) in [
         (uri.clone(), &invoice),
         (uri.to_uppercase(), &invoice),
+        (format!("\u{202a}{uri}\u{202c}"), &invoice),
+        (
+            format!(
+                "\u{feff}\u{200e}{}\u{200b}",
+                plain.address.to_text(network_id)
+            ),
+            &plain,
+        ),
         (invoice.to_text(network_id), &invoice),
         (plain.address.to_text(network_id), &plain),
     ] {

@@ -290,7 +290,8 @@ impl Run {
                 );
                 let header = &segment.blocks[0].header;
                 tracing::debug!(now_ms, %chain, header.height, header.context.view, "finalized");
-                let segment = CheckedSegment::from_blocks(&self.genesis, segment);
+                let committees = self.nodes.cluster.network.create_tracker();
+                let segment = CheckedSegment::from_blocks(&committees, segment);
                 self.workload.observe_segment(now_ms, segment);
             }
             let index = (head.height() as usize).checked_sub(1);

@@ -101,7 +101,7 @@ impl Disclosure {
     ) -> Result<DisclosedPayment> {
         let genesis = &*network.genesis;
         let committees = &CommitteeTracker::new(network.genesis.clone(), &network.key_changes);
-        let gateways = Gateways::new(network, &platform.into())?.list_by_preference();
+        let gateways = Gateways::new(network, committees, &platform.into())?.list_by_preference();
         let evidence = fail_over(gateways, |gateway| async move {
             Ok(self.fetch_output(&gateway, committees).await?)
         })

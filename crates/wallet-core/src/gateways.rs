@@ -8,7 +8,7 @@ use std::{
 
 use rand::seq::SliceRandom;
 use shardnote_api::{ApiError, GatewayClient};
-use shardnote_protocol::network::Network;
+use shardnote_protocol::{committee_tracker::CommitteeTracker, network::Network};
 
 use crate::{
     error::{GatewayFailure, GatewayFault, Result, WalletError},
@@ -99,7 +99,11 @@ impl Gateway {
 }
 
 impl Gateways {
-    pub fn new(network: &Network, platform: &Platform) -> Result<Self> {
+    pub fn new(
+        network: &Network,
+        committees: &CommitteeTracker,
+        platform: &Platform,
+    ) -> Result<Self> {
         let (genesis, mut urls) = (&network.genesis, platform.gateway_urls.clone());
         if urls.is_empty() {
             urls.clone_from(&network.gateways);
@@ -114,7 +118,8 @@ impl Gateways {
             let transport = platform.connector.create_transport(&url, genesis.id());
             let transport = transport.map_err(WalletError::GatewayConfiguration)?;
             Ok(Arc::new(Gateway {
-                client: GatewayClient::from_transport(transport, genesis.id()),
+                client: GatewayClient::from_transport(transport, genesis.id())
+                    .with_committees(committees),
                 url,
                 clock: Arc::clone(&platform.clock),
                 backoff: Duration::from_millis(genesis.timing.epoch_ms * BACKOFF_EPOCH_COUNT),

@@ -57,8 +57,8 @@ impl WalletDefinition {
         network.check_kind(self.allow_benchmark_network)?;
         let genesis = &network.genesis;
         check_shard(genesis, shard)?;
-        let gateways = Gateways::new(&network, platform)?.list_by_preference();
         let committees = &CommitteeTracker::new(genesis.clone(), &network.key_changes);
+        let gateways = Gateways::new(&network, committees, platform)?.list_by_preference();
         let cursor = if self.is_key_new {
             let checkpoint = fail_over(gateways, |gateway| async move {
                 let checkpoint = gateway.client.get_checkpoint(shard).await?;
@@ -119,9 +119,9 @@ impl UnlockedWallet {
             .and_then(|text| Network::from_toml(&text).ok())
             .filter(|network| network.genesis == stored_network.genesis)
             .unwrap_or(stored_network);
-        let gateways = Gateways::new(&network, &platform)?;
-        let (key, spending_key) = secret.derive_keys(identity.shard);
         let committees = CommitteeTracker::new(network.genesis.clone(), &network.key_changes);
+        let gateways = Gateways::new(&network, &committees, &platform)?;
+        let (key, spending_key) = secret.derive_keys(identity.shard);
         committees.restore_changes(&key_changes);
         let account = Arc::new(Account {
             committees,

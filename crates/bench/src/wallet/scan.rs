@@ -184,7 +184,7 @@ async fn start_gateway(ledger: Arc<TestLedger>, network_file: &Path) -> Result<(
         let replay = Arc::new(ChainReplay { ledger, chain });
         tokio::spawn(serve_node(
             listener,
-            *genesis.id(),
+            replay.ledger.committees.clone(),
             replay,
             Default::default(),
             Default::default(),

@@ -292,9 +292,16 @@ impl Fixture {
             receipt_frontier: self.ledger.chains[&ChainId::Root].state.frontier().clone(),
         };
         let scanner = OutputScanner::new(&self.viewing_key);
-        let states = self.ledger.chains.values().map(|chain| chain.state.clone());
-        let mut changed_network = network.clone();
-        changed_network.replace_key(ChainId::Root, 0, [1; 32], 1);
+        let mut changed = self.ledger.clone();
+        changed.committees = network.create_tracker();
+        changed.replace_keys(ChainId::Root, 1);
+        changed.advance_epoch(&[]);
+        let states = changed.chains.values().map(|chain| chain.state.clone());
+        let (changed_network, committees) = (&changed.network, changed.committees.clone());
+        let recording_block = changed.chains[&ChainId::Shard(SHARD)]
+            .blocks
+            .last()
+            .cloned();
         let headers =
             (self.blocks.iter()).map(|block| changed_network.certify_header(&block.header));
         vec![
@@ -319,6 +326,7 @@ impl Fixture {
             .with_cost(2),
             Target::from_values("output", outputs.clone(), move |output: Output| {
                 scanner.open_as_payee(&output.compact).is_some()
+                    & output.compact.recover_lookup_key().is_some()
                     & output.open_as_payer(&self.viewing_key).is_some()
             }),
             Target::from_values("block", self.blocks.clone(), move |block: Block| {
@@ -338,8 +346,15 @@ impl Fixture {
             )
             .with_cost(2),
             Target::from_values("header_proof", headers, move |proof: HeaderProof| {
-                proof.verify(genesis, proof.header.chain).is_ok()
+                proof.verify(&committees, proof.header.chain).is_ok()
             }),
+            Target::from_values(
+                "block_with_key_change",
+                recording_block,
+                move |block: Block| {
+                    execute_block(genesis, &shard.state, &shard.entries, &block).is_ok()
+                },
+            ),
             self.create_segment_target("block_segment", shard.blocks[1..].to_vec()),
             self.create_segment_target(
                 "compact_block_segment",

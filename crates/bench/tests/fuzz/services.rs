@@ -150,7 +150,12 @@ fn create_known_changes_target(fixture: &'static Fixture) -> Target {
         let committees = CommitteeTracker::new(fixture.genesis.clone(), &[]);
         committees.restore_changes(&stored);
         let _ = proof.verify(&committees, ChainId::Root);
-        committees.add_change(&next_change).is_ok() | (committees.list_changes() == stored)
+        let last_change = committees.get_last_change(ChainId::Root);
+        let page = std::slice::from_ref(&next_change);
+        committees
+            .add_candidates(ChainId::Root, last_change, page)
+            .is_ok()
+            | (committees.list_changes() == stored)
     })
 }
 
@@ -224,7 +229,7 @@ fn list_node_targets(fixture: &'static Fixture) -> Vec<Target> {
         encode(&(response, 3u8, vec![(vec![1u8; 33], vec![2u8; 9])])),
         encode(&(request, 4u8)),
         encode(&(response, 5u8, true, 5u64, 7u64, false)),
-        encode(&(2u8, changes)),
+        encode(&(2u8, ChainId::Root, 2u8, changes)),
     ];
     let blocks = fixture
         .blocks

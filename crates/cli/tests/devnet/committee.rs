@@ -4,6 +4,7 @@ use std::{
     fs,
     io::{Read, Write},
     net::TcpStream,
+    path::Path,
     thread,
     time::Duration,
 };
@@ -15,14 +16,21 @@ use crate::support::{TestDevnet, assert_error};
 
 const NEW_SEED: [u8; 32] = [7; 32];
 
-fn kill_root_nodes(devnet: &TestDevnet, indexes: &[u8]) {
+fn kill_nodes(devnet: &TestDevnet, chain: &str, indexes: &[u8]) {
     let processes = devnet.open();
-    let find_process = |index| processes.find_process(&format!("root-{index}")).unwrap();
+    let find_process = |index| processes.find_process(&format!("{chain}-{index}")).unwrap();
     (processes.kill_processes(indexes.iter().map(find_process))).unwrap();
 }
 
+fn kill_root_nodes(devnet: &TestDevnet, indexes: &[u8]) {
+    kill_nodes(devnet, "root", indexes);
+}
+
 fn start_root_node(devnet: &TestDevnet, index: u8) {
-    let name = format!("root-{index}");
+    start_voting_node(devnet, &format!("root-{index}"));
+}
+
+fn start_voting_node(devnet: &TestDevnet, name: &str) {
     devnet.run(&format!("devnet start-node --dir net {name}"));
     for _ in 0..600 {
         let is_voting = |row: &serde_json::Value| row["name"] == name && row["state"] == "voting";
@@ -48,14 +56,49 @@ fn read_node_config(devnet: &TestDevnet, name: &str) -> NodeConfig {
     NodeConfig::load(&directory.join("config.toml")).unwrap()
 }
 
-/// Rules SEAT-1 to SEAT-3 and SEAT-7. Every shard, gateway, wallet and audit verifies the root's certificates, and
-/// none of them gets the new network file.
+/// Gives seat 9 of `chain` a new key with a mistyped first view, corrects that with a second change, and
+/// restarts the committee. Afterwards every quorum includes the new key.
+fn replace_key_with_correction(devnet: &TestDevnet, chain: &str, seed: [u8; 32]) {
+    let (root, name) = (devnet.root.path(), format!("{chain}-9"));
+    let member = devnet.open().find_process(&name).unwrap().member;
+    let new_key = SigningKey::from_seed(&seed).public_key();
+    kill_nodes(devnet, chain, &[9]);
+    for (old_key, option) in [
+        (member.unwrap().public_key, "--first-view 99999"),
+        (new_key, ""),
+    ] {
+        let files = "--network net/network.toml change.toml";
+        devnet.run(&format!(
+            "committee propose {files} --old-key {old_key:?} --new-key {new_key:?} {option}"
+        ));
+        for index in 0..7 {
+            let key_file = format!("net/processes/{chain}-{index}/node.key");
+            devnet.run(&format!("committee approve {files} --key-file {key_file}"));
+        }
+        devnet.run(&format!("committee apply {files}"));
+    }
+    install_key(&root.join("net/processes").join(&name), seed);
+    kill_nodes(devnet, chain, &[0, 1, 2, 3, 4, 5, 6, 7, 8]);
+    for index in 0..9 {
+        devnet.run(&format!("devnet start-node --dir net {chain}-{index}"));
+    }
+    start_voting_node(devnet, &name);
+    kill_nodes(devnet, chain, &[0, 3, 6]);
+}
+
+fn install_key(node_directory: &Path, seed: [u8; 32]) {
+    fs::write(node_directory.join("node.key"), hex::encode(seed)).unwrap();
+}
+
+/// Rules SEAT-1 to SEAT-3, SEAT-7 and SEAT-8. The gateways, the wallet and the audit keep the old
+/// network file, and each committee has only the changes up to its own.
 #[test]
-fn a_replaced_root_key_seals_a_payment_that_everyone_accepts() {
+fn replaced_keys_on_each_tier_settle_a_payment_that_everyone_accepts() {
     let devnet = TestDevnet::start();
     let root = devnet.root.path();
-    let address = devnet.create_wallet("worker", 1);
     fs::copy(root.join("net/network.toml"), root.join("net/old.toml")).unwrap();
+    let wallet = devnet.run("wallet --dir worker create --network net/old.toml --shard 1");
+    let address = wallet["address"].as_str().unwrap();
     let member = devnet.open().find_process("root-9").unwrap().member;
     let old_key = member.unwrap().public_key;
     let new_key = SigningKey::from_seed(&NEW_SEED).public_key();
@@ -63,11 +106,35 @@ fn a_replaced_root_key_seals_a_payment_that_everyone_accepts() {
     let propose = format!("committee propose {files} --old-key {old_key:?} --new-key {new_key:?}");
     assert_error(root, &propose, "the old node is still running");
     kill_root_nodes(&devnet, &[9]);
+    assert_error(
+        root,
+        &format!("{propose} --first-view 9000000"),
+        "views after current_view",
+    );
+    let zone_key = devnet.open().network().genesis.zones[0].members[0];
+    let reuse_key = |text: &str| text.replace(&format!("{new_key:?}"), &format!("{zone_key:?}"));
+    assert_error(
+        root,
+        &reuse_key(&propose),
+        "already has a seat on chain=zone-0",
+    );
     devnet.run(&propose);
 
     let approve =
         |name: &str| format!("committee approve {files} --key-file net/processes/{name}/node.key");
     assert_error(root, &approve("zone-0-0"), "this key has no seat");
+    let proposal = fs::read_to_string(root.join("change.toml")).unwrap();
+    for (edited, expected) in [
+        (reuse_key(&proposal), "already has a seat on chain=zone-0"),
+        (
+            proposal.replace("first_view = ", "first_view = 900000"),
+            "views after current_view",
+        ),
+    ] {
+        fs::write(root.join("change.toml"), edited).unwrap();
+        assert_error(root, &approve("root-0"), expected);
+    }
+    fs::write(root.join("change.toml"), proposal).unwrap();
     for index in [0, 1, 2, 3, 4, 5, 5] {
         devnet.run(&approve(&format!("root-{index}")));
     }
@@ -82,7 +149,7 @@ fn a_replaced_root_key_seals_a_payment_that_everyone_accepts() {
         start_root_node(&devnet, index);
     }
     let node_directory = root.join("net/processes/root-9");
-    fs::write(node_directory.join("node.key"), hex::encode(NEW_SEED)).unwrap();
+    install_key(&node_directory, NEW_SEED);
     // No network file has the new address, so every connection of this node is one that it dials.
     let old_address = read_node_config(&devnet, "root-9").peer_listen_address;
     let config_path = node_directory.join("config.toml");
@@ -101,8 +168,20 @@ fn a_replaced_root_key_seals_a_payment_that_everyone_accepts() {
 
     // Every quorum now includes the new key.
     kill_root_nodes(&devnet, &[0, 1, 2]);
+    replace_key_with_correction(&devnet, "zone-0", [8; 32]);
+    replace_key_with_correction(&devnet, "shard-1", [9; 32]);
     devnet.run(&format!("devnet fund --dir net --to {address} --amount 5"));
     assert_eq!(devnet.fetch_balance("worker"), "5.00");
+    let shop = devnet.create_wallet("shop", 0);
+    devnet.run(&format!(
+        "wallet --dir worker send --to {shop} --amount 2 --id rent --allow-delay"
+    ));
+    let disclosure = devnet.run("wallet --dir worker disclose --id rent")["disclosure"].take();
+    let disclosure = disclosure.as_str().unwrap();
+    let payment = devnet.run(&format!(
+        "verify-disclosure --network net/old.toml {disclosure}"
+    ));
+    assert_eq!(payment["amount"], "2.00");
     assert_eq!(devnet.run("audit --network net/old.toml")["ok"], true);
 }
 

@@ -191,7 +191,8 @@ async fn follows_only_the_configured_shards() {
 async fn refuses_a_replaced_key_after_a_restart() {
     let mut network = MockNetwork::start();
     let old_signers = network.ledger.network.clone();
-    (network.ledger.network).replace_key(SHARD_CHAIN, 0, [1; 32], 1);
+    network.run_epochs(4);
+    network.ledger.replace_keys(SHARD_CHAIN, 4);
     network.run_epochs(1);
     let gateway = network.start_gateway().await;
     network.assert_follows(&gateway, SHARD_CHAIN).await;
@@ -199,7 +200,8 @@ async fn refuses_a_replaced_key_after_a_restart() {
 
     let height = network.get_height(SHARD_CHAIN) + 1;
     network.ledger.network = old_signers;
-    network.run_epochs(1);
+    network.save_payments(SHARD, 1);
+    network.publish_blocks();
     let gateway = network.start_gateway().await;
     (network.assert_follows(&gateway, ChainId::Shard(OTHER_SHARD))).await;
     let wait = Duration::from_millis(3 * EPOCH_MS);

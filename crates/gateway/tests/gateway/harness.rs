@@ -75,6 +75,7 @@ impl MockNetwork {
             customize(parameters);
         });
         let genesis = test_network.genesis.clone();
+        let ledger = TestLedger::new(test_network);
         let store = Arc::new(MemoryStore::new());
         let (mut nodes, mut heights, mut endpoints, mut tasks) =
             (BTreeMap::new(), BTreeMap::new(), Vec::new(), JoinSet::new());
@@ -85,7 +86,7 @@ impl MockNetwork {
                 let node = Arc::new(MockNode::new(
                     chain,
                     committee.len() as u8,
-                    *genesis.id(),
+                    ledger.committees.clone(),
                     store.clone(),
                     height.subscribe(),
                 ));
@@ -111,7 +112,7 @@ impl MockNetwork {
         };
         std::fs::write(directory.path().join("network.toml"), network.to_toml()).unwrap();
         Self {
-            ledger: TestLedger::new(test_network),
+            ledger,
             genesis,
             directory,
             nodes,
@@ -305,7 +306,7 @@ impl MockNetwork {
         height: u64,
     ) -> Vec<T> {
         segment
-            .verify(&self.genesis, chain, height)
+            .verify(&self.ledger.committees, chain, height)
             .unwrap()
             .into_inner()
             .blocks

@@ -8,7 +8,8 @@ use shardnote_api::server::{OperatorAuthenticator, ServerOptions};
 use shardnote_api::*;
 use shardnote_protocol::block::{Block, Body};
 use shardnote_protocol::certificate::Segment;
-use shardnote_protocol::chain::{ChainId, NetworkId};
+use shardnote_protocol::chain::ChainId;
+use shardnote_protocol::committee_tracker::CommitteeTracker;
 use shardnote_protocol::operator::{Operator, OperatorKey};
 use shardnote_protocol::transaction::Transaction;
 use shardnote_store::MemoryStore;
@@ -48,7 +49,7 @@ pub enum Behavior {
 pub struct MockNode {
     chain: ChainId,
     signer_index: u8,
-    network_id: NetworkId,
+    committees: CommitteeTracker,
     store: Arc<MemoryStore>,
     height: watch::Receiver<u64>,
     behavior: watch::Sender<Behavior>,
@@ -63,14 +64,14 @@ impl MockNode {
     pub fn new(
         chain: ChainId,
         signer_index: u8,
-        network_id: NetworkId,
+        committees: CommitteeTracker,
         store: Arc<MemoryStore>,
         height: watch::Receiver<u64>,
     ) -> Self {
         Self {
             chain,
             signer_index,
-            network_id,
+            committees,
             store,
             height,
             behavior: watch::Sender::new(Behavior::Dead),
@@ -97,11 +98,14 @@ impl MockNode {
             chain: self.chain,
             signer_index: self.signer_index,
         };
-        let authenticator =
-            OperatorAuthenticator::new(self.network_id, server_id, &[create_known_operator()]);
+        let authenticator = OperatorAuthenticator::new(
+            *self.committees.genesis().id(),
+            server_id,
+            &[create_known_operator()],
+        );
         let server = serve_node(
             socket.listen(64).unwrap(),
-            self.network_id,
+            self.committees.clone(),
             self.clone(),
             Default::default(),
             ServerOptions {

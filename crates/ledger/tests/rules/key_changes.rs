@@ -1,7 +1,7 @@
 use shardnote_protocol::{
     certificate::{Certificate, HeaderProof},
-    committee_tracker::CommitteeTracker,
-    key_change::{KeyChange, MAX_KEY_CHANGE_COUNT, Seats},
+    committee_tracker::{CommitteeTracker, TRANSITION_BLOCK_COUNT},
+    key_change::{KeyChange, Seats},
     signature::SigningKey,
     testing::TestNetwork,
 };
@@ -14,16 +14,19 @@ fn create_changed_ledger() -> TestLedger {
     ledger.advance_epoch(&[]);
     ledger.network.replace_key(ChainId::Root, 1, [1; 32], 1);
     ledger.network.replace_key(ChainId::Root, 0, [2; 32], 2);
+    ledger.committees = ledger.network.create_tracker();
     ledger.advance_epoch(&[]);
     ledger
 }
 
 #[test]
-fn rejects_a_certificate_whose_key_changes_are_missing_or_altered() {
+fn rejects_a_certificate_of_format_1_whose_key_changes_are_missing_or_altered() {
     let ledger = create_changed_ledger();
     let block = ledger.chains[&ChainId::Root].blocks.last().unwrap();
     let verify_edited = |edit: fn(&mut Certificate)| {
         let mut proof = (*ledger.certify_block(block)).clone();
+        proof.certificate.last_change = None;
+        proof.certificate.key_changes = ledger.network.key_changes.clone();
         edit(&mut proof.certificate);
         let result = proof.verify(&ledger.network.genesis, ChainId::Root);
         result.map(drop).map_err(|error| error.to_string())
@@ -49,8 +52,8 @@ fn rejects_a_certificate_whose_key_changes_are_missing_or_altered() {
 
 /// Rule SEAT-2.
 #[test]
-fn rejects_a_change_that_breaks_the_committee_or_passes_the_limit() {
-    let mut network = create_changed_ledger().network;
+fn rejects_a_change_that_breaks_the_committee() {
+    let network = create_changed_ledger().network;
     let seats = Seats::new(&network.genesis, ChainId::Root, &network.key_changes).unwrap();
     let change = KeyChange {
         chain: ChainId::Root,
@@ -65,17 +68,37 @@ fn rejects_a_change_that_breaks_the_committee_or_passes_the_limit() {
     invalid[1].public_key = seats.members[3];
     invalid[2].first_view = 2;
     assert!(invalid.iter().all(|c| seats.check_change(c).is_err()));
+}
 
-    for count in 3..=MAX_KEY_CHANGE_COUNT as u8 {
-        network.replace_key(ChainId::Root, 5, [count; 32], count.into());
+/// Rules SEAT-2 and SEAT-3.
+#[test]
+fn a_further_change_of_the_seat_corrects_its_first_view() {
+    for seed in [[1; 32], [2; 32]] {
+        let mut network = create_ledger().network;
+        network.replace_key(ChainId::Root, 0, [1; 32], 1_000_000);
+        let verify_view = |network: &TestNetwork, view| {
+            (certify_position(network, 50, view).verify(&network.create_tracker(), ChainId::Root))
+                .map(drop)
+        };
+        assert_breaks_rule(verify_view(&network, 100), "SEAT-3");
+        network.replace_key(ChainId::Root, 0, seed, 100);
+        assert_breaks_rule(verify_view(&network, 99), "SEAT-3");
+        verify_view(&network, 100).unwrap();
+        network.replace_key(ChainId::Root, 1, [3; 32], 101);
+        Seats::new(&network.genesis, ChainId::Root, &network.key_changes).unwrap();
+        verify_view(&network, 101).unwrap();
     }
-    let seats = Seats::new(&network.genesis, ChainId::Root, &network.key_changes).unwrap();
-    let first_view = 1000;
-    let result = seats.check_change(&KeyChange {
-        first_view,
-        ..change
-    });
-    assert!(result.unwrap_err().to_string().contains("most changes"));
+}
+
+/// Rule SEAT-1: a seat returns to a former key, so the keys before an old change are current again.
+#[test]
+fn rejects_a_replayed_change() {
+    let mut network = create_ledger().network;
+    let first_seed = network.node_seeds[&ChainId::Root][0];
+    let change = network.replace_key(ChainId::Root, 0, [1; 32], 1000);
+    network.replace_key(ChainId::Root, 0, first_seed, 10);
+    let mut seats = Seats::new(&network.genesis, ChainId::Root, &network.key_changes).unwrap();
+    assert_breaks_rule(seats.apply_change(&network.genesis, &change), "SEAT-1");
 }
 
 /// Returns the root's signers at genesis and after each of 7 changes, of seats 0 to 6 from view 100 on.
@@ -104,6 +127,12 @@ fn a_tracker_refuses_replaced_keys_above_the_height_of_their_change() {
     let versions = list_root_versions();
     let genesis = &versions[0].genesis;
     let observer = CommitteeTracker::new(genesis.clone(), &[]);
+    let proof = certify_position(&versions[7], 60, 200);
+    assert_breaks_rule(proof.verify(&observer, ChainId::Root), "SEAT-1");
+    observer
+        .add_candidates(ChainId::Root, None, &versions[7].key_changes)
+        .unwrap();
+    assert_eq!(observer.take_update(), None);
     for height in [60, 50, 70] {
         let proof = certify_position(&versions[7], height, 200);
         proof.verify(&observer, ChainId::Root).unwrap();
@@ -111,17 +140,18 @@ fn a_tracker_refuses_replaced_keys_above_the_height_of_their_change() {
     let tracker = CommitteeTracker::new(genesis.clone(), &[]);
     tracker.restore_changes(&observer.take_update().unwrap());
     assert_eq!(observer.take_update(), None);
-    let verify = |proof: HeaderProof| {
-        proof.verify(genesis, ChainId::Root).unwrap();
-        let result = proof.verify(&tracker, ChainId::Root).map(drop);
-        assert_eq!(tracker.check_signers(&proof), result);
-        result
-    };
+    let verify = |proof: HeaderProof| proof.verify(&tracker, ChainId::Root).map(drop);
 
     verify(certify_position(&versions[0], 50, 99)).unwrap();
     verify(certify_position(&versions[6], 50, 199)).unwrap();
     assert_breaks_rule(verify(certify_position(&versions[0], 51, 99)), "SEAT-5");
-    assert_breaks_rule(verify(certify_position(&versions[6], 51, 201)), "SEAT-5");
+    assert_breaks_rule(verify(certify_position(&versions[3], 51, 201)), "SEAT-5");
+    let last_height = 50 + TRANSITION_BLOCK_COUNT;
+    verify(certify_position(&versions[4], last_height, 201)).unwrap();
+    assert_breaks_rule(
+        verify(certify_position(&versions[6], last_height + 1, 201)),
+        "SEAT-5",
+    );
 
     let header = certify_position(&versions[0], 51, 99).header;
     let mut descendant = certify_position(&versions[0], 1, 99).header;
@@ -132,10 +162,13 @@ fn a_tracker_refuses_replaced_keys_above_the_height_of_their_change() {
 
     let mut fork = versions[0].clone();
     fork.replace_key(ChainId::Root, 0, [99; 32], 100);
+    tracker
+        .add_candidates(ChainId::Root, None, &fork.key_changes)
+        .unwrap();
     assert_breaks_rule(verify(certify_position(&fork, 51, 201)), "SEAT-4");
 
     // A certificate may omit the changes of seats that did not sign.
-    let mut proof = certify_position(&versions[6], 51, 201);
+    let mut proof = certify_position(&versions[6], last_height + 1, 201);
     proof.certificate = versions[6].sign_header(&proof.header, [0, 1, 2, 3, 7, 8, 9]);
     verify(proof).unwrap();
 }
@@ -156,14 +189,22 @@ fn a_tracker_learns_no_change_after_the_last_one_whose_key_has_signed() {
         let tracker = CommitteeTracker::new(genesis.clone(), &[]);
         let mut proof = certify_position(active, 50, 200);
         proof.certificate = active.sign_header(&proof.header, signer_indexes);
+        proof.certificate.last_change = tracker
+            .add_candidates(ChainId::Root, None, &versions[3].key_changes)
+            .unwrap();
+        assert_breaks_rule(proof.verify(&tracker, ChainId::Root), "SEAT-1");
+        proof.certificate.last_change = None;
         proof.certificate.key_changes = versions[3].key_changes.clone();
         proof.verify(&tracker, ChainId::Root).unwrap();
 
         let next_proof = certify_position(active, 51, 201);
         next_proof.verify_tip(&tracker, ChainId::Root).unwrap();
-        assert_eq!(tracker.count_changes(ChainId::Root), applied_count);
+        assert_eq!(tracker.list_changes().len(), applied_count);
         let mut other = active.clone();
         other.replace_key(ChainId::Root, 2, [99; 32], 150);
+        tracker
+            .add_candidates(ChainId::Root, None, &other.key_changes)
+            .unwrap();
         let other_proof = certify_position(&other, 52, 202);
         other_proof.verify(&tracker, ChainId::Root).unwrap();
     }

@@ -1,6 +1,8 @@
 //! The rules of `docs/protocol.md` that need chain state.
 
+mod captured_shard;
 mod certificates;
+mod cited_committees;
 mod key_changes;
 mod settlement;
 mod shard;

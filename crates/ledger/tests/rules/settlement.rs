@@ -174,7 +174,7 @@ fn the_root_rejects_a_certified_zone_block_that_repeats_a_batch_or_changes_the_s
     save_shield(&mut ledger, SHARD, 1);
     ledger.advance_epoch(&[ChainId::Root]);
     type Change = fn(&mut shardnote_protocol::header::ZoneSummary);
-    let rows: [(Change, &str); 4] = [
+    let rows: [(Change, &str); 3] = [
         (
             |summary| {
                 summary.batches.push(summary.batches[0]);
@@ -187,13 +187,6 @@ fn the_root_rejects_a_certified_zone_block_that_repeats_a_batch_or_changes_the_s
             "REPORT-1",
         ),
         (|summary| summary.shards[0].clear_total += 1, "SUPPLY-2"),
-        (
-            |summary| {
-                summary.shards[1].clear_total += 101;
-                summary.shards[1].net_shielded -= 101
-            },
-            "SUPPLY-3",
-        ),
     ];
     for (change, rule) in rows {
         let mut block = ledger.chains[&ZONE_CHAIN].blocks[1].clone();

@@ -33,7 +33,7 @@ fn observe_edited_segment(edit: impl FnOnce(&mut Segment<Block>)) -> Scenario {
     let block = scenario.ledger.chains[&SOURCE_CHAIN].blocks.last().unwrap();
     let mut segment = network.certify_blocks(vec![block.clone()]);
     edit(&mut segment);
-    let segment = CheckedSegment::from_blocks(&network.genesis, segment);
+    let segment = CheckedSegment::from_blocks(&network.create_tracker(), segment);
     scenario
         .checker
         .observe_segment(scenario.ledger.now_ms, segment);

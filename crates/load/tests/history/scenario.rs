@@ -47,8 +47,9 @@ pub fn read_new_blocks(
 ) -> Option<CheckedSegment> {
     let blocks = ledger.chains[&chain].blocks[checker.get_next_height(chain) as usize..].to_vec();
     let network = &ledger.network;
-    (!blocks.is_empty())
-        .then(|| CheckedSegment::from_blocks(&network.genesis, network.certify_blocks(blocks)))
+    (!blocks.is_empty()).then(|| {
+        CheckedSegment::from_blocks(&network.create_tracker(), network.certify_blocks(blocks))
+    })
 }
 
 pub fn derive_address(key: &SpendingKey, shard: ShardId) -> Address {

@@ -143,7 +143,8 @@ pub(super) fn convert_to_certificate(finalization: &Finalization, scheme: &Schem
         view: proposal.round.view().get(),
         parent_view: proposal.parent.get(),
         signatures: signatures.collect(),
-        key_changes: scheme.list_needed_changes(finalization),
+        last_change: scheme.find_needed_change(finalization),
+        key_changes: Vec::new(),
     }
 }
 

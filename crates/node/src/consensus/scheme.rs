@@ -30,7 +30,7 @@ use rand::CryptoRng;
 use shardnote_protocol::{
     digest,
     genesis::{COMMITTEE_SIZE, QUORUM_SIZE},
-    key_change::KeyChange,
+    key_change::{ChangeId, KeyChange},
 };
 use std::sync::Arc;
 
@@ -41,6 +41,8 @@ pub(crate) struct Scheme {
     /// The keys by signer index: at genesis, and after each of `changes`.
     key_sets: Arc<[Vec<PublicKey>]>,
     changes: Arc<[KeyChange]>,
+    /// The id of each of `changes`.
+    change_ids: Arc<[ChangeId]>,
     /// A certificate up to this view may have been stored before the node learned of a change.
     stored_view: u64,
     /// Records each signature. A scheme without it only verifies.
@@ -57,7 +59,9 @@ impl Scheme {
                 .cloned()
                 .collect::<Vec<_>>(),
         ];
+        let mut change_ids = Vec::new();
         for change in &membership.key_changes {
+            change_ids.push(change.compute_id(change_ids.last().copied()));
             let mut keys = key_sets[key_sets.len() - 1].clone();
             keys[usize::from(change.member_index)] = convert_key(&change.public_key);
             key_sets.push(keys);
@@ -73,6 +77,7 @@ impl Scheme {
         Self {
             signer: Arc::new(signer),
             key_sets: key_sets.into(),
+            change_ids: change_ids.into(),
             changes: membership.key_changes.clone().into(),
             stored_view,
             log: None,
@@ -80,12 +85,15 @@ impl Scheme {
     }
 
     fn count_changes(&self, view: u64) -> usize {
-        (self.changes).partition_point(|change| change.first_view <= view)
+        let last_index = self
+            .changes
+            .iter()
+            .rposition(|change| change.first_view <= view);
+        last_index.map_or(0, |index| index + 1)
     }
 
-    /// Returns the changes that a protocol certificate needs for a verified `finalization`: those up
-    /// to the last one whose key has signed.
-    pub(super) fn list_needed_changes(&self, finalization: &Finalization) -> Vec<KeyChange> {
+    /// Returns the last change whose key has signed a verified `finalization`.
+    pub(super) fn find_needed_change(&self, finalization: &Finalization) -> Option<ChangeId> {
         let (proposal, certificate) = (&finalization.proposal, &finalization.certificate);
         let subject = Subject::Finalize { proposal };
         let has_signed = |change: &KeyChange| {
@@ -98,8 +106,7 @@ impl Scheme {
             })
         };
         let changes = &self.changes[..self.count_changes(proposal.view().get())];
-        let count = changes.iter().rposition(has_signed).map_or(0, |i| i + 1);
-        changes[..count].to_vec()
+        Some(self.change_ids[changes.iter().rposition(has_signed)?])
     }
 
     /// Rules CERT-2 and CERT-3. The bitmap of signers cannot repeat one.
@@ -254,7 +261,7 @@ mod tests {
     use crate::consensus::block::{convert_digest, convert_to_finalization};
     use rand::{SeedableRng, rngs::StdRng};
     use shardnote_ledger::create_genesis_block;
-    use shardnote_protocol::{chain::ChainId, testing::TestNetwork};
+    use shardnote_protocol::{chain::ChainId, key_change::count_changes, testing::TestNetwork};
 
     /// Rules CERT-2 and SEAT-3. Seat 0 has a new key from view 10.
     #[test]
@@ -263,7 +270,7 @@ mod tests {
         let mut new = old.clone();
         new.replace_key(ChainId::Root, 0, [1; 32], 10);
         let membership = Membership::new(new.genesis.clone(), &new.key_changes, &[1; 32]).unwrap();
-        // The expected value is the number of changes that a valid certificate carries.
+        // The expected value is the number of changes that a valid certificate needs.
         let rows = [
             (&old, 0..7, 9, 0, Some(0)),
             (&old, 0..7, 10, 0, None),
@@ -283,7 +290,7 @@ mod tests {
             let votes = convert_to_finalization(&signers.sign_header(&header, indexes), digest);
             let scheme = Scheme::new(&membership, stored_view);
             let is_valid = votes.verify(&mut StdRng::seed_from_u64(0), &scheme, &Sequential);
-            let change_count = is_valid.then(|| scheme.list_needed_changes(&votes).len());
+            let change_count = is_valid.then(|| count_changes(scheme.find_needed_change(&votes)));
             assert_eq!(change_count, expected, "row_index={row_index}");
         }
     }

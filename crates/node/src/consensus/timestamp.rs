@@ -15,7 +15,6 @@ use commonware_consensus::{
 };
 use commonware_macros::select;
 use commonware_utils::channel::oneshot;
-use shardnote_protocol::committee_tracker::CommitteeTracker;
 use std::{sync::Arc, time::Duration};
 
 pub(super) struct TimestampCheck<E, A> {
@@ -23,7 +22,6 @@ pub(super) struct TimestampCheck<E, A> {
     pub automaton: A,
     pub marshal: MarshalMailbox,
     pub timing: Timing,
-    pub committees: Arc<CommitteeTracker>,
 }
 
 impl<E, A: Clone> Clone for TimestampCheck<E, A> {
@@ -33,7 +31,6 @@ impl<E, A: Clone> Clone for TimestampCheck<E, A> {
             automaton: self.automaton.clone(),
             marshal: self.marshal.clone(),
             timing: self.timing.clone(),
-            committees: self.committees.clone(),
         }
     }
 }
@@ -69,7 +66,7 @@ impl<E: Runtime, A: Automaton<Context = ViewContext, Digest = Digest>> Automaton
         let block = (self.marshal).subscribe_by_digest(digest, DigestFallback::Wait);
         let verdict = self.automaton.verify(view, digest).await;
         let (mut sender, receiver) = oneshot::channel();
-        let (timeouts, committees) = (self.timing.timeouts(), self.committees.clone());
+        let timeouts = self.timing.timeouts();
         let context = self.context.child("timestamp_check");
         context.spawn(move |context| async move {
             let results = select! {
@@ -94,12 +91,7 @@ impl<E: Runtime, A: Automaton<Context = ViewContext, Digest = Digest>> Automaton
             if is_current && !delay.is_zero() {
                 context.sleep(delay).await;
             }
-            let mut proofs = block.inner().block.body.list_cited_proofs().into_iter();
-            let signers = proofs.try_for_each(|proof| committees.check_signers(proof));
-            if let Err(error) = &signers {
-                tracing::warn!(proposed.leader_index, %error, "the proposal cites a replaced key");
-            }
-            sender.send(is_valid && is_current && signers.is_ok()).ok();
+            sender.send(is_valid && is_current).ok();
         });
         receiver
     }

@@ -1,9 +1,10 @@
 //! The messages of the recovery channel, between members of one committee unless stated otherwise.
 
+use super::key_changes::KeyChangeMessage;
 use super::{resume::PeerProgress, status::PeerStatus};
 use crate::chain::HeadRecord;
 use borsh::{BorshDeserialize, BorshSerialize};
-use shardnote_protocol::{block::Block, certificate::Segment, key_change::KeyChange};
+use shardnote_protocol::{block::Block, certificate::Segment, chain::ChainId};
 use shardnote_store::Entry;
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -16,8 +17,8 @@ pub(crate) enum Message {
         id: u64,
         response: Response,
     },
-    /// To the parent and child committees: all changes of the sender's committee, oldest first.
-    KeyChanges(Vec<KeyChange>),
+    /// Between any neighbors, about the committee of one chain.
+    KeyChanges(ChainId, KeyChangeMessage),
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]

@@ -56,11 +56,12 @@ pub fn check_recovery_message(genesis: &Arc<Genesis>, bytes: &[u8]) -> bool {
                 .map(|block| (block.header.chain, block.header.height));
             first.is_some_and(|(chain, height)| segment.verify(genesis, chain, height).is_ok())
         }),
-        recovery::Message::KeyChanges(changes) => {
+        recovery::Message::KeyChanges(
+            chain,
+            crate::recovery::key_changes::KeyChangeMessage::Page(page),
+        ) => {
             let committees = CommitteeTracker::new(genesis.clone(), &[]);
-            changes
-                .iter()
-                .all(|change| committees.add_change(change).is_ok())
+            committees.add_candidates(chain, None, &page).is_ok()
         }
         _ => true,
     })

@@ -96,3 +96,49 @@ fn restarted_zone_pulls_the_batches_of_a_partition() {
             .await;
     });
 }
+
+/// Rules SEAT-7 and SEAT-8. Only the changed committee restarts with the new network file.
+#[test]
+fn settles_after_33_key_changes_on_any_tier() {
+    for chain in ALL_CHAINS {
+        run_network(&ALL_CHAINS, async |network| {
+            let peer = PeerId { chain, index: 0 };
+            network
+                .cluster
+                .crash_nodes(&Vec::from_iter(list_peers(chain)))
+                .await;
+            // The last change supersedes the mistyped first views of the others.
+            for number in 1..=32 {
+                (network.cluster).install_key_change(peer, [number; 32], u64::from(number) << 40);
+            }
+            network.cluster.replace_key(peer, [33; 32], 3).await;
+            for peer in list_peers(chain) {
+                network.cluster.start_node(peer).await;
+            }
+            let is_ready = |n: &Network| {
+                n.cluster
+                    .nodes
+                    .values()
+                    .all(|node| node.chain.is_caught_up())
+            };
+            network.wait_until(30_000, is_ready).await;
+            // Every quorum now includes the new key.
+            (network
+                .cluster
+                .crash_nodes(&[2, 4, 6].map(|index| PeerId { chain, index })))
+            .await;
+            network.sleep(3000).await;
+            save_batch(network, 0).await;
+            (network.wait_until(5000, |n| count_batches(n).1 == 1)).await;
+
+            let citing_chain = network
+                .cluster
+                .network
+                .genesis
+                .get_parent(chain)
+                .unwrap_or(SHARD);
+            assert!(network.get_header(citing_chain).cited_committees.is_some());
+            assert_eq!(network.sum_metric("delivery_invalid_messages_total"), 0);
+        });
+    }
+}

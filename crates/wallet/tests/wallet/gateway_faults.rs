@@ -188,19 +188,27 @@ async fn hanging_gateway_is_replaced() {
     assert!(state.unwrap().unwrap().height >= 10);
 }
 
-/// Rule SEAT-5: the wallet remembers a key change, and another process refuses the replaced key.
+/// Rule SEAT-5: the wallet fetches two pages of key changes, and another process refuses replaced keys.
 #[tokio::test]
 async fn replaced_key_is_refused_after_reopening() {
     let harness = Harness::start().await;
     let (wallet, _) = harness.create_wallet("member", 1).await;
     let old_signers = harness.lock_chains().ledger.network.clone();
     let chain = shardnote_protocol::chain::ChainId::Shard(wallet.shard());
-    (harness.lock_chains().ledger.network).replace_key(chain, 0, [1; 32], 1);
-    harness.lock_chains().advance_epochs(1);
+    harness.lock_chains().advance_epochs(70);
+    wallet.sync().await.unwrap();
+    for _ in 0..2 {
+        harness.lock_chains().ledger.replace_keys(chain, 35);
+        harness.lock_chains().advance_epochs(1);
+    }
     wallet.sync().await.unwrap();
 
     harness.lock_chains().ledger.network = old_signers;
-    harness.lock_chains().advance_epochs(1);
+    (harness
+        .lock_chains()
+        .ledger
+        .save_transactions(wallet.shard(), &[]))
+    .unwrap();
     let wallet = harness.open_wallet("member", &[]).await;
     let error = wallet.sync().await.unwrap_err();
     assert!(error.to_string().contains("SEAT-5"), "{error}");
