@@ -1,5 +1,6 @@
 //! The client of a gateway.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,8 +27,8 @@ use crate::proto::{
 };
 use crate::transport::{decode_message, decode_response, decode_segments, submit_in_chunks};
 use crate::{
-    ApiError, ChainTip, FollowEvent, MAX_WAIT, ResponseStream, SegmentStream, SubmitResult,
-    Transport,
+    ApiError, ChainTip, FollowEvent, FrameRequest, MAX_WAIT, ResponseStream, SegmentStream,
+    SubmitResult, Transport,
 };
 
 /// The largest proving key that a client downloads.
@@ -55,6 +56,14 @@ impl GatewayClient {
     ) -> Result<Self, ApiError> {
         let transport = crate::GrpcTransport::new(url, network_id, options)?;
         Ok(Self::from_transport(Arc::new(transport), network_id))
+    }
+
+    /// Creates a client with the default options for each gateway of `network` whose URL is usable.
+    #[cfg(feature = "grpc")]
+    pub fn list_for_network(network: &Network) -> Vec<Self> {
+        let options = crate::ClientOptions::default();
+        let create_client = |url: &String| Self::new(url, network.genesis.id(), &options).ok();
+        network.gateways.iter().filter_map(create_client).collect()
     }
 
     /// Creates a client that makes its calls through `transport`.
@@ -154,6 +163,18 @@ impl GatewayClient {
     ) -> Result<Option<Segment<Block>>, ApiError> {
         self.get_segment(SegmentKind::Blocks, chain, start_height, wait)
             .await
+    }
+
+    /// Returns the newest blocks of `heights`, or none if the gateway lacks the last one.
+    pub async fn get_frame(
+        &self,
+        chain: ChainId,
+        heights: Range<u64>,
+    ) -> Result<Vec<Segment<Block>>, ApiError> {
+        let request = FrameRequest { chain, heights };
+        let call =
+            self.call_with_payload("/shardnote.v1.Gateway/GetFrame", &request, Duration::ZERO);
+        self.complete_response(call.await?).await
     }
 
     /// Returns compact blocks of `shard`.

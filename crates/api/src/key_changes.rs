@@ -8,7 +8,7 @@ use prost::Message;
 use shardnote_protocol::certificate::{Certificate, HeaderProof, Linked, Segment};
 use shardnote_protocol::chain::ChainId;
 use shardnote_protocol::committee_tracker::CommitteeTracker;
-use shardnote_protocol::compact::{Checkpoint, NetworkStatus};
+use shardnote_protocol::compact::{ChainHead, Checkpoint, NetworkStatus};
 use shardnote_protocol::key_change::{ChangeId, KeyChange, count_changes};
 use shardnote_protocol::spend_context::SpendContext;
 
@@ -126,6 +126,18 @@ impl<T: Linked + MaybeSend + 'static> CertifiedResponse for Segment<T> {
 impl<T: CertifiedResponse> CertifiedResponse for Option<T> {
     fn list_certificates(&self) -> Vec<(ChainId, &Certificate)> {
         self.iter().flat_map(T::list_certificates).collect()
+    }
+}
+
+impl<T: CertifiedResponse> CertifiedResponse for Vec<T> {
+    fn list_certificates(&self) -> Vec<(ChainId, &Certificate)> {
+        self.iter().flat_map(T::list_certificates).collect()
+    }
+}
+
+impl CertifiedResponse for ChainHead {
+    fn list_certificates(&self) -> Vec<(ChainId, &Certificate)> {
+        list_certificates([&self.proof])
     }
 }
 

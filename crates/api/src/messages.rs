@@ -126,6 +126,14 @@ pub struct ChainTip {
     pub timestamp_ms: u64,
 }
 
+/// Asks for the newest blocks of `heights` that fit one message. The response is empty if the server
+/// lacks the last of `heights`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FrameRequest {
+    pub chain: ChainId,
+    pub heights: std::ops::Range<u64>,
+}
+
 impl Payload {
     /// Encodes `value`.
     pub fn from_value<T: BorshSerialize + ?Sized>(value: &T) -> Self {

@@ -3,8 +3,8 @@
 //! | Table | Rest of the key | Value |
 //! |---|---|---|
 //! | `State` | the ledger's key | the ledger's value |
-//! | `Headers` | height | the digests of both citations of the executed block |
-//! | `Metadata` | height, citing chain | the digest that the citing chain recorded |
+//! | `Headers` | height | the digests of all citations of the executed block |
+//! | `Metadata` | height, citing chain, the digest that it recorded | empty |
 
 use std::ops::Bound;
 
@@ -63,7 +63,8 @@ impl Workspace<'_> {
             }
         }
         let own = Citation::from_header(header);
-        let digests = [Some(own), Citation::from_summary(header)].into_iter();
+        let batch_citation = header.batch_header().as_ref().map(Citation::from_batch);
+        let digests = [Some(own), Citation::from_summary(header), batch_citation].into_iter();
         let digests = digests.flatten().flat_map(|citation| citation.digest.0);
         batch.put(
             Table::Headers,
@@ -71,8 +72,9 @@ impl Workspace<'_> {
             Vec::from_iter(digests),
         );
         for cited in citations {
-            let key = [&build_block_key(cited)[..], &encode_chain(header.chain)].concat();
-            batch.put(Table::Metadata, key, cited.digest.0);
+            let citing_prefix = encode_chain(header.chain);
+            let key = [&build_block_key(cited)[..], &citing_prefix, &cited.digest.0].concat();
+            batch.put(Table::Metadata, key, []);
         }
         self.0.write(batch, Durability::Buffered)
     }
@@ -93,8 +95,9 @@ impl Workspace<'_> {
             if citations.is_empty() {
                 break;
             }
-            for (key, cited_digest) in citations {
-                let (block_key, citing_prefix) = key.split_at(BLOCK_KEY_SIZE);
+            for (key, _) in citations {
+                let (block_key, rest) = key.split_at(BLOCK_KEY_SIZE);
+                let (citing_prefix, cited_digest) = rest.split_at(PREFIX_SIZE);
                 let is_conflict = |digests: Vec<u8>| {
                     (digests.chunks(cited_digest.len())).all(|digest| digest != cited_digest)
                 };

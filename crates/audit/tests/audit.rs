@@ -20,7 +20,7 @@ use shardnote_protocol::{
     header::{ShardStatus, ShardSummary, Summary},
     keys::Diversifier,
     pruning::{PRUNING_AGE_EPOCHS, PrunedBody},
-    settlement::{AcceptMask, AnchorOpening},
+    settlement::{AcceptMask, AnchorOpening, BatchHeader, Decision},
     testing::TestNetwork,
     text::PaymentId,
     transaction::Transaction,
@@ -495,14 +495,14 @@ fn reaches_the_same_totals_through_pruned_blocks() {
         (report.supply, report.clear_total, report.transaction_count),
         (expected.supply, expected.clear_total, 3)
     );
-    // The root and zone 0 each have one block with a batch, and shard 0 has 3 with a transaction.
+    // Shard 0 has 3 blocks with a transaction.
     let whole_counts = (report.chains.iter()).map(|chain| chain.height - chain.pruned_block_count);
-    assert_eq!(Vec::from_iter(whole_counts), [1, 1, 0, 3, 0]);
+    assert_eq!(Vec::from_iter(whole_counts), [0, 0, 0, 3, 0]);
 }
 
 /// Rules PRUNE-1 and PRUNE-2: the fault is the gateway's, so it is no violation.
 #[test]
-fn refuses_a_block_that_is_pruned_early_or_not_idle() {
+fn refuses_a_block_that_is_pruned_early_or_hides_its_contents() {
     let ledger = create_idle_ledger();
     let report = audit_ledger(&prune_ledger(&ledger));
     assert_eq!((report.stale_chains.len(), report.violations.len()), (5, 0));
@@ -520,6 +520,12 @@ fn refuses_a_block_that_is_pruned_early_or_not_idle() {
         let body_digest = block.header.body_digest;
         block.body = Body::Pruned(PrunedBody::Zone { body_digest });
     };
+    let hide_decisions: Tamper = |block| match block.body.clone() {
+        Body::Pruned(PrunedBody::DecidedRoot(state, _)) => {
+            block.body = Body::Pruned(PrunedBody::Root(state))
+        }
+        _ => unreachable!(),
+    };
     let change_zone_height: Tamper = |block| match &mut block.body {
         Body::Pruned(PrunedBody::Root(body)) => body.zones[0].height += 1,
         _ => unreachable!(),
@@ -527,7 +533,7 @@ fn refuses_a_block_that_is_pruned_early_or_not_idle() {
     // Block 3 of the shard has a clear transfer, and block 2 of its parents has a batch.
     for (chain, height, tamper) in [
         (CHAIN, 3, hide_body),
-        (ZONE, 2, hide_body),
+        (ChainId::Root, 2, hide_decisions),
         (ChainId::Root, 2, hide_body),
         (ChainId::Root, 3, change_zone_height),
     ] {
@@ -589,6 +595,64 @@ fn finds_each_tampered_field_of_a_pruned_block() {
         assert!(get_last_block(&mut ledger, chain).body.is_pruned());
         tamper(get_last_block(&mut ledger, chain));
         assert_violation(&audit_old_ledger(&ledger), chain, rule);
+    }
+}
+
+/// Rules PRUNE-3, MASK-1 and REPORT-2. The committee has signed each tampered block.
+#[test]
+fn finds_a_false_mask_or_batch_in_a_pruned_block() {
+    fn get_decision(block: &mut Block) -> &mut Decision {
+        match &mut block.body {
+            Body::Pruned(PrunedBody::DecidedRoot(_, decisions)) => &mut decisions[0],
+            _ => unreachable!(),
+        }
+    }
+    fn get_batch(block: &mut Block) -> &mut BatchHeader {
+        match block.header.summary {
+            Summary::Zone(ref mut summary) => &mut summary.batches[0],
+            _ => &mut get_decision(block).batch,
+        }
+    }
+    type Tamper = fn(&mut Block);
+    // Without a rule, the block is valid alone, but the shard has another batch.
+    let rows: [(ChainId, Option<&str>, Tamper); 7] = [
+        (ChainId::Root, Some("BLOCK-1"), |block| {
+            get_decision(block).accept_mask.0 = 1
+        }),
+        (ChainId::Root, Some("BLOCK-1"), |block| {
+            get_batch(block).contents.root = 1u64.into()
+        }),
+        (ChainId::Root, Some("REPORT-2"), |block| {
+            get_batch(block).index += 1
+        }),
+        (ChainId::Root, None, |block| {
+            get_batch(block).contents.output_count += 1
+        }),
+        (ZONE, Some("REPORT-2"), |block| get_batch(block).index += 1),
+        (ZONE, None, |block| {
+            get_batch(block).contents.root = 1u64.into()
+        }),
+        (ZONE, None, |block| get_batch(block).height -= 1),
+    ];
+    let mut valid_ledger = create_ledger();
+    let shield = build_shield(&valid_ledger, 0);
+    save_transaction(&mut valid_ledger, shield);
+    valid_ledger.advance_epoch(&[]);
+    for (chain, rule, tamper) in rows {
+        let mut ledger = prune_ledger(&valid_ledger);
+        let block = get_last_block(&mut ledger, chain);
+        tamper(block);
+        block.header.body_digest = block.body.compute_digest();
+        let fork = Violation::Fork {
+            chain: CHAIN,
+            height: get_batch(block).height,
+            citing_chain: chain,
+        };
+        let report = audit_old_ledger(&ledger);
+        match rule {
+            Some(rule) => assert_violation(&report, chain, rule),
+            None => assert_eq!(report.violations, [fork]),
+        }
     }
 }
 

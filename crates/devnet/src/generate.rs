@@ -358,6 +358,7 @@ fn write_process_files(
     let seed_text = Zeroizing::new(hex::encode(seed.as_slice()));
     write_secret(&process_directory.join(KEY_FILE_NAME), &seed_text)?;
     let mut config = NodeConfig {
+        range_height_count: None,
         network_file,
         key_file: KEY_FILE_NAME.into(),
         data_directory,

@@ -1,28 +1,33 @@
 //! The gateway's copy of all chains, and what it derives from them.
+//!
+//! The blocks are in one [`History`] for each chain. A small store beside them holds each chain's
+//! state and the known key changes, both of which the nodes can supply again.
 
 use std::collections::BTreeMap;
-use std::path::Path;
 use std::sync::{Arc, Mutex};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use shardnote_api::ChainTip;
-use shardnote_protocol::block::{Block, Body};
-use shardnote_protocol::certificate::{Certified, Segment};
+use shardnote_history::{History, HistoryOptions, migrate_archive};
+use shardnote_protocol::block::Block;
+use shardnote_protocol::certificate::Segment;
 use shardnote_protocol::chain::{ChainId, NetworkId};
 use shardnote_protocol::committee_tracker::{CommitteeTracker, KnownChange};
 use shardnote_protocol::encoding::encode;
 use shardnote_protocol::genesis::Genesis;
 use shardnote_protocol::header::Header;
 use shardnote_protocol::network::Network;
-use shardnote_protocol::settlement::Leaf;
-use shardnote_protocol::tree::Frontier;
-use shardnote_store::archive::{ArchiveReader, prune_next_range, put_segment, read_metadata};
+use shardnote_protocol::settlement::Decision;
+use shardnote_protocol::tree::{Frontier, Group, GroupId};
 use shardnote_store::{
-    Durability, FjallStore, Store, StoreError, Table, WriteBatch, quarantine_store,
+    Durability, FjallStore, Store, StoreError, Table, WriteBatch, quarantine_store, read_metadata,
 };
 use tokio::sync::watch;
 
-use crate::GatewayError;
+use crate::{GatewayConfig, GatewayError};
+
+const STORE_DIRECTORY: &str = "archive";
+const HISTORY_DIRECTORY: &str = "history";
 
 /// The keys of the gateway's own records in [`Table::Metadata`].
 #[derive(BorshSerialize)]
@@ -34,16 +39,16 @@ enum MetadataKey {
     KeyChanges = 3,
 }
 
-/// One chain after its newest archived block.
+/// One chain after its newest verified block.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct ChainState {
-    /// `None` until block 1 arrives.
+    /// `None` until the first block or checkpoint arrives.
     pub header: Option<Header>,
     /// The local tree of a shard, or the receipt tree of the root.
     pub frontier: Frontier,
-    /// The number of transactions of a shard.
+    /// The number of transactions of a shard, without those that a checkpoint has skipped.
     pub transaction_count: u64,
-    /// The number of batches in which the root refunded the receipts of at least one shard.
+    /// Likewise, the number of batches in which the root refunded the receipts of at least one shard.
     pub refunded_batch_count: u64,
 }
 
@@ -51,54 +56,51 @@ impl ChainState {
     pub fn height(&self) -> u64 {
         self.header.as_ref().map_or(0, |header| header.height)
     }
-
-    fn append_leaf(&mut self, leaf: Leaf) {
-        self.frontier
-            .append(leaf.compute_hash(), |_, _| {})
-            .expect("a committee finalizes no leaf that overflows its tree");
-    }
 }
 
-/// Verified blocks without gaps from height 1, for every followed chain.
+struct FollowedChain {
+    state: watch::Sender<Arc<ChainState>>,
+    history: Arc<History>,
+}
+
+/// Verified blocks of every followed chain. Heights below the newest one may be missing for a while.
 pub struct Archive {
     pub genesis: Arc<Genesis>,
     /// Verifies the blocks that enter the archive.
     pub committees: CommitteeTracker,
     /// Keeps an older list of key changes from overwriting a newer one.
     key_change_lock: Mutex<()>,
+    /// Its lock also keeps other processes out of the histories.
     store: FjallStore,
-    states: BTreeMap<ChainId, watch::Sender<Arc<ChainState>>>,
+    chains: BTreeMap<ChainId, FollowedChain>,
 }
 
 impl Archive {
-    /// Opens the archive. A corrupt one is renamed, and the gateway then downloads all blocks again.
-    pub fn open(
-        data_directory: &Path,
-        network: &Network,
-        chains: &[ChainId],
-    ) -> Result<Self, GatewayError> {
-        let directory = data_directory.join("archive");
-        let result = Self::load_archive(&directory, network, chains);
+    /// Opens the archive. A corrupt store is renamed, which affects no block.
+    pub fn open(config: &GatewayConfig, network: &Network) -> Result<Self, GatewayError> {
+        let result = Self::load_archive(config, network);
         let Err(GatewayError::Store(StoreError::Corrupt { detail })) = result else {
             return result;
         };
-        let path = directory.clone();
+        Self::replace_store(config, &detail)?;
+        Self::load_archive(config, network)
+    }
+
+    /// Moves the corrupt store aside, so that the next start takes each chain's state from the nodes.
+    pub fn replace_store(config: &GatewayConfig, detail: &str) -> Result<(), GatewayError> {
+        let path = config.data_directory.join(STORE_DIRECTORY);
         tracing::error!(
             detail,
             ?path,
-            "the archive is corrupt; moving it aside and starting from height 1"
+            "the store of chain states is corrupt; moving it aside"
         );
-        quarantine_store(&directory).map_err(|source| GatewayError::File { path, source })?;
-        Self::load_archive(&directory, network, chains)
+        quarantine_store(&path).map_err(|source| GatewayError::File { path, source })
     }
 
-    fn load_archive(
-        directory: &Path,
-        network: &Network,
-        chains: &[ChainId],
-    ) -> Result<Self, GatewayError> {
-        let store = FjallStore::open(directory)?;
+    fn load_archive(config: &GatewayConfig, network: &Network) -> Result<Self, GatewayError> {
         let genesis = network.genesis.clone();
+        let followed_chains = config.list_followed_chains(&genesis)?;
+        let store = FjallStore::open(&config.data_directory.join(STORE_DIRECTORY))?;
         let network_id = *genesis.id();
         match read_metadata::<NetworkId>(&store, &encode(&MetadataKey::NetworkId))? {
             Some(stored_id) if stored_id != network_id => {
@@ -108,18 +110,42 @@ impl Archive {
                 });
             }
             Some(_) => {}
-            None => {
-                let mut batch = WriteBatch::new();
-                put_metadata(&mut batch, MetadataKey::NetworkId, &network_id);
-                store.write(batch, Durability::Synced)?;
+            None => write_metadata(
+                &store,
+                MetadataKey::NetworkId,
+                &network_id,
+                Durability::Synced,
+            )?,
+        }
+        let options = HistoryOptions {
+            keep_whole_blocks: config.keep_whole_blocks,
+            ..HistoryOptions::new(config.range_height_count)
+        };
+        let mut chains = BTreeMap::new();
+        for chain in genesis.list_chains() {
+            let state: ChainState =
+                read_metadata(&store, &encode(&MetadataKey::ChainState(chain)))?
+                    .unwrap_or_default();
+            // A chain that was followed earlier may have blocks to migrate.
+            if followed_chains.contains(&chain) || state.header.is_some() {
+                let directory = config
+                    .data_directory
+                    .join(HISTORY_DIRECTORY)
+                    .join(chain.to_string());
+                let history = History::open_directory(directory, genesis.clone(), chain, options)?;
+                state
+                    .header
+                    .iter()
+                    .for_each(|header| history.raise_head(header));
+                let state = watch::Sender::new(Arc::new(state));
+                chains.insert(chain, FollowedChain { state, history });
             }
         }
-        let mut states = BTreeMap::new();
-        for &chain in chains {
-            let state = read_metadata(&store, &encode(&MetadataKey::ChainState(chain)))?
-                .unwrap_or_default();
-            states.insert(chain, watch::Sender::new(Arc::new(state)));
-        }
+        migrate_archive(
+            &store,
+            &Vec::from_iter(chains.values().map(|chain| chain.history.clone())),
+        )?;
+        chains.retain(|chain, _| followed_chains.contains(chain));
         let committees = CommitteeTracker::new(genesis.clone(), &network.key_changes);
         let stored = read_metadata::<Vec<KnownChange>>(&store, &encode(&MetadataKey::KeyChanges))?;
         committees.restore_changes(&stored.unwrap_or_default());
@@ -128,7 +154,7 @@ impl Archive {
             committees,
             key_change_lock: Mutex::new(()),
             store,
-            states,
+            chains,
         })
     }
 
@@ -138,28 +164,31 @@ impl Archive {
         let Some(changes) = self.committees.take_update() else {
             return Ok(());
         };
-        let mut batch = WriteBatch::new();
-        put_metadata(&mut batch, MetadataKey::KeyChanges, &changes);
-        self.store.write(batch, Durability::Synced)
+        write_metadata(
+            &self.store,
+            MetadataKey::KeyChanges,
+            &changes,
+            Durability::Synced,
+        )
     }
 
     /// Returns the followed chains: the root, then zones, then shards.
     pub fn list_chains(&self) -> impl Iterator<Item = ChainId> {
-        self.states.keys().copied()
+        self.chains.keys().copied()
     }
 
     pub fn is_followed(&self, chain: ChainId) -> bool {
-        self.states.contains_key(&chain)
+        self.chains.contains_key(&chain)
     }
 
-    /// Returns the reader of the blocks of `chain`.
-    pub fn get_reader(&self, chain: ChainId) -> ArchiveReader<'_> {
-        ArchiveReader::new(&self.store, chain)
+    /// Returns the blocks of `chain`, which must be followed.
+    pub fn get_history(&self, chain: ChainId) -> &Arc<History> {
+        &self.chains[&chain].history
     }
 
     /// Returns the state of `chain`, which must be followed.
     pub fn get_state(&self, chain: ChainId) -> Arc<ChainState> {
-        self.states[&chain].borrow().clone()
+        self.chains[&chain].state.borrow().clone()
     }
 
     /// Returns the newest block of `chain`, which must be followed.
@@ -178,67 +207,74 @@ impl Archive {
         }
     }
 
-    /// Returns once the archive holds the block at `height` of `chain`, which must be followed.
+    /// Returns once the state of `chain`, which must be followed, has reached `height`.
     pub async fn wait_for_height(&self, chain: ChainId, height: u64) {
+        let mut state = self.chains[&chain].state.subscribe();
         // The wait cannot fail, because `self` owns the sender.
-        drop(
-            self.states[&chain]
-                .subscribe()
-                .wait_for(|state| state.height() >= height)
-                .await,
-        );
+        drop(state.wait_for(|state| state.height() >= height).await);
     }
 
-    /// Appends the segment that follows the newest block of `chain`. Each chain has one writer.
+    /// Stores a verified segment that starts at or before the block after the state of `chain`, and
+    /// passes each tree group that its new blocks complete to `on_group`. Each chain has one writer.
     ///
-    /// The write is not synced: after a power loss the gateway downloads the lost suffix again.
+    /// The write is not synced: after a power loss the gateway downloads the lost blocks again.
+    /// It costs about 2 Poseidon hashes for each batch, and none for an output.
     pub fn append_segment(
         &self,
         chain: ChainId,
-        segment: &Certified<Segment<Block>>,
+        segment: &Segment<Block>,
+        mut on_group: impl FnMut(GroupId, Group),
     ) -> Result<(), StoreError> {
+        self.get_history(chain)
+            .append_segments(std::slice::from_ref(segment))?;
         let mut state = ChainState::clone(&self.get_state(chain));
-        let mut batch = WriteBatch::new();
-        put_segment(&mut batch, segment);
-        for block in &segment.blocks {
-            self.apply_block(&mut state, block);
-        }
-        put_metadata(&mut batch, MetadataKey::ChainState(chain), &state);
-        self.store.write(batch, Durability::Buffered)?;
-        self.states[&chain].send_replace(Arc::new(state));
-        Ok(())
-    }
-
-    /// Prunes the next range of old blocks of `chain`, and returns whether there was one.
-    pub fn prune_next_range(&self, chain: ChainId) -> Result<bool, StoreError> {
-        match &self.get_state(chain).header {
-            Some(head) => prune_next_range(&self.store, &self.genesis, head),
-            None => Ok(false),
-        }
-    }
-
-    /// Costs about 2 Poseidon hashes for each batch, and none for an output.
-    fn apply_block(&self, state: &mut ChainState, block: &Block) {
-        state.header = Some(block.header.clone());
-        state.transaction_count += block.body.transactions().len() as u64;
-        if let Some(batch_header) = block.header.batch_header() {
-            state.append_leaf(batch_header.local_leaf());
-        }
-        if let Body::Root(body) = &block.body
-            && !body.decisions.is_empty()
-        {
-            for decision in &body.decisions {
-                state.append_leaf(decision.leaf());
-                let is_accepted = self
-                    .genesis
-                    .list_shards()
-                    .all(|shard| decision.accept_mask.accepts(shard));
-                state.refunded_batch_count += u64::from(!is_accepted);
+        let height = state.height();
+        for block in (segment.blocks.iter()).filter(|block| block.header.height > height) {
+            let decisions = block.body.decisions();
+            let local_leaf = block.header.batch_header().map(|batch| batch.local_leaf());
+            for leaf in decisions.iter().map(Decision::leaf).chain(local_leaf) {
+                (state.frontier.append(leaf.compute_hash(), &mut on_group))
+                    .expect("a committee finalizes no leaf that overflows its tree");
             }
+            let is_refunded = |decision: &&Decision| {
+                (self.genesis.list_shards()).any(|shard| !decision.accept_mask.accepts(shard))
+            };
+            state.refunded_batch_count += decisions.iter().filter(is_refunded).count() as u64;
+            state.transaction_count += block.body.transactions().len() as u64;
+            state.header = Some(block.header.clone());
         }
+        self.publish_state(chain, state)
+    }
+
+    /// Continues `chain` from a verified `header` and its tree. The blocks up to it become a gap.
+    pub fn install_checkpoint(&self, header: Header, frontier: Frontier) -> Result<(), StoreError> {
+        let chain = header.chain;
+        self.get_history(chain).raise_head(&header);
+        let mut state = ChainState::clone(&self.get_state(chain));
+        (state.header, state.frontier) = (Some(header), frontier);
+        self.publish_state(chain, state)
+    }
+
+    fn publish_state(&self, chain: ChainId, state: ChainState) -> Result<(), StoreError> {
+        self.save_key_changes()?;
+        write_metadata(
+            &self.store,
+            MetadataKey::ChainState(chain),
+            &state,
+            Durability::Buffered,
+        )?;
+        self.chains[&chain].state.send_replace(Arc::new(state));
+        Ok(())
     }
 }
 
-fn put_metadata(batch: &mut WriteBatch, key: MetadataKey, value: &impl BorshSerialize) {
+fn write_metadata(
+    store: &FjallStore,
+    key: MetadataKey,
+    value: &impl BorshSerialize,
+    durability: Durability,
+) -> Result<(), StoreError> {
+    let mut batch = WriteBatch::new();
     batch.put(Table::Metadata, encode(&key), encode(value));
+    store.write(batch, durability)
 }

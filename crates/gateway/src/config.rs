@@ -1,6 +1,7 @@
 //! The configuration file of a gateway.
 
 use std::net::SocketAddr;
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
@@ -45,11 +46,13 @@ pub struct GatewayConfig {
     #[serde(default = "get_default_table_cache_bytes")]
     pub table_cache_bytes: u64,
     /// Prunes no block and accepts no pruned one, so that a later audit can verify the certificates
-    /// inside old idle blocks too. It is off because an idle chain then takes over 20 times the disk,
+    /// inside old blocks too. It is off because the history then takes several times the disk,
     /// and the gateway cannot catch up on heights that all nodes have pruned. Turn it on for an
     /// auditor's gateway if audits are more than 2 days apart. See `journal/retention.md`.
     #[serde(default)]
     pub keep_whole_blocks: bool,
+    /// The number of blocks in one range file of a new history; 16,384 if unset.
+    pub range_height_count: Option<NonZeroU32>,
     /// Serves TLS with this identity.
     pub tls: Option<TlsFiles>,
     /// Rate and size limits.
@@ -99,6 +102,7 @@ impl GatewayConfig {
             followed_shards: None,
             table_cache_bytes: get_default_table_cache_bytes(),
             keep_whole_blocks: false,
+            range_height_count: None,
             tls: None,
             limits: Limits::default(),
         }

@@ -11,6 +11,7 @@ use shardnote_protocol::{
     encoding::get_encoded_size,
     genesis::Genesis,
     header::{BlockContext, BlockVersion, Header, ShardStatus, Summary},
+    settlement::BatchHeader,
     transaction::Transaction,
 };
 
@@ -257,6 +258,15 @@ impl<'a> BlockBuilder<'a> {
                 (body.reports.iter()).try_for_each(|proof| self.add_zone_report(proof))
             }
             Body::Pruned(_) => Err(LedgerError::WrongTier { chain: self.chain }),
+        }
+    }
+
+    /// Gives a zone or root block the batches of pruned reports, which its parent state already counts.
+    pub(crate) fn adopt_batches(&mut self, batches: Vec<BatchHeader>) {
+        match &mut self.tier {
+            TierBuilder::Zone(builder) => builder.batches = batches,
+            TierBuilder::Root(builder) => builder.batches = batches,
+            TierBuilder::Shard(_) => {}
         }
     }
 

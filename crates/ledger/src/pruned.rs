@@ -7,6 +7,7 @@ use shardnote_protocol::{
     genesis::Genesis,
     header::{ChildProgress, Header, Seal, ShardStatus, Summary},
     pruning::{PrunedBody, PrunedRootBody},
+    settlement::BatchHeader,
 };
 
 use crate::{
@@ -49,6 +50,15 @@ impl Citation {
         }
     }
 
+    /// Returns the citation that a pruned zone or root block makes of one of its batches.
+    pub fn from_batch(batch: &BatchHeader) -> Self {
+        Self {
+            chain: ChainId::Shard(batch.source_shard),
+            height: batch.height,
+            digest: Digest::from_value("shardnote 1 cited batch", batch),
+        }
+    }
+
     fn from_status(status: &ShardStatus) -> Self {
         Self {
             chain: ChainId::Shard(status.shard),
@@ -74,11 +84,11 @@ impl Citation {
     }
 }
 
-/// Rule PRUNE-3: `header` must be that of an empty block on `parent`, after the statuses or the
-/// seal that it claims are adopted.
+/// Rule PRUNE-3: `header` must be that of a block without entries on `parent`, after the batches,
+/// the statuses or the seal that it claims are adopted. Masks and trees are computed again.
 ///
 /// No certificate backs those claims, so the caller must compare each returned citation with
-/// [`Citation::from_summary`] of the block that it names.
+/// [`Citation::from_summary`] or [`Citation::from_batch`] of the block that it names.
 pub fn execute_pruned_block(
     genesis: &Genesis,
     parent: &ChainState,
@@ -87,41 +97,82 @@ pub fn execute_pruned_block(
     body: &PrunedBody,
 ) -> Result<(ExecutedBlock, Vec<Citation>), LedgerError> {
     let mut state = parent.clone();
-    let citations = match (body, &header.summary) {
+    let block = Block {
+        header: header.clone(),
+        body: Body::Pruned(body.clone()),
+    };
+    let decisions = block.body.decisions();
+    let batches = match header.zone_summary() {
+        Some(summary) => summary.batches.clone(),
+        None => decisions.iter().map(|decision| decision.batch).collect(),
+    };
+    let adopted_citations = match (body, &header.summary) {
         (PrunedBody::Shard { .. }, Summary::Shard(summary)) => Vec::from_iter(adopt_seal(
             &mut state,
             summary.minted_epoch,
             summary.minted_seal,
         )?),
         (PrunedBody::Zone { .. }, Summary::Zone(summary)) => {
-            adopt_shard_statuses(genesis, &mut state, &summary.shards)?
+            adopt_shard_statuses(genesis, &mut state, &summary.shards, &batches)?
         }
-        (PrunedBody::Root(body), Summary::Root(_)) => adopt_zones(genesis, &mut state, body)?,
+        (PrunedBody::Root(body) | PrunedBody::DecidedRoot(body, _), Summary::Root(_)) => {
+            adopt_zones(genesis, &mut state, body, &batches)?
+        }
         _ => {
             return Err(LedgerError::WrongTier {
                 chain: header.chain,
             });
         }
     };
-    let mut executed =
-        BlockBuilder::with_version(header.version, genesis, &state, reader, header.context)?
-            .finish()?;
+    check_batch_order(parent, &state, &batches)?;
+    let batch_citations = batches.iter().map(Citation::from_batch);
+    let citations = batch_citations.chain(adopted_citations).collect();
+    let mut builder =
+        BlockBuilder::with_version(header.version, genesis, &state, reader, header.context)?;
+    builder.adopt_batches(batches);
+    let mut executed = builder.finish()?;
     if header.chain == ChainId::Root {
         check_private_pool(header.version, state.shard_statuses())?;
     }
+    let has_same_decisions = executed.block.body.decisions() == decisions;
     // `adopt_seal` has changed the header of `state`, and the pruned entries are unknown.
     executed.state.header.parent = parent.header.compute_digest();
     executed.state.header.body_digest = header.body_digest;
-    if executed.state.header != *header || !body.matches_header(header) {
+    if executed.state.header != *header || !has_same_decisions || !body.matches_header(header) {
         return Err(LedgerError::BlockMismatch {
             height: header.height,
         });
     }
-    executed.block = Block {
-        header: header.clone(),
-        body: Body::Pruned(body.clone()),
-    };
+    executed.block = block;
     Ok((executed, citations))
+}
+
+/// Rule REPORT-2: `batches` are exactly those that each shard has added from `parent` to `state`.
+fn check_batch_order(
+    parent: &ChainState,
+    state: &ChainState,
+    batches: &[BatchHeader],
+) -> Result<(), LedgerError> {
+    let statuses = state.shard_statuses();
+    let is_foreign =
+        |batch: &&BatchHeader| (statuses.iter()).all(|status| status.shard != batch.source_shard);
+    if let Some(batch) = batches.iter().find(is_foreign) {
+        let (child, chain) = (ChainId::Shard(batch.source_shard), parent.header.chain);
+        return Err(LedgerError::NotAChild { child, chain });
+    }
+    for (previous, status) in parent.shard_statuses().iter().zip(statuses) {
+        let own_batches = (batches.iter()).filter(|batch| batch.source_shard == status.shard);
+        let indexes = own_batches.map(|batch| batch.index);
+        if status.batch_count < previous.batch_count
+            || !indexes.eq(previous.batch_count..status.batch_count)
+        {
+            return Err(LedgerError::BatchOutOfOrder {
+                child: ChainId::Shard(status.shard),
+                expected_index: previous.batch_count,
+            });
+        }
+    }
+    Ok(())
 }
 
 /// Rule MINT-1.
@@ -152,6 +203,7 @@ fn adopt_shard_statuses(
     genesis: &Genesis,
     state: &mut ChainState,
     statuses: &[ShardStatus],
+    batches: &[BatchHeader],
 ) -> Result<Vec<Citation>, LedgerError> {
     let (chain, data) = (state.header.chain, &mut state.data);
     let mut citations = Vec::new();
@@ -160,7 +212,8 @@ fn adopt_shard_statuses(
             continue;
         }
         let progress = status.progress();
-        let child_index = data.check_progress(chain, &progress, 0)?;
+        let own_batches = (batches.iter()).filter(|batch| batch.source_shard == status.shard);
+        let child_index = data.check_progress(chain, &progress, own_batches.count())?;
         check_shard_supply(genesis, status)?;
         (data.children[child_index], data.shards[child_index]) = (progress, *status);
         citations.push(Citation::from_status(status));
@@ -173,6 +226,7 @@ fn adopt_zones(
     genesis: &Genesis,
     state: &mut ChainState,
     body: &PrunedRootBody,
+    batches: &[BatchHeader],
 ) -> Result<Vec<Citation>, LedgerError> {
     let (chain, data) = (state.header.chain, &mut state.data);
     let mut citations = Vec::new();
@@ -180,7 +234,10 @@ fn adopt_zones(
         if data.children.contains(progress) {
             continue;
         }
-        let child_index = data.check_progress(chain, progress, 0)?;
+        let own_batches = batches.iter().filter(|batch| {
+            genesis.get_parent(ChainId::Shard(batch.source_shard)) == Some(progress.chain)
+        });
+        let child_index = data.check_progress(chain, progress, own_batches.count())?;
         data.children[child_index] = *progress;
         let mut statuses = Vec::new();
         for (recorded, reported) in data.shards.iter_mut().zip(&body.shards) {
@@ -188,11 +245,9 @@ fn adopt_zones(
             if genesis.get_parent(child) != Some(progress.chain) {
                 continue;
             }
-            if (reported.shard, reported.batch_count) != (recorded.shard, recorded.batch_count) {
-                return Err(LedgerError::BatchOutOfOrder {
-                    child,
-                    expected_index: recorded.batch_count,
-                });
+            if reported.shard != recorded.shard {
+                let (child, chain) = (ChainId::Shard(reported.shard), progress.chain);
+                return Err(LedgerError::NotAChild { child, chain });
             }
             check_shard_supply(genesis, reported)?;
             *recorded = *reported;

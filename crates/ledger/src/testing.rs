@@ -2,21 +2,25 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use rand::{CryptoRng, RngExt};
 use shardnote_protocol::{
     block::{Block, Body, ShardReport},
     certificate::HeaderProof,
     chain::{ChainId, ShardId},
     committee_tracker::CommitteeTracker,
     digest::Digest,
+    field::FieldElement,
     header::{BlockContext, BlockVersion},
     key_change::count_changes,
+    note::Nullifier,
     pruning::Pruner,
-    testing::TestNetwork,
-    transaction::Transaction,
+    testing::{TestNetwork, generate_output},
+    transaction::{Authorization, ClearDebit, Effects, ProofBytes, Transaction},
 };
 
 use crate::{
     BlockBuilder, ChainState, ExecutedBlock, LedgerError, MemoryState, create_genesis_block,
+    read_account,
 };
 
 /// One finalized chain.
@@ -120,6 +124,47 @@ impl TestLedger {
         chain.blocks.push(executed.block);
     }
 
+    /// Returns a payment with random contents and an invalid proof. With a `debit_amount`, it is a
+    /// shield from the treasury, which must precede payments because their fees leave the pool.
+    pub fn generate_transaction(
+        &self,
+        shard: ShardId,
+        debit_amount: Option<u64>,
+        rng: &mut impl CryptoRng,
+    ) -> Transaction {
+        let TestChain { state, entries, .. } = &self.chains[&ChainId::Shard(shard)];
+        let opening = state.header.anchor_opening().expect("the chain is a shard");
+        let mut effects = Effects {
+            shard,
+            anchor_height: opening.height,
+            anchor: opening.compute_anchor(),
+            nullifiers: (0..2)
+                .map(|_| Nullifier(FieldElement::generate(rng)))
+                .collect(),
+            outputs: (0..2).map(|_| generate_output(rng)).collect(),
+            debit: None,
+            credit: None,
+        };
+        let signature = debit_amount.map(|amount| {
+            let key = self.network.derive_treasury_key(shard).derive_clear_key();
+            let account = key.public_key();
+            let nonce = read_account(entries, &account)
+                .expect("the entries are in memory")
+                .nonce;
+            effects.debit = Some(ClearDebit {
+                account,
+                nonce,
+                amount,
+            });
+            effects.sign(self.network.genesis.id(), &key)
+        });
+        let proof = Some(ProofBytes(rng.random()));
+        Transaction {
+            effects,
+            authorization: Authorization { proof, signature },
+        }
+    }
+
     /// Finalizes a block of `shard` that holds `transactions` and no mint.
     pub fn save_transactions(
         &mut self,
@@ -179,7 +224,7 @@ impl TestLedger {
         }
     }
 
-    /// Returns the blocks of `chain` by height, with every idle one after block 0 pruned.
+    /// Returns the blocks of `chain` by height, pruned after block 0 as far as rule PRUNE-1 allows.
     pub fn prune_chain(&self, chain: ChainId) -> Vec<Block> {
         let genesis = &self.network.genesis;
         let mut pruner = Pruner::new(genesis);

@@ -3,8 +3,12 @@
 use crate::chain::Head;
 use shardnote_ledger::{
     ChainState, ExecutedBlock, LedgerError, ReadError, StateReader, execute_block,
+    execute_pruned_block,
 };
-use shardnote_protocol::{block::Block, genesis::Genesis};
+use shardnote_protocol::{
+    block::{Block, Body},
+    genesis::Genesis,
+};
 use std::sync::Arc;
 
 /// A head and consecutive executed descendants of it.
@@ -33,6 +37,19 @@ impl Branch {
         block: &Block,
     ) -> Result<Arc<ExecutedBlock>, LedgerError> {
         execute_block(genesis, self.state(), self, block).map(Arc::new)
+    }
+
+    /// Like [`Self::execute_child`], for a final block, which the local history may have pruned.
+    pub fn execute_final_child(
+        &self,
+        genesis: &Genesis,
+        block: &Block,
+    ) -> Result<Arc<ExecutedBlock>, LedgerError> {
+        let Body::Pruned(body) = &block.body else {
+            return self.execute_child(genesis, block);
+        };
+        let (executed, _) = execute_pruned_block(genesis, self.state(), self, &block.header, body)?;
+        Ok(Arc::new(executed))
     }
 }
 

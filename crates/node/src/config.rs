@@ -7,7 +7,7 @@ use shardnote_protocol::network::Network;
 use std::{
     fs,
     net::SocketAddr,
-    num::NonZeroUsize,
+    num::{NonZeroU32, NonZeroUsize},
     path::{Path, PathBuf},
 };
 
@@ -31,6 +31,9 @@ pub struct NodeConfig {
     /// Rule GEN-2: a benchmark network is refused unless this is set.
     #[serde(default)]
     pub allow_benchmark_network: bool,
+    /// The number of blocks in one range file of a new history; 16,384 if unset.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub range_height_count: Option<NonZeroU32>,
 }
 
 fn get_default_worker_thread_count() -> usize {

@@ -48,7 +48,11 @@ impl NodeError {
     /// Whether starting the node again can help without a change by the operator.
     pub(crate) fn is_recoverable(&self) -> bool {
         match self {
-            Self::Store(StoreError::Locked | StoreError::UnsupportedVersion { .. }) => false,
+            Self::Store(
+                StoreError::Locked
+                | StoreError::ForeignHistory { .. }
+                | StoreError::UnsupportedVersion { .. },
+            ) => false,
             Self::Store(_)
             | Self::Log(LogError::Io(_))
             | Self::TaskStopped { .. }

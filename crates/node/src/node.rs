@@ -13,6 +13,8 @@ use crate::{
     transport::{Channel, ChannelId, CommitteeChannel, Transport},
 };
 use commonware_runtime::Handle;
+use shardnote_api::GatewayClient;
+use shardnote_history::History;
 use shardnote_protocol::{committee_tracker::CommitteeTracker, genesis::Genesis};
 use shardnote_store::Store;
 use std::{
@@ -25,6 +27,9 @@ use std::{
 pub struct NodeInputs {
     pub membership: Arc<Membership>,
     pub store: Arc<dyn Store>,
+    pub history: Arc<History>,
+    /// Asked for the blocks that no peer has.
+    pub gateways: Vec<GatewayClient>,
     pub log_files: Arc<dyn LogFiles>,
     pub transport: Transport,
     /// How many verification jobs may run in parallel.
@@ -86,7 +91,13 @@ pub fn start_node<E: Runtime, S, F: Display>(
         derive_checksum_key(&membership),
     )?);
     let is_new_node = log.read_votes(|votes| votes.last_view() == Some(0));
-    let chain = FinalizedChain::open(genesis, local_peer.chain, inputs.store.clone(), is_new_node)?;
+    let chain = FinalizedChain::open(
+        genesis,
+        local_peer.chain,
+        inputs.store.clone(),
+        inputs.history,
+        is_new_node,
+    )?;
     compare_log_with_store(&log, &*inputs.store, &membership)?;
     let peers = Arc::new(PeerTable::new(membership.committee.list_peers()));
     peers.set_process_id(local_peer, context.next_u64());
@@ -134,6 +145,7 @@ pub fn start_node<E: Runtime, S, F: Display>(
     let replica = Arc::new(Replica {
         timing,
         chain: chain.clone(),
+        gateways: inputs.gateways,
         source,
         log,
         peers,

@@ -15,6 +15,8 @@ use crate::{
 };
 use commonware_macros::select;
 use commonware_runtime::{Runner, Supervisor, tokio as runtime};
+use shardnote_api::GatewayClient;
+use shardnote_history::{History, HistoryOptions};
 use shardnote_ledger::list_checkpoint_entries;
 use shardnote_protocol::network::Network;
 use shardnote_store::{FjallStore, StoreError, quarantine_store};
@@ -32,6 +34,7 @@ use std::{
 use tempfile::TempDir;
 
 const STORE_DIRECTORY: &str = "store";
+const HISTORY_DIRECTORY: &str = "history";
 /// A file system in memory.
 const MEMORY_DIRECTORY: &str = "/dev/shm";
 /// The node stops signing below this much free space, before any write fails.
@@ -125,7 +128,14 @@ pub fn load_checkpoint(config: &NodeConfig) -> Result<(), NodeError> {
     let membership = config.load_membership(&config.load_network()?)?;
     let (genesis, chain) = (&membership.genesis, membership.local_peer.chain);
     if list_checkpoint_entries(genesis, chain).next().is_some() {
-        FinalizedChain::open(genesis, chain, open_store(&config.data_directory)?, true)?;
+        let store = open_store(&config.data_directory)?;
+        FinalizedChain::open(
+            genesis,
+            chain,
+            store,
+            open_history(config, &membership)?,
+            true,
+        )?;
     }
     Ok(())
 }
@@ -174,6 +184,7 @@ fn run_until_failure(
 ) -> Result<Infallible, NodeError> {
     let directory = &config.data_directory;
     let store = open_store(directory)?;
+    let history = open_history(config, membership)?;
     // Commonware panics if it cannot bind, which would look like a recoverable failure.
     drop(bind_listener(config.peer_listen_address)?);
     let api_listener = bind_listener(config.api_listen_address)?;
@@ -203,6 +214,8 @@ fn run_until_failure(
         let inputs = NodeInputs {
             membership: membership.clone(),
             store,
+            history,
+            gateways: GatewayClient::list_for_network(network),
             log_files,
             transport,
             worker_count: config.worker_thread_count.max(1),
@@ -253,6 +266,14 @@ pub fn open_store(data_directory: &Path) -> Result<Arc<FjallStore>, NodeError> {
     fs::create_dir_all(data_directory).map_err(NodeError::from_file_error(data_directory))?;
     let store = FjallStore::open(&data_directory.join(STORE_DIRECTORY))?;
     Ok(Arc::new(store))
+}
+
+/// The caller must hold the store, whose lock keeps other processes out of the data directory.
+fn open_history(config: &NodeConfig, membership: &Membership) -> Result<Arc<History>, NodeError> {
+    let directory = config.data_directory.join(HISTORY_DIRECTORY);
+    let options = HistoryOptions::new(config.range_height_count);
+    let (genesis, chain) = (membership.genesis.clone(), membership.local_peer.chain);
+    Ok(History::open_directory(directory, genesis, chain, options)?)
 }
 
 fn bind_listener(address: SocketAddr) -> Result<TcpListener, NodeError> {

@@ -10,9 +10,10 @@ use crate::{
     timing::{Timeouts, Timing},
 };
 use commonware_cryptography::Signer;
+use shardnote_api::GatewayClient;
 use shardnote_ledger::ExecutedBlock;
 use shardnote_protocol::{committee_tracker::CommitteeTracker, digest::Digest, encoding::encode};
-use shardnote_store::{Store, StoreError, Table, WriteBatch, archive::read_metadata};
+use shardnote_store::{Store, StoreError, Table, WriteBatch, read_metadata};
 use std::{
     fmt::Display,
     sync::{Arc, atomic::AtomicBool},
@@ -23,6 +24,7 @@ pub(crate) struct Replica {
     pub committees: Arc<CommitteeTracker>,
     pub timing: Timing,
     pub chain: FinalizedChain,
+    pub gateways: Vec<GatewayClient>,
     pub source: Arc<dyn EntrySource>,
     pub log: Arc<Log>,
     pub peers: Arc<PeerTable>,
@@ -97,7 +99,7 @@ impl Replica {
             for (block, _) in &blocks {
                 let executed = match find_execution(&block.header.compute_digest()) {
                     Some(executed) => executed,
-                    None => (branch.execute_child(&self.membership.genesis, block))
+                    None => (branch.execute_final_child(&self.membership.genesis, block))
                         .map_err(|error| describe_divergence(block.header.height, &error))?,
                 };
                 branch.blocks.push(executed);

@@ -114,11 +114,7 @@ pub(crate) fn run_on_nodes(
             }
             for chain in genesis.list_chains() {
                 let height = heights.entry(chain).or_insert(1);
-                while let Some(block) = get_node(chain)
-                    .chain
-                    .read_block(*height)
-                    .expect("the store is intact")
-                {
+                while let Some(block) = get_node(chain).chain.read_block(*height) {
                     traffic.observe_block(now_ms, &block);
                     *height += 1;
                 }

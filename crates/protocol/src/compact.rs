@@ -12,7 +12,7 @@ use crate::{
     digest::Digest,
     encryption::CompactOutput,
     header::{Header, ShardStatus},
-    pruning::{PrunedBody, PrunedRootBody},
+    pruning::PrunedBody,
     settlement::Decision,
     transaction::Effects,
     tree::Frontier,
@@ -56,6 +56,36 @@ pub struct Checkpoint {
     pub receipt_frontier: Frontier,
 }
 
+/// Lets a new gateway follow a chain from a recent block instead of from genesis.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ChainHead {
+    pub proof: HeaderProof,
+    /// The local tree of a shard, or the receipt tree of the root. Empty on a zone.
+    pub frontier: Frontier,
+}
+
+impl ChainHead {
+    /// Checks that `chain` finalized the block and that the frontier is its tree.
+    pub fn verify(
+        &self,
+        verifier: &impl CertificateVerifier,
+        chain: ChainId,
+    ) -> Result<(), CertificateError> {
+        let header = self.proof.verify_tip(verifier, chain)?;
+        let is_match = match (header.shard_summary(), header.seal()) {
+            (Some((_, summary)), _) => self
+                .frontier
+                .matches(summary.local_root, summary.batch_count),
+            (_, Some(seal)) => self.frontier.matches(seal.receipt_root, seal.leaf_count),
+            (None, None) => self.frontier == Frontier::default(),
+        };
+        let height = header.height;
+        is_match
+            .then_some(())
+            .ok_or(CertificateError::ContentsMismatch { height })
+    }
+}
+
 impl CompactBlock {
     /// Returns `None` if `block` is not a shard block.
     pub fn from_block(block: &Block) -> Option<Self> {
@@ -96,14 +126,14 @@ impl CompactEpoch {
         }
     }
 
-    /// Returns what [`Self::new`] returned before the block was pruned.
-    pub fn from_pruned(header: Header, body: &PrunedRootBody) -> Self {
-        Self {
-            header,
-            decisions: Vec::new(),
-            outputs: Vec::new(),
-            digests: body.compute_digests(),
-        }
+    /// Like [`Self::new`], for a whole or pruned block. Returns `None` if it is not a root block.
+    pub fn from_block(block: &Block, outputs: Vec<Vec<CompactOutput>>) -> Option<Self> {
+        Some(Self {
+            header: block.header.clone(),
+            decisions: block.body.root_contents()?.decisions.to_vec(),
+            outputs,
+            digests: block.body.compute_root_digests()?,
+        })
     }
 }
 
@@ -134,13 +164,13 @@ impl NetworkStatus {
         }
     }
 
-    /// Returns what [`Self::new`] returned before the block was pruned.
-    pub fn from_pruned(proof: HeaderProof, body: &PrunedRootBody) -> Self {
-        Self {
+    /// Like [`Self::new`], for a whole or pruned body. Returns `None` if it is not a root block's.
+    pub fn from_body(proof: HeaderProof, body: &Body) -> Option<Self> {
+        Some(Self {
             proof,
-            shards: body.shards.clone(),
-            digests: body.compute_digests(),
-        }
+            shards: body.root_contents()?.shards.to_vec(),
+            digests: body.compute_root_digests()?,
+        })
     }
 
     /// Checks that the root finalized these statuses.

@@ -1,8 +1,8 @@
-//! Idle blocks without the reports and the mint inside them.
+//! Old blocks without their copies of other chains' data.
 //!
-//! An idle block holds only certified headers of other chains. Their certificates are most of its
-//! bytes and prove nothing that those chains do not, so archives replace them by a digest once the
-//! block is old. The header is unchanged, and it still commits to the pruned body.
+//! Reports and mints hold certified headers and outputs that the cited chains hold too, so archives
+//! replace them by a digest once the block is old. The header is unchanged, and it still commits to
+//! the pruned body.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -17,6 +17,7 @@ use crate::{
     digest::Digest,
     genesis::{Genesis, MULTISET_HASH_SIZE, Timing},
     header::{ChildProgress, Header, ShardStatus, Summary, ZoneSummary, compute_state_digest},
+    settlement::Decision,
     tree::Frontier,
 };
 
@@ -26,21 +27,27 @@ const MIN_PRUNED_AGE_EPOCHS: u64 = 172_800;
 /// Rule PRUNE-2: the age at which an archive prunes. The margin covers a reader's slow clock.
 pub const PRUNING_AGE_EPOCHS: u64 = MIN_PRUNED_AGE_EPOCHS + 3_600;
 
-/// What remains of the body of a block without a transaction, a batch or a decision.
+/// What remains of the body of a block without a transaction.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum PrunedBody {
     /// `evidence_digest` commits to the mint.
-    Shard {
-        evidence_digest: Digest,
-    },
-    /// The header has the resulting statuses.
-    Zone {
-        body_digest: Digest,
-    },
+    Shard { evidence_digest: Digest },
+    /// The header has the batches and the resulting statuses.
+    Zone { body_digest: Digest },
+    /// A root block without a decision.
     Root(Box<PrunedRootBody>),
+    /// A root block with at least one decision.
+    DecidedRoot(Box<PrunedRootBody>, Vec<Decision>),
 }
 
-/// The root's whole state after an idle block, which the header's `state_digest` commits to.
+/// What the whole and the pruned body of a root block have in common.
+pub struct RootContents<'a> {
+    pub decisions: &'a [Decision],
+    /// The status of every shard, by index.
+    pub shards: &'a [ShardStatus],
+}
+
+/// The root's whole state after a block, which the header's `state_digest` commits to.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct PrunedRootBody {
     reports_digest: Digest,
@@ -51,7 +58,7 @@ pub struct PrunedRootBody {
     receipt_frontier: Frontier,
 }
 
-/// Prunes the blocks of one chain, which it must see in height order from 1.
+/// Prunes the blocks of one chain, which it must see in height order from 1 or from a pruned block.
 ///
 /// Its fields follow the root's state, and do not change on another chain.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -65,26 +72,75 @@ fn has_age(timing: &Timing, header: &Header, now_ms: u64, epoch_count: u64) -> b
         >= epoch_count.saturating_mul(timing.epoch_ms)
 }
 
-/// Rule PRUNE-2: tells whether an archive whose newest block is `head` may prune at `header`.
-pub fn has_pruning_age(timing: &Timing, header: &Header, head: &Header) -> bool {
-    let now_ms = head.context.timestamp_ms;
+/// Rule PRUNE-2: tells whether the timestamp of `header` is old enough for an archive to prune it.
+pub fn has_pruning_age(timing: &Timing, header: &Header, now_ms: u64) -> bool {
     has_age(timing, header, now_ms, PRUNING_AGE_EPOCHS)
 }
 
-fn has_batch(header: &Header) -> bool {
-    match &header.summary {
-        Summary::Shard(summary) => summary.batch.is_some(),
-        Summary::Zone(summary) => !summary.batches.is_empty(),
-        Summary::Root(_) => false,
-    }
+/// Rule PRUNE-2: returns how long the root has run between `last` and the later block `head`. One seal
+/// adds at most 2 epochs to that (rule SEAL-2), whatever any clock says.
+///
+/// On a zone, the least advanced shard with a batch in the blocks `first` to `last` counts, so the
+/// zone keeps the outputs of a shard that is cut off.
+pub fn compute_active_age_ms(first: &Header, last: &Header, head: &Header) -> u64 {
+    let [Some(first), Some(last), Some(head)] = [first, last, head].map(Header::zone_summary)
+    else {
+        let get_active_time_ms = |header: &Header| {
+            let minted_seal = (header.shard_summary()).map(|(_, summary)| &summary.minted_seal);
+            (minted_seal.or(header.seal())).map_or(0, |seal| seal.active_time_ms)
+        };
+        return get_active_time_ms(head).saturating_sub(get_active_time_ms(last));
+    };
+    let statuses = first.shards.iter().zip(&last.shards).zip(&head.shards);
+    let ages = statuses.map(|((start, end), newest)| {
+        let has_batch = start.batch_count < end.batch_count
+            || (first.batches.iter()).any(|batch| batch.source_shard == end.shard);
+        let age_ms = (newest.minted_active_time_ms).saturating_sub(end.minted_active_time_ms);
+        (has_batch, age_ms)
+    });
+    let source_ages = (ages.clone()).filter_map(|(has_batch, age_ms)| has_batch.then_some(age_ms));
+    let greatest_age_ms = ages.map(|(_, age_ms)| age_ms).max();
+    source_ages.min().or(greatest_age_ms).unwrap_or(0)
 }
 
 impl PrunedRootBody {
-    pub(crate) fn compute_digests(&self) -> RootBodyDigests {
+    fn compute_digests(&self, decisions: &[Decision]) -> RootBodyDigests {
         RootBodyDigests {
             reports: self.reports_digest,
-            decisions: compute_decisions_digest(&[]),
+            decisions: compute_decisions_digest(decisions),
             shards: compute_statuses_digest(&self.shards),
+        }
+    }
+}
+
+impl Body {
+    /// Returns the contents of a whole or pruned root block, or `None` on another tier.
+    pub fn root_contents(&self) -> Option<RootContents<'_>> {
+        let (decisions, shards) = match self {
+            Self::Root(body) => (&body.decisions[..], &body.shards),
+            Self::Pruned(body) => {
+                let (state, decisions) = body.root_parts()?;
+                (decisions, &state.shards)
+            }
+            _ => return None,
+        };
+        Some(RootContents { decisions, shards })
+    }
+
+    /// Returns the decisions of a whole or pruned root block; other tiers have none.
+    pub fn decisions(&self) -> &[Decision] {
+        self.root_contents()
+            .map_or(&[], |contents| contents.decisions)
+    }
+
+    pub(crate) fn compute_root_digests(&self) -> Option<RootBodyDigests> {
+        match self {
+            Self::Root(body) => Some(body.compute_digests()),
+            Self::Pruned(body) => {
+                let (state, decisions) = body.root_parts()?;
+                Some(state.compute_digests(decisions))
+            }
+            _ => None,
         }
     }
 }
@@ -100,6 +156,15 @@ fn compute_parent_state_digest(
 }
 
 impl PrunedBody {
+    /// Returns the state after a root block and its decisions, or `None` on another tier.
+    pub fn root_parts(&self) -> Option<(&PrunedRootBody, &[Decision])> {
+        match self {
+            Self::Root(state) => Some((state, &[])),
+            Self::DecidedRoot(state, decisions) => Some((state, decisions)),
+            Self::Shard { .. } | Self::Zone { .. } => None,
+        }
+    }
+
     /// Returns the digest of the body before it was pruned.
     pub(crate) fn compute_digest(&self) -> Digest {
         match self {
@@ -107,7 +172,10 @@ impl PrunedBody {
                 compute_shard_body_digest(std::iter::empty(), *evidence_digest)
             }
             Self::Zone { body_digest } => *body_digest,
-            Self::Root(body) => body.compute_digests().compute_body_digest(),
+            Self::Root(state) => state.compute_digests(&[]).compute_body_digest(),
+            Self::DecidedRoot(state, decisions) => {
+                state.compute_digests(decisions).compute_body_digest()
+            }
         }
     }
 
@@ -115,11 +183,9 @@ impl PrunedBody {
     /// depends on its entries, so it is `None`.
     pub fn derive_state_digest(&self, summary: &Summary) -> Option<Digest> {
         match (self, summary) {
-            (Self::Root(body), _) => Some(compute_parent_state_digest(
-                &body.receipt_frontier,
-                &body.zones,
-                &body.shards,
-            )),
+            (Self::Root(body) | Self::DecidedRoot(body, _), _) => Some(
+                compute_parent_state_digest(&body.receipt_frontier, &body.zones, &body.shards),
+            ),
             (Self::Zone { .. }, Summary::Zone(ZoneSummary { shards, .. })) => {
                 let children = Vec::from_iter(shards.iter().map(ShardStatus::progress));
                 Some(compute_parent_state_digest(
@@ -132,19 +198,17 @@ impl PrunedBody {
         }
     }
 
-    /// Rule PRUNE-1: tells whether `header` is that of an idle block and commits to every field.
+    /// Rule PRUNE-1: tells whether `header` commits to every field.
     pub fn matches_header(&self, header: &Header) -> bool {
         let matches_tier = match (self, header.chain) {
             (Self::Shard { .. }, ChainId::Shard(_)) | (Self::Zone { .. }, ChainId::Zone(_)) => true,
-            (Self::Root(_), ChainId::Root) => {
+            (Self::DecidedRoot(_, decisions), _) if decisions.is_empty() => false,
+            (Self::Root(_) | Self::DecidedRoot(..), ChainId::Root) => {
                 self.derive_state_digest(&header.summary) == Some(header.state_digest)
             }
             _ => false,
         };
-        matches_tier
-            && !header.records_key_change()
-            && !has_batch(header)
-            && self.compute_digest() == header.body_digest
+        matches_tier && !header.records_key_change() && self.compute_digest() == header.body_digest
     }
 }
 
@@ -188,13 +252,8 @@ impl Pruner {
         }
     }
 
-    /// Tells whether the block of `header` stays whole and [`Self::prune_block`] need not see it.
-    pub fn can_skip_block(header: &Header) -> bool {
-        has_batch(header)
-    }
-
-    /// Returns `block` with a pruned body, or `None` if it must stay whole: it is not idle, or it
-    /// holds an invalid certificate, which is evidence against its committee.
+    /// Returns `block` with a pruned body, or `None` if it must stay whole: it has a
+    /// transaction or a key change, or an invalid certificate, which is evidence against its committee.
     pub fn prune_block(
         &mut self,
         verifier: &impl CertificateVerifier,
@@ -204,17 +263,16 @@ impl Pruner {
             Body::Shard(body) => body.transactions.is_empty().then(|| PrunedBody::Shard {
                 evidence_digest: body.compute_evidence_digest(),
             }),
-            Body::Zone(reports) => {
-                (reports.iter().all(|report| report.outputs.is_empty())).then(|| PrunedBody::Zone {
-                    body_digest: block.body.compute_digest(),
-                })
-            }
+            Body::Zone(_) => Some(PrunedBody::Zone {
+                body_digest: block.body.compute_digest(),
+            }),
             Body::Root(body) => {
                 self.apply_root_body(body);
-                (body.decisions.is_empty()).then(|| self.prune_root_body(body))
+                Some(self.prune_root_body(body))
             }
             Body::Pruned(body) => {
-                if let PrunedBody::Root(body) = body {
+                if let Some((body, _)) = body.root_parts() {
+                    self.receipt_frontier.clone_from(&body.receipt_frontier);
                     self.zones.clone_from(&body.zones);
                 }
                 Some(body.clone())
@@ -244,11 +302,15 @@ impl Pruner {
     }
 
     fn prune_root_body(&self, body: &RootBody) -> PrunedBody {
-        PrunedBody::Root(Box::new(PrunedRootBody {
+        let state = Box::new(PrunedRootBody {
             reports_digest: body.compute_digests().reports,
             shards: body.shards.clone(),
             zones: self.zones.clone(),
             receipt_frontier: self.receipt_frontier.clone(),
-        }))
+        });
+        match body.decisions.is_empty() {
+            true => PrunedBody::Root(state),
+            false => PrunedBody::DecidedRoot(state, body.decisions.clone()),
+        }
     }
 }

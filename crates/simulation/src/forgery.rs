@@ -98,7 +98,7 @@ impl Forger<'_> {
         let mut state = (*head.state).clone();
         let first_height = head.height().saturating_sub(REPLAY_BLOCK_COUNT).max(1);
         let old_bodies: Vec<_> = (first_height..=head.height())
-            .filter_map(|height| Some(self.chain.read_block(height).ok()??.body))
+            .filter_map(|height| Some(self.chain.read_block(height)?.body))
             .collect();
         match (attack, &mut body) {
             (Attack::Equivocation, _) => context.timestamp_ms += 1,

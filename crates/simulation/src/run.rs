@@ -14,6 +14,7 @@ use rand_chacha::ChaCha20Rng;
 use shardnote_api::{NodeHandler, SubmitErrorCode, SubmitOrigin};
 use shardnote_checker::{CheckedSegment, Checker, Origin, Outcome, Property};
 use shardnote_gateway::DEFAULT_FORWARD_NODE_COUNT;
+use shardnote_history::SEGMENT_LIMIT;
 use shardnote_load::workload::{
     Members, SyntheticTraffic, Traffic, TransactionFactory, Workload, WorkloadOptions,
 };
@@ -278,9 +279,10 @@ impl Run {
         for (peer, node) in self.nodes.list_correct_nodes(chain) {
             let head = node.chain.head();
             while (digests.len() as u64) < head.height()
-                && let Ok(Some(segment)) =
-                    node.chain
-                        .read_segment(digests.len() as u64 + 1, 64, 1 << 20)
+                && let Some(segment) = node
+                    .chain
+                    .history()
+                    .read_segment(digests.len() as u64 + 1, SEGMENT_LIMIT)
             {
                 digests.extend(
                     segment

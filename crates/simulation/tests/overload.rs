@@ -170,7 +170,7 @@ fn read_blocks(cluster: &Cluster<Arc<NodeHandle>>, chain: ChainId) -> Vec<Block>
         return Vec::new();
     };
     (1..=node.chain.head().height())
-        .map(|height| node.chain.read_block(height).unwrap().unwrap())
+        .map(|height| node.chain.read_block(height).unwrap())
         .collect()
 }
 
@@ -210,7 +210,7 @@ fn generate_transaction(
         index: 0,
     }]
         .chain;
-    let header = chain.read_header_proof(1).unwrap().unwrap().header;
+    let header = chain.read_header_proof(1).unwrap().header;
     let effects = Effects {
         shard,
         anchor_height: header.height,

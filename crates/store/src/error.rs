@@ -28,6 +28,14 @@ pub enum StoreError {
         format_version: u32,
         supported_version: u32,
     },
+    /// The directory of a history belongs to another network or chain, or has a later format.
+    #[error(
+        "the history directory has owner={owner}, which is another format, network or chain than expected_prefix={expected_prefix}"
+    )]
+    ForeignHistory {
+        owner: String,
+        expected_prefix: String,
+    },
     /// The keys passed to [`Store::ingest`](crate::Store::ingest) are not strictly ascending.
     #[error("the ingested key at entry_index={entry_index} is not greater than the previous key")]
     UnsortedKeys { entry_index: u64 },

@@ -22,14 +22,14 @@ use crate::key_value::is_range_empty;
 use crate::scrub::start_scrub;
 use crate::sync_marker::SyncMarker;
 use crate::{
-    Durability, Entry, KeyRange, ScanLimit, Scrub, Store, StoreError, StoreReader, Table,
-    TableFile, WriteBatch,
+    Durability, Entry, EntryIterator, KeyRange, ScanLimit, Scrub, Store, StoreError, StoreReader,
+    Table, TableFile, WriteBatch,
 };
 
 /// The version of the table layout and of the keys that this crate defines.
 ///
-/// Version 2 adds packs of pruned blocks and sync markers. Opening a store of version 1 upgrades it.
-pub const FORMAT_VERSION: u32 = 2;
+/// Version 2 adds sync markers, and version 3 holds no blocks. Opening an older store upgrades it.
+pub const FORMAT_VERSION: u32 = 3;
 
 const FORMAT_VERSION_KEY: &[u8] = b"store_format_version";
 const CACHE_BYTES: u64 = 64 << 20;
@@ -140,7 +140,7 @@ impl FjallStore {
         })?;
         match bytes.map(u32::from_be_bytes) {
             Some(FORMAT_VERSION) => Ok(()),
-            None | Some(1) => {
+            None | Some(1..FORMAT_VERSION) => {
                 let mut batch = WriteBatch::new();
                 batch.put(
                     Table::Metadata,
@@ -261,6 +261,10 @@ impl StoreReader for FjallStore {
     ) -> Result<Option<Entry>, StoreError> {
         self.create_snapshot().get_last_entry(table, range)
     }
+
+    fn iterate_table(&self, table: Table) -> EntryIterator {
+        self.create_snapshot().iterate_table(table)
+    }
 }
 
 impl Store for FjallStore {
@@ -325,6 +329,13 @@ impl Store for FjallStore {
         Ok(())
     }
 
+    fn clear_table(&self, table: Table) -> Result<(), StoreError> {
+        let marker = self.lock_writes()?;
+        let clear = || self.get_keyspace(table).clear();
+        (self.absence_cache).track_write(AbsenceCache::list_all_slots(), clear)?;
+        self.sync_journal(&marker)
+    }
+
     fn start_scrub(&self, table: Table) -> Result<Scrub, StoreError> {
         start_scrub(&self.threads, &self.database, self.get_keyspace(table))
     }
@@ -385,6 +396,15 @@ impl StoreReader for FjallSnapshot {
             .map(read_entry)
             .transpose()
     }
+
+    fn iterate_table(&self, table: Table) -> EntryIterator {
+        // fjall's own iterators keep their snapshot open.
+        let entries = (self.keyspaces[table as usize].tree).iter(self.snapshot.seqno(), None);
+        Box::new(entries.map(|guard| {
+            let (key, value) = lsm_tree::Guard::into_inner(guard)?;
+            Ok((key.to_vec(), value.to_vec()))
+        }))
+    }
 }
 
 #[cfg(test)]
@@ -403,6 +423,32 @@ mod tests {
         store.start_scrub(Table::State).unwrap();
         let tracker = &store.database.supervisor.snapshot_tracker;
         assert_eq!(tracker.open_snapshots(), 0);
+    }
+
+    #[test]
+    fn an_iterator_keeps_its_entries_without_a_snapshot() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = FjallStore::open(directory.path()).unwrap();
+        let write_values = |value: u8| {
+            let mut batch = WriteBatch::new();
+            (0..1000u32).for_each(|index| batch.put(Table::State, index.to_be_bytes(), [value]));
+            store.write(batch, Durability::Synced).unwrap();
+            store.get_keyspace(Table::State).flush(true).unwrap();
+        };
+        write_values(1);
+        let entries = store.create_snapshot().iterate_table(Table::State);
+        assert_eq!(
+            store.database.supervisor.snapshot_tracker.open_snapshots(),
+            0
+        );
+        (2..5).for_each(write_values);
+        store.get_keyspace(Table::State).major_compact().unwrap();
+        assert_eq!(
+            entries
+                .filter(|entry| entry.as_ref().unwrap().1 == [1])
+                .count(),
+            1000
+        );
     }
 
     #[test]

@@ -8,6 +8,9 @@ use crate::{Scrub, StoreError};
 /// A key and its value.
 pub type Entry = (Vec<u8>, Vec<u8>);
 
+/// The entries of a table in ascending key order.
+pub type EntryIterator = Box<dyn Iterator<Item = Result<Entry, StoreError>> + Send>;
+
 /// The lower and the upper bound of a range of keys, in lexicographic order.
 pub type KeyRange<'a> = (Bound<&'a [u8]>, Bound<&'a [u8]>);
 
@@ -16,9 +19,9 @@ pub type KeyRange<'a> = (Bound<&'a [u8]>, Bound<&'a [u8]>);
 pub enum Table {
     /// The replicated key-value state of the ledger: nullifiers, accounts and anchors.
     State,
-    /// Large values that are written once: finalized blocks and their compact forms.
+    /// Large values that are written once. Stores of versions 1 and 2 kept their blocks here.
     Blocks,
-    /// Small records of the block archive: headers and certificates.
+    /// Small records about blocks: an audit's digests, or the headers of a store of version 1 or 2.
     Headers,
     /// Small records of the process that owns the store.
     Metadata,
@@ -116,6 +119,10 @@ pub trait StoreReader: Send + Sync {
         table: Table,
         range: KeyRange<'_>,
     ) -> Result<Option<Entry>, StoreError>;
+
+    /// Returns the entries that `table` has now. Unlike a snapshot, the iterator keeps no later
+    /// write in memory.
+    fn iterate_table(&self, table: Table) -> EntryIterator;
 }
 
 /// A key-value store. Every call may block on the disk.
@@ -135,6 +142,9 @@ pub trait Store: StoreReader {
         table: Table,
         entries: &mut dyn Iterator<Item = Entry>,
     ) -> Result<(), StoreError>;
+
+    /// Durably deletes all entries of `table` without reading them, and frees their space.
+    fn clear_table(&self, table: Table) -> Result<(), StoreError>;
 
     /// Starts to read and count the entries that `table` has now, with at most 6% of a core.
     fn start_scrub(&self, table: Table) -> Result<Scrub, StoreError>;

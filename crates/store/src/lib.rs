@@ -2,10 +2,8 @@
 //!
 //! [`Store`] is a synchronous key-value interface over a few fixed tables. [`FjallStore`]
 //! implements it on disk, and [`MemoryStore`] in memory for simulations.
-//! [`archive`] keeps finalized blocks in either.
 
 mod absence_cache;
-pub mod archive;
 mod background;
 mod compaction;
 mod error;
@@ -14,6 +12,7 @@ mod fjall_store;
 mod ingestion;
 mod key_value;
 mod memory_store;
+mod metadata;
 mod page_cache;
 mod quarantine;
 mod scrub;
@@ -24,9 +23,10 @@ pub use error::StoreError;
 pub use file_checks::check_files;
 pub use fjall_store::{FORMAT_VERSION, FjallStore};
 pub use key_value::{
-    Durability, Entry, KeyRange, ScanLimit, Store, StoreReader, Table, WriteBatch,
+    Durability, Entry, EntryIterator, KeyRange, ScanLimit, Store, StoreReader, Table, WriteBatch,
 };
 pub use memory_store::MemoryStore;
-pub use page_cache::sync_and_evict;
+pub use metadata::read_metadata;
+pub use page_cache::{evict_pages, sync_and_evict};
 pub use quarantine::quarantine_store;
 pub use scrub::Scrub;

@@ -5,8 +5,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use crate::key_value::{check_key_order, is_range_empty};
 use crate::{
-    Durability, Entry, KeyRange, ScanLimit, Scrub, Store, StoreError, StoreReader, Table,
-    WriteBatch,
+    Durability, Entry, EntryIterator, KeyRange, ScanLimit, Scrub, Store, StoreError, StoreReader,
+    Table, WriteBatch,
 };
 
 /// A deterministic [`Store`] that needs no files or threads.
@@ -122,6 +122,14 @@ impl StoreReader for Tables {
     ) -> Result<Option<Entry>, StoreError> {
         Ok(self.iterate_range(table, range).next_back())
     }
+
+    fn iterate_table(&self, table: Table) -> EntryIterator {
+        Box::new(
+            TableEntries::clone(&self.0[table as usize])
+                .into_iter()
+                .map(Ok),
+        )
+    }
 }
 
 impl StoreReader for MemoryStore {
@@ -144,6 +152,10 @@ impl StoreReader for MemoryStore {
         range: KeyRange<'_>,
     ) -> Result<Option<Entry>, StoreError> {
         self.lock_state().tables.get_last_entry(table, range)
+    }
+
+    fn iterate_table(&self, table: Table) -> EntryIterator {
+        self.lock_state().tables.iterate_table(table)
     }
 }
 
@@ -179,6 +191,11 @@ impl Store for MemoryStore {
             batch.put(table, key, value);
         }
         self.write(batch, Durability::Synced)
+    }
+
+    fn clear_table(&self, table: Table) -> Result<(), StoreError> {
+        self.lock_writable_state()?.tables.0[table as usize] = Arc::default();
+        self.write(WriteBatch::new(), Durability::Synced)
     }
 
     fn start_scrub(&self, table: Table) -> Result<Scrub, StoreError> {

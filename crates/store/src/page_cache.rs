@@ -12,7 +12,7 @@ pub fn sync_and_evict(file: &File) -> io::Result<()> {
 }
 
 /// Frees the clean cached pages of `file`.
-pub(crate) fn evict_pages(file: &File) -> io::Result<()> {
+pub fn evict_pages(file: &File) -> io::Result<()> {
     #[cfg(target_os = "linux")]
     {
         use nix::fcntl::{PosixFadviseAdvice::POSIX_FADV_DONTNEED, posix_fadvise};

@@ -183,21 +183,23 @@ fn fjall_store_refuses_a_second_process_and_another_format_version() {
     assert_eq!(FjallStore::open(directory.path()).err(), Some(expected));
 }
 
-/// Release 0.1.0 refuses every version but 1, so it cannot misread a pack.
+/// Older releases refuse version 3, so they cannot take a store without blocks for a damaged one.
 #[test]
-fn fjall_store_writes_version_2_and_upgrades_version_1() {
+fn fjall_store_writes_version_3_and_upgrades_versions_1_and_2() {
     let (directory, key) = (tempfile::tempdir().unwrap(), *b"store_format_version");
-    let expected_version = Ok(Some(2u32.to_be_bytes().to_vec()));
-    let store = FjallStore::open(directory.path()).unwrap();
-    assert_eq!(store.get(Table::Metadata, &key), expected_version);
-    let mut batch = WriteBatch::new();
-    batch.put(Table::Metadata, key, 1u32.to_be_bytes());
-    batch.put(Table::State, [1], [7]);
-    store.write(batch, Durability::Synced).unwrap();
-    drop(store);
-    let store = FjallStore::open(directory.path()).unwrap();
-    assert_eq!(store.get(Table::Metadata, &key), expected_version);
-    assert_eq!(store.get(Table::State, &[1]), Ok(Some(vec![7])));
+    let expected_version = Ok(Some(3u32.to_be_bytes().to_vec()));
+    for old_version in [1u32, 2] {
+        let store = FjallStore::open(directory.path()).unwrap();
+        assert_eq!(store.get(Table::Metadata, &key), expected_version);
+        let mut batch = WriteBatch::new();
+        batch.put(Table::Metadata, key, old_version.to_be_bytes());
+        batch.put(Table::State, [1], [7]);
+        store.write(batch, Durability::Synced).unwrap();
+        drop(store);
+        let store = FjallStore::open(directory.path()).unwrap();
+        assert_eq!(store.get(Table::Metadata, &key), expected_version);
+        assert_eq!(store.get(Table::State, &[1]), Ok(Some(vec![7])));
+    }
 }
 
 #[test]

@@ -38,6 +38,7 @@ use shardnote_protocol::{
     block::Block,
     certificate::Segment,
     chain::{ChainId, ShardId},
+    compact::ChainHead,
     encryption::{CompactOutput, Output},
     keys::Mnemonic,
     network::{NETWORK_FILE_VERSION, Network, NodeEndpoint},
@@ -104,6 +105,15 @@ impl NodeHandler for ChainReplay {
     fn read_segment(&self, start_height: u64) -> Result<Segment<Block>, ApiError> {
         let block = &self.ledger.chains[&self.chain].blocks[start_height as usize];
         Ok(self.ledger.network.certify_blocks(vec![block.clone()]))
+    }
+
+    fn read_frame(&self, _: std::ops::Range<u64>) -> Vec<Segment<Block>> {
+        Vec::new()
+    }
+
+    /// Without a head, the gateway reads every block from the stream.
+    fn get_head(&self) -> Option<ChainHead> {
+        None
     }
 }
 

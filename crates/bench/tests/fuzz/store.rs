@@ -1,7 +1,13 @@
-//! The records of an archive, and the files that a store checks before it opens them.
+//! The files of a history, and the files that a store checks before it opens them.
 
-use std::fs::{self, File};
+use std::{
+    fs::{self, File},
+    sync::Arc,
+};
 
+use shardnote_history::{
+    History, HistoryOptions, MemoryFiles, SEGMENT_LIMIT, compress_frame, decode_frame, decode_pack,
+};
 use shardnote_ledger::{execute_pruned_block, testing::TestLedger};
 use shardnote_protocol::{
     block::{Block, Body},
@@ -10,32 +16,21 @@ use shardnote_protocol::{
     committee_tracker::CommitteeTracker,
     encoding::encode,
     header::Header,
-    pruning::Pruner,
 };
-use shardnote_store::{
-    Durability, FjallStore, MemoryStore, ScanLimit, Store, StoreReader, Table, WriteBatch,
-    archive::{
-        ArchiveReader, PACK_HEIGHT_COUNT, SEGMENT_LIMIT, decode_pack, encode_pack,
-        prune_next_range, put_block, put_segment,
-    },
-    check_files,
-};
+use shardnote_store::{Durability, FjallStore, Store, Table, WriteBatch, check_files};
 
 use crate::{
     formats::{Fixture, SHARD, Target},
     services::overwrite_file,
 };
 
-/// The kind of the record, the root's tier and index, and height 0.
-const ROOT_PRUNING_CURSOR_KEY: [u8; 11] = [4, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
-
 pub fn list_targets(fixture: &'static Fixture) -> Vec<Target> {
     let mut targets = vec![
-        create_archive_target(fixture),
+        create_history_file_target(fixture),
         create_pack_target(fixture),
         create_pruned_block_target(fixture),
         create_pruned_segment_target(fixture),
-        create_pruning_cursor_target(fixture),
+        create_frame_target(fixture),
     ];
     targets.extend(list_file_targets());
     targets
@@ -57,7 +52,11 @@ fn list_pruned_blocks(ledger: &TestLedger, epoch_count: usize) -> Vec<Vec<Block>
 
 fn create_pack_target(fixture: &'static Fixture) -> Target {
     let chains = list_pruned_blocks(&fixture.ledger, 4);
-    let seeds = chains.iter().map(|blocks| encode_pack(blocks).unwrap());
+    // A pack of one block is that block's row.
+    let seeds = chains.iter().map(|blocks| {
+        let row = borsh::to_vec(&blocks[0]).unwrap();
+        encode(&(row.len() as u32, zstd::bulk::compress(&row, 1).unwrap()))
+    });
     Target::new("archive_pack", seeds.collect(), |bytes| {
         decode_pack(bytes).is_ok()
     })
@@ -76,54 +75,46 @@ fn create_pruned_block_target(fixture: &'static Fixture) -> Target {
     })
 }
 
-/// An input is the index of a record of the archive, followed by its new value.
-fn create_archive_target(fixture: &'static Fixture) -> Target {
-    let chain = ChainId::Shard(SHARD);
-    let blocks = fixture.ledger.chains[&chain].blocks[1..].to_vec();
-    let (store, mut batch) = (MemoryStore::default(), WriteBatch::new());
-    put_segment(&mut batch, &fixture.ledger.network.certify_blocks(blocks));
-    store.write(batch, Durability::Buffered).unwrap();
-    let limit = ScanLimit {
-        max_count: 100,
-        ..SEGMENT_LIMIT
-    };
-    let records: Vec<_> = [Table::Blocks, Table::Headers]
-        .into_iter()
-        .flat_map(|table| {
-            let entries = store.scan(
-                table,
-                (std::ops::Bound::Unbounded, std::ops::Bound::Unbounded),
-                limit,
-            );
-            entries
-                .unwrap()
-                .into_iter()
-                .map(move |entry| (table, entry))
-        })
-        .collect();
-    let seeds = records
-        .iter()
-        .zip(0..)
-        .map(|((_, (_, value)), index)| [&[index], &value[..]].concat());
-    Target::new("archive_records", seeds.collect(), move |bytes| {
-        let mut batch = WriteBatch::new();
-        for ((table, (key, value)), index) in records.iter().zip(0..) {
-            batch.put(
-                *table,
-                &key[..],
-                bytes.strip_prefix(&[index]).unwrap_or(value),
-            );
-        }
-        store.write(batch, Durability::Buffered).unwrap();
-        let reader = ArchiveReader::new(&store, chain);
-        let first_block = ScanLimit {
-            max_count: 1,
-            ..limit
-        };
-        [limit, first_block].map(|limit| {
-            reader.read_headers(1, limit).is_ok() & reader.read_segment(1, limit).is_ok()
-        }) == [true; 2]
+fn create_frame_target(fixture: &'static Fixture) -> Target {
+    let chains = list_pruned_blocks(&fixture.ledger, 4).into_iter();
+    let segments = chains.map(|blocks| fixture.ledger.network.certify_blocks(blocks));
+    let seeds = segments.map(|segment| compress_frame(&[segment]).unwrap());
+    Target::new("history_frame", seeds.collect(), |bytes| {
+        decode_frame(bytes).is_ok()
     })
+}
+
+/// An input is the only log file of a history, which must return no other blocks than it was given.
+fn create_history_file_target(fixture: &'static Fixture) -> Target {
+    let chain = ChainId::Shard(SHARD);
+    let open_history = move |files: &Arc<MemoryFiles>| {
+        History::open(
+            files.clone(),
+            fixture.genesis.clone(),
+            chain,
+            HistoryOptions::new(None),
+        )
+        .unwrap()
+    };
+    let blocks = &fixture.ledger.chains[&chain].blocks[1..2];
+    let (files, segment) = (
+        Arc::default(),
+        fixture.ledger.network.certify_blocks(blocks.to_vec()),
+    );
+    open_history(&files).append_segments(&[segment]).unwrap();
+    // The second start appends the index.
+    open_history(&files);
+    let mut seeds = Vec::new();
+    files.modify_files(|_, contents| seeds.push(contents.clone()));
+    let target = Target::new("history_file", seeds, move |bytes| {
+        let files = Arc::new(MemoryFiles::clone(&files));
+        files.modify_files(|_, contents| *contents = bytes.to_vec());
+        let segment = open_history(&files).read_segment(1, SEGMENT_LIMIT);
+        segment
+            .inspect(|segment| assert_eq!(segment.blocks, blocks))
+            .is_some()
+    });
+    target.with_cost(100)
 }
 
 fn create_pruned_segment_target(fixture: &'static Fixture) -> Target {
@@ -144,36 +135,6 @@ fn create_pruned_segment_target(fixture: &'static Fixture) -> Target {
             })
         },
     )
-}
-
-/// The archive has the first blocks and the last of a range, so a call prunes up to the gap.
-fn create_pruning_cursor_target(fixture: &'static Fixture) -> Target {
-    let (store, mut batch) = (MemoryStore::default(), WriteBatch::new());
-    let mut last_block = fixture.blocks[0].clone();
-    last_block.header.height = PACK_HEIGHT_COUNT;
-    let blocks = &fixture.ledger.chains[&ChainId::Root].blocks[1..];
-    for block in blocks.iter().chain([&last_block]) {
-        put_block(&mut batch, block, None);
-    }
-    store.write(batch, Durability::Buffered).unwrap();
-    let mut head = last_block.header;
-    head.height *= 4;
-    head.context.timestamp_ms *= 2;
-    let prune_range = move |cursor: &[u8]| {
-        let mut batch = WriteBatch::new();
-        batch.put(Table::Headers, ROOT_PRUNING_CURSOR_KEY, cursor);
-        store.write(batch, Durability::Buffered).unwrap();
-        prune_next_range(&store, &fixture.genesis, &head).is_ok()
-    };
-    assert!(!prune_range(&[]), "the archive does not read the cursor");
-    let mut pruner = Pruner::new(&fixture.genesis);
-    for next_height in [u64::MAX, u64::MAX - PACK_HEIGHT_COUNT] {
-        assert!(!prune_range(&encode(&(next_height, &pruner))));
-    }
-    let mut seeds = vec![encode(&(1u64, &pruner))];
-    pruner.prune_block(&fixture.genesis, &fixture.blocks[0]);
-    seeds.push(encode(&(1u64, pruner)));
-    Target::new("pruning_cursor", seeds, prune_range)
 }
 
 /// Returns the paths and contents of the files that [`check_files`] decodes, from a new store.

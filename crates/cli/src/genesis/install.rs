@@ -97,6 +97,7 @@ impl InitNode {
             [self.peer_port, self.api_port],
         )?;
         let config = NodeConfig {
+            range_height_count: None,
             network_file: NETWORK_FILE_NAME.into(),
             key_file: KEY_FILE_NAME.into(),
             data_directory: DATA_DIRECTORY_NAME.into(),

@@ -13,7 +13,6 @@ use shardnote_pir::operator::TableMetrics;
 use shardnote_protocol::chain::ChainId;
 
 use super::report::{ChainReport, StatusReport};
-use crate::reads::get_read_failure_count;
 
 pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -57,7 +56,12 @@ impl Counters {
     }
 
     /// Returns all metrics in the OpenMetrics text format.
-    pub fn encode_metrics(&self, report: &StatusReport, tables: Option<TableMetrics>) -> String {
+    pub fn encode_metrics(
+        &self,
+        report: &StatusReport,
+        tables: Option<TableMetrics>,
+        damaged_frame_total: u64,
+    ) -> String {
         let mut registry = Registry::with_prefix("shardnote_gateway");
         registry.register(
             "submissions",
@@ -89,7 +93,7 @@ impl Counters {
             (
                 "read_failures",
                 "Reads that found the archive corrupt or unreadable",
-                get_read_failure_count(),
+                damaged_frame_total,
             ),
             (
                 "decided_batches",

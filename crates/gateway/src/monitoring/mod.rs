@@ -141,11 +141,20 @@ async fn serve_report(State(monitor): State<Arc<Monitor>>) -> impl IntoResponse 
 
 async fn serve_metrics(State(monitor): State<Arc<Monitor>>) -> impl IntoResponse {
     let report = monitor.clone().get_report().await;
+    let damaged_frame_counts = (monitor.archive.list_chains()).map(|chain| {
+        monitor
+            .archive
+            .get_history(chain)
+            .coverage()
+            .damaged_frame_total
+    });
     (
         [(header::CONTENT_TYPE, metrics::CONTENT_TYPE)],
-        monitor
-            .counters
-            .encode_metrics(&report, monitor.table_metrics()),
+        monitor.counters.encode_metrics(
+            &report,
+            monitor.table_metrics(),
+            damaged_frame_counts.sum(),
+        ),
     )
 }
 

@@ -71,7 +71,8 @@ impl TransactionIndex {
         let anchor_ms = match effects.anchor_height {
             0 => archive.genesis.timestamp_ms,
             height => {
-                require_record(archive.get_reader(chain).get_header(height))?
+                require_record(archive.get_history(chain).read_block(height))?
+                    .header
                     .context
                     .timestamp_ms
             }
@@ -86,7 +87,7 @@ impl TransactionIndex {
         };
         let read_block = |height| {
             self.blocks.get_or_insert_with(&height, || {
-                let block = require_record(archive.get_reader(chain).get_block(height))?;
+                let block = require_record(archive.get_history(chain).read_block(height))?;
                 Ok::<_, ApiError>(Arc::new(CachedBlock {
                     block,
                     tree: OnceLock::new(),

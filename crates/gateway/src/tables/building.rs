@@ -37,7 +37,7 @@ impl EpochSource for ArchiveSource {
         height: u64,
     ) -> Result<Vec<PayerCiphertext>, TableError> {
         let chain = ChainId::Shard(shard);
-        let body = (self.0.read_body(chain, height).ok().flatten()).ok_or_else(|| {
+        let body = (self.0.read_body(chain, height)).ok_or_else(|| {
             TableError::Source(format!("it lacks height={height} of chain={chain}"))
         })?;
         let outputs = body

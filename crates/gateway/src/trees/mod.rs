@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use shardnote_api::ApiError;
-use shardnote_protocol::block::Body;
+use shardnote_history::SEGMENT_LIMIT;
 use shardnote_protocol::chain::ChainId;
 use shardnote_protocol::field::FieldElement;
 use shardnote_protocol::header::Header;
@@ -22,7 +22,6 @@ use shardnote_protocol::poseidon::Domain;
 use shardnote_protocol::settlement::{Decision, Leaf};
 use shardnote_protocol::spend_context::LeafPath;
 use shardnote_protocol::tree::{ARITY, Frontier, Group, GroupId, LEDGER_TREE_DEPTH};
-use shardnote_store::archive::SEGMENT_LIMIT;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
@@ -74,6 +73,13 @@ impl Trees {
             leaves: Vec::new(),
             first_position: 0,
             remaining_rebuild_count: MAX_REBUILT_GROUP_COUNT,
+        }
+    }
+
+    /// Stores a complete group. After a failure, the group is computed again when it is needed.
+    pub fn store_group(&self, chain: ChainId, id: GroupId, group: &Group) {
+        if let Err(error) = self.files[&chain].write_group(id, group) {
+            tracing::debug!(%error, %chain, "cannot store a tree group");
         }
     }
 
@@ -148,9 +154,7 @@ impl TreeReader<'_> {
                 None => self.read_leaf(index)?.compute_hash(),
             };
         }
-        if let Err(error) = file.write_group(id, &group) {
-            tracing::debug!(%error, chain = %self.chain, "cannot store a tree group");
-        }
+        self.trees.store_group(self.chain, id, &group);
         Some(group)
     }
 
@@ -159,20 +163,20 @@ impl TreeReader<'_> {
             .contains(&position)
         {
             let archive = &self.trees.archive;
-            let reader = archive.get_reader(self.chain);
+            let history = archive.get_history(self.chain);
             let heights = 1..archive.get_state(self.chain).height();
             let has_leaf = |height| {
-                let header = reader.get_header(height).ok().flatten();
+                let header = history.read_block(height).map(|block| block.header);
                 Ok::<_, Infallible>(header.is_some_and(|header| count_leaves(&header) > position))
             };
             let Ok(height) = find_first_height(heights, has_leaf);
-            let blocks = reader.read_segment(height, SEGMENT_LIMIT).ok()??.blocks;
+            let blocks = history.read_segment(height, SEGMENT_LIMIT)?.blocks;
             self.leaves.clear();
             for block in &blocks {
                 self.leaves
                     .extend(block.header.batch_header().map(|batch| batch.local_leaf()));
                 self.leaves
-                    .extend(get_decisions(&block.body).iter().map(Decision::leaf));
+                    .extend(block.body.decisions().iter().map(Decision::leaf));
             }
             self.first_position =
                 count_leaves(&blocks.last()?.header).checked_sub(self.leaves.len() as u64)?;
@@ -180,14 +184,6 @@ impl TreeReader<'_> {
         self.leaves
             .get(position.checked_sub(self.first_position)? as usize)
             .copied()
-    }
-}
-
-/// Returns the decisions of a root block; other tiers have none.
-pub fn get_decisions(body: &Body) -> &[Decision] {
-    match body {
-        Body::Root(body) => &body.decisions,
-        Body::Shard(_) | Body::Zone(_) | Body::Pruned(_) => &[],
     }
 }
 

@@ -54,14 +54,18 @@ async fn moves_on_when_its_source_dies_or_falls_silent() {
 async fn leaves_a_source_that_delivers_old_blocks_steadily() {
     // The slow node is never silent for an eighth of this epoch.
     let mut network = MockNetwork::start_with(1, 1, |parameters| {
-        parameters.timing = Timing::from_epoch_ms(10_000);
+        parameters.timing = Timing::from_epoch_ms(2_000);
         parameters.timestamp_ms -= 3_600_000;
     });
+    network.set_chain_behavior(SHARD_CHAIN, Behavior::Dead);
     network.set_behavior(SHARD_CHAIN, [0], Behavior::Slow);
-    network.run_epochs(50);
-    network
-        .assert_follows(&network.start_gateway().await, SHARD_CHAIN)
-        .await;
+    network.run_epochs(120);
+    let gateway = network.start_gateway().await;
+    let segment = gateway.client.get_blocks(SHARD_CHAIN, 1, TIMEOUT).await;
+    assert!(segment.unwrap().is_some());
+    // The slow node's next block always arrives before the first reply of any other node.
+    network.set_behavior(SHARD_CHAIN, 1..10, Behavior::Distant);
+    network.assert_follows(&gateway, SHARD_CHAIN).await;
     let read_count = network.nodes[&SHARD_CHAIN][0]
         .read_count
         .load(Ordering::Relaxed);
@@ -123,11 +127,17 @@ async fn resumes_from_its_own_disk() {
 }
 
 #[tokio::test]
-async fn rebuilds_a_corrupt_archive_and_refuses_that_of_another_network() {
+async fn keeps_its_blocks_if_its_store_is_corrupt_and_refuses_the_data_of_another_network() {
     let mut network = MockNetwork::start();
     network.run_epochs(2);
     let config = network.build_config();
+    network
+        .assert_follows_all(&network.start_gateway().await)
+        .await;
     drop(open_gateway(config.clone()).await.unwrap());
+    for chain in network.genesis.list_chains() {
+        network.set_chain_behavior(chain, Behavior::Dead);
+    }
     std::fs::write(config.data_directory.join("archive/version"), "garbage").unwrap();
     network
         .assert_follows_all(&network.start_gateway().await)

@@ -2,39 +2,37 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::num::NonZeroU32;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use rand::{RngExt, SeedableRng};
+use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use shardnote_api::{ClientOptions, GatewayClient};
 use shardnote_gateway::{Gateway, GatewayConfig, GatewayError};
-use shardnote_ledger::read_account;
+use shardnote_history::{History, HistoryOptions, MemoryFiles};
 use shardnote_ledger::testing::TestLedger;
 use shardnote_protocol::certificate::{Linked, Segment};
 use shardnote_protocol::chain::{ChainId, ShardId, ZoneId};
-use shardnote_protocol::field::FieldElement;
+use shardnote_protocol::compact::ChainHead;
 use shardnote_protocol::genesis::{COMMITTEE_SIZE, Genesis, GenesisParameters, Timing};
 use shardnote_protocol::network::{NETWORK_FILE_VERSION, Network, NodeEndpoint};
-use shardnote_protocol::note::Nullifier;
 use shardnote_protocol::testing::TestNetwork;
-use shardnote_protocol::testing::generate_output;
-use shardnote_protocol::transaction::{
-    Authorization, ClearDebit, Effects, ProofBytes, Transaction,
-};
-use shardnote_store::archive::put_block;
-use shardnote_store::{Durability, MemoryStore, Store, StoreError, WriteBatch};
+use shardnote_protocol::transaction::Transaction;
+use shardnote_store::StoreError;
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::task::{JoinHandle, JoinSet};
 
-use crate::mock_node::{Behavior, MockNode};
+use crate::mock_node::{Behavior, MockChain, MockNode};
 
 pub const EPOCH_MS: u64 = 400;
 /// How long a test waits for something that must happen.
 pub const TIMEOUT: Duration = Duration::from_secs(30);
+pub const RANGE_HEIGHT_COUNT: u64 = 256;
 pub const SHARD: ShardId = ShardId(0);
 pub const SHARD_CHAIN: ChainId = ChainId::Shard(SHARD);
 pub const OTHER_SHARD: ShardId = ShardId(1);
@@ -45,9 +43,7 @@ pub struct MockNetwork {
     pub genesis: Arc<Genesis>,
     pub directory: TempDir,
     pub nodes: BTreeMap<ChainId, Vec<Arc<MockNode>>>,
-    /// The height up to which the nodes of each chain deliver blocks.
-    pub heights: BTreeMap<ChainId, watch::Sender<u64>>,
-    pub store: Arc<MemoryStore>,
+    pub chains: BTreeMap<ChainId, Arc<MockChain>>,
     rng: ChaCha20Rng,
     tasks: JoinSet<()>,
 }
@@ -76,19 +72,25 @@ impl MockNetwork {
         });
         let genesis = test_network.genesis.clone();
         let ledger = TestLedger::new(test_network);
-        let store = Arc::new(MemoryStore::new());
-        let (mut nodes, mut heights, mut endpoints, mut tasks) =
+        let (mut nodes, mut chains, mut endpoints, mut tasks) =
             (BTreeMap::new(), BTreeMap::new(), Vec::new(), JoinSet::new());
         for chain in genesis.list_chains() {
-            let height = watch::Sender::new(0);
+            let options = HistoryOptions {
+                min_active_epoch_count: 0,
+                ..HistoryOptions::new(NonZeroU32::new(RANGE_HEIGHT_COUNT as u32))
+            };
+            let files = Arc::new(MemoryFiles::default());
+            let blocks = Arc::new(MockChain {
+                history: History::open(files, genesis.clone(), chain, options).unwrap(),
+                head: watch::Sender::new(None),
+            });
             let mut committee = Vec::new();
             for &public_key in &genesis.get_committee(chain).unwrap().members {
                 let node = Arc::new(MockNode::new(
                     chain,
                     committee.len() as u8,
                     ledger.committees.clone(),
-                    store.clone(),
-                    height.subscribe(),
+                    blocks.clone(),
                 ));
                 node.set_behavior(Behavior::Correct, &mut tasks);
                 endpoints.push(NodeEndpoint {
@@ -99,7 +101,7 @@ impl MockNetwork {
                 committee.push(node);
             }
             nodes.insert(chain, committee);
-            heights.insert(chain, height);
+            chains.insert(chain, blocks);
         }
         let directory = tempfile::tempdir().unwrap();
         let network = Network {
@@ -116,8 +118,7 @@ impl MockNetwork {
             genesis,
             directory,
             nodes,
-            heights,
-            store,
+            chains,
             rng: ChaCha20Rng::seed_from_u64(1),
             tasks,
         }
@@ -140,31 +141,7 @@ impl MockNetwork {
 
     /// Returns a payment with random contents, which the ledger accepts. Its proof is invalid.
     pub fn generate_payment(&mut self, shard: ShardId) -> Transaction {
-        let opening = self.ledger.chains[&ChainId::Shard(shard)]
-            .state
-            .header
-            .anchor_opening()
-            .unwrap();
-        let rng = &mut self.rng;
-        let nullifiers = (0..2)
-            .map(|_| Nullifier(FieldElement::generate(rng)))
-            .collect();
-        let outputs = (0..2).map(|_| generate_output(rng)).collect();
-        Transaction {
-            effects: Effects {
-                shard,
-                anchor_height: opening.height,
-                anchor: opening.compute_anchor(),
-                nullifiers,
-                outputs,
-                debit: None,
-                credit: None,
-            },
-            authorization: Authorization {
-                proof: Some(ProofBytes(rng.random())),
-                signature: None,
-            },
-        }
+        self.ledger.generate_transaction(shard, None, &mut self.rng)
     }
 
     pub fn generate_payments(&mut self, shard: ShardId, count: usize) -> Vec<Transaction> {
@@ -175,25 +152,9 @@ impl MockNetwork {
     /// first, because the fees must not make the private pool negative.
     pub fn save_payments(&mut self, shard: ShardId, payment_count: usize) {
         let mut payments = self.generate_payments(shard, payment_count);
-        let clear_key = self
+        payments[0] = self
             .ledger
-            .network
-            .derive_treasury_key(shard)
-            .derive_clear_key();
-        let account = clear_key.public_key();
-        let nonce = read_account(
-            &self.ledger.chains[&ChainId::Shard(shard)].entries,
-            &account,
-        )
-        .unwrap()
-        .nonce;
-        payments[0].effects.debit = Some(ClearDebit {
-            account,
-            nonce,
-            amount: 100_000,
-        });
-        payments[0].authorization.signature =
-            Some(payments[0].effects.sign(self.genesis.id(), &clear_key));
+            .generate_transaction(shard, Some(100_000), &mut self.rng);
         let payments: Vec<_> = payments.into_iter().map(Arc::new).collect();
         self.ledger.save_transactions(shard, &payments).unwrap();
     }
@@ -211,25 +172,24 @@ impl MockNetwork {
 
     /// Gives the nodes all new blocks. Only the newest one of each chain gets a certificate.
     pub fn publish_blocks(&mut self) {
-        for (chain, height) in &self.heights {
-            self.store_blocks(*chain, *height.borrow() + 1, self.get_height(*chain));
-            height.send_replace(self.get_height(*chain));
+        for chain in self.genesis.list_chains() {
+            self.publish_chain(chain, self.get_height(chain));
         }
     }
 
-    /// Adds blocks to the nodes' store, with a certificate for the one at `last_height`.
-    pub fn store_blocks(&self, chain: ChainId, first_height: u64, last_height: u64) {
-        let mut batch = WriteBatch::new();
-        for height in first_height..=last_height {
-            let block = &self.ledger.chains[&chain].blocks[height as usize];
-            let proof = (height == last_height).then(|| self.ledger.certify_block(block));
-            put_block(
-                &mut batch,
-                block,
-                proof.as_ref().map(|proof| &proof.certificate),
+    /// Gives the nodes of `chain` its new blocks up to `height`, with a certificate for the last one.
+    pub fn publish_chain(&self, chain: ChainId, height: u64) {
+        let (mock, ledger) = (&self.chains[&chain], &self.ledger.chains[&chain]);
+        let blocks = &ledger.blocks[mock.height() as usize + 1..=height as usize];
+        if let Some(last) = blocks.last() {
+            let segment = self.ledger.network.certify_blocks(blocks.to_vec());
+            mock.history.append_segments(&[segment]).unwrap();
+            let (proof, frontier) = (
+                self.ledger.network.certify_header(&last.header),
+                ledger.state.frontier().clone(),
             );
+            mock.head.send_replace(Some(ChainHead { proof, frontier }));
         }
-        self.store.write(batch, Durability::Synced).unwrap();
     }
 
     pub fn get_height(&self, chain: ChainId) -> u64 {
@@ -243,6 +203,20 @@ impl MockNetwork {
             directory.join("data"),
             ([127, 0, 0, 1], 0).into(),
         )
+    }
+
+    /// Returns the gateway's history files of `chain` that have `extension`, by height.
+    pub fn list_history_files(&self, chain: ChainId, extension: &str) -> Vec<PathBuf> {
+        let directory = self.directory.path().join(format!("data/history/{chain}"));
+        let mut paths = Vec::from_iter(
+            directory
+                .read_dir()
+                .unwrap()
+                .map(|entry| entry.unwrap().path()),
+        );
+        paths.retain(|path| path.extension().is_some_and(|other| other == extension));
+        paths.sort();
+        paths
     }
 
     pub fn create_client(&self, url: &str, options: &ClientOptions) -> GatewayClient {
@@ -276,16 +250,15 @@ impl MockNetwork {
         let mut blocks = Vec::new();
         while (blocks.len() as u64) < self.get_height(chain) {
             let height = blocks.len() as u64 + 1;
-            let segment = gateway
-                .client
-                .get_blocks(chain, height, TIMEOUT)
-                .await
-                .unwrap();
-            blocks.extend(self.verify_segment(
-                segment.expect("the gateway follows the chain"),
-                chain,
-                height,
-            ));
+            // A height that the backfill has not reached is `NotFound`.
+            let segment = wait_until(async || {
+                gateway
+                    .client
+                    .get_blocks(chain, height, TIMEOUT)
+                    .await
+                    .ok()?
+            });
+            blocks.extend(self.verify_segment(segment.await, chain, height));
         }
         assert!(
             blocks == self.ledger.chains[&chain].blocks[1..],

@@ -150,9 +150,7 @@ async fn measure_ingest_rate() {
                 if step_index == STEP_COUNT / 2 {
                     network.set_behavior(chain, 0..3, Behavior::Silent);
                 }
-                let first_height = *network.heights[&chain].borrow() + 1;
-                network.store_blocks(chain, first_height, height);
-                network.heights[&chain].send_replace(height);
+                network.publish_chain(chain, height);
                 publications
                     .entry(chain)
                     .or_default()

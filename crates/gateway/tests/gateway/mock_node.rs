@@ -1,19 +1,20 @@
 //! A node whose blocks and faults a test controls.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use shardnote_api::server::{OperatorAuthenticator, ServerOptions};
 use shardnote_api::*;
+use shardnote_history::{History, SEGMENT_LIMIT};
 use shardnote_protocol::block::{Block, Body};
 use shardnote_protocol::certificate::Segment;
 use shardnote_protocol::chain::ChainId;
 use shardnote_protocol::committee_tracker::CommitteeTracker;
+use shardnote_protocol::compact::ChainHead;
 use shardnote_protocol::operator::{Operator, OperatorKey};
 use shardnote_protocol::transaction::Transaction;
-use shardnote_store::MemoryStore;
-use shardnote_store::archive::{ArchiveReader, SEGMENT_LIMIT};
 use tokio::net::TcpSocket;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -42,16 +43,36 @@ pub enum Behavior {
     BudgetExhausted,
     /// Removes a signature from each certificate.
     ShortCertificate,
-    /// Empties the body of the first block of each segment.
+    /// Empties the body of the first block of each segment, and the tree of its head.
     AlteredBody,
+    /// Sends no frame, and streams nothing from height 1.
+    WithoutHistory,
+    /// Sends each segment after 150 ms.
+    Distant,
+}
+
+/// What all nodes of one chain serve.
+pub struct MockChain {
+    pub history: Arc<History>,
+    /// The nodes stream blocks up to this one.
+    pub head: watch::Sender<Option<ChainHead>>,
+}
+
+impl MockChain {
+    pub fn height(&self) -> u64 {
+        get_height(&self.head.borrow())
+    }
+}
+
+fn get_height(head: &Option<ChainHead>) -> u64 {
+    head.as_ref().map_or(0, |head| head.proof.header.height)
 }
 
 pub struct MockNode {
     chain: ChainId,
     signer_index: u8,
     committees: CommitteeTracker,
-    store: Arc<MemoryStore>,
-    height: watch::Receiver<u64>,
+    blocks: Arc<MockChain>,
     behavior: watch::Sender<Behavior>,
     /// Bound but not listening, so that no other process takes the port of a dead node.
     reserved_socket: TcpSocket,
@@ -60,20 +81,18 @@ pub struct MockNode {
 }
 
 impl MockNode {
-    /// Creates a dead node that serves `store` up to `height` once it is alive.
+    /// Creates a dead node that serves `blocks` once it is alive.
     pub fn new(
         chain: ChainId,
         signer_index: u8,
         committees: CommitteeTracker,
-        store: Arc<MemoryStore>,
-        height: watch::Receiver<u64>,
+        blocks: Arc<MockChain>,
     ) -> Self {
         Self {
             chain,
             signer_index,
             committees,
-            store,
-            height,
+            blocks,
             behavior: watch::Sender::new(Behavior::Dead),
             reserved_socket: reserve_port(),
             read_count: AtomicU64::new(0),
@@ -122,6 +141,14 @@ impl MockNode {
         });
     }
 
+    fn forge_segment(&self, segment: &mut Segment<Block>) {
+        match *self.behavior.borrow() {
+            Behavior::ShortCertificate => drop(segment.certificate.signatures.pop()),
+            Behavior::AlteredBody => segment.blocks[0].body = Body::Shard(Default::default()),
+            _ => {}
+        }
+    }
+
     async fn wait_while_silent(&self) -> Behavior {
         *self
             .behavior
@@ -167,11 +194,9 @@ impl NodeHandler for MockNode {
     }
 
     fn get_status(&self) -> NodeStatus {
-        let height = *self.height.borrow();
-        let header = ArchiveReader::new(&*self.store, self.chain)
-            .get_header(height)
-            .unwrap();
-        let timestamp_ms = header.map_or(0, |header| header.context.timestamp_ms);
+        let head = self.blocks.head.borrow();
+        let height = get_height(&head);
+        let timestamp_ms = (head.as_ref()).map_or(0, |head| head.proof.header.context.timestamp_ms);
         NodeStatus {
             chain: self.chain,
             height,
@@ -183,9 +208,17 @@ impl NodeHandler for MockNode {
     }
 
     async fn wait_for_height(&self, height: u64) {
-        drop(self.height.clone().wait_for(|&tip| tip >= height).await);
-        if self.wait_while_silent().await == Behavior::Slow {
-            tokio::time::sleep(Duration::from_millis(100)).await;
+        drop(
+            self.blocks
+                .head
+                .subscribe()
+                .wait_for(|head| get_height(head) >= height)
+                .await,
+        );
+        match self.wait_while_silent().await {
+            Behavior::Slow => tokio::time::sleep(Duration::from_millis(100)).await,
+            Behavior::Distant => tokio::time::sleep(Duration::from_millis(150)).await,
+            _ => {}
         }
     }
 
@@ -195,16 +228,34 @@ impl NodeHandler for MockNode {
         if *self.behavior.borrow() == Behavior::Slow {
             limit.max_count = 1;
         }
-        let segment =
-            ArchiveReader::new(&*self.store, self.chain).read_segment(start_height, limit);
-        let mut segment = segment.unwrap().ok_or(ApiError::NotFound {
-            detail: "the test has ended".into(),
+        let segment = self.blocks.history.read_segment(start_height, limit);
+        let has_block = start_height > 1 || *self.behavior.borrow() != Behavior::WithoutHistory;
+        let mut segment = segment.filter(|_| has_block).ok_or(ApiError::NotFound {
+            detail: "the mock node lacks the block".into(),
         })?;
+        self.forge_segment(&mut segment);
+        Ok(segment)
+    }
+
+    fn read_frame(&self, heights: Range<u64>) -> Vec<Segment<Block>> {
+        if *self.behavior.borrow() == Behavior::WithoutHistory {
+            return Vec::new();
+        }
+        let mut segments = self.blocks.history.read_frame(heights);
+        segments
+            .iter_mut()
+            .for_each(|segment| self.forge_segment(segment));
+        segments
+    }
+
+    fn get_head(&self) -> Option<ChainHead> {
+        let mut head = self.blocks.head.borrow().clone()?;
         match *self.behavior.borrow() {
-            Behavior::ShortCertificate => drop(segment.certificate.signatures.pop()),
-            Behavior::AlteredBody => segment.blocks[0].body = Body::Shard(Default::default()),
+            Behavior::Silent | Behavior::Slow => return None,
+            Behavior::ShortCertificate => drop(head.proof.certificate.signatures.pop()),
+            Behavior::AlteredBody => head.frontier = Default::default(),
             _ => {}
         }
-        Ok(segment)
+        Some(head)
     }
 }

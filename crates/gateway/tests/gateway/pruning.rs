@@ -1,22 +1,26 @@
-//! Old idle blocks (rules PRUNE-1 and PRUNE-2).
+//! Old blocks (rules PRUNE-1 and PRUNE-2).
+
+use std::num::NonZeroU32;
+use std::time::Duration;
 
 use shardnote_protocol::block::Block;
 use shardnote_protocol::chain::ChainId;
 use shardnote_protocol::committee_tracker::CommitteeTracker;
+use shardnote_protocol::compact::CompactEpoch;
 use shardnote_protocol::pruning::PRUNING_AGE_EPOCHS;
-use shardnote_store::archive::{PACK_HEIGHT_COUNT, prune_next_range};
 
 use crate::harness::*;
+use crate::mock_node::Behavior;
 
 const PRUNING_AGE_MS: u64 = PRUNING_AGE_EPOCHS * EPOCH_MS;
 
 /// Returns a network whose first range of heights has payments among idle blocks and is `age_ms`
-/// old by the local clock. By its newest blocks, that range is old enough to prune.
+/// old by the local clock. The timestamps of its newest blocks are two days after that range.
 fn create_network(age_ms: u64) -> MockNetwork {
     let mut network = MockNetwork::start_with(1, 1, |parameters| {
-        parameters.timestamp_ms -= age_ms + 3 * PACK_HEIGHT_COUNT * EPOCH_MS;
+        parameters.timestamp_ms -= age_ms + 3 * RANGE_HEIGHT_COUNT * EPOCH_MS;
     });
-    for epoch in 0..2 * PACK_HEIGHT_COUNT {
+    for epoch in 0..2 * RANGE_HEIGHT_COUNT {
         match epoch {
             10 | 200 => network.run_epochs(1),
             _ => network.ledger.advance_epoch(&[]),
@@ -28,12 +32,17 @@ fn create_network(age_ms: u64) -> MockNetwork {
     network
 }
 
-fn prune_nodes(network: &MockNetwork) {
-    for chain in network.ledger.chains.values() {
-        let result = prune_next_range(&*network.store, &network.genesis, &chain.state.header);
-        assert_eq!(result, Ok(true));
+fn prune_nodes(network: &MockNetwork, chains: &[ChainId]) {
+    for chain in chains {
+        let history = &network.chains[chain].history;
+        history
+            .rewrite_ranges(&network.ledger.committees, network.ledger.now_ms)
+            .unwrap();
+        assert!(history.read_block(1).unwrap().body.is_pruned());
     }
 }
+
+const ALL_CHAINS: [ChainId; 3] = [ChainId::Root, ZONE_CHAIN, SHARD_CHAIN];
 
 async fn read_blocks(
     network: &MockNetwork,
@@ -44,77 +53,100 @@ async fn read_blocks(
     let mut blocks = Vec::new();
     while (blocks.len() as u64) < network.get_height(chain) {
         let height = blocks.len() as u64 + 1;
-        let segment = gateway.client.get_blocks(chain, height, TIMEOUT).await;
-        let segment = segment.unwrap().expect("the gateway follows the chain");
-        let segment = segment.verify_history(&committees, chain, height, network.ledger.now_ms);
+        let segment = wait_until(async || {
+            gateway
+                .client
+                .get_blocks(chain, height, TIMEOUT)
+                .await
+                .ok()?
+        });
+        let segment =
+            (segment.await).verify_history(&committees, chain, height, network.ledger.now_ms);
         blocks.extend(segment.unwrap().into_inner().blocks);
     }
     blocks
 }
 
-/// Waits until the first range of every chain is pruned, then reads from genesis as a wallet does.
-async fn assert_serves_pruned_history(network: &MockNetwork, gateway: &RunningGateway) {
-    let range_size = PACK_HEIGHT_COUNT as usize;
+async fn read_epochs(network: &MockNetwork, gateway: &RunningGateway) -> Vec<CompactEpoch> {
+    let mut epochs = Vec::new();
+    while (epochs.len() as u64) < network.get_height(ChainId::Root) {
+        let height = epochs.len() as u64 + 1;
+        let segment = wait_until(async || {
+            gateway
+                .client
+                .get_compact_epochs(height, TIMEOUT)
+                .await
+                .ok()?
+        });
+        epochs.extend(network.verify_segment(segment.await, ChainId::Root, height));
+    }
+    let outputs = epochs
+        .iter()
+        .flat_map(|epoch| epoch.outputs.iter().flatten());
+    assert_eq!(outputs.count(), 12);
+    epochs
+}
+
+#[tokio::test]
+async fn serves_the_same_epochs_from_pruned_blocks() {
+    let network = create_network(PRUNING_AGE_MS);
+    let expected_epochs = read_epochs(&network, &network.start_gateway().await).await;
+    prune_nodes(&network, &ALL_CHAINS);
+    let gateway = network.start_gateway_with(|config| config.data_directory.set_file_name("new"));
+    let gateway = gateway.await;
+    let range_size = RANGE_HEIGHT_COUNT as usize;
     for (&chain, whole) in &network.ledger.chains {
         let pruned = network.ledger.prune_chain(chain);
         let expected = [&pruned[1..=range_size], &whole.blocks[range_size + 1..]].concat();
-        wait_until(async || (read_blocks(network, gateway, chain).await == expected).then_some(()))
-            .await;
+        assert!(read_blocks(&network, &gateway, chain).await == expected);
     }
-    let (mut height, mut transaction_count) = (1, 0);
-    while height <= PACK_HEIGHT_COUNT {
-        let segment = gateway
-            .client
-            .get_compact_blocks(SHARD, height, TIMEOUT)
-            .await;
-        for block in network.verify_segment(segment.unwrap().unwrap(), SHARD_CHAIN, height) {
-            transaction_count += block.transactions.len();
-            height += 1;
-        }
-    }
-    let (mut height, mut output_count) = (1, 0);
-    while height <= PACK_HEIGHT_COUNT {
-        let segment = gateway.client.get_compact_epochs(height, TIMEOUT).await;
-        for epoch in network.verify_segment(segment.unwrap().unwrap(), ChainId::Root, height) {
-            output_count += epoch.outputs.iter().flatten().count();
-            height += 1;
-        }
-    }
-    assert_eq!((transaction_count, output_count), (6, 12));
+    assert!(read_epochs(&network, &gateway).await == expected_epochs);
+    let segment = gateway.client.get_compact_blocks(SHARD, 1, TIMEOUT).await;
+    let blocks = network.verify_segment(segment.unwrap().unwrap(), SHARD_CHAIN, 1);
+    assert_eq!(
+        blocks.iter().flat_map(|block| &block.transactions).count(),
+        6
+    );
 }
 
 #[tokio::test]
-async fn prunes_its_archive_unless_told_to_keep_whole_blocks() {
-    let network = create_network(PRUNING_AGE_MS);
-    // The second gateway starts on a full archive, so its first pass is the one that would prune.
-    for _ in 0..2 {
-        let gateway = network.start_gateway_with(|config| config.keep_whole_blocks = true);
-        network.assert_follows_all(&gateway.await).await;
-    }
-    assert_serves_pruned_history(&network, &network.start_gateway().await).await;
+async fn takes_the_outputs_of_a_pruned_epoch_from_the_zone_while_the_shard_is_cut_off() {
+    let mut network = create_network(PRUNING_AGE_MS);
+    prune_nodes(&network, &[ChainId::Root]);
+    network.set_chain_behavior(SHARD_CHAIN, Behavior::Dead);
+    read_epochs(&network, &network.start_gateway().await).await;
 }
 
+/// The clock and the newest timestamp both say two days, but the root has run for 200 s.
 #[tokio::test]
-async fn catches_up_from_nodes_that_have_pruned() {
+async fn a_jump_of_the_time_prunes_nothing() {
     let network = create_network(PRUNING_AGE_MS);
-    prune_nodes(&network);
-    assert_serves_pruned_history(&network, &network.start_gateway().await).await;
+    let range_height_count = NonZeroU32::new(RANGE_HEIGHT_COUNT as u32);
+    let gateway =
+        network.start_gateway_with(|config| config.range_height_count = range_height_count);
+    let gateway = gateway.await;
+    for chain in ALL_CHAINS {
+        let has_rewritten = || network.list_history_files(chain, "whole").len() == 2;
+        wait_until(async || has_rewritten().then_some(())).await;
+    }
+    network.assert_follows_all(&gateway).await;
 }
 
 /// Asserts that a gateway refuses block 1 of the shard from all 10 nodes once they have pruned it.
 async fn assert_refuses_pruned_blocks(age_ms: u64, keep_whole_blocks: bool) {
     let network = create_network(age_ms);
-    prune_nodes(&network);
+    prune_nodes(&network, &ALL_CHAINS);
     let gateway = network.start_gateway_with(|config| config.keep_whole_blocks = keep_whole_blocks);
     let gateway = gateway.await;
     let metric = "invalid_responses_total{chain=\"shard-0\"}";
     wait_until(async || {
         let refusal_count = gateway.get_metric(metric).await;
-        let segment = gateway
-            .client
-            .get_blocks(SHARD_CHAIN, 1, Default::default());
-        assert!(segment.await == Ok(None), "the gateway archived block 1");
-        refusal_count.filter(|&count| count >= 10.0)
+        let segment = gateway.client.get_blocks(SHARD_CHAIN, 1, Duration::ZERO);
+        assert!(
+            !matches!(segment.await, Ok(Some(_))),
+            "the gateway archived block 1"
+        );
+        refusal_count.filter(|&count| count >= 20.0)
     })
     .await;
 }

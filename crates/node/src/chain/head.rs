@@ -6,7 +6,7 @@ use shardnote_ledger::{ChainState, ReadError, StateReader};
 use shardnote_protocol::{
     block::Block, certificate::Certificate, digest::Digest, encoding::get_encoded_size,
 };
-use shardnote_store::{Entry, ScanLimit, Store, StoreError, StoreReader, Table};
+use shardnote_store::{EntryIterator, Store, StoreError, StoreReader, Table};
 use std::{ops::Bound, sync::Arc};
 
 /// The stored form of a [`Head`].
@@ -70,14 +70,9 @@ impl Head {
         }
     }
 
-    /// Returns the first entries after `previous_key`.
-    pub(crate) fn scan_entries(
-        &self,
-        previous_key: &[u8],
-        limit: ScanLimit,
-    ) -> Result<Vec<Entry>, StoreError> {
-        let range = (get_lower_bound(previous_key), Bound::Unbounded);
-        self.snapshot.scan(Table::State, range, limit)
+    /// Returns all entries. The iterator does not keep the head's store snapshot open.
+    pub(crate) fn iterate_entries(&self) -> EntryIterator {
+        self.snapshot.iterate_table(Table::State)
     }
 }
 

@@ -1,35 +1,25 @@
-//! The local copy of the finalized chain: its head and its archive.
+//! The local copy of the finalized chain: its head and its history.
 
 mod head;
-mod pruning;
+mod history;
 mod writer;
 
 pub use head::Head;
 pub(crate) use head::{HeadRecord, get_lower_bound};
-pub(crate) use pruning::prune_history;
 
 use crate::{NodeError, membership::get_leader_index, watch::Watch};
 use commonware_utils::sync::Mutex;
 use head::Failure;
+use shardnote_history::{History, migrate_archive};
 use shardnote_ledger::{ExecutedBlock, create_genesis_block, list_checkpoint_entries};
 use shardnote_protocol::{
-    block::Block,
-    certificate::{Certificate, HeaderProof, Segment},
-    chain::ChainId,
-    digest::Digest,
-    encoding::encode,
+    block::Block, certificate::Certificate, chain::ChainId, digest::Digest, encoding::encode,
     genesis::Genesis,
 };
-use shardnote_store::{
-    Durability, ScanLimit, Scrub, Store, StoreError, Table, WriteBatch,
-    archive::{ArchiveReader, put_block, read_metadata},
-};
-use std::{
-    ops::Range,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering},
-    },
+use shardnote_store::{Durability, Scrub, Store, StoreError, Table, WriteBatch, read_metadata};
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, AtomicU64, Ordering},
 };
 use writer::put_writes;
 
@@ -38,7 +28,6 @@ const OWNER_KEY: &[u8] = b"owner";
 const HEAD_KEY: &[u8] = b"head";
 /// Present while the state table is a mix of the head's entries and a snapshot's.
 const INSTALLING_KEY: &[u8] = b"installing";
-const HISTORY_GAPS_KEY: &[u8] = b"history_gaps";
 const KEY_CHANGES_KEY: &[u8] = b"key_changes";
 
 /// A finalized block, and the certificate of that very block if there is one.
@@ -61,12 +50,10 @@ pub enum Phase {
 pub struct FinalizedChain(Arc<Shared>);
 
 struct Shared {
-    chain: ChainId,
     genesis_block: Arc<Block>,
     store: Arc<dyn Store>,
     head: Watch<Arc<Head>>,
-    /// The ranges of heights that snapshots skipped, in order.
-    history_gaps: Watch<Vec<Range<u64>>>,
+    history: Arc<History>,
     write_lock: Mutex<()>,
     /// Whether the state table belongs to the head. It changes only under `write_lock`.
     has_state: AtomicBool,
@@ -84,6 +71,7 @@ impl FinalizedChain {
         genesis: &Genesis,
         chain: ChainId,
         store: Arc<dyn Store>,
+        history: Arc<History>,
         is_new_node: bool,
     ) -> Result<Self, NodeError> {
         let owner = (*genesis.id(), chain);
@@ -106,7 +94,6 @@ impl FinalizedChain {
                     Some(_) => batch.put(Table::Metadata, INSTALLING_KEY, encode(&())),
                     None => {}
                 }
-                put_block(&mut batch, &block, None);
                 put_writes(&mut batch, &writes);
                 batch.put(Table::Metadata, OWNER_KEY, encode(&owner));
                 let record = HeadRecord { state, certificate };
@@ -119,22 +106,16 @@ impl FinalizedChain {
             .ok_or_else(|| StoreError::Corrupt {
                 detail: "the head record is missing or does not match its header".to_owned(),
             })?;
-        let archive = ArchiveReader::new(&*store, chain);
-        let require_block = |height| {
-            let block = archive.get_header(height)?.and(archive.get_block(height)?);
-            block.ok_or_else(|| StoreError::Corrupt {
-                detail: format!("the block at height={height} is missing"),
-            })
-        };
-        require_block(0)?;
-        let head_block = require_block(record.state.header.height)?;
+        history.raise_head(&record.state.header);
+        migrate_archive(&*store, std::slice::from_ref(&history))?;
+        // Only its size is needed, as an estimate.
+        let head_block = history.read_block(record.state.header.height);
+        let head_block = head_block.unwrap_or_else(|| block.clone());
         let failure = Arc::default();
-        let history_gaps = read_metadata(&*store, HISTORY_GAPS_KEY)?;
         Ok(Self(Arc::new(Shared {
-            chain,
             genesis_block: Arc::new(block),
             head: Watch::new(Head::new(record, &head_block, &*store, &failure)),
-            history_gaps: Watch::new(history_gaps.unwrap_or_default()),
+            history,
             write_lock: Mutex::default(),
             has_state: AtomicBool::new(store.get(Table::Metadata, INSTALLING_KEY)?.is_none()),
             phase: Watch::new(Phase::CatchingUp),
@@ -174,43 +155,6 @@ impl FinalizedChain {
         self.phase() == Phase::Voting
     }
 
-    /// Whether the archive holds every block up to the head.
-    pub fn has_full_history(&self) -> bool {
-        self.0.history_gaps.read(Vec::is_empty)
-    }
-
-    /// Returns `None` above the head, and for a block that has not been backfilled yet.
-    pub fn read_block(&self, height: u64) -> Result<Option<Block>, StoreError> {
-        self.read_archive(|archive| archive.get_block(height))
-    }
-
-    /// Returns `None` where [`Self::read_block`] does, and at height 0 of an empty chain.
-    pub fn read_header_proof(&self, height: u64) -> Result<Option<HeaderProof>, StoreError> {
-        self.read_archive(|archive| archive.get_header_proof(height))
-    }
-
-    /// Returns consecutive blocks from `first_height`: at least one, and otherwise within the limits.
-    pub fn read_segment(
-        &self,
-        first_height: u64,
-        max_block_count: usize,
-        max_byte_count: usize,
-    ) -> Result<Option<Segment<Block>>, StoreError> {
-        let limit = ScanLimit {
-            max_count: max_block_count,
-            max_bytes: max_byte_count,
-        };
-        self.read_archive(|archive| archive.read_segment(first_height, limit))
-    }
-
-    fn read_archive<T>(
-        &self,
-        reader: impl FnOnce(ArchiveReader<'_>) -> Result<T, StoreError>,
-    ) -> Result<T, StoreError> {
-        let result = reader(ArchiveReader::new(&*self.0.store, self.0.chain));
-        self.0.failure.observe_result(result)
-    }
-
     pub(crate) fn genesis_block(&self) -> Arc<Block> {
         self.0.genesis_block.clone()
     }
@@ -242,9 +186,5 @@ impl FinalizedChain {
 
     pub(crate) async fn wait_for_failure(&self) -> StoreError {
         self.0.failure.0.wait_for(Option::clone).await
-    }
-
-    pub(crate) async fn wait_for_history_gap(&self) -> Range<u64> {
-        (self.0.history_gaps.wait_for(|gaps| gaps.first().cloned())).await
     }
 }

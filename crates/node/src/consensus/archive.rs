@@ -94,7 +94,7 @@ impl MarshalArchive {
             }
         };
         for height in stored_height.saturating_sub(SERVED_BLOCK_COUNT).max(1)..stored_height {
-            if let Some(proof) = chain.read_header_proof(height)? {
+            if let Some(proof) = chain.read_header_proof(height) {
                 let certificate = proof.descendants.is_empty().then_some(&proof.certificate);
                 insert_header(height, proof.header.compute_digest(), certificate);
             }
@@ -169,7 +169,7 @@ impl Blocks for MarshalArchive {
         };
         // Rule PRUNE-1. Backfill after a long outage can store a pruned block this close to the
         // head, and a peer would block the node that sent it.
-        let block = (self.chain.read_block(height)?).filter(|block| !block.body.is_pruned());
+        let block = (self.chain.read_block(height)).filter(|block| !block.body.is_pruned());
         Ok(block.map(|block| Arc::new(ConsensusBlock::new(Arc::new(block), &self.committee))))
     }
 

@@ -93,9 +93,8 @@ impl ProgressPublisher {
         proof: HeaderProof,
     ) -> Option<Arc<NetworkStatus>> {
         let (chain, height) = (self.chain.clone(), proof.header.height);
-        // The chain itself reports a failed read.
         let block = run_blocking(context, move || chain.read_block(height)).await;
-        match block.ok()??.body {
+        match block?.body {
             Body::Root(body) => Some(Arc::new(NetworkStatus::new(proof, &body))),
             _ => None,
         }

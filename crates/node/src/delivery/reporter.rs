@@ -97,7 +97,7 @@ fn collect_reports(
     {
         let height = if cursor.batch_count < head.batch_count {
             find_first_height(cursor.height, head.height, |height| {
-                let proof = chain.read_header_proof(height)?;
+                let proof = chain.read_header_proof(height);
                 let position = proof.map(|proof| Cursor::from_header(&proof.header));
                 Ok(position.is_some_and(|position| position.batch_count > cursor.batch_count))
             })?
@@ -119,12 +119,12 @@ fn collect_reports(
 }
 
 fn read_report(chain: &FinalizedChain, height: u64) -> Result<Option<Report>, StoreError> {
-    let Some(proof) = chain.read_header_proof(height)? else {
+    let Some(proof) = chain.read_header_proof(height) else {
         return Ok(None);
     };
     let mut outputs = Vec::new();
     if proof.header.batch_header().is_some() {
-        let Some(Body::Shard(body)) = chain.read_block(height)?.map(|block| block.body) else {
+        let Some(Body::Shard(body)) = chain.read_block(height).map(|block| block.body) else {
             return Ok(None);
         };
         outputs = body.collect_outputs();

@@ -1,9 +1,8 @@
-//! Downloads finalized blocks in height order, to catch up and to fill gaps in the history.
+//! Downloads finalized blocks in height order and executes them, to catch up.
 
 use super::{
     Recovery,
     message::{Request, Response},
-    sources::BlockSources,
 };
 use crate::{
     NodeError,
@@ -11,11 +10,12 @@ use crate::{
     membership::PeerId,
     runtime::{Runtime, get_time_ms, run_blocking},
 };
+use shardnote_history::{SEGMENT_LIMIT, verify_segments};
 use shardnote_protocol::{
     block::Block,
-    certificate::{Certificate, Certified, Segment},
+    certificate::{Certificate, CertificateError, Certified, Segment},
 };
-use std::{collections::BTreeMap, convert::Infallible, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 /// Verified blocks that wait for the certificate of a descendant, without which they are not stored.
 struct BlockRun {
@@ -41,8 +41,10 @@ impl BlockRun {
         (self.certificates).insert(certified_height, segment.certificate);
     }
 
-    /// Removes the blocks up to and including `last_height`.
-    fn take_blocks(&mut self, last_height: u64) -> Vec<StoredBlock> {
+    /// Removes the blocks up to the last one that has its own certificate.
+    fn take_certified_blocks(&mut self) -> Vec<StoredBlock> {
+        let certified = self.certificates.range(..self.next_height).next_back();
+        let last_height = certified.map_or(0, |(height, _)| *height);
         let count = (self.blocks).partition_point(|block| block.header.height <= last_height);
         let blocks = self.blocks.drain(..count).map(|block| {
             let certificate = self.certificates.remove(&block.header.height);
@@ -50,55 +52,57 @@ impl BlockRun {
         });
         blocks.collect()
     }
-
-    /// Removes the blocks up to the last one that has its own certificate.
-    fn take_certified_blocks(&mut self) -> Vec<StoredBlock> {
-        match self.certificates.range(..self.next_height).next_back() {
-            Some((&height, _)) => self.take_blocks(height),
-            None => Vec::new(),
-        }
-    }
 }
 
 impl<E: Runtime> Recovery<E> {
     /// Extends `run` with one response of `peer`, and returns whether it had a valid block.
-    async fn fetch_blocks(&self, sources: &BlockSources, peer: PeerId, run: &mut BlockRun) -> bool {
+    async fn fetch_blocks(&self, peer: PeerId, run: &mut BlockRun) -> bool {
         let first_height = run.next_height;
         let request = Request::Blocks { first_height };
         let (response, wait) = self.client.send_timed_request(peer, request).await;
-        if let Some(Response::Blocks(segments)) = response {
-            self.verify_segments(peer, segments, run).await;
+        // Rule PRUNE-1: a node whose peers have pruned these blocks installs a snapshot instead.
+        let is_whole =
+            |segment: &Segment<Block>| !segment.blocks.iter().any(|block| block.body.is_pruned());
+        if let Some(Response::Blocks(segments)) = response
+            && segments.iter().all(is_whole)
+            && let Err(error) = self.extend_run(run, segments).await
+        {
+            tracing::warn!(%peer, %error, "a peer sent blocks that are not final");
         }
         let block_count = run.next_height - first_height;
-        sources.record_response(peer, wait, block_count, self.context.current());
+        (self.replay_sources).record_response(peer, wait, block_count, self.context.current());
         block_count > 0
     }
 
+    /// Extends `run` from the local history, which can be ahead of the state, and returns whether it
+    /// had a block.
+    async fn read_local_blocks(&self, run: &mut BlockRun) -> bool {
+        let (history, first_height) = (self.replica.chain.history().clone(), run.next_height);
+        let read = move || history.read_segments(first_height, SEGMENT_LIMIT);
+        let segments = run_blocking(&self.context, read).await;
+        self.extend_run(run, segments).await.is_ok() && run.next_height > first_height
+    }
+
     /// Extends `run` with `segments` if all of them are valid.
-    async fn verify_segments(
+    async fn extend_run(
         &self,
-        peer: PeerId,
-        segments: Vec<Segment<Block>>,
         run: &mut BlockRun,
-    ) {
-        let first_height = run.next_height;
-        let committees = self.replica.committees.clone();
-        let now_ms = get_time_ms(&self.context);
-        let verified = run_blocking(&self.context, move || {
-            let mut height = first_height;
-            let verify_segment = |segment: Segment<Block>| {
-                let segment = segment.verify_history(&committees, peer.chain, height, now_ms)?;
-                height += segment.blocks.len() as u64;
-                Ok(segment)
-            };
-            segments.into_iter().map(verify_segment).collect()
-        });
-        match verified.await {
-            Ok::<Vec<_>, shardnote_protocol::certificate::CertificateError>(segments) => {
-                segments.into_iter().for_each(|s| run.add_segment(s));
-            }
-            Err(error) => tracing::warn!(%peer, %error, "a peer sent blocks that are not final"),
+        segments: Vec<Segment<Block>>,
+    ) -> Result<(), CertificateError> {
+        if segments.is_empty() {
+            return Ok(());
         }
+        let (committees, height) = (self.replica.committees.clone(), run.next_height);
+        let (chain, now_ms) = (
+            self.replica.membership.local_peer.chain,
+            get_time_ms(&self.context),
+        );
+        let verify = move || verify_segments(segments, &committees, chain, height, now_ms);
+        let segments = run_blocking(&self.context, verify).await?;
+        segments
+            .into_iter()
+            .for_each(|segment| run.add_segment(segment));
+        Ok(())
     }
 
     /// Executes the blocks up to at least `target_height`, and returns whether `candidates` had them.
@@ -110,53 +114,21 @@ impl<E: Runtime> Recovery<E> {
         let mut height = self.replica.chain.head().height();
         let mut run = BlockRun::new(height + 1);
         while height < target_height {
-            let sources = &self.replay_sources;
-            let Some(source) = sources.select_source(&candidates, self.context.current()) else {
-                return Ok(false);
-            };
-            if !self.fetch_blocks(sources, source, &mut run).await {
-                candidates.retain(|candidate| *candidate != source);
-                continue;
-            }
-            // A pruned block cannot be executed, so the caller installs a snapshot instead.
-            if run.blocks.iter().any(|block| block.body.is_pruned()) {
-                run = BlockRun::new(height + 1);
-                candidates.retain(|candidate| *candidate != source);
-                continue;
+            if !self.read_local_blocks(&mut run).await {
+                let now = self.context.current();
+                let Some(source) = self.replay_sources.select_source(candidates.clone(), now)
+                else {
+                    return Ok(false);
+                };
+                if !self.fetch_blocks(source, &mut run).await {
+                    candidates.retain(|candidate| *candidate != source);
+                    continue;
+                }
             }
             let (replica, blocks) = (self.replica.clone(), run.take_certified_blocks());
             let append = move || replica.append_blocks(blocks, |_| None);
             height = run_blocking(&self.context, append).await?;
         }
         Ok(true)
-    }
-
-    /// Downloads the blocks that installed snapshots skipped, which gateways and audits read.
-    pub(super) async fn backfill_history(&self) -> Result<Infallible, NodeError> {
-        let timeouts = self.replica.timeouts();
-        let sources = BlockSources::new(&timeouts);
-        loop {
-            let gap = self.replica.chain.wait_for_history_gap().await;
-            let mut run = BlockRun::new(gap.start);
-            while run.next_height < gap.end {
-                let start_time = self.context.current();
-                let source = sources.select_source(&self.client.peers, start_time);
-                let source = source.expect("a committee has other members");
-                if !self.fetch_blocks(&sources, source, &mut run).await {
-                    self.context.sleep(timeouts.recovery_retry).await;
-                    continue;
-                }
-                // The block at `gap.end` is stored with its certificate, which covers the rest.
-                let blocks = match run.next_height >= gap.end {
-                    true => run.take_blocks(gap.end - 1),
-                    false => run.take_certified_blocks(),
-                };
-                let chain = self.replica.chain.clone();
-                run_blocking(&self.context, move || chain.insert_history(&blocks)).await?;
-                // Backfill takes at most half of one core and of the source's attention.
-                let elapsed = self.context.current().duration_since(start_time);
-                self.context.sleep(elapsed.unwrap_or_default()).await;
-            }
-        }
     }
 }

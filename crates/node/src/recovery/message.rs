@@ -6,6 +6,7 @@ use crate::chain::HeadRecord;
 use borsh::{BorshDeserialize, BorshSerialize};
 use shardnote_protocol::{block::Block, certificate::Segment, chain::ChainId};
 use shardnote_store::Entry;
+use std::ops::Range;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum Message {
@@ -38,12 +39,16 @@ pub(crate) enum Request {
         previous_key: Vec<u8>,
     },
     Progress,
+    /// Asks for the newest blocks of `heights`.
+    Frame {
+        heights: Range<u64>,
+    },
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum Response {
     Status(PeerStatus),
-    /// One segment for each consecutive block.
+    /// Consecutive blocks, with one segment for each stored certificate. Empty if there are none.
     Blocks(Vec<Segment<Block>>),
     SnapshotHead(Box<HeadRecord>, Box<Block>),
     /// Empty at the end of the state.

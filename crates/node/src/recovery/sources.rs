@@ -1,49 +1,12 @@
-//! Chooses the peers to download from, so that a slow one delays recovery only by a bounded time.
+//! Chooses the peer to download a snapshot from, so that a slow one delays recovery only by a bounded time.
 
-use crate::{membership::PeerId, timing::Timeouts};
+use crate::membership::PeerId;
 use commonware_utils::sync::Mutex;
 use shardnote_protocol::genesis::WEAK_QUORUM_SIZE;
-use std::{
-    collections::BTreeMap,
-    time::{Duration, SystemTime, UNIX_EPOCH},
-};
+use std::collections::BTreeMap;
 
 /// About 4 MB/s. A source that only just meets it sends 31 million entries in 5 minutes.
 const MIN_SNAPSHOT_ENTRIES_PER_SECOND: u64 = 100_000;
-
-/// Ranks peers by the time for each block in their last response.
-pub(super) struct BlockSources {
-    lifetime: Duration,
-    /// The time for each block, and when it was measured.
-    measurements: Mutex<BTreeMap<PeerId, (Duration, SystemTime)>>,
-}
-
-impl BlockSources {
-    pub fn new(timeouts: &Timeouts) -> Self {
-        Self {
-            lifetime: timeouts.source_measurement_lifetime,
-            measurements: Mutex::default(),
-        }
-    }
-
-    /// Returns a candidate without a recent measurement, or else the fastest one.
-    pub fn select_source(&self, candidates: &[PeerId], now: SystemTime) -> Option<PeerId> {
-        let mut measurements = self.measurements.lock();
-        measurements.retain(|_, (_, time)| now < *time + self.lifetime);
-        let get_rank = |peer: &PeerId| {
-            let unmeasured = (Duration::ZERO, UNIX_EPOCH);
-            measurements.get(peer).copied().unwrap_or(unmeasured)
-        };
-        candidates.iter().copied().min_by_key(get_rank)
-    }
-
-    /// `block_count` is 0 for a failure, which ranks last.
-    pub fn record_response(&self, peer: PeerId, wait: Duration, block_count: u64, now: SystemTime) {
-        let time_per_block = wait.checked_div(block_count as u32);
-        let measurement = (time_per_block.unwrap_or(Duration::MAX), now);
-        self.measurements.lock().insert(peer, measurement);
-    }
-}
 
 /// The failed snapshot downloads since the last successful one.
 #[derive(Default)]
@@ -82,19 +45,6 @@ mod tests {
     fn list_peers() -> [PeerId; 4] {
         let chain = ChainId::Root;
         [0, 1, 2, 3].map(|index| PeerId { chain, index })
-    }
-
-    #[test]
-    fn a_failed_block_source_is_tried_again_after_30_epochs() {
-        let [slow, failed, ..] = list_peers();
-        let sources = BlockSources::new(&Timeouts::new(1000));
-        let get_time = |seconds| UNIX_EPOCH + Duration::from_secs(seconds);
-        sources.record_response(failed, Duration::ZERO, 0, get_time(100));
-        sources.record_response(slow, Duration::from_secs(2), 1, get_time(129));
-        for (seconds, expected) in [(129, slow), (130, failed)] {
-            let source = sources.select_source(&[slow, failed], get_time(seconds));
-            assert_eq!(source, Some(expected));
-        }
     }
 
     #[test]

@@ -5,6 +5,7 @@ use crate::{
     Membership,
     log::{Bounds, JournalFiles, Log, derive_checksum_key},
 };
+use shardnote_history::MemoryFiles;
 use shardnote_store::MemoryStore;
 use std::sync::{Arc, atomic::AtomicBool};
 
@@ -12,11 +13,13 @@ use std::sync::{Arc, atomic::AtomicBool};
 #[derive(Clone, Default)]
 pub struct DataImage {
     pub store: MemoryStore,
+    pub history: MemoryFiles,
 }
 
 /// What a simulated node keeps across restarts.
 pub struct Disk {
     pub store: Arc<MemoryStore>,
+    pub history: Arc<MemoryFiles>,
     /// Lives beside the key, outside the data directory.
     pub log: Arc<MemoryLogFiles>,
     pub has_free_space: Arc<AtomicBool>,
@@ -31,6 +34,7 @@ impl Disk {
             .unwrap();
         Self {
             store: Arc::default(),
+            history: Arc::default(),
             log: files,
             has_free_space: Arc::new(AtomicBool::new(true)),
         }
@@ -39,11 +43,13 @@ impl Disk {
     /// Copies the data directory of a stopped node.
     pub fn copy_data(&self) -> DataImage {
         let store = (*self.store).clone();
-        DataImage { store }
+        let history = (*self.history).clone();
+        DataImage { store, history }
     }
 
     /// Replaces the data directory of a stopped node.
     pub fn restore_data(&mut self, image: DataImage) {
         self.store = Arc::new(image.store);
+        self.history = Arc::new(image.history);
     }
 }

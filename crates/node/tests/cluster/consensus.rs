@@ -29,7 +29,7 @@ async fn measure_save_time(shard: &mut Shard) -> u64 {
     shard.source.submit_transaction(transaction.clone());
     for height in first_height.. {
         chain.wait_for_height(height).await;
-        let block = chain.read_block(height).unwrap().unwrap();
+        let block = chain.read_block(height).unwrap();
         if (block.body.transactions().iter()).any(|saved| **saved == transaction) {
             break;
         }
@@ -47,7 +47,7 @@ fn finalizations_convert_to_certificates_that_verify() {
         let genesis = &shard.cluster.network.genesis;
         for (index, block) in (0..10).cycle().zip(&blocks) {
             let (chain, header) = (shard.get_chain(index), &block.header);
-            let proof = chain.read_header_proof(header.height).unwrap().unwrap();
+            let proof = chain.read_header_proof(header.height).unwrap();
             assert_eq!(*proof.verify(genesis, SHARD).unwrap(), header);
             let zone = ChainId::Zone(ZoneId(0));
             let digest = header.compute_digest();
@@ -93,7 +93,7 @@ fn idle_chains_make_only_the_blocks_that_are_due() {
             let chain = &shard.cluster.nodes[&list_peers(chain).next().unwrap()].chain;
             let height = chain.head().height();
             assert!(expected_heights.contains(&height), "height={height}");
-            let read_block = |height| chain.read_block(height).unwrap().unwrap();
+            let read_block = |height| chain.read_block(height).unwrap();
             let blocks: Vec<_> = (1..=height).map(read_block).collect();
             let intervals = list_intervals_ms(&blocks);
             let expected = interval_ms..interval_ms + 40;
@@ -154,7 +154,7 @@ fn voters_raise_the_view_timeout_on_slow_links() {
         let chain = shard.get_chain(0);
         assert!(shard.get_height(0) >= first_height + 20);
         for height in first_height..first_height + 20 {
-            let proof = chain.read_header_proof(height).unwrap().unwrap();
+            let proof = chain.read_header_proof(height).unwrap();
             assert!(
                 proof.descendants.is_empty(),
                 "height={height} was not finalized in its view"

@@ -55,7 +55,7 @@ fn replaced_keys_vote_and_their_certificates_name_their_changes() {
         let (chain, committees) = (shard.get_chain(9), shard.cluster.network.create_tracker());
         let mut change_counts = Vec::new();
         for height in 1..=shard.get_height(9) {
-            let proof = chain.read_header_proof(height).unwrap().unwrap();
+            let proof = chain.read_header_proof(height).unwrap();
             proof.verify(&committees, SHARD).unwrap();
             assert_eq!(proof.certificate.key_changes, []);
             change_counts.push(count_changes(proof.certificate.last_change));

@@ -30,7 +30,7 @@ async fn assert_chain_continues_from(shard: &mut Shard, saved: &Header) {
     shard.run_load_until("the chain grows", has_grown).await;
     for index in 0..10 {
         let block = shard.get_chain(index).read_block(saved.height);
-        assert_eq!(block.unwrap().unwrap().header, *saved, "index={index}");
+        assert_eq!(block.unwrap().header, *saved, "index={index}");
     }
 }
 

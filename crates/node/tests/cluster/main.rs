@@ -1,6 +1,7 @@
 //! Committees of production nodes on the deterministic runtime. All times are simulated.
 
 mod consensus;
+mod history;
 mod key_change;
 mod log;
 mod pruning;

@@ -1,16 +1,16 @@
-//! Nodes that have pruned their old idle blocks.
+//! Nodes that have pruned their old blocks.
 
 use crate::support::{SHARD, Shard, get_peer, run_stopped_shard_on};
+use shardnote_history::SEGMENT_LIMIT;
 use shardnote_node::testing::{DataImage, create_long_runner};
 use shardnote_protocol::{committee_tracker::CommitteeTracker, pruning::PRUNING_AGE_EPOCHS};
-use shardnote_store::archive::{PACK_HEIGHT_COUNT, PRUNING_INTERVAL_EPOCHS};
 use std::time::Duration;
 
 const EPOCH_MS: u64 = 1000;
 const IDLE_HEIGHT: u64 = 20;
 
 fn is_pruned(shard: &Shard, index: u8) -> bool {
-    let block = shard.get_chain(index).read_block(IDLE_HEIGHT).unwrap();
+    let block = shard.get_chain(index).read_block(IDLE_HEIGHT);
     block.is_some_and(|block| block.body.is_pruned())
 }
 
@@ -26,7 +26,7 @@ fn nodes_rejoin_a_committee_that_has_pruned() {
         while shard.get_height(9) <= IDLE_HEIGHT {
             shard.sleep_ms(EPOCH_MS).await;
         }
-        while shard.get_height(9) < 2 * PACK_HEIGHT_COUNT {
+        while shard.get_height(9) < 400 {
             shard.run_load(EPOCH_MS).await;
         }
         shard.sleep_ms(EPOCH_MS).await;
@@ -35,7 +35,17 @@ fn nodes_rejoin_a_committee_that_has_pruned() {
         shard.crash_nodes(1..10).await;
         shard.sleep_ms(downtime_ms).await;
         shard.start_nodes(2..10).await;
-        (shard.sleep_ms(u64::from(PRUNING_INTERVAL_EPOCHS + 1) * EPOCH_MS)).await;
+        shard.sleep_ms(40 * EPOCH_MS).await;
+        assert!(
+            !is_pruned(shard, 9),
+            "PRUNE-2: only the clocks say that two days have passed"
+        );
+
+        // No root runs in this test, so no active time passes.
+        shard.cluster.history_options.min_active_epoch_count = 0;
+        shard.crash_nodes(2..10).await;
+        shard.start_nodes(2..10).await;
+        shard.sleep_ms(2 * EPOCH_MS).await;
         assert!((2..10).all(|index| is_pruned(shard, index)));
 
         (shard
@@ -51,7 +61,7 @@ fn nodes_rejoin_a_committee_that_has_pruned() {
             assert!(is_pruned(shard, index));
             let (chain, mut height) = (shard.get_chain(index), 1);
             while height <= chain.head().height() {
-                let segment = chain.read_segment(height, 256, 1 << 20).unwrap().unwrap();
+                let segment = chain.history().read_segment(height, SEGMENT_LIMIT).unwrap();
                 let segment = segment.verify_history(&committees, SHARD, height, u64::MAX);
                 height += segment.unwrap().blocks.len() as u64;
             }

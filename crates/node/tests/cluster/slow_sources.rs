@@ -70,12 +70,13 @@ fn replay_asks_each_slow_source_once() {
     });
 }
 
+/// The gap has 5 frames.
 #[test]
 fn backfill_leaves_slow_sources() {
     run_shard(51, async |shard| {
         shard.crash_nodes([NODE]).await;
-        shard.run_load(18_000).await;
-        let slow_response_count = slow_down_sources(shard, 80_000, 1).await;
+        shard.run_load(70_000).await;
+        let slow_response_count = slow_down_sources(shard, 300_000, 1).await;
         shard.start_nodes([NODE]).await;
         shard.wait_until_voting().await;
         assert!(!shard.get_chain(NODE).has_full_history());

@@ -269,7 +269,7 @@ impl Shard {
         let nodes = || self.cluster.nodes.values();
         let heights = nodes().map(|node| node.chain.head().height());
         let read_blocks = |chain: &FinalizedChain, last_height| -> Vec<Block> {
-            let read_block = |height| chain.read_block(height).unwrap().expect("a full history");
+            let read_block = |height| chain.read_block(height).expect("a full history");
             (1..=last_height).map(read_block).collect()
         };
         let last_height = heights.min().unwrap();

@@ -92,7 +92,7 @@ impl Network {
     pub fn count_saved(&self, transaction: &Transaction) -> usize {
         let chain = &self.cluster.nodes[&get_shard_peer(9)].chain;
         (1..=chain.head().height())
-            .map(|height| chain.read_block(height).unwrap().unwrap())
+            .map(|height| chain.read_block(height).unwrap())
             .flat_map(|block| block.body.transactions().to_vec())
             .filter(|saved| saved.effects == transaction.effects)
             .count()

@@ -10,6 +10,7 @@ use crate::{
 use commonware_consensus::{CertifiableBlock, marshal::ancestry::from_iter};
 use commonware_runtime::{Clock, Runner, Supervisor, deterministic::Context};
 use futures::future::BoxFuture;
+use shardnote_history::{History, HistoryOptions, MemoryFiles};
 use shardnote_ledger::{ChainState, testing::TestLedger};
 use shardnote_proof::testing::generate_transaction;
 use shardnote_protocol::{
@@ -82,10 +83,24 @@ impl Fixture {
         let membership =
             Membership::new(network.genesis.clone(), &[], &network.node_seeds[&SHARD][1]);
         let replica = Replica {
+            gateways: Vec::new(),
             membership: Arc::new(membership.unwrap()),
             committees: Arc::new(CommitteeTracker::new(network.genesis.clone(), &[])),
             timing: Timing::new(1000),
-            chain: FinalizedChain::open(&network.genesis, SHARD, self.store.clone(), true).unwrap(),
+            chain: FinalizedChain::open(
+                &network.genesis,
+                SHARD,
+                self.store.clone(),
+                History::open(
+                    Arc::new(MemoryFiles::default()),
+                    network.genesis.clone(),
+                    SHARD,
+                    HistoryOptions::new(None),
+                )
+                .unwrap(),
+                true,
+            )
+            .unwrap(),
             source: Arc::new(AcceptingSource::default()),
             log: Arc::new(Log::open(Arc::new(MemoryLogFiles::default()), [0; 32]).unwrap()),
             peers: Arc::new(PeerTable::new(Vec::new())),

@@ -1,0 +1,79 @@
+//! Runs the background tasks of the history on the node's runtime.
+
+use super::{
+    Recovery,
+    message::{Request, Response},
+};
+use crate::{
+    NodeError,
+    runtime::{Runtime, run_blocking},
+};
+use commonware_macros::select;
+use shardnote_history::{Environment, FrameSources, run_backfill, run_maintenance};
+use shardnote_protocol::{block::Block, certificate::Segment};
+use std::{
+    convert::Infallible,
+    ops::Range,
+    time::{Duration, SystemTime},
+};
+
+/// The backfill takes at most half of one core.
+const BACKFILL_PAUSE_RATIO: u32 = 1;
+/// A rewrite takes at most a quarter of one core.
+const REWRITE_PAUSE_RATIO: u32 = 3;
+const MIN_SCRUB_BYTES_PER_EPOCH: u64 = 1 << 20;
+
+impl<E: Runtime> Recovery<E> {
+    /// Backfills, scrubs, repairs and prunes the history until a write fails.
+    pub(super) async fn maintain_history(&self) -> Result<Infallible, NodeError> {
+        let (history, committees) = (self.replica.chain.history(), &self.replica.committees);
+        select! {
+            result = run_backfill(self, self, history, committees, BACKFILL_PAUSE_RATIO) => Ok(result?),
+            never = run_maintenance(self, history, committees, MIN_SCRUB_BYTES_PER_EPOCH, REWRITE_PAUSE_RATIO) => Ok(never),
+        }
+    }
+}
+
+impl<E: Runtime> Environment for Recovery<E> {
+    fn now(&self) -> SystemTime {
+        self.context.current()
+    }
+
+    async fn sleep(&self, duration: Duration) {
+        self.context.sleep(duration).await;
+    }
+
+    async fn run_blocking<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        run_blocking(&self.context, job).await
+    }
+}
+
+impl<E: Runtime> FrameSources for Recovery<E> {
+    fn node_count(&self) -> usize {
+        self.client.peers.len()
+    }
+
+    fn gateway_count(&self) -> usize {
+        self.replica.gateways.len()
+    }
+
+    /// The recovery client backs off its timeout by itself.
+    async fn fetch_frame(&self, source: usize, heights: Range<u64>, _: u32) -> Vec<Segment<Block>> {
+        if !(self.replica.has_free_space)() {
+            return Vec::new();
+        }
+        let Some(&peer) = self.client.peers.get(source) else {
+            let gateway = &self.replica.gateways[source - self.node_count()];
+            let chain = self.replica.membership.local_peer.chain;
+            return gateway.get_frame(chain, heights).await.unwrap_or_default();
+        };
+        match self
+            .client
+            .send_request(peer, Request::Frame { heights })
+            .await
+        {
+            Some(Response::Blocks(segments)) => segments,
+            _ => Vec::new(),
+        }
+    }
+}
