@@ -432,7 +432,7 @@ impl Fixture {
         let mut tables = tables
             .map(|table| table.replace('@', &address).into_bytes())
             .to_vec();
-        let utf_16 = format!("\u{feff}{address}\t12.5\r\n");
+        let utf_16 = format!("\u{feff}to\tamount\r\n{address}\t12.5\r\n");
         tables.push(utf_16.encode_utf16().flat_map(u16::to_le_bytes).collect());
         let parts = WORKBOOK_PARTS
             .map(|(_, part)| part)
