@@ -1,5 +1,7 @@
 # Refusing replaced keys
 
+[certificates.md](certificates.md) describes the design that followed this one.
+
 ## Problem
 
 A certificate carries only the key changes that its signers need, and verified from the genesis alone. So 7 leaked keys of one old

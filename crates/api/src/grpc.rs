@@ -9,6 +9,7 @@ use futures::TryStreamExt;
 use hyper_util::client::legacy::connect::{HttpConnector, dns::Name};
 use hyper_util::rt::TokioIo;
 use shardnote_protocol::chain::NetworkId;
+use shardnote_protocol::version::PROTOCOL_VERSION;
 use tokio_socks::tcp::Socks5Stream;
 use tonic::client::Grpc;
 use tonic::codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
@@ -17,6 +18,7 @@ use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
 use tonic::transport::{Certificate, ClientTlsConfig, Endpoint};
 use tonic::{Request, Response, Status, Streaming};
+use tower::util::MapResult;
 
 use crate::error::describe_root_cause;
 use crate::portable::BoxFuture;
@@ -24,7 +26,7 @@ use crate::resolver::Resolver;
 use crate::session::{AuthenticatedChannel, Credentials};
 use crate::{
     ApiError, CONNECTION_WINDOW_BYTES, KEEPALIVE_INTERVAL, KEEPALIVE_TIMEOUT, MAX_RESPONSE_BYTES,
-    NETWORK_ID_HEADER, ResponseStream, Transport,
+    NETWORK_ID_HEADER, PROTOCOL_VERSION_HEADER, ResponseStream, Transport,
 };
 
 /// How a client connects.
@@ -54,9 +56,12 @@ impl Default for ClientOptions {
     }
 }
 
-pub(crate) type Connection = InterceptedService<AuthenticatedChannel, NetworkIdInterceptor>;
+pub(crate) type Connection =
+    InterceptedService<MapResult<AuthenticatedChannel, ResponseCheck>, NetworkIdInterceptor>;
+type HttpResult = Result<axum::http::Response<tonic::body::Body>, Status>;
+type ResponseCheck = fn(HttpResult) -> HttpResult;
 
-/// Adds the network id to every request.
+/// Adds the network id and the protocol version to every request.
 #[derive(Clone)]
 pub(crate) struct NetworkIdInterceptor(AsciiMetadataValue);
 
@@ -65,6 +70,7 @@ impl Interceptor for NetworkIdInterceptor {
         request
             .metadata_mut()
             .insert(NETWORK_ID_HEADER, self.0.clone());
+        (request.metadata_mut()).insert(PROTOCOL_VERSION_HEADER, PROTOCOL_VERSION.into());
         Ok(request)
     }
 }
@@ -117,7 +123,10 @@ pub(crate) fn create_connection(
         .parse()
         .expect("hexadecimal digits are a valid header value");
     Ok(InterceptedService::new(
-        AuthenticatedChannel::new(channel, *network_id, options.credentials.clone()),
+        MapResult::new(
+            AuthenticatedChannel::new(channel, *network_id, options.credentials.clone()),
+            crate::version::check_server,
+        ),
         NetworkIdInterceptor(header_value),
     ))
 }

@@ -6,6 +6,7 @@ use shardnote_protocol::chain::ChainId;
 use shardnote_protocol::compact::NetworkStatus;
 use shardnote_protocol::encoding::encode;
 use shardnote_protocol::spend_context::{DecidedBatch, SavedTransaction};
+use shardnote_protocol::version::Release;
 
 use crate::proto::Payload;
 
@@ -113,6 +114,8 @@ pub struct NodeStatus {
     /// The committee index of the leader of `view`.
     pub leader_index: u8,
     pub mode: NodeMode,
+    /// The release that the node runs.
+    pub version: Release,
 }
 
 /// The newest block of a chain that a gateway holds.

@@ -25,8 +25,8 @@ pub type SegmentStream<T> = ResponseStream<Segment<T>>;
 /// A connection to one server, with the two kinds of call that gRPC-Web has.
 ///
 /// `method` is a path such as `/shardnote.v1.Gateway/Submit`, and messages are encoded protobuf.
-/// An implementation sends [`crate::NETWORK_ID_HEADER`], enforces [`crate::MAX_RESPONSE_BYTES`],
-/// has its own request timeout and never retries.
+/// An implementation sends [`crate::NETWORK_ID_HEADER`] and [`crate::PROTOCOL_VERSION_HEADER`], enforces
+/// [`crate::MAX_RESPONSE_BYTES`], has its own request timeout and never retries.
 pub trait Transport: MaybeSendSync {
     /// Makes a unary call. The server may hold it for `wait`, which extends the request timeout.
     fn call(

@@ -71,3 +71,19 @@ fn keeps_the_encoding_of_an_unsigned_output_and_marks_a_signed_one() {
     assert_eq!(decode(&bytes), Ok(signed));
     assert!(decode::<UnsignedOutput>(&bytes[..encode(&fields).len()]).is_err());
 }
+
+/// The Python packages `ecdsa` and `blake3` computed the expected values.
+#[test]
+fn matches_an_independent_implementation() {
+    let key = TagKey([1; 16]).derive_signing_key(&Digest([2; 32]), 3, 4);
+    let r = "764f2adf52c891fa0e941a6200bfe01ceabc5976f55d0f5e077e9cd8ff4e72d9";
+    let s = "542e2c3b0a937696c7d30b4f5817129026bd6ce17e6c4c472299761aea39264b";
+    assert_eq!(
+        hex::encode(key.sign(&5u64.into()).as_bytes()),
+        [r, s].concat()
+    );
+    assert_eq!(
+        hex::encode(key.compute_lookup_key()),
+        "ff485572ddd6c7af13cf933f6d2fe9b1"
+    );
+}

@@ -17,7 +17,7 @@ pub(super) fn build_cors_headers() -> HeaderMap {
         (header::ACCESS_CONTROL_ALLOW_ORIGIN, "*"),
         (
             header::ACCESS_CONTROL_EXPOSE_HEADERS,
-            "grpc-status, grpc-message",
+            "grpc-status, grpc-message, shardnote-protocol-version",
         ),
     ];
     HeaderMap::from_iter(headers.map(|(name, value)| (name, HeaderValue::from_static(value))))
@@ -29,7 +29,7 @@ pub(super) fn answer_preflight() -> Response {
         (header::ACCESS_CONTROL_ALLOW_METHODS, "POST"),
         (
             header::ACCESS_CONTROL_ALLOW_HEADERS,
-            "content-type, grpc-timeout, shardnote-network-id, x-grpc-web, x-user-agent",
+            "content-type, grpc-timeout, shardnote-network-id, shardnote-protocol-version, x-grpc-web, x-user-agent",
         ),
         (header::ACCESS_CONTROL_MAX_AGE, "86400"),
     ];

@@ -46,6 +46,7 @@ use shardnote_protocol::{
     tag::Tag,
     testing::TestNetwork,
     transaction::{Authorization, Effects, ProofBytes, Shape, Transaction},
+    version::Release,
 };
 use shardnote_wallet::{KeyDerivation, Wallet, WalletOptions, WalletSetup};
 use tokio::net::TcpListener;
@@ -87,6 +88,7 @@ impl NodeHandler for ChainReplay {
     fn get_status(&self) -> NodeStatus {
         let header = &self.ledger.chains[&self.chain].state.header;
         NodeStatus {
+            version: Release::current(),
             chain: self.chain,
             height: header.height,
             timestamp_ms: header.context.timestamp_ms,

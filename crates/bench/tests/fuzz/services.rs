@@ -16,6 +16,7 @@ use shardnote_protocol::{
     committee_tracker::{CommitteeTracker, KnownChange},
     compact::NetworkStatus,
     encoding::encode,
+    version::Release,
 };
 use shardnote_wallet::{Disclosure, ViewOnlyKey};
 
@@ -29,6 +30,7 @@ const VOTE_MARK: &[u8] = include_bytes!("../../../cli/tests/fixtures/v1/node.key
 pub fn list_targets(fixture: &'static Fixture) -> Vec<Target> {
     let chain = ChainId::Shard(SHARD);
     let status = NodeStatus {
+        version: Release::current(),
         chain,
         height: 1,
         timestamp_ms: 2,

@@ -48,6 +48,8 @@ fn is_connected(devnet: &TestDevnet, name: &str, key: &PublicKey) -> bool {
     stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
     let mut metrics = String::new();
     stream.read_to_string(&mut metrics).unwrap();
+    let version = env!("CARGO_PKG_VERSION");
+    assert!(metrics.contains(&format!("build_info{{version=\"{version}\"}} 1")));
     metrics.contains(&format!("_connected{{peer=\"{key:?}\"}}"))
 }
 

@@ -6,11 +6,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 use shardnote_api::server::ServerCounters;
 use shardnote_api::{SubmitErrorCode, SubmitResult};
 use shardnote_pir::operator::TableMetrics;
 use shardnote_protocol::chain::ChainId;
+use shardnote_protocol::version::Release;
 
 use super::report::{ChainReport, StatusReport};
 
@@ -63,6 +65,8 @@ impl Counters {
         damaged_frame_total: u64,
     ) -> String {
         let mut registry = Registry::with_prefix("shardnote_gateway");
+        let build = Info::new(vec![("version", Release::current().to_string())]);
+        registry.register("build", "The release of the gateway", build);
         registry.register(
             "submissions",
             "Transactions that clients submitted",

@@ -15,6 +15,7 @@ use shardnote_protocol::committee_tracker::CommitteeTracker;
 use shardnote_protocol::compact::ChainHead;
 use shardnote_protocol::operator::{Operator, OperatorKey};
 use shardnote_protocol::transaction::Transaction;
+use shardnote_protocol::version::Release;
 use tokio::net::TcpSocket;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -198,6 +199,7 @@ impl NodeHandler for MockNode {
         let height = get_height(&head);
         let timestamp_ms = (head.as_ref()).map_or(0, |head| head.proof.header.context.timestamp_ms);
         NodeStatus {
+            version: Release::current(),
             chain: self.chain,
             height,
             timestamp_ms,

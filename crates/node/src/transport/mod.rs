@@ -9,6 +9,7 @@ mod channel;
 mod committee;
 #[cfg(test)]
 mod tests;
+mod version;
 
 pub(crate) use authenticated::start_network;
 pub use channel::{Channel, ChannelReceiver, ChannelSender};
