@@ -1,11 +1,23 @@
-# Prometheus alert rules for a network with a 1 s epoch. docs/operations.md has the responses.
+# Prometheus alert rules for a network with a 1 s epoch. docs/monitoring.md has the responses, and
+# `promtool test rules alerts.test.yml` tests them.
 groups:
-  - name: shardnote
+  - name: shardnote-pages
     rules:
-      - alert: SupplyNotConserved
-        expr: shardnote_gateway_supply_conserved == 0
+      # Every other rule of this group needs a gateway's metrics. This one fires without any.
+      - alert: NoGatewayServing
+        expr: absent(shardnote_gateway_serving == 1)
+        for: 30s
         labels: { severity: page }
-        annotations: { summary: "The root's totals differ from the genesis supply" }
+        annotations: { summary: "No gateway serves payments" }
+      - alert: TooFewOperators
+        expr: count(max by (operator) (shardnote_gateway_serving) == 1) < 4
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "Light wallets need 4 operators, and {{ $value }} are serving" }
+      - alert: SupplyNotConserved
+        expr: min(shardnote_gateway_supply_conserved) == 0
+        labels: { severity: page }
+        annotations: { summary: "The private pool is negative, or the totals differ from the genesis supply" }
       - alert: ChainStalled
         expr: min by (chain) (shardnote_gateway_block_age_seconds) > 10
         for: 15s
@@ -16,18 +28,63 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations: { summary: "One more failure stops {{ $labels.chain }}" }
-      - alert: CommitteeDegraded
-        expr: max by (chain) (shardnote_gateway_voting_nodes) < 10
-        for: 10m
-        labels: { severity: ticket }
-        annotations: { summary: "{{ $labels.chain }} has {{ $value }} voting nodes" }
+      - alert: HistoryAtRisk
+        expr: max by (chain) (shardnote_gateway_ready_nodes) < 7
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "Only {{ $value }} voting nodes hold the whole history of {{ $labels.chain }}" }
+      # Each gateway judges by its own clock and clients, so all of them must agree.
+      - alert: NetworkProblem
+        expr: >-
+          count by (code) (shardnote_gateway_network_problem{code=~"future_timestamp|settlement_paused|refusing_payments"})
+          == scalar(count(shardnote_gateway_serving))
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "Every gateway reports {{ $labels.code }}" }
       - alert: SettlementSlow
         expr: min(shardnote_gateway_settlement_latency_seconds{percentile="99"}) > 3
         for: 2m
         labels: { severity: page }
         annotations: { summary: "Cross-shard settlement takes more than 3 epochs" }
+      # Load changes the backlog too, but a healthy root decides each batch within about 1 s.
+      - alert: DecisionBacklogGrowing
+        expr: >-
+          min(shardnote_gateway_batches_in_flight{awaiting="decision"}
+          - ignoring (awaiting) 10 * rate(shardnote_gateway_decided_batches_total[1m])) > 0
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "More batches wait for the root than it decides in 10 s" }
+      - alert: TreeAlmostFull
+        expr: max(shardnote_gateway_tree_fill_ratio) >= 0.8
+        labels: { severity: page }
+        annotations: { summary: "The receipt tree is over 80% full" }
+
+  - name: shardnote-tickets
+    rules:
+      - alert: CommitteeDegraded
+        expr: max by (chain) (shardnote_gateway_voting_nodes) < 10
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.chain }} has {{ $value }} voting nodes" }
+      - alert: NoSpareOperator
+        expr: count(max by (operator) (shardnote_gateway_serving) == 1) == 4
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "One more operator's failure stops light wallets" }
+      - alert: ServerProblem
+        expr: shardnote_node_problem or shardnote_gateway_problem
+        for: 2m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} reports {{ $labels.code }}" }
+      - alert: TreeFilling
+        expr: max(shardnote_gateway_tree_fill_ratio) >= 0.5
+        labels: { severity: ticket }
+        annotations: { summary: "The receipt tree is over half full" }
+      # A gateway that rebuilds its archive counts old refunds again, so only a new maximum counts.
       - alert: ReceiptsRefunded
-        expr: increase(shardnote_gateway_refunded_batches_total[5m]) > 0
+        expr: >-
+          max(shardnote_gateway_refunded_batches_total)
+          > max(max_over_time(shardnote_gateway_refunded_batches_total[1d] offset 5m))
         labels: { severity: ticket }
         annotations: { summary: "The root has excluded a shard from an accept mask" }
       - alert: NodeSendsInvalidData
@@ -40,7 +97,24 @@ groups:
       - alert: GatewayArchiveCorrupt
         expr: increase(shardnote_gateway_read_failures_total[10m]) > 0
         labels: { severity: ticket }
-        annotations: { summary: "The archive of {{ $labels.instance }} has unreadable blocks" }
+        annotations: { summary: "{{ $labels.instance }} has found damaged blocks" }
+      - alert: TablesBehind
+        expr: >-
+          shardnote_gateway_table_leaves < shardnote_gateway_decided_batches_total offset 1m
+          or increase(shardnote_gateway_table_write_failures_total[10m]) > 0
+        for: 1m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} does not keep its tables for light wallets current" }
+      - alert: LimitReached
+        expr: rate(shardnote_node_limit_refusals_total[1m]) > 0 or rate(shardnote_gateway_limit_refusals_total[1m]) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} keeps refusing {{ $labels.owner }} at {{ $labels.limit }}" }
+      - alert: ProxyHidesClients
+        expr: rate(shardnote_gateway_unattributed_requests_total[5m]) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "The proxy of {{ $labels.instance }} sends no usable X-Forwarded-For header" }
       - alert: ProcessDown
         expr: up{job=~"shardnote-.*"} == 0
         for: 2m

@@ -296,6 +296,14 @@ impl GatewayClient {
         self.complete_response(response).await
     }
 
+    /// Returns the gateway's own assessment of its health.
+    pub async fn get_health(&self) -> Result<shardnote_health::Health, ApiError> {
+        let method = "/shardnote.v1.Health/GetHealth";
+        let mut health = decode_response(self.call(method, Empty {}, Duration::ZERO).await?)?;
+        crate::error::sanitize_health(&mut health);
+        Ok(health)
+    }
+
     /// Returns the gateway's claim of its newest block of each chain, root first.
     pub async fn list_chain_tips(&self) -> Result<Vec<ChainTip>, ApiError> {
         self.get_value("/shardnote.v1.Gateway/ListChainTips", Empty {})

@@ -67,6 +67,12 @@ impl SubmitError {
         self.code == SubmitErrorCode::Overloaded && self.detail == EXHAUSTED_BUDGET_DETAIL
     }
 
+    /// Whether the server could not take the transaction, through no fault of its sender.
+    pub fn is_lack_of_capacity(&self) -> bool {
+        use SubmitErrorCode::{Overloaded, Unavailable};
+        matches!(self.code, Overloaded | Unavailable) && !self.is_exhausted_budget()
+    }
+
     /// Whether the same transaction can be accepted later.
     pub fn is_retryable(&self) -> bool {
         use SubmitErrorCode::{Overloaded, Unavailable, UnknownAnchor};

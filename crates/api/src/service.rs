@@ -112,6 +112,12 @@ where
     }))
 }
 
+/// Whether a refusal of `transaction` counts against a server's health. Payouts, sweeps and debits
+/// are refused on a healthy shard too, so that their sender holds the queue.
+pub fn is_retail_payment(transaction: &Transaction) -> bool {
+    !transaction.effects.is_bulk() && transaction.effects.debit.is_none()
+}
+
 /// Returns the number of `results` with [`SubmitErrorCode::Invalid`].
 pub fn count_invalid_results(results: &[SubmitResult]) -> usize {
     let errors = results.iter().filter_map(|result| result.as_ref().err());

@@ -16,7 +16,7 @@ use clap::Parser;
 use serde_json::json;
 use shardnote_command::output::{self, Report};
 
-pub use crate::genesis::Descriptor;
+pub use crate::genesis::{Descriptor, read_operator};
 
 /// A sharded payments ledger that hides amounts and parties.
 #[derive(Parser)]

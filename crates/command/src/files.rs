@@ -10,6 +10,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use serde::{Serialize, de::DeserializeOwned};
 use shardnote_protocol::network::Network;
+use zeroize::Zeroizing;
 
 /// Reads and validates a network file.
 pub fn read_network(path: &Path) -> Result<Network> {
@@ -44,6 +45,15 @@ pub fn edit_toml<T: Serialize + DeserializeOwned>(
 /// Writes a file that only its owner can read.
 pub fn write_secret(path: &Path, contents: &(impl AsRef<[u8]> + ?Sized)) -> Result<()> {
     write_atomically(path, contents, 0o600)
+}
+
+/// Writes a key file with a random seed, unless `path` exists.
+pub fn create_missing_key_file(path: &Path) -> Result<()> {
+    if fs::exists(path).with_context(|| format!("cannot access {path:?}"))? {
+        return Ok(());
+    }
+    let seed = Zeroizing::new(rand::random::<[u8; 32]>());
+    write_secret(path, &Zeroizing::new(hex::encode(seed.as_slice())))
 }
 
 /// Creates `directory` unless it exists. It may hold only `allowed_names`, so that no key is ever

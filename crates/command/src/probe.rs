@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use shardnote_api::{ApiError, ClientOptions, GatewayClient, NodeClient, NodeStatus};
+use shardnote_health::{Health, NodeHealth};
 use shardnote_protocol::{
     committee_tracker::CommitteeTracker, compact::NetworkStatus, network::Network,
 };
@@ -29,14 +30,32 @@ pub fn connect_to_gateway(network: &Network, url: &str) -> Result<GatewayClient,
     )
 }
 
-/// Returns the status of the node at `url`.
-pub async fn fetch_node_status(network: &Network, url: &str) -> Result<NodeStatus, ApiError> {
-    let client = NodeClient::new(
+fn connect_to_node(network: &Network, url: &str) -> Result<NodeClient, ApiError> {
+    NodeClient::new(
         url,
         network.genesis.id(),
         &shorten_timeouts(ClientOptions::default()),
-    )?;
-    client.get_status().await
+    )
+}
+
+/// Returns the status of the node at `url`.
+pub async fn fetch_node_status(network: &Network, url: &str) -> Result<NodeStatus, ApiError> {
+    connect_to_node(network, url)?.get_status().await
+}
+
+/// Returns the health that the node at `url` reports.
+pub async fn fetch_node_health(network: &Network, url: &str) -> Result<NodeHealth, ApiError> {
+    connect_to_node(network, url)?.get_health().await
+}
+
+/// Returns the health that the gateway at `url` reports.
+pub async fn fetch_gateway_health(
+    network: &Network,
+    url: &str,
+    options: ClientOptions,
+) -> Result<Health, ApiError> {
+    let client = GatewayClient::new(url, network.genesis.id(), &shorten_timeouts(options))?;
+    client.get_health().await
 }
 
 /// Returns the gateway's newest seal, verified.

@@ -4,10 +4,9 @@ use std::path::Path;
 
 use anyhow::Result;
 use shardnote_api::key_file::read_key_file;
-use shardnote_command::files::{read_toml, write_secret, write_toml};
+use shardnote_command::files::{create_missing_key_file, read_toml, write_toml};
 use shardnote_gateway::GatewayConfig;
 use shardnote_protocol::{network::Network, operator::OperatorKey};
-use zeroize::Zeroizing;
 
 use crate::{
     Devnet,
@@ -38,10 +37,7 @@ pub(crate) fn register_operators(
     let mut operators = Vec::new();
     for process in manifest.processes.iter().filter(|entry| entry.is_gateway()) {
         let key_path = (process.get_directory(directory)).join(OPERATOR_KEY_FILE_NAME);
-        if !key_path.exists() {
-            let seed = Zeroizing::new(rand::random::<[u8; 32]>());
-            write_secret(&key_path, &Zeroizing::new(hex::encode(seed.as_slice())))?;
-        }
+        create_missing_key_file(&key_path)?;
         let config_path = process.get_config_path(directory);
         let mut config: GatewayConfig = read_toml(&config_path)?;
         config.key_file = Some(OPERATOR_KEY_FILE_NAME.into());

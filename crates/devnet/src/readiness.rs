@@ -1,5 +1,7 @@
 //! Asks the processes of a devnet for their state, and waits until it is ready.
 
+use std::io::{self, Read, Write};
+use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
@@ -12,6 +14,7 @@ use shardnote_protocol::chain::ChainId;
 use super::{Devnet, Process};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const PAGE_TIMEOUT: Duration = Duration::from_secs(8);
 const MIN_START_TIMEOUT: Duration = Duration::from_secs(120);
 const START_TIMEOUT_EPOCH_COUNT: u32 = 60;
 /// Rule WALLET-3 allows 3 epochs; a ready network is within this many.
@@ -36,6 +39,21 @@ impl ProcessStatus {
             Self::Node(status) => status.height,
             Self::Gateway { root_height, .. } => root_height,
         }
+    }
+}
+
+impl Process {
+    /// Returns the HTTP status code and the body of `path`, such as `/ready`. It blocks.
+    pub fn fetch_page(&self, path: &str) -> io::Result<(u16, String)> {
+        let mut stream = TcpStream::connect((&*self.host, self.port))?;
+        stream.set_read_timeout(Some(PAGE_TIMEOUT))?;
+        stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes())?;
+        let mut response = String::new();
+        stream.read_to_string(&mut response)?;
+        let page = response.split_once("\r\n\r\n").and_then(|(head, body)| {
+            Some((head.split(' ').nth(1)?.parse().ok()?, body.to_owned()))
+        });
+        page.ok_or_else(|| io::Error::other(format!("{} sent no HTTP response", self.name)))
     }
 }
 

@@ -20,6 +20,7 @@ use serde_json::{Value, json};
 use shardnote_api::{
     ClientOptions, GatewayClient, Limits, MAX_REQUEST_BYTES, NETWORK_ID_HEADER, SubmitResult,
     proto::{Payload, gateway_client, node_client},
+    server::raise_descriptor_limit,
 };
 use shardnote_command::{block_on, cancel_on_signal, files::edit_toml, output::print_progress};
 use shardnote_devnet::{Devnet, Process};
@@ -33,6 +34,7 @@ use shardnote_protocol::{
     chain::{ChainId, NetworkId, ShardId},
     encoding::{decode, encode},
     field::FieldElement,
+    genesis::COMMITTEE_SIZE,
     note::Nullifier,
     transaction::{Shape, Transaction},
 };
@@ -47,6 +49,12 @@ const SHARD: ShardId = ShardId(0);
 const HONEST_TRANSFERS_PER_SECOND: f64 = 20.0;
 const CONNECTION_COUNT: usize = 20;
 const TRANSACTIONS_PER_REQUEST: usize = 64;
+/// What a node verifies at once of a source that it knows nothing about.
+const INVALID_PROOFS_PER_REQUEST: usize = 8;
+/// Enough for each connection to exhaust a budget of its own, if it had one.
+const MIN_REQUESTS_PER_CONNECTION: u32 = 8;
+/// What a node verifies of one source in each epoch, with its batches in progress.
+const MAX_INVALID_PROOFS_PER_EPOCH: f64 = 75.0;
 const GARBAGE_SIZE: usize = 4096;
 /// A request without an answer or a closed connection after this long is a violation.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
@@ -64,7 +72,10 @@ pub struct FloodCommand {
     /// How long each of the 11 floods lasts
     #[arg(long, default_value_t = 5, value_parser = value_parser!(u64).range(1..=60))]
     seconds: u64,
-    /// The most requests of each flood
+    /// The connections to each server in a flood of invalid proofs
+    #[arg(long = "connections", default_value_t = 256, value_parser = value_parser!(u16).range(1..=1024))]
+    connection_count: u16,
+    /// The requests of each flood; every connection sends at least 8 if time allows
     #[arg(long, default_value_t = 10_000, value_parser = value_parser!(u32).range(20..=1_000_000))]
     request_count: u32,
     /// The epoch [default: 1000, or more with few cores]
@@ -99,6 +110,7 @@ enum Target {
 struct FloodResult {
     kind: Kind,
     target: Target,
+    connection_count: usize,
     request_count: usize,
     /// Of transactions if a request was answered with a list of results, and else of requests.
     outcomes: BTreeMap<String, usize>,
@@ -150,6 +162,22 @@ fn read_peak_memory_mib(devnet: &Devnet, process: &Process) -> Result<u64> {
         / 1024)
 }
 
+/// Returns the refusals of all nodes of the shard, by the labels of their limit and owner.
+fn count_limit_refusals(devnet: &Devnet) -> Result<BTreeMap<String, u64>> {
+    let mut counts = BTreeMap::new();
+    for node in devnet.list_nodes(ChainId::Shard(SHARD)) {
+        let (_, metrics) = node.fetch_page("/metrics")?;
+        let samples = metrics.lines().filter_map(|line| {
+            line.strip_prefix("shardnote_node_limit_refusals_total{")?
+                .split_once("} ")
+        });
+        for (labels, count) in samples {
+            *counts.entry(labels.replace('"', "")).or_default() += count.parse::<u64>()?;
+        }
+    }
+    Ok(counts)
+}
+
 /// Returns a private payment from the first blocks of the shard.
 async fn find_saved_payment(client: &GatewayClient) -> Result<Transaction> {
     let mut height = 1;
@@ -175,6 +203,7 @@ async fn find_saved_payment(client: &GatewayClient) -> Result<Transaction> {
 impl FloodCommand {
     /// Runs every flood in turn and returns the report.
     pub fn run(self) -> Result<Value> {
+        raise_descriptor_limit();
         let directory = tempfile::TempDir::with_prefix("shardnote-flood-")?;
         let settings = NetworkSettings {
             epoch_ms: self.epoch_ms,
@@ -238,7 +267,14 @@ impl FloodCommand {
                 (template.effects.anchor, template.effects.anchor_height) =
                     (opening.compute_anchor(), opening.height);
             }
+            let start_time = Instant::now();
             let result = self.run_flood(devnet, kind, target, template).await?;
+            let verified_count = result.outcomes.get("Invalid").copied().unwrap_or(0);
+            let epoch_count = 1.0 + start_time.elapsed().div_duration_f64(devnet.epoch());
+            let budget = (epoch_count * MAX_INVALID_PROOFS_PER_EPOCH) as usize * COMMITTEE_SIZE;
+            if target == Target::NodeApi && verified_count > budget {
+                violations.push(format!("flood: the nodes verified count={verified_count} invalid proofs; expected at most {budget}"));
+            }
             for (outcome, count) in &result.outcomes {
                 if outcome == UNANSWERED || (outcome == ACCEPTED && kind != Kind::RetryStorm) {
                     violations.push(format!(
@@ -251,6 +287,14 @@ impl FloodCommand {
         let load = load.await??;
         violations.extend(load.history.list_violations(&[]));
 
+        let limit_refusals = count_limit_refusals(devnet)?;
+        if limit_refusals
+            .keys()
+            .any(|labels| labels.contains("invalid_proof_budget") && labels.contains("screened"))
+        {
+            violations
+                .push("flood: a client has exhausted the screened budget of its gateway".into());
+        }
         let mut memory = BTreeMap::<_, (u64, u64)>::new();
         for ((process, first_mib), peak_mib) in
             devnet.list_processes().zip(first_peaks).zip(read_peaks()?)
@@ -268,6 +312,7 @@ impl FloodCommand {
             *peaks = (peaks.0.max(first_mib), peaks.1.max(peak_mib));
         }
         let mut report = Measurement::new(&load, &[]).to_report();
+        report["node_limit_refusals"] = json!(limit_refusals);
         report["floods"] = json!(results);
         report["peak_memory_mib_before_and_after"] = json!(memory);
         report["violations"] = violations.into();
@@ -288,8 +333,12 @@ impl FloodCommand {
             Target::NodePeerPort => nodes.map(Process::peer_port).collect(),
         };
         let duration = Duration::from_secs(self.seconds);
+        let connection_count = match kind {
+            Kind::InvalidProofs => usize::from(self.connection_count) * ports.len(),
+            _ => CONNECTION_COUNT,
+        };
         let mut tasks = Vec::new();
-        for (port, index) in ports.into_iter().cycle().take(CONNECTION_COUNT).zip(0..) {
+        for (port, index) in ports.into_iter().cycle().take(connection_count).zip(0..) {
             let address = SocketAddr::from((Ipv4Addr::LOCALHOST, port));
             let endpoint = Endpoint::from_shared(format!("http://{address}"))?;
             let mut rng = ChaCha20Rng::seed_from_u64(self.seed);
@@ -306,7 +355,7 @@ impl FloodCommand {
                 rng,
             };
             tasks.push(tokio::spawn(sender.send_requests(
-                self.request_count / CONNECTION_COUNT as u32,
+                MIN_REQUESTS_PER_CONNECTION.max(self.request_count / connection_count as u32),
                 duration,
             )));
         }
@@ -325,6 +374,7 @@ impl FloodCommand {
         Ok(FloodResult {
             kind,
             target,
+            connection_count,
             request_count: latencies.len(),
             outcomes,
             p50_ms,
@@ -366,6 +416,10 @@ impl Sender {
         let mut transactions = vec![self.template.clone(); TRANSACTIONS_PER_REQUEST];
         match self.kind {
             Kind::InvalidProofs => {
+                // One request to the gateway holds more than its operator's budget.
+                if self.target == Target::NodeApi {
+                    transactions.truncate(INVALID_PROOFS_PER_REQUEST);
+                }
                 for transaction in &mut transactions {
                     transaction
                         .effects

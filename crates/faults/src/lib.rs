@@ -35,11 +35,11 @@ use shardnote_load::{
     workload::{SyntheticTraffic, Traffic},
 };
 
+pub use self::proxy::Proxy;
 use self::{
     generator::{Topology, generate_schedule},
     health::{list_intervals_without_isolation, list_unhealthy_intervals},
     injector::{FaultEvent, Injector},
-    proxy::Proxy,
     schedule::FaultKind,
     shim::Shim,
     wallets::FaultWallets,

@@ -33,7 +33,7 @@ const MAX_THREAD_COUNT: usize = 8;
 type BlockCount = Arc<watch::Sender<u32>>;
 
 /// Forwards all connections between nodes, on threads of its own.
-pub(crate) struct Proxy {
+pub struct Proxy {
     /// By sender and receiver.
     block_counts: BTreeMap<(PublicKey, PublicKey), BlockCount>,
     runtime: Option<Runtime>,

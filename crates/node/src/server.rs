@@ -1,27 +1,23 @@
 //! The node's listener for gateways and operators: the gRPC service, metrics and probes.
 
 use crate::{NodeHandle, PeerId, mempool::RefusalReporter};
-use axum::{
-    Router,
-    extract::State,
-    http::{StatusCode, header},
-    response::IntoResponse,
-    routing::get,
-};
+use axum::{Router, extract::State, http::header, response::IntoResponse, routing::get};
 use shardnote_api::{
     ServerId,
+    health::{
+        HealthSource, METRICS_CONTENT_TYPE, add_health_routes, encode_health_metrics,
+        log_health_changes,
+    },
     server::{OperatorAuthenticator, ServerOptions},
 };
 use shardnote_protocol::network::Network;
-use std::{convert::Infallible, sync::Arc};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 use tokio::net::TcpListener;
 
 /// For the connections to peers and the files of the store.
 const RESERVED_DESCRIPTOR_COUNT: u64 = 512;
-const OPEN_METRICS_CONTENT_TYPE: &str =
-    "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-/// Serves the node service, `/health`, `/ready` and `/metrics` until the future is dropped.
+/// Serves the node service, the probes and `/metrics` until the future is dropped.
 pub(crate) async fn serve_api(
     listener: TcpListener,
     network: &Network,
@@ -29,8 +25,6 @@ pub(crate) async fn serve_api(
     handle: Arc<NodeHandle>,
 ) -> Infallible {
     let routes = Router::new()
-        .route("/health", get(async || "ok\n"))
-        .route("/ready", get(get_readiness))
         .route("/metrics", get(get_metrics))
         .with_state(handle.clone());
     let (network_id, operators) = (*network.genesis.id(), &network.operators);
@@ -51,17 +45,20 @@ pub(crate) async fn serve_api(
             operator_names: operators.iter().map(|entry| entry.name.clone()).collect(),
         });
     }
-    shardnote_api::serve_node(listener, handle.committees.clone(), handle, routes, options).await
-}
-
-async fn get_readiness(State(handle): State<Arc<NodeHandle>>) -> impl IntoResponse {
-    match handle.check_readiness() {
-        Ok(()) => (StatusCode::OK, "ready\n".to_owned()),
-        Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, reason + "\n"),
+    let routes = add_health_routes(routes, &network_id, handle.clone());
+    let epoch = Duration::from_millis(network.genesis.timing.epoch_ms);
+    tokio::select! {
+        never = log_health_changes(handle.clone(), epoch) => never,
+        never = shardnote_api::serve_node(listener, handle.committees.clone(), handle, routes, options) => never,
     }
 }
 
 async fn get_metrics(State(handle): State<Arc<NodeHandle>>) -> impl IntoResponse {
-    let headers = [(header::CONTENT_TYPE, OPEN_METRICS_CONTENT_TYPE)];
-    (headers, handle.encode_metrics())
+    let (health, refusals) = (
+        handle.assess_health().health,
+        &handle.server_counters.refusals,
+    );
+    let text =
+        encode_health_metrics("shardnote_node", &health, refusals) + &handle.encode_metrics();
+    ([(header::CONTENT_TYPE, METRICS_CONTENT_TYPE)], text)
 }

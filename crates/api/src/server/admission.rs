@@ -37,7 +37,7 @@ const PROBE_PATHS: [&str; 7] = [
     "/ready",
     "/metrics",
     "/shardnote.v1.Node/GetStatus",
-    "/shardnote.v1.Node/GetHealth",
+    "/shardnote.v1.Health/GetHealth",
     CHALLENGE_PATH,
 ];
 

@@ -109,7 +109,7 @@ impl OperatorAuthenticator {
 
     /// Returns the index of the operator whose session `headers` authenticate a new request for
     /// `path`. `admit_verification` limits the rate at which signatures are verified.
-    pub fn authenticate_request(
+    pub(crate) fn authenticate_request(
         &self,
         path: &str,
         headers: &HeaderMap,

@@ -83,6 +83,25 @@ fn refuses_a_recorded_request_after_a_restart_or_an_eviction() {
 }
 
 #[test]
+fn refuses_every_truncation_and_every_changed_digit_of_both_headers() {
+    let server = create_server(0);
+    let request = create_request(&open_session(&server, 0));
+    for name in [SESSION_HEADER, TAG_HEADER] {
+        let original = request[name].as_bytes();
+        for index in 0..original.len() {
+            let mut changed = original.to_vec();
+            changed[index] = if changed[index] == b'f' { b'0' } else { b'f' };
+            for bytes in [&changed, &original[..index]] {
+                let mut headers = request.clone();
+                headers.insert(name, HeaderValue::from_bytes(bytes).unwrap());
+                assert_eq!(authenticate(&server, &headers), None);
+            }
+        }
+    }
+    assert_eq!(authenticate(&server, &request), Some(0));
+}
+
+#[test]
 fn refuses_a_relayed_challenge_and_the_signature_of_another_key() {
     let server = create_server(0);
     // The signing key, and the node that the client means to reach.

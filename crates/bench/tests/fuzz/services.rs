@@ -7,6 +7,9 @@ use shardnote::{Command, Descriptor};
 use shardnote_api::{ChainTip, NodeMode, NodeStatus, SubmitError, SubmitErrorCode, SubmitResult};
 use shardnote_faults::Schedule;
 use shardnote_gateway::GatewayConfig;
+use shardnote_health::{
+    Health, NodeHealth, NodePhase, ObservationTime, Problem, Severity, Tip, assess_committee,
+};
 use shardnote_load::{network::Hosts, workload::Trace};
 use shardnote_node::{NodeConfig, read_key_file, testing::decoders};
 use shardnote_protocol::{
@@ -38,6 +41,22 @@ pub fn list_targets(fixture: &'static Fixture) -> Vec<Target> {
         leader_index: 4,
         mode: NodeMode::Voting,
     };
+    let problem = Problem {
+        code: "a".into(),
+        severity: Severity::Warning,
+        detail: "b".into(),
+    };
+    let node_health = NodeHealth {
+        health: Health {
+            problems: vec![problem],
+        },
+        phase: NodePhase::Voting,
+        head: Tip {
+            height: 1,
+            timestamp_ms: 2,
+        },
+        connected_peers: (0..9).collect(),
+    };
     let results: Vec<SubmitResult> = vec![
         Ok(()),
         Err(SubmitError::new(SubmitErrorCode::Invalid, "TX-5")),
@@ -49,6 +68,17 @@ pub fn list_targets(fixture: &'static Fixture) -> Vec<Target> {
     ];
     let mut targets = vec![
         Target::from_values("node_status", [status], |_| true),
+        Target::from_values("node_health", [node_health], move |report: NodeHealth| {
+            let time = ObservationTime {
+                now_ms: 2,
+                epoch_ms: 1000,
+            };
+            assess_committee(time, None, &vec![Some(report); 10])
+                .members
+                .len()
+                == 10
+        }),
+        create_operator_descriptor_target(),
         Target::from_values("submit_results", [results], |_| true),
         Target::from_values(
             "chain_tips",
@@ -100,6 +130,19 @@ pub fn list_targets(fixture: &'static Fixture) -> Vec<Target> {
     ];
     targets.extend(list_node_targets(fixture));
     targets
+}
+
+fn create_operator_descriptor_target() -> Target {
+    let directory = tempfile::tempdir().unwrap();
+    let key_path = directory.path().join("key");
+    shardnote_command::files::write_secret(&key_path, &"a7".repeat(32)).unwrap();
+    let arguments = "shardnote genesis init-operator --name a --url https://a.example --key-file";
+    let command = Command::try_parse_from(arguments.split(' ').chain(key_path.to_str()));
+    command.unwrap().run().unwrap();
+    let text = fs::read_to_string(directory.path().join("a.operator.toml")).unwrap();
+    create_file_target("operator_descriptor", &[&text], |path| {
+        shardnote::read_operator(path).is_ok()
+    })
 }
 
 /// `seed` is the Borsh encoding of a value. A mutated text would never have a valid checksum.

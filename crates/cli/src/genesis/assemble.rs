@@ -32,7 +32,7 @@ use shardnote_protocol::{
     transaction::Shape,
 };
 
-use super::descriptor::Descriptor;
+use super::{descriptor::Descriptor, operator};
 use crate::ceremony::CeremonyResult;
 
 /// One operator or host may fail or lie with this many seats of a committee.
@@ -45,7 +45,7 @@ pub struct Assemble {
     /// The topology file
     #[arg(long = "topology", value_name = "FILE")]
     topology_path: PathBuf,
-    /// The directory that holds every node's *.descriptor.toml
+    /// The directory that holds every node's *.descriptor.toml and every gateway operator's *.operator.toml
     #[arg(long = "descriptors", value_name = "DIRECTORY")]
     descriptor_directory: PathBuf,
     /// The output directory of `shardnote ceremony finalize`
@@ -73,6 +73,8 @@ struct Topology {
     fee: Amount,
     #[serde(default = "get_default_epoch_ms")]
     epoch_ms: u64,
+    /// The URLs of gateways without an operator key.
+    #[serde(default)]
     gateways: Vec<String>,
     shards: Vec<ShardTopology>,
 }
@@ -97,6 +99,14 @@ impl Assemble {
             .validate()
             .with_context(|| format!("cannot use {:?}", self.topology_path))?;
         let descriptors = read_descriptors(&self.descriptor_directory)?;
+        let mut operators = list_files(&self.descriptor_directory, operator::DESCRIPTOR_SUFFIX)?
+            .iter()
+            .map(|path| operator::read_operator(path))
+            .collect::<Result<Vec<_>>>()?;
+        ensure!(
+            !topology.gateways.is_empty() || operators.iter().any(|entry| !entry.urls.is_empty()),
+            "no operator has a URL and the topology has no gateways, so no wallet could connect"
+        );
         let mut committees = BTreeMap::<_, Vec<_>>::new();
         for descriptor in &descriptors {
             committees
@@ -193,7 +203,7 @@ impl Assemble {
             }
         };
         let (network_id, supply) = (*genesis.id(), Amount(genesis.supply()));
-        let network = Network {
+        let mut network = Network {
             format_version: NETWORK_FILE_VERSION,
             operators: Vec::new(),
             key_changes: Vec::new(),
@@ -201,6 +211,8 @@ impl Assemble {
             nodes: descriptors.iter().map(Descriptor::to_endpoint).collect(),
             genesis: Arc::new(genesis),
         };
+        operators.sort_by(|first, second| first.name.cmp(&second.name));
+        network.set_operators(operators)?;
         create_empty_directory(&self.output_directory, &[])?;
         write_key_files(
             &self.output_directory.join(KEY_DIRECTORY_NAME),
@@ -230,30 +242,31 @@ impl Topology {
             *timestamp_ms <= get_unix_time_ms(),
             "timestamp_ms={timestamp_ms} is in the future, and no block could be made before it"
         );
-        ensure!(
-            !self.gateways.is_empty(),
-            "gateways is empty, so no wallet could connect"
-        );
-        for url in &self.gateways {
-            ensure!(
-                url.starts_with("https://") || url.starts_with("http://"),
-                "gateway={url:?} does not start with https://"
-            );
-        }
-        Ok(())
+        self.gateways
+            .iter()
+            .try_for_each(|url| operator::validate_url(url))
     }
+}
+
+/// Returns the files of `directory` that are not hidden and whose names end with `suffix`.
+fn list_files(directory: &Path, suffix: &str) -> Result<Vec<PathBuf>> {
+    let mut paths = Vec::new();
+    for entry in fs::read_dir(directory).with_context(|| format!("cannot read {directory:?}"))? {
+        let entry = entry?;
+        let name = entry.file_name().to_string_lossy().into_owned();
+        if name.ends_with(suffix) && !name.starts_with('.') {
+            paths.push(entry.path());
+        }
+    }
+    Ok(paths)
 }
 
 /// Returns the descriptors in the order of their chains and keys.
 fn read_descriptors(directory: &Path) -> Result<Vec<Descriptor>> {
-    let mut descriptors = Vec::new();
-    for entry in fs::read_dir(directory).with_context(|| format!("cannot read {directory:?}"))? {
-        let entry = entry?;
-        let name = entry.file_name().to_string_lossy().into_owned();
-        if name.ends_with(".descriptor.toml") && !name.starts_with('.') {
-            descriptors.push(Descriptor::read(&entry.path())?);
-        }
-    }
+    let mut descriptors = list_files(directory, ".descriptor.toml")?
+        .iter()
+        .map(|path| Descriptor::read(path))
+        .collect::<Result<Vec<_>>>()?;
     descriptors.sort_by_key(|descriptor| (descriptor.chain, descriptor.public_key));
     let mut owners = BTreeMap::new();
     for descriptor in &descriptors {

@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use serde_json::json;
-use shardnote_api::TlsFiles;
+use shardnote_api::{TlsFiles, key_file::read_key_file};
 use shardnote_command::{
     files::{create_empty_directory, write_bytes, write_secret, write_toml},
     get_core_count,
@@ -79,6 +79,9 @@ pub struct InitGateway {
     /// The TLS private key, as PEM
     #[arg(long)]
     key_file: PathBuf,
+    /// The key file from `init-operator`. Without one, the gateway has no share of its own on nodes
+    #[arg(long)]
+    operator_key_file: Option<PathBuf>,
 }
 
 impl InitNode {
@@ -136,7 +139,10 @@ impl InitGateway {
             key_file: path::absolute(self.key_file)?,
         };
         tls.load_acceptor()?;
+        let key_file = self.operator_key_file.map(path::absolute).transpose()?;
+        key_file.as_deref().map(read_key_file).transpose()?;
         let config = GatewayConfig {
+            key_file,
             tls: Some(tls),
             ..GatewayConfig::new(
                 NETWORK_FILE_NAME.into(),

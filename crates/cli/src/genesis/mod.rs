@@ -3,6 +3,7 @@
 mod assemble;
 mod descriptor;
 mod install;
+mod operator;
 
 use anyhow::Result;
 use clap::Subcommand;
@@ -10,19 +11,25 @@ use serde_json::json;
 use shardnote_command::output::Report;
 use shardnote_protocol::keys::{Mnemonic, SpendingKey};
 
-pub use self::descriptor::Descriptor;
+pub use self::{descriptor::Descriptor, operator::read_operator};
 
 /// The steps that create a network of independent operators.
 #[derive(Subcommand)]
 pub enum GenesisCommand {
     /// Generate a node's key, configuration, systemd unit and public descriptor
     InitNode(install::InitNode),
+    /// Generate a gateway operator's key and public descriptor
+    InitOperator(operator::InitOperator),
     /// Write a gateway's configuration and systemd unit
     InitGateway(install::InitGateway),
     /// Generate the mnemonic and clear account of a treasury or an opening balance
     InitAccount,
     /// Write the network file from a topology, the nodes' descriptors and a ceremony
     Assemble(assemble::Assemble),
+    /// Add gateway operators to an existing network file, or update their URLs
+    AddOperator(operator::AddOperator),
+    /// Remove a gateway operator and its URLs from a network file
+    RemoveOperator(operator::RemoveOperator),
 }
 
 impl GenesisCommand {
@@ -31,6 +38,9 @@ impl GenesisCommand {
         match self {
             Self::InitNode(command) => command.run(),
             Self::InitGateway(command) => command.run(),
+            Self::InitOperator(command) => command.run(),
+            Self::AddOperator(command) => command.run(),
+            Self::RemoveOperator(command) => command.run(),
             Self::InitAccount => Ok(generate_account()),
             Self::Assemble(command) => command.run(),
         }

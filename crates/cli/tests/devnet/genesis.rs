@@ -60,6 +60,16 @@ fn assembles_a_network_in_which_a_node_initializes() {
         directory.join("descriptors/shard-0-9.descriptor.toml"),
     )
     .unwrap();
+    run_command(
+        directory,
+        "genesis init-operator --key-file east.key --name east --url https://east.example",
+        true,
+    );
+    fs::copy(
+        directory.join("east.operator.toml"),
+        directory.join("descriptors/east.operator.toml"),
+    )
+    .unwrap();
     let result = run_command(
         directory,
         &format!("{ASSEMBLE} --test-network --output-dir net"),
@@ -84,6 +94,8 @@ fn assembles_a_network_in_which_a_node_initializes() {
         "node --config shard-0-3/node.toml --initialize",
         true,
     );
+
+    check_operator_commands(directory);
 
     let key_path = directory.join("shard-0-3/node.key");
     assert_eq!(
@@ -127,6 +139,61 @@ fn assembles_a_network_in_which_a_node_initializes() {
     assert_error(directory, &assemble_again, "chain=root has 9 descriptors");
     edit_file(&directory.join("topology.toml"), "fee =", "fees =");
     assert_error(directory, &assemble_again, "unknown field `fees`");
+}
+
+/// `net/network.toml` must list only the operator `east`.
+fn check_operator_commands(directory: &Path) {
+    let read_file = || read_network(&directory.join("net/network.toml")).unwrap();
+    let first_network = read_file();
+    assert_eq!(
+        first_network.gateways,
+        ["https://gateway.example", "https://east.example"]
+    );
+    let (init, add) = (
+        "genesis init-operator",
+        "genesis add-operator --network net/network.toml",
+    );
+    // The second round keeps the key, and so replaces the URL.
+    for url in ["https://old.example", "https://west.example"] {
+        run_command(
+            directory,
+            &format!("{init} --key-file west.key --name west --url {url}"),
+            true,
+        );
+        let result = run_command(directory, &format!("{add} west.operator.toml"), true);
+        assert_eq!(result["operators"], serde_json::json!(["east", "west"]));
+        assert_eq!(read_file().gateways[2..], [url]);
+    }
+    edit_file(
+        &directory.join("west.operator.toml"),
+        "west.example",
+        "other.example",
+    );
+    assert_error(
+        directory,
+        &format!("{add} west.operator.toml"),
+        "signature is invalid",
+    );
+    run_command(
+        directory,
+        &format!("{init} --key-file other.key --name west"),
+        true,
+    );
+    assert_error(
+        directory,
+        &format!("{add} west.operator.toml"),
+        "repeats name=west",
+    );
+    assert_error(
+        directory,
+        &format!("{init} --key-file new.key --name a/b"),
+        "ASCII letters",
+    );
+    assert!(!directory.join("new.key").exists());
+    let remove = "genesis remove-operator --network net/network.toml west";
+    run_command(directory, remove, true);
+    assert_error(directory, remove, "no operator has");
+    assert_eq!(read_file(), first_network);
 }
 
 #[test]

@@ -6,5 +6,6 @@ mod fixtures;
 mod genesis;
 mod guides;
 mod lifecycle;
+mod operations;
 mod payments;
 mod support;

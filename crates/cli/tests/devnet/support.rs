@@ -72,13 +72,13 @@ impl TestDevnet {
     }
 
     pub fn start_with_gateways(gateway_count: usize) -> Self {
+        Self::start_with_options(&format!("--gateways {gateway_count}"))
+    }
+
+    pub fn start_with_options(options: &str) -> Self {
         let machine = lock_machine();
         let root = TempDir::with_prefix("shardnote test ").unwrap();
-        run_command(
-            root.path(),
-            &format!("devnet up --dir net --gateways {gateway_count}"),
-            true,
-        );
+        run_command(root.path(), &format!("devnet up --dir net {options}"), true);
         Self::adopt(root, machine)
     }
 

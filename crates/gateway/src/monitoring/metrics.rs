@@ -1,4 +1,4 @@
-//! The Prometheus metrics. `docs/gateway.md` lists them.
+//! The Prometheus metrics. `docs/monitoring.md` lists them.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -8,6 +8,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
+use shardnote_api::health::encode_health_metrics;
 use shardnote_api::server::ServerCounters;
 use shardnote_api::{SubmitErrorCode, SubmitResult};
 use shardnote_pir::operator::TableMetrics;
@@ -16,7 +17,7 @@ use shardnote_protocol::version::Release;
 
 use super::report::{ChainReport, StatusReport};
 
-pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const PREFIX: &str = "shardnote_gateway";
 
 type Label = [(&'static str, String); 1];
 
@@ -64,7 +65,7 @@ impl Counters {
         tables: Option<TableMetrics>,
         damaged_frame_total: u64,
     ) -> String {
-        let mut registry = Registry::with_prefix("shardnote_gateway");
+        let mut registry = Registry::with_prefix(PREFIX);
         let build = Info::new(vec![("version", Release::current().to_string())]);
         registry.register("build", "The release of the gateway", build);
         registry.register(
@@ -93,6 +94,11 @@ impl Counters {
                 "refused_connections",
                 "Connections that a limit refused",
                 load_counter(&self.server.refused_connections),
+            ),
+            (
+                "unattributed_requests",
+                "Requests that the proxy forwarded without a usable X-Forwarded-For header",
+                load_counter(&self.server.unattributed_requests),
             ),
             (
                 "read_failures",
@@ -133,7 +139,7 @@ impl Counters {
         if let Some(tables) = tables {
             register_table_metrics(&mut registry, tables);
         }
-        let mut text = String::new();
+        let mut text = encode_health_metrics(PREFIX, &report.gateway, &self.server.refusals);
         prometheus_client::encoding::text::encode(&mut text, &registry)
             .expect("writing to a String cannot fail");
         text
@@ -169,6 +175,18 @@ fn register_report_gauges(registry: &mut Registry, report: &StatusReport) {
         "Nodes that say that they vote",
         list_chain_values(|chain| chain.voting_count as f64),
     );
+    register_gauges(
+        registry,
+        "ready_nodes",
+        "Voting nodes that say that they hold the whole history",
+        list_chain_values(|chain| chain.ready_count as f64),
+    );
+    register_gauges(
+        registry,
+        "network_problem",
+        "1 for each current problem of the network",
+        (report.problems.iter()).map(|problem| ([("code", problem.code.clone())], 1.0)),
+    );
     let batches = &report.batches;
     let stages = [
         ("certification", batches.awaiting_certification),
@@ -200,8 +218,13 @@ fn register_report_gauges(registry: &mut Registry, report: &StatusReport) {
     );
     if let Some(supply) = &report.supply {
         registry.register(
+            "tree_fill_ratio",
+            "The used part of the receipt tree, which fills before any other",
+            ConstGauge::new(supply.tree_fill),
+        );
+        registry.register(
             "supply_conserved",
-            "1 if the newest root block accounts for exactly the genesis supply",
+            "1 if the newest root block accounts for exactly the genesis supply, with a private pool of 0 or more",
             ConstGauge::new(i64::from(supply.is_conserved)),
         );
     }

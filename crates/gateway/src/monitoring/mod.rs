@@ -4,43 +4,65 @@
 
 mod activity;
 mod metrics;
+mod node_probe;
 mod report;
 
-use std::sync::{Arc, Mutex, OnceLock};
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, SystemTime};
 
 use axum::extract::State;
-use axum::http::{StatusCode, header};
+use axum::http::header;
 use axum::response::{Html, IntoResponse};
 use axum::routing::get;
 use axum::{Json, Router};
 use shardnote_api::SubmitResult;
+use shardnote_api::health::{HealthSource, METRICS_CONTENT_TYPE, add_health_routes};
 use shardnote_api::server::ServerCounters;
+use shardnote_health::{
+    FollowedChain, GatewayObservation, Health, ObservationTime, SubmissionWindow, Tip,
+    assess_gateway,
+};
 use shardnote_pir::operator::{TableMetrics, Tables};
 use shardnote_protocol::block::Block;
 use shardnote_protocol::chain::ChainId;
+use shardnote_protocol::header::Header;
 use tokio::time::Instant;
 
 use self::activity::RecentActivity;
 use self::metrics::Counters;
+use self::node_probe::NodeProbe;
 use self::report::StatusReport;
 use crate::archive::Archive;
 use crate::committee::Committees;
 
-/// A chain whose newest block is older than this many epochs is stalled.
-const STALL_EPOCHS: u64 = 5;
 const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'";
 
 /// Collects measurements and serves them.
 pub struct Monitor {
     archive: Arc<Archive>,
-    committees: Arc<Committees>,
+    chains: BTreeMap<ChainId, ChainMonitor>,
+    has_operator_key: bool,
     counters: Counters,
     /// Unset if the gateway serves no light wallet.
     tables: OnceLock<Arc<Tables>>,
     activity: Mutex<RecentActivity>,
     /// A report queries every node, so it is built on demand and at most once per epoch.
     cached_report: tokio::sync::Mutex<Option<(Instant, Arc<StatusReport>)>>,
+}
+
+struct ChainMonitor {
+    /// By signer index.
+    probes: Vec<Arc<NodeProbe>>,
+    record: Mutex<ChainRecord>,
+}
+
+/// What the other tasks have reported about one chain.
+#[derive(Clone, Copy)]
+struct ChainRecord {
+    certified_tip: Tip,
+    has_conflict: bool,
+    submissions: SubmissionWindow,
 }
 
 /// Returns the time since `timestamp_ms` by the local clock, or 0 if it is in the future.
@@ -55,14 +77,35 @@ impl Monitor {
         archive: Arc<Archive>,
         committees: Arc<Committees>,
         server_counters: Arc<ServerCounters>,
+        has_operator_key: bool,
     ) -> Self {
+        let create_chain_monitor = |chain| {
+            let committee = committees.get_committee(chain);
+            let clients = committee.clients.iter().cloned();
+            let monitor = ChainMonitor {
+                probes: clients
+                    .map(|client| NodeProbe::new(client, committee.epoch))
+                    .collect(),
+                record: Mutex::new(ChainRecord {
+                    certified_tip: Tip::default(),
+                    has_conflict: false,
+                    submissions: SubmissionWindow::new(archive.genesis.timing.epoch_ms),
+                }),
+            };
+            (chain, monitor)
+        };
         Self {
+            chains: archive
+                .genesis
+                .list_chains()
+                .map(create_chain_monitor)
+                .collect(),
+            has_operator_key,
             activity: Mutex::new(RecentActivity::new(archive.genesis.timing.epoch_ms)),
             counters: Counters::new(server_counters),
             cached_report: Default::default(),
             tables: OnceLock::new(),
             archive,
-            committees,
         }
     }
 
@@ -87,6 +130,63 @@ impl Monitor {
         self.counters.count_submissions(results);
     }
 
+    /// Records what the nodes of `chain` have answered to a member's payment.
+    pub fn record_payment(&self, chain: ChainId, result: &SubmitResult) {
+        if result
+            .as_ref()
+            .err()
+            .is_none_or(|error| error.is_lack_of_capacity())
+        {
+            let now_ms = self.get_time().now_ms;
+            self.lock_record(chain)
+                .submissions
+                .record_submission(now_ms, result.is_err());
+        }
+    }
+
+    /// Records a `header` whose certificate is verified, and which may be ahead of the archive.
+    #[expect(dead_code)]
+    pub fn record_certified_tip(&self, header: &Header) {
+        let mut record = self.lock_record(header.chain);
+        record.certified_tip = record.certified_tip.max(header.into());
+    }
+
+    /// Records that a certified block of `chain` contradicts the archive. Only a restart clears it.
+    #[expect(dead_code)]
+    pub fn record_conflict(&self, chain: ChainId) {
+        self.lock_record(chain).has_conflict = true;
+    }
+
+    fn lock_record(&self, chain: ChainId) -> MutexGuard<'_, ChainRecord> {
+        self.chains[&chain].record.lock().expect("no update panics")
+    }
+
+    fn get_time(&self) -> ObservationTime {
+        // The age of the Unix epoch is the current time.
+        ObservationTime {
+            now_ms: get_age_ms(0),
+            epoch_ms: self.archive.genesis.timing.epoch_ms,
+        }
+    }
+
+    fn observe_chain(&self, chain: ChainId) -> FollowedChain {
+        let record = *self.lock_record(chain);
+        let head = self.archive.get_tip(chain);
+        let coverage = self.archive.get_history(chain).coverage();
+        FollowedChain {
+            chain,
+            head: Tip {
+                height: head.height,
+                timestamp_ms: head.timestamp_ms,
+            },
+            certified_tip: record.certified_tip,
+            has_conflict: record.has_conflict,
+            missing_height_count: coverage.missing_height_count,
+            damaged_height_count: coverage.damaged_height_count,
+            submissions: record.submissions.count_recent(self.get_time().now_ms),
+        }
+    }
+
     pub fn build_router(self: Arc<Self>) -> Router {
         let serve_file = |content_type: &'static str, text: &'static str| {
             get(move || async move { ([(header::CONTENT_TYPE, content_type)], text) })
@@ -95,7 +195,7 @@ impl Monitor {
             [(header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY)],
             Html(include_str!("page/index.html")),
         );
-        Router::new()
+        let router = Router::new()
             .route("/", get(page))
             .route(
                 "/status.css",
@@ -107,9 +207,8 @@ impl Monitor {
             )
             .route("/status.json", get(serve_report))
             .route("/metrics", get(serve_metrics))
-            .route("/health", get("ok\n"))
-            .route("/ready", get(serve_readiness))
-            .with_state(self)
+            .with_state(self.clone());
+        add_health_routes(router, self.archive.genesis.id(), self.clone())
     }
 
     async fn get_report(self: Arc<Self>) -> Arc<StatusReport> {
@@ -129,9 +228,24 @@ impl Monitor {
             .await
             .expect("building a report does not panic")
     }
+}
 
-    fn is_stalled(&self, timestamp_ms: u64) -> bool {
-        get_age_ms(timestamp_ms) > STALL_EPOCHS * self.archive.genesis.timing.epoch_ms
+impl HealthSource for Monitor {
+    type Report = Health;
+
+    fn assess_health(&self) -> Health {
+        assess_gateway(&GatewayObservation {
+            time: self.get_time(),
+            chains: self
+                .archive
+                .list_chains()
+                .map(|chain| self.observe_chain(chain))
+                .collect(),
+            damaged_table_count: self
+                .table_metrics()
+                .map_or(0, |tables| tables.unrepaired_file_count),
+            has_operator_key: self.has_operator_key,
+        })
     }
 }
 
@@ -149,41 +263,11 @@ async fn serve_metrics(State(monitor): State<Arc<Monitor>>) -> impl IntoResponse
             .damaged_frame_total
     });
     (
-        [(header::CONTENT_TYPE, metrics::CONTENT_TYPE)],
+        [(header::CONTENT_TYPE, METRICS_CONTENT_TYPE)],
         monitor.counters.encode_metrics(
             &report,
             monitor.table_metrics(),
             damaged_frame_counts.sum(),
         ),
     )
-}
-
-/// A stalled chain affects every gateway alike, so it must not take them all out of service.
-/// A gateway that is catching up or cut off sees most chains as stalled.
-async fn serve_readiness(State(monitor): State<Arc<Monitor>>) -> impl IntoResponse {
-    let tips: Vec<_> = monitor
-        .archive
-        .list_chains()
-        .map(|chain| monitor.archive.get_tip(chain))
-        .collect();
-    let stalled_count = tips
-        .iter()
-        .filter(|tip| monitor.is_stalled(tip.timestamp_ms))
-        .count();
-    if let Some(tip) = tips.iter().find(|tip| tip.height == 0) {
-        (
-            StatusCode::SERVICE_UNAVAILABLE,
-            format!("no block of chain={} yet\n", tip.chain),
-        )
-    } else if 2 * stalled_count > tips.len() {
-        (
-            StatusCode::SERVICE_UNAVAILABLE,
-            format!(
-                "{stalled_count} of {} chains have no recent block\n",
-                tips.len()
-            ),
-        )
-    } else {
-        (StatusCode::OK, "ready\n".into())
-    }
 }

@@ -1,17 +1,22 @@
 //! The state of the network as one gateway sees it. The status page and the metrics render it.
 
+use std::collections::BTreeMap;
+
 use futures::future::join_all;
 use serde::Serialize;
-use shardnote_api::{NodeMode, NodeStatus};
+use shardnote_api::health::HealthSource;
+use shardnote_health::{
+    ChainCondition, CommitteeHealth, Health, LedgerObservation, NetworkObservation, NodeState,
+    Problem, assess_committee, assess_network,
+};
 use shardnote_protocol::amount::Amount;
 use shardnote_protocol::chain::{ChainId, NetworkId};
-use shardnote_protocol::genesis::{Genesis, QUORUM_SIZE};
-use shardnote_protocol::header::{ShardStatus, Summary};
+use shardnote_protocol::header::Summary;
 
 use super::activity::{RecentActivity, SettlementLatency, WINDOW_EPOCHS};
+use super::node_probe::NodeProbe;
 use super::{Monitor, get_age_ms};
 use crate::archive::Archive;
-use crate::committee::Committee;
 use crate::reads::read_network_status;
 
 /// The body of `/status.json`.
@@ -23,6 +28,10 @@ pub struct StatusReport {
     pub epoch_ms: u64,
     /// The period that throughput and latency cover.
     pub window_ms: u64,
+    /// The problems of the network, the most severe first.
+    pub problems: Vec<Problem>,
+    /// The problems of this gateway.
+    pub gateway: Health,
     pub chains: Vec<ChainReport>,
     pub transactions_per_second: f64,
     pub settlement_latency: Option<SettlementLatency>,
@@ -36,37 +45,17 @@ pub struct ChainReport {
     pub chain: ChainId,
     /// The nearest followed ancestor.
     pub parent: Option<ChainId>,
-    pub health: Health,
+    pub health: ChainCondition,
     pub height: u64,
     pub block_age_ms: u64,
     pub transaction_count: u64,
     pub transactions_per_second: f64,
     /// The number of nodes that say that they vote and have a recent block.
     pub voting_count: usize,
+    /// Those of them that hold the whole history.
+    pub ready_count: usize,
     /// By signer index.
     pub nodes: Vec<NodeState>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Health {
-    /// The chain advances and every node votes.
-    Healthy,
-    /// The chain advances, and a quorum but not every node votes.
-    Degraded,
-    /// The chain has no recent block, or less than a quorum votes.
-    Stalled,
-}
-
-/// A node by its own account, which nothing authenticates.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum NodeState {
-    Voting,
-    /// The node catches up, or its newest block is far behind the gateway's.
-    Behind,
-    DiskFull,
-    Unreachable,
 }
 
 /// The batches at each stage of settlement.
@@ -87,25 +76,22 @@ pub struct SupplyReport {
     pub is_conserved: bool,
     pub genesis_supply: Amount,
     pub clear_total: Amount,
+    /// 0 if the private pool is negative.
     pub private_total: Amount,
+    /// The used part of the receipt tree, from 0 to 1.
+    pub tree_fill: f64,
 }
 
 impl StatusReport {
     pub(super) async fn collect(monitor: &Monitor) -> Self {
         let genesis = &monitor.archive.genesis;
-        let committees: Vec<_> = monitor
-            .archive
-            .list_chains()
-            .map(|chain| monitor.committees.get_committee(chain))
-            .collect();
-        let node_statuses =
-            join_all(committees.iter().map(|committee| query_nodes(committee))).await;
+        let assessments = (monitor.archive.list_chains()).map(|chain| assess_chain(monitor, chain));
+        let committees: BTreeMap<_, _> = join_all(assessments).await.into_iter().collect();
         let activity = monitor.activity.lock().expect("no update panics").clone();
         let chains: Vec<_> = monitor
             .archive
             .list_chains()
-            .zip(node_statuses)
-            .map(|(chain, statuses)| ChainReport::new(monitor, &activity, chain, &statuses))
+            .map(|chain| ChainReport::new(monitor, &activity, chain, &committees[&chain]))
             .collect();
         let archive = monitor.archive.clone();
         let compute = move || {
@@ -114,14 +100,30 @@ impl StatusReport {
                 .then(|| read_network_status(&archive).ok())
                 .flatten();
             (
-                status.map(|status| SupplyReport::new(&archive.genesis, &status.shards)),
+                status.and_then(|status| LedgerObservation::new(&archive.genesis, &status)),
                 activity.compute_settlement_latency(),
             )
         };
-        let (supply, settlement_latency) = tokio::task::spawn_blocking(compute)
+        let (ledger, settlement_latency) = tokio::task::spawn_blocking(compute)
             .await
             .unwrap_or_default();
+        let (supply, gateway) = (
+            ledger.as_ref().map(SupplyReport::new),
+            monitor.assess_health(),
+        );
+        let refusing_gateway = gateway
+            .has_problem("refusing_payments")
+            .then(|| "this gateway".to_owned());
+        let health = assess_network(&NetworkObservation {
+            time: monitor.get_time(),
+            ledger,
+            committees,
+            refusing_gateways: refusing_gateway.into_iter().collect(),
+            serving_operator_count: None,
+        });
         Self {
+            problems: health.problems,
+            gateway,
             network_name: genesis.name.clone(),
             network_id: *genesis.id(),
             network_kind: genesis.kind.name(),
@@ -139,16 +141,11 @@ impl StatusReport {
     }
 }
 
-async fn query_nodes(committee: &Committee) -> Vec<Option<NodeStatus>> {
-    let queries = committee
-        .clients
-        .iter()
-        .map(|client| tokio::time::timeout(committee.epoch, client.get_status()));
-    join_all(queries)
-        .await
-        .into_iter()
-        .map(|status| status.ok()?.ok())
-        .collect()
+async fn assess_chain(monitor: &Monitor, chain: ChainId) -> (ChainId, CommitteeHealth) {
+    let (time, head) = (monitor.get_time(), monitor.observe_chain(chain).head);
+    let probes = monitor.chains[&chain].probes.iter().cloned();
+    let reports = join_all(probes.map(NodeProbe::fetch_health)).await;
+    (chain, assess_committee(time, Some(head), &reports))
 }
 
 impl ChainReport {
@@ -156,35 +153,9 @@ impl ChainReport {
         monitor: &Monitor,
         activity: &RecentActivity,
         chain: ChainId,
-        statuses: &[Option<NodeStatus>],
+        committee: &CommitteeHealth,
     ) -> Self {
         let tip = monitor.archive.get_tip(chain);
-        let max_lag_ms = super::STALL_EPOCHS * monitor.archive.genesis.timing.epoch_ms;
-        let get_node_state = |status: &Option<NodeStatus>| match status {
-            None => NodeState::Unreachable,
-            Some(NodeStatus {
-                mode: NodeMode::DiskFull,
-                ..
-            }) => NodeState::DiskFull,
-            Some(NodeStatus {
-                mode: NodeMode::Voting,
-                timestamp_ms,
-                ..
-            }) if tip.timestamp_ms.saturating_sub(*timestamp_ms) <= max_lag_ms => NodeState::Voting,
-            Some(_) => NodeState::Behind,
-        };
-        let nodes: Vec<_> = statuses.iter().map(get_node_state).collect();
-        let voting_count = nodes
-            .iter()
-            .filter(|&&state| state == NodeState::Voting)
-            .count();
-        let health = if voting_count < QUORUM_SIZE || monitor.is_stalled(tip.timestamp_ms) {
-            Health::Stalled
-        } else if voting_count < nodes.len() {
-            Health::Degraded
-        } else {
-            Health::Healthy
-        };
         let block_age_ms = get_age_ms(tip.timestamp_ms);
         Self {
             chain,
@@ -195,13 +166,18 @@ impl ChainReport {
                     ChainId::Root
                 }
             }),
-            health,
+            health: committee.condition,
             height: tip.height,
             block_age_ms,
             transaction_count: monitor.archive.get_state(chain).transaction_count,
             transactions_per_second: activity.compute_throughput(chain, block_age_ms),
-            voting_count,
-            nodes,
+            voting_count: committee.voting_count,
+            ready_count: committee.ready_count,
+            nodes: committee
+                .members
+                .iter()
+                .map(|member| member.state)
+                .collect(),
         }
     }
 }
@@ -241,22 +217,14 @@ impl BatchReport {
 }
 
 impl SupplyReport {
-    fn new(genesis: &Genesis, shards: &[ShardStatus]) -> Self {
-        let clear_total: i128 = shards
-            .iter()
-            .map(|status| i128::from(status.clear_total))
-            .sum();
-        let private_total: i128 = shards
-            .iter()
-            .map(|status| i128::from(status.net_shielded))
-            .sum();
+    fn new(ledger: &LedgerObservation) -> Self {
         let convert_amount = |value: i128| Amount(value.clamp(0, u64::MAX.into()) as u64);
         Self {
-            is_conserved: private_total >= 0
-                && clear_total + private_total == genesis.supply().into(),
-            genesis_supply: Amount(genesis.supply()),
-            clear_total: convert_amount(clear_total),
-            private_total: convert_amount(private_total),
+            is_conserved: ledger.is_supply_conserved(),
+            genesis_supply: Amount(ledger.genesis_supply),
+            clear_total: convert_amount(ledger.clear_total),
+            private_total: convert_amount(ledger.private_pool),
+            tree_fill: ledger.tree_fill(),
         }
     }
 }

@@ -5,8 +5,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use shardnote_api::health::{HealthSource, add_health_routes};
 use shardnote_api::server::{OperatorAuthenticator, ServerOptions};
 use shardnote_api::*;
+use shardnote_health::{NodeHealth, NodePhase, Tip};
 use shardnote_history::{History, SEGMENT_LIMIT};
 use shardnote_protocol::block::{Block, Body};
 use shardnote_protocol::certificate::Segment;
@@ -127,7 +129,7 @@ impl MockNode {
             socket.listen(64).unwrap(),
             self.committees.clone(),
             self.clone(),
-            Default::default(),
+            add_health_routes(Default::default(), &self.network_id, self.clone()),
             ServerOptions {
                 authenticator: Some(Arc::new(authenticator)),
                 ..ServerOptions::default()
@@ -167,6 +169,29 @@ pub fn reserve_port() -> TcpSocket {
     // Set after the bind, so that the kernel does not choose a port that another test shares.
     socket.set_reuseport(true).unwrap();
     socket
+}
+
+impl HealthSource for MockNode {
+    type Report = NodeHealth;
+
+    fn assess_health(&self) -> NodeHealth {
+        let NodeStatus {
+            height,
+            timestamp_ms,
+            ..
+        } = self.get_status();
+        NodeHealth {
+            health: Default::default(),
+            phase: NodePhase::Voting,
+            head: Tip {
+                height,
+                timestamp_ms,
+            },
+            connected_peers: (0..10)
+                .filter(|&index| index != self.signer_index)
+                .collect(),
+        }
+    }
 }
 
 impl NodeHandler for MockNode {

@@ -11,35 +11,48 @@ async fn get_report(gateway: &RunningGateway) -> Value {
     serde_json::from_str(&gateway.get_page("/status.json").await.1).unwrap()
 }
 
-/// Starts a network whose blocks lie in the future, so that none ages while the test runs.
+/// Starts a network whose fifth epoch ends just under 5 epochs in the future, so that its last
+/// blocks are recent but do not age while the test runs.
 fn start_fresh_network() -> MockNetwork {
     MockNetwork::start_with(2, 1, |parameters| {
-        parameters.timestamp_ms += 3_600_000;
+        parameters.timestamp_ms -= 5000;
         parameters.timing = Timing::from_epoch_ms(10_000);
     })
 }
 
 #[tokio::test]
 async fn is_ready_only_with_recent_blocks() {
-    let mut network =
-        MockNetwork::start_with(2, 1, |parameters| parameters.timestamp_ms -= 3_600_000);
+    let mut network = MockNetwork::start_with(2, 1, |parameters| {
+        parameters.timestamp_ms -= 3_600_000;
+        parameters.timing = Timing::from_epoch_ms(10_000);
+    });
     let gateway = network.start_gateway().await;
     assert_eq!(gateway.get_page("/health").await.0, 200);
-    assert_eq!(
-        gateway.get_page("/ready").await,
-        (503, "no block of chain=root yet\n".into())
-    );
-    network.run_epochs(1);
-    network.assert_follows_all(&gateway).await;
-    assert_eq!(
-        gateway.get_page("/ready").await,
-        (503, "4 of 4 chains have no recent block\n".into())
-    );
-    network.ledger.now_ms += 7_200_000;
-    network.ledger.advance_epoch(&[ChainId::Root]);
-    network.publish_blocks();
-    network.assert_follows_all(&gateway).await;
-    assert_eq!(gateway.get_page("/ready").await.0, 200);
+    assert_problem(&gateway, 503, "no_blocks").await;
+    // The time of the next blocks, and the chains that make none.
+    let now_ms = network.ledger.now_ms + 3_600_000;
+    for (time_ms, stalled_chains, status_code, problem) in [
+        (network.ledger.now_ms, &[][..], 503, "stalled"),
+        (now_ms, &[ChainId::Root], 200, "stalled"),
+        (now_ms + 3_600_000, &[], 503, "future_timestamp"),
+    ] {
+        network.ledger.now_ms = time_ms;
+        network.ledger.advance_epoch(stalled_chains);
+        network.publish_blocks();
+        network.assert_follows_all(&gateway).await;
+        assert_problem(&gateway, status_code, problem).await;
+    }
+}
+
+/// Asserts that both probes answer with `status_code`, and name `problem`.
+async fn assert_problem(gateway: &RunningGateway, status_code: u16, problem: &str) {
+    for path in ["/serving", "/ready"] {
+        let (code, text) = gateway.get_page(path).await;
+        assert!(
+            code == status_code && text.contains(problem),
+            "{code} {text}"
+        );
+    }
 }
 
 #[tokio::test]

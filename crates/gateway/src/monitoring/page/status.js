@@ -66,6 +66,13 @@ function renderSummary({ chains, supply }) {
   setText("summary", text).className = className;
 }
 
+function renderProblems({ problems, gateway }) {
+  const createItem = (prefix) => (problem) =>
+    createElement("li", problem.severity === "critical" ? "stalled" : "degraded", prefix + problem.detail);
+  const items = [...problems.map(createItem("")), ...gateway.problems.map(createItem("This gateway: "))];
+  document.getElementById("problems").replaceChildren(...items);
+}
+
 function renderFigures({ chains, batches, supply, settlement_latency: latency, transactions_per_second, window_ms }) {
   const period = `last ${window_ms / 1000} s`;
   const transactionCount = chains.reduce((count, chain) => count + chain.transaction_count, 0);
@@ -94,6 +101,7 @@ function renderReport(report) {
   setText("network-name", report.network_name);
   setText("network", `${report.network_kind} network ${report.network_id} · epoch ${formatSeconds(report.epoch_ms)}`);
   renderSummary(report);
+  renderProblems(report);
   renderFigures(report);
   const root = report.chains.find((chain) => chain.parent === null);
   document.getElementById("hierarchy").replaceChildren(createSubtree(root, report.chains));

@@ -1,0 +1,140 @@
+//! Renders a server's health as probes, a gRPC method, metrics and log lines.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::http::StatusCode;
+use axum::routing::get;
+use borsh::BorshSerialize;
+use prometheus_client::encoding::text::encode_registry;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::registry::Registry;
+use shardnote_health::{Health, Problem, Severity};
+use shardnote_protocol::chain::NetworkId;
+use tonic::service::Routes;
+use tonic::{Request, Response, Status};
+
+use crate::proto::health_server::{self, HealthServer};
+use crate::proto::{Empty, Payload};
+use crate::server::RefusalLog;
+use crate::service::require_network_id;
+
+/// The content type of `/metrics`.
+pub const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// A server that can assess itself.
+pub trait HealthSource: Send + Sync + 'static {
+    /// The response of `GetHealth`.
+    type Report: AsRef<Health> + BorshSerialize;
+
+    /// Returns the current health without I/O.
+    fn assess_health(&self) -> Self::Report;
+}
+
+/// Returns `router` with `/health`, `/serving`, `/ready` and the `Health` service of `source`.
+pub fn add_health_routes(
+    router: Router,
+    network_id: &NetworkId,
+    source: Arc<impl HealthSource>,
+) -> Router {
+    let create_probe = |name: &'static str, is_passed: fn(&Health) -> bool| {
+        let source = source.clone();
+        get(move || {
+            let report = source.assess_health();
+            std::future::ready(format_probe(
+                name,
+                is_passed(report.as_ref()),
+                report.as_ref(),
+            ))
+        })
+    };
+    let router = router
+        .route("/health", get("ok\n"))
+        .route("/serving", create_probe("serving", Health::is_serving))
+        .route("/ready", create_probe("ready", Health::is_ready));
+    let service =
+        HealthServer::with_interceptor(HealthService(source), require_network_id(network_id));
+    Routes::from(router).add_service(service).into_axum_router()
+}
+
+fn format_probe(name: &str, is_passed: bool, health: &Health) -> (StatusCode, String) {
+    let (status, mut text) = match is_passed {
+        true => (StatusCode::OK, format!("{name}\n")),
+        false => (StatusCode::SERVICE_UNAVAILABLE, format!("not {name}\n")),
+    };
+    for Problem { code, detail, .. } in &health.problems {
+        text += &format!("{code}: {detail}\n");
+    }
+    (status, text)
+}
+
+struct HealthService<S>(Arc<S>);
+
+#[tonic::async_trait]
+impl<S: HealthSource> health_server::Health for HealthService<S> {
+    async fn get_health(&self, _: Request<Empty>) -> Result<Response<Payload>, Status> {
+        Ok(Response::new(Payload::from_value(&self.0.assess_health())))
+    }
+}
+
+/// Returns the metrics of `health` and `refusals` under `prefix`, without the end marker.
+pub fn encode_health_metrics(prefix: &str, health: &Health, refusals: &RefusalLog) -> String {
+    type Labels = [(&'static str, String); 2];
+    let problems = Family::<Labels, Gauge>::default();
+    for Problem { code, severity, .. } in &health.problems {
+        let labels = [("code", code.clone()), ("level", severity.name().into())];
+        problems.get_or_create(&labels).set(1);
+    }
+    let refusal_counts = Family::<Labels, Counter>::default();
+    for (limit, owner, count) in refusals.list_counts() {
+        let labels = [("limit", limit.into()), ("owner", owner)];
+        refusal_counts.get_or_create(&labels).inc_by(count);
+    }
+    let [serving, ready] =
+        [health.is_serving(), health.is_ready()].map(|value| ConstGauge::new(i64::from(value)));
+    let mut registry = Registry::with_prefix(prefix);
+    registry.register("serving", "1 if /serving succeeds", serving);
+    registry.register("ready", "1 if /ready succeeds", ready);
+    registry.register("problem", "1 for each current problem", problems);
+    registry.register(
+        "limit_refusals",
+        "Refusals by limit and owner",
+        refusal_counts,
+    );
+    let mut text = String::new();
+    encode_registry(&mut text, &registry).expect("writing to a String cannot fail");
+    text
+}
+
+/// Assesses `source` once in each `interval`, and logs when each problem begins and ends.
+pub async fn log_health_changes(source: Arc<impl HealthSource>, interval: Duration) -> Infallible {
+    let mut previous = Health::default();
+    loop {
+        tokio::time::sleep(interval).await;
+        let current = source.assess_health().as_ref().clone();
+        for Problem {
+            code,
+            severity,
+            detail,
+        } in &current.problems
+        {
+            let is_same = |other: &Problem| (&other.code, &other.severity) == (code, severity);
+            match severity {
+                _ if previous.problems.iter().any(is_same) => {}
+                Severity::Critical => tracing::warn!(%code, "not serving: {detail}"),
+                Severity::Incomplete => tracing::warn!(%code, "not ready: {detail}"),
+                Severity::Warning => tracing::warn!(%code, "{detail}"),
+            }
+        }
+        for Problem { code, .. } in &previous.problems {
+            if !current.has_problem(code) {
+                tracing::info!(%code, is_ready = current.is_ready(), "a problem has ended");
+            }
+        }
+        previous = current;
+    }
+}

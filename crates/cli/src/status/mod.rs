@@ -1,0 +1,290 @@
+//! `shardnote status`: the certified progress of every chain, and the health of the servers.
+
+mod text;
+
+use std::{collections::BTreeMap, path::PathBuf};
+
+use anyhow::{Context, Result};
+use clap::Args;
+use futures::{StreamExt, future::join_all, join, stream};
+use serde::Serialize;
+use shardnote_api::ClientOptions;
+use shardnote_command::{
+    block_on,
+    files::read_network,
+    get_unix_time_ms,
+    output::Report,
+    probe::{STATUS_CONCURRENCY, fetch_gateway_health, fetch_network_status, fetch_node_health},
+};
+use shardnote_health::{
+    CommitteeHealth, Health, LedgerObservation, MemberHealth, NetworkObservation, ObservationTime,
+    Problem, Tip, assess_committee, assess_network,
+};
+use shardnote_protocol::{
+    chain::{ChainId, NetworkId},
+    genesis::COMMITTEE_SIZE,
+    network::Network,
+};
+
+use crate::connection::Connection;
+
+/// The arguments of `shardnote status`.
+#[derive(Args)]
+pub struct StatusCommand {
+    /// The network file
+    #[arg(long = "network")]
+    network_file: PathBuf,
+    /// Also ask every node, which needs access to the nodes' API ports
+    #[arg(long = "nodes")]
+    asks_nodes: bool,
+    /// Only check that the chain goes on without this node: its API's HOST:PORT, or a name such as shard-0-3
+    #[arg(long = "safe-to-stop", value_name = "NODE")]
+    node_to_stop: Option<String>,
+    /// Like --safe-to-stop, and check that 7 other nodes hold the whole history
+    #[arg(
+        long = "safe-to-wipe",
+        value_name = "NODE",
+        conflicts_with = "node_to_stop"
+    )]
+    node_to_wipe: Option<String>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Serialize)]
+struct Status {
+    ok: bool,
+    network_id: NetworkId,
+    problems: Vec<Problem>,
+    /// `None` if `--gateway` replaces the gateways of the network file.
+    serving_operator_count: Option<usize>,
+    chains: Vec<ChainRow>,
+    gateways: Vec<GatewayRow>,
+    nodes: Vec<NodeRow>,
+}
+
+#[derive(Serialize)]
+struct ChainRow {
+    chain: ChainId,
+    /// The root's height, or the newest shard height that the root has certified.
+    height: Option<u64>,
+    age_ms: Option<u64>,
+    mint_lag_ms: Option<u64>,
+    voting_node_count: Option<usize>,
+    ready_node_count: Option<usize>,
+}
+
+#[derive(Serialize)]
+struct GatewayRow {
+    url: String,
+    operator: Option<String>,
+    epoch: Option<u64>,
+    error: Option<String>,
+    /// It has shown a recent certified root block, and reports no critical problem.
+    is_serving: bool,
+    #[serde(flatten)]
+    health: Health,
+    /// With the time of its arrival, so that ages exclude the timeout of another gateway.
+    #[serde(skip)]
+    ledger: Option<(ObservationTime, LedgerObservation)>,
+}
+
+#[derive(Serialize)]
+struct NodeRow {
+    name: String,
+    chain: ChainId,
+    url: String,
+    #[serde(flatten)]
+    member: MemberHealth,
+    height: Option<u64>,
+    error: Option<String>,
+    problems: Vec<Problem>,
+}
+
+impl StatusCommand {
+    /// Runs the command. It fails if the network has a critical problem, or if a check fails.
+    pub fn run(self) -> Result<Report> {
+        let network = read_network(&self.network_file)?;
+        match self.node_to_stop.as_ref().or(self.node_to_wipe.as_ref()) {
+            Some(name) => block_on(check_node(&network, name, self.node_to_wipe.is_some())),
+            None => block_on(self.report_status(&network)),
+        }
+    }
+
+    async fn report_status(&self, network: &Network) -> Result<Report> {
+        let options = self.connection.build_client_options()?;
+        let urls = self.connection.list_gateways(network).iter();
+        let gateways = join_all(urls.map(|url| ask_gateway(network, url, &options))).await;
+        let newest = (gateways.iter().filter_map(|gateway| gateway.ledger.clone()))
+            .max_by_key(|(_, ledger)| ledger.root_tip);
+        let (time, ledger) = newest.unzip();
+        let time = time.unwrap_or_else(|| get_time(network));
+
+        let (mut committees, mut nodes) = (BTreeMap::new(), Vec::new());
+        let asked_chains = network.genesis.list_chains().filter(|_| self.asks_nodes);
+        let find_tip = |chain| Some(find_progress(ledger.as_ref()?, chain)?.0);
+        let answers: Vec<_> = stream::iter(asked_chains)
+            .map(async |chain| (chain, ask_committee(network, chain, find_tip(chain)).await))
+            .buffered(STATUS_CONCURRENCY / COMMITTEE_SIZE)
+            .collect()
+            .await;
+        for (chain, (committee, rows)) in answers {
+            committees.insert(chain, committee);
+            nodes.extend(rows);
+        }
+        let build_row = |chain| ChainRow {
+            chain,
+            height: find_tip(chain).map(|tip| tip.height),
+            age_ms: find_tip(chain).map(|tip| time.compute_age_ms(tip)),
+            mint_lag_ms: ledger
+                .as_ref()
+                .and_then(|ledger| find_progress(ledger, chain)?.1),
+            voting_node_count: committees.get(&chain).map(|entry| entry.voting_count),
+            ready_node_count: committees.get(&chain).map(|entry| entry.ready_count),
+        };
+        let chains = network.genesis.list_chains().map(build_row).collect();
+
+        let serving_operators = network.list_public_operators().filter(|operator| {
+            (gateways.iter()).any(|row| row.is_serving && operator.urls.contains(&row.url))
+        });
+        let serving_operator_count = self
+            .connection
+            .gateways
+            .is_empty()
+            .then(|| serving_operators.count());
+        let refusing_gateways = gateways
+            .iter()
+            .filter(|row| row.health.has_problem("refusing_payments"));
+        let health = assess_network(&NetworkObservation {
+            time,
+            ledger,
+            committees,
+            refusing_gateways: refusing_gateways.map(|row| row.url.clone()).collect(),
+            serving_operator_count,
+        });
+        let status = Status {
+            ok: health.is_serving(),
+            network_id: *network.genesis.id(),
+            problems: health.problems,
+            serving_operator_count,
+            chains,
+            gateways,
+            nodes,
+        };
+        Ok(
+            Report::new(serde_json::to_value(&status)?, text::format_status(&status))
+                .with_success(status.ok),
+        )
+    }
+}
+
+fn get_time(network: &Network) -> ObservationTime {
+    ObservationTime {
+        now_ms: get_unix_time_ms(),
+        epoch_ms: network.genesis.timing.epoch_ms,
+    }
+}
+
+/// Returns the tip of `chain` that the root has certified, and a shard's mint lag.
+fn find_progress(ledger: &LedgerObservation, chain: ChainId) -> Option<(Tip, Option<u64>)> {
+    if chain == ChainId::Root {
+        return Some((ledger.root_tip, None));
+    }
+    let shard = ledger.shards.iter().find(|shard| shard.chain == chain)?;
+    Some((shard.tip, Some(shard.mint_lag_ms)))
+}
+
+async fn ask_gateway(network: &Network, url: &String, options: &ClientOptions) -> GatewayRow {
+    let fetch_ledger = async {
+        let status = fetch_network_status(network, url, options.clone()).await?;
+        let ledger = LedgerObservation::new(&network.genesis, &status);
+        anyhow::Ok((get_time(network), ledger.context("the status has no seal")?))
+    };
+    let (ledger, health) = join!(
+        fetch_ledger,
+        fetch_gateway_health(network, url, options.clone())
+    );
+    let error = (ledger.as_ref().err().map(ToString::to_string))
+        .or(health.as_ref().err().map(ToString::to_string));
+    let ledger = ledger.ok();
+    let operator = (network.operators.iter()).find(|operator| operator.urls.contains(url));
+    GatewayRow {
+        url: url.clone(),
+        operator: operator.map(|operator| operator.name.clone()),
+        epoch: ledger.as_ref().map(|(_, ledger)| ledger.root_tip.height),
+        error,
+        is_serving: health.as_ref().is_ok_and(Health::is_serving)
+            && ledger
+                .as_ref()
+                .is_some_and(|(time, ledger)| time.is_recent(ledger.root_tip)),
+        health: health.unwrap_or_default(),
+        ledger,
+    }
+}
+
+async fn ask_committee(
+    network: &Network,
+    chain: ChainId,
+    certified_tip: Option<Tip>,
+) -> (CommitteeHealth, Vec<NodeRow>) {
+    // Ages exclude the timeout of a silent node.
+    let time = get_time(network);
+    let endpoints = network.list_endpoints(chain);
+    let requests = endpoints
+        .iter()
+        .map(|endpoint| fetch_node_health(network, &endpoint.api_url));
+    let answers = join_all(requests).await;
+    let reports: Vec<_> = answers.iter().map(|answer| answer.clone().ok()).collect();
+    let committee = assess_committee(time, certified_tip, &reports);
+    let rows = answers
+        .into_iter()
+        .enumerate()
+        .map(|(index, answer)| NodeRow {
+            name: format!("{chain}-{index}"),
+            chain,
+            url: endpoints[index].api_url.clone(),
+            member: committee.members[index],
+            height: answer.as_ref().ok().map(|report| report.head.height),
+            error: answer.as_ref().err().map(ToString::to_string),
+            problems: answer
+                .map(|report| report.health.problems)
+                .unwrap_or_default(),
+        });
+    let rows = rows.collect();
+    (committee, rows)
+}
+
+/// Asks only the node's committee, so the check needs no gateway.
+async fn check_node(network: &Network, name: &str, is_wipe: bool) -> Result<Report> {
+    let find_seat = |chain| {
+        let index = network
+            .list_endpoints(chain)
+            .iter()
+            .zip(0..)
+            .position(|(endpoint, index)| {
+                format!("{chain}-{index}") == name
+                    || endpoint.api_url.ends_with(&format!("//{name}"))
+            });
+        Some((chain, index?))
+    };
+    let (chain, index) = (network.genesis.list_chains().find_map(find_seat))
+        .with_context(|| format!("no node has the name or the API address node={name:?}"))?;
+    let (committee, nodes) = ask_committee(network, chain, None).await;
+    let member = committee.members[index];
+    let (is_safe, action, condition) = match is_wipe {
+        true => (
+            member.is_safe_to_wipe,
+            "wipe",
+            "advance the chain and hold its whole history",
+        ),
+        false => (member.is_safe_to_stop, "stop", "advance the chain"),
+    };
+    let name = &nodes[index].name;
+    let verdict = match is_safe {
+        true => format!("{name} is safe to {action}."),
+        false => format!("{name} is NOT safe to {action}: fewer than 7 other nodes {condition}."),
+    };
+    let text = format!("{verdict}{}", text::format_node_problems(&nodes));
+    let json = serde_json::json!({ "ok": is_safe, "nodes": nodes });
+    Ok(Report::new(json, text).with_success(is_safe))
+}

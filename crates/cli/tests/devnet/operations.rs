@@ -1,0 +1,276 @@
+//! Health reports and limits under faults, as an operator sees them.
+
+use std::{
+    fs,
+    net::TcpStream,
+    os::unix::fs::PermissionsExt,
+    time::{Duration, Instant},
+};
+
+use serde_json::{Value, json};
+use shardnote_api::{ClientOptions, GatewayClient, server::raise_descriptor_limit};
+use shardnote_command::files::edit_toml;
+use shardnote_devnet::{Devnet, Process, TREASURY_SHARD};
+use shardnote_faults::Proxy;
+use shardnote_gateway::GatewayConfig;
+use shardnote_protocol::{
+    builder::build_clear_transfer,
+    chain::ChainId,
+    keys::{Mnemonic, SpendingKey},
+    signature::SigningKey,
+    transaction::Transaction,
+};
+use tokio::runtime::Runtime;
+
+use crate::support::{TestDevnet, build_command};
+
+const SHARD: ChainId = ChainId::Shard(TREASURY_SHARD);
+const TIMEOUT_EPOCH_COUNT: u32 = 120;
+
+#[track_caller]
+fn wait_until(devnet: &Devnet, condition: impl Fn() -> bool) {
+    let deadline = Instant::now() + devnet.epoch() * TIMEOUT_EPOCH_COUNT;
+    while !condition() {
+        assert!(Instant::now() < deadline, "the condition does not hold");
+        std::thread::sleep(Duration::from_millis(200));
+    }
+}
+
+/// Waits until `path` answers with `status_code` and a body that contains `text`.
+#[track_caller]
+fn wait_for_page(devnet: &Devnet, process: &Process, path: &str, status_code: u16, text: &str) {
+    wait_until(devnet, || {
+        (process.fetch_page(path))
+            .is_ok_and(|(code, body)| code == status_code && body.contains(text))
+    });
+}
+
+fn read_log(devnet: &Devnet, process: &Process) -> String {
+    fs::read_to_string(process.get_log_path(devnet.directory())).unwrap()
+}
+
+fn fetch_status(devnet: &Devnet, options: &str) -> Value {
+    let arguments = format!("status --network network.toml {options}");
+    let output = build_command(devnet.directory(), &arguments)
+        .output()
+        .unwrap();
+    let status: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(status["ok"], output.status.success(), "{status}");
+    status
+}
+
+/// The scenarios share one devnet, and each leaves it working.
+#[test]
+fn limits_hold_and_health_follows_faults() {
+    let test_devnet = TestDevnet::start_with_options("--shards 1 --gateways 4");
+    let mut devnet = test_devnet.open();
+    let runtime = Runtime::new().unwrap();
+    runtime.block_on(check_waiting_debits(&devnet));
+    check_idle_connections(&test_devnet, &runtime);
+    check_too_few_operators(&devnet);
+
+    devnet.stop().unwrap();
+    devnet.reserve_ports().unwrap();
+    let proxy = Proxy::install(&devnet).unwrap();
+    runtime.block_on(devnet.start()).unwrap();
+    check_isolated_nodes(&devnet, &proxy);
+}
+
+/// Four accounts submit debits that can never execute, through the gateway of an honest payer.
+async fn check_waiting_debits(devnet: &Devnet) {
+    let (network, genesis) = (devnet.network(), &devnet.network().genesis);
+    let client = GatewayClient::new(
+        &network.gateways[0],
+        genesis.id(),
+        &ClientOptions::default(),
+    )
+    .unwrap();
+    let phrase = fs::read_to_string(devnet.directory().join("treasury/mnemonic")).unwrap();
+    let treasury =
+        SpendingKey::from_seed(&Mnemonic::parse(&phrase).unwrap().to_seed()).derive_clear_key();
+    let accounts = [1, 2, 3, 4].map(|index| SigningKey::from_seed(&[index; 32]));
+    let build_debits = async |key: &SigningKey, nonces: std::ops::Range<u64>, amount| {
+        let header = client
+            .get_checkpoint(TREASURY_SHARD)
+            .await
+            .unwrap()
+            .proof
+            .header;
+        let anchor = header.anchor_opening().unwrap();
+        let build_debit = |nonce| {
+            let payee = accounts[nonce as usize % 4].public_key();
+            build_clear_transfer(genesis, &anchor, key, nonce, payee, amount).unwrap()
+        };
+        nonces.map(build_debit).collect::<Vec<_>>()
+    };
+    let save_debits = async |debits: Vec<Transaction>| {
+        assert_eq!(
+            client.submit_transactions(&debits).await,
+            Ok(vec![Ok(()); debits.len()])
+        );
+        let (last_debit, timeout) = (debits.last().unwrap(), devnet.epoch() * TIMEOUT_EPOCH_COUNT);
+        let (mut height, deadline) = (
+            last_debit.effects.anchor_height + 1,
+            Instant::now() + timeout,
+        );
+        loop {
+            assert!(Instant::now() < deadline, "the debits are not saved");
+            let segment = client
+                .get_blocks(SHARD, height, timeout)
+                .await
+                .unwrap()
+                .unwrap();
+            height += segment.blocks.len() as u64;
+            let mut saved = segment
+                .blocks
+                .iter()
+                .flat_map(|block| block.body.transactions());
+            if saved.any(|transaction| **transaction == *last_debit) {
+                return;
+            }
+        }
+    };
+    save_debits(build_debits(&treasury, 0..4, 2).await).await;
+    let mut results = Vec::new();
+    for key in &accounts {
+        let debits = build_debits(key, 1..1025, 1).await;
+        results.extend(client.submit_transactions(&debits).await.unwrap());
+    }
+    assert!(results.iter().flatten().count() >= 512);
+    let has_reached_limit =
+        |node| read_log(devnet, node).contains("limit=waiting_debits owner=operator gateway-0");
+    assert!(devnet.list_nodes(SHARD).any(has_reached_limit));
+    save_debits(build_debits(&treasury, 4..14, 2).await).await;
+}
+
+fn check_idle_connections(test_devnet: &TestDevnet, runtime: &Runtime) {
+    raise_descriptor_limit();
+    let devnet = &test_devnet.open();
+    let wrapper_path = test_devnet.root.path().join("limited-shardnote");
+    let script = format!(
+        "#!/bin/sh\nulimit -n 1024 && exec {:?} \"$@\"\n",
+        devnet.executable()
+    );
+    fs::write(&wrapper_path, script).unwrap();
+    fs::set_permissions(&wrapper_path, fs::Permissions::from_mode(0o700)).unwrap();
+    let limited_devnet = test_devnet.open().with_executable(wrapper_path);
+
+    for (name, is_limited) in [
+        ("shard-0-0", false),
+        ("shard-0-1", true),
+        ("gateway-1", true),
+    ] {
+        let process = devnet.find_process(name).unwrap();
+        if process.is_gateway() {
+            let path = process.get_config_path(devnet.directory());
+            edit_toml(&path, |config: &mut GatewayConfig| {
+                config.behind_tls_proxy = true
+            })
+            .unwrap();
+        }
+        if is_limited {
+            devnet.kill_processes([process]).unwrap();
+            limited_devnet.start_process(process).unwrap();
+        }
+        wait_for_page(devnet, process, "/ready", 200, "");
+        let connect = |_| TcpStream::connect((&*process.host, process.port)).unwrap();
+        let _idle_connections: Vec<_> = (0..1100).map(connect).collect();
+        // The first probe must be answered, because the server closes idle connections after 10 s.
+        assert_eq!(process.fetch_page("/health").unwrap().0, 200, "{name}");
+        let fetch_height = || {
+            runtime
+                .block_on(devnet.fetch_status(process))
+                .unwrap()
+                .height()
+        };
+        let first_height = fetch_height();
+        wait_until(devnet, || fetch_height() > first_height + 1);
+        wait_for_page(devnet, process, "/ready", 200, "");
+        let log = read_log(devnet, process);
+        assert!(
+            !log.contains("Too many open files") && !log.contains("panicked"),
+            "{log}"
+        );
+        let expected_texts = ["descriptor_limit=1024 ", "limit=max_connections"];
+        assert!(
+            !is_limited || expected_texts.iter().all(|text| log.contains(text)),
+            "{log}"
+        );
+    }
+}
+
+fn check_too_few_operators(devnet: &Devnet) {
+    wait_until(devnet, || {
+        fetch_status(devnet, "--nodes")["problems"] == json!([])
+    });
+    let gateway = devnet.find_process("gateway-3").unwrap();
+    devnet.kill_processes([gateway]).unwrap();
+    wait_until(devnet, || {
+        let status = fetch_status(devnet, "");
+        status["serving_operator_count"] == 3
+            && status["problems"][0]["code"] == "too_few_operators"
+    });
+    devnet.start_process(gateway).unwrap();
+}
+
+fn check_isolated_nodes(devnet: &Devnet, proxy: &Proxy) {
+    let nodes: Vec<_> = devnet.list_nodes(SHARD).collect();
+    let set_isolated = |is_isolated| {
+        for node in nodes[..3].iter().filter_map(|node| node.member) {
+            for other in devnet.list_processes().filter_map(|process| process.member) {
+                proxy.set_blocked(node.public_key, other.public_key, is_isolated);
+                proxy.set_blocked(other.public_key, node.public_key, is_isolated);
+            }
+        }
+    };
+    let is_confirmed = |options: &str| fetch_status(devnet, options)["ok"] == true;
+    wait_until(devnet, || is_confirmed("--safe-to-wipe shard-0-3"));
+    for node in &nodes {
+        wait_for_page(devnet, node, "/ready", 200, "");
+    }
+    let log_size = read_log(devnet, nodes[0]).len();
+    set_isolated(true);
+    for (node, path) in nodes.iter().zip(["/ready", "/serving", "/ready"]) {
+        wait_for_page(devnet, node, path, 503, "no_quorum: only peer_count=0");
+    }
+    wait_until(devnet, || {
+        read_log(devnet, nodes[0])[log_size..].contains("not serving")
+    });
+    wait_for_page(
+        devnet,
+        nodes[0],
+        "/metrics",
+        200,
+        "shardnote_node_serving 0",
+    );
+    let gateway = devnet.find_process("gateway-0").unwrap();
+    wait_for_page(
+        devnet,
+        gateway,
+        "/metrics",
+        200,
+        "voting_nodes{chain=\"shard-0\"} 7",
+    );
+    wait_until(devnet, || {
+        let status = fetch_status(devnet, "--nodes");
+        let [isolated, voting] = [22, 23].map(|index| &status["nodes"][index]);
+        status["chains"][2]["voting_node_count"] == 7
+            && status["problems"][0]["code"] == "nodes_not_ready"
+            && (isolated["state"] == "isolated" && isolated["is_safe_to_stop"] == true)
+            && (voting["state"] == "voting" && voting["is_safe_to_stop"] == false)
+    });
+    assert!(!is_confirmed(&format!(
+        "--safe-to-stop 127.0.0.1:{}",
+        nodes[3].port
+    )));
+
+    // The warning was right: without a fourth node the shard stops.
+    devnet.kill_processes([nodes[3]]).unwrap();
+    wait_for_page(devnet, nodes[4], "/serving", 503, "stalled");
+    assert!(!is_confirmed("--nodes"));
+    set_isolated(false);
+    devnet.start_process(nodes[3]).unwrap();
+    wait_until(devnet, || {
+        fetch_status(devnet, "--nodes")["problems"] == json!([])
+    });
+}

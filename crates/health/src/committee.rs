@@ -1,0 +1,124 @@
+//! The health of one chain, and which of its nodes an operator may stop or wipe.
+
+use serde::Serialize;
+use shardnote_protocol::genesis::{MAX_FAULTY_COUNT, QUORUM_SIZE};
+
+use crate::node::has_quorum;
+use crate::{NodeHealth, NodePhase, ObservationTime, Tip};
+
+/// A node's part in consensus. It rests on the node's own report, which nothing authenticates.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    /// The node signs votes at the chain's newest block.
+    Voting,
+    Behind,
+    /// The node reaches no quorum, although its chain advances.
+    Isolated,
+    DiskFull,
+    Unreachable,
+}
+
+/// The summary of a chain's health.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ChainCondition {
+    /// The chain advances and every node is ready.
+    Healthy,
+    /// The chain advances, but a node is not ready or the chain refuses payments.
+    Degraded,
+    /// The chain has no recent block, or less than a quorum votes.
+    Stalled,
+}
+
+/// The assessment of one seat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct MemberHealth {
+    pub state: NodeState,
+    /// The node votes and holds the whole history.
+    pub is_ready: bool,
+    /// Seven other members vote, and each of them reaches six more that do.
+    pub is_safe_to_stop: bool,
+    /// Those seven are ready too.
+    pub is_safe_to_wipe: bool,
+}
+
+/// The assessment of one chain.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CommitteeHealth {
+    pub condition: ChainCondition,
+    pub voting_count: usize,
+    pub ready_count: usize,
+    /// More nodes refuse payments than can be faulty.
+    pub is_refusing: bool,
+    /// By signer index.
+    pub members: Vec<MemberHealth>,
+}
+
+/// Assesses a committee from its nodes' `reports`, by signer index; `None` is a node that does not
+/// answer. `certified_tip` is the chain's newest block that the observer has verified, if any.
+pub fn assess_committee(
+    time: ObservationTime,
+    certified_tip: Option<Tip>,
+    reports: &[Option<NodeHealth>],
+) -> CommitteeHealth {
+    // A correct node has reached the fourth highest head.
+    let mut heads: Vec<_> = reports.iter().flatten().map(|report| report.head).collect();
+    heads.sort_unstable();
+    let reported_tip = heads.into_iter().nth_back(MAX_FAULTY_COUNT);
+    let tip = certified_tip.max(reported_tip).unwrap_or_default();
+    let is_advancing = time.is_recent(tip);
+
+    let classify_node = |report: &NodeHealth| match report.phase {
+        NodePhase::DiskFull => NodeState::DiskFull,
+        _ if is_advancing && !has_quorum(report.connected_peers.len()) => NodeState::Isolated,
+        _ if is_advancing && !report.health.is_serving() => NodeState::Behind,
+        NodePhase::Voting if !time.is_behind(report.head, tip) => NodeState::Voting,
+        _ => NodeState::Behind,
+    };
+    let voters: Vec<_> = ((0..).zip(reports))
+        .filter_map(|(index, report)| Some((index, report.as_ref()?)))
+        .filter(|(_, report)| classify_node(report) == NodeState::Voting)
+        .collect();
+    let mut ready_voters = voters.clone();
+    ready_voters.retain(|(_, report)| report.health.is_ready());
+
+    let members = (0..).zip(reports).map(|(index, report)| MemberHealth {
+        state: report
+            .as_ref()
+            .map_or(NodeState::Unreachable, classify_node),
+        is_ready: ready_voters.iter().any(|voter| voter.0 == index),
+        is_safe_to_stop: is_advancing && has_quorum_without(&voters, index),
+        is_safe_to_wipe: is_advancing && has_quorum_without(&ready_voters, index),
+    });
+    let refusing =
+        (reports.iter().flatten()).filter(|report| report.health.has_problem("refusing_payments"));
+    let is_refusing = refusing.count() > MAX_FAULTY_COUNT;
+    let condition = if !is_advancing || voters.len() < QUORUM_SIZE {
+        ChainCondition::Stalled
+    } else if is_refusing || ready_voters.len() < reports.len() {
+        ChainCondition::Degraded
+    } else {
+        ChainCondition::Healthy
+    };
+    CommitteeHealth {
+        condition,
+        voting_count: voters.len(),
+        ready_count: ready_voters.len(),
+        is_refusing,
+        members: members.collect(),
+    }
+}
+
+/// Whether `nodes` form a connected quorum without the one at `excluded_index`.
+fn has_quorum_without(nodes: &[(u8, &NodeHealth)], excluded_index: u8) -> bool {
+    let mut remaining = nodes.to_vec();
+    remaining.retain(|(index, _)| *index != excluded_index);
+    while let Some(position) = remaining.iter().position(|(_, report)| {
+        let peers = (remaining.iter()).filter(|(index, _)| report.connected_peers.contains(index));
+        !has_quorum(peers.count())
+    }) {
+        remaining.swap_remove(position);
+    }
+    remaining.len() >= QUORUM_SIZE
+}

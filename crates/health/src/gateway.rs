@@ -1,0 +1,125 @@
+//! The health of one gateway, by the blocks that it has verified.
+
+use shardnote_protocol::chain::ChainId;
+
+use crate::Severity::{Critical, Incomplete, Warning};
+use crate::{Health, ObservationTime, SubmissionCounts, Tip};
+
+/// What a gateway knows about one chain that it follows.
+#[derive(Clone, Copy, Debug)]
+pub struct FollowedChain {
+    pub chain: ChainId,
+    /// The newest block of the archive.
+    pub head: Tip,
+    /// The newest header from a node whose certificate the gateway has verified.
+    pub certified_tip: Tip,
+    /// The committee has certified a block that contradicts the archive.
+    pub has_conflict: bool,
+    /// The heights that the archive lacks, damaged ones included.
+    pub missing_height_count: u64,
+    pub damaged_height_count: u64,
+    pub submissions: SubmissionCounts,
+}
+
+/// What a gateway knows about itself.
+#[derive(Clone, Debug)]
+pub struct GatewayObservation {
+    pub time: ObservationTime,
+    pub chains: Vec<FollowedChain>,
+    /// The tables for light wallets that are damaged and not rebuilt yet.
+    pub damaged_table_count: u64,
+    pub has_operator_key: bool,
+}
+
+/// Returns the health of the gateway that has made `observation`.
+pub fn assess_gateway(observation: &GatewayObservation) -> Health {
+    let GatewayObservation {
+        time,
+        ref chains,
+        damaged_table_count,
+        has_operator_key,
+    } = *observation;
+    // A stalled chain affects every gateway alike, so it must not take them all out of service.
+    // A gateway that is cut off sees most chains as stalled.
+    let stale_count = chains
+        .iter()
+        .filter(|chain| !time.is_recent(chain.head))
+        .count();
+    let stale_severity = if 2 * stale_count > chains.len() {
+        Critical
+    } else {
+        Warning
+    };
+    type Condition = fn(ObservationTime, &FollowedChain) -> bool;
+    let rules: [(_, _, _, Condition); _] = [
+        (
+            Critical,
+            "archive_conflict",
+            "the archive contradicts a certified block of",
+            |_, chain| chain.has_conflict,
+        ),
+        (
+            Critical,
+            "no_blocks",
+            "the archive has no block yet of",
+            |_, chain| chain.head.height == 0,
+        ),
+        (
+            Critical,
+            "behind",
+            "the archive is far behind the certified tip of",
+            |time, chain| time.is_behind(chain.head, chain.certified_tip),
+        ),
+        (
+            stale_severity,
+            "stalled",
+            "the archive has no recent block of",
+            |time, chain| chain.head.height > 0 && time.is_old(chain.head),
+        ),
+        (
+            stale_severity,
+            "future_timestamp",
+            "the gateway's clock is far behind the newest block of",
+            |time, chain| time.is_future(chain.head),
+        ),
+        (
+            Incomplete,
+            "history_incomplete",
+            "the archive lacks old blocks of",
+            |_, chain| chain.missing_height_count > 0,
+        ),
+        (
+            Incomplete,
+            "history_damaged",
+            "the archive has unrepaired blocks of",
+            |_, chain| chain.damaged_height_count > 0,
+        ),
+        (
+            Warning,
+            "refusing_payments",
+            "payments are refused on",
+            |_, chain| chain.submissions.is_refusing(),
+        ),
+    ];
+    let mut health = Health::default();
+    for (severity, code, description, condition) in rules {
+        let affected = chains.iter().filter(|chain| condition(time, chain));
+        health.add_listed_problem(
+            severity,
+            code,
+            description,
+            affected.map(|chain| chain.chain),
+        );
+    }
+    if damaged_table_count > 0 {
+        let detail = format!(
+            "damaged_table_count={damaged_table_count} tables for light wallets are not rebuilt yet"
+        );
+        health.add_problem(Incomplete, "tables_damaged", detail);
+    }
+    if !has_operator_key {
+        let detail = "key_file is not set, so the gateway shares the nodes' quota for unauthenticated clients";
+        health.add_problem(Warning, "no_operator_key", detail);
+    }
+    health
+}

@@ -1,0 +1,148 @@
+//! The health of one node, by what it has verified itself.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use shardnote_protocol::genesis::QUORUM_SIZE;
+
+use crate::Severity::{Critical, Incomplete, Warning};
+use crate::{Health, ObservationTime, SubmissionCounts, Tip};
+
+/// What a node is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum NodePhase {
+    Voting,
+    CatchingUp,
+    /// It has lost votes, and follows the chain until it cannot contradict them.
+    Rejoining,
+    DiskFull,
+    /// Its intact state cannot execute a certified block.
+    Diverged,
+}
+
+/// What a node knows about itself.
+#[derive(Clone, Debug)]
+pub struct NodeObservation {
+    pub time: ObservationTime,
+    pub phase: NodePhase,
+    /// The newest block that the node has executed.
+    pub head: Tip,
+    /// The newest header from a peer whose certificate the node has verified.
+    pub certified_tip: Tip,
+    /// The signer indexes of the other members that have answered recently.
+    pub connected_peers: BTreeSet<u8>,
+    /// The heights that the node lacks, damaged ones included.
+    pub missing_height_count: u64,
+    pub damaged_height_count: u64,
+    /// The system clock minus the node's clock, while the node ignores a step.
+    pub clock_step_ms: Option<i64>,
+    pub submissions: SubmissionCounts,
+}
+
+/// What a node reports, so that an observer can assess its committee.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct NodeHealth {
+    pub health: Health,
+    pub phase: NodePhase,
+    pub head: Tip,
+    pub connected_peers: BTreeSet<u8>,
+}
+
+impl AsRef<Health> for NodeHealth {
+    fn as_ref(&self) -> &Health {
+        &self.health
+    }
+}
+
+pub(crate) fn has_quorum(peer_count: usize) -> bool {
+    peer_count + 1 >= QUORUM_SIZE
+}
+
+/// Returns the health of the node that has made `observation`.
+pub fn assess_node(observation: NodeObservation) -> NodeHealth {
+    let NodeObservation {
+        time,
+        phase,
+        head,
+        certified_tip,
+        connected_peers,
+        missing_height_count,
+        damaged_height_count,
+        clock_step_ms,
+        submissions,
+    } = observation;
+    let mut health = Health::default();
+    let phase_problem = match phase {
+        NodePhase::Voting => None,
+        NodePhase::CatchingUp => Some(("catching_up", "it waits for a quorum or downloads blocks")),
+        NodePhase::Rejoining => Some((
+            "rejoining",
+            "the chain has not passed the votes that it lost",
+        )),
+        NodePhase::DiskFull => Some(("disk_full", "its disk is full")),
+        NodePhase::Diverged => Some(("diverged", "its state cannot execute a certified block")),
+    };
+    if let Some((code, cause)) = phase_problem {
+        health.add_problem(Critical, code, format!("the node does not vote: {cause}"));
+    }
+    let (peer_count, height) = (connected_peers.len(), head.height);
+    if !has_quorum(peer_count) {
+        let detail = format!(
+            "only peer_count={peer_count} other members answer; a quorum needs {}",
+            QUORUM_SIZE - 1
+        );
+        health.add_problem(Critical, "no_quorum", detail);
+    }
+    let (age_ms, lead_ms) = (time.compute_age_ms(head), time.compute_lead_ms(head));
+    if time.is_behind(head, certified_tip) {
+        let detail = format!(
+            "height={height} is far behind certified_height={}",
+            certified_tip.height
+        );
+        health.add_problem(Critical, "behind", detail);
+    } else if time.is_old(head) {
+        let detail = format!("no block has followed height={height} for age_ms={age_ms}");
+        health.add_problem(Critical, "stalled", detail);
+    } else if lead_ms > time.epoch_ms {
+        let severity = if time.is_future(head) {
+            Critical
+        } else {
+            Warning
+        };
+        let detail =
+            format!("the block at height={height} is lead_ms={lead_ms} ahead of the node's clock");
+        health.add_problem(severity, "future_timestamp", detail);
+    }
+    if missing_height_count > 0 {
+        let detail =
+            format!("the history lacks missing_height_count={missing_height_count} blocks");
+        health.add_problem(Incomplete, "history_incomplete", detail);
+    }
+    if damaged_height_count > 0 {
+        let detail =
+            format!("damaged_height_count={damaged_height_count} blocks are not repaired yet");
+        health.add_problem(Incomplete, "history_damaged", detail);
+    }
+    if let Some(step_ms) = clock_step_ms {
+        let detail = format!(
+            "the system clock has stepped by step_ms={step_ms}, which the node ignores for now"
+        );
+        health.add_problem(Warning, "clock_stepped", detail);
+    }
+    if submissions.is_refusing() {
+        let SubmissionCounts {
+            accepted_count,
+            refused_count,
+        } = submissions;
+        let detail = format!(
+            "the node has recently refused refused_count={refused_count} payments and accepted {accepted_count}"
+        );
+        health.add_problem(Warning, "refusing_payments", detail);
+    }
+    NodeHealth {
+        health,
+        phase,
+        head,
+        connected_peers,
+    }
+}

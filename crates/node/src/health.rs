@@ -1,0 +1,81 @@
+//! Collects what `shardnote_health` needs to assess this node.
+
+use crate::{
+    FinalizedChain, Phase, ServiceInputs,
+    peers::{PeerReport, PeerTable},
+    runtime::Runtime,
+    timing::Timing,
+};
+use commonware_utils::{SystemTimeExt, sync::Mutex};
+use shardnote_api::SubmitResult;
+use shardnote_health::{
+    NodeHealth, NodeObservation, NodePhase, ObservationTime, SubmissionWindow, Tip, assess_node,
+};
+use std::{sync::Arc, time::SystemTime};
+
+pub(crate) struct HealthMonitor {
+    chain: FinalizedChain,
+    peers: Arc<PeerTable>,
+    timing: Timing,
+    epoch_ms: u64,
+    get_time: Box<dyn Fn() -> SystemTime + Send + Sync>,
+    submissions: Mutex<SubmissionWindow>,
+}
+
+impl HealthMonitor {
+    pub fn new(clock: impl Runtime, inputs: &ServiceInputs) -> Self {
+        let epoch_ms = inputs.genesis.timing.epoch_ms;
+        Self {
+            chain: inputs.chain.clone(),
+            peers: inputs.peers.clone(),
+            timing: inputs.timing.clone(),
+            epoch_ms,
+            get_time: Box::new(move || clock.current()),
+            submissions: Mutex::new(SubmissionWindow::new(epoch_ms)),
+        }
+    }
+
+    /// Records the result of a member's payment that an operator has forwarded.
+    pub fn record_payment(&self, result: &SubmitResult) {
+        if result
+            .as_ref()
+            .err()
+            .is_none_or(|error| error.is_lack_of_capacity())
+        {
+            let now_ms = (self.get_time)().epoch_millis();
+            self.submissions
+                .lock()
+                .record_submission(now_ms, result.is_err());
+        }
+    }
+
+    pub fn assess_health(&self) -> NodeHealth {
+        let (now, timeouts) = ((self.get_time)(), self.timing.timeouts());
+        let (now_ms, epoch_ms) = (now.epoch_millis(), self.epoch_ms);
+        let is_connected = |report: &PeerReport| {
+            (report.reply_time).is_some_and(|time| now <= time + timeouts.peer_silence)
+        };
+        let connected_peers = self.peers.list_peers().into_iter().filter(is_connected);
+        let certified_tip = self.peers.verified_tip();
+        let coverage = self.chain.history().coverage();
+        assess_node(NodeObservation {
+            time: ObservationTime { now_ms, epoch_ms },
+            phase: match self.chain.phase() {
+                Phase::Voting => NodePhase::Voting,
+                Phase::CatchingUp => NodePhase::CatchingUp,
+                Phase::Rejoining => NodePhase::Rejoining,
+                Phase::DiskFull => NodePhase::DiskFull,
+            },
+            head: Tip::from(&self.chain.head().state.header),
+            certified_tip: Tip {
+                height: certified_tip.height,
+                timestamp_ms: certified_tip.timestamp_ms,
+            },
+            connected_peers: connected_peers.map(|report| report.peer.index).collect(),
+            missing_height_count: coverage.missing_height_count,
+            damaged_height_count: coverage.damaged_height_count,
+            clock_step_ms: None,
+            submissions: self.submissions.lock().count_recent(now_ms),
+        })
+    }
+}
