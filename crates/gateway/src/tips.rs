@@ -11,6 +11,7 @@ use tokio::time::{MissedTickBehavior, interval};
 
 use crate::archive::Archive;
 use crate::committee::{Committee, SAMPLE_SIZE};
+use crate::continuity::has_conflicting_head;
 use crate::monitoring::Monitor;
 
 /// The highest verified head that was ahead of the archive when it arrived.
@@ -40,9 +41,15 @@ pub async fn poll_tips(
             Some(response) = requests.next() => {
                 let tip_height = tip.borrow().as_ref().map_or(0, |head| head.proof.header.height);
                 let known_height = tip_height.max(archive.get_state(chain).height());
-                if let Ok::<ChainHead, _>(head) = response && head.proof.header.height > known_height {
+                let Ok::<ChainHead, _>(head) = response else { continue };
+                if has_conflicting_head(&archive, &committee, &head).await {
+                    monitor.record_conflict(chain);
+                } else if head.proof.header.height > known_height {
                     match head.verify(&archive.committees, chain) {
-                        Ok(()) => drop(tip.send_replace(Some(Arc::new(head)))),
+                        Ok(()) => {
+                            monitor.record_certified_tip(&head.proof.header);
+                            tip.send_replace(Some(Arc::new(head)));
+                        }
                         Err(error) => {
                             tracing::warn!(%chain, %error, "a node sent a head that is not final");
                             monitor.record_invalid_response(chain);

@@ -22,7 +22,7 @@ use shardnote_protocol::{
 };
 use tokio::runtime::Runtime;
 
-use crate::support::{TestDevnet, build_command};
+use crate::support::{TestDevnet, build_command, run_command};
 
 const SHARD: ChainId = ChainId::Shard(TREASURY_SHARD);
 const TIMEOUT_EPOCH_COUNT: u32 = 120;
@@ -59,7 +59,7 @@ fn fetch_status(devnet: &Devnet, options: &str) -> Value {
     status
 }
 
-/// The scenarios share one devnet, and each leaves it working.
+/// The scenarios share one devnet, and all but the last leave it working.
 #[test]
 fn limits_hold_and_health_follows_faults() {
     let test_devnet = TestDevnet::start_with_options("--shards 1 --gateways 4");
@@ -74,6 +74,7 @@ fn limits_hold_and_health_follows_faults() {
     let proxy = Proxy::install(&devnet).unwrap();
     runtime.block_on(devnet.start()).unwrap();
     check_isolated_nodes(&devnet, &proxy);
+    check_replaced_history(&devnet);
 }
 
 /// Four accounts submit debits that can never execute, through the gateway of an honest payer.
@@ -273,4 +274,30 @@ fn check_isolated_nodes(devnet: &Devnet, proxy: &Proxy) {
     wait_until(devnet, || {
         fetch_status(devnet, "--nodes")["problems"] == json!([])
     });
+}
+
+/// The shard's nodes start again from the genesis, while the gateways keep their archives.
+fn check_replaced_history(devnet: &Devnet) {
+    let [running, stopped] =
+        ["gateway-0", "gateway-2"].map(|name| devnet.find_process(name).unwrap());
+    let nodes: Vec<_> = devnet.list_nodes(SHARD).collect();
+    let fetch_height =
+        || fetch_status(devnet, "--safe-to-stop shard-0-0")["nodes"][9]["height"].as_u64();
+    devnet.kill_processes([stopped]).unwrap();
+    let old_height = fetch_height();
+    devnet.kill_processes(nodes.iter().copied()).unwrap();
+    for node in &nodes {
+        let directory = node.get_directory(devnet.directory());
+        fs::remove_dir_all(node.get_data_directory(devnet.directory())).unwrap();
+        for name in ["node.key.0.wal", "node.key.1.wal"] {
+            fs::remove_file(directory.join(name)).unwrap();
+        }
+        run_command(&directory, "node --config config.toml --initialize", true);
+        devnet.start_process(node).unwrap();
+    }
+    let expected_text = "archive_conflict: the archive contradicts a certified block of shard-0";
+    wait_for_page(devnet, running, "/ready", 503, expected_text);
+    assert!(fetch_height() < old_height);
+    devnet.start_process(stopped).unwrap();
+    wait_for_page(devnet, stopped, "/serving", 503, expected_text);
 }

@@ -145,16 +145,18 @@ impl Monitor {
     }
 
     /// Records a `header` whose certificate is verified, and which may be ahead of the archive.
-    #[expect(dead_code)]
     pub fn record_certified_tip(&self, header: &Header) {
         let mut record = self.lock_record(header.chain);
         record.certified_tip = record.certified_tip.max(header.into());
     }
 
     /// Records that a certified block of `chain` contradicts the archive. Only a restart clears it.
-    #[expect(dead_code)]
     pub fn record_conflict(&self, chain: ChainId) {
         self.lock_record(chain).has_conflict = true;
+    }
+
+    pub fn has_conflict(&self, chain: ChainId) -> bool {
+        self.lock_record(chain).has_conflict
     }
 
     fn lock_record(&self, chain: ChainId) -> MutexGuard<'_, ChainRecord> {

@@ -129,7 +129,11 @@ impl MockNode {
             socket.listen(64).unwrap(),
             self.committees.clone(),
             self.clone(),
-            add_health_routes(Default::default(), &self.network_id, self.clone()),
+            add_health_routes(
+                Default::default(),
+                self.committees.genesis().id(),
+                self.clone(),
+            ),
             ServerOptions {
                 authenticator: Some(Arc::new(authenticator)),
                 ..ServerOptions::default()

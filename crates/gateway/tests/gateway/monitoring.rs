@@ -134,3 +134,31 @@ async fn reports_batches_in_flight_and_refunds() {
     let expected = json!({"awaiting_certification": 3, "awaiting_decision": 2, "awaiting_mint": 1, "decided_total": 1, "refunded_total": 1});
     assert_eq!(get_report(&gateway).await["batches"], expected);
 }
+
+#[tokio::test]
+async fn a_replaced_history_is_reported_and_leaves_the_archive_unchanged() {
+    let start_network = |block_count: usize, payment_count| {
+        let mut network = MockNetwork::start_with(1, 1, |parameters| parameters.timestamp_ms = 1);
+        (0..block_count).for_each(|_| network.save_payments(SHARD, payment_count));
+        network.publish_blocks();
+        network
+    };
+    // The new chain is shorter than the archive, longer, or so long that the gateway takes a checkpoint.
+    for block_count in [2, 5, 300] {
+        let old_network = start_network(3, 1);
+        let gateway = old_network.start_gateway().await;
+        old_network.assert_follows(&gateway, SHARD_CHAIN).await;
+        drop(gateway);
+        let new_network = start_network(block_count, 2);
+        let data_directory = old_network.build_config().data_directory;
+        let gateway =
+            (new_network.start_gateway_with(|config| config.data_directory = data_directory)).await;
+        wait_until(async || {
+            let (code, text) = gateway.get_page("/ready").await;
+            (code == 503 && text.contains("archive_conflict")).then_some(())
+        })
+        .await;
+        old_network.assert_follows(&gateway, SHARD_CHAIN).await;
+        assert_eq!(gateway.client.list_chain_tips().await.unwrap()[2].height, 3);
+    }
+}
