@@ -88,7 +88,8 @@ pub fn lock_file(path: &Path) -> Result<File> {
 }
 
 fn write_atomically(path: &Path, contents: impl AsRef<[u8]>, mode: u32) -> Result<()> {
-    let temporary_path = path.with_added_extension("tmp");
+    // Two processes may replace one file at once.
+    let temporary_path = path.with_added_extension(format!("{}.tmp", std::process::id()));
     let write_file = || {
         let mut options = File::options();
         options.create(true).write(true).truncate(true).mode(mode);

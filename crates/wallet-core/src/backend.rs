@@ -10,7 +10,7 @@ use shardnote_protocol::{
 
 use crate::{
     error::Result,
-    plan::{DueRequest, Job, Step},
+    plan::{DueRequest, Job, RoundOptions, Step},
     platform::{BoxFuture, MaybeSendSync},
     store::{Store, SyncState},
 };
@@ -76,7 +76,7 @@ pub trait Backend: MaybeSendSync {
         store: &Store,
         id: &PaymentId,
         due_outputs: &[PlannedOutput],
-        allow_delay: bool,
+        options: RoundOptions,
     ) -> Result<Vec<Job>>;
 
     /// Sets the address and the tag key of the new request `id`, and its expiry if it needs one.

@@ -20,13 +20,12 @@ use shardnote_protocol::{
 };
 
 use crate::{
-    context::Context,
     error::{GatewayFault, Result, WalletError},
     gateways::{Gateway, Gateways, fail_over},
-    payment::{Payee, derive_payment_id},
+    payment::{Payee, Payment, derive_payment_id},
     platform::Platform,
     status::PaymentStatus,
-    store::ShardStatuses,
+    store::{PartSelector, ShardStatuses, Store},
 };
 
 /// A verifier downloads an aligned run of this many epochs, so a gateway learns only the run.
@@ -61,21 +60,19 @@ impl TextForm for Disclosure {
     const KIND: &'static str = "disclosure";
 }
 
-/// Returns the disclosure of the wallet's own payment `id`, without a request.
-/// `part_index` is needed if the payment has several parts.
-pub(crate) async fn disclose_payment(
-    context: &Context,
+/// Returns the disclosure of one part of the wallet's own payment, with the part that it proves.
+pub(crate) fn disclose_part(
+    store: &Store,
     id: &PaymentId,
-    part_index: Option<u32>,
-) -> Result<Disclosure> {
-    let mut parts = context.list_parts(id).await?;
-    parts.retain(|part| part_index.is_none_or(|index| index == part.part_index));
-    if parts.len() > 1 {
-        return Err(WalletError::AmbiguousPart {
-            part_count: parts.len(),
-        });
-    }
-    let part = parts.pop().ok_or(WalletError::UnknownPayment)?;
+    selector: &PartSelector,
+) -> Result<(Disclosure, Payment)> {
+    let part = store
+        .select_part(id, store.list_parts(id)?, selector)?
+        .ok_or(WalletError::UnknownPayment)?;
+    Ok((create_disclosure(part.clone())?, part))
+}
+
+fn create_disclosure(part: Payment) -> Result<Disclosure> {
     let (kind, status) = (part.kind, part.status);
     match (part.sealed_epoch, part.output, part.payee, part.seed) {
         (Some(epoch), Some((commitment, _)), Some(Payee::Private(address)), Some(seed))
@@ -115,7 +112,7 @@ impl Disclosure {
         }
         Ok(DisclosedPayment {
             id: derive_payment_id(&self.commitment.to_bytes()).to_string(),
-            to: self.address.to_text(genesis.id()),
+            to: Payee::Private(self.address.clone()).to_text(genesis.id(), false),
             amount: Amount(opened.note.value),
             memo: opened.memo.to_string(),
             timestamp_ms: decision.batch.timestamp_ms,

@@ -64,8 +64,24 @@ pub struct GatewayFailure {
     pub fault: GatewayFault,
 }
 
-fn join_failures(failures: &[GatewayFailure]) -> String {
-    let messages: Vec<_> = failures.iter().map(ToString::to_string).collect();
+/// Why one row of a payroll cannot be paid.
+#[derive(Debug, thiserror::Error)]
+#[error("line {line_number}: {cause}")]
+pub struct RowError {
+    pub line_number: u64,
+    pub cause: WalletError,
+}
+
+fn join_messages(errors: &[impl ToString]) -> String {
+    const MAX_MESSAGE_COUNT: usize = 50;
+    let mut messages: Vec<_> = errors
+        .iter()
+        .take(MAX_MESSAGE_COUNT)
+        .map(ToString::to_string)
+        .collect();
+    if errors.len() > MAX_MESSAGE_COUNT {
+        messages.push(format!("and {} more", errors.len() - MAX_MESSAGE_COUNT));
+    }
     messages.join("; ")
 }
 
@@ -99,7 +115,7 @@ pub enum WalletError {
     NoGateways,
     #[error(transparent)]
     GatewayConfiguration(ApiError),
-    #[error("every gateway is unreachable or failed: {}", join_failures(failures))]
+    #[error("every gateway is unreachable or failed: {}", join_messages(failures))]
     GatewaysFailed { failures: Vec<GatewayFailure> },
     #[error(
         "the newest block of shard={shard} that any gateway serves is age_ms={age_ms} old: the shard or the gateways are stalled, or this machine's clock is wrong"
@@ -147,7 +163,7 @@ pub enum WalletError {
     PaymentIdReused { part_index: u32 },
     #[error("the payment id belongs to a payroll; a single payment needs another id")]
     PayrollIdReused,
-    #[error("the wallet has no outgoing payment with this id")]
+    #[error("the wallet has no such outgoing payment")]
     UnknownPayment,
     #[error(
         "while the transaction was being proved, its anchor expired or another copy of this wallet spent its inputs or paid its id; nothing was submitted"
@@ -204,25 +220,37 @@ pub enum WalletError {
     EmptyPayroll,
     #[error("a payroll is running in this wallet; wait for it to end")]
     PayrollInProgress,
-    #[error("line {line_number}: {cause}")]
-    InvalidWage {
+    #[error("{}", join_messages(errors))]
+    InvalidWages { errors: Vec<RowError> },
+    #[error("the one-time invoice is also on line {other_line_number}")]
+    RepeatedInvoice { other_line_number: u64 },
+    #[error("line {line_number}: payroll \"{id}\" has already paid this wage with another memo")]
+    PaidMemoChanged { line_number: u64, id: PaymentId },
+    #[error(
+        "line {line_number}: this wage was refunded, and payment \"{payment_id}\" has since paid its amount to its address"
+    )]
+    WagePaidSeparately {
         line_number: u64,
-        cause: Box<WalletError>,
+        payment_id: PaymentId,
     },
-    #[error("line {line_number}: the one-time invoice is also on line {other_line_number}")]
-    RepeatedInvoice {
-        line_number: u64,
-        other_line_number: u64,
-    },
+    #[error("the payroll has no such wage that is refunded and unpaid")]
+    NoUnpaidWage,
+    #[error("the last run of the payroll in this directory had no wage on line {line_number}")]
+    UnknownLine { line_number: u64 },
+    #[error("the address belongs to a light wallet, which finds only payments to its requests")]
+    MissingTagKey,
     #[error("line {line_number}: payroll \"{id}\" has already paid this address another amount")]
     PaidWageChanged { line_number: u64, id: PaymentId },
     #[error(
-        "payroll \"{id}\" has paid missing_row_count={missing_row_count} wages that this file lacks or sends to another address, such as part_index={part_index} of the history"
+        "payroll \"{id}\" has paid missing_row_count={missing_row_count} wages that this file lacks or sends to another address, such as {}",
+        similar_line_number.map_or_else(|| format!("part_index={part_index} of the history"), |number| format!("the amount on line {number}"))
     )]
     PaidWageMissing {
         id: PaymentId,
         missing_row_count: usize,
         part_index: u32,
+        /// The first unpaid line that has the amount of a missing wage.
+        similar_line_number: Option<u64>,
     },
     #[error("line {line_number}: payroll \"{id}\" has already paid this address")]
     AmbiguousPayroll { line_number: u64, id: PaymentId },
@@ -320,7 +348,12 @@ impl WalletError {
             Self::InvalidDisclosure { .. } => (InvalidInput, "invalid_disclosure"),
             Self::EmptyPayroll => (InvalidInput, "empty_payroll"),
             Self::PayrollInProgress => (Unavailable, "payroll_in_progress"),
-            Self::InvalidWage { .. } => (InvalidInput, "invalid_wage"),
+            Self::InvalidWages { .. } => (InvalidInput, "invalid_wages"),
+            Self::PaidMemoChanged { .. } => (Conflict, "paid_memo_changed"),
+            Self::WagePaidSeparately { .. } => (Conflict, "wage_paid_separately"),
+            Self::NoUnpaidWage => (NotFound, "no_unpaid_wage"),
+            Self::UnknownLine { .. } => (NotFound, "unknown_line"),
+            Self::MissingTagKey => (InvalidInput, "missing_tag_key"),
             Self::RepeatedInvoice { .. } => (InvalidInput, "repeated_invoice"),
             Self::PaidWageChanged { .. } => (Conflict, "paid_wage_changed"),
             Self::PaidWageMissing { .. } => (Conflict, "paid_wage_missing"),

@@ -46,7 +46,7 @@ pub mod types {
         history::{HistoryEntry, format_history_csv},
         keystore::{KeyDerivation, ViewOnlyKey},
         payment::{Balance, Payee, Payment},
-        payroll::{PayrollPlan, Wage, WageResult, format_payroll_csv},
+        payroll::{PayrollPlan, UnpaidWage, Wage, WageResult, format_payroll_csv},
         plan::{Operation, PaymentRequest, generate_payment_id},
         platform::Callback,
         requests::{RequestEntry, RequestTerms},
@@ -55,6 +55,6 @@ pub mod types {
             Sweeper, Transfer, TransferAmount, WaitTarget,
         },
         status::{Direction, PaymentKind, PaymentState, PaymentStatus, RequestStatus},
-        store::{HistoryQuery, SyncState},
+        store::{ChainLag, HistoryQuery, PartSelector, SyncState},
     };
 }

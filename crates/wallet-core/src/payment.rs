@@ -6,6 +6,7 @@ use shardnote_protocol::{
     address::{Address, ClearAddress, TextForm},
     amount::Amount,
     chain::{NetworkId, ShardId},
+    digest::Digest,
     encryption::{CompactOutput, NoteSeed, OpenedNote, OutputRole, SentNote},
     field::FieldElement,
     settlement::{Leaf, Spender},
@@ -21,6 +22,11 @@ use crate::{
 
 /// The number of characters that an abbreviated address keeps at each end.
 const ABBREVIATION_END_LENGTH: usize = 16;
+
+/// A single payment has the part index 0, so the history shows which payments are wages.
+pub const FIRST_WAGE_PART_INDEX: u32 = 1;
+/// The part index in the payer records of the split that opens a payroll's lanes (rule LOCK-2).
+pub const OPENING_PART_INDEX: u32 = u32::MAX;
 
 /// The address that a payment pays; for an incoming one, an address of this wallet.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -92,7 +98,7 @@ impl Payee {
     /// so that it does not parse: a light wallet does not find a payment to its bare address.
     pub fn to_text(&self, network_id: &NetworkId, may_need_tag: bool) -> String {
         match self {
-            Self::Private(address) if may_need_tag => {
+            Self::Private(address) if may_need_tag || address.diversifier.is_light() => {
                 let text = address.to_text(network_id);
                 let suffix_index = text.len() - ABBREVIATION_END_LENGTH;
                 format!(
@@ -112,6 +118,26 @@ pub fn derive_payment_id(bytes: &[u8; 32]) -> PaymentId {
     hex::encode(&bytes[..16])
         .parse()
         .expect("32 hexadecimal digits are a payment id")
+}
+
+/// Returns the lowest part index above those that `attempts` of one payroll keep (rule LOCK-4).
+pub fn find_next_part_index(attempts: &[Payment]) -> u32 {
+    let attempts = attempts
+        .iter()
+        .filter(|attempt| attempt.status != PaymentStatus::Failed);
+    attempts
+        .map(|attempt| attempt.part_index + 1)
+        .fold(FIRST_WAGE_PART_INDEX, u32::max)
+}
+
+/// Tells whether `sent` is an output of the split that opens a payroll's lanes.
+pub fn is_opening_output(sent: &SentNote) -> bool {
+    sent.record.role != OutputRole::Payment && sent.record.part_index == OPENING_PART_INDEX
+}
+
+/// Returns the id under which the history lists the opening of `payroll_id`, whose parts are wages only.
+pub fn derive_opening_id(payroll_id: &PaymentId) -> PaymentId {
+    derive_payment_id(&Digest::from_value("shardnote 1 payroll opening id", payroll_id).0)
 }
 
 impl Payment {
@@ -153,6 +179,11 @@ impl Payment {
             }
             (status, _) => status,
         };
+    }
+
+    /// Tells whether this attempt has no value, and records that its refunded wage was paid otherwise.
+    pub fn is_paid_otherwise(&self) -> bool {
+        self.amount == 0 && self.part_index >= FIRST_WAGE_PART_INDEX
     }
 
     /// Returns the address that a private payment pays.
@@ -236,6 +267,7 @@ pub fn derive_own_payments(
         .filter_map(|(index, output)| Some((index, output.open_as_payer(&account.viewing_key)?)))
         .collect();
     let id = match sent_notes.first() {
+        Some((_, sent)) if is_opening_output(sent) => derive_opening_id(&sent.record.payment_id),
         Some((_, sent)) => sent.record.payment_id.clone(),
         None => derive_payment_id(&effects.compute_id(account.genesis.id()).0),
     };

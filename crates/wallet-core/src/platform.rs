@@ -9,7 +9,9 @@ use futures::{
 pub use shardnote_api::portable::{BoxFuture, MaybeSend, MaybeSendSync};
 use shardnote_api::{ApiError, Transport};
 use shardnote_protocol::{
-    builder::UnprovenTransaction, chain::NetworkId, transaction::Transaction,
+    builder::UnprovenTransaction,
+    chain::NetworkId,
+    transaction::{Shape, Transaction},
 };
 
 use crate::error::Result;
@@ -65,16 +67,21 @@ pub trait Executor: MaybeSendSync {
 
 /// Proves transactions, and keeps the proving keys.
 pub trait Prover: MaybeSendSync {
-    /// Proves `unproven`, alone or as one of `batch_size` transactions that share the cores.
-    ///
-    /// Awaiting `download_key` fetches the key file of the transaction's shape, and checks it
+    /// Makes the key of `shape` available. Awaiting `download_key` fetches its file, and checks it
     /// against the genesis. A prover that has the key drops the future.
-    fn prove_transaction<'a>(
+    fn load_key<'a>(
         &'a self,
+        shape: Shape,
+        download_key: BoxFuture<'a, Result<Vec<u8>>>,
+    ) -> BoxFuture<'a, Result<()>>;
+
+    /// Proves `unproven`, alone or as one of `batch_size` transactions that share the cores.
+    /// The key of its shape is loaded.
+    fn prove_transaction(
+        &self,
         unproven: UnprovenTransaction,
         batch_size: Option<usize>,
-        download_key: BoxFuture<'a, Result<Vec<u8>>>,
-    ) -> BoxFuture<'a, Result<Transaction>>;
+    ) -> BoxFuture<'_, Result<Transaction>>;
 
     /// Returns how many proofs can run in parallel.
     fn parallelism(&self) -> usize;

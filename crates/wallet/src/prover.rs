@@ -36,15 +36,15 @@ pub(crate) struct NativeProver {
 
 impl NativeProver {
     /// A file that does not match the genesis is skipped.
-    async fn load_key(
+    async fn fill_cache(
         &self,
         shape: Shape,
         download_key: BoxFuture<'_, Result<Vec<u8>>>,
-    ) -> Result<Arc<ProvingKey>> {
+    ) -> Result<()> {
         let digest = self.genesis.get_circuit_keys(shape).proving_key_digest;
         let mut keys = self.cache.0.lock().await;
-        if let Some(key) = keys.get(&digest) {
-            return Ok(Arc::clone(key));
+        if keys.contains_key(&digest) {
+            return Ok(());
         }
         let (genesis, directories) = (Arc::clone(&self.genesis), self.key_directories.clone());
         let local_key = EXECUTOR.run_blocking(move || {
@@ -64,19 +64,31 @@ impl NativeProver {
                 key.await?
             }
         };
-        Ok(Arc::clone(keys.entry(digest).or_insert(Arc::new(key))))
+        keys.insert(digest, Arc::new(key));
+        Ok(())
     }
 }
 
 impl Prover for NativeProver {
-    fn prove_transaction<'a>(
+    fn load_key<'a>(
         &'a self,
+        shape: Shape,
+        download_key: BoxFuture<'a, Result<Vec<u8>>>,
+    ) -> BoxFuture<'a, Result<()>> {
+        Box::pin(self.fill_cache(shape, download_key))
+    }
+
+    fn prove_transaction(
+        &self,
         unproven: UnprovenTransaction,
         batch_size: Option<usize>,
-        download_key: BoxFuture<'a, Result<Vec<u8>>>,
-    ) -> BoxFuture<'a, Result<Transaction>> {
+    ) -> BoxFuture<'_, Result<Transaction>> {
         Box::pin(async move {
-            let key = self.load_key(unproven.witness.shape, download_key).await?;
+            let digest = self
+                .genesis
+                .get_circuit_keys(unproven.witness.shape)
+                .proving_key_digest;
+            let key = Arc::clone(&self.cache.0.lock().await[&digest]);
             let thread_count = batch_size.map(|batch_size| self.parallelism().div_ceil(batch_size));
             let transaction = EXECUTOR.run_blocking(move || {
                 let prove = || key.prove(&unproven.witness, &mut rand::rng());

@@ -12,7 +12,7 @@ use shardnote_command::{
 use shardnote_protocol::address::TextForm;
 use shardnote_wallet::{HistoryQuery, Wallet, WalletError, format_history_csv};
 
-use super::results::{BalanceResult, Failure, SyncResult, build_report};
+use super::results::{BalanceResult, Failure, SyncResult, build_report, describe_unpaid_wages};
 
 #[derive(Args)]
 pub(super) struct AddressArguments {
@@ -57,7 +57,7 @@ pub(super) fn report_viewing_key(wallet: &Wallet) -> Report {
     Report::new(json!({ "viewing_key": key }), key)
 }
 
-/// Syncs, and warns if the result is stale.
+/// Syncs, and warns of a stale result, of lagging chains and of unpaid wages.
 pub(super) async fn sync_wallet(wallet: &Wallet) -> Result<SyncResult, WalletError> {
     let state = wallet.sync().await?;
     if state.is_stale {
@@ -66,7 +66,16 @@ pub(super) async fn sync_wallet(wallet: &Wallet) -> Result<SyncResult, WalletErr
             state.age_ms / 1000
         ));
     }
-    Ok(state.into())
+    let result = SyncResult::read(wallet, state).await?;
+    for chain in &result.lagging_chains {
+        print_progress(&format!(
+            "warning: {chain} is behind, so payments from and to other shards are delayed and may be refunded"
+        ));
+    }
+    if !result.unpaid_wages.is_empty() {
+        print_progress(describe_unpaid_wages(&result.unpaid_wages).trim_end());
+    }
+    Ok(result)
 }
 
 /// Like [`sync_wallet`], but if the gateways fail, describes the stored state and the failure.
@@ -85,7 +94,7 @@ pub(super) async fn sync_or_read_stored_state(wallet: &Wallet) -> Result<SyncRes
             Ok(SyncResult {
                 stale: true,
                 failure,
-                ..state.into()
+                ..SyncResult::read(wallet, state).await?
             })
         }
         result => result,

@@ -5,21 +5,15 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use clap::Args;
 use serde_json::json;
-use shardnote_command::{block_on, files::read_network, output::Report};
-use shardnote_protocol::{address::TextForm, request::PaymentUri, text::PaymentId};
+use shardnote_command::{
+    block_on,
+    files::read_network,
+    output::{Report, print_progress},
+};
+use shardnote_protocol::{address::TextForm, request::PaymentUri};
 use shardnote_wallet::{Disclosure, Wallet};
 
-use super::{Connection, account::sync_wallet};
-
-#[derive(Args)]
-pub(super) struct DiscloseArguments {
-    /// The id of a private payment that this wallet made
-    #[arg(long, value_name = "KEY")]
-    id: PaymentId,
-    /// The `part_index` of one wage of a payroll, from its result file
-    #[arg(long = "part", value_name = "INDEX")]
-    part_index: Option<u32>,
-}
+use super::{Connection, account::sync_wallet, parts::PartArguments, results::PartResult};
 
 /// The arguments of `shardnote verify-disclosure`.
 #[derive(Args)]
@@ -39,12 +33,21 @@ pub struct VerifyDisclosureCommand {
     connection: Connection,
 }
 
-impl DiscloseArguments {
+impl PartArguments {
     pub async fn disclose_payment(self, wallet: &Wallet) -> Result<Report> {
         sync_wallet(wallet).await?;
-        let disclosure = wallet.disclose_payment(&self.id, self.part_index).await?;
+        let selector = self.build_selector(wallet)?;
+        let (disclosure, payment) = wallet.disclose_part(self.id, selector).await?;
+        let part = PartResult::new(wallet, &payment);
+        print_progress(&format!(
+            "This proof shows whoever gets it a payment of {}, with memo \"{}\".",
+            part.format_text(),
+            payment.memo
+        ));
         let text = disclosure.to_text(wallet.genesis().id());
-        Ok(Report::new(json!({ "disclosure": text }), text))
+        let mut json = json!(part);
+        (json["disclosure"], json["memo"]) = (json!(text), json!(payment.memo.to_string()));
+        Ok(Report::new(json, text))
     }
 }
 

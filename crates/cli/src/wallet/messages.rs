@@ -8,9 +8,11 @@ pub(super) fn get_advice(error: &WalletError) -> Option<String> {
     Some(match error {
         Stale { .. } | ChainBehind { .. } => "retry later or pass --allow-delay".into(),
         MissingAmount => "pass --amount or --all".into(),
-        AmbiguousPart { .. } => "select one with --part, as the history lists it".into(),
+        AmbiguousPart { .. } => "select one with --to, --line or --part".into(),
         WaitTimeout { id, .. } | PaymentIncomplete { id, .. } => {
-            format!("do not pay again under another id: `payment --id \"{id}\"` shows the status")
+            format!(
+                "do not pay again under another id: `payment --id \"{id}\"` shows the status, and repeating the command with that --id pays once"
+            )
         }
         PaidWageChanged { .. } => {
             "put that amount back, and pay a difference or another period with a new --id".into()
@@ -21,6 +23,14 @@ pub(super) fn get_advice(error: &WalletError) -> Option<String> {
         AmbiguousPayroll { id, .. } => format!(
             "pass --id \"{id}\" if this file corrects that payroll, or a new --id if it is for another period"
         ),
+        UnknownLine { .. } => "select the wage with --to".into(),
+        PaidMemoChanged { .. } => {
+            "pass a new --id for another period, or the memos of the first run to continue it"
+                .into()
+        }
+        WagePaidSeparately { .. } => {
+            "record that with `mark-paid`; if the wage is still owed, `send` it first".into()
+        }
         _ => return None,
     })
 }

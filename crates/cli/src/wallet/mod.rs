@@ -3,8 +3,11 @@
 mod account;
 mod disclosure;
 mod messages;
+mod parts;
 mod payments;
 mod payroll;
+mod payroll_file;
+mod progress;
 mod requests;
 mod results;
 mod secrets;
@@ -79,6 +82,8 @@ enum Action {
     SendClear(payments::SendClearArguments),
     /// Pay every row of a CSV or .xlsx file exactly once
     Payroll(payroll::PayrollArguments),
+    /// Record that a refunded wage was paid in another way, so that no payroll run pays it again
+    MarkPaid(parts::PartArguments),
     /// Make an invoice or a standing request, as a URI and a QR code
     Request(requests::RequestArguments),
     /// Sync and list the requests with what each has received
@@ -88,7 +93,7 @@ enum Action {
     /// Merge small notes, so that later payments need one transaction
     Sweep(payments::SweepArguments),
     /// Print a proof of one payment, for `shardnote verify-disclosure`
-    Disclose(disclosure::DiscloseArguments),
+    Disclose(parts::PartArguments),
     /// Serve the wallet's HTTP/JSON API on loopback
     Serve(serve::ServeArguments),
 }
@@ -116,6 +121,9 @@ impl WalletCommand {
                 }
                 Action::SendClear(arguments) => arguments.send_clear(&open_wallet().await?).await,
                 Action::Payroll(arguments) => arguments.pay_file(&open_wallet().await?).await,
+                Action::MarkPaid(arguments) => {
+                    arguments.mark_wage_paid(&open_wallet().await?).await
+                }
                 Action::Request(arguments) => arguments.create_request(&open_wallet().await?).await,
                 Action::Requests(arguments) => {
                     arguments.report_requests(&open_wallet().await?).await

@@ -1,13 +1,6 @@
 //! `send`, `shield`, `unshield`, `send-clear` and `sweep`.
 
-use std::{
-    num::NonZeroUsize,
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering},
-    },
-    time::Duration,
-};
+use std::{num::NonZeroUsize, time::Duration};
 
 use anyhow::Result;
 use clap::{Args, ValueEnum};
@@ -30,11 +23,9 @@ use shardnote_wallet::{
 
 use super::{
     account::sync_or_read_stored_state,
+    progress::ProgressPrinter,
     results::{Failure, LookupResult, PaymentResult, build_report},
 };
-
-/// A long run prints one line for each of this many steps.
-const PROGRESS_LINE_COUNT: usize = 20;
 
 #[derive(Args)]
 pub(super) struct SendArguments {
@@ -44,7 +35,7 @@ pub(super) struct SendArguments {
     /// The amount, such as 12.50; the network's fee is added [default: that of the request]
     #[arg(long, allow_hyphen_values = true)]
     amount: Option<Amount>,
-    /// Send the whole private balance, less the fees
+    /// Send the whole private balance, less the fees, to another wallet of your own
     #[arg(long = "all", conflicts_with = "amount")]
     sends_all: bool,
     /// A text of up to 64 bytes that only you and the payee can read [default: that of the request]
@@ -93,7 +84,7 @@ pub(super) struct SendClearArguments {
 
 #[derive(Args)]
 pub(super) struct SweepArguments {
-    /// The number of notes to end with; one transaction spends up to 8
+    /// The number of notes to end with; one transaction spends up to 7
     #[arg(long = "notes", value_name = "COUNT", default_value = "1")]
     note_count: NonZeroUsize,
     /// Print the number of transactions and the fees, and merge nothing
@@ -136,7 +127,9 @@ impl SendArguments {
             },
             memo: self.memo.unwrap_or_default(),
         };
-        let options = self.common.build_options(create_event_printer());
+        let options = self
+            .common
+            .build_options(ProgressPrinter::default().to_callback());
         let (request, amount) = wallet.prepare_transfer(transfer, &options).await?;
         if self.is_dry_run || self.sends_all {
             let quote = wallet.quote_transfer(&request.id, amount, &options).await?;
@@ -147,6 +140,9 @@ impl SendArguments {
                 return Ok(Report::new(json, text));
             }
             print_progress(&text);
+            print_progress(
+                "Note: the payee learns your whole balance, so use --all only for a wallet of your own.",
+            );
         } else if self.amount.is_none() {
             print_progress(&format!("The request is for {amount}."));
         }
@@ -187,7 +183,9 @@ impl SendClearArguments {
 
 impl SweepArguments {
     pub async fn sweep_notes(self, wallet: &Wallet) -> Result<Report> {
-        let options = self.common.build_options(create_event_printer());
+        let options = self
+            .common
+            .build_options(ProgressPrinter::default().to_callback());
         let mut quote = wallet.quote_sweep(self.note_count, &options).await?;
         if !self.is_dry_run {
             print_progress(&format!("Planned: {}", describe_quote(quote)));
@@ -228,7 +226,7 @@ impl WaitArguments {
             id: id.unwrap_or_else(generate_payment_id),
             operation,
         };
-        let options = self.build_options(create_event_printer());
+        let options = self.build_options(ProgressPrinter::default().to_callback());
         let interrupt = async { drop(wait_for_signal().await) };
         let PaymentOutcome { id, status } =
             match wallet.pay_until(&request, &options, interrupt).await {
@@ -288,51 +286,4 @@ pub(super) fn describe_quote(quote: Quote) -> String {
         "{} transaction(s), fees {}",
         quote.transaction_count, quote.fees
     )
-}
-
-/// Counts submitted transactions and prints a bounded number of lines about them.
-#[derive(Default)]
-pub(super) struct ProgressCounter {
-    submitted_count: AtomicUsize,
-    expected_count: AtomicUsize,
-}
-
-impl ProgressCounter {
-    pub fn restart(&self, expected_count: usize) {
-        self.submitted_count.store(0, Ordering::Relaxed);
-        self.expected_count.store(expected_count, Ordering::Relaxed);
-    }
-
-    pub fn record_submission(&self) {
-        let count = self.submitted_count.fetch_add(1, Ordering::Relaxed) + 1;
-        let expected_count = self.expected_count.load(Ordering::Relaxed).max(1);
-        if count == expected_count
-            || count.is_multiple_of(expected_count.div_ceil(PROGRESS_LINE_COUNT))
-        {
-            print_progress(&format!(
-                "Submitted {count} of {expected_count} transactions"
-            ));
-        }
-    }
-}
-
-fn create_event_printer() -> Callback<PaymentEvent> {
-    let counter = ProgressCounter::default();
-    Arc::new(move |event| {
-        print_progress(&match event {
-            PaymentEvent::WaitingForFunds => {
-                "Waiting for another payment of this wallet, or for a chain that is behind".into()
-            }
-            PaymentEvent::Sweeping { transaction_count } => {
-                counter.restart(transaction_count);
-                format!("Merging small notes in {transaction_count} sweep transaction(s)")
-            }
-            PaymentEvent::SweepSubmitted => return counter.record_submission(),
-            PaymentEvent::Proving => "Proving".into(),
-            PaymentEvent::Submitted(_) => "Submitted".into(),
-            PaymentEvent::Saved { height } => format!("Saved in block {height}"),
-            PaymentEvent::Certified { epoch } => format!("Certified in epoch {epoch}"),
-            _ => return,
-        });
-    })
 }

@@ -1,30 +1,31 @@
 //! `payroll`.
 
 use std::{
-    fs::{self, File},
-    io::{self, IsTerminal, Read},
+    fs,
+    io::{self, IsTerminal},
     path::{Path, PathBuf},
-    sync::Arc,
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
-use serde_json::json;
+use serde_json::{Value, json};
 use shardnote_command::{
     files::write_secret,
     output::{Report, print_progress},
+    wait_for_signal,
 };
-use shardnote_payroll_file::{
-    DecimalSeparator, Encoding, MAX_FILE_SIZE, Payroll, ReadOptions, Reading, read_payroll,
-};
-use shardnote_protocol::{request::PaymentUri, text::PaymentId};
+use shardnote_payroll_file::{Payroll, Reading};
+use shardnote_protocol::text::PaymentId;
 use shardnote_wallet::{
-    PaymentEvent, PaymentStatus, PayrollPlan, Wage, Wallet, WalletError, format_payroll_csv,
+    ErrorKind, PaymentOptions, PaymentState, PaymentStatus, PayrollPlan, Wage, Wallet, WalletError,
+    format_payroll_csv,
 };
 
 use super::{
-    payments::{ProgressCounter, WaitArguments, describe_quote},
-    results::{PayrollResult, build_report},
+    payments::{WaitArguments, describe_quote},
+    payroll_file::FormatArguments,
+    progress::ProgressPrinter,
+    results::{PayrollResult, build_report, describe_unpaid_wages},
 };
 
 #[derive(Args)]
@@ -49,158 +50,139 @@ pub(super) struct PayrollArguments {
     format: FormatArguments,
 }
 
-#[derive(Args)]
-#[command(next_help_heading = "File format")]
-struct FormatArguments {
-    /// The header or letter of the column of addresses
-    #[arg(long, value_name = "COLUMN")]
-    address_column: Option<String>,
-    /// The header or letter of the column of amounts
-    #[arg(long, value_name = "COLUMN")]
-    amount_column: Option<String>,
-    /// The header or letter of a column whose text each payee receives [default: none]
-    #[arg(long, value_name = "COLUMN")]
-    memo_column: Option<String>,
-    /// What marks the decimal places: point or comma
-    #[arg(long, value_name = "SEPARATOR", value_parser = parse_decimal_separator)]
-    decimal_separator: Option<DecimalSeparator>,
-    /// The sheet of a workbook
-    #[arg(long, value_name = "NAME")]
-    sheet: Option<String>,
-    /// The encoding of a CSV file, such as GBK or windows-1252 [default: detected]
-    #[arg(long, value_name = "NAME", value_parser = parse_encoding)]
-    encoding: Option<&'static Encoding>,
-    /// Pay different persons to one address
-    #[arg(long = "allow-shared-address")]
-    allows_shared_address: bool,
-}
-
-fn parse_encoding(label: &str) -> Result<&'static Encoding> {
-    Encoding::for_label_no_replacement(label.as_bytes())
-        .context("expected a name such as UTF-8, GBK, Big5 or windows-1252")
-}
-
-fn parse_decimal_separator(text: &str) -> Result<DecimalSeparator> {
-    match text {
-        "point" | "." => Ok(DecimalSeparator::Point),
-        "comma" | "," => Ok(DecimalSeparator::Comma),
-        _ => bail!("expected point or comma"),
-    }
-}
-
-impl FormatArguments {
-    fn read_file(self, path: &Path, wallet: &Wallet) -> Result<Payroll<PaymentUri>> {
-        let mut contents = Vec::new();
-        (File::open(path))
-            .and_then(|file| {
-                file.take(MAX_FILE_SIZE as u64 + 1)
-                    .read_to_end(&mut contents)
-            })
-            .with_context(|| format!("cannot read {path:?}"))?;
-        let options = ReadOptions {
-            address_column: self.address_column,
-            amount_column: self.amount_column,
-            memo_column: self.memo_column,
-            decimal_separator: self.decimal_separator,
-            sheet: self.sheet,
-            encoding: self.encoding,
-            allows_shared_address: self.allows_shared_address,
-        };
-        Ok(read_payroll(&contents, &options, |text| {
-            PaymentUri::parse_payee(text, wallet.genesis().id()).map_err(|error| error.to_string())
-        })?)
-    }
-}
-
 impl PayrollArguments {
     pub async fn pay_file(self, wallet: &Wallet) -> Result<Report> {
-        ensure!(
-            self.is_dry_run || !wallet.is_view_only(),
-            WalletError::ViewOnly
-        );
-        let Payroll { rows, reading, .. } = self.format.read_file(&self.file, wallet)?;
-        let counter = Arc::new(ProgressCounter::default());
-        let event_counter = Arc::clone(&counter);
-        let options = self.common.build_options(Arc::new(move |event| {
-            if matches!(
-                event,
-                PaymentEvent::Submitted(_) | PaymentEvent::SweepSubmitted
-            ) {
-                event_counter.record_submission();
-            }
-        }));
-        let wages = rows.into_iter().map(|row| Wage {
-            line_number: row.line_number,
-            payee: row.payee,
-            amount: row.amount,
-            memo: row.memo,
-        });
-        let plan = wallet
-            .plan_payroll(self.id, wages.collect(), &options)
-            .await?;
-        let result = PayrollResult::read(wallet, &plan).await?;
-        let summary = describe_plan(&plan, result.payments.len(), &reading);
-        let build_json = |result: &PayrollResult| {
-            let mut json = json!(result);
-            for (key, value) in json!(reading).as_object().into_iter().flatten() {
-                json[key] = value.clone();
-            }
-            json
-        };
+        let printer = ProgressPrinter::default();
+        let options = self.common.build_options(printer.to_callback());
+        let planning = plan_file(wallet, self.format, &self.file, self.id, &options);
         if self.is_dry_run {
-            return Ok(Report::new(
-                build_json(&result),
-                summary + "Dry run: nothing was paid.",
-            ));
+            let (_, result, reading) = planning.await?;
+            let text = describe_plan(&result, &reading) + "Dry run: nothing was paid.";
+            return Ok(Report::new(build_json(&result, &reading), text));
         }
-        print_progress(summary.trim_end());
-        let result_file =
-            (self.result_file).unwrap_or_else(|| self.file.with_added_extension("result.csv"));
+        ensure!(!wallet.is_view_only(), WalletError::ViewOnly);
+        let result_file = self
+            .result_file
+            .unwrap_or_else(|| self.file.with_added_extension("result.csv"));
         ensure!(
             fs::canonicalize(&result_file)
                 .ok()
                 .is_none_or(|path| Some(path) != fs::canonicalize(&self.file).ok()),
             "--result={result_file:?} is the payroll file itself"
         );
-        if !self.is_confirmed && plan.due_count > 0 {
-            ask_for_confirmation()?;
-        }
+        let planning = planning.await.and_then(|(plan, result, reading)| {
+            print_progress(describe_plan(&result, &reading).trim_end());
+            if !self.is_confirmed && plan.due_count > 0 {
+                ask_for_confirmation()?;
+            }
+            Ok((plan, result, reading))
+        });
+        let (plan, result, reading) = planning.inspect_err(|_| rename_old_result(&result_file))?;
         write_secret(
             &result_file,
             &format_payroll_csv(&plan.id, &result.payments, true),
         )
         .context("nothing was paid; choose another path with --result")?;
-        counter.restart(plan.quote.transaction_count);
-        let outcome = wallet.run_payroll(&plan, &options).await;
+
+        printer.start_payroll(plan.quote.transaction_count);
+        let to_unknown = |cause| WalletError::PaymentIncomplete {
+            id: plan.id.clone(),
+            status: PaymentState::Unknown,
+            cause: Box::new(cause),
+        };
+        let outcome = tokio::select! {
+            biased;
+            _ = wait_for_signal() => return Err(to_unknown(WalletError::Interrupted).into()),
+            outcome = wallet.run_payroll(&plan, &options) => outcome,
+        };
+        // The history may lack a wage whose commit has failed, so the result file stays `unknown`.
+        let outcome = match outcome {
+            Err(error) if error.kind() == ErrorKind::Internal => return Err(error.into()),
+            outcome => outcome,
+        };
         let result = PayrollResult::read(wallet, &plan)
-            .await?
-            .with_outcome(outcome);
-        write_secret(
+            .await
+            .map_err(to_unknown)?;
+        let written = write_secret(
             &result_file,
             &format_payroll_csv(&plan.id, &result.payments, false),
-        )?;
-
-        let mut json = build_json(&result);
-        json["result_file"] = json!(result_file.to_string_lossy());
-        let count_status = |status| {
-            result
-                .payments
-                .iter()
-                .filter(|result| result.status == Some(status))
-                .count()
-        };
-        let text = format!(
-            "Of {} wages, {} are settled and {} are on their way. Results: {}",
-            result.payments.len(),
-            count_status(PaymentStatus::Settled),
-            count_status(PaymentStatus::Saved) + count_status(PaymentStatus::Pending),
-            result_file.display()
         );
+        let written = written.map_err(|error| {
+            WalletError::from_path(&result_file)(io::Error::other(error.root_cause().to_string()))
+        });
+        let result = result.with_outcome(outcome.and(written));
+        let mut json = build_json(&result, &reading);
+        json["result_file"] = json!(result_file.to_string_lossy());
+        let text = describe_result(&result, &result_file);
         Ok(build_report(&json, text, result.failure.as_ref()))
     }
 }
 
-fn describe_plan(plan: &PayrollPlan, row_count: usize, reading: &Reading) -> String {
+async fn plan_file(
+    wallet: &Wallet,
+    format: FormatArguments,
+    file: &Path,
+    id: Option<PaymentId>,
+    options: &PaymentOptions,
+) -> Result<(PayrollPlan, PayrollResult, Reading)> {
+    let Payroll { rows, reading, .. } = format.read_file(file, wallet)?;
+    let wages = rows.into_iter().map(|row| Wage {
+        line_number: row.line_number,
+        payee: row.payee,
+        amount: row.amount,
+        memo: row.memo,
+    });
+    let plan = wallet.plan_payroll(id, wages.collect(), options).await?;
+    let result = PayrollResult::read(wallet, &plan).await?;
+    Ok((plan, result, reading))
+}
+
+/// Keeps the result of an earlier run from being read as that of a refused one.
+fn rename_old_result(result_file: &Path) {
+    let old_file = result_file.with_extension("previous.csv");
+    if result_file.is_file() && fs::rename(result_file, &old_file).is_ok() {
+        print_progress(&format!(
+            "The result of the previous run is now in {}",
+            old_file.display()
+        ));
+    }
+}
+
+fn build_json(result: &PayrollResult, reading: &Reading) -> Value {
+    let mut json = json!(result);
+    for (key, value) in json!(reading).as_object().into_iter().flatten() {
+        json[key] = value.clone();
+    }
+    json
+}
+
+fn describe_result(result: &PayrollResult, result_file: &Path) -> String {
+    let count_status = |status| {
+        result
+            .payments
+            .iter()
+            .filter(|wage| wage.status == Some(status))
+            .count()
+    };
+    let in_transit_count =
+        count_status(PaymentStatus::Saved) + count_status(PaymentStatus::Pending);
+    let mut text = format!(
+        "Of {} wages, {} are settled and {in_transit_count} are on their way. Results: {}\n",
+        result.payments.len(),
+        count_status(PaymentStatus::Settled),
+        result_file.display()
+    );
+    if result.due_count == 0 {
+        text += "This run paid nothing, because earlier runs with this id paid every wage.\n";
+    }
+    if in_transit_count > 0 {
+        text += "A wage on its way can still be refunded. Repeat the command to complete the payroll.\n";
+    }
+    text
+}
+
+fn describe_plan(plan: &PayrollResult, reading: &Reading) -> String {
+    let row_count = plan.payments.len();
     let mut text = format!(
         "Payroll {}\nFile:    {row_count} wages, total {}\n{reading}",
         plan.id, plan.total
@@ -217,6 +199,7 @@ fn describe_plan(plan: &PayrollPlan, row_count: usize, reading: &Reading) -> Str
             "Note:    {count} wages equal those of a payroll with another id, and will be paid again\n"
         );
     }
+    text += &describe_unpaid_wages(&plan.unpaid_wages);
     text + &format!(
         "To pay:  {} wages, total {}; {}\n",
         plan.due_count,

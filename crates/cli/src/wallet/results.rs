@@ -5,8 +5,8 @@ use serde_json::json;
 use shardnote_command::output::{Report, describe_error, print_progress};
 use shardnote_protocol::{amount::Amount, text::PaymentId};
 use shardnote_wallet::{
-    Balance, PaymentState, PaymentStatus, PayrollPlan, Quote, SyncState, WageResult, Wallet,
-    WalletError,
+    Balance, Payment, PaymentState, PaymentStatus, PayrollPlan, Quote, SyncState, UnpaidWage,
+    WageResult, Wallet, WalletError,
 };
 
 use super::messages::get_advice;
@@ -22,12 +22,15 @@ pub(super) struct Failure {
     pub payment: Option<PaymentResult>,
 }
 
-/// How new the wallet's state is.
+/// How new the wallet's state is, and what needs its user's attention.
 #[derive(Serialize)]
 pub(super) struct SyncResult {
     pub height: u64,
     pub timestamp_ms: u64,
     pub stale: bool,
+    /// The chains that delay payments between the wallet's shard and the others.
+    pub lagging_chains: Vec<String>,
+    pub unpaid_wages: Vec<UnpaidWage>,
     #[serde(flatten)]
     pub failure: Option<Failure>,
 }
@@ -72,6 +75,8 @@ pub(super) struct PayrollResult {
     pub due_count: usize,
     pub due_total: Amount,
     pub recurring_count: usize,
+    /// The refunded wages of other payrolls.
+    pub unpaid_wages: Vec<UnpaidWage>,
     #[serde(flatten)]
     pub quote: Quote,
     #[serde(flatten)]
@@ -122,14 +127,65 @@ pub(super) fn build_report(
     Report::new(json!(result), text).with_success(failure.is_none())
 }
 
-impl From<SyncState> for SyncResult {
-    fn from(state: SyncState) -> Self {
-        Self {
+impl SyncResult {
+    pub async fn read(wallet: &Wallet, state: SyncState) -> Result<Self, WalletError> {
+        let lags = wallet.list_lagging_chains(vec![wallet.shard()]).await?;
+        Ok(Self {
             height: state.height,
             timestamp_ms: state.timestamp_ms,
             stale: state.is_stale,
+            lagging_chains: lags.iter().map(|lag| lag.chain.to_string()).collect(),
+            unpaid_wages: wallet.list_unpaid_wages().await?,
             failure: None,
+        })
+    }
+}
+
+/// Returns whole lines, or nothing if there are no `wages`.
+pub(super) fn describe_unpaid_wages(wages: &[UnpaidWage]) -> String {
+    const MAX_LINE_COUNT: usize = 20;
+    if wages.is_empty() {
+        return String::new();
+    }
+    let mut text = format!(
+        "Unpaid:  {} refunded wage(s); repeat their payroll, or record another payment with `mark-paid`\n",
+        wages.len()
+    );
+    for UnpaidWage {
+        id,
+        part_index,
+        to,
+        amount,
+        ..
+    } in wages.iter().take(MAX_LINE_COUNT)
+    {
+        text += &format!("         {amount} to {to} (--id \"{id}\" --part {part_index})\n");
+    }
+    if wages.len() > MAX_LINE_COUNT {
+        text += "         --json lists all of them\n";
+    }
+    text
+}
+
+impl PartResult {
+    pub fn new(wallet: &Wallet, part: &Payment) -> Self {
+        Self {
+            part_index: part.part_index,
+            to: part
+                .payee
+                .as_ref()
+                .map(|payee| payee.to_text(wallet.genesis().id(), true)),
+            amount: Amount(part.amount),
+            status: part.status,
         }
+    }
+
+    pub fn format_text(&self) -> String {
+        format!(
+            "{} to {}",
+            self.amount,
+            self.to.as_deref().unwrap_or("the wallet itself")
+        )
     }
 }
 
@@ -168,14 +224,7 @@ impl PaymentResult {
 impl LookupResult {
     pub async fn read(wallet: &Wallet, id: &PaymentId) -> Result<Self, WalletError> {
         let (status, parts) = wallet.read_payment(id).await?;
-        let parts = parts.into_iter().map(|part| PartResult {
-            part_index: part.part_index,
-            to: part
-                .payee
-                .map(|payee| payee.to_text(wallet.genesis().id(), true)),
-            amount: Amount(part.amount),
-            status: part.status,
-        });
+        let parts = parts.iter().map(|part| PartResult::new(wallet, part));
         Ok(Self {
             id: id.to_string(),
             status,
@@ -186,13 +235,16 @@ impl LookupResult {
 
 impl PayrollResult {
     pub async fn read(wallet: &Wallet, plan: &PayrollPlan) -> Result<Self, WalletError> {
+        let (id, mut unpaid_wages) = (plan.id.to_string(), wallet.list_unpaid_wages().await?);
+        unpaid_wages.retain(|wage| wage.id != id);
         Ok(Self {
-            id: plan.id.to_string(),
+            id,
             payments: wallet.list_wage_results(plan).await?,
             total: plan.total,
             due_count: plan.due_count,
             due_total: plan.due_total,
             recurring_count: plan.recurring_count,
+            unpaid_wages,
             quote: plan.quote,
             failure: None,
         })
@@ -200,22 +252,21 @@ impl PayrollResult {
 
     /// Sets `failure` unless the run, which ended with `outcome`, has paid every wage.
     pub fn with_outcome(mut self, outcome: Result<(), WalletError>) -> Self {
-        let is_unpaid = |result: &&WageResult| !result.status.is_some_and(PaymentStatus::is_live);
-        let (cause, error_code) = match (outcome, self.payments.iter().filter(is_unpaid).count()) {
-            (Err(error), _) => (error.to_string(), error.code()),
-            (Ok(()), 0) => return self,
-            (Ok(()), count) => (
-                format!("unpaid_count={count} wages were refunded or failed"),
-                "wages_unpaid",
-            ),
+        let unpaid_count = self.payments.iter().filter(|wage| wage.is_due()).count();
+        let mut failure = match outcome {
+            Err(error) => Failure::new(&error),
+            Ok(()) if unpaid_count == 0 => return self,
+            Ok(()) => Failure {
+                error: format!("unpaid_count={unpaid_count} wages were refunded or failed"),
+                error_code: "wages_unpaid",
+                payment: None,
+            },
         };
-        let error =
-            format!("the payroll is incomplete, and repeating it pays only the rest: {cause}");
-        self.failure = Some(Failure {
-            error,
-            error_code,
-            payment: None,
-        });
+        failure.error.insert_str(
+            0,
+            "the payroll is incomplete, and repeating it pays only the rest: ",
+        );
+        self.failure = Some(failure);
         self
     }
 }

@@ -9,3 +9,4 @@ mod lifecycle;
 mod operations;
 mod payments;
 mod support;
+mod wages;

@@ -1,224 +1,210 @@
 //! Decides which wages are due. A wage is identified by its address and amount, never by its line.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use shardnote_protocol::{
-    address::Address, builder::PlannedOutput, digest::Digest, request::RequestKind, text::PaymentId,
-};
+use shardnote_protocol::{builder::PlannedOutput, digest::Digest, text::PaymentId};
 
-use super::Wage;
 use crate::{
     error::{Result, WalletError},
-    payment::{Payee, Payment},
-    plan::{Operation, PaymentRequest, check_invoice, plan_payment_output},
-    status::Direction,
+    payment::{Payment, find_next_part_index},
+    status::PaymentStatus,
     store::Store,
 };
 
-/// A single payment has the part index 0, so the history shows which payments are wages.
-const FIRST_PART_INDEX: u32 = 1;
+/// The line number and the output of one wage.
+pub(super) type Row = (u64, PlannedOutput);
 
+/// An entry of the history that a row can match.
+pub(super) struct Attempt {
+    pub payment: Payment,
+    /// That of `payment`, or of the refunded wage that it marks as paid otherwise.
+    amount: u64,
+}
+
+/// The rows of a file compared with the history of its id.
 pub(super) struct Matching {
-    pub id: PaymentId,
-    /// The line number and output of every wage.
-    pub rows: Vec<(u64, PlannedOutput)>,
-    /// In an order that is secret, the same in every run, and independent of the file's.
-    pub due_outputs: Vec<PlannedOutput>,
-    pub recurring_count: usize,
+    /// The attempt of each row.
+    pub attempts: Vec<Option<Attempt>>,
+    /// The wages that are paid or in progress, and that no row matches.
+    unmatched: Vec<Payment>,
+    next_part_index: u32,
 }
 
-fn attribute_to_line(wage: &Wage) -> impl Fn(WalletError) -> WalletError {
-    let line_number = wage.line_number;
-    move |cause| WalletError::InvalidWage {
-        line_number,
-        cause: Box::new(cause),
+impl Attempt {
+    /// Rule LOCK-3: tells whether the wage must not be paid again.
+    pub fn is_paid(&self) -> bool {
+        let status = self.payment.status;
+        status.is_live() || (status == PaymentStatus::Refunded && self.payment.is_paid_otherwise())
     }
 }
 
-pub(super) fn match_wages(
-    store: &Store,
-    explicit_id: Option<PaymentId>,
-    wages: &[Wage],
-) -> Result<Matching> {
-    if wages.is_empty() {
-        return Err(WalletError::EmptyPayroll);
-    }
-    let outputs = wages.iter().map(|wage| {
-        plan_payment_output(&wage.payee, wage.amount, &wage.memo).map_err(attribute_to_line(wage))
-    });
-    let mut outputs = outputs.collect::<Result<Vec<_>>>()?;
-    let is_id_derived = explicit_id.is_none();
-    let id = explicit_id.unwrap_or_else(|| derive_payroll_id(&outputs));
-    if id == PaymentId::default() {
-        return Err(WalletError::EmptyPaymentId);
-    }
-    check_invoices(wages)?;
-    let due_indexes = assign_parts(store, &id, wages, &mut outputs)?;
-    let due_outputs = due_indexes
-        .iter()
-        .map(|&index| outputs[index].clone())
-        .collect();
-
-    let now_ms = store.read_cursor()?.timestamp_ms();
-    let mut recurring_count = 0;
-    let mut indexes_by_line = due_indexes;
-    indexes_by_line.sort_unstable();
-    for index in indexes_by_line {
-        let (wage, output) = (&wages[index], &outputs[index]);
-        let line_number = wage.line_number;
-        let request = PaymentRequest {
-            id: id.clone(),
-            operation: Operation::Private(vec![output.clone()]),
+/// Reduces the `history` of an id, which is oldest first, to what each of its wages has come to.
+fn list_latest_attempts(history: Vec<Payment>) -> Vec<Option<Attempt>> {
+    let mut attempts_by_part = BTreeMap::<u32, Vec<Attempt>>::new();
+    for payment in history {
+        let attempts = attempts_by_part.entry(payment.part_index).or_default();
+        if payment.status == PaymentStatus::Failed && !attempts.is_empty() {
+            continue;
+        }
+        let amount = match attempts.pop_if(|attempt| !attempt.is_paid()) {
+            Some(refunded) if payment.is_paid_otherwise() => refunded.amount,
+            _ => payment.amount,
         };
-        (request.validate(store.account))
-            .and_then(|()| check_invoice(store, output, &id))
-            .map_err(attribute_to_line(wage))?;
-        if output
-            .expires_at_ms
-            .is_some_and(|expiry_ms| now_ms > expiry_ms)
-        {
-            return Err(attribute_to_line(wage)(WalletError::RequestExpired {
-                part_index: output.part_index,
-            }));
-        }
-        let mut other_wages = store.list_live_payments(&output.address, Direction::Outgoing)?;
-        other_wages.retain(|payment| payment.id != id && payment.part_index >= FIRST_PART_INDEX);
-        recurring_count += usize::from(
-            other_wages
-                .iter()
-                .any(|payment| payment.amount == output.value),
-        );
-        // Nothing in a file tells a correction from the next pay period.
-        if let Some(Payment { id, .. }) = other_wages.pop().filter(|_| is_id_derived) {
-            return Err(WalletError::AmbiguousPayroll { line_number, id });
-        }
-    }
-    Ok(Matching {
-        id,
-        rows: wages
+        // Before rule LOCK-1, two copies could pay one part index, to the same payee or to two.
+        if attempts
             .iter()
-            .map(|wage| wage.line_number)
-            .zip(outputs)
-            .collect(),
-        due_outputs,
-        recurring_count,
-    })
-}
-
-fn derive_payroll_id(outputs: &[PlannedOutput]) -> PaymentId {
-    let mut digests: Vec<_> = (outputs.iter())
-        .map(|output| {
-            Digest::from_value(
-                "shardnote 1 wage",
-                &(&output.address, output.value, &output.memo),
-            )
-        })
-        .collect();
-    digests.sort_unstable();
-    let digest = Digest::from_value("shardnote 1 payroll id", &digests);
-    let id = format!("payroll-{}", hex::encode(&digest.0[..12]));
-    id.parse().expect("32 ASCII characters are a payment id")
-}
-
-fn check_invoices(wages: &[Wage]) -> Result<()> {
-    let mut line_numbers = HashMap::new();
-    for Wage {
-        payee, line_number, ..
-    } in wages
-    {
-        if payee.kind == RequestKind::Invoice
-            && let Some(other_line_number) = line_numbers.insert(&payee.address, *line_number)
+            .all(|other| (&other.payment.payee, other.amount) != (&payment.payee, amount))
         {
-            let line_number = *line_number;
-            return Err(WalletError::RepeatedInvoice {
-                line_number,
-                other_line_number,
-            });
+            attempts.push(Attempt { payment, amount });
         }
     }
-    Ok(())
+    attempts_by_part.into_values().flatten().map(Some).collect()
 }
 
-/// Gives each of `outputs` the part index of an earlier attempt with its address and amount, or a
-/// new one. Returns the indexes of those that are due, in the order of payment.
-fn assign_parts(
-    store: &Store,
-    id: &PaymentId,
-    wages: &[Wage],
-    outputs: &mut [PlannedOutput],
-) -> Result<Vec<usize>> {
-    let secret = &store.account.viewing_key.outgoing_key;
-    let compute_key = |address: Option<&Address>, amount: u64| {
-        Digest::from_value("shardnote 1 wage order", &(secret, id, address, amount))
-    };
-    let parts = store.list_parts(id)?;
-    let mut next_part_index = parts
-        .last()
-        .map_or(FIRST_PART_INDEX, |part| part.part_index + 1);
-    let mut attempts = HashMap::<_, Vec<_>>::new();
-    for part in &parts {
-        let address = match &part.payee {
-            Some(Payee::Private(address)) => Some(address),
-            _ => None,
+impl Matching {
+    pub fn new(store: &Store, id: &PaymentId, rows: &[Row]) -> Result<Self> {
+        let history = store.list_attempts(id)?;
+        let next_part_index = find_next_part_index(&history);
+        let mut candidates = list_latest_attempts(history);
+        let mut attempts: Vec<Option<Attempt>> = rows.iter().map(|_| None).collect();
+        let is_refunded = |attempt: &Attempt| {
+            !attempt.is_paid() && attempt.payment.status == PaymentStatus::Refunded
         };
-        attempts
-            .entry(compute_key(address, part.amount))
-            .or_default()
-            .push(part);
-    }
-    let mut equal_wages = BTreeMap::<_, Vec<_>>::new();
-    for (index, output) in outputs.iter().enumerate() {
-        equal_wages
-            .entry(compute_key(Some(&output.address), output.value))
-            .or_default()
-            .push(index);
-    }
-
-    let (mut due_indexes, mut unmatched) = (Vec::new(), Vec::new());
-    for (key, indexes) in equal_wages {
-        let mut candidates = attempts.remove(&key).unwrap_or_default();
-        // Live attempts match first, so a wage is due only if fewer are live than the file lists.
-        candidates.sort_by_key(|part| !part.status.is_live());
-        unmatched.extend(candidates.split_off(indexes.len().min(candidates.len())));
-        // Among equal wages, the memo tells which one an attempt paid.
-        let mut pairs: Vec<_> = (indexes.into_iter())
-            .map(|index| {
-                let position = candidates
-                    .iter()
-                    .position(|part| part.memo == outputs[index].memo);
-                (
-                    index,
-                    position.map(|position| candidates.swap_remove(position)),
-                )
-            })
-            .collect();
-        pairs.sort_by(|left, right| outputs[left.0].memo.cmp(&outputs[right.0].memo));
-        for (index, attempt) in pairs {
-            let attempt = attempt.or_else(|| candidates.pop());
-            outputs[index].part_index = attempt.map_or(next_part_index, |part| part.part_index);
-            next_part_index += u32::from(attempt.is_none());
-            if !attempt.is_some_and(|part| part.status.is_live()) {
-                due_indexes.push(index);
+        // Each pass selects candidates, and says whether the amount and the memo must be equal.
+        // Paid attempts match first, so a wage is due only if fewer are paid than the file lists.
+        let passes = [
+            (Attempt::is_paid as fn(&Attempt) -> bool, true, true),
+            (Attempt::is_paid, true, false),
+            (|attempt| attempt.payment.is_paid_otherwise(), false, false),
+            (is_refunded, true, false),
+            (is_refunded, false, false),
+            (|_| true, true, false),
+        ];
+        for (is_selected, compares_amount, compares_memo) in passes {
+            let mut indexes_by_key = HashMap::<_, Vec<_>>::new();
+            for (index, candidate) in candidates.iter().enumerate().rev() {
+                if let Some(Attempt { payment, amount }) =
+                    candidate.as_ref().filter(|attempt| is_selected(attempt))
+                {
+                    let key = (
+                        payment.address().cloned(),
+                        compares_amount.then_some(*amount),
+                        compares_memo.then(|| payment.memo.clone()),
+                    );
+                    indexes_by_key.entry(key).or_default().push(index);
+                }
+            }
+            for ((_, output), attempt) in rows
+                .iter()
+                .zip(&mut attempts)
+                .filter(|(_, attempt)| attempt.is_none())
+            {
+                let key = (
+                    Some(output.address.clone()),
+                    compares_amount.then_some(output.value),
+                    compares_memo.then(|| output.memo.clone()),
+                );
+                *attempt = indexes_by_key
+                    .get_mut(&key)
+                    .and_then(|indexes| candidates[indexes.pop()?].take());
             }
         }
+        let payments = candidates
+            .into_iter()
+            .flatten()
+            .map(|attempt| attempt.payment);
+        let unmatched = payments
+            .filter(|payment| payment.status.is_live() && !payment.is_paid_otherwise())
+            .collect();
+        Ok(Self {
+            attempts,
+            unmatched,
+            next_part_index,
+        })
     }
-    unmatched.extend(attempts.into_values().flatten());
-    unmatched.retain(|part| part.status.is_live());
-    let Some(part) = unmatched.iter().min_by_key(|part| part.part_index) else {
-        return Ok(due_indexes);
-    };
-    let changed_wage = (due_indexes.iter().map(|&index| &wages[index]))
-        .find(|wage| part.payee == Some(Payee::Private(wage.payee.address.clone())));
-    let id = id.clone();
-    Err(match changed_wage {
-        Some(wage) => WalletError::PaidWageChanged {
-            line_number: wage.line_number,
-            id,
-        },
-        None => WalletError::PaidWageMissing {
-            id,
-            missing_row_count: unmatched.len(),
-            part_index: part.part_index,
-        },
-    })
+
+    /// Returns the due rows in the order of the file, each with its refunded attempt if it has one.
+    pub fn list_due_rows<'a>(
+        &'a self,
+        rows: &'a [Row],
+    ) -> impl Iterator<Item = (&'a Row, Option<&'a Payment>)> {
+        rows.iter()
+            .zip(&self.attempts)
+            .filter_map(|(row, attempt)| match attempt {
+                Some(attempt) if attempt.is_paid() => None,
+                Some(Attempt { payment, .. }) if payment.status == PaymentStatus::Refunded => {
+                    Some((row, Some(payment)))
+                }
+                _ => Some((row, None)),
+            })
+    }
+
+    /// Returns the due outputs with their part indexes, without the refunded ones that `may_retry`
+    /// rejects. Their order is secret, the same in every run, and independent of the file's.
+    pub fn list_due_outputs(
+        &self,
+        store: &Store,
+        id: &PaymentId,
+        rows: &[Row],
+        may_retry: impl Fn(&Payment) -> bool,
+    ) -> Vec<PlannedOutput> {
+        let secret = &store.account.viewing_key.outgoing_key;
+        let mut due_rows: Vec<_> = self
+            .list_due_rows(rows)
+            .filter(|(_, refunded)| refunded.is_none_or(&may_retry))
+            .collect();
+        due_rows.sort_by_cached_key(|((_, output), _)| {
+            Digest::from_value(
+                "shardnote 1 wage order",
+                &(secret, id, &output.address, output.value, &output.memo),
+            )
+        });
+        let mut next_part_index = self.next_part_index;
+        let outputs = due_rows.into_iter().map(|((_, output), refunded)| {
+            let part_index = refunded.map_or(next_part_index, |refunded| refunded.part_index);
+            next_part_index += u32::from(refunded.is_none());
+            PlannedOutput {
+                part_index,
+                ..output.clone()
+            }
+        });
+        outputs.collect()
+    }
+
+    /// Refuses a file that contradicts what `id` has paid.
+    pub fn check_paid_wages(&self, id: &PaymentId, rows: &[Row]) -> Result<()> {
+        let id = id.clone();
+        let find_due_lines = |is_selected: &dyn Fn(&PlannedOutput) -> bool| -> Vec<u64> {
+            let due_rows = self
+                .list_due_rows(rows)
+                .filter(|((_, output), _)| is_selected(output));
+            due_rows.map(|((line_number, _), _)| *line_number).collect()
+        };
+        if let Some(part) = self.unmatched.first() {
+            if let [line_number, ..] =
+                find_due_lines(&|output| part.address() == Some(&output.address))[..]
+            {
+                return Err(WalletError::PaidWageChanged { line_number, id });
+            }
+            let amounts: BTreeSet<_> = self.unmatched.iter().map(|part| part.amount).collect();
+            return Err(WalletError::PaidWageMissing {
+                id,
+                missing_row_count: self.unmatched.len(),
+                part_index: part.part_index,
+                similar_line_number: find_due_lines(&|output| amounts.contains(&output.value))
+                    .first()
+                    .copied(),
+            });
+        }
+        for (&(line_number, ref output), attempt) in rows.iter().zip(&self.attempts) {
+            if let Some(Attempt { payment, .. }) = attempt
+                && payment.status.is_live()
+                && !payment.is_paid_otherwise()
+                && payment.memo != output.memo
+            {
+                return Err(WalletError::PaidMemoChanged { line_number, id });
+            }
+        }
+        Ok(())
+    }
 }

@@ -7,16 +7,15 @@ use shardnote_protocol::{
     chain::{ChainId, ShardId},
     digest::Digest,
     encryption::OutputRole,
-    spend_context::MAX_MINT_LAG_EPOCH_COUNT,
     text::PaymentId,
 };
 
 use super::{Operation, PaymentRequest, Step};
 use crate::{
     error::{Result, WalletError},
-    payment::{Payee, Payment},
-    status::{Direction, PaymentKind},
-    store::{Resource, Store, SyncState},
+    payment::{FIRST_WAGE_PART_INDEX, Payment},
+    status::{Direction, PaymentKind, PaymentStatus},
+    store::{ChainLag, Resource, Store, SyncState},
 };
 
 /// The parts of a request that are neither paid nor in progress.
@@ -65,11 +64,32 @@ fn check_payroll_id(store: &Store, id: &PaymentId, operation: &Operation) -> Res
         Operation::Shield { .. } | Operation::Unshield { .. } => true,
         Operation::Clear { .. } => false,
     };
-    if is_single_payment && (store.list_parts(id)?.first()).is_some_and(|part| part.part_index > 0)
-    {
+    if !is_single_payment {
+        return Ok(());
+    }
+    let parts = store.list_parts(id)?;
+    let first_part = parts
+        .iter()
+        .find(|part| part.status != PaymentStatus::Failed);
+    if first_part.is_some_and(|part| part.part_index > 0) {
         return Err(WalletError::PayrollIdReused);
     }
     Ok(())
+}
+
+/// Fails if another copy of the wallet has used a part of `request` for another payee or amount.
+pub fn check_parts(store: &Store, mut request: PaymentRequest) -> Result<()> {
+    check_payroll_id(store, &request.id, &request.operation)?;
+    remove_paid_parts(store, &request.id, &mut request.operation).map(drop)
+}
+
+/// An attempt that paid nothing may have had another amount. A failed wage, which other copies of
+/// the wallet never see, does not even keep its part index (rule LOCK-4).
+fn is_attempt_of(attempt: &Payment, output: &PlannedOutput) -> bool {
+    let is_failed_wage =
+        attempt.status == PaymentStatus::Failed && attempt.part_index >= FIRST_WAGE_PART_INDEX;
+    let is_amount_allowed = attempt.amount == output.value || !attempt.status.is_live();
+    is_failed_wage || (attempt.address() == Some(&output.address) && is_amount_allowed)
 }
 
 /// Removes the parts that are paid or in progress from `operation`. Returns what the rest must
@@ -96,9 +116,7 @@ fn remove_paid_parts(
     let is_unpaid = match operation {
         Operation::Private(outputs) if outputs.iter().any(is_payment) => {
             for output in std::mem::take(outputs) {
-                let payee = Some(Payee::Private(output.address.clone()));
-                let is_same_payment =
-                    |attempt: &Payment| attempt.payee == payee && attempt.amount == output.value;
+                let is_same_payment = |attempt: &Payment| is_attempt_of(attempt, &output);
                 if !is_payment(&output) || claim_part(output.part_index, &is_same_payment)? {
                     outputs.push(output);
                 }
@@ -148,8 +166,7 @@ pub fn check_invoice(store: &Store, output: &PlannedOutput, id: &PaymentId) -> R
 
 /// Rule WALLET-3. It uses the stored status of all shards, so it causes no request (PRIV-3).
 pub fn check_lag(store: &Store, destinations: impl Iterator<Item = ShardId> + Clone) -> Result<()> {
-    let cursor = &store.read_cursor()?;
-    let (genesis, shard) = (&store.account.genesis, store.account.shard);
+    let shard = store.account.shard;
     let SyncState {
         age_ms, is_stale, ..
     } = store.read_sync_state()?;
@@ -159,16 +176,14 @@ pub fn check_lag(store: &Store, destinations: impl Iterator<Item = ShardId> + Cl
     if destinations.clone().all(|destination| destination == shard) {
         return Ok(());
     }
-    let statuses = store.read_shard_statuses()?;
-    let statuses = statuses.ok_or(WalletError::NotSynced {
-        chain: ChainId::Root,
-    })?;
-    let root_lag_ms = cursor.timestamp_ms().saturating_sub(statuses.timestamp_ms);
-    let shard_lags = (destinations.chain([shard]))
-        .map(|shard| (ChainId::Shard(shard), statuses.get_lag_ms(shard)));
-    let mut lags = [(ChainId::Root, root_lag_ms)].into_iter().chain(shard_lags);
-    match lags.find(|&(_, lag_ms)| lag_ms > MAX_MINT_LAG_EPOCH_COUNT * genesis.timing.epoch_ms) {
-        Some((chain, lag_ms)) => Err(WalletError::ChainBehind { chain, lag_ms }),
+    if store.read_shard_statuses()?.is_none() {
+        return Err(WalletError::NotSynced {
+            chain: ChainId::Root,
+        });
+    }
+    let shards: BTreeSet<_> = destinations.chain([shard]).collect();
+    match store.list_lagging_chains(shards.into_iter())?.first() {
+        Some(&ChainLag { chain, lag_ms }) => Err(WalletError::ChainBehind { chain, lag_ms }),
         None => Ok(()),
     }
 }

@@ -17,7 +17,7 @@ use shardnote_protocol::{
 };
 
 pub use self::{
-    due::{DueRequest, check_invoice, check_lag, plan_request},
+    due::{DueRequest, check_invoice, check_lag, check_parts, plan_request},
     request::{Operation, PaymentRequest, generate_payment_id, plan_payment_output},
 };
 use crate::{
@@ -72,3 +72,12 @@ impl<T: Fn(&Store) -> Result<Step> + MaybeSendSync> PlanStep for T {}
 
 /// One transaction to make.
 pub type Job = Arc<dyn PlanStep>;
+
+/// What one round of a payroll may do.
+#[derive(Clone, Copy)]
+pub struct RoundOptions {
+    /// See rule WALLET-3.
+    pub allow_delay: bool,
+    /// Rule LOCK-5: false once the run has made its quoted splits.
+    pub may_split: bool,
+}

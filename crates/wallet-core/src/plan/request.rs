@@ -117,6 +117,7 @@ fn validate_outputs(account: &Account, outputs: &[PlannedOutput]) -> Result<()> 
         value,
         role,
         part_index,
+        tag_key,
         ..
     } in outputs
     {
@@ -132,6 +133,8 @@ fn validate_outputs(account: &Account, outputs: &[PlannedOutput]) -> Result<()> 
             {
                 return Err(WalletError::ForeignChangeAddress);
             }
+        } else if address.diversifier.is_light() && tag_key.is_none() {
+            return Err(WalletError::MissingTagKey);
         } else if !part_indexes.insert(*part_index) {
             return Err(WalletError::RepeatedPart {
                 part_index: *part_index,

@@ -13,12 +13,13 @@ pub enum Selection {
     Sweeps(Vec<Vec<usize>>),
 }
 
-/// Returns the most inputs of a transaction that has `output_count` outputs besides its change.
+/// Returns the most notes that a payment with `output_count` outputs besides its change spends.
+/// Its lock is one further input.
 pub fn get_max_input_count(output_count: usize) -> usize {
     if output_count < Shape::Sweep.output_count() {
-        SWEEP_INPUT_COUNT
+        SWEEP_INPUT_COUNT - 1
     } else {
-        Shape::Payout.input_count()
+        Shape::Payout.input_count() - 1
     }
 }
 
@@ -72,9 +73,6 @@ pub fn compute_max_total(values: &[u64], max_input_count: usize, fee: u64) -> u6
 
 /// Selects the fewest of `values`, which are sorted largest first, that cover `required_total`
 /// and the `fee` of each sweep that merges them into `max_input_count` notes.
-///
-/// The result depends only on the arguments, so two copies of a wallet that make the same payment
-/// at once choose the same notes, and the ledger saves only one.
 pub fn select_notes(
     values: &[u64],
     required_total: u128,

@@ -7,7 +7,10 @@ use shardnote_protocol::{
     transaction::Effects, tree::MerklePath, witness::TreeKind,
 };
 
-use super::decrypt::{FoundNote, ScannedBlock, ScannedEpoch, build_batch_tree, list_outputs};
+use super::{
+    decrypt::{FoundNote, ScannedBlock, ScannedEpoch, build_batch_tree, list_outputs},
+    locks::record_spent_lock,
+};
 use crate::{
     error::Result,
     payment::{Payee, Payment, StatusEvent, derive_own_payments, derive_payment_id},
@@ -89,7 +92,11 @@ impl BlockApplier<'_> {
                         .iter()
                         .map(|output| output.compact.commitment),
                 );
-                for (payment, sent) in derive_own_payments(account, effects) {
+                let payments = derive_own_payments(account, effects);
+                if let Some(lock) = record_spent_lock(self.store, effects, &payments[0].0)? {
+                    self.store.fail_lock_holder(&Resource::Note(lock))?;
+                }
+                for (payment, sent) in payments {
                     if let Some((commitment, _)) = &payment.output {
                         change_commitments.remove(commitment);
                     }

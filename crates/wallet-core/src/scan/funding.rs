@@ -72,10 +72,26 @@ impl Funding {
         }
     }
 
+    /// Makes the next round a single split, which can open the lanes (rule LOCK-2).
+    pub fn start_with_split(&mut self) {
+        self.funded_nodes.retain(|node| node.payout_index.is_none());
+        self.funded_nodes.truncate(1);
+        if self.funded_nodes.is_empty()
+            && self
+                .root
+                .as_ref()
+                .is_none_or(|root| root.payout_index.is_some())
+        {
+            let output_values = self.root.iter().map(|root| root.cost).collect();
+            self.root = Some(Node::new(None, output_values, self.fee));
+            self.node_count += 1;
+        }
+    }
+
     /// Counts the payouts, splits and sweeps. Returns `None` if the notes do not cover them.
     pub fn count_transactions(&self) -> Option<usize> {
         let sweep_count = self.root.as_ref().map_or(Some(0), |root| {
-            let max_input_count = get_max_input_count(root.output_values.len());
+            let max_input_count = get_max_input_count(Operation::MAX_OUTPUT_COUNT);
             count_required_sweeps(
                 &self.spare_values,
                 root.cost.into(),

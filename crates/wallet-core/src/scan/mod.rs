@@ -4,6 +4,7 @@ mod apply;
 mod decrypt;
 mod download;
 mod funding;
+mod locks;
 mod payroll;
 mod planner;
 mod submit;
@@ -22,7 +23,7 @@ use crate::{
     backend::{Backend, SyncProgress},
     context::Context,
     error::Result,
-    plan::{DueRequest, Job, Step, selection::get_max_input_count},
+    plan::{DueRequest, Job, RoundOptions, Step, selection::get_max_input_count},
     platform::{BoxFuture, Callback},
     store::{Store, SyncState},
 };
@@ -103,9 +104,9 @@ impl Backend for ScanBackend {
         store: &Store,
         id: &PaymentId,
         due_outputs: &[PlannedOutput],
-        allow_delay: bool,
+        options: RoundOptions,
     ) -> Result<Vec<Job>> {
-        payroll::plan_round(store, id, due_outputs, allow_delay)
+        payroll::plan_round(store, id, due_outputs, options)
     }
 
     fn issue_request(

@@ -8,16 +8,18 @@ use shardnote_protocol::{
     note::Nullifier,
     settlement::AnchorOpening,
     text::PaymentId,
-    transaction::ClearCredit,
+    transaction::{ClearCredit, Shape},
 };
 
+use super::locks::{Lock, encode_boundaries};
 use crate::{
     error::{Result, WalletError},
+    payment::{OPENING_PART_INDEX, derive_opening_id},
     plan::{
         DueRequest, Operation, Plan, ReservedPlan, Step, generate_payment_id,
         selection::{Selection, get_max_input_count, select_notes},
     },
-    store::{Cursor, ReservationTerms, Resource, Store},
+    store::{Cursor, Lanes, ReservationTerms, Resource, Store},
 };
 
 /// Builds plans under the newest anchor (rule PRIV-2).
@@ -25,6 +27,10 @@ pub(super) struct Planner<'a> {
     store: &'a Store<'a>,
     cursor: Cursor,
     anchor_opening: AnchorOpening,
+    /// The lock that the transaction spends.
+    lock: Option<Lock>,
+    /// Set if the transaction opens these lanes.
+    opened_lanes: Option<&'a Lanes>,
 }
 
 impl<'a> Planner<'a> {
@@ -38,10 +44,54 @@ impl<'a> Planner<'a> {
             store,
             cursor,
             anchor_opening,
+            lock: None,
+            opened_lanes: None,
         })
     }
 
-    pub fn plan_transaction(&self, request: DueRequest) -> Result<Step> {
+    /// Plans a transaction that is not part of a payroll run.
+    pub fn plan_transaction(self, request: DueRequest) -> Result<Step> {
+        // The clear nonce orders the transactions that debit the clear account.
+        let needs_lock = match &request.operation {
+            Operation::Private(outputs) => outputs
+                .iter()
+                .any(|output| output.role == OutputRole::Payment),
+            Operation::Unshield { .. } => true,
+            Operation::Shield { .. } | Operation::Clear { .. } => false,
+        };
+        if !needs_lock {
+            return self.plan_operation(request);
+        }
+        match self.store.read_lanes(&request.id)?.sequences[..] {
+            [sequence] => self.plan_in_lane(request, 0, sequence),
+            _ => Err(WalletError::PayrollIdReused),
+        }
+    }
+
+    /// Rule LOCK-3: `sequence` must be that of the history in which `request` is due.
+    pub fn plan_in_lane(
+        mut self,
+        mut request: DueRequest,
+        lane: usize,
+        sequence: u64,
+    ) -> Result<Step> {
+        let lock = Lock::derive(self.store.account, &request.id, lane, sequence);
+        let resource = Resource::Note(lock.nullifier);
+        if self.store.find_lock_holder(&resource)?.is_some() {
+            return Ok(Step::Wait);
+        }
+        request.resources.push(resource);
+        self.lock = Some(lock);
+        self.plan_operation(request)
+    }
+
+    /// Rule LOCK-2: plans the split `request` as the first transaction of its id.
+    pub fn plan_opening(mut self, request: DueRequest, lanes: &'a Lanes) -> Result<Step> {
+        self.opened_lanes = Some(lanes);
+        self.plan_in_lane(request, 0, 0)
+    }
+
+    fn plan_operation(&self, request: DueRequest) -> Result<Step> {
         let DueRequest {
             id,
             operation,
@@ -112,7 +162,7 @@ impl<'a> Planner<'a> {
         &self,
         id: PaymentId,
         mut resources: Vec<Resource>,
-        outputs: Vec<PlannedOutput>,
+        mut outputs: Vec<PlannedOutput>,
         credit: Option<ClearCredit>,
     ) -> Result<Step> {
         let fee = self.store.account.genesis.fee;
@@ -141,6 +191,9 @@ impl<'a> Planner<'a> {
         ) {
             Some(Selection::Inputs(indexes)) => {
                 let (inputs, input_total) = resolve_notes(&indexes);
+                if let Some(lanes) = self.opened_lanes {
+                    self.add_boundaries(&mut outputs, input_total - required_total as u64, lanes);
+                }
                 let plan =
                     self.create_plan(id, &inputs, outputs, credit.map(ClearLeg::Unshield))?;
                 resources.extend(inputs.into_iter().map(Resource::Note));
@@ -163,6 +216,24 @@ impl<'a> Planner<'a> {
         }
     }
 
+    /// The boundaries need the memos of all outputs, so this adds the change and the padding itself.
+    fn add_boundaries(&self, outputs: &mut Vec<PlannedOutput>, change: u64, lanes: &Lanes) {
+        let address = self.store.account.derive_default_address();
+        outputs.push(PlannedOutput::new(
+            address.clone(),
+            change,
+            OutputRole::Change,
+        ));
+        outputs.resize(
+            Shape::Payout.output_count(),
+            PlannedOutput::new(address, 0, OutputRole::Padding),
+        );
+        for (output_index, output) in outputs.iter_mut().enumerate() {
+            output.part_index = OPENING_PART_INDEX;
+            output.memo = encode_boundaries(lanes, output_index);
+        }
+    }
+
     fn create_plan(
         &self,
         payment_id: PaymentId,
@@ -172,7 +243,8 @@ impl<'a> Planner<'a> {
     ) -> Result<Plan> {
         let inputs = inputs
             .iter()
-            .map(|&nullifier| self.store.build_input(&self.cursor, nullifier));
+            .map(|&nullifier| self.store.build_input(&self.cursor, nullifier))
+            .chain(self.lock.iter().map(|lock| Ok(lock.input.clone())));
         let plan = TransactionPlan {
             anchor_opening: self.anchor_opening,
             payment_id,
@@ -183,7 +255,10 @@ impl<'a> Planner<'a> {
             clear_leg,
         };
         Ok(Plan::Private {
-            id: plan.payment_id.clone(),
+            id: match self.opened_lanes {
+                Some(_) => derive_opening_id(&plan.payment_id),
+                None => plan.payment_id.clone(),
+            },
             build: Box::new(|genesis, key| plan.build(genesis, key, &mut rand::rng())),
         })
     }

@@ -9,7 +9,10 @@ use futures::{
 };
 use shardnote_protocol::text::PaymentId;
 
-use super::{Payer, PaymentOptions, WaitTarget, wait_for_payment};
+use super::{
+    Payer, PaymentOptions,
+    wait::{has_conflict, report_delays, wait_until_saved},
+};
 use crate::{
     error::{Result, WalletError},
     plan::Job,
@@ -39,7 +42,12 @@ pub(super) async fn run_concurrently(
 ) -> Result<Vec<PaymentId>> {
     // The surplus keeps the cores busy while other jobs wait for the disk or a gateway.
     let concurrent_count = (payer.prover.parallelism() * 5).div_ceil(4);
-    let ids = stream::iter(submissions).buffer_unordered(concurrent_count);
+    let ids = stream::iter(submissions)
+        .buffer_unordered(concurrent_count)
+        .map(|id| match id {
+            Err(WalletError::ReservationLost) => Ok(None),
+            id => id,
+        });
     match select(ids.try_collect::<Vec<_>>(), pin!(refresh_anchor(payer))).await {
         Either::Left((ids, _)) => Ok(ids?.into_iter().flatten().collect()),
         Either::Right((Err(error), _)) => Err(error),
@@ -57,37 +65,35 @@ async fn refresh_anchor(payer: &Payer) -> Result<Infallible> {
     }
 }
 
-/// Waits until the transactions `ids`, which merge or split the wallet's notes, are saved.
+/// Waits for the transactions `ids`, which merge or split the wallet's notes, and returns how many
+/// are saved. The others conflict with another copy of the wallet, so the caller plans again.
 pub(crate) async fn wait_for_sweeps(
     payer: &Payer,
     ids: &[PaymentId],
     options: &PaymentOptions,
-) -> Result<()> {
-    let options = PaymentOptions {
-        wait_target: WaitTarget::Saved,
-        on_event: None,
-        ..options.clone()
-    };
+) -> Result<usize> {
+    let mut saved_count = 0;
     for id in ids {
-        match wait_for_payment(payer, id, &options).await {
-            Ok(PaymentStatus::Settled) => {}
+        match wait_until_saved(payer, id, options).await {
+            Ok(PaymentStatus::Settled) => saved_count += 1,
+            Ok(_) if has_conflict(payer, id).await? => {}
             Ok(status) | Err(WalletError::WaitTimeout { status, .. }) => {
                 return Err(WalletError::SweepIncomplete { status });
             }
             Err(error) => return Err(error),
         }
     }
-    Ok(())
+    Ok(saved_count)
 }
 
-/// Waits until the transactions that are pending now, such as those of a killed process, are saved
-/// or failed. Then the notes are known exactly.
+/// Syncs, and waits until the transactions that are pending now, such as those of a killed process,
+/// are saved or failed. Then the notes are known exactly.
 pub(crate) async fn finish_pending_transactions(
     payer: &Payer,
     options: &PaymentOptions,
 ) -> Result<()> {
     let context = &payer.context;
-    payer.backend.prepare_spend().await?;
+    payer.backend.sync().await?;
     let list_pending_ids = || context.read_store(|store| store.list_pending_transaction_ids());
     let (started_at, timeout) = (context.clock.monotonic_time(), options.get_timeout(context));
     let mut remaining_ids = list_pending_ids().await?;
@@ -95,6 +101,7 @@ pub(crate) async fn finish_pending_transactions(
         if context.clock.measure_since(started_at) > timeout {
             return Err(WalletError::FundsLocked { timeout });
         }
+        report_delays(payer, None, options).await?;
         payer.backend.poll_transactions().await?;
         let pending_ids = list_pending_ids().await?;
         remaining_ids.retain(|id| pending_ids.contains(id));

@@ -14,9 +14,9 @@ use shardnote_protocol::keys::SpendingKey;
 
 pub(crate) use self::{
     batch::{finish_pending_transactions, run_batch, wait_for_sweeps},
-    pay::{ActiveIds, pay, read_payment},
+    pay::{ActiveIds, add_payment_state, pay, read_payment},
     transfer::{prepare_transfer, quote_transfer},
-    wait::wait_for_payment,
+    wait::{wait_for_payment, wait_until_saved},
 };
 pub use self::{
     options::{PaymentEvent, PaymentOptions, WaitTarget},
@@ -33,6 +33,9 @@ use crate::{
     storage::{Lease, LeaseName},
 };
 
+/// How often in a row a call plans again after another copy of the wallet has spent its inputs.
+const MAX_CONFLICT_COUNT: usize = 16;
+
 /// What the steps of a payment share.
 pub(crate) struct Payer {
     pub context: Context,
@@ -41,6 +44,20 @@ pub(crate) struct Payer {
     /// `None` in a view-only wallet.
     pub spending_key: Option<SpendingKey>,
     pub active_ids: ActiveIds,
+}
+
+/// Counts the consecutive rounds in which no transaction was saved.
+#[derive(Default)]
+pub(crate) struct ConflictCounter(usize);
+
+impl ConflictCounter {
+    pub fn record_round(&mut self, has_progress: bool) -> Result<()> {
+        self.0 = if has_progress { 0 } else { self.0 + 1 };
+        if self.0 > MAX_CONFLICT_COUNT {
+            return Err(WalletError::ReservationLost);
+        }
+        Ok(())
+    }
 }
 
 impl Payer {

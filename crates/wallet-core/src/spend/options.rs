@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use shardnote_protocol::transaction::Transaction;
 
-use crate::{context::Context, platform::Callback};
+use crate::{context::Context, platform::Callback, store::ChainLag};
 
 /// By how many epochs the default timeout exceeds the anchor window.
 const TIMEOUT_MARGIN_EPOCH_COUNT: u32 = 30;
@@ -30,6 +30,13 @@ pub enum PaymentEvent {
     },
     /// One of these sweeps is stored and submitted.
     SweepSubmitted,
+    /// The proving key is being downloaded, which happens once for each shape of transaction.
+    DownloadingKey {
+        byte_count: u64,
+        total_byte_count: u64,
+    },
+    /// The payment waits while this chain is behind. It is reported again after each poll.
+    Delayed(ChainLag),
     Proving,
     Proved,
     /// The transaction is stored, and its first submission starts.

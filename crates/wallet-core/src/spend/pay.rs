@@ -8,11 +8,11 @@ use std::{
 use futures::future::{Either, select};
 use shardnote_protocol::text::PaymentId;
 
-use super::{Payer, PaymentOptions, wait_for_payment};
+use super::{ConflictCounter, Payer, PaymentOptions, wait::has_conflict, wait_for_payment};
 use crate::{
     error::{ErrorKind, Result, WalletError},
     payment::Payment,
-    plan::PaymentRequest,
+    plan::{PaymentRequest, check_parts},
     status::{PaymentState, PaymentStatus},
     store::Resource,
 };
@@ -70,15 +70,25 @@ pub(crate) async fn pay(
         Either::Right((Ok(outcome), _)) => return Ok(outcome),
         Either::Right((Err(cause), _)) => cause,
     };
+    let id = stored_id.clone().unwrap_or_else(|| request.id.clone());
+    Err(add_payment_state(payer, id, stored_id.is_some(), cause).await)
+}
+
+/// Wraps `cause` with the state of `id`, unless the payment is known not to be made.
+pub(crate) async fn add_payment_state(
+    payer: &Payer,
+    id: PaymentId,
+    may_be_stored: bool,
+    cause: WalletError,
+) -> WalletError {
     // After a conflict, the stored parts are those of another payment.
     let is_refusal = matches!(
         cause.kind(),
         ErrorKind::Conflict | ErrorKind::InvalidInput | ErrorKind::ViewOnly
     );
     if is_refusal || cause.unfinished_payment().is_some() {
-        return Err(cause);
+        return cause;
     }
-    let id = stored_id.clone().unwrap_or_else(|| request.id.clone());
     let status = match payer
         .context
         .list_parts(&id)
@@ -86,15 +96,15 @@ pub(crate) async fn pay(
         .map(|parts| combine_statuses(&parts))
     {
         Ok(Some(status)) if status.is_live() => PaymentState::Stored(status),
-        Ok(_) if stored_id.is_none() => return Err(cause),
+        Ok(_) if !may_be_stored => return cause,
         // An interrupted commit may still be running, and a failed one may be on the disk.
         _ => PaymentState::Unknown,
     };
-    Err(WalletError::PaymentIncomplete {
+    WalletError::PaymentIncomplete {
         id,
         status,
         cause: Box::new(cause),
-    })
+    }
 }
 
 /// Sets `stored_id` while a transaction of this call may be stored.
@@ -104,17 +114,34 @@ async fn make_payment(
     options: &PaymentOptions,
     stored_id: &mut Option<PaymentId>,
 ) -> Result<PaymentOutcome> {
-    if let Some(proven) = payer.prove_transaction(request, options).await? {
-        *stored_id = Some(proven.id.clone());
-        let submission = payer.submit_transaction(proven, options).await;
-        if matches!(submission, Err(WalletError::ReservationLost)) {
-            *stored_id = None;
+    let mut conflicts = ConflictCounter::default();
+    loop {
+        if let Some(proven) = payer.prove_transaction(request, options).await? {
+            *stored_id = Some(proven.id.clone());
+            match payer.submit_transaction(proven, options).await {
+                Err(WalletError::ReservationLost) => {
+                    *stored_id = None;
+                    conflicts.record_round(false)?;
+                    continue;
+                }
+                submission => submission?,
+            };
         }
-        submission?;
+        let id = stored_id.clone().unwrap_or_else(|| request.id.clone());
+        let status = wait_for_payment(payer, &id, options).await?;
+        // The status may be that of another copy's transaction with the same lock.
+        let owned_request = request.clone();
+        payer
+            .context
+            .read_store(|store| check_parts(store, owned_request))
+            .await?;
+        if status != PaymentStatus::Failed || !has_conflict(payer, &id).await? {
+            return Ok(PaymentOutcome { id, status });
+        }
+        // Rule LOCK-5.
+        *stored_id = None;
+        conflicts.record_round(false)?;
     }
-    let id = stored_id.clone().unwrap_or_else(|| request.id.clone());
-    let status = wait_for_payment(payer, &id, options).await?;
-    Ok(PaymentOutcome { id, status })
 }
 
 fn combine_statuses(parts: &[Payment]) -> Option<PaymentStatus> {

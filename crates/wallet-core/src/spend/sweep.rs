@@ -6,18 +6,21 @@ use serde::Serialize;
 use shardnote_protocol::{amount::Amount, note::Nullifier};
 
 use super::{
-    Payer, PaymentEvent, PaymentOptions, batch::run_concurrently, finish_pending_transactions,
-    wait_for_sweeps,
+    ConflictCounter, Payer, PaymentEvent, PaymentOptions, batch::run_concurrently,
+    finish_pending_transactions, wait_for_sweeps,
 };
 use crate::{
     error::{Result, WalletError},
     plan::{
         Step, check_lag,
-        selection::{Selection, compute_max_total, count_required_sweeps, select_notes},
+        selection::{
+            SWEEP_INPUT_COUNT, Selection, compute_max_total, count_required_sweeps, select_notes,
+        },
     },
 };
 
 const DEFAULT_MAX_NOTE_COUNT: usize = 64;
+const MIN_BACKGROUND_GROUP_SIZE: usize = 5;
 /// How often the notes are counted, so that a sweep does not mark the time of a payment.
 const SWEEP_INTERVAL_EPOCH_COUNT: u32 = 10;
 
@@ -79,16 +82,12 @@ impl Sweeper<'_> {
                 .await?;
         }
         let fee = self.0.context.genesis().fee;
+        let mut conflicts = ConflictCounter::default();
         // The total is fixed in the first round, so incoming payments cannot prolong the sweep.
         let (mut fixed_total, mut sweep_count) = (None, 0);
         loop {
-            // A sweep would merge the notes that a payroll has just split.
-            drop(self.0.lock_payroll()?);
-            let notes = self.0.context.write_store(|store| {
-                store.release_abandoned_reservations()?;
-                store.list_free_notes()
-            });
-            let (nullifiers, values): (Vec<_>, Vec<_>) = notes.await?.into_iter().unzip();
+            let (nullifiers, values): (Vec<_>, Vec<_>) =
+                self.list_free_notes().await?.into_iter().unzip();
             let total = *fixed_total
                 .get_or_insert_with(|| compute_max_total(&values, note_count.get(), fee.0));
             let Some(Selection::Sweeps(groups)) =
@@ -98,12 +97,17 @@ impl Sweeper<'_> {
             };
             let groups =
                 (groups.iter()).map(|group| group.iter().map(|&index| nullifiers[index]).collect());
-            sweep_count += run_sweeps(self.0, groups.collect(), options).await?;
+            let merged_count = run_sweeps(self.0, groups.collect(), options).await?;
+            conflicts.record_round(merged_count > 0)?;
+            sweep_count += merged_count;
         }
     }
 
-    /// Sweeps whenever the wallet has more than `max_note_count` notes; 0 never does. `None` is the
-    /// wallet's default. It passes each error to `on_error` and tries again later.
+    /// Keeps the number of notes at `max_note_count` or below; 0 never sweeps. `None` is the wallet's
+    /// default. It passes each error to `on_error` and tries again later.
+    ///
+    /// Sweeps are public. So that they do not count the wallet's incoming payments, each burst has a
+    /// random threshold and a random number of real inputs in a transaction.
     pub async fn sweep_in_background(
         &self,
         max_note_count: Option<usize>,
@@ -124,19 +128,12 @@ impl Sweeper<'_> {
         else {
             return std::future::pending().await;
         };
-        // After the sweep, no payment to one payee needs another.
-        let note_count =
-            NonZeroUsize::new(backend.get_max_input_count(1)).expect("a payment has an input");
-        let sweep_notes = async || {
-            if self.count_notes().await? > max_note_count {
-                self.sweep_notes(note_count, &PaymentOptions::default())
-                    .await?;
-            }
-            Ok(())
-        };
+        let draw_threshold = || rand::random_range(max_note_count.div_ceil(2)..=max_note_count);
+        let mut threshold = draw_threshold();
         loop {
-            match sweep_notes().await {
-                Ok(()) | Err(WalletError::PayrollInProgress) => {}
+            match self.sweep_above(threshold).await {
+                Ok(true) => threshold = draw_threshold(),
+                Ok(false) | Err(WalletError::PayrollInProgress) => {}
                 Err(error) => on_error(error),
             }
             context
@@ -145,6 +142,66 @@ impl Sweeper<'_> {
                 .await;
         }
     }
+
+    /// Runs one burst of sweeps if there are more than `threshold` notes, and tells whether there were.
+    async fn sweep_above(&self, threshold: usize) -> Result<bool> {
+        if self.count_notes().await? <= threshold {
+            return Ok(false);
+        }
+        let (payer, options) = (self.0, PaymentOptions::default());
+        finish_pending_transactions(payer, &options).await?;
+        payer
+            .context
+            .read_store(|store| check_lag(store, std::iter::empty()))
+            .await?;
+        // After the burst, no payment to one payee needs a sweep.
+        let final_note_count = payer.backend.get_max_input_count(1);
+        let group_size = rand::random_range(MIN_BACKGROUND_GROUP_SIZE..=SWEEP_INPUT_COUNT);
+        loop {
+            let groups = group_notes(
+                &self.list_free_notes().await?,
+                group_size,
+                final_note_count,
+                payer.context.genesis().fee.0,
+            );
+            if groups.is_empty() || run_sweeps(payer, groups, &options).await? == 0 {
+                return Ok(true);
+            }
+        }
+    }
+
+    async fn list_free_notes(&self) -> Result<Vec<(Nullifier, u64)>> {
+        // A sweep would merge the notes that a payroll has just split.
+        drop(self.0.lock_payroll()?);
+        self.0
+            .context
+            .write_store(|store| {
+                store.release_abandoned_reservations()?;
+                store.list_free_notes()
+            })
+            .await
+    }
+}
+
+/// Groups the smallest of `notes`, which are sorted largest first, so that about `final_note_count`
+/// remain. It leaves out the groups that are not worth their `fee`.
+fn group_notes(
+    notes: &[(Nullifier, u64)],
+    group_size: usize,
+    final_note_count: usize,
+    fee: u64,
+) -> Vec<Vec<Nullifier>> {
+    notes
+        .rchunks_exact(group_size)
+        .take(
+            notes
+                .len()
+                .saturating_sub(final_note_count)
+                .div_ceil(group_size - 1),
+        )
+        .filter(|group| group.iter().map(|(_, value)| value).sum::<u64>() > fee)
+        .map(|group| group.iter().map(|(nullifier, _)| *nullifier).collect())
+        .collect()
 }
 
 /// Merges each of `groups` whose notes are still free, and returns how many it has merged.
@@ -163,7 +220,9 @@ pub(super) async fn run_sweeps(
         let Step::Prove(reserved) = step.await? else {
             return Ok(None);
         };
-        let proven = payer.prove_plan(*reserved, Some(transaction_count)).await?;
+        let proven = payer
+            .prove_plan(*reserved, Some(transaction_count), options)
+            .await?;
         let id = payer
             .submit_transaction(proven, &PaymentOptions::default())
             .await?;
@@ -171,6 +230,5 @@ pub(super) async fn run_sweeps(
         Ok(Some(id))
     });
     let ids = run_concurrently(payer, submissions.collect()).await?;
-    wait_for_sweeps(payer, &ids, options).await?;
-    Ok(ids.len())
+    wait_for_sweeps(payer, &ids, options).await
 }

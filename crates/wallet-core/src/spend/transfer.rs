@@ -60,6 +60,7 @@ pub(crate) async fn prepare_transfer(
         ),
         RequestKind::Standing => generate_payment_id(),
     });
+    let is_amount_fixed = amount != TransferAmount::All;
     let amount = match amount {
         TransferAmount::Requested => payee.amount.ok_or(WalletError::MissingAmount)?,
         TransferAmount::Exact(amount) => amount,
@@ -73,7 +74,16 @@ pub(crate) async fn prepare_transfer(
     request.validate(&payer.context.account)?;
     payer
         .context
-        .read_store(move |store| check_invoice(store, &output, &id))
+        .read_store(move |store| {
+            check_invoice(store, &output, &id)?;
+            // After a refund, the whole balance is one fee less than before.
+            match store.read_part(&id, 0)? {
+                Some(attempt) if is_amount_fixed && attempt.amount != amount => {
+                    Err(WalletError::PaymentIdReused { part_index: 0 })
+                }
+                _ => Ok(()),
+            }
+        })
         .await?;
     Ok((request, Amount(amount)))
 }
@@ -101,14 +111,16 @@ pub(crate) async fn quote_transfer(
     .ok_or(WalletError::InsufficientPrivateFunds { fee })
 }
 
-/// Returns the most that one payee can be paid, or the amount of an earlier attempt of `id`.
+/// Returns the most that one payee can be paid, or the amount that `id` has paid.
 async fn compute_max_amount(
     payer: &Payer,
     id: &PaymentId,
     options: &PaymentOptions,
 ) -> Result<u64> {
     finish_pending_transactions(payer, options).await?;
-    if let Some(attempt) = payer.context.list_parts(id).await?.first() {
+    if let Some(attempt) = payer.context.list_parts(id).await?.first()
+        && attempt.status.is_live()
+    {
         return Ok(attempt.amount);
     }
     let fee = payer.context.genesis().fee;

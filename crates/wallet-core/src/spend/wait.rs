@@ -1,15 +1,21 @@
 //! Waits for a payment in a way that does not reveal its destination (rule PRIV-3).
 
-use std::{collections::HashSet, mem::discriminant};
+use std::{
+    collections::{BTreeSet, HashSet},
+    mem::discriminant,
+    sync::Arc,
+};
 
-use shardnote_protocol::{spend_context::MAX_MINT_LAG_EPOCH_COUNT, text::PaymentId};
+use shardnote_protocol::{
+    chain::ChainId, spend_context::MAX_MINT_LAG_EPOCH_COUNT, text::PaymentId,
+};
 
 use super::{Payer, PaymentEvent, PaymentOptions, WaitTarget};
 use crate::{
     error::{Result, WalletError},
     payment::Payment,
     status::{PaymentKind, PaymentStatus},
-    store::Store,
+    store::{ChainLag, Store},
 };
 
 /// For how long after a private payment is saved its wait is the same for every destination.
@@ -79,6 +85,73 @@ impl Progress {
     }
 }
 
+/// Returns the chains that delay `id`, and reports them.
+pub(super) async fn report_delays(
+    payer: &Payer,
+    id: Option<&PaymentId>,
+    options: &PaymentOptions,
+) -> Result<Vec<ChainLag>> {
+    let id = id.cloned();
+    let lags = payer.context.read_store(move |store| {
+        let (state, shard) = (store.read_sync_state()?, store.account.shard);
+        if state.is_stale {
+            return Ok(vec![ChainLag {
+                chain: ChainId::Shard(shard),
+                lag_ms: state.age_ms,
+            }]);
+        }
+        let is_any_lagging = !store
+            .list_lagging_chains(store.account.genesis.list_shards())?
+            .is_empty();
+        let Some(id) = id.filter(|_| is_any_lagging) else {
+            return Ok(Vec::new());
+        };
+        let parts = store.list_parts(&id)?;
+        let in_transit = parts
+            .iter()
+            .filter(|part| part.status == PaymentStatus::Saved);
+        let shards: BTreeSet<_> = in_transit
+            .filter_map(Payment::address)
+            .flat_map(|address| [shard, address.shard])
+            .collect();
+        store.list_lagging_chains(shards.into_iter())
+    });
+    let lags = lags.await?;
+    lags.iter()
+        .for_each(|&lag| options.report_event(PaymentEvent::Delayed(lag)));
+    Ok(lags)
+}
+
+/// Waits until no part of `id` is pending. It reports no event but delays.
+pub(crate) async fn wait_until_saved(
+    payer: &Payer,
+    id: &PaymentId,
+    options: &PaymentOptions,
+) -> Result<PaymentStatus> {
+    let outer_options = options.clone();
+    let options = PaymentOptions {
+        wait_target: WaitTarget::Saved,
+        on_event: Some(Arc::new(move |event| {
+            if matches!(event, PaymentEvent::Delayed(_)) {
+                outer_options.report_event(event);
+            }
+        })),
+        ..options.clone()
+    };
+    wait_for_payment(payer, id, &options).await
+}
+
+/// Tells whether a part of `id` has failed within its anchor window, which means that another copy
+/// of the wallet has spent one of its inputs.
+pub(super) async fn has_conflict(payer: &Payer, id: &PaymentId) -> Result<bool> {
+    let (context, timing) = (&payer.context, &payer.context.genesis().timing);
+    let now_ms = context.read_cursor().await?.timestamp_ms();
+    Ok(context.list_parts(id).await?.iter().any(|part| {
+        part.status == PaymentStatus::Failed
+            && now_ms.abs_diff(part.timestamp_ms) <= timing.anchor_window_ms
+    }))
+}
+
 /// Follows the chain until every part of the wallet's own payment `id` has reached
 /// `options.wait_target` or is refunded or failed. Returns the worst status of any part.
 ///
@@ -120,13 +193,18 @@ pub(crate) async fn wait_for_payment(
                 return Ok(status);
             }
         }
+        let lags = report_delays(payer, Some(id), options).await?;
         if is_timed_out {
+            let lag_error = lags
+                .first()
+                .map(|lag| format!("chain={} is lag_ms={} behind", lag.chain, lag.lag_ms));
             let submit_error = payer.backend.last_submit_error();
             return Err(WalletError::WaitTimeout {
                 id: id.clone(),
                 status,
                 timeout,
                 last_error: sync_error
+                    .or(lag_error)
                     .or(submit_error.filter(|_| status == PaymentStatus::Pending)),
             });
         }

@@ -2,6 +2,8 @@
 
 mod cursor;
 mod key_changes;
+mod lag;
+mod lanes;
 mod notes;
 mod payments;
 mod requests;
@@ -10,13 +12,17 @@ mod reservations;
 mod schema;
 pub mod sql;
 mod tags;
+mod wages;
 
 pub use self::{
     cursor::{Cursor, ShardStatuses, SyncState},
+    lag::ChainLag,
+    lanes::Lanes,
     notes::{NoteOpening, OwnedNote},
     payments::{HistoryQuery, UndecidedPayment},
     reservations::{Reservation, ReservationTerms, Resource},
     schema::{Identity, create_database, has_wallet, open_database},
+    wages::{PartSelector, compute_wage_digest},
 };
 use crate::{
     account::Account,

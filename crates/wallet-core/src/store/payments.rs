@@ -172,7 +172,7 @@ impl Store<'_> {
         let mut refunded_notes = Vec::new();
         for (sequence, mut payment, refund_note) in rows {
             payment.apply_event(self.account.shard, StatusEvent::Decided { leaf, epoch });
-            if payment.status == PaymentStatus::Refunded {
+            if payment.status == PaymentStatus::Refunded && payment.amount > 0 {
                 refunded_notes.extend(refund_note.map(|Blob(opening)| opening));
             }
             self.update_payment(sequence, &payment)?;

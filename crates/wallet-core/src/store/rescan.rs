@@ -24,7 +24,8 @@ impl Store<'_> {
     /// Forgets the notes, and moves the cursor to genesis. Pending transactions stay pending.
     pub fn start_rescan(&self) -> Result<()> {
         self.sql.run_script(
-            "DELETE FROM notes; DELETE FROM tree_groups; DELETE FROM rescanned_payments;",
+            "DELETE FROM notes; DELETE FROM tree_groups;
+             DELETE FROM payment_lanes; DELETE FROM rescanned_payments;",
         )?;
         let sql =
             "SELECT sequence, payment FROM payments WHERE status NOT IN ('pending', 'failed')";

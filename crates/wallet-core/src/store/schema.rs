@@ -23,6 +23,7 @@ const MIGRATIONS: &[Migration] = &[
         sql.run_script(include_str!("schema_4.sql"))?;
         truncate_cursor(sql)
     },
+    |sql| sql.run_script(include_str!("schema_locks.sql")),
 ];
 const SCHEMA_VERSION: u32 = MIGRATIONS.len() as u32;
 

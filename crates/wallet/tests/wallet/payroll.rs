@@ -10,7 +10,7 @@ use tokio::sync::Notify;
 
 use crate::{harness::*, mock_gateway::Fault};
 
-async fn plan_wages(
+pub async fn plan_wages(
     wallet: &Wallet,
     id: Option<&str>,
     wages: &[Wage],
@@ -22,7 +22,7 @@ async fn plan_wages(
 }
 
 /// Returns the number of wages that were due.
-async fn pay_wages(wallet: &Wallet, id: Option<&str>, wages: &[Wage]) -> usize {
+pub async fn pay_wages(wallet: &Wallet, id: Option<&str>, wages: &[Wage]) -> usize {
     let plan = plan_wages(wallet, id, wages).await.unwrap();
     wallet
         .run_payroll(&plan, &PaymentOptions::default())
@@ -37,7 +37,12 @@ async fn pay_wages(wallet: &Wallet, id: Option<&str>, wages: &[Wage]) -> usize {
     plan.due_count
 }
 
-async fn assert_refusal(wallet: &Wallet, id: Option<&str>, wages: &[Wage], expected_cause: &str) {
+pub async fn assert_refusal(
+    wallet: &Wallet,
+    id: Option<&str>,
+    wages: &[Wage],
+    expected_cause: &str,
+) {
     let error = plan_wages(wallet, id, wages).await.unwrap_err().to_string();
     assert!(error.contains(expected_cause), "{error}");
 }
@@ -214,18 +219,22 @@ async fn plan_refuses_bad_rows_and_ignores_row_order() {
         assert_refusal(&employer, None, &wages, expected_cause).await;
     }
 
-    // Transactions take the wages in the order of their part indexes.
-    let mut wages = build_wages(&employer, 1..=30);
-    let mut orders = Vec::new();
-    for _ in 0..2 {
-        let plan = plan_wages(&employer, None, &wages).await.unwrap();
-        let mut results = employer.list_wage_results(&plan).await.unwrap();
-        results.sort_by_key(|result| result.part_index);
-        orders.push(results.iter().map(|result| result.line).collect::<Vec<_>>());
-        wages.reverse();
-    }
-    assert!(orders[0] == orders[1] && !orders[0].is_sorted());
+    let mut wages = build_wages(&employer, [0, 20, 30]);
+    wages[2].payee.amount = Some(31);
+    assert_refusal(&employer, None, &wages, "0.01; line 3: the amount differs").await;
     assert_eq!(harness.count_transactions(0), 1);
+
+    // Neighbors in the file must not share a transaction. With 2 lanes, the parity tells the lane.
+    let mut wages = build_wages(&employer, 1..=30);
+    pay_wages(&employer, None, &wages).await;
+    wages.reverse();
+    let plan = plan_wages(&employer, None, &wages).await.unwrap();
+    let results = employer.list_wage_results(&plan).await.unwrap();
+    let lanes: Vec<_> = results
+        .iter()
+        .map(|result| result.part_index.unwrap() % 2)
+        .collect();
+    assert!(plan.due_count == 0 && lanes.chunk_by(u32::eq).count() > 2);
 }
 
 #[tokio::test]

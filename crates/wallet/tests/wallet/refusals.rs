@@ -107,7 +107,7 @@ async fn cross_shard_payment_is_refused_while_a_chain_is_behind() {
     for (cut_off_chain, expected_chain) in [
         (ChainId::Shard(ShardId(1)), "shard-1"),
         (ChainId::Shard(ShardId(0)), "shard-0"),
-        (ChainId::Zone(ZoneId(0)), "shard-1"),
+        (ChainId::Zone(ZoneId(0)), "zone-0"),
         (ChainId::Root, "root"),
     ] {
         harness.lock_chains().cut_off_chains = vec![cut_off_chain];

@@ -35,7 +35,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use super::error::HttpError;
 use crate::wallet::{
     requests::select_request_kind,
-    results::{BalanceResult, LookupResult, PaymentResult, PayrollResult},
+    results::{BalanceResult, LookupResult, PaymentResult, PayrollResult, SyncResult},
 };
 
 const MAX_BODY_SIZE: usize = 16 << 10;
@@ -229,7 +229,7 @@ impl WaitQuery {
 
 async fn get_balance(State(service): State<Service>) -> Reply {
     let wallet = &service.wallet;
-    let sync = wallet.read_sync_state().await?.into();
+    let sync = SyncResult::read(wallet, wallet.read_sync_state().await?).await?;
     let mut json = json!(BalanceResult::read(wallet, sync).await?);
     let request = wallet.read_default_request().await?;
     json["address"] = json!(request.to_payee_text(wallet.genesis().id()));

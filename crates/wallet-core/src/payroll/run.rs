@@ -1,0 +1,175 @@
+//! Pays the due wages in rounds, and plans again after each (rule LOCK-5).
+
+use std::{collections::HashSet, sync::Arc};
+
+use shardnote_protocol::{builder::PlannedOutput, encryption::OutputRole, text::PaymentId};
+
+use super::{PayrollPlan, matching::Matching};
+use crate::{
+    error::{ErrorKind, Result, WalletError},
+    payment::Payment,
+    plan::{Operation, RoundOptions},
+    platform::MaybeSendSync,
+    spend::{
+        ConflictCounter, Payer, PaymentOptions, add_payment_state, finish_pending_transactions,
+        run_batch, wait_for_payment, wait_for_sweeps, wait_until_saved,
+    },
+    store::{PartSelector, Store, compute_wage_digest},
+};
+
+pub(crate) async fn run_payroll(
+    payer: &Payer,
+    plan: &PayrollPlan,
+    options: &PaymentOptions,
+) -> Result<()> {
+    payer.get_spending_key()?;
+    let _active = payer.active_ids.register(&plan.id);
+    match pay_due_wages(payer, plan, options).await {
+        Err(cause) => {
+            let may_be_stored = cause.kind() == ErrorKind::Internal;
+            Err(add_payment_state(payer, plan.id.clone(), may_be_stored, cause).await)
+        }
+        result => result,
+    }
+}
+
+async fn pay_due_wages(payer: &Payer, plan: &PayrollPlan, options: &PaymentOptions) -> Result<()> {
+    // The confirmation may have taken longer than the anchor window.
+    payer.backend.prepare_spend().await?;
+    let (id, rows) = (plan.id.clone(), Arc::clone(&plan.rows));
+    let earlier_refunds = payer.context.write_store(move |store| {
+        let lines = rows.iter().map(|(line_number, output)| {
+            (
+                *line_number,
+                compute_wage_digest(&output.address, output.value, &output.memo),
+            )
+        });
+        store.write_wage_lines(&id, lines)?;
+        store.list_unpaid_wages()
+    });
+    // A wage that is refunded during the run would be refunded again, at one more fee.
+    let retried_outputs: HashSet<_> = earlier_refunds
+        .await?
+        .iter()
+        .map(|wage| wage.output)
+        .collect();
+    let (id, rows) = (plan.id.clone(), Arc::clone(&plan.rows));
+    let list_due_outputs = move |store: &Store| {
+        let matching = Matching::new(store, &id, &rows)?;
+        matching.check_paid_wages(&id, &rows)?;
+        Ok(matching.list_due_outputs(store, &id, &rows, |wage| {
+            retried_outputs.contains(&wage.output)
+        }))
+    };
+    let payout_count = plan.due_count.div_ceil(Operation::MAX_OUTPUT_COUNT);
+    let split_count = plan.quote.transaction_count.saturating_sub(payout_count);
+    run_rounds(payer, &plan.id, list_due_outputs, split_count, options).await?;
+    wait_for_payment(payer, &plan.id, options).await.map(drop)
+}
+
+/// Pays the refunded wage's part again with the amount 0, so that every copy of the wallet, and a
+/// restored one, knows that it is no longer due.
+pub(crate) async fn mark_wage_paid(
+    payer: &Payer,
+    id: &PaymentId,
+    selector: PartSelector,
+    options: &PaymentOptions,
+) -> Result<Payment> {
+    payer.get_spending_key()?;
+    let _lease = payer.lock_payroll()?;
+    finish_pending_transactions(payer, options).await?;
+    let owned_id = id.clone();
+    let wage = payer.context.read_store(move |store| {
+        let mut wages = store.list_unpaid_wages()?;
+        wages.retain(|wage| wage.id == owned_id);
+        store
+            .select_part(&owned_id, wages, &selector)?
+            .ok_or(WalletError::NoUnpaidWage)
+    });
+    let wage = wage.await?;
+    let address = wage.address().ok_or(WalletError::NoUnpaidWage)?;
+    let output = PlannedOutput {
+        part_index: wage.part_index,
+        memo: "paid otherwise".parse().expect("the text is a memo"),
+        ..PlannedOutput::new(address.clone(), 0, OutputRole::Payment)
+    };
+    let refunded = wage.clone();
+    let list_due_outputs = move |store: &Store| {
+        let is_unpaid = store.list_unpaid_wages()?.contains(&refunded);
+        Ok(Vec::from_iter(is_unpaid.then(|| output.clone())))
+    };
+    // The mark counts even if it is refunded, so the payee's shard may still be behind.
+    let options = PaymentOptions {
+        allow_delay: true,
+        ..options.clone()
+    };
+    run_rounds(payer, id, list_due_outputs, 0, &options).await?;
+    let (id, part_index) = (id.clone(), wage.part_index);
+    let part = payer
+        .context
+        .read_store(move |store| store.read_part(&id, part_index))
+        .await?;
+    match part
+        .filter(Payment::is_paid_otherwise)
+        .map(|mark| mark.height)
+    {
+        Some(Some(_)) => Ok(wage),
+        Some(None) => Err(WalletError::ReservationLost),
+        // Another copy has paid the wage meanwhile.
+        None => Err(WalletError::NoUnpaidWage),
+    }
+}
+
+/// Ends when nothing is due, or when no transaction has been saved for one anchor window.
+async fn run_rounds(
+    payer: &Payer,
+    id: &PaymentId,
+    list_due_outputs: impl Fn(&Store) -> Result<Vec<PlannedOutput>> + MaybeSendSync + 'static,
+    mut remaining_split_count: usize,
+    options: &PaymentOptions,
+) -> Result<()> {
+    let (list_due_outputs, timing) = (Arc::new(list_due_outputs), &payer.context.genesis().timing);
+    let (mut last_progress, mut progress_timestamp_ms, mut conflicts) =
+        (None, 0, ConflictCounter::default());
+    loop {
+        let (backend, list_due_outputs, owned_id) = (
+            Arc::clone(&payer.backend),
+            Arc::clone(&list_due_outputs),
+            id.clone(),
+        );
+        let round_options = RoundOptions {
+            allow_delay: options.allow_delay,
+            may_split: remaining_split_count > 0,
+        };
+        let round = payer.context.read_store(move |store| {
+            let due_outputs = list_due_outputs(store)?;
+            if due_outputs.is_empty() {
+                return Ok(None);
+            }
+            let jobs = backend.plan_payroll_round(store, &owned_id, &due_outputs, round_options)?;
+            Ok(Some((
+                jobs,
+                due_outputs.len(),
+                store.read_cursor()?.timestamp_ms(),
+            )))
+        });
+        let Some((jobs, due_count, timestamp_ms)) = round.await? else {
+            return Ok(());
+        };
+        let progress = (due_count, remaining_split_count);
+        let has_progress = last_progress.replace(progress) != Some(progress);
+        conflicts.record_round(has_progress)?;
+        if has_progress {
+            progress_timestamp_ms = timestamp_ms;
+        } else if timestamp_ms.abs_diff(progress_timestamp_ms) > timing.anchor_window_ms {
+            return Ok(());
+        }
+        let ids = run_batch(payer, jobs, options).await?.into_iter();
+        let (payout_ids, split_ids): (Vec<_>, Vec<_>) = ids.partition(|other| other == id);
+        let saved_count = wait_for_sweeps(payer, &split_ids, options).await?;
+        remaining_split_count = remaining_split_count.saturating_sub(saved_count);
+        if !payout_ids.is_empty() {
+            wait_until_saved(payer, id, options).await?;
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! Rules LOCK-1 and LOCK-2: the zero-value inputs that make two copies of a wallet conflict when
+//! they pay the same payee under one id.
+
+use shardnote_protocol::{
+    address::Address,
+    builder::derive_dummy_input,
+    digest::Digest,
+    encoding::encode,
+    note::Nullifier,
+    text::{Memo, PaymentId},
+    transaction::{Effects, Shape},
+    witness::InputWitness,
+};
+
+use crate::{
+    account::Account,
+    error::Result,
+    payment::{Payment, is_opening_output},
+    status::PaymentKind,
+    store::{Lanes, Store},
+};
+
+const BOUNDARIES_PER_MEMO: usize = 8;
+pub(super) const MAX_LANE_COUNT: usize = BOUNDARIES_PER_MEMO * Shape::Payout.output_count();
+
+/// Every copy of the wallet derives the same lock, and only the spending key can spend it.
+pub(super) struct Lock {
+    pub input: InputWitness,
+    pub nullifier: Nullifier,
+}
+
+impl Lock {
+    pub fn derive(account: &Account, id: &PaymentId, lane: usize, sequence: u64) -> Self {
+        let label = encode(&("payment lock", id, lane as u32, sequence));
+        let input = derive_dummy_input(
+            &account.viewing_key,
+            account.genesis.id(),
+            account.shard,
+            &label,
+        );
+        Self {
+            nullifier: input
+                .note
+                .derive_nullifier(account.viewing_key.nullifier_key),
+            input,
+        }
+    }
+}
+
+/// Returns the secret key that places `address` in a lane of `id`. It is never 0, which pads memos.
+pub(super) fn compute_address_key(account: &Account, id: &PaymentId, address: &Address) -> u64 {
+    let digest = Digest::from_value(
+        "shardnote 1 lane key",
+        &(&account.viewing_key.outgoing_key, id, address),
+    );
+    u64::from_le_bytes(*digest.0.first_chunk().expect("a digest has 32 bytes")).max(1)
+}
+
+/// Returns the memo of the opening's output `output_index`.
+pub(super) fn encode_boundaries(lanes: &Lanes, output_index: usize) -> Memo {
+    let mut bytes = [0; 64];
+    let boundaries = lanes
+        .boundaries
+        .iter()
+        .skip(output_index * BOUNDARIES_PER_MEMO);
+    for (chunk, boundary) in bytes.as_chunks_mut().0.iter_mut().zip(boundaries) {
+        *chunk = boundary.to_le_bytes();
+    }
+    Memo::from_bytes(bytes)
+}
+
+/// Returns the payroll id and the lanes of `effects`, if it is an opening.
+fn decode_opening(account: &Account, effects: &Effects) -> Option<(PaymentId, Lanes)> {
+    let (mut id, mut boundaries) = (None, Vec::new());
+    for output in &effects.outputs {
+        let sent = output
+            .open_as_payer(&account.viewing_key)
+            .filter(is_opening_output)?;
+        let chunks = sent.opened.memo.as_bytes().as_chunks().0.iter();
+        boundaries.extend(
+            chunks
+                .map(|&chunk| u64::from_le_bytes(chunk))
+                .filter(|&boundary| boundary != 0),
+        );
+        id = Some(sent.record.payment_id.clone());
+    }
+    Some((id?, Lanes::new(boundaries)))
+}
+
+/// Records the lock that the wallet's saved transaction `effects` spends, if it spends one.
+/// `payment` is any of its history entries.
+pub(super) fn record_spent_lock(
+    store: &Store,
+    effects: &Effects,
+    payment: &Payment,
+) -> Result<Option<Nullifier>> {
+    let account = store.account;
+    let (id, mut lanes) = match payment.kind {
+        PaymentKind::Sweep => match decode_opening(account, effects) {
+            Some(opening) => opening,
+            None => return Ok(None),
+        },
+        _ => (payment.id.clone(), store.read_lanes(&payment.id)?),
+    };
+    let lane = payment.address().map_or(0, |address| {
+        lanes.find_lane(compute_address_key(account, &id, address))
+    });
+    let nullifier = Lock::derive(account, &id, lane, lanes.sequences[lane]).nullifier;
+    if !effects.nullifiers.contains(&nullifier) {
+        return Ok(None);
+    }
+    lanes.sequences[lane] += 1;
+    store.write_lanes(&id, &lanes)?;
+    Ok(Some(nullifier))
+}

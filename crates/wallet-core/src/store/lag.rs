@@ -1,0 +1,70 @@
+//! Finds the chains that are behind. It reads only stored headers, so it causes no request (PRIV-3).
+
+use shardnote_protocol::{
+    chain::{ChainId, ShardId},
+    spend_context::MAX_MINT_LAG_EPOCH_COUNT,
+};
+
+use super::Store;
+use crate::error::Result;
+
+/// A chain that is more than 3 epochs behind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ChainLag {
+    pub chain: ChainId,
+    pub lag_ms: u64,
+}
+
+impl Store<'_> {
+    /// Returns the chains that delay payments between `shards` and other shards. A shard's mints
+    /// reach the root through its zone, so a zone all of whose shards lag is named in their place.
+    pub fn list_lagging_chains(
+        &self,
+        shards: impl Iterator<Item = ShardId>,
+    ) -> Result<Vec<ChainLag>> {
+        let Some(statuses) = self.read_shard_statuses()? else {
+            return Ok(Vec::new());
+        };
+        let genesis = &self.account.genesis;
+        let max_lag_ms = MAX_MINT_LAG_EPOCH_COUNT * genesis.timing.epoch_ms;
+        let lag_ms = self
+            .read_cursor()?
+            .timestamp_ms()
+            .saturating_sub(statuses.timestamp_ms);
+        if lag_ms > max_lag_ms {
+            return Ok(vec![ChainLag {
+                chain: ChainId::Root,
+                lag_ms,
+            }]);
+        }
+        let is_lagging = |shard: &ShardId| statuses.get_lag_ms(*shard) > max_lag_ms;
+        let get_zone = |shard| {
+            genesis
+                .get_shard(shard)
+                .map(|shard| ChainId::Zone(shard.zone))
+        };
+        let mut lags: Vec<ChainLag> = Vec::new();
+        for shard in shards.filter(is_lagging) {
+            let zone = get_zone(shard);
+            let siblings: Vec<_> = genesis
+                .list_shards()
+                .filter(|other| get_zone(*other) == zone)
+                .collect();
+            // The wallet reads its own shard's blocks, so it knows whether that shard itself is stalled.
+            let is_shard_running = shard == self.account.shard
+                && statuses.timestamp_ms <= self.read_cursor()?.timestamp_ms() + max_lag_ms;
+            let is_zone_lagging =
+                siblings.iter().all(is_lagging) && (siblings.len() > 1 || is_shard_running);
+            let chain = zone
+                .filter(|_| is_zone_lagging)
+                .unwrap_or(ChainId::Shard(shard));
+            if lags.iter().all(|lag| lag.chain != chain) {
+                lags.push(ChainLag {
+                    chain,
+                    lag_ms: statuses.get_lag_ms(shard),
+                });
+            }
+        }
+        Ok(lags)
+    }
+}
