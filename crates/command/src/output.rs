@@ -34,6 +34,26 @@ impl Report {
         }
     }
 
+    /// Returns the result of a command that has called [`Self::print`] itself.
+    pub fn already_printed() -> Self {
+        Self {
+            json: Value::Null,
+            text: String::new(),
+            is_success: true,
+        }
+    }
+
+    /// Writes the result to stdout.
+    pub fn print(&self) -> std::io::Result<()> {
+        let mut stdout = std::io::stdout();
+        match IS_JSON.load(Ordering::Relaxed) {
+            true if !self.json.is_null() => writeln!(stdout, "{}", self.json)?,
+            false if !self.text.is_empty() => writeln!(stdout, "{}", self.text.trim_end())?,
+            _ => {}
+        }
+        stdout.flush()
+    }
+
     /// Makes the exit status 1 unless `is_success`; the result is printed either way.
     pub fn with_success(self, is_success: bool) -> Self {
         Self { is_success, ..self }
@@ -75,11 +95,7 @@ pub fn run_program<C: Parser>(run: impl FnOnce(C) -> Result<Report>) -> ExitCode
     IS_JSON.store(options.json, Ordering::Relaxed);
     match options.log_options.install().and_then(|()| run(command)) {
         Ok(report) => {
-            if options.json {
-                print_line(&report.json.to_string());
-            } else if !report.text.is_empty() {
-                print_line(report.text.trim_end());
-            }
+            let _ = report.print();
             ExitCode::from(u8::from(!report.is_success))
         }
         Err(error) => {

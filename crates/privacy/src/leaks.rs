@@ -23,14 +23,13 @@ use shardnote_protocol::{
     builder::PlannedOutput,
     chain::{ChainId, ShardId},
     encryption::OutputRole,
-    keys::SpendingKey,
     request::{PaymentUri, RequestKind},
     text::Memo,
     transaction::Shape,
 };
 use shardnote_wallet::{
-    KeyDerivation, Operation, PaymentOptions, PaymentRequest, PaymentStatus, Wallet, WalletOptions,
-    WalletSetup,
+    KeyDerivation, Operation, PaymentOptions, PaymentRequest, PaymentStatus, RequestTerms, Wallet,
+    WalletOptions, WalletSetup, generate_payment_id,
 };
 use walkdir::WalkDir;
 
@@ -225,18 +224,22 @@ async fn make_payments(
         let (wallet, mnemonic) = Wallet::create(&setup, WALLET_PASSPHRASE, options.clone()).await?;
         patterns.add_bytes(Label::Private("key"), mnemonic.to_phrase().as_bytes());
         patterns.add_bytes(Label::Private("key"), &*mnemonic.to_seed());
-        patterns.add_keys(&SpendingKey::from_seed(&mnemonic.to_seed()));
+        patterns.add_keys(&mnemonic.derive_spending_key());
         wallets.push(wallet);
     }
     let treasury = devnet.open_treasury(options).await?;
     let (first, second, light) = (&wallets[0], &wallets[1], &wallets[2]);
-    let invoice = PaymentUri {
+    let terms = RequestTerms {
+        id: generate_payment_id(),
         kind: RequestKind::Invoice,
+        amount: None,
         memo: Some(generate_memo()),
-        tag_key: Some(shardnote_protocol::request::TagKey(rand::random())),
-        ..PaymentUri::from_address(light.generate_address())
+        lifetime: None,
     };
-
+    let invoice = PaymentUri::parse_payee(
+        &light.create_request(terms).await?.uri,
+        light.genesis().id(),
+    )?;
     let tag_key = invoice.tag_key.context("the invoice has no tag key")?;
     patterns.add_bytes(Label::Private("key"), &tag_key.0);
 

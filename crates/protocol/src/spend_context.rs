@@ -13,6 +13,7 @@ use crate::{
     chain::{ChainId, ShardId},
     compact::{Checkpoint, NetworkStatus},
     field::FieldElement,
+    header::Header,
     poseidon::Domain,
     settlement::{AcceptMask, BatchHeader, Decision},
     transaction::{Effects, Transaction},
@@ -96,8 +97,10 @@ pub struct SavedTransaction {
 pub struct DecidedBatch {
     /// Starts at the checkpoint of the stream's [`SavedTransaction`].
     pub update: TreeUpdate,
-    /// A root block whose receipt tree holds the batch. A shard that has minted it has the batch.
+    /// The root block that decided the batch.
     pub seal: HeaderProof,
+    /// The parent of `seal`, unless that is block 0. It shows that no earlier epoch has the batch.
+    pub previous_header: Option<Header>,
     pub accept_mask: AcceptMask,
     /// The path of the batch in the receipt tree of `update`.
     pub leaf_path: MerklePath,
@@ -304,6 +307,16 @@ impl DecidedBatch {
             seal.is_some_and(|seal| seal.leaf_count > self.leaf_path.position),
             "seal",
         )?;
+        let is_first_epoch =
+            self.previous_header
+                .as_ref()
+                .map_or(self.seal.header.height == 1, |header| {
+                    header.compute_digest() == self.seal.header.parent
+                        && header
+                            .seal()
+                            .is_some_and(|seal| seal.leaf_count <= self.leaf_path.position)
+                });
+        require_match(is_first_epoch, "previous_header")?;
         let decision = Decision {
             batch: *batch,
             accept_mask: self.accept_mask,

@@ -1,6 +1,9 @@
 //! The public parameters and the viewing keys of one wallet.
 
-use std::sync::Arc;
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, Mutex},
+};
 
 use rand::RngExt;
 use shardnote_protocol::{
@@ -8,7 +11,7 @@ use shardnote_protocol::{
     chain::ShardId,
     committee_tracker::CommitteeTracker,
     genesis::Genesis,
-    keys::{Diversifier, ViewingKey},
+    keys::{Diversifier, ViewingKey, WalletKind, WalletProfile},
     signature::PublicKey,
 };
 
@@ -22,9 +25,29 @@ pub struct Account {
     pub shard: ShardId,
     pub viewing_key: ViewingKey,
     pub clear_account: PublicKey,
+    /// `None` for keys that do not carry one, which are a scan wallet's.
+    pub profile: Option<WalletProfile>,
+    /// The other shards on which this process has seen a note of these keys.
+    pub other_shards: Mutex<BTreeSet<ShardId>>,
 }
 
 impl Account {
+    pub fn is_light(&self) -> bool {
+        self.profile
+            .is_some_and(|profile| profile.kind == WalletKind::Light)
+    }
+
+    /// Tells whether `shard`, on which the keys own a note, is the home shard, and records it if not.
+    pub fn accept_note_shard(&self, shard: ShardId) -> bool {
+        if shard != self.shard && self.profile.is_none() {
+            self.other_shards
+                .lock()
+                .expect("no holder panics")
+                .insert(shard);
+        }
+        shard == self.shard
+    }
+
     pub fn derive_default_address(&self) -> Address {
         (self.viewing_key).derive_address(self.shard, self.viewing_key.derive_diversifier(0))
     }

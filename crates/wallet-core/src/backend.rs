@@ -3,8 +3,14 @@
 //! A backend decides how the store learns of the ledger, and which inputs a transaction spends.
 //! Everything else is shared: idempotency, proving, waiting, payroll matching and the history.
 
+use std::ops::RangeInclusive;
+
 use shardnote_protocol::{
-    builder::PlannedOutput, note::Nullifier, request::PaymentUri, text::PaymentId,
+    address::Address,
+    builder::PlannedOutput,
+    note::Nullifier,
+    request::{PaymentUri, RequestKind},
+    text::PaymentId,
     transaction::Transaction,
 };
 
@@ -15,7 +21,8 @@ use crate::{
     store::{Store, SyncState},
 };
 
-/// The progress of a sync, in blocks of the home shard.
+/// The progress of a sync, in blocks of the home shard. A light wallet counts the sealed blocks of
+/// all shards, or epochs if it scans.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SyncProgress {
     pub start_height: u64,
@@ -29,6 +36,29 @@ pub struct SyncProgress {
 pub trait Backend: MaybeSendSync {
     /// Reads everything that concerns the wallet, and resubmits its pending transactions.
     fn sync(&self) -> BoxFuture<'_, Result<SyncState>>;
+
+    /// Reads the days that have ended, or more. It is a light wallet's daily background sync.
+    fn sync_closed_days(&self) -> BoxFuture<'_, Result<SyncState>> {
+        self.sync()
+    }
+
+    /// Moves the cursor to the newest block, from which a new request of `kind` takes its time.
+    fn prepare_request(&self, _kind: RequestKind) -> BoxFuture<'_, Result<()>> {
+        self.prepare_spend()
+    }
+
+    /// Like [`Self::poll_chain`], for a caller that waits only for the request with `address`.
+    fn poll_request(&self, _address: Address) -> BoxFuture<'_, Result<SyncState>> {
+        self.poll_chain()
+    }
+
+    /// Stores the unspent notes of `days` that a sync does not find, and returns them with their values.
+    fn find_untagged_notes(
+        &self,
+        _days: RangeInclusive<u64>,
+    ) -> BoxFuture<'_, Result<Vec<(Nullifier, u64)>>> {
+        Box::pin(async { Ok(Vec::new()) })
+    }
 
     /// Moves the cursor to the newest anchor, under which every stored note has a path.
     fn prepare_spend(&self) -> BoxFuture<'_, Result<()>>;

@@ -16,6 +16,7 @@ use shardnote_protocol::{
     field::FieldElement,
     network::Network,
     settlement::Decision,
+    tag::LookupKey,
     text::PaymentId,
 };
 
@@ -51,6 +52,9 @@ pub struct DisclosedPayment {
     pub memo: String,
     /// When the payment was saved.
     pub timestamp_ms: u64,
+    /// What a light payee must look up to find the output.
+    #[serde(skip)]
+    pub lookup_key: Option<LookupKey>,
 }
 
 shardnote_protocol::impl_redacted_debug!(Disclosure, DisclosedPayment);
@@ -113,6 +117,7 @@ impl Disclosure {
         Ok(DisclosedPayment {
             id: derive_payment_id(&self.commitment.to_bytes()).to_string(),
             to: Payee::Private(self.address.clone()).to_text(genesis.id(), false),
+            lookup_key: output.recover_lookup_key(),
             amount: Amount(opened.note.value),
             memo: opened.memo.to_string(),
             timestamp_ms: decision.batch.timestamp_ms,

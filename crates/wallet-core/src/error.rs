@@ -16,6 +16,8 @@ use shardnote_protocol::{
     certificate::CertificateError,
     chain::{ChainId, ShardId},
     network::NetworkError,
+    operator::QUERY_OPERATOR_COUNT,
+    spend_context::SpendContextError,
     text::PaymentId,
     tree::TreeFull,
 };
@@ -54,6 +56,23 @@ pub enum GatewayFault {
     Withheld { kind: &'static str, height: u64 },
     #[error("the server is unreachable: no response within timeout={0:?}")]
     Timeout(Duration),
+    #[error("its paths are invalid: {0}")]
+    InvalidPaths(#[from] SpendContextError),
+    #[error("it is behind: its newest block has height={height}")]
+    Behind { height: u64 },
+    #[error(
+        "it serves a conflicting history: its block at height={height} is dated after the block at verified_height={verified_height}"
+    )]
+    OtherHistory { height: u64, verified_height: u64 },
+    #[error("it belongs to no operator of the network file, so it cannot serve a private query")]
+    UnknownOperator,
+    #[error("it reports that operator {operator:?} {cause}")]
+    PeerFailed {
+        operator: String,
+        cause: &'static str,
+    },
+    #[error("it or one of its 3 peers gave a wrong answer to a private query")]
+    InvalidQueryReply,
 }
 
 /// The fault of one gateway.
@@ -111,6 +130,33 @@ pub enum WalletError {
     Network(#[from] NetworkError),
     #[error("shard={shard} does not exist: the network has shard_count={shard_count}")]
     UnknownShard { shard: ShardId, shard_count: usize },
+    #[error("cannot show the mnemonic, so no wallet was created: {0}")]
+    MnemonicNotShown(io::Error),
+    #[error("the mnemonic does not encode its shard, and none is given")]
+    MissingShard,
+    #[error("the keys belong to shard={expected_shard}, not to shard={shard}")]
+    WrongShard {
+        shard: ShardId,
+        expected_shard: ShardId,
+    },
+    #[error("the keys are those of a scan wallet, so they cannot make a light wallet")]
+    NotLight,
+    #[error(
+        "a light wallet needs {QUERY_OPERATOR_COUNT} gateway operators for its private queries, and the network file has operator_count={operator_count}"
+    )]
+    TooFewOperators { operator_count: usize },
+    #[error("a light wallet has no clear account")]
+    LightClearAccount,
+    #[error("a light wallet cannot split its funds, because its other devices would not find them")]
+    LightSplit,
+    #[error("an invoice of a light wallet expires within max_day_count={max_day_count} days")]
+    InvoiceLifetime { max_day_count: u64 },
+    #[error("the restore is incomplete, so the balance is unknown; a sync resumes it")]
+    RestoreIncomplete,
+    #[error(
+        "the network has certified a conflicting history, which lacks the block at height={height} that this wallet has verified; if the ledger was reset, restore the wallet into a new directory"
+    )]
+    HistoryConflict { height: u64 },
     #[error("the list of gateways is empty")]
     NoGateways,
     #[error(transparent)]
@@ -308,6 +354,16 @@ impl WalletError {
             Self::Corrupt { .. } => (Internal, "corrupt"),
             Self::Network(_) => (InvalidInput, "invalid_network"),
             Self::UnknownShard { .. } => (InvalidInput, "unknown_shard"),
+            Self::MnemonicNotShown(_) => (Internal, "mnemonic_not_shown"),
+            Self::MissingShard => (InvalidInput, "missing_shard"),
+            Self::WrongShard { .. } => (InvalidInput, "wrong_shard"),
+            Self::NotLight => (InvalidInput, "not_light"),
+            Self::TooFewOperators { .. } => (InvalidInput, "too_few_operators"),
+            Self::LightClearAccount => (InvalidInput, "light_clear_account"),
+            Self::LightSplit => (InvalidInput, "light_split"),
+            Self::InvoiceLifetime { .. } => (InvalidInput, "invoice_lifetime"),
+            Self::RestoreIncomplete => (Unavailable, "restore_incomplete"),
+            Self::HistoryConflict { .. } => (Conflict, "history_conflict"),
             Self::NoGateways => (InvalidInput, "no_gateways"),
             Self::GatewayConfiguration(_) => (InvalidInput, "invalid_gateway"),
             Self::GatewaysFailed { .. } => (Unavailable, "gateways_failed"),

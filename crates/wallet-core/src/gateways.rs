@@ -51,6 +51,10 @@ impl From<WalletError> for AttemptError {
 }
 
 impl Gateway {
+    pub fn has_url(&self, url: &str) -> bool {
+        normalize_url(&self.url) == normalize_url(url)
+    }
+
     pub fn is_healthy(&self) -> bool {
         let failed_at = *self.failed_at.lock().expect("no holder panics");
         failed_at.is_none_or(|failed_at| self.clock.measure_since(failed_at) > self.backoff)
@@ -98,6 +102,10 @@ impl Gateway {
     }
 }
 
+fn normalize_url(url: &str) -> String {
+    url.trim_end_matches('/').to_lowercase()
+}
+
 impl Gateways {
     pub fn new(
         network: &Network,
@@ -110,7 +118,7 @@ impl Gateways {
             urls.shuffle(&mut rand::rng());
         }
         let mut distinct_urls = HashSet::new();
-        urls.retain(|url| distinct_urls.insert(url.trim_end_matches('/').to_lowercase()));
+        urls.retain(|url| distinct_urls.insert(normalize_url(url)));
         if urls.is_empty() {
             return Err(WalletError::NoGateways);
         }
@@ -127,6 +135,12 @@ impl Gateways {
             }))
         });
         gateways.collect::<Result<_>>().map(Self)
+    }
+
+    /// Makes the order of `urls`, which lists every gateway, the order of preference.
+    pub fn sort_by_urls(&mut self, urls: &[String]) {
+        Arc::make_mut(&mut self.0)
+            .sort_by_cached_key(|gateway| urls.iter().position(|url| gateway.has_url(url)));
     }
 
     /// Returns all gateways, with the healthy ones first.

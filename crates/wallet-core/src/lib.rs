@@ -19,6 +19,7 @@ pub mod context;
 mod disclosure;
 pub mod error;
 pub mod gateways;
+pub mod headers;
 mod history;
 pub mod keystore;
 pub mod payment;
@@ -52,7 +53,7 @@ pub mod types {
         requests::{RequestEntry, RequestTerms},
         spend::{
             ActivePayment, PaymentEvent, PaymentOptions, PaymentOutcome, ProvenTransaction, Quote,
-            Sweeper, Transfer, TransferAmount, WaitTarget,
+            Recovery, Sweeper, Transfer, TransferAmount, WaitTarget,
         },
         status::{Direction, PaymentKind, PaymentState, PaymentStatus, RequestStatus},
         store::{ChainLag, HistoryQuery, PartSelector, SyncState},

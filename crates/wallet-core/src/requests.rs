@@ -12,6 +12,7 @@ use shardnote_protocol::{
 
 use crate::{
     backend::Backend,
+    context::Context,
     error::{Result, WalletError},
     status::{Direction, RequestStatus},
     store::Store,
@@ -41,6 +42,8 @@ pub struct RequestEntry {
     /// The sum of the settled payments.
     pub received: Amount,
     pub payment_count: usize,
+    /// Whether an earlier request has the same tag key, so that their holders can link the two.
+    pub linkable: bool,
 }
 
 shardnote_protocol::impl_redacted_debug!(RequestEntry);
@@ -52,7 +55,7 @@ fn build_entry(store: &Store, id: &PaymentId, uri: &PaymentUri) -> Result<Reques
     let is_standing = uri.kind == RequestKind::Standing;
     let status = if is_standing || payments.is_empty() {
         match uri.expires_at_ms {
-            Some(expiry_ms) if store.read_cursor()?.timestamp_ms() > expiry_ms => {
+            Some(expiry_ms) if store.read_synced_block()?.timestamp_ms > expiry_ms => {
                 RequestStatus::Expired
             }
             _ => RequestStatus::Open,
@@ -74,6 +77,7 @@ fn build_entry(store: &Store, id: &PaymentId, uri: &PaymentUri) -> Result<Reques
         status,
         received: Amount(received),
         payment_count: payments.len(),
+        linkable: store.has_shared_tag_key(&uri.address)?,
     })
 }
 
@@ -91,11 +95,12 @@ pub(crate) fn create_request(
     let lifetime_ms = terms
         .lifetime
         .map(|lifetime| u64::try_from(lifetime.as_millis()).unwrap_or(u64::MAX));
+    let now_ms = store.read_cursor()?.timestamp_ms();
     let mut uri = PaymentUri {
         kind: terms.kind,
         amount: terms.amount.map(|amount| amount.0),
         memo: terms.memo,
-        expires_at_ms: lifetime_ms.map(|lifetime_ms| store.now_ms.saturating_add(lifetime_ms)),
+        expires_at_ms: lifetime_ms.map(|lifetime_ms| now_ms.saturating_add(lifetime_ms)),
         ..PaymentUri::from_address(store.account.derive_default_address())
     };
     match store.read_request(&terms.id)? {
@@ -124,4 +129,39 @@ pub(crate) fn list_requests(store: &Store) -> Result<Vec<RequestEntry>> {
         .iter()
         .map(|(id, uri)| build_entry(store, id, uri))
         .collect()
+}
+
+/// Rule LIGHT-8: polls for all of `duration`, because a wait that ended with a payment would reveal it.
+pub(crate) async fn wait_for_request(
+    context: &Context,
+    backend: &dyn Backend,
+    id: PaymentId,
+    duration: Duration,
+    mut on_change: impl FnMut(&RequestEntry),
+) -> Result<RequestEntry> {
+    let read_entry = || {
+        let id = id.clone();
+        context.read_store(move |store| {
+            let uri = store
+                .read_request(&id)?
+                .ok_or(WalletError::UnknownRequest)?;
+            Ok((build_entry(store, &id, &uri)?, uri.address))
+        })
+    };
+    let (started_at, (mut entry, address)) = (context.clock.monotonic_time(), read_entry().await?);
+    loop {
+        let result = backend.poll_request(address.clone()).await;
+        let earlier_entry = std::mem::replace(&mut entry, read_entry().await?.0);
+        if entry != earlier_entry {
+            on_change(&entry);
+        }
+        let is_over = context.clock.measure_since(started_at) >= duration;
+        match result {
+            Err(error) if !error.is_gateway_failure() || (is_over && entry.payment_count == 0) => {
+                return Err(error);
+            }
+            _ if is_over => return Ok(entry),
+            _ => {}
+        }
+    }
 }

@@ -3,100 +3,256 @@
 use std::sync::Arc;
 
 use shardnote_protocol::{
-    chain::ShardId,
-    committee_tracker::{CommitteeTracker, KnownChange},
-    keys::SpendingKey,
+    chain::{ChainId, ShardId},
+    committee_tracker::CommitteeTracker,
+    compact::Checkpoint,
+    keys::{Mnemonic, SpendingKey, WalletKind, WalletProfile},
     network::Network,
+    request::{TAG_PERIOD_MS, get_tag_period},
+    spend_context::{LeafCounts, SpendContextError, SpendContextRequest},
+    witness::TreeKind,
 };
 use zeroize::Zeroizing;
 
 use crate::{
     account::{Account, check_shard},
     context::Context,
-    error::Result,
+    error::{Result, WalletError},
     gateways::{Gateways, fail_over},
-    keystore::{EncryptedSecret, KeyDerivation, Secret},
+    headers::find_last_header_before,
+    keystore::{EncryptedSecret, KeyDerivation, Secret, ViewOnlyKey},
     platform::Platform,
     storage::Storage,
-    store::{Cursor, Identity, create_database, open_database},
+    store::{Cursor, Identity, Store, create_database, open_database},
 };
+
+/// Where the keys of a wallet come from.
+pub enum KeySource {
+    New {
+        kind: WalletKind,
+        shard: ShardId,
+    },
+    /// `shard` is required if the mnemonic has no profile, and must otherwise agree with it.
+    Mnemonic {
+        mnemonic: Mnemonic,
+        shard: Option<ShardId>,
+    },
+    ViewOnly(ViewOnlyKey),
+}
 
 /// What defines a new or restored wallet.
 pub struct WalletDefinition {
     pub network_text: String,
     /// See [`Identity::network_location`].
     pub network_location: Vec<u8>,
-    pub shard: ShardId,
     pub key_derivation: KeyDerivation,
     /// See rule GEN-2.
     pub allow_benchmark_network: bool,
-    pub secret: Secret,
-    /// A wallet with new keys starts at a certified recent block, and any other at genesis.
-    pub is_key_new: bool,
+    pub keys: KeySource,
 }
 
 /// The first state of a wallet that is not stored yet.
 pub struct NewWallet {
+    pub network: Network,
+    pub account: Account,
+    /// The words of new keys. They are never stored, so the caller must show them.
+    pub mnemonic: Option<Mnemonic>,
     identity: Identity,
     cursor: Cursor,
-    key_changes: Vec<KnownChange>,
 }
 
 /// A decrypted wallet that has no backend yet.
 pub struct UnlockedWallet {
     pub context: Context,
+    pub network: Network,
+    /// Whether the platform, and not the network file, lists the gateways.
+    pub has_chosen_gateways: bool,
     pub identity: Identity,
     /// `None` in a view-only wallet.
     pub spending_key: Option<SpendingKey>,
 }
 
+/// Finds the block at which a wallet on `shard` starts.
+struct StartFinder {
+    gateways: Gateways,
+    committees: CommitteeTracker,
+    shard: ShardId,
+}
+
+impl KeySource {
+    /// Returns the home shard.
+    pub fn resolve_shard(&self) -> Result<ShardId> {
+        let (shard, profile) = match self {
+            Self::New { shard, .. } => (Some(*shard), None),
+            Self::Mnemonic { mnemonic, shard } => (*shard, mnemonic.decode_profile()),
+            Self::ViewOnly(key) => (Some(key.shard), key.profile),
+        };
+        match (shard, profile.map(|profile| profile.shard)) {
+            (Some(shard), Some(expected_shard)) if shard != expected_shard => {
+                Err(WalletError::WrongShard {
+                    shard,
+                    expected_shard,
+                })
+            }
+            (shard, profile_shard) => shard.or(profile_shard).ok_or(WalletError::MissingShard),
+        }
+    }
+}
+
 impl WalletDefinition {
     /// Checks the definition, finds the first block and encrypts the secret. It stores nothing.
     pub async fn prepare_wallet(self, passphrase: &str, platform: &Platform) -> Result<NewWallet> {
-        let (network, shard) = (Network::from_toml(&self.network_text)?, self.shard);
+        let (network, shard) = (
+            Network::from_toml(&self.network_text)?,
+            self.keys.resolve_shard()?,
+        );
         network.check_kind(self.allow_benchmark_network)?;
-        let genesis = &network.genesis;
-        check_shard(genesis, shard)?;
-        let committees = &CommitteeTracker::new(genesis.clone(), &network.key_changes);
-        let gateways = Gateways::new(&network, committees, platform)?.list_by_preference();
-        let cursor = if self.is_key_new {
-            let checkpoint = fail_over(gateways, |gateway| async move {
-                let checkpoint = gateway.client.get_checkpoint(shard).await?;
-                checkpoint.verify(committees, shard)?;
-                Ok(checkpoint)
-            });
-            Cursor::from_checkpoint(checkpoint.await?)
-        } else {
-            Cursor::from_genesis(
-                genesis,
-                shard,
-                self.secret.derive_keys(shard).0.clear_account,
-            )
+        check_shard(&network.genesis, shard)?;
+        let committees = CommitteeTracker::new(network.genesis.clone(), &network.key_changes);
+        let finder = StartFinder {
+            gateways: Gateways::new(&network, &committees, platform)?,
+            committees,
+            shard,
         };
+        let (secret, mnemonic, mut cursor) = match self.keys {
+            KeySource::New { kind, .. } => {
+                let cursor = Cursor::from_checkpoint(finder.fetch_checkpoint().await?);
+                // A first day that is too late would hide payments, and either clock can be ahead.
+                let day = get_tag_period(cursor.timestamp_ms().min(platform.clock.unix_time_ms()));
+                let first_day = u16::try_from(day.saturating_sub(1)).unwrap_or(u16::MAX);
+                let mnemonic = Mnemonic::generate_with_profile(
+                    WalletProfile {
+                        kind,
+                        shard,
+                        first_day,
+                    },
+                    &mut rand::rng(),
+                );
+                (
+                    Secret::from_mnemonic(&mnemonic),
+                    Some(mnemonic),
+                    Some(cursor),
+                )
+            }
+            KeySource::Mnemonic { mnemonic, .. } => (Secret::from_mnemonic(&mnemonic), None, None),
+            KeySource::ViewOnly(key) => (Secret::ViewOnly(key), None, None),
+        };
+        let (key, _) = secret.derive_keys(shard);
+        if let Some(profile) = key
+            .profile
+            .filter(|profile| profile.kind == WalletKind::Scan && cursor.is_none())
+        {
+            cursor = finder.fetch_cursor_before(profile.first_day).await?;
+        }
         let passphrase = Zeroizing::new(passphrase.to_owned());
         let identity = platform.executor.run_blocking(move || Identity {
             shard,
             was_light: false,
             network_text: self.network_text,
             network_location: self.network_location,
-            encrypted_secret: EncryptedSecret::encrypt(
-                &self.secret,
-                &passphrase,
-                self.key_derivation,
-            ),
+            encrypted_secret: EncryptedSecret::encrypt(&secret, &passphrase, self.key_derivation),
         });
         Ok(NewWallet {
             identity: identity.await,
-            cursor,
-            key_changes: committees.list_changes(),
+            cursor: cursor.unwrap_or_else(|| {
+                Cursor::from_genesis(&network.genesis, shard, key.clear_account)
+            }),
+            account: create_account(key, finder.committees),
+            network,
+            mnemonic,
         })
     }
 }
 
+impl StartFinder {
+    async fn fetch_checkpoint(&self) -> Result<Checkpoint> {
+        fail_over(self.gateways.list_by_preference(), |gateway| async move {
+            let checkpoint = gateway
+                .retry_while_overloaded(|| gateway.client.get_checkpoint(self.shard))
+                .await?;
+            checkpoint.verify(&self.committees, self.shard)?;
+            Ok(checkpoint)
+        })
+        .await
+    }
+
+    /// Returns the cursor of a block before `day`, or `None` if the shard has none.
+    async fn fetch_cursor_before(&self, day: u16) -> Result<Option<Cursor>> {
+        let (chain, timestamp_ms) = (ChainId::Shard(self.shard), u64::from(day) * TAG_PERIOD_MS);
+        if timestamp_ms <= self.committees.genesis().timestamp_ms {
+            return Ok(None);
+        }
+        let last_height = self.fetch_checkpoint().await?.proof.header.height;
+        let header = &find_last_header_before(
+            &self.gateways,
+            &self.committees,
+            chain,
+            last_height,
+            timestamp_ms,
+        )
+        .await?;
+        let Some((shard, summary)) = header.as_ref().and_then(|header| header.shard_summary())
+        else {
+            return Ok(None);
+        };
+        let old_counts = LeafCounts {
+            local: summary.batch_count,
+            receipt: summary.minted_seal.leaf_count,
+        };
+        let request = &SpendContextRequest {
+            shard,
+            old_counts,
+            read_batch_count: None,
+        };
+        fail_over(self.gateways.list_by_preference(), |gateway| async move {
+            let context = gateway
+                .retry_while_overloaded(|| gateway.client.get_spend_context(request))
+                .await?;
+            let groups = context.verify(&self.committees, request)?;
+            let rewind_frontier = |tree, leaf_count| {
+                let frontier = context.update.checkpoint.get_frontier(tree);
+                frontier
+                    .rewind(leaf_count, |id| groups.get(&(tree, id)).copied())
+                    .ok_or(SpendContextError::Mismatch { field: "update" })
+            };
+            Ok(Some(Cursor {
+                header: header.clone(),
+                local_frontier: rewind_frontier(TreeKind::Local, old_counts.local)?,
+                receipt_frontier: rewind_frontier(TreeKind::Receipt, old_counts.receipt)?,
+                ..Cursor::default()
+            }))
+        })
+        .await
+    }
+}
+
+fn create_account(key: ViewOnlyKey, committees: CommitteeTracker) -> Account {
+    Account {
+        genesis: Arc::clone(committees.genesis()),
+        committees,
+        shard: key.shard,
+        viewing_key: key.viewing_key,
+        clear_account: key.clear_account,
+        profile: key.profile,
+        other_shards: Default::default(),
+    }
+}
+
 impl NewWallet {
-    /// Returns false, and changes nothing, if `storage` already holds a wallet. It blocks.
-    pub fn write_to(&self, storage: &dyn Storage) -> Result<bool> {
-        create_database(storage, &self.identity, &self.cursor, &self.key_changes)
+    /// Stores the wallet unless `initialize`, which runs just before the commit, fails. Returns
+    /// false, and changes nothing, if `storage` already holds a wallet. It blocks.
+    pub fn write_to(
+        &self,
+        storage: &dyn Storage,
+        initialize: impl FnOnce(&Store) -> Result<()>,
+    ) -> Result<bool> {
+        create_database(
+            storage,
+            &self.identity,
+            &self.cursor,
+            &self.account,
+            initialize,
+        )
     }
 }
 
@@ -123,13 +279,7 @@ impl UnlockedWallet {
         let gateways = Gateways::new(&network, &committees, &platform)?;
         let (key, spending_key) = secret.derive_keys(identity.shard);
         committees.restore_changes(&key_changes);
-        let account = Arc::new(Account {
-            committees,
-            genesis: network.genesis,
-            shard: identity.shard,
-            viewing_key: key.viewing_key,
-            clear_account: key.clear_account,
-        });
+        let account = Arc::new(create_account(key, committees));
         let context = Context {
             account,
             gateways,
@@ -139,6 +289,8 @@ impl UnlockedWallet {
         };
         Ok(Self {
             context,
+            network,
+            has_chosen_gateways: !platform.gateway_urls.is_empty(),
             identity,
             spending_key,
         })

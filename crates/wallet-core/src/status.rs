@@ -57,6 +57,8 @@ define_named_enum! {
         Unshield = "unshield",
         /// Merges or splits the wallet's own notes.
         Sweep = "sweep",
+        /// The value of untagged notes that a light wallet has spent.
+        Recovered = "recovered",
     }
 }
 

@@ -43,7 +43,7 @@ struct TemporaryLock {
     _lock: Flock<File>,
 }
 
-fn convert_error(error: rusqlite::Error) -> WalletError {
+pub(crate) fn convert_error(error: rusqlite::Error) -> WalletError {
     match error.sqlite_error_code() {
         Some(ErrorCode::DiskFull) => WalletError::DiskFull,
         Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase) => WalletError::Corrupt {
@@ -89,6 +89,12 @@ impl DirectoryStorage {
         })
     }
 
+    /// Deletes the database in `directory`, which no process may have open.
+    pub fn delete(directory: &Path) -> Result<()> {
+        let path = directory.join(DATABASE_FILE_NAME);
+        fs::remove_file(&path).map_err(WalletError::from_path(&path))
+    }
+
     fn connect(directory: &Path, extra_pragmas: &str) -> Result<Self> {
         let connect = || {
             let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
@@ -107,19 +113,22 @@ impl DirectoryStorage {
     }
 }
 
+pub(crate) fn begin_transaction(
+    connection: &Mutex<Connection>,
+    access: Access,
+) -> Result<Box<dyn SqlTransaction + '_>> {
+    // A panic rolls its transaction back, which leaves the connection usable.
+    let transaction = SqliteTransaction(connection.lock().unwrap_or_else(PoisonError::into_inner));
+    transaction.run_script(match access {
+        Access::Read => "BEGIN DEFERRED",
+        Access::Write => "BEGIN IMMEDIATE",
+    })?;
+    Ok(Box::new(transaction))
+}
+
 impl Storage for DirectoryStorage {
     fn begin_transaction(&self, access: Access) -> Result<Box<dyn SqlTransaction + '_>> {
-        // A panic rolls its transaction back, which leaves the connection usable.
-        let connection = self
-            .connection
-            .lock()
-            .unwrap_or_else(PoisonError::into_inner);
-        let transaction = SqliteTransaction(connection);
-        transaction.run_script(match access {
-            Access::Read => "BEGIN DEFERRED",
-            Access::Write => "BEGIN IMMEDIATE",
-        })?;
-        Ok(Box::new(transaction))
+        begin_transaction(&self.connection, access)
     }
 
     fn try_acquire_lease(&self, name: LeaseName) -> Result<Option<Lease>> {

@@ -2,23 +2,30 @@
 
 use std::{
     ffi::OsStr,
-    fs,
+    fs, io,
     ops::Deref,
     os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, mpsc},
 };
 
 use shardnote_api::ClientOptions;
+use shardnote_light_wallet::{
+    LightBackend, ReadMethod, check_operator_count, initialize_store, issue_default_request,
+};
 use shardnote_proof::KEY_DIRECTORY_NAME;
-use shardnote_protocol::{chain::ShardId, keys::Mnemonic};
+use shardnote_protocol::{
+    chain::ShardId,
+    keys::{Mnemonic, WalletKind},
+};
 use shardnote_wallet_core::{
     Callback, KeyDerivation, SyncProgress, ViewOnlyKey,
+    backend::Backend,
     error::{Result, WalletError},
-    keystore::Secret,
     platform::Platform,
     scan::ScanBackend,
-    setup::{UnlockedWallet, WalletDefinition},
+    setup::{KeySource, UnlockedWallet, WalletDefinition},
+    store::Store,
 };
 use zeroize::Zeroizing;
 
@@ -38,7 +45,10 @@ pub struct WalletSetup {
     /// See rule GEN-2.
     pub allow_benchmark_network: bool,
     /// Finds only payments to its requests, without scanning; see `docs/light-wallet.md`.
+    /// A restore takes the kind from the keys, and fails if this is set for those of a scan wallet.
     pub is_light: bool,
+    /// How this device reads, if the wallet is light.
+    pub read_method: ReadMethod,
 }
 
 /// The settings of one opening of a wallet.
@@ -94,39 +104,71 @@ impl WalletSetup {
             key_derivation: KeyDerivation::Standard,
             allow_benchmark_network: false,
             is_light: false,
+            read_method: ReadMethod::Query,
         }
     }
 }
 
 impl Wallet {
-    /// Creates a wallet with new keys, which scans from a certified recent block.
+    /// Creates a wallet with new keys, which starts at a certified recent block.
     /// The mnemonic is not stored: the caller must show it.
     pub async fn create(
         setup: &WalletSetup,
         passphrase: &str,
         options: WalletOptions,
     ) -> Result<(Self, Mnemonic)> {
-        let mnemonic = Mnemonic::generate(&mut rand::rng());
-        let wallet = Self::initialize(
-            setup,
-            Secret::Seed(*mnemonic.to_seed()),
-            passphrase,
-            options,
-            true,
-        )
-        .await?;
-        Ok((wallet, mnemonic))
+        let (sender, receiver) = mpsc::channel();
+        let keep_mnemonic = move |mnemonic: &Mnemonic, _: &str| {
+            sender.send(mnemonic.clone()).map_err(io::Error::other)
+        };
+        let wallet = Self::create_and_show(setup, passphrase, options, keep_mnemonic).await?;
+        Ok((
+            wallet,
+            receiver
+                .recv()
+                .expect("a new wallet has shown its mnemonic"),
+        ))
     }
 
-    /// Creates the wallet of `mnemonic`. Its first [`Self::sync`] scans from genesis.
+    /// Like [`Self::create`], but stores the wallet only after `show_mnemonic` has succeeded. That
+    /// receives the mnemonic and the text of the wallet's address.
+    pub async fn create_and_show(
+        setup: &WalletSetup,
+        passphrase: &str,
+        options: WalletOptions,
+        show_mnemonic: impl FnOnce(&Mnemonic, &str) -> io::Result<()> + Send + 'static,
+    ) -> Result<Self> {
+        let kind = if setup.is_light {
+            WalletKind::Light
+        } else {
+            WalletKind::Scan
+        };
+        Self::initialize(
+            setup,
+            KeySource::New {
+                kind,
+                shard: setup.shard,
+            },
+            passphrase,
+            options,
+            show_mnemonic,
+        )
+        .await
+    }
+
+    /// Creates the wallet of `mnemonic`. Its first sync reads the ledger from the mnemonic's first
+    /// day, or from genesis if it has none.
     pub async fn restore(
         setup: &WalletSetup,
         mnemonic: &Mnemonic,
         passphrase: &str,
         options: WalletOptions,
     ) -> Result<Self> {
-        let secret = Secret::Seed(*mnemonic.to_seed());
-        Self::initialize(setup, secret, passphrase, options, false).await
+        let keys = KeySource::Mnemonic {
+            mnemonic: mnemonic.clone(),
+            shard: Some(setup.shard),
+        };
+        Self::initialize(setup, keys, passphrase, options, |_, _| Ok(())).await
     }
 
     /// Like [`Self::restore`], for a wallet that cannot spend. `key` overrides `setup.shard`.
@@ -136,11 +178,14 @@ impl Wallet {
         passphrase: &str,
         options: WalletOptions,
     ) -> Result<Self> {
-        let setup = WalletSetup {
-            shard: key.shard,
-            ..setup.clone()
-        };
-        Self::initialize(&setup, Secret::ViewOnly(key), passphrase, options, false).await
+        Self::initialize(
+            setup,
+            KeySource::ViewOnly(key),
+            passphrase,
+            options,
+            |_, _| Ok(()),
+        )
+        .await
     }
 
     /// Opens the wallet in `directory`, without contacting a gateway.
@@ -156,7 +201,7 @@ impl Wallet {
         EXECUTOR
             .run_blocking(move || {
                 let storage = Arc::new(DirectoryStorage::open(&directory)?);
-                let unlocked =
+                let mut unlocked =
                     UnlockedWallet::open(storage, &passphrase, (&options).into(), |path| {
                         fs::read_to_string(OsStr::from_bytes(path)).ok()
                     })?;
@@ -172,14 +217,14 @@ impl Wallet {
                         network_file.with_file_name(KEY_DIRECTORY_NAME),
                     ],
                 };
-                let backend = ScanBackend::new(context.clone(), options.on_sync_progress);
+                let backend: Arc<dyn Backend> = if context.account.is_light() {
+                    Arc::new(LightBackend::new(&mut unlocked, options.on_sync_progress))
+                } else {
+                    Arc::new(ScanBackend::new(context.clone(), options.on_sync_progress))
+                };
                 Ok(Self {
-                    was_light: identity.was_light,
-                    core: shardnote_wallet_core::Wallet::new(
-                        unlocked,
-                        Arc::new(backend),
-                        Arc::new(prover),
-                    ),
+                    was_light: unlocked.identity.was_light,
+                    core: shardnote_wallet_core::Wallet::new(unlocked, backend, Arc::new(prover)),
                 })
             })
             .await
@@ -187,28 +232,48 @@ impl Wallet {
 
     async fn initialize(
         setup: &WalletSetup,
-        secret: Secret,
+        keys: KeySource,
         passphrase: &str,
         options: WalletOptions,
-        is_key_new: bool,
+        show_mnemonic: impl FnOnce(&Mnemonic, &str) -> io::Result<()> + Send + 'static,
     ) -> Result<Self> {
         let to_error = WalletError::from_path(&setup.network_file);
         let network_file = std::path::absolute(&setup.network_file).map_err(&to_error)?;
         let definition = WalletDefinition {
             network_text: fs::read_to_string(&network_file).map_err(to_error)?,
             network_location: network_file.into_os_string().into_encoded_bytes(),
-            shard: setup.shard,
             key_derivation: setup.key_derivation,
             allow_benchmark_network: setup.allow_benchmark_network,
-            secret,
-            is_key_new,
+            keys,
         };
         let new_wallet = definition
             .prepare_wallet(passphrase, &(&options).into())
             .await?;
-        let directory = setup.directory.clone();
+        let (directory, read_method) = (setup.directory.clone(), setup.read_method);
+        let is_light = new_wallet.account.is_light();
+        if setup.is_light && !is_light {
+            return Err(WalletError::NotLight);
+        }
+        if is_light && read_method == ReadMethod::Query {
+            check_operator_count(&new_wallet.network)?;
+        }
         let creation = EXECUTOR.run_blocking(move || {
-            if !new_wallet.write_to(&DirectoryStorage::create(&directory)?)? {
+            let initialize = |store: &Store| {
+                if is_light {
+                    initialize_store(store, read_method)?;
+                }
+                let Some(mnemonic) = &new_wallet.mnemonic else {
+                    return Ok(());
+                };
+                let request = if is_light {
+                    issue_default_request(store)?
+                } else {
+                    store.account.derive_default_address().into()
+                };
+                show_mnemonic(mnemonic, &request.to_payee_text(store.account.genesis.id()))
+                    .map_err(WalletError::MnemonicNotShown)
+            };
+            if !new_wallet.write_to(&DirectoryStorage::create(&directory)?, initialize)? {
                 return Err(WalletError::AlreadyExists { directory });
             }
             Ok(())

@@ -2,8 +2,15 @@
 
 use std::{fs, sync::Mutex};
 
-use shardnote_protocol::{encoding::encode, keys::Mnemonic};
-use shardnote_wallet::{KeyDerivation, Wallet, WalletOptions, WalletSetup};
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+use shardnote_protocol::{
+    encoding::encode,
+    keys::{Mnemonic, WalletKind, WalletProfile},
+};
+use shardnote_wallet::{
+    KeyDerivation, ReadMethod, Wallet, WalletError, WalletOptions, WalletSetup,
+};
 
 use crate::{
     formats::{Fixture, SHARD, Target},
@@ -15,6 +22,7 @@ pub fn list_targets(fixture: &Fixture) -> Vec<Target> {
         create_wallet_target(fixture, "wallet", "identity"),
         create_wallet_target(fixture, "sync_state", "cursor"),
         create_wallet_target(fixture, "key_changes", "changes"),
+        create_wallet_target(fixture, "light_state", "state"),
     ]
 }
 
@@ -32,10 +40,19 @@ fn create_wallet_target(fixture: &Fixture, table: &'static str, column: &'static
     fs::write(&network_file, network.to_toml()).unwrap();
     let setup = WalletSetup {
         key_derivation: KeyDerivation::Minimal,
-
+        read_method: ReadMethod::Scan,
         ..WalletSetup::new(directory.path().join("wallet"), network_file, SHARD)
     };
-    let mnemonic = Mnemonic::parse(&format!("{}about", "abandon ".repeat(11))).unwrap();
+    let mnemonic = if table == "light_state" {
+        let profile = WalletProfile {
+            kind: WalletKind::Light,
+            shard: SHARD,
+            first_day: 0,
+        };
+        Mnemonic::generate_with_profile(profile, &mut ChaCha20Rng::seed_from_u64(0))
+    } else {
+        Mnemonic::parse(&format!("{}about", "abandon ".repeat(11))).unwrap()
+    };
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()
@@ -76,7 +93,10 @@ fn create_wallet_target(fixture: &Fixture, table: &'static str, column: &'static
                 wallet.read_sync_state().await?;
                 // This merges `key_changes`, as every write does.
                 wallet.sweeper().count_notes().await?;
-                wallet.get_balance().await
+                match wallet.get_balance().await {
+                    Err(WalletError::RestoreIncomplete) => Ok(()),
+                    result => result.map(drop),
+                }
             })
             .is_ok()
     });

@@ -2,16 +2,19 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Args;
 use serde_json::json;
 use shardnote_command::{
     files::write_secret,
     output::{Report, print_progress},
 };
-use shardnote_protocol::address::TextForm;
-use shardnote_wallet::{HistoryQuery, Wallet, WalletError, format_history_csv};
+use shardnote_protocol::{address::TextForm, request::RequestKind};
+use shardnote_wallet::{
+    HistoryQuery, RequestTerms, Wallet, WalletError, format_history_csv, generate_payment_id,
+};
 
+use super::messages;
 use super::results::{BalanceResult, Failure, SyncResult, build_report, describe_unpaid_wages};
 
 #[derive(Args)]
@@ -25,6 +28,13 @@ pub(super) struct AddressArguments {
 }
 
 #[derive(Args)]
+pub(super) struct SyncArguments {
+    /// In a light wallet, read only the days that have ended; run this daily at a random time
+    #[arg(long = "background")]
+    is_background: bool,
+}
+
+#[derive(Args)]
 pub(super) struct HistoryArguments {
     /// Write the history to this CSV file instead of printing a table
     #[arg(long = "csv", value_name = "FILE")]
@@ -35,7 +45,21 @@ impl AddressArguments {
     pub async fn report_address(self, wallet: &Wallet) -> Result<Report> {
         let network_id = wallet.genesis().id();
         let address = if self.is_clear {
+            ensure!(!wallet.is_light(), WalletError::LightClearAccount);
             wallet.clear_address().to_text(network_id)
+        } else if self.is_new && wallet.is_light() {
+            let terms = RequestTerms {
+                id: generate_payment_id(),
+                kind: RequestKind::Standing,
+                amount: None,
+                memo: None,
+                lifetime: None,
+            };
+            let entry = wallet.create_request(terms).await?;
+            if entry.linkable {
+                print_progress(messages::LINKABLE_REQUEST_WARNING);
+            }
+            entry.uri
         } else if self.is_new {
             wallet.generate_address().to_text(network_id)
         } else {
@@ -44,6 +68,9 @@ impl AddressArguments {
                 .await?
                 .to_payee_text(network_id)
         };
+        if wallet.is_light() {
+            print_progress(messages::STANDING_REQUEST_WARNING);
+        }
         Ok(Report::new(
             json!({ "address": address, "shard": wallet.shard() }),
             address,
@@ -101,14 +128,20 @@ pub(super) async fn sync_or_read_stored_state(wallet: &Wallet) -> Result<SyncRes
     }
 }
 
-pub(super) async fn report_sync(wallet: &Wallet) -> Result<Report> {
-    let sync = sync_wallet(wallet).await?;
-    let text = format!(
-        "Synced shard {} up to block {}.",
-        wallet.shard(),
-        sync.height
-    );
-    Ok(Report::new(json!(sync), text))
+impl SyncArguments {
+    pub async fn report_sync(self, wallet: &Wallet) -> Result<Report> {
+        if self.is_background && wallet.is_light() {
+            let sync = SyncResult::read(wallet, wallet.sync_closed_days().await?).await?;
+            return Ok(Report::new(json!(sync), "Synced the days that have ended."));
+        }
+        let sync = sync_wallet(wallet).await?;
+        let text = format!(
+            "Synced shard {} up to block {}.",
+            wallet.shard(),
+            sync.height
+        );
+        Ok(Report::new(json!(sync), text))
+    }
 }
 
 pub(super) async fn report_balance(wallet: &Wallet) -> Result<Report> {

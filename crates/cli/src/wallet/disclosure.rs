@@ -11,7 +11,7 @@ use shardnote_command::{
     output::{Report, print_progress},
 };
 use shardnote_protocol::{address::TextForm, request::PaymentUri};
-use shardnote_wallet::{Disclosure, Wallet};
+use shardnote_wallet::{Disclosure, Wallet, verify_request_tag};
 
 use super::{Connection, account::sync_wallet, parts::PartArguments, results::PartResult};
 
@@ -58,15 +58,25 @@ impl VerifyDisclosureCommand {
         network.check_kind(self.allow_benchmark_network)?;
         let network_id = network.genesis.id();
         let disclosure = Disclosure::from_text(&self.disclosure, network_id)?;
-        if let Some(text) = &self.to {
-            let expected_address = PaymentUri::parse_payee(text, network_id)?.address;
+        let request = self
+            .to
+            .map(|text| PaymentUri::parse_payee(&text, network_id))
+            .transpose()?;
+        if let Some(request) = &request {
             ensure!(
-                disclosure.address == expected_address,
+                disclosure.address == request.address,
                 "the disclosure is of a payment to another address than --to"
             );
         }
         let options = self.connection.build_options()?;
         let payment = block_on(async { Ok(disclosure.verify(&network, &options).await?) })?;
+        if let Some(request) = &request
+            && let Some(counter @ 1..) = verify_request_tag(&network.genesis, request, &payment)?
+        {
+            print_progress(&format!(
+                "warning: the payment's tag has counter={counter}; if its payer skipped a lower one that day, the payee finds it only with `wallet recover`"
+            ));
+        }
         let text = format!(
             "The ledger holds this settled payment.\nId:      {}\nTo:      {}\nAmount:  {}\nMemo:    {}\nSaved:   {}",
             payment.id,

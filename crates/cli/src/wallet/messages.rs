@@ -7,6 +7,16 @@ pub(super) fn get_advice(error: &WalletError) -> Option<String> {
     use WalletError::*;
     Some(match error {
         Stale { .. } | ChainBehind { .. } => "retry later or pass --allow-delay".into(),
+        MissingShard => "pass the shard of `create` as --shard".into(),
+        WrongShard { expected_shard, .. } => format!("restore them with --shard {expected_shard}"),
+        NotLight => {
+            "restore them without --light; to use a light wallet, `create --light` one and pay it"
+                .into()
+        }
+        TooFewOperators { .. } => {
+            "get a newer network file, or create or restore the wallet with --scan".into()
+        }
+        InvoiceLifetime { .. } => "pass a shorter --expires-in, or --standing".into(),
         MissingAmount => "pass --amount or --all".into(),
         AmbiguousPart { .. } => "select one with --to, --line or --part".into(),
         WaitTimeout { id, .. } | PaymentIncomplete { id, .. } => {
@@ -40,3 +50,16 @@ pub(super) const FORMER_LIGHT_WALLET_NOTICE: &str = "\
 Note: this light wallet of an earlier release is now a scan wallet, with all its money and history.
 To use a light wallet again, `create --light` a new one, `send --all` to it, and replace your requests.
 Old requests still pay this wallet, so keep its mnemonic. The new wallet does not know its payment ids.";
+
+/// Shown with each standing request of a light wallet.
+pub(super) const STANDING_REQUEST_WARNING: &str = "\
+warning: give this request to one payer only, and never publish it: its holders can see when it is paid.";
+
+/// Shown with a request whose tag key an earlier request has.
+pub(super) const LINKABLE_REQUEST_WARNING: &str = "\
+warning: too many requests are unpaid, so the holder of an earlier one can link it to this one, and see when this one is paid.";
+
+/// Shown after the restore of a light wallet.
+pub(super) const RESTORED_LIGHT_WALLET_NOTICE: &str = "\
+Note: all earlier requests still pay this wallet. This copy does not know the unpaid ones, so their
+holders may be able to link them to a new request.";

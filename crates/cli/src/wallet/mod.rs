@@ -8,6 +8,7 @@ mod payments;
 mod payroll;
 mod payroll_file;
 mod progress;
+mod recover;
 mod requests;
 mod results;
 mod secrets;
@@ -55,9 +56,9 @@ struct WalletLocation {
 #[derive(Subcommand)]
 enum Action {
     /// Create a wallet with new keys and print its mnemonic
-    Create(setup::SetupArguments),
+    Create(setup::CreateArguments),
     /// Restore a wallet from the mnemonic on stdin
-    Restore(setup::SetupArguments),
+    Restore(setup::RestoreArguments),
     /// Create a view-only wallet from the viewing key on stdin
     ImportViewingKey(setup::NetworkArguments),
     /// Print the key that shows all payments and balances, but cannot spend
@@ -65,7 +66,9 @@ enum Action {
     /// Print an address of the wallet
     Address(account::AddressArguments),
     /// Scan the ledger for new payments and resubmit pending ones
-    Sync,
+    Sync(account::SyncArguments),
+    /// Find the payments to a light wallet that lack their tag, by scanning some days
+    Recover(recover::RecoverArguments),
     /// Sync and print the balances
     Balance,
     /// Sync and list all payments, oldest first
@@ -110,7 +113,8 @@ impl WalletCommand {
                 Action::ImportViewingKey(arguments) => arguments.import_viewing_key(location).await,
                 Action::ViewingKey => Ok(account::report_viewing_key(&open_wallet().await?)),
                 Action::Address(arguments) => arguments.report_address(&open_wallet().await?).await,
-                Action::Sync => account::report_sync(&open_wallet().await?).await,
+                Action::Sync(arguments) => arguments.report_sync(&open_wallet().await?).await,
+                Action::Recover(arguments) => arguments.recover_notes(&open_wallet().await?).await,
                 Action::Balance => account::report_balance(&open_wallet().await?).await,
                 Action::History(arguments) => arguments.report_history(&open_wallet().await?).await,
                 Action::Send(arguments) => arguments.send_private(&open_wallet().await?).await,
@@ -173,7 +177,7 @@ impl Connection {
 
 /// Returns a callback that draws long downloads on stderr, if that is a terminal.
 fn create_progress_bar() -> Callback<SyncProgress> {
-    let style = ProgressStyle::with_template("Scanning {wide_bar} {pos}/{len} blocks, {eta} left");
+    let style = ProgressStyle::with_template("Syncing {wide_bar} {pos}/{len} blocks, {eta} left");
     let bar = ProgressBar::with_draw_target(None, ProgressDrawTarget::stderr())
         .with_style(style.expect("the template is valid"));
     Arc::new(move |progress| {

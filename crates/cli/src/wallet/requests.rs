@@ -15,9 +15,11 @@ use shardnote_protocol::{
     request::RequestKind,
     text::{Memo, PaymentId},
 };
-use shardnote_wallet::{HistoryQuery, RequestTerms, Wallet, generate_payment_id};
+use shardnote_wallet::{
+    HistoryQuery, RequestEntry, RequestStatus, RequestTerms, Wallet, generate_payment_id,
+};
 
-use super::account::sync_wallet;
+use super::{account::sync_wallet, messages};
 
 #[derive(Args)]
 pub(super) struct RequestArguments {
@@ -36,6 +38,10 @@ pub(super) struct RequestArguments {
     /// Make payers' wallets refuse the request after this many seconds
     #[arg(long = "expires-in", value_name = "SECONDS")]
     lifetime_seconds: Option<u64>,
+    /// Watch the invoice for this many seconds, and fail unless it is paid by then. The wait does not
+    /// end early, because that would show the payment to the gateway
+    #[arg(long = "wait", value_name = "SECONDS", num_args = 0..=1, default_missing_value = "30", conflicts_with = "is_standing")]
+    wait_seconds: Option<u64>,
 }
 
 #[derive(Args)]
@@ -72,13 +78,37 @@ impl RequestArguments {
             memo: self.memo,
             lifetime: self.lifetime_seconds.map(Duration::from_secs),
         };
+        let id = terms.id.clone();
         let entry = wallet.create_request(terms).await?;
-        print_progress(&format!(
-            "{}Request {}",
-            render_qr_code(&entry.uri)?,
-            entry.id
-        ));
-        Ok(Report::new(json!(entry), entry.uri))
+        if wallet.is_light() && entry.standing {
+            print_progress(&format!(
+                "{}\nRequest {id}",
+                messages::STANDING_REQUEST_WARNING
+            ));
+        } else {
+            print_progress(&format!("{}Request {id}", render_qr_code(&entry.uri)?));
+        }
+        if entry.linkable {
+            print_progress(messages::LINKABLE_REQUEST_WARNING);
+        }
+        let Some(duration) = self.wait_seconds.map(Duration::from_secs) else {
+            return Ok(Report::new(json!(entry), entry.uri));
+        };
+        print_partial_result(&entry.uri);
+        let format_status = |entry: &RequestEntry| {
+            format!(
+                "Request {}: {}, received {}",
+                entry.id, entry.status, entry.received
+            )
+        };
+        let entry = wallet
+            .wait_for_request(id, duration, |entry| print_progress(&format_status(entry)))
+            .await?;
+        let is_paid = matches!(entry.status, RequestStatus::Paid | RequestStatus::Overpaid);
+        if !is_paid {
+            print_progress("The invoice is not paid yet. `requests` syncs and shows its status.");
+        }
+        Ok(Report::new(json!(entry), format_status(&entry)).with_success(is_paid))
     }
 }
 

@@ -124,6 +124,10 @@ async fn a_followed_payment_stays_spendable_as_the_trees_grow() {
         .certify_block(&network.ledger.chains[&ChainId::Root].blocks[5]);
     for forged in [
         DecidedBatch {
+            previous_header: Some(decided.seal.header.clone()),
+            ..*decided.clone()
+        },
+        DecidedBatch {
             accept_mask: AcceptMask::NONE.with_shard(SHARD),
             ..*decided.clone()
         },

@@ -170,7 +170,8 @@ pub fn check_lag(store: &Store, destinations: impl Iterator<Item = ShardId> + Cl
     let SyncState {
         age_ms, is_stale, ..
     } = store.read_sync_state()?;
-    if is_stale {
+    // A phone's clock is often wrong, and a light wallet has compared several gateways instead.
+    if is_stale && !store.account.is_light() {
         return Err(WalletError::Stale { shard, age_ms });
     }
     if destinations.clone().all(|destination| destination == shard) {

@@ -122,7 +122,7 @@ fn find_notes(
 ) -> (Vec<FoundNote>, Option<BatchTree>) {
     let opened_notes: Vec<_> = (outputs.par_iter().enumerate())
         .filter_map(|(index, output)| Some((index, scanner.open_as_payee(output)?)))
-        .filter(|(_, opened)| opened.note.shard == account.shard && opened.note.value > 0)
+        .filter(|(_, opened)| opened.note.value > 0 && account.accept_note_shard(opened.note.shard))
         .collect();
     if opened_notes.is_empty() {
         return (Vec::new(), None);

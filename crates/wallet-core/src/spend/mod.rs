@@ -4,6 +4,7 @@ mod batch;
 mod options;
 mod pay;
 mod prove;
+mod recover;
 mod sweep;
 mod transfer;
 mod wait;
@@ -15,6 +16,7 @@ use shardnote_protocol::keys::SpendingKey;
 pub(crate) use self::{
     batch::{finish_pending_transactions, run_batch, wait_for_sweeps},
     pay::{ActiveIds, add_payment_state, pay, read_payment},
+    recover::recover_notes,
     transfer::{prepare_transfer, quote_transfer},
     wait::{wait_for_payment, wait_until_saved},
 };
@@ -22,6 +24,7 @@ pub use self::{
     options::{PaymentEvent, PaymentOptions, WaitTarget},
     pay::{ActivePayment, PaymentOutcome},
     prove::ProvenTransaction,
+    recover::Recovery,
     sweep::{Quote, Sweeper},
     transfer::{Transfer, TransferAmount},
 };

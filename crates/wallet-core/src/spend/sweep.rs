@@ -230,5 +230,9 @@ pub(super) async fn run_sweeps(
         Ok(Some(id))
     });
     let ids = run_concurrently(payer, submissions.collect()).await?;
+    // Another transaction may hold a light wallet's head, which every sweep needs.
+    if ids.is_empty() {
+        payer.backend.poll_transactions().await?;
+    }
     wait_for_sweeps(payer, &ids, options).await
 }

@@ -15,7 +15,7 @@ use super::{Store, sql::Blob};
 use crate::error::{Result, WalletError};
 
 /// The state after one block of the home shard. Both frontiers are the trees of its anchor.
-#[derive(Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Cursor {
     /// `None` at genesis.
     pub header: Option<Header>,
@@ -27,12 +27,31 @@ pub struct Cursor {
     pub needs_rescan: bool,
 }
 
+/// The block up to which the wallet has read everything. A light wallet's cursor can be newer,
+/// because a payment moves it without a sync. During a light wallet's restore, `height` is 0.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct SyncedBlock {
+    pub height: u64,
+    pub timestamp_ms: u64,
+    pub batch_count: u64,
+}
+
+impl SyncedBlock {
+    pub fn from_cursor(cursor: &Cursor) -> Self {
+        Self {
+            height: cursor.height(),
+            timestamp_ms: cursor.timestamp_ms(),
+            batch_count: cursor.local_frontier.leaf_count(),
+        }
+    }
+}
+
 /// The newest block of the home shard that the wallet has read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SyncState {
     pub height: u64,
     pub timestamp_ms: u64,
-    /// How old the block is by this machine's clock.
+    /// How old the cursor is by this machine's clock.
     pub age_ms: u64,
     /// Whether that is more than `refund_timeout`: the shard or all gateways are stalled, and
     /// the balance may lack newer payments.
@@ -144,12 +163,39 @@ impl Store<'_> {
         let (cursor, genesis) = (self.read_cursor()?, &self.account.genesis);
         let timestamp_ms = cursor.timestamp_ms().max(genesis.timestamp_ms);
         let age_ms = self.now_ms.saturating_sub(timestamp_ms);
+        let synced = self.read_synced_block()?;
         Ok(SyncState {
-            height: cursor.height(),
-            timestamp_ms,
+            height: synced.height,
+            timestamp_ms: synced.timestamp_ms.max(genesis.timestamp_ms),
             age_ms,
             is_stale: age_ms > genesis.timing.refund_timeout_ms,
         })
+    }
+
+    pub fn read_synced_block(&self) -> Result<SyncedBlock> {
+        let sql = "SELECT synced_block FROM sync_state WHERE synced_block IS NOT NULL";
+        match self.sql.query_first_row(sql, &[], |row| row.get_blob(0))? {
+            Some(block) => Ok(block),
+            None => Ok(SyncedBlock::from_cursor(&self.read_cursor()?)),
+        }
+    }
+
+    pub fn write_synced_block(&self, block: SyncedBlock) -> Result<()> {
+        self.sql
+            .execute_statement("UPDATE sync_state SET synced_block = ?1", &[&Blob(block)])
+    }
+
+    /// Tells whether a light wallet lacks its first complete sync, so that it may hold spent notes.
+    pub fn is_restoring(&self) -> Result<bool> {
+        Ok(self.account.is_light() && self.read_synced_block()?.height == 0)
+    }
+
+    /// Fails while [`Self::is_restoring`].
+    pub fn check_restored(&self) -> Result<()> {
+        if self.is_restoring()? {
+            return Err(WalletError::RestoreIncomplete);
+        }
+        Ok(())
     }
 
     pub fn write_cursor(&self, cursor: &Cursor) -> Result<()> {

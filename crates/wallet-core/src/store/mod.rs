@@ -15,7 +15,7 @@ mod tags;
 mod wages;
 
 pub use self::{
-    cursor::{Cursor, ShardStatuses, SyncState},
+    cursor::{Cursor, ShardStatuses, SyncState, SyncedBlock},
     lag::ChainLag,
     lanes::Lanes,
     notes::{NoteOpening, OwnedNote},

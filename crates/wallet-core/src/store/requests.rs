@@ -1,6 +1,6 @@
 //! The payment requests that the wallet has issued.
 
-use shardnote_protocol::{request::PaymentUri, text::PaymentId};
+use shardnote_protocol::{address::Address, request::PaymentUri, text::PaymentId};
 
 use super::{Store, sql::Blob};
 use crate::error::Result;
@@ -13,6 +13,15 @@ impl Store<'_> {
             &[&Blob(id), &Blob(&uri.address), &Blob(uri)],
         )?;
         Ok(())
+    }
+
+    /// Tells whether this device has given the tag key of the request with `address` to an earlier one.
+    pub fn has_shared_tag_key(&self, address: &Address) -> Result<bool> {
+        self.sql.has_row(
+            "SELECT 1 FROM light_request_keys AS request JOIN light_request_keys AS earlier USING (key_id)
+             WHERE request.address = ?1 AND earlier.sequence < request.sequence",
+            &[&Blob(address)],
+        )
     }
 
     pub fn read_request(&self, id: &PaymentId) -> Result<Option<PaymentUri>> {

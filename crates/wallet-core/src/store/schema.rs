@@ -4,11 +4,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use shardnote_protocol::{chain::ShardId, committee_tracker::KnownChange};
 
 use super::{
-    Cursor,
+    Cursor, Store,
     key_changes::{read_key_changes, write_key_changes},
     sql::Blob,
 };
 use crate::{
+    account::Account,
     error::{Result, WalletError},
     keystore::EncryptedSecret,
     storage::{Access, SqlTransaction, Storage},
@@ -24,6 +25,7 @@ const MIGRATIONS: &[Migration] = &[
         truncate_cursor(sql)
     },
     |sql| sql.run_script(include_str!("schema_locks.sql")),
+    |sql| sql.run_script(include_str!("schema_light.sql")),
 ];
 const SCHEMA_VERSION: u32 = MIGRATIONS.len() as u32;
 
@@ -86,7 +88,8 @@ pub fn create_database(
     storage: &dyn Storage,
     identity: &Identity,
     cursor: &Cursor,
-    key_changes: &[KnownChange],
+    account: &Account,
+    initialize: impl FnOnce(&Store) -> Result<()>,
 ) -> Result<bool> {
     let sql = storage.begin_transaction(Access::Write)?;
     if read_schema_version(&*sql)? != 0 {
@@ -94,8 +97,17 @@ pub fn create_database(
     }
     migrate_schema(&*sql)?;
     sql.execute_statement("INSERT INTO wallet VALUES (?1)", &[&Blob(identity)])?;
-    sql.execute_statement("INSERT INTO sync_state VALUES (?1, NULL)", &[&Blob(cursor)])?;
-    write_key_changes(&*sql, key_changes)?;
+    sql.execute_statement(
+        "INSERT INTO sync_state (cursor) VALUES (?1)",
+        &[&Blob(cursor)],
+    )?;
+    write_key_changes(&*sql, &account.committees.list_changes())?;
+    initialize(&Store {
+        sql: &*sql,
+        storage,
+        account,
+        now_ms: cursor.timestamp_ms(),
+    })?;
     sql.commit()?;
     Ok(true)
 }

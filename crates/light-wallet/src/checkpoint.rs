@@ -1,0 +1,325 @@
+//! Fetches checkpoints of the home shard, and commits what the wallet has found under one.
+//!
+//! The store keeps the paths of all notes under one checkpoint, the cursor. Another process may move
+//! it during a sync. Complete groups never change, so one more path then connects the two checkpoints.
+
+use std::sync::Arc;
+
+use shardnote_pir::{Exchange, Manifest, ManifestExchange, Scope};
+use shardnote_protocol::{
+    compact::{Checkpoint, NetworkStatus},
+    spend_context::{CompleteGroups, LeafCounts, MAX_MINT_LAG_EPOCH_COUNT, SpendContextRequest},
+    tree::Frontier,
+    witness::TreeKind,
+};
+use shardnote_wallet_core::{
+    error::{GatewayFault, Result, WalletError},
+    gateways::{AttemptError, Gateway},
+    platform::MaybeSendSync,
+    store::{Cursor, ShardStatuses, Store, SyncedBlock},
+};
+
+use crate::operators::OperatorPool;
+
+/// The most gateways that a wallet asks for a checkpoint that looks old.
+const COMPARED_GATEWAY_COUNT: usize = 3;
+const TREES: [TreeKind; 2] = [TreeKind::Local, TreeKind::Receipt];
+
+/// A verified checkpoint, with the complete groups on the paths of the notes found under it.
+#[derive(Clone)]
+pub(crate) struct VerifiedCheckpoint {
+    pub cursor: Cursor,
+    pub groups: CompleteGroups,
+    pub newest_status: Option<NetworkStatus>,
+    /// The first block and the first local leaf of the tail, if the request asked for them.
+    pub tail_start: Option<TailStart>,
+}
+
+/// The start of the home shard's batches that are neither minted nor read.
+#[derive(Clone, Copy)]
+pub(crate) struct TailStart {
+    pub height: u64,
+    pub position: u64,
+}
+
+impl VerifiedCheckpoint {
+    pub fn new(checkpoint: Checkpoint, groups: CompleteGroups) -> Self {
+        Self {
+            cursor: Cursor::from_checkpoint(checkpoint),
+            groups,
+            newest_status: None,
+            tail_start: None,
+        }
+    }
+
+    /// Returns the frontier that `tree` had at `leaf_count`, if the groups on that path are known.
+    pub fn rewind_frontier(&self, tree: TreeKind, leaf_count: u64) -> Option<Frontier> {
+        self.cursor
+            .get_frontier(tree)
+            .rewind(leaf_count, |id| self.groups.get(&(tree, id)).copied())
+    }
+}
+
+pub(crate) fn get_leaf_counts(cursor: &Cursor) -> LeafCounts {
+    LeafCounts {
+        local: cursor.local_frontier.leaf_count(),
+        receipt: cursor.receipt_frontier.leaf_count(),
+    }
+}
+
+/// Fails if two certified blocks cannot belong to one chain. Otherwise returns the leaf counts of
+/// the older one if `groups` lack its path to the newer one.
+fn connect_cursors(
+    stored: &Cursor,
+    served: &Cursor,
+    groups: &CompleteGroups,
+) -> Result<Option<LeafCounts>> {
+    let [older, newer] = if stored.height() <= served.height() {
+        [stored, served]
+    } else {
+        [served, stored]
+    };
+    let mut is_consistent = older.height() < newer.height() || older.header == newer.header;
+    let mut is_connected = true;
+    for tree in TREES {
+        let (old_frontier, new_frontier) = (older.get_frontier(tree), newer.get_frontier(tree));
+        is_consistent &= old_frontier.leaf_count() <= new_frontier.leaf_count();
+        match new_frontier.rewind(old_frontier.leaf_count(), |id| {
+            groups.get(&(tree, id)).copied()
+        }) {
+            Some(frontier) => is_consistent &= frontier == *old_frontier,
+            None => is_connected = false,
+        }
+    }
+    if !is_consistent {
+        return Err(WalletError::HistoryConflict {
+            height: stored.height(),
+        });
+    }
+    Ok((!is_connected).then(|| get_leaf_counts(older)))
+}
+
+impl OperatorPool {
+    /// Moves all notes to the newest checkpoint, and stores the status of all shards.
+    pub async fn update_cursor(&self) -> Result<()> {
+        let checkpoint = self.fetch_checkpoint(None).await?;
+        self.commit_findings(checkpoint, |_| Ok(())).await
+    }
+
+    /// Returns a checkpoint that is not older than the cursor, with the paths from the cursor. With
+    /// `read_block`, it also locates the tail after that block.
+    pub async fn fetch_checkpoint(
+        &self,
+        read_block: Option<SyncedBlock>,
+    ) -> Result<VerifiedCheckpoint> {
+        let (context, stored) = (&self.context, &self.context.read_cursor().await?);
+        let request = |gateway: Arc<Gateway>| async move {
+            Ok::<_, AttemptError>((
+                self.request_checkpoint(&gateway, stored, 0, None, read_block)
+                    .await?,
+                gateway,
+            ))
+        };
+        let (mut checkpoint, mut source) = self.run_on_gateway(request).await?;
+        // Either `source` is behind, or the shard or the device's clock. Other gateways tell which.
+        let max_lag_ms = MAX_MINT_LAG_EPOCH_COUNT * context.genesis().timing.epoch_ms;
+        for gateway in context
+            .gateways
+            .list_by_preference()
+            .into_iter()
+            .take(COMPARED_GATEWAY_COUNT)
+        {
+            let overdue_at_ms = checkpoint.cursor.timestamp_ms().saturating_add(max_lag_ms);
+            if context.clock.unix_time_ms() > overdue_at_ms
+                && !Arc::ptr_eq(&gateway, &source)
+                && let Ok(other) = request(gateway).await
+                && other.0.cursor.height() > checkpoint.cursor.height()
+            {
+                if other.0.cursor.timestamp_ms() > overdue_at_ms {
+                    source.mark_failed();
+                }
+                (checkpoint, source) = other;
+            }
+        }
+        Ok(checkpoint)
+    }
+
+    /// Returns the complete groups on the paths of the leaves at `counts`, under a checkpoint that
+    /// has `min_height` and is not older than the cursor.
+    pub async fn fetch_groups(
+        &self,
+        counts: LeafCounts,
+        min_height: u64,
+    ) -> Result<CompleteGroups> {
+        let stored = &self.context.read_cursor().await?;
+        let checkpoint = self.run_on_gateway(|gateway| async move {
+            self.request_checkpoint(&gateway, stored, min_height, Some(counts), None)
+                .await
+        });
+        Ok(checkpoint.await?.groups)
+    }
+
+    /// Returns a checkpoint and the manifest of `scope` under it. Rule LIGHT-5: unless `scope` is
+    /// that of a check, the checkpoint is at least as new as each peer's first answer.
+    pub async fn fetch_manifest(
+        &self,
+        scope: Scope,
+        read_block: Option<SyncedBlock>,
+    ) -> Result<(VerifiedCheckpoint, Manifest)> {
+        let stored = &self.context.read_cursor().await?;
+        self.run_on_group(|group| async move {
+            let mut checkpoint = self
+                .request_checkpoint(&group.entry, stored, 0, None, read_block)
+                .await?;
+            let mut is_height_confirmed = !matches!(scope, Scope::Sync(_));
+            loop {
+                let frontier = checkpoint.cursor.receipt_frontier.clone();
+                let mut exchange = ManifestExchange::new(scope, self.context.shard(), &frontier);
+                self.send_calls(&group, &mut exchange, 2 * self.timeout())
+                    .await?;
+                let manifest = exchange
+                    .finish()
+                    .map_err(|error| group.attribute_error(error))?;
+                let peer_heights = manifest.peer_heights().into_iter().zip(0..);
+                let (peer_height, peer_index) = peer_heights.max().unwrap_or_default();
+                if !is_height_confirmed && peer_height > checkpoint.cursor.height() {
+                    is_height_confirmed = true;
+                    checkpoint = match self
+                        .request_checkpoint(&group.entry, stored, peer_height, None, read_block)
+                        .await
+                    {
+                        // One peer alone may be lying.
+                        Err(AttemptError::Gateway(GatewayFault::Behind { height }))
+                            if manifest
+                                .peer_heights()
+                                .iter()
+                                .filter(|&&other| other > height)
+                                .count()
+                                == 1 =>
+                        {
+                            return Err(group
+                                .blame_peer(peer_index, "claims a block that no other operator has")
+                                .into());
+                        }
+                        result => result?,
+                    };
+                }
+                if checkpoint.cursor.receipt_frontier == frontier {
+                    return Ok((checkpoint, manifest));
+                }
+            }
+        })
+        .await
+    }
+
+    /// Asks `gateway` until it serves a checkpoint that has `min_height` and is not older than `stored`.
+    async fn request_checkpoint(
+        &self,
+        gateway: &Gateway,
+        stored: &Cursor,
+        min_height: u64,
+        old_counts: Option<LeafCounts>,
+        read_block: Option<SyncedBlock>,
+    ) -> Result<VerifiedCheckpoint, AttemptError> {
+        let (context, timeout) = (&self.context, self.timeout());
+        let request = SpendContextRequest {
+            shard: context.shard(),
+            old_counts: old_counts.unwrap_or_else(|| get_leaf_counts(stored)),
+            read_batch_count: read_block.map(|block| block.batch_count),
+        };
+        let started_at = context.clock.monotonic_time();
+        let reply = loop {
+            let call =
+                gateway.retry_while_overloaded(|| gateway.client.get_spend_context(&request));
+            let reply = gateway.await_with_timeout(timeout, call).await?;
+            self.record_reply();
+            let served = Cursor::from_checkpoint(reply.update.checkpoint.clone());
+            if let Err(conflict) = connect_cursors(stored, &served, &CompleteGroups::new()) {
+                reply
+                    .update
+                    .checkpoint
+                    .verify(context.committees(), request.shard)?;
+                return Err(conflict.into());
+            }
+            if served.height() >= min_height.max(stored.height()) {
+                break reply;
+            }
+            if served.timestamp_ms() > stored.timestamp_ms() {
+                return Err(GatewayFault::OtherHistory {
+                    height: served.height(),
+                    verified_height: stored.height(),
+                }
+                .into());
+            }
+            if context.clock.measure_since(started_at) >= timeout {
+                return Err(GatewayFault::Behind {
+                    height: served.height(),
+                }
+                .into());
+            }
+            context.clock.sleep(context.get_epoch_duration(1) / 8).await;
+        };
+        let groups = reply.verify(context.committees(), &request)?;
+        let minted_status = reply.minted_status.as_ref();
+        let home_status =
+            minted_status.and_then(|status| status.shards.get(usize::from(request.shard.0)));
+        let read_height = home_status
+            .map(|status| status.height)
+            .max(read_block.map(|block| block.height));
+        let tail_start = request.find_tail_start(minted_status).zip(read_height);
+        Ok(VerifiedCheckpoint {
+            newest_status: reply.newest_status,
+            tail_start: tail_start.map(|(position, height)| TailStart {
+                height: height + 1,
+                position,
+            }),
+            ..VerifiedCheckpoint::new(reply.update.checkpoint, groups)
+        })
+    }
+
+    /// Runs `apply`, which may store notes under `checkpoint`, in one database transaction with the
+    /// update of all paths. The cursor becomes the newer of the stored one and `checkpoint`.
+    pub async fn commit_findings(
+        &self,
+        checkpoint: VerifiedCheckpoint,
+        apply: impl Fn(&Store) -> Result<()> + MaybeSendSync + 'static,
+    ) -> Result<()> {
+        let VerifiedCheckpoint {
+            cursor,
+            mut groups,
+            newest_status,
+            ..
+        } = checkpoint;
+        let min_height = cursor.height();
+        let commit = Arc::new(move |store: &Store, groups: &CompleteGroups| {
+            let stored = store.read_cursor()?;
+            if let Some(old_counts) = connect_cursors(&stored, &cursor, groups)? {
+                return Ok(Some(old_counts));
+            }
+            if cursor.height() > stored.height() {
+                store.write_cursor(&cursor)?;
+            }
+            apply(store)?;
+            for (&(tree, id), &group) in groups {
+                store.write_needed_group(tree, id, group)?;
+            }
+            if let Some(status) = &newest_status {
+                store.write_shard_statuses(&ShardStatuses::new(status.clone()))?;
+            }
+            store.settle_payments()?;
+            Ok::<_, WalletError>(None)
+        });
+        loop {
+            let commit = Arc::clone(&commit);
+            let missing_path;
+            (missing_path, groups) = self
+                .context
+                .write_store(move |store| Ok((commit(store, &groups)?, groups)))
+                .await?;
+            let Some(old_counts) = missing_path else {
+                return Ok(());
+            };
+            groups.extend(self.fetch_groups(old_counts, min_height).await?);
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! The head: the change note that every transaction of a light wallet spends and replaces.
+//!
+//! Two devices that pay from one head publish the same nullifier, so the ledger saves only one of
+//! their transactions. The saved heads form a chain, from which every device learns all spends.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use shardnote_protocol::{
+    address::Address,
+    builder::derive_dummy_input,
+    encryption::OpenedNote,
+    keys::Diversifier,
+    note::{Nullifier, derive_rho},
+    text::Memo,
+    transaction::Shape,
+    witness::InputWitness,
+};
+use shardnote_wallet_core::account::Account;
+
+use crate::keys::{AddressNonce, KeyId, TagId};
+
+/// The most notes that a transaction spends besides the head.
+pub(crate) const MAX_LISTED_NOTE_COUNT: usize = Shape::Sweep.input_count() - 1;
+
+/// The first bytes of a nullifier. Without the viewing key, no payer can aim for a collision.
+pub(crate) type NullifierPrefix = [u8; 8];
+
+/// The newest head that a device knows.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Head {
+    pub nullifier: Nullifier,
+}
+
+/// Rule HEAD-3: what the memo of a head says about its transaction.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct HeadMemo {
+    /// Unused entries are zero.
+    spent_prefixes: [NullifierPrefix; MAX_LISTED_NOTE_COUNT],
+    /// The index of the head among the outputs of its transaction.
+    pub output_index: u8,
+    pub output_count: u8,
+}
+
+pub(crate) fn get_nullifier_prefix(nullifier: Nullifier) -> NullifierPrefix {
+    *nullifier
+        .0
+        .to_bytes()
+        .first_chunk()
+        .expect("a nullifier is longer than its prefix")
+}
+
+/// Returns the zero-value note that the wallet's first transaction spends.
+pub(crate) fn derive_first_head_input(account: &Account) -> InputWitness {
+    derive_dummy_input(
+        &account.viewing_key,
+        account.genesis.id(),
+        account.shard,
+        b"first head",
+    )
+}
+
+pub(crate) fn derive_head_diversifier(account: &Account) -> Diversifier {
+    KeyId::HEAD.derive_diversifier(account, AddressNonce::default())
+}
+
+pub(crate) fn derive_head_address(account: &Account) -> Address {
+    KeyId::HEAD.derive_address(account, AddressNonce::default())
+}
+
+impl Head {
+    pub fn derive_first(account: &Account) -> Self {
+        let input = derive_first_head_input(account);
+        Self {
+            nullifier: input
+                .note
+                .derive_nullifier(account.viewing_key.nullifier_key),
+        }
+    }
+
+    /// Rule HEAD-2: returns the next head if `opened`, a hit under `tag`, is an output of the
+    /// transaction that spent this head. The circuit enforces `rho`, so that takes the spending key.
+    pub fn find_successor(
+        &self,
+        account: &Account,
+        tag: TagId,
+        opened: &OpenedNote,
+    ) -> Option<(Self, HeadMemo)> {
+        let memo = HeadMemo::deserialize(&mut opened.memo.as_bytes().as_slice()).ok()?;
+        let is_successor = tag.key == KeyId::HEAD
+            && opened.diversifier == derive_head_diversifier(account)
+            && opened.note.shard == account.shard
+            && opened.note.rho
+                == derive_rho(account.shard, self.nullifier, memo.output_index.into());
+        is_successor.then(|| {
+            let nullifier = opened
+                .note
+                .derive_nullifier(account.viewing_key.nullifier_key);
+            (Self { nullifier }, memo)
+        })
+    }
+}
+
+impl HeadMemo {
+    /// `spent_notes` are the at most [`MAX_LISTED_NOTE_COUNT`] inputs besides the head and dummies.
+    pub fn new(spent_notes: &[Nullifier], output_index: usize, output_count: usize) -> Self {
+        let mut memo = Self {
+            output_index: output_index as u8,
+            output_count: output_count as u8,
+            ..Self::default()
+        };
+        for (index, &nullifier) in spent_notes.iter().enumerate() {
+            memo.spent_prefixes[index] = get_nullifier_prefix(nullifier);
+        }
+        memo
+    }
+
+    pub fn list_spent_prefixes(&self) -> impl Iterator<Item = NullifierPrefix> {
+        self.spent_prefixes
+            .into_iter()
+            .filter(|prefix| *prefix != NullifierPrefix::default())
+    }
+
+    pub fn to_memo(&self) -> Memo {
+        let mut bytes = [0; 64];
+        self.serialize(&mut bytes.as_mut_slice())
+            .expect("58 bytes fit a memo");
+        Memo::from_bytes(bytes)
+    }
+}

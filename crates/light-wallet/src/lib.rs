@@ -1,0 +1,39 @@
+//! The light wallet, which finds its payments by private queries instead of scanning. It has no
+//! I/O, clock or threads, and builds for wasm32. `docs/light-wallet.md` describes the design.
+//!
+//! | Modules | Job |
+//! |---|---|
+//! | `keys`, `head`, `search`, `rounds`, `funding` | The rules, as pure functions |
+//! | `state`, `apply`, `issue`, `plan` | The rules over the store, within one transaction |
+//! | `operators`, `checkpoint` | Failover, timers and verified checkpoints |
+//! | `tables`, `blocks`, `epochs` | The sources of hits: queries, the tail and a scan |
+//! | `sync`, `check`, `follow` | A complete sync, a wait for income, and an own payment |
+
+mod apply;
+mod backend;
+mod blocks;
+mod check;
+mod checkpoint;
+mod disclosure;
+mod epochs;
+mod follow;
+mod funding;
+mod head;
+mod hit;
+mod issue;
+mod keys;
+mod operators;
+mod plan;
+mod rounds;
+mod search;
+mod state;
+mod sync;
+mod tables;
+
+pub use self::{
+    backend::LightBackend,
+    disclosure::verify_request_tag,
+    issue::issue_default_request,
+    operators::check_operator_count,
+    state::{ReadMethod, initialize_store},
+};

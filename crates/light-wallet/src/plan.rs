@@ -1,0 +1,261 @@
+//! Rule HEAD-1: plans transactions that spend the head as input 0 and create the next one.
+
+use shardnote_protocol::{
+    builder::{InputOrder, PlannedOutput, TransactionPlan},
+    chain::ChainId,
+    encryption::OutputRole,
+    genesis::Genesis,
+    keys::SpendingKey,
+    note::Nullifier,
+    request::get_anchor_day,
+    text::PaymentId,
+    transaction::Shape,
+};
+use shardnote_wallet_core::{
+    error::{Result, WalletError},
+    plan::{DueRequest, Operation, Plan, ReservedPlan, Step, generate_payment_id},
+    store::{ReservationTerms, Resource, Store, sql::Blob},
+};
+
+use crate::{
+    funding::{FundingStep, Funds, Requirement},
+    head::{Head, HeadMemo, MAX_LISTED_NOTE_COUNT, derive_first_head_input, derive_head_address},
+    state::{LightState, read_next_head_tag},
+};
+
+/// The head, and the largest of the other notes.
+pub(crate) struct Holdings {
+    head: Head,
+    pub head_value: u64,
+    pub nullifiers: Vec<Nullifier>,
+    pub values: Vec<u64>,
+}
+
+impl Holdings {
+    /// Reads at most `max_note_count` notes besides the head, or all.
+    pub fn read(store: &Store, max_note_count: Option<usize>) -> Result<Self> {
+        let head = LightState::read(store)?.head;
+        let notes = store.sql.query_rows(
+            "SELECT nullifier, value FROM notes WHERE nullifier != ?1
+             ORDER BY value DESC, nullifier DESC LIMIT IFNULL(?2, -1)",
+            &[&Blob(head.nullifier), &max_note_count],
+            |row| Ok((row.get_blob::<Nullifier>(0)?, row.get::<u64>(1)?)),
+        )?;
+        let (nullifiers, values) = notes.into_iter().unzip();
+        let head_value = store
+            .read_note(head.nullifier)?
+            .map_or(0, |owned| owned.opening.note.value);
+        Ok(Self {
+            head,
+            head_value,
+            nullifiers,
+            values,
+        })
+    }
+
+    fn funds(&self) -> Funds<'_> {
+        Funds {
+            head_value: self.head_value,
+            note_values: &self.values,
+        }
+    }
+}
+
+/// Reserves the transaction of `request`, or asks for the sweep that must precede it.
+pub(crate) fn plan_transaction(store: &Store, request: DueRequest) -> Result<Step> {
+    let DueRequest {
+        id,
+        operation,
+        resources,
+    } = request;
+    let Operation::Private(outputs) = operation else {
+        return Err(WalletError::LightClearAccount);
+    };
+    // Other devices would not find any change besides the head.
+    if outputs
+        .iter()
+        .any(|output| output.role == OutputRole::Change)
+    {
+        return Err(WalletError::LightSplit);
+    }
+    let (holdings, fee) = (
+        Holdings::read(store, Some(MAX_LISTED_NOTE_COUNT))?,
+        store.account.genesis.fee,
+    );
+    if is_reserved(store, holdings.head)? {
+        return Ok(Step::Wait);
+    }
+    match holdings
+        .funds()
+        .select_step(compute_requirement(store, &outputs), fee.0)
+    {
+        Some(FundingStep::Pay { note_count }) => {
+            let notes = holdings.nullifiers[..note_count].to_vec();
+            reserve_transaction(store, id, resources, holdings.head, notes, outputs)
+        }
+        Some(FundingStep::Sweep { note_count })
+            if count_transactions(store, [outputs.clone()])?.is_some() =>
+        {
+            Ok(Step::Sweep(vec![
+                holdings.nullifiers[..note_count].to_vec(),
+            ]))
+        }
+        _ => Err(WalletError::InsufficientPrivateFunds { fee }),
+    }
+}
+
+/// Reserves the transaction that merges the first of `inputs` into the head.
+pub(crate) fn plan_sweep(store: &Store, inputs: &[Nullifier]) -> Result<Step> {
+    let head = LightState::read(store)?.head;
+    if is_reserved(store, head)? {
+        return Ok(Step::Wait);
+    }
+    let notes = inputs
+        .iter()
+        .copied()
+        .filter(|&input| input != head.nullifier);
+    let notes: Vec<_> = notes.take(MAX_LISTED_NOTE_COUNT).collect();
+    for &nullifier in &notes {
+        if store.read_note(nullifier)?.is_none() {
+            return Ok(Step::Skip);
+        }
+    }
+    reserve_transaction(
+        store,
+        generate_payment_id(),
+        Vec::new(),
+        head,
+        notes,
+        Vec::new(),
+    )
+}
+
+/// Divides `wages` into the outputs of transactions. A lone wage is padded, because the smaller
+/// shape would show the exact headcount.
+pub(crate) fn list_payouts(
+    store: &Store,
+    wages: &[PlannedOutput],
+) -> impl Iterator<Item = Vec<PlannedOutput>> {
+    wages
+        .chunks(Operation::MAX_OUTPUT_COUNT)
+        .map(|payout| match payout {
+            [wage] => vec![
+                wage.clone(),
+                PlannedOutput::new(store.account.generate_address(), 0, OutputRole::Padding),
+            ],
+            _ => payout.to_vec(),
+        })
+}
+
+/// Counts `transactions` and the sweeps that they need. Returns `None` if the funds are lacking.
+pub(crate) fn count_transactions(
+    store: &Store,
+    transactions: impl IntoIterator<Item = Vec<PlannedOutput>>,
+) -> Result<Option<usize>> {
+    let requirements = transactions
+        .into_iter()
+        .map(|outputs| compute_requirement(store, &outputs));
+    Ok(Holdings::read(store, None)?
+        .funds()
+        .count_transactions(requirements, store.account.genesis.fee.0))
+}
+
+/// Returns the most inputs, the head included, of a transaction with `output_count` other outputs.
+pub(crate) fn get_max_input_count(output_count: usize) -> usize {
+    let shapes = Shape::ALL
+        .into_iter()
+        .filter(|shape| output_count < shape.output_count());
+    shapes.map(Shape::input_count).max().unwrap_or(1)
+}
+
+fn compute_requirement(store: &Store, outputs: &[PlannedOutput]) -> Requirement {
+    let values = outputs
+        .iter()
+        .map(|output| output.value)
+        .chain([store.account.genesis.fee.0]);
+    Requirement {
+        total: values.map(u128::from).sum(),
+        max_note_count: get_max_input_count(outputs.len()) - 1,
+    }
+}
+
+fn is_reserved(store: &Store, head: Head) -> Result<bool> {
+    Ok(store
+        .find_lock_holder(&Resource::Note(head.nullifier))?
+        .is_some())
+}
+
+fn reserve_transaction(
+    store: &Store,
+    id: PaymentId,
+    mut resources: Vec<Resource>,
+    head: Head,
+    notes: Vec<Nullifier>,
+    mut outputs: Vec<PlannedOutput>,
+) -> Result<Step> {
+    store.check_restored()?;
+    let (account, cursor) = (store.account, store.read_cursor()?);
+    let (anchor, anchor_opening) = (cursor.header.as_ref())
+        .and_then(|header| Some((header, header.anchor_opening()?)))
+        .ok_or(WalletError::NotSynced {
+            chain: ChainId::Shard(account.shard),
+        })?;
+    let day = get_anchor_day(anchor).map_err(|_| WalletError::ShardNotUpgraded)?;
+    let head_tag = read_next_head_tag(store, day)?;
+    store.assign_tags(&mut outputs, anchor)?;
+    let mut inputs = vec![match store.read_note(head.nullifier)? {
+        Some(_) => store.build_input(&cursor, head.nullifier)?,
+        None => derive_first_head_input(account),
+    }];
+    for &nullifier in &notes {
+        inputs.push(store.build_input(&cursor, nullifier)?);
+    }
+    let mut plan = TransactionPlan {
+        anchor_opening,
+        payment_id: id.clone(),
+        inputs,
+        outputs,
+        change_address: derive_head_address(account),
+        change_tag: None,
+        clear_leg: None,
+    };
+    // The builder would omit change of value 0.
+    let change_total = plan.compute_change(&account.genesis)?;
+    plan.outputs.push(PlannedOutput {
+        tag: Some(head_tag.derive_signing_key(account)),
+        ..PlannedOutput::new(
+            plan.change_address.clone(),
+            change_total,
+            OutputRole::Change,
+        )
+    });
+    resources.extend(
+        notes
+            .iter()
+            .chain([&head.nullifier])
+            .copied()
+            .map(Resource::Note),
+    );
+    let reservation = store.insert_reservation(&ReservationTerms {
+        resources,
+        anchor_timestamp_ms: cursor.timestamp_ms(),
+        change_total,
+    })?;
+    let build = move |genesis: &Genesis, key: &SpendingKey| {
+        let rng = &mut rand::rng();
+        let mut arranged = plan.arrange(genesis, key.viewing_key(), InputOrder::KeepFirst, rng)?;
+        let outputs = arranged.outputs();
+        let head_index = outputs
+            .iter()
+            .position(|output| output.role == OutputRole::Change);
+        let head_index = head_index.expect("the plan has a head");
+        let memo = HeadMemo::new(&notes, head_index, outputs.len());
+        arranged.set_memo(head_index, memo.to_memo());
+        arranged.encrypt(genesis, key, rng)
+    };
+    let plan = Plan::Private {
+        id,
+        build: Box::new(build),
+    };
+    Ok(Step::Prove(Box::new(ReservedPlan { reservation, plan })))
+}

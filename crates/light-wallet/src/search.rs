@@ -1,0 +1,112 @@
+//! Rule TAG-6: the one search for the wallet's tags, in a tag table, a window or a batch.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::{
+    head::Head,
+    keys::{KeyId, Series, TagId},
+};
+
+/// What decides which tags a device looks up. A search extends it with each match.
+#[derive(Clone)]
+pub(crate) struct TagSearch {
+    /// For each series, the index after the highest used one.
+    pub unused_indexes: BTreeMap<Series, u64>,
+    /// For each day and key, the counter after the highest one with a hit.
+    pub hit_counts: BTreeMap<(u64, KeyId), u64>,
+    /// `None` in a check, which never reads a head.
+    pub head: Option<Head>,
+    /// For each day, the number of applied heads, which is the counter of the next one.
+    pub head_counts: BTreeMap<u64, u64>,
+    /// The tags of the applied heads whose accept mask is unknown.
+    pub undecided_tags: BTreeSet<TagId>,
+}
+
+impl TagSearch {
+    /// Calls `has_match` for each tag of `day` that the device must look up, including those that
+    /// earlier matches add. Only a match that `is_minted` makes its index used.
+    pub fn search_day(
+        &mut self,
+        day: u64,
+        is_minted: bool,
+        mut has_match: impl FnMut(TagId) -> bool,
+    ) {
+        if self.head.is_some() {
+            for &tag in self.undecided_tags.iter().filter(|tag| tag.day == day) {
+                has_match(tag);
+            }
+            let counter = self.head_counts.get(&day).copied().unwrap_or(0);
+            self.search_counters(
+                TagId {
+                    day,
+                    key: KeyId::HEAD,
+                    counter,
+                },
+                &mut has_match,
+            );
+        }
+        for series in Series::list_payable(day) {
+            let mut unused_index = self.get_unused_index(series);
+            let mut index = 0;
+            while index < unused_index + series.gap_limit() {
+                let first_tag = TagId {
+                    day,
+                    key: KeyId { series, index },
+                    counter: 0,
+                };
+                index += 1;
+                if self.search_counters(first_tag, &mut has_match) && is_minted {
+                    unused_index = unused_index.max(index);
+                }
+            }
+            self.unused_indexes.insert(series, unused_index);
+        }
+    }
+
+    /// Adds the matches of `earlier`, a search of the same sync that is not committed yet.
+    pub fn merge_earlier(&mut self, earlier: Self) {
+        merge_maxima(&mut self.unused_indexes, earlier.unused_indexes);
+        merge_maxima(&mut self.hit_counts, earlier.hit_counts);
+    }
+
+    pub fn get_unused_index(&self, series: Series) -> u64 {
+        self.unused_indexes.get(&series).copied().unwrap_or(0)
+    }
+
+    pub fn get_hit_count(&self, day: u64, key: KeyId) -> u64 {
+        self.hit_counts.get(&(day, key)).copied().unwrap_or(0)
+    }
+
+    /// Searches from `first_tag` up to the first counter that has no match here or in an earlier
+    /// search. Tells whether `first_tag` itself has a match.
+    fn search_counters(
+        &mut self,
+        first_tag: TagId,
+        has_match: &mut impl FnMut(TagId) -> bool,
+    ) -> bool {
+        let mut hit_count = self.get_hit_count(first_tag.day, first_tag.key);
+        let mut has_first_match = false;
+        for counter in first_tag.counter.. {
+            if has_match(TagId {
+                counter,
+                ..first_tag
+            }) {
+                has_first_match |= counter == first_tag.counter;
+                hit_count = hit_count.max(counter + 1);
+                self.hit_counts
+                    .insert((first_tag.day, first_tag.key), hit_count);
+            }
+            if counter >= hit_count {
+                break;
+            }
+        }
+        has_first_match
+    }
+}
+
+fn merge_maxima<K: Ord>(maxima: &mut BTreeMap<K, u64>, other: BTreeMap<K, u64>) {
+    for (key, value) in other {
+        let maximum = maxima.entry(key).or_default();
+        *maximum = value.max(*maximum);
+    }
+}

@@ -1,0 +1,218 @@
+//! Rule LIGHT-6: a sync runs until it has read every minted batch and the tail.
+
+use std::ops::RangeInclusive;
+
+use shardnote_pir::{Manifest, Scope};
+use shardnote_wallet_core::{
+    backend::SyncProgress,
+    error::Result,
+    platform::Callback,
+    store::{Store, SyncedBlock},
+};
+
+use crate::{
+    apply::apply_hits,
+    blocks::BatchSearcher,
+    checkpoint::VerifiedCheckpoint,
+    hit::Hit,
+    issue::skip_unpaid_indexes,
+    operators::{DECODING_TICKS_PER_EPOCH, OperatorPool},
+    search::TagSearch,
+    state::{LightState, ReadPosition, ScanStart, read_search},
+    tables::TableReader,
+};
+
+/// Runs the syncs of one wallet. Any number may run at once.
+#[derive(Clone)]
+pub(crate) struct Synchronizer {
+    pub pool: OperatorPool,
+    pub on_progress: Option<Callback<SyncProgress>>,
+}
+
+/// The uncommitted result of reading the tables of one manifest.
+#[derive(Default)]
+struct TableFindings {
+    hits: Vec<Hit>,
+    search: Option<TagSearch>,
+    next_position: Option<ReadPosition>,
+}
+
+impl Synchronizer {
+    /// Runs a complete sync. It commits as it goes, so an interrupted one resumes.
+    pub async fn sync_completely(&self) -> Result<()> {
+        let pool = &self.pool;
+        let (position, read_block) = self.read_position().await?;
+        let mut cursor = match position {
+            ReadPosition::Tables(cursor) => cursor,
+            ReadPosition::Scan(start) => return self.scan_ledger(start, read_block).await,
+        };
+        let mut first_leaf = None;
+        loop {
+            let (mut checkpoint, manifest) = pool
+                .fetch_manifest(Scope::Sync(cursor), Some(read_block))
+                .await?;
+            let first_leaf = *first_leaf.get_or_insert(manifest.leaf_range().start);
+            let leaves = first_leaf..=checkpoint.cursor.receipt_frontier.leaf_count();
+            self.report_progress(manifest.leaf_range().start, leaves.clone());
+            let findings = self.read_tables(&manifest, &mut checkpoint).await?;
+            if manifest.is_complete() {
+                self.finish_sync(checkpoint, findings).await?;
+                self.report_progress(*leaves.end(), leaves);
+                return Ok(());
+            }
+            self.commit_tables(checkpoint, findings, None).await?;
+            cursor = manifest.next_cursor().unwrap_or(cursor);
+        }
+    }
+
+    /// Reads the days that have ended. It reads no tail, so it never fails a transaction.
+    pub async fn sync_closed_days(&self) -> Result<()> {
+        let (ReadPosition::Tables(mut cursor), _) = self.read_position().await? else {
+            return self.sync_completely().await;
+        };
+        loop {
+            let (mut checkpoint, manifest) = self
+                .pool
+                .fetch_manifest(Scope::ClosedDays(cursor), None)
+                .await?;
+            if manifest.tag_tables().is_empty() {
+                return Ok(());
+            }
+            let findings = self.read_tables(&manifest, &mut checkpoint).await?;
+            self.commit_tables(checkpoint, findings, None).await?;
+            // The cursor stays before a closed table whose batches are not all minted.
+            match manifest.next_cursor() {
+                Some(next_cursor) if next_cursor != cursor => cursor = next_cursor,
+                _ => return Ok(()),
+            }
+        }
+    }
+
+    /// Reports that the sync has reached `position` in `range`.
+    pub fn report_progress(&self, position: u64, range: RangeInclusive<u64>) {
+        let (start, end) = (*range.start().min(range.end()), *range.end());
+        if let Some(callback) = &self.on_progress {
+            callback(SyncProgress {
+                start_height: start,
+                height: position.clamp(start, end),
+                target_height: end,
+            });
+        }
+    }
+
+    async fn read_position(&self) -> Result<(ReadPosition, SyncedBlock)> {
+        let read = |store: &Store| {
+            Ok((
+                LightState::read(store)?.position,
+                store.read_synced_block()?,
+            ))
+        };
+        self.pool.context.read_store(read).await
+    }
+
+    async fn scan_ledger(&self, start: ScanStart, read_block: SyncedBlock) -> Result<()> {
+        let mut checkpoint = self.pool.fetch_checkpoint(Some(read_block)).await?;
+        let first_epoch = match start {
+            ScanStart::Epoch(epoch) => epoch,
+            ScanStart::Day(day) => self.pool.find_first_epoch(&checkpoint, day).await?,
+        };
+        let (mut epoch, mut segment_count) = (first_epoch, 0);
+        while epoch <= checkpoint.cursor.minted_epoch() {
+            epoch = self.pool.scan_epochs(&checkpoint, epoch).await?;
+            segment_count += 1;
+            self.report_progress(epoch - 1, first_epoch..=checkpoint.cursor.minted_epoch());
+            // The ledger has grown during a long scan.
+            if epoch > checkpoint.cursor.minted_epoch() && segment_count > 1 {
+                (checkpoint, segment_count) =
+                    (self.pool.fetch_checkpoint(Some(read_block)).await?, 0);
+            }
+        }
+        let next_position = Some(ReadPosition::Scan(ScanStart::Epoch(epoch)));
+        self.finish_sync(
+            checkpoint,
+            TableFindings {
+                next_position,
+                ..TableFindings::default()
+            },
+        )
+        .await
+    }
+
+    async fn read_tables(
+        &self,
+        manifest: &Manifest,
+        checkpoint: &mut VerifiedCheckpoint,
+    ) -> Result<TableFindings> {
+        let next_position = manifest.next_cursor().map(ReadPosition::Tables);
+        let Some(&first_day) = manifest
+            .tag_tables()
+            .iter()
+            .flat_map(|table| &table.days)
+            .min()
+        else {
+            return Ok(TableFindings {
+                next_position,
+                ..TableFindings::default()
+            });
+        };
+        let mut search = self
+            .pool
+            .context
+            .read_store(move |store| read_search(store, first_day))
+            .await?;
+        let hits = TableReader::new(&self.pool, manifest)
+            .read_tables(&mut search, &mut checkpoint.groups)
+            .await?;
+        Ok(TableFindings {
+            hits,
+            search: Some(search),
+            next_position,
+        })
+    }
+
+    /// Reads the tail, and commits it with `findings`, which reach the checkpoint's minted leaf count.
+    async fn finish_sync(
+        &self,
+        mut checkpoint: VerifiedCheckpoint,
+        mut findings: TableFindings,
+    ) -> Result<()> {
+        let searcher = BatchSearcher::new(findings.search.take(), true);
+        findings
+            .hits
+            .extend(self.pool.read_tail(&mut checkpoint, searcher).await?);
+        let synced_block = SyncedBlock::from_cursor(&checkpoint.cursor);
+        self.commit_tables(checkpoint, findings, Some(synced_block))
+            .await
+    }
+
+    async fn commit_tables(
+        &self,
+        checkpoint: VerifiedCheckpoint,
+        findings: TableFindings,
+        synced_block: Option<SyncedBlock>,
+    ) -> Result<()> {
+        let apply = move |store: &Store| {
+            apply_hits(store, &findings.hits)?;
+            if let Some(position) = findings.next_position {
+                LightState::write_position(store, position)?;
+            }
+            synced_block.map_or(Ok(()), |block| record_complete_sync(store, block))
+        };
+        self.pool.commit_findings(checkpoint, apply).await?;
+        self.pool.wait_for_tick(DECODING_TICKS_PER_EPOCH).await;
+        Ok(())
+    }
+}
+
+/// Rule HEAD-6: only a complete sync shows that no block up to `block` holds a transaction.
+fn record_complete_sync(store: &Store, block: SyncedBlock) -> Result<()> {
+    store.fail_expired_reservations(block.timestamp_ms)?;
+    let previous_height = store.read_synced_block()?.height;
+    if previous_height == 0 {
+        skip_unpaid_indexes(store)?;
+    }
+    if block.height > previous_height {
+        store.write_synced_block(block)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,245 @@
+//! Finds the wallet's outputs in the tables of one manifest, by private queries.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use shardnote_pir::{BatchSlice, Capacity, Lookup, Manifest, Matches, list_tag_days};
+use shardnote_protocol::{
+    encryption::{Output, OutputScanner},
+    spend_context::CompleteGroups,
+    witness::TreeKind,
+};
+use shardnote_wallet_core::{account::Account, error::Result};
+
+use crate::{
+    head::Head,
+    hit::{BatchLocation, Hit},
+    keys::{KeyId, TagId},
+    operators::{DECODING_TICKS_PER_EPOCH, OperatorPool, blame_all_operators},
+    rounds::{TableSearch, TagLookup},
+    search::TagSearch,
+};
+
+/// The smallest batch query. Every sync sends one for note rows, also if it needs none.
+const MIN_ROW_CAPACITY: Capacity = Capacity::Batch(8);
+
+/// The fetched parts of batches, by leaf position and first output index.
+#[derive(Default)]
+pub(crate) struct FetchedSlices(BTreeMap<(u64, usize), BatchSlice>);
+
+impl FetchedSlices {
+    /// Returns, in ledger order, the outputs that have one of `tags`, and adds their paths to `groups`.
+    pub fn find_hits(
+        &self,
+        account: &Account,
+        tags: impl Iterator<Item = TagId>,
+        groups: &mut CompleteGroups,
+    ) -> Vec<Hit> {
+        let tags: HashMap<_, _> = tags
+            .map(|tag| (tag.derive_lookup_key(account), tag))
+            .collect();
+        let mut hits = Vec::new();
+        for slice in self.0.values() {
+            let batch = BatchLocation {
+                leaf: slice.leaf,
+                position: slice.position,
+                epoch: Some(slice.info.epoch),
+                height: slice.info.height,
+                timestamp_ms: slice.info.timestamp_ms,
+            };
+            let (days, earlier_count) = (
+                list_tag_days(&account.genesis.timing, batch.timestamp_ms),
+                hits.len(),
+            );
+            hits.extend(
+                slice
+                    .outputs
+                    .iter()
+                    .enumerate()
+                    .filter_map(|(index, output)| {
+                        let tag = *tags.get(&output.recover_lookup_key()?)?;
+                        days.contains(&tag.day).then(|| Hit {
+                            tag,
+                            batch,
+                            output: output.clone(),
+                            batch_path: slice.get_batch_path(index),
+                            transaction_outputs: Vec::new(),
+                        })
+                    }),
+            );
+            if hits.len() > earlier_count {
+                let receipt_groups = slice.list_receipt_groups().into_iter();
+                groups.extend(receipt_groups.map(|(id, group)| ((TreeKind::Receipt, id), group)));
+            }
+        }
+        hits
+    }
+
+    /// Returns the slice that holds output `output_index` of the leaf at `position`, and the index in it.
+    fn find_output(&self, position: u64, output_index: usize) -> Option<(&BatchSlice, usize)> {
+        let (_, slice) = self
+            .0
+            .range((position, 0)..=(position, output_index))
+            .next_back()?;
+        let index = output_index - slice.first_output_index;
+        (index < slice.outputs.len()).then_some((slice, index))
+    }
+}
+
+/// Queries the tables of `manifest`.
+pub(crate) struct TableReader<'a> {
+    pool: &'a OperatorPool,
+    manifest: &'a Manifest,
+    pub slices: FetchedSlices,
+    /// The row of each slice.
+    row_indexes: BTreeMap<(u64, usize), u64>,
+}
+
+impl<'a> TableReader<'a> {
+    pub fn new(pool: &'a OperatorPool, manifest: &'a Manifest) -> Self {
+        Self {
+            pool,
+            manifest,
+            slices: FetchedSlices::default(),
+            row_indexes: BTreeMap::new(),
+        }
+    }
+
+    /// Searches every tag table, and returns all hits in ledger order. It adds their paths to `groups`.
+    pub async fn read_tables(
+        mut self,
+        search: &mut TagSearch,
+        groups: &mut CompleteGroups,
+    ) -> Result<Vec<Hit>> {
+        let (mut tags, mut row_indexes) = (BTreeSet::new(), Vec::new());
+        for (table_index, table) in self.manifest.tag_tables().iter().enumerate() {
+            let mut table_search = TableSearch::new(&table.days);
+            while let Some(round) = table_search.plan_round(search) {
+                let results = self
+                    .look_up_tags(table_index, &round.lookups, Capacity::Batch(round.capacity))
+                    .await?;
+                table_search.record_results(round, results);
+            }
+            for (tag, rows) in table_search.into_matched_rows() {
+                tags.insert(tag);
+                row_indexes.extend(rows);
+            }
+        }
+        self.fetch_rows(&row_indexes, MIN_ROW_CAPACITY).await?;
+        let mut hits = self
+            .slices
+            .find_hits(&self.pool.context.account, tags.into_iter(), groups);
+        if let Some(head) = search.head {
+            self.fetch_transactions(head, &mut hits).await?;
+        }
+        self.pool.wait_for_tick(DECODING_TICKS_PER_EPOCH).await;
+        Ok(hits)
+    }
+
+    pub async fn look_up_tags(
+        &self,
+        table_index: usize,
+        lookups: &[TagLookup],
+        capacity: Capacity,
+    ) -> Result<Vec<Matches>> {
+        let lookups = lookups.iter().map(|&TagLookup { tag, group }| Lookup {
+            day: tag.day,
+            key: tag.derive_lookup_key(&self.pool.context.account),
+            group,
+        });
+        let lookups: Vec<_> = lookups.collect();
+        self.pool
+            .run_query(self.manifest.look_up_tags(table_index, &lookups, capacity))
+            .await
+    }
+
+    pub async fn fetch_rows(&mut self, row_indexes: &[u64], capacity: Capacity) -> Result<()> {
+        for (row_index, slices) in self
+            .pool
+            .run_query(self.manifest.fetch_note_rows(row_indexes, capacity))
+            .await?
+        {
+            for slice in slices {
+                let key = (slice.position, slice.first_output_index);
+                self.row_indexes.insert(key, row_index);
+                self.slices.0.insert(key, slice);
+            }
+        }
+        Ok(())
+    }
+
+    /// Rule HEAD-4: fetches the other outputs and the payer records of each successor of `head`.
+    async fn fetch_transactions(&mut self, mut head: Head, hits: &mut [Hit]) -> Result<()> {
+        let account = &*self.pool.context.account;
+        let scanner = OutputScanner::new(&account.viewing_key);
+        let (mut successors, mut adjacent_rows) = (Vec::new(), Vec::new());
+        for hit in hits.iter_mut().filter(|hit| hit.tag.key == KeyId::HEAD) {
+            let opened = scanner.open_as_payee(&hit.output);
+            let Some((next_head, memo)) =
+                opened.and_then(|opened| head.find_successor(account, hit.tag, &opened))
+            else {
+                continue;
+            };
+            head = next_head;
+            let (position, head_index) = (hit.batch.position, hit.batch_path.position as usize);
+            let first_index = head_index.saturating_sub(memo.output_index.into());
+            let last_index = first_index + usize::from(memo.output_count.saturating_sub(1));
+            if let Some((_, &row_index)) = self
+                .row_indexes
+                .range(..=(position, head_index))
+                .next_back()
+            {
+                let ends = [
+                    (first_index, row_index.saturating_sub(1)),
+                    (last_index, row_index + 1),
+                ];
+                let missing_ends = ends
+                    .into_iter()
+                    .filter(|&(index, _)| self.slices.find_output(position, index).is_none());
+                adjacent_rows.extend(missing_ends.map(|(_, adjacent_row)| adjacent_row));
+            }
+            successors.push((hit, first_index..=last_index));
+        }
+        if successors.is_empty() {
+            return Ok(());
+        }
+        self.pool.wait_for_tick(DECODING_TICKS_PER_EPOCH).await;
+        if !adjacent_rows.is_empty() {
+            self.fetch_rows(&adjacent_rows, MIN_ROW_CAPACITY).await?;
+        }
+        let create_error =
+            || blame_all_operators(&self.pool.context.gateways.list_by_preference()[0]);
+        let mut outputs = Vec::new();
+        for (successor_index, (hit, output_indexes)) in successors.iter().enumerate() {
+            for output_index in output_indexes.clone() {
+                let (slice, index) = self
+                    .slices
+                    .find_output(hit.batch.position, output_index)
+                    .ok_or_else(create_error)?;
+                outputs.push((successor_index, slice, index));
+            }
+        }
+        let ids: Vec<_> = outputs
+            .iter()
+            .map(|&(_, slice, index)| slice.get_payer_record_id(index))
+            .collect();
+        let records = self
+            .pool
+            .run_query(self.manifest.fetch_payer_records(&ids, MIN_ROW_CAPACITY))
+            .await?;
+        for ((successor_index, slice, index), payer_ciphertext) in outputs.into_iter().zip(records)
+        {
+            let output = Output {
+                compact: slice.outputs[index].clone(),
+                payer_ciphertext,
+            };
+            output
+                .open_as_payer(&account.viewing_key)
+                .ok_or_else(create_error)?;
+            successors[successor_index]
+                .0
+                .transaction_outputs
+                .push((output, slice.get_batch_path(index)));
+        }
+        Ok(())
+    }
+}

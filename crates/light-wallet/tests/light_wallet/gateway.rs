@@ -1,0 +1,352 @@
+//! Gateways that answer from the ledger in memory, and can misbehave.
+
+use std::{sync::Arc, time::Duration};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use futures::{StreamExt, future::BoxFuture, stream};
+use prost::Message;
+use shardnote_api::{
+    ApiError, FollowEvent, ResponseStream, SubmitError, SubmitErrorCode, Transport,
+    proto::{CheckpointRequest, Payload, SegmentKind, SegmentRequest},
+};
+use shardnote_pir::Method;
+use shardnote_protocol::{
+    chain::{ChainId, ShardId},
+    compact::CompactBlock,
+    encoding::decode,
+    spend_context::{
+        DecidedBatch, FollowRequest, LeafCounts, SavedTransaction, SpendContext,
+        SpendContextRequest,
+    },
+    transaction::Effects,
+    tree::BatchTree,
+};
+
+use crate::{
+    harness::World,
+    ledger::{Ledger, list_effects},
+};
+
+const ROUND_TRIP_TIME: Duration = Duration::from_millis(20);
+const SEGMENT_BLOCK_COUNT: usize = 16;
+
+/// How an operator misbehaves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    Unreachable,
+    /// It accepts calls and never answers.
+    Silent,
+    CorruptAnswers,
+    OtherTables,
+    /// It serves the home shard's checkpoint at this height.
+    Stale {
+        height: u64,
+    },
+    /// It accepts a transaction and drops it.
+    DropSubmissions,
+    /// It forwards a transaction, reports it as expired and ends the stream.
+    FalseRejection,
+}
+
+pub struct MemoryGateway {
+    pub world: Arc<World>,
+    pub operator_index: usize,
+}
+
+/// What the stream of a transaction has shown.
+#[derive(Clone, Copy)]
+enum Stage {
+    Pending,
+    Saved { height: u64 },
+    Decided { epoch: u64 },
+    Ended,
+}
+
+fn encode_reply(value: &impl BorshSerialize) -> Bytes {
+    Payload::from_value(value).encode_to_vec().into()
+}
+
+fn decode_request<T: BorshDeserialize>(request: Bytes) -> T {
+    decode(&Payload::decode(request).unwrap().data).unwrap()
+}
+
+impl MemoryGateway {
+    async fn accept_call(
+        &self,
+        method: &'static str,
+        request: &Bytes,
+    ) -> Result<Option<Fault>, ApiError> {
+        let fault = self
+            .world
+            .record_call(self.operator_index, method, request.len());
+        tokio::time::sleep(ROUND_TRIP_TIME).await;
+        match fault {
+            Some(Fault::Unreachable) => Err(ApiError::Unreachable {
+                detail: "connection refused".into(),
+            }),
+            Some(Fault::Silent) => std::future::pending().await,
+            _ => Ok(fault),
+        }
+    }
+}
+
+impl Transport for MemoryGateway {
+    fn call(
+        &self,
+        method: &'static str,
+        request: Bytes,
+        _: Duration,
+    ) -> BoxFuture<'_, Result<Bytes, ApiError>> {
+        Box::pin(async move {
+            let fault = self.accept_call(method, &request).await?;
+            let ledger = self.world.lock_ledger();
+            let get_height = |shard| match fault {
+                Some(Fault::Stale { height }) => height,
+                _ => ledger.get_height(ChainId::Shard(shard)),
+            };
+            if let Some(method) = [Method::GetManifest, Method::Query]
+                .into_iter()
+                .find(|known| known.path() == method)
+            {
+                let request = Payload::decode(request).unwrap();
+                let reply =
+                    ledger
+                        .operators
+                        .handle_call(self.operator_index, method, &request.data);
+                let data = reply.map_err(|error| ApiError::NotFound {
+                    detail: error.to_string(),
+                })?;
+                return Ok(Payload { data: data.into() }.encode_to_vec().into());
+            }
+            Ok(match method.trim_start_matches("/shardnote.v1.Gateway/") {
+                "GetCheckpoint" => {
+                    let shard = ShardId(CheckpointRequest::decode(request).unwrap().shard as u8);
+                    encode_reply(
+                        &ledger
+                            .build_update(shard, get_height(shard), LeafCounts::default())
+                            .checkpoint,
+                    )
+                }
+                "GetSpendContext" => {
+                    let request: SpendContextRequest = decode_request(request);
+                    encode_reply(&build_spend_context(
+                        &ledger,
+                        &request,
+                        get_height(request.shard),
+                    ))
+                }
+                "GetSegment" => build_segment(&ledger, &SegmentRequest::decode(request).unwrap()),
+                _ => panic!("a light wallet called method={method}"),
+            })
+        })
+    }
+
+    fn open_stream(
+        &self,
+        method: &'static str,
+        request: Bytes,
+    ) -> BoxFuture<'_, Result<ResponseStream<Bytes>, ApiError>> {
+        Box::pin(async move {
+            let fault = self.accept_call(method, &request).await?;
+            if method.ends_with("/StreamSegments") {
+                let segment = build_segment(
+                    &self.world.lock_ledger(),
+                    &SegmentRequest::decode(request).unwrap(),
+                );
+                return Ok(stream::iter([Ok(segment)]).boxed());
+            }
+            let FollowRequest {
+                transaction,
+                old_counts,
+            } = decode_request(request);
+            if fault != Some(Fault::DropSubmissions) {
+                self.world.lock_ledger().mempool.push(transaction.clone());
+            }
+            let (verdict, stage) = match fault {
+                Some(Fault::FalseRejection) => (
+                    Err(SubmitError::new(SubmitErrorCode::Expired, "expired")),
+                    Stage::Ended,
+                ),
+                _ if is_head_spent(&self.world.lock_ledger(), &transaction.effects) => (
+                    Err(SubmitError::new(SubmitErrorCode::Conflict, "spent")),
+                    Stage::Pending,
+                ),
+                _ => (Ok(()), Stage::Pending),
+            };
+            let state = (
+                Arc::clone(&self.world),
+                transaction.effects,
+                old_counts,
+                stage,
+            );
+            let events = stream::unfold(
+                state,
+                |(world, effects, mut counts, mut stage)| async move {
+                    while !matches!(stage, Stage::Ended) {
+                        tokio::time::sleep(5 * ROUND_TRIP_TIME).await;
+                        let event =
+                            find_event(&world.lock_ledger(), &effects, &mut counts, &mut stage);
+                        if let Some(event) = event {
+                            return Some((event, (world, effects, counts, stage)));
+                        }
+                    }
+                    None
+                },
+            );
+            let events = stream::iter([FollowEvent::Submitted(verdict)]).chain(events);
+            Ok(events.map(|event| Ok(encode_reply(&event))).boxed())
+        })
+    }
+}
+
+fn is_head_spent(ledger: &Ledger, effects: &Effects) -> bool {
+    let blocks = ledger.get_blocks(ChainId::Shard(effects.shard));
+    blocks
+        .iter()
+        .flat_map(list_effects)
+        .any(|saved| saved.nullifiers.first() == effects.nullifiers.first())
+}
+
+fn build_spend_context(
+    ledger: &Ledger,
+    request: &SpendContextRequest,
+    height: u64,
+) -> SpendContext {
+    let update = ledger.build_update(request.shard, height, request.old_counts);
+    let minted_status = request
+        .read_batch_count
+        .and_then(|_| ledger.build_status(ledger.get_minted_epoch(request.shard, height)));
+    let tail_path = request
+        .find_tail_start(minted_status.as_ref())
+        .and_then(|position| {
+            ledger.build_leaf_path(
+                ChainId::Shard(request.shard),
+                &update.checkpoint.local_frontier,
+                position,
+            )
+        });
+    SpendContext {
+        update,
+        newest_status: ledger.build_status(ledger.get_height(ChainId::Root)),
+        minted_status,
+        tail_path,
+    }
+}
+
+fn build_segment(ledger: &Ledger, request: &SegmentRequest) -> Bytes {
+    let blocks =
+        &ledger.get_blocks(request.chain.parse().unwrap())[request.start_height as usize..];
+    let (blocks, network) = (
+        blocks.iter().take(SEGMENT_BLOCK_COUNT),
+        &ledger.chains.network,
+    );
+    match request.kind() {
+        SegmentKind::CompactBlocks => encode_reply(
+            &network.certify_blocks(blocks.filter_map(CompactBlock::from_block).collect()),
+        ),
+        SegmentKind::CompactEpochs => encode_reply(
+            &network.certify_blocks(
+                blocks
+                    .map(|block| ledger.build_epoch(block.header.height))
+                    .collect(),
+            ),
+        ),
+        _ => encode_reply(
+            &network.certify_blocks(blocks.map(|block| block.header.clone()).collect()),
+        ),
+    }
+}
+
+/// Returns the event after `stage` if it has happened, and advances `stage` and `counts`.
+fn find_event(
+    ledger: &Ledger,
+    effects: &Effects,
+    counts: &mut LeafCounts,
+    stage: &mut Stage,
+) -> Option<FollowEvent> {
+    let (shard, chain, network) = (
+        effects.shard,
+        ChainId::Shard(effects.shard),
+        &ledger.chains.network,
+    );
+    let (tip_height, timing) = (ledger.get_height(chain), network.genesis.timing);
+    match *stage {
+        Stage::Pending => {
+            let blocks = &ledger.get_blocks(chain)[effects.anchor_height as usize..];
+            let has_head = |saved: &Effects| saved.nullifiers.first() == effects.nullifiers.first();
+            let block = blocks
+                .iter()
+                .find(|block| list_effects(block).any(has_head));
+            if block.is_some()
+                || ledger.chains.now_ms
+                    > blocks[0].header.context.timestamp_ms + timing.anchor_window_ms
+            {
+                *stage = Stage::Ended;
+            }
+            let block = block.filter(|block| list_effects(block).any(|saved| saved == effects))?;
+            let outputs = list_effects(block).flat_map(|saved| &saved.outputs);
+            let commitments: Vec<_> = outputs.map(|output| output.compact.commitment).collect();
+            let first_index = commitments
+                .iter()
+                .position(|&other| other == effects.outputs[0].compact.commitment)?;
+            let (tree, update) = (
+                BatchTree::new(commitments),
+                ledger.build_update(shard, tip_height, *counts),
+            );
+            (*stage, *counts) = (
+                Stage::Saved {
+                    height: block.header.height,
+                },
+                update.checkpoint.leaf_counts(),
+            );
+            let position = block.header.batch_header()?.index;
+            Some(FollowEvent::Saved(Box::new(SavedTransaction {
+                proof: network.certify_header(&block.header),
+                batch_paths: (0..effects.outputs.len())
+                    .map(|index| tree.get_path(first_index + index))
+                    .collect(),
+                leaf_path: ledger
+                    .build_leaf_path(chain, &update.checkpoint.local_frontier, position)?
+                    .path,
+                update,
+            })))
+        }
+        Stage::Saved { height } => {
+            let minted_epoch = ledger.get_minted_epoch(shard, tip_height);
+            let receipt = ledger
+                .receipts
+                .get(&(shard, height))
+                .filter(|receipt| receipt.epoch <= minted_epoch)?;
+            let update = ledger.build_update(shard, tip_height, *counts);
+            *stage = Stage::Decided {
+                epoch: receipt.epoch,
+            };
+            Some(FollowEvent::Decided(Box::new(DecidedBatch {
+                seal: ledger.build_status(receipt.epoch)?.proof,
+                previous_header: ledger
+                    .build_status(receipt.epoch - 1)
+                    .map(|status| status.proof.header),
+                accept_mask: receipt.decision.accept_mask,
+                leaf_path: ledger
+                    .build_leaf_path(
+                        ChainId::Root,
+                        &update.checkpoint.receipt_frontier,
+                        receipt.position,
+                    )?
+                    .path,
+                update,
+            })))
+        }
+        Stage::Decided { epoch } => {
+            let status = ledger.build_status(ledger.get_height(ChainId::Root))?;
+            status
+                .is_minted_by_healthy_shards(epoch, timing.epoch_ms)
+                .then(|| {
+                    *stage = Stage::Ended;
+                    FollowEvent::Minted(Box::new(status))
+                })
+        }
+        Stage::Ended => None,
+    }
+}

@@ -1,0 +1,244 @@
+//! The chains, their trees, and the operators' tables.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use shardnote_ledger::testing::TestLedger;
+use shardnote_pir::{Geometry, testing::MemoryOperators};
+use shardnote_protocol::{
+    block::{Block, Body, RootBody},
+    chain::{ChainId, ShardId},
+    compact::{Checkpoint, CompactEpoch, NetworkStatus},
+    field::FieldElement,
+    settlement::Decision,
+    spend_context::{LeafCounts, LeafPath, TreeUpdate},
+    testing::TestNetwork,
+    transaction::{Effects, Transaction},
+    tree::{Frontier, Group, GroupId},
+};
+
+pub const OPERATOR_COUNT: usize = 5;
+
+#[derive(Default)]
+struct Tree {
+    frontier: Frontier,
+    leaves: Vec<FieldElement>,
+    groups: BTreeMap<GroupId, Group>,
+}
+
+/// A decision with its epoch and its position in the receipt tree.
+#[derive(Clone, Copy)]
+pub struct Receipt {
+    pub decision: Decision,
+    pub epoch: u64,
+    pub position: u64,
+}
+
+pub struct Ledger {
+    pub chains: TestLedger,
+    pub operators: MemoryOperators,
+    pub mempool: Vec<Transaction>,
+    /// These chains neither report nor mint.
+    pub cut_off_chains: Vec<ChainId>,
+    /// By source shard and block height.
+    pub receipts: BTreeMap<(ShardId, u64), Receipt>,
+    trees: BTreeMap<ChainId, Tree>,
+}
+
+impl Tree {
+    fn append_leaf(&mut self, leaf: FieldElement) -> u64 {
+        self.leaves.push(leaf);
+        self.frontier
+            .append(leaf, |id, group| _ = self.groups.insert(id, group))
+            .unwrap()
+    }
+
+    fn rewind_frontier(&self, leaf_count: u64) -> Frontier {
+        self.frontier
+            .rewind(leaf_count, |id| self.groups.get(&id).copied())
+            .unwrap()
+    }
+}
+
+pub fn list_effects(block: &Block) -> impl Iterator<Item = &Effects> {
+    block
+        .body
+        .transactions()
+        .iter()
+        .map(|transaction| &transaction.effects)
+}
+
+fn get_root_body(block: &Block) -> &RootBody {
+    match &block.body {
+        Body::Root(body) => body,
+        _ => panic!("chain={} is not the root", block.header.chain),
+    }
+}
+
+impl Ledger {
+    pub fn new(network: TestNetwork) -> Self {
+        // Small, so that a few payments cross pages and a restore needs several manifests.
+        let geometry = Geometry {
+            page_depth: 1,
+            rebuild_output_count: 32,
+            manifest_table_count: 3,
+            ..Geometry::STANDARD
+        };
+        Self {
+            operators: MemoryOperators::new(&network.genesis, geometry, OPERATOR_COUNT),
+            trees: network
+                .genesis
+                .list_chains()
+                .map(|chain| (chain, Tree::default()))
+                .collect(),
+            chains: TestLedger::new(network),
+            mempool: Vec::new(),
+            cut_off_chains: Vec::new(),
+            receipts: BTreeMap::new(),
+        }
+    }
+
+    pub fn get_blocks(&self, chain: ChainId) -> &[Block] {
+        &self.chains.chains[&chain].blocks
+    }
+
+    pub fn get_height(&self, chain: ChainId) -> u64 {
+        self.get_blocks(chain).len() as u64 - 1
+    }
+
+    /// Saves the valid transactions of the mempool, and drops the others.
+    pub fn save_mempool(&mut self) {
+        let transactions = std::mem::take(&mut self.mempool);
+        for shard in self
+            .chains
+            .network
+            .genesis
+            .list_shards()
+            .filter(|_| !transactions.is_empty())
+        {
+            let executed = self.chains.build_block(ChainId::Shard(shard), |builder| {
+                for transaction in transactions
+                    .iter()
+                    .filter(|transaction| transaction.effects.shard == shard)
+                {
+                    let _ = builder.add_transaction(&Arc::new(transaction.clone()));
+                }
+                Ok(())
+            });
+            self.chains.finalize_block(executed.unwrap());
+            self.index_shard_block(shard);
+        }
+    }
+
+    pub fn advance_epoch(&mut self) {
+        let earlier_epoch = self.get_height(ChainId::Root);
+        self.chains.advance_epoch(&self.cut_off_chains);
+        for shard in self.chains.network.genesis.list_shards() {
+            self.index_shard_block(shard);
+        }
+        for epoch in earlier_epoch + 1..=self.get_height(ChainId::Root) {
+            let compact = self.build_epoch(epoch);
+            for &decision in &compact.decisions {
+                let position = self
+                    .trees
+                    .get_mut(&ChainId::Root)
+                    .unwrap()
+                    .append_leaf(decision.leaf().compute_hash());
+                let key = (decision.batch.source_shard, decision.batch.height);
+                self.receipts.insert(
+                    key,
+                    Receipt {
+                        decision,
+                        epoch,
+                        position,
+                    },
+                );
+            }
+            self.operators.append_epoch(compact.into());
+        }
+    }
+
+    fn index_shard_block(&mut self, shard: ShardId) {
+        let chain = ChainId::Shard(shard);
+        let block = self.chains.chains[&chain].blocks.last().unwrap();
+        let outputs = list_effects(block).flat_map(|effects| &effects.outputs);
+        let ciphertexts = outputs.map(|output| output.payer_ciphertext).collect();
+        self.operators
+            .append_shard_block(shard, block.header.height, ciphertexts);
+        if let Some(batch) = block.header.batch_header() {
+            self.trees
+                .get_mut(&chain)
+                .unwrap()
+                .append_leaf(batch.local_leaf().compute_hash());
+        }
+    }
+
+    pub fn build_epoch(&self, epoch: u64) -> CompactEpoch {
+        let block = &self.get_blocks(ChainId::Root)[epoch as usize];
+        let outputs = get_root_body(block)
+            .decisions
+            .iter()
+            .map(|Decision { batch, .. }| {
+                let source =
+                    &self.get_blocks(ChainId::Shard(batch.source_shard))[batch.height as usize];
+                let outputs = list_effects(source).flat_map(|effects| &effects.outputs);
+                outputs.map(|output| output.compact.clone()).collect()
+            });
+        CompactEpoch::new(
+            block.header.clone(),
+            get_root_body(block),
+            outputs.collect(),
+        )
+    }
+
+    pub fn build_status(&self, epoch: u64) -> Option<NetworkStatus> {
+        let block = &self.get_blocks(ChainId::Root)[epoch as usize];
+        (epoch > 0).then(|| {
+            NetworkStatus::new(
+                self.chains.network.certify_header(&block.header),
+                get_root_body(block),
+            )
+        })
+    }
+
+    pub fn build_update(&self, shard: ShardId, height: u64, old_counts: LeafCounts) -> TreeUpdate {
+        let chain = ChainId::Shard(shard);
+        let header = &self.get_blocks(chain)[height as usize].header;
+        let (_, summary) = header.shard_summary().unwrap();
+        let checkpoint = Checkpoint {
+            proof: self.chains.network.certify_header(header),
+            local_frontier: self.trees[&chain].rewind_frontier(summary.batch_count),
+            receipt_frontier: self.trees[&ChainId::Root]
+                .rewind_frontier(summary.minted_seal.leaf_count),
+        };
+        TreeUpdate {
+            local_path: self.build_leaf_path(chain, &checkpoint.local_frontier, old_counts.local),
+            receipt_path: self.build_leaf_path(
+                ChainId::Root,
+                &checkpoint.receipt_frontier,
+                old_counts.receipt,
+            ),
+            checkpoint,
+        }
+    }
+
+    /// `frontier` is an earlier state of the tree of `chain`.
+    pub fn build_leaf_path(
+        &self,
+        chain: ChainId,
+        frontier: &Frontier,
+        position: u64,
+    ) -> Option<LeafPath> {
+        let tree = &self.trees[&chain];
+        let path = frontier.compute_path(position, |id| tree.groups.get(&id).copied())?;
+        Some(LeafPath {
+            leaf_hash: tree.leaves[position as usize],
+            path,
+        })
+    }
+
+    /// Returns the epoch that block `height` of `shard` has minted.
+    pub fn get_minted_epoch(&self, shard: ShardId, height: u64) -> u64 {
+        let header = &self.get_blocks(ChainId::Shard(shard))[height as usize].header;
+        header.shard_summary().unwrap().1.minted_epoch
+    }
+}

@@ -1,0 +1,12 @@
+//! Real light wallets on a ledger in memory, in simulated time. Queries run the operators' real
+//! table code, and every transaction of a wallet is checked against the circuit's constraints.
+
+mod counterexamples;
+mod devices;
+mod gateway;
+mod harness;
+mod ledger;
+mod operators;
+mod oracle;
+mod properties;
+mod receiving;

@@ -1,0 +1,93 @@
+//! Operators that are down, slow or lying.
+
+use shardnote_protocol::request::RequestKind::Standing;
+use shardnote_wallet_core::PaymentStatus::Settled;
+
+use crate::{
+    gateway::Fault,
+    harness::{FEE, HOME_SHARD, REMOTE_SHARD, World},
+    ledger::OPERATOR_COUNT,
+};
+
+#[tokio::test(start_paused = true)]
+async fn any_one_faulty_operator_changes_no_result() {
+    let world = World::start().await;
+    let phone = world.create_funded_wallet(100).await;
+    let request = phone.issue_request(Standing).await;
+    for operator_index in 0..OPERATOR_COUNT {
+        phone.sync().await.unwrap();
+        let stale = Fault::Stale {
+            height: world.home_height(),
+        };
+        use Fault::*;
+        for fault in [
+            stale,
+            Unreachable,
+            Silent,
+            CorruptAnswers,
+            OtherTables,
+            DropSubmissions,
+            FalseRejection,
+        ] {
+            world.set_fault(operator_index, Some(fault));
+            world.pay_request(&request, 10 + FEE).await;
+            let id = format!("{operator_index} {fault:?}");
+            assert_eq!(
+                phone.open_again().sync_and_verify().await,
+                110 + FEE,
+                "{id}"
+            );
+            assert_eq!(
+                phone.open_again().pay_member(&id, REMOTE_SHARD, 10).await,
+                Settled,
+                "{id}"
+            );
+        }
+        world.set_fault(operator_index, None);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn payment_needs_only_one_operator() {
+    let world = World::start().await;
+    let phone = world.create_funded_wallet(100).await;
+    (1..OPERATOR_COUNT).for_each(|index| world.set_fault(index, Some(Fault::Unreachable)));
+    assert!(phone.sync().await.unwrap_err().is_gateway_failure());
+    assert_eq!(phone.pay_member("rent", REMOTE_SHARD, 10).await, Settled);
+}
+
+#[tokio::test(start_paused = true)]
+async fn payment_avoids_anchor_of_stalled_entry_gateway() {
+    let world = World::start().await;
+    let phone = world.create_funded_wallet(100).await;
+    let entry_index = world.take_calls().last().unwrap().operator_index;
+    world.set_fault(
+        entry_index,
+        Some(Fault::Stale {
+            height: world.home_height(),
+        }),
+    );
+    world.skip_to_midnight(1, 400);
+    assert_eq!(phone.pay_member("rent", HOME_SHARD, 10).await, Settled);
+}
+
+#[tokio::test(start_paused = true)]
+async fn replaced_history_is_an_error() {
+    let world = World::start().await;
+    world.wait_for_epochs(30).await;
+    let phone = world.create_funded_wallet(50).await;
+    // The new history is first shorter than the one that the wallet has verified, and then longer.
+    let new_world = World::start().await;
+    new_world.skip_to_midnight(1, 400);
+    let copy = phone.copy_to(&new_world);
+    new_world
+        .pay_request(&copy.read_default_request().await.unwrap(), 10)
+        .await;
+    for _ in 0..2 {
+        let error = copy.sync().await.unwrap_err();
+        assert!(error.to_string().contains("conflicting history"), "{error}");
+        new_world.save_traffic(8);
+        new_world.wait_for_epochs(60).await;
+    }
+    assert_eq!(copy.read_history().await, ["incoming private 50 settled"]);
+}

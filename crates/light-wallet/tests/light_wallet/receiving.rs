@@ -1,0 +1,341 @@
+//! What a wallet finds, and what its queries reveal.
+
+use shardnote_light_wallet::ReadMethod;
+use shardnote_protocol::{
+    builder::PlannedOutput,
+    chain::ChainId,
+    encryption::{OutputRole, OutputScanner},
+    keys::WalletKind,
+    request::RequestKind::{Invoice, Standing},
+};
+use shardnote_wallet::MemoryStorage;
+use shardnote_wallet_core::{
+    PaymentOptions, PaymentStatus::Settled, RequestEntry, RequestStatus, setup::KeySource,
+};
+
+use crate::{
+    harness::{Device, EPOCH, FEE, HOME_SHARD, REMOTE_SHARD, World},
+    ledger::list_effects,
+};
+
+async fn read_request_status(device: &Device, entry: &RequestEntry) -> RequestStatus {
+    device
+        .get_request(entry.id.parse().unwrap())
+        .await
+        .unwrap()
+        .status
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_sync_finds_many_payments_of_one_payer_and_of_many() {
+    let world = World::start().await;
+    let phone = world.create_wallet().await;
+    let (wage_request, shared_request) = (
+        phone.issue_request(Standing).await,
+        phone.issue_request(Standing).await,
+    );
+    for payer_index in 0..50 {
+        let mut outputs =
+            Vec::from_iter((0..12).map(|_| world.plan_income(0, &wage_request, 1, world.day())));
+        outputs.push(world.plan_income(payer_index, &shared_request, 1000, world.day()));
+        world.save_transactions([world.build_transaction(REMOTE_SHARD, outputs)]);
+        world.save_traffic(1);
+    }
+    world.wait_for_epochs(2).await;
+    assert_eq!(phone.sync_and_verify().await, 50_600);
+}
+
+#[tokio::test(start_paused = true)]
+async fn interrupted_restore_of_a_month_shows_no_balance_and_resumes() {
+    let world = World::start().await;
+    let phone = world.create_wallet().await;
+    let (backup, till) = (phone.copy_database(), phone.import_viewing_key().await);
+    for _ in 0..35 {
+        world.save_traffic(4);
+        world
+            .pay_request(&till.issue_request(Invoice).await, 10)
+            .await;
+        world.skip_to_midnight(1, 400);
+    }
+    assert_eq!(backup.sync_and_verify().await, 350);
+    let restored = phone.restore_mnemonic(ReadMethod::Query).await;
+    assert!(
+        tokio::time::timeout(2 * EPOCH, restored.sync())
+            .await
+            .is_err()
+    );
+    assert!((1..35).contains(&restored.list_payments().await.unwrap().len()));
+    assert_eq!(
+        restored.get_balance().await.unwrap_err().code(),
+        "restore_incomplete"
+    );
+    assert_eq!(
+        restored.read_default_request().await.unwrap_err().code(),
+        "restore_incomplete"
+    );
+    assert_eq!(
+        restored
+            .open_again()
+            .pay_member("rent", HOME_SHARD, 340)
+            .await,
+        Settled
+    );
+}
+
+/// Rule TAG-5.
+#[tokio::test(start_paused = true)]
+async fn tag_key_of_one_request_does_not_pay_another() {
+    let world = World::start().await;
+    let phone = world.create_wallet().await;
+    let (entry, invoice) = phone.issue_entry(Invoice, None).await.unwrap();
+    let (other_entry, other_invoice) = phone.issue_entry(Invoice, None).await.unwrap();
+    let output = PlannedOutput {
+        address: invoice.address,
+        ..world.plan_income(0, &other_invoice, 5, world.day())
+    };
+    world.save_transactions([world.build_transaction(HOME_SHARD, vec![output])]);
+    assert_eq!(phone.sync_and_verify().await, 5);
+    for entry in [entry, other_entry] {
+        assert_eq!(
+            read_request_status(&phone, &entry).await,
+            RequestStatus::Open
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_does_not_repeat_tag_keys_of_recent_unpaid_requests() {
+    let world = World::start().await;
+    let phone = world.create_funded_wallet(5).await;
+    let restored = phone.restore_mnemonic(ReadMethod::Query).await;
+    let mut tag_keys = std::collections::BTreeSet::new();
+    for kind in [Standing, Invoice].repeat(8) {
+        for device in [&phone, &restored] {
+            assert!(tag_keys.insert(device.issue_request(kind).await.tag_key));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn refunded_payment_is_no_income_and_hides_no_retry() {
+    let world = World::start().await;
+    let phone = world.create_wallet().await;
+    let request = phone.read_default_request().await.unwrap();
+    world.start_refunds(HOME_SHARD).await;
+    world.pay_request(&request, 100).await;
+    world.save_traffic(16);
+    world.cut_off_chains(&[]);
+    world.wait_for_epochs(40).await;
+    assert_eq!(phone.sync_and_verify().await, 0);
+    world.pay_request(&request, 7).await;
+    assert_eq!(phone.sync_and_verify().await, 7);
+    phone.verify_restore(7).await;
+}
+
+/// Rule LIGHT-7.
+#[tokio::test(start_paused = true)]
+async fn recovery_shows_untagged_payments_on_every_device() {
+    let world = World::start().await;
+    let phone = world.create_funded_wallet(100).await;
+    let (tablet, request) = (phone.copy_database(), phone.issue_request(Standing).await);
+    assert_eq!(
+        phone.pay_member("rent", HOME_SHARD, 10 - FEE).await,
+        Settled
+    );
+    let head_diversifier = {
+        let (ledger, scanner) = (world.lock_ledger(), OutputScanner::new(phone.viewing_key()));
+        let saved = ledger
+            .get_blocks(ChainId::Shard(HOME_SHARD))
+            .iter()
+            .flat_map(list_effects);
+        let mut outputs = saved.flat_map(|effects| &effects.outputs);
+        outputs
+            .find_map(|output| scanner.open_as_payee(&output.compact))
+            .unwrap()
+            .diversifier
+    };
+    let head_address = phone
+        .viewing_key()
+        .derive_address(HOME_SHARD, head_diversifier);
+    world.save_hidden_output(
+        HOME_SHARD,
+        PlannedOutput::new(head_address, 1000, OutputRole::Payment),
+    );
+    for shard in [HOME_SHARD, REMOTE_SHARD].repeat(5) {
+        world.save_hidden_output(shard, request.plan_output(20));
+        world.wait_for_epochs(4).await;
+    }
+    let (days, options) = (world.day()..=world.day(), PaymentOptions::default());
+    world.skip_to_midnight(2, 400);
+    assert_eq!(
+        phone
+            .recover_notes(world.day()..=world.day(), &options)
+            .await
+            .unwrap()
+            .total
+            .0,
+        0
+    );
+    assert_eq!(
+        phone
+            .recover_notes(days.clone(), &options)
+            .await
+            .unwrap()
+            .total
+            .0,
+        200
+    );
+    assert_eq!(
+        tablet.recover_notes(days, &options).await.unwrap().total.0,
+        0
+    );
+    assert_eq!(tablet.read_history().await, phone.read_history().await);
+    assert!(
+        tablet
+            .read_history()
+            .await
+            .contains(&"incoming recovered 140 settled".into())
+    );
+    phone.verify_restore(290 - 2 * FEE).await;
+}
+
+/// Rule LIGHT-8.
+#[tokio::test(start_paused = true)]
+async fn checks_show_payments_without_a_sync() {
+    let world = World::start().await;
+    let phone = world.create_wallet().await;
+    let synced_height = phone.poll_chain().await.unwrap().height;
+    let foreign_invoice = phone
+        .import_viewing_key()
+        .await
+        .issue_request(Invoice)
+        .await;
+    world.save_income(REMOTE_SHARD, &foreign_invoice, 1);
+    for (shard, cut_off_chains, check_count) in [
+        (REMOTE_SHARD, &[][..], 3),
+        (HOME_SHARD, &[], 20),
+        (HOME_SHARD, &[ChainId::Root], 6),
+    ] {
+        world.cut_off_chains(cut_off_chains);
+        let (entry, invoice) = phone.issue_entry(Invoice, None).await.unwrap();
+        world.save_traffic(3);
+        world.save_income(shard, &invoice, 5);
+        for _ in 0..check_count {
+            assert_eq!(phone.poll_chain().await.unwrap().height, synced_height);
+        }
+        assert_eq!(
+            read_request_status(&phone, &entry).await,
+            RequestStatus::Paid,
+            "{cut_off_chains:?}"
+        );
+    }
+    assert_eq!(phone.get_balance().await.unwrap().private.0, 16);
+    assert_eq!(phone.pay_member("all", HOME_SHARD, 16 - FEE).await, Settled);
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_complete_sync_shows_invoice_as_expired() {
+    let world = World::start().await;
+    let phone = world.create_wallet().await;
+    let (entry, _) = phone.issue_entry(Invoice, Some(5 * EPOCH)).await.unwrap();
+    world.skip_to_midnight(1, 400);
+    world.wait_for_epochs(200).await;
+    phone.issue_request(Invoice).await;
+    assert_ne!(
+        read_request_status(&phone, &entry).await,
+        RequestStatus::Expired
+    );
+    phone.sync().await.unwrap();
+    assert_eq!(
+        read_request_status(&phone, &entry).await,
+        RequestStatus::Expired
+    );
+}
+
+/// Rule LIGHT-4.
+#[tokio::test(start_paused = true)]
+async fn paid_and_unpaid_wallets_send_equal_requests() {
+    let mut traces = Vec::new();
+    for is_paid in [true, false] {
+        let world = World::start().await;
+        let (phone, other) = (world.create_wallet().await, world.create_wallet().await);
+        let (entry, invoice) = phone.issue_entry(Invoice, None).await.unwrap();
+        let other_invoice = other.issue_request(Invoice).await;
+        world.save_traffic(40);
+        world.save_income(
+            REMOTE_SHARD,
+            if is_paid { &invoice } else { &other_invoice },
+            5,
+        );
+        world.take_calls();
+        let entry = phone
+            .wait_for_request(entry.id.parse().unwrap(), 5 * EPOCH, |_| {})
+            .await
+            .unwrap();
+        assert_eq!(entry.status == RequestStatus::Paid, is_paid);
+        phone.sync_and_verify().await;
+        traces.push(Vec::from_iter(
+            world
+                .take_calls()
+                .iter()
+                .map(|call| (call.method, call.byte_count)),
+        ));
+    }
+    assert_eq!(traces[0], traces[1]);
+}
+
+/// Rule HEAD-3: the head is found first, and the note that it lists only later.
+#[tokio::test(start_paused = true)]
+async fn late_hit_of_recovered_note_counts_once() {
+    let world = World::start().await;
+    let phone = world.create_wallet().await;
+    let request = phone.issue_request(Standing).await;
+    let [first, second] = [7, 20].map(|value| world.plan_income(0, &request, value, world.day()));
+    world.save_transactions([world.build_transaction(REMOTE_SHARD, vec![second])]);
+    world.wait_for_epochs(2).await;
+    let recovery = phone
+        .recover_notes(world.day()..=world.day(), &PaymentOptions::default())
+        .await;
+    assert_eq!(recovery.unwrap().total.0, 20);
+    world.save_transactions([world.build_transaction(REMOTE_SHARD, vec![first])]);
+    world.wait_for_epochs(2).await;
+    assert_eq!(phone.sync_and_verify().await, 27 - FEE);
+    assert_eq!(
+        phone.read_history().await,
+        [
+            "incoming private 20 settled",
+            "incoming private 7 settled",
+            "internal sweep 19 settled"
+        ]
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_of_scan_wallet_starts_before_its_first_day() {
+    let world = World::start().await;
+    world.save_traffic(21);
+    world.wait_for_epochs(3).await;
+    let expected_height = world.home_height();
+    world.skip_to_midnight(10, 400);
+    world.save_traffic(30);
+    world.skip_to_midnight(1, 400);
+    let created = world
+        .prepare_wallet(KeySource::New {
+            kind: WalletKind::Scan,
+            shard: HOME_SHARD,
+        })
+        .await;
+    let restored = world
+        .prepare_wallet(KeySource::Mnemonic {
+            mnemonic: created.mnemonic.unwrap(),
+            shard: None,
+        })
+        .await;
+    let result = restored.write_to(&MemoryStorage::new().unwrap(), |store| {
+        let cursor = store.read_cursor()?;
+        assert_eq!(cursor.height(), expected_height);
+        // This fails unless both trees match the certified anchor.
+        store.write_cursor(&cursor)
+    });
+    assert!(result.unwrap());
+}
