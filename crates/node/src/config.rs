@@ -16,8 +16,8 @@ use std::{
 #[serde(deny_unknown_fields)]
 pub struct NodeConfig {
     pub network_file: PathBuf,
-    /// Holds the 32-byte Ed25519 seed in hexadecimal, with mode 600. The vote mark is
-    /// `<key_file>.votes`, so this directory must be writable.
+    /// Holds the 32-byte Ed25519 seed in hexadecimal, with mode 600. The log is
+    /// beside it, so this directory must be writable.
     pub key_file: PathBuf,
     /// May be lost, restored from a backup or damaged at any time.
     pub data_directory: PathBuf,

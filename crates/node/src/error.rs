@@ -1,5 +1,6 @@
 //! The error type of the crate.
 
+use shardnote_ledger::LedgerError;
 use shardnote_protocol::{chain::ChainId, network::NetworkError, signature::PublicKey};
 use shardnote_store::StoreError;
 use std::{io, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
@@ -40,6 +41,10 @@ pub enum NodeError {
     Store(#[from] StoreError),
     #[error("the wall clock has stepped back by step={step:?}")]
     ClockStepped { step: Duration },
+    #[error(transparent)]
+    Diverged(#[from] Divergence),
+    #[error("STATE-3: no peer serves a state, so it was reset and is rebuilt from the history")]
+    StateReset,
     #[error("task={task:?} stopped unexpectedly")]
     TaskStopped { task: &'static str },
 }
@@ -55,6 +60,7 @@ impl NodeError {
             ) => false,
             Self::Store(_)
             | Self::Log(LogError::Io(_))
+            | Self::StateReset
             | Self::TaskStopped { .. }
             | Self::ClockStepped { .. } => true,
             Self::File { cause, .. } => cause.kind() == io::ErrorKind::StorageFull,
@@ -88,4 +94,12 @@ impl From<io::Error> for LogError {
     fn from(error: io::Error) -> Self {
         Self::Io(Arc::new(error))
     }
+}
+
+/// The failed execution of a block that a quorum has accepted.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("the local state cannot execute the block at height={height}: {cause}")]
+pub struct Divergence {
+    pub height: u64,
+    pub cause: LedgerError,
 }

@@ -226,7 +226,12 @@ pub(crate) async fn migrate_votes(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::log::VoteKind::{Finalize, Notarize};
+    use crate::{
+        log::VoteKind::{Finalize, Notarize},
+        testing::{MemoryLogFiles, create_runner},
+    };
+    use commonware_runtime::Runner;
+    use std::process::Command;
 
     #[test]
     fn reads_a_mark_that_the_first_release_wrote_and_detects_any_damaged_byte() {
@@ -240,6 +245,59 @@ mod tests {
             let mut damaged = *record;
             damaged[index] ^= 1;
             assert!(decode_mark(&damaged).is_none(), "index={index}");
+        }
+    }
+
+    /// One bit of the block cache's header is flipped, which made those releases panic at each start.
+    #[test]
+    fn migrates_the_votes_and_blocks_of_each_release() {
+        for version in ["v1", "v3"] {
+            let root = tempfile::tempdir().unwrap();
+            let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("../cli/tests/fixtures");
+            let mut command = Command::new("tar");
+            command
+                .args(["--extract", "--xz", "--no-same-owner", "--file"])
+                .arg(fixtures.join(version).join("devnet.tar.xz"));
+            command.args([
+                "net/network.toml",
+                "net/data/root-0/consensus",
+                "net/processes/root-0",
+            ]);
+            assert!(command.current_dir(&root).status().unwrap().success());
+            let config =
+                NodeConfig::load(&root.path().join("net/processes/root-0/config.toml")).unwrap();
+            let membership = config
+                .load_membership(&config.load_network().unwrap())
+                .unwrap();
+            let (mark_path, directory) = (
+                get_mark_path(&config.key_file),
+                config.data_directory.join("consensus"),
+            );
+            let mark = decode_mark(&fs::read(&mark_path).unwrap()).unwrap();
+            let cache_path =
+                directory.join("v1-marshal-cache-cache-0-verified-value/0000000000000000");
+            let mut cache = fs::read(&cache_path).unwrap();
+            cache[1] ^= 1;
+            fs::write(cache_path, cache).unwrap();
+
+            let files = Arc::<MemoryLogFiles>::default();
+            create_runner(0)
+                .start(|context| migrate_votes(context, &config, &membership, files.clone()))
+                .unwrap();
+            let log = Log::open(files, derive_checksum_key(&membership)).unwrap();
+            assert!(log.is_intact() && !mark_path.exists() && !directory.exists());
+            let blocks = log.list_blocks_after(0);
+            assert!(!mark.recent_votes.is_empty() && !blocks.is_empty());
+            for vote in mark.recent_votes {
+                let has_block = blocks
+                    .iter()
+                    .any(|block| block.header.context.view == vote.view);
+                assert!(
+                    log.read_votes(|votes| votes.covers_vote(vote)),
+                    "vote={vote:?}"
+                );
+                assert!(has_block || vote.kind != Finalize, "vote={vote:?}");
+            }
         }
     }
 

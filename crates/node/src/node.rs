@@ -7,7 +7,7 @@ use crate::{
     membership::{Membership, PeerId},
     peers::PeerTable,
     recovery::run_replica,
-    replica::{Replica, compare_log_with_store},
+    replica::{Replica, compare_log_with_store, restore_history},
     runtime::Runtime,
     timing::Timing,
     transport::{Channel, ChannelId, CommitteeChannel, Transport},
@@ -59,6 +59,7 @@ pub struct ServiceInputs {
 
 /// A started node. It stops when the task that owns its context ends.
 pub struct RunningNode<S> {
+    pub peers: Arc<PeerTable>,
     pub chain: FinalizedChain,
     /// What `start_services` returned beside the entry source.
     pub services: S,
@@ -99,6 +100,7 @@ pub fn start_node<E: Runtime, S, F: Display>(
         is_new_node,
     )?;
     compare_log_with_store(&log, &*inputs.store, &membership)?;
+    restore_history(&log, &chain)?;
     let peers = Arc::new(PeerTable::new(membership.committee.list_peers()));
     peers.set_process_id(local_peer, context.next_u64());
     let vote_tap = Arc::new(VoteTap {
@@ -148,7 +150,7 @@ pub fn start_node<E: Runtime, S, F: Display>(
         gateways: inputs.gateways,
         source,
         log,
-        peers,
+        peers: peers.clone(),
         has_free_space: inputs.has_free_space,
         may_resume: inputs.may_resume,
         membership,
@@ -157,6 +159,7 @@ pub fn start_node<E: Runtime, S, F: Display>(
     let task = (context.child("replica"))
         .spawn(move |context| run_replica(context, replica, network, recovery_channel));
     Ok(RunningNode {
+        peers,
         chain,
         services,
         task: NodeTask(task),

@@ -3,6 +3,8 @@
 //! The node is crash-only. It has no shutdown procedure, and after any failure it discards all of its
 //! memory and starts again from disk.
 
+mod damaged_store;
+
 use crate::{
     FinalizedChain, LogError, NodeConfig, NodeError, NodeInputs,
     log::{Bounds, JournalFiles, KeyLogFiles, Log, derive_checksum_key, list_log_paths},
@@ -15,11 +17,12 @@ use crate::{
 };
 use commonware_macros::select;
 use commonware_runtime::{Runner, Supervisor, tokio as runtime};
+use damaged_store::{StoreVerifier, remove_when_replaceable};
 use shardnote_api::GatewayClient;
 use shardnote_history::{History, HistoryOptions};
 use shardnote_ledger::list_checkpoint_entries;
 use shardnote_protocol::network::Network;
-use shardnote_store::{FjallStore, StoreError, quarantine_store};
+use shardnote_store::FjallStore;
 use std::{
     convert::Infallible,
     fs::{self, File, TryLockError},
@@ -148,6 +151,7 @@ pub fn run(config: NodeConfig) -> Result<(), NodeError> {
     let descriptor_limit = shardnote_api::server::raise_descriptor_limit();
     tracing::info!(node = %membership.local_peer, descriptor_limit, "starting");
     let may_resume = Arc::new(AtomicBool::new(take_resume_permission(&config)?));
+    let mut store_verifier = StoreVerifier::default();
     let mut has_failed_while_full = false;
     loop {
         let attempt = || run_until_failure(&config, &network, &membership, &may_resume);
@@ -168,10 +172,9 @@ pub fn run(config: NodeConfig) -> Result<(), NodeError> {
                 thread::sleep(RESTART_DELAY);
             }
             has_failed_while_full = !has_failed_while_full;
-        } else if matches!(error, NodeError::Store(StoreError::Corrupt { .. })) {
-            let path = config.data_directory.join(STORE_DIRECTORY);
-            tracing::error!(?path, "moving the corrupt store aside");
-            quarantine_store(&path).map_err(NodeError::from_file_error(&path))?;
+        } else if matches!(error, NodeError::Store(_) | NodeError::TaskStopped { .. }) {
+            // fjall panics on some kinds of damage.
+            store_verifier.quarantine_if_damaged(&config.data_directory.join(STORE_DIRECTORY))?;
         }
     }
 }
@@ -236,8 +239,10 @@ fn run_until_failure(
             membership.local_peer,
             Arc::new(node.services),
         );
+        let store_directory = directory.join(STORE_DIRECTORY);
         select! {
             error = node.task.wait_for_failure() => Err(error),
+            never = remove_when_replaceable(&store_directory, &node.chain, &node.peers) => never,
             _ = network_task => Err(NodeError::TaskStopped { task: "network" }),
             _ = api => Err(NodeError::TaskStopped { task: "api" }),
             error = wait_for_clock_step(network.genesis.timing.epoch_ms) => Err(error),

@@ -1,7 +1,7 @@
 //! The parts of a node that recovery and consensus share.
 
 use crate::{
-    EntrySource, FinalizedChain, NodeError,
+    Divergence, EntrySource, FinalizedChain, NodeError,
     branch::Branch,
     chain::StoredBlock,
     log::{Log, VoteId},
@@ -14,10 +14,7 @@ use shardnote_api::GatewayClient;
 use shardnote_ledger::ExecutedBlock;
 use shardnote_protocol::{committee_tracker::CommitteeTracker, digest::Digest, encoding::encode};
 use shardnote_store::{Store, StoreError, Table, WriteBatch, read_metadata};
-use std::{
-    fmt::Display,
-    sync::{Arc, atomic::AtomicBool},
-};
+use std::sync::{Arc, atomic::AtomicBool};
 
 pub(crate) struct Replica {
     pub membership: Arc<Membership>,
@@ -53,6 +50,23 @@ pub(crate) fn compare_log_with_store(
         );
     }
     Ok(())
+}
+
+/// Rule LOG-5: gives the history those blocks up to the head that a power loss has taken from it.
+pub(crate) fn restore_history(log: &Log, chain: &FinalizedChain) -> Result<(), StoreError> {
+    let (head, mut blocks) = (chain.head(), Vec::new());
+    let (mut digest, mut certificate) = (head.digest, head.certificate.as_ref());
+    for block in log.list_blocks_after(0).into_iter().rev() {
+        if block.header.compute_digest() == digest {
+            digest = block.header.parent;
+            blocks.push((block, certificate.take()));
+        }
+    }
+    let blocks = blocks
+        .iter()
+        .rev()
+        .map(|(block, certificate)| (block, *certificate));
+    chain.history().append_blocks(blocks)
 }
 
 impl Replica {
@@ -99,8 +113,12 @@ impl Replica {
             for (block, _) in &blocks {
                 let executed = match find_execution(&block.header.compute_digest()) {
                     Some(executed) => executed,
-                    None => (branch.execute_final_child(&self.membership.genesis, block))
-                        .map_err(|error| describe_divergence(block.header.height, &error))?,
+                    None => (branch.execute_final_child(&self.membership.genesis, block)).map_err(
+                        |cause| Divergence {
+                            height: block.header.height,
+                            cause,
+                        },
+                    )?,
                 };
                 branch.blocks.push(executed);
             }
@@ -112,12 +130,5 @@ impl Replica {
             }
             Ok(branch.state().header.height)
         })
-    }
-}
-
-/// Describes the failed execution of a block that a quorum has accepted.
-pub(crate) fn describe_divergence(height: u64, cause: &impl Display) -> StoreError {
-    StoreError::Corrupt {
-        detail: format!("the local state cannot execute the block at height={height}: {cause}"),
     }
 }

@@ -2,7 +2,7 @@
 
 use std::io::ErrorKind;
 
-/// The error code of an unreadable sector.
+/// The error code of a failed device.
 const EIO: i32 = 5;
 
 /// A failed store operation.
@@ -14,6 +14,9 @@ pub enum StoreError {
     /// Stored bytes are missing, fail a checksum or cannot be decoded.
     #[error("the store is corrupt: {detail}")]
     Corrupt { detail: String },
+    /// The device has returned `EIO`. That may be transient, and proves no damage.
+    #[error("the disk has failed a request: {detail}")]
+    Device { detail: String },
     /// An earlier write or a background flush failed. The store refuses writes until it is reopened.
     #[error("the store refuses writes after an earlier write failure and must be reopened")]
     Poisoned,
@@ -51,9 +54,13 @@ impl From<std::io::Error> for StoreError {
             ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge => {
                 Self::DiskFull
             }
-            ErrorKind::NotFound | ErrorKind::InvalidInput => Self::Corrupt { detail },
+            // fjall takes a store without its version or manifest pointer for a new one.
+            ErrorKind::NotFound | ErrorKind::AlreadyExists | ErrorKind::InvalidInput => {
+                Self::Corrupt { detail }
+            }
             // Without an error code, a decoder has made the error.
-            _ if error.raw_os_error().is_none_or(|code| code == EIO) => Self::Corrupt { detail },
+            _ if error.raw_os_error().is_none() => Self::Corrupt { detail },
+            _ if error.raw_os_error() == Some(EIO) => Self::Device { detail },
             _ => Self::Io { detail },
         }
     }

@@ -10,8 +10,10 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use fjall::{AbstractTree, KvSeparationOptions, SeqNo};
+use shardnote_protocol::encoding::decode;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
+use crate::continuity::Link;
 use crate::sync_marker::{SECTOR_SIZE, SyncMarker, is_zero};
 use crate::{StoreError, sync_and_evict};
 
@@ -31,9 +33,17 @@ const LOCK_TIMEOUT: Duration = Duration::from_millis(200);
 ///
 /// It changes no journal of a store that it finds corrupt, so a later call has the same result.
 pub fn check_files(directory: &Path) -> Result<(), StoreError> {
+    check_and_read_links(directory).map(drop)
+}
+
+/// Like [`check_files`], and returns the links in the journals, oldest first.
+pub(crate) fn check_and_read_links(directory: &Path) -> Result<Vec<Link>, StoreError> {
     let lock_path = directory.join("lock");
     if !lock_path.try_exists()? {
-        return Ok(());
+        if !directory.join("keyspaces").try_exists()? {
+            return Ok(Vec::new());
+        }
+        File::create(&lock_path)?;
     }
     // Without fjall's lock, the batch that another process is writing would look torn.
     let (lock_file, deadline) = (File::open(lock_path)?, Instant::now() + LOCK_TIMEOUT);
@@ -68,7 +78,7 @@ fn check_manifests(directory: &Path) -> Result<(), StoreError> {
 }
 
 /// Truncates the newest journal at its first torn batch, and fails on any other damage.
-fn repair_journals(directory: &Path) -> Result<(), StoreError> {
+fn repair_journals(directory: &Path) -> Result<Vec<Link>, StoreError> {
     let parse_id = |path: &Path| {
         path.file_name()?
             .to_str()?
@@ -81,6 +91,7 @@ fn repair_journals(directory: &Path) -> Result<(), StoreError> {
         .collect();
     journals.sort();
     let marker = SyncMarker::load(directory)?;
+    let mut links = Vec::new();
     for (index, (_, path)) in journals.iter().enumerate() {
         let file = File::open(path)?;
         sync_and_evict(&file)?;
@@ -88,8 +99,9 @@ fn repair_journals(directory: &Path) -> Result<(), StoreError> {
             file: BufReader::new(file),
             offset: 0,
             batch: Vec::new(),
+            link: None,
         };
-        reader.skip_valid_batches()?;
+        reader.skip_valid_batches(&mut links)?;
         let offset = reader.offset;
         let cause = if index + 1 < journals.len() {
             if reader.is_rest_unwritten()? {
@@ -107,12 +119,13 @@ fn repair_journals(directory: &Path) -> Result<(), StoreError> {
         {
             "a flushed file shows that it was synced"
         } else {
-            return Ok(reader.truncate_journal(path)?);
+            reader.truncate_journal(path)?;
+            break;
         };
         let detail = format!("the journal at path={path:?} is damaged at offset={offset}: {cause}");
         return Err(StoreError::Corrupt { detail });
     }
-    Ok(())
+    Ok(links)
 }
 
 /// Whether a file has an entry of batch `seqno` or a later one. fjall syncs the journal before each
@@ -153,10 +166,11 @@ struct JournalReader {
     offset: usize,
     /// What has been read of the current batch.
     batch: Vec<u8>,
+    link: Option<Link>,
 }
 
 impl JournalReader {
-    fn skip_valid_batches(&mut self) -> io::Result<()> {
+    fn skip_valid_batches(&mut self, links: &mut Vec<Link>) -> io::Result<()> {
         let mut previous_seqno = None;
         loop {
             match self.read_batch() {
@@ -172,6 +186,7 @@ impl JournalReader {
             }
             self.offset += self.batch.len();
             self.batch.clear();
+            links.extend(self.link.take());
         }
     }
 
@@ -193,7 +208,11 @@ impl JournalReader {
             if self.read_integer(4)? != value_length {
                 return Ok(false);
             }
-            self.read_bytes(key_length + value_length)?;
+            let (key, value) =
+                (self.read_bytes(key_length + value_length)?).split_at(key_length as usize);
+            if key == Link::KEY {
+                self.link = decode(value).ok();
+            }
         }
         let checksum = xxh3_64(&self.batch[START_SIZE..]);
         if self.read_integer(1)? != END_TAG.into() {

@@ -12,11 +12,13 @@ use fjall::{
     AbstractTree, CompressionType, Database, Guard, Keyspace, KeyspaceCreateOptions,
     KvSeparationOptions, PersistMode, Readable,
 };
+use shardnote_protocol::encoding::{decode, encode};
 
 use crate::absence_cache::AbsenceCache;
 use crate::background::BackgroundThreads;
 use crate::compaction::{Compactor, PacingFilterFactory, build_fallback_strategy, list_levels};
-use crate::file_checks::check_files;
+use crate::continuity::{Link, Seqnos, UNVERIFIED_STATE_KEY, is_continuous};
+use crate::file_checks::check_and_read_links;
 use crate::ingestion::{ingest_aged_entries, ingest_entries};
 use crate::key_value::is_range_empty;
 use crate::scrub::start_scrub;
@@ -50,6 +52,8 @@ pub struct FjallStore {
     absence_cache: Arc<AbsenceCache>,
     /// Held during each write, so that no batch gets between a sync and its marker.
     sync_marker: Mutex<SyncMarker>,
+    /// Changes only under `sync_marker`.
+    link: Mutex<Link>,
     database: Database,
     keyspaces: Vec<Keyspace>,
 }
@@ -65,7 +69,7 @@ impl FjallStore {
     }
 
     fn open_database(directory: &Path) -> Result<Self, StoreError> {
-        check_files(directory)?;
+        let journal_links = check_and_read_links(directory)?;
         let database = Database::builder(directory)
             .max_cached_files(Some(MAX_OPEN_FILE_COUNT))
             .with_compaction_filter_factories(Arc::new(|name| {
@@ -94,10 +98,19 @@ impl FjallStore {
             compactor: Arc::default(),
             absence_cache: Arc::default(),
             sync_marker: Mutex::new(SyncMarker::load_or_create(directory)?),
+            link: Mutex::default(),
             database,
             keyspaces,
         };
+        let [state, metadata] =
+            [Table::State, Table::Metadata].map(|table| &store.get_keyspace(table).tree);
+        let seqnos = Seqnos {
+            state_files: state.get_highest_persisted_seqno(),
+            state: state.get_highest_seqno(),
+            metadata: metadata.get_highest_seqno(),
+        };
         store.upgrade_format_version()?;
+        store.check_continuity(&journal_links, &seqnos)?;
         let (compactor, database) = (store.compactor.clone(), store.database.clone());
         let keyspace = store.get_keyspace(Table::State).clone();
         store
@@ -154,6 +167,27 @@ impl FjallStore {
                 supported_version: FORMAT_VERSION,
             }),
         }
+    }
+
+    /// Sets [`UNVERIFIED_STATE_KEY`] if the state table has a hole.
+    fn check_continuity(&self, journal_links: &[Link], seqnos: &Seqnos) -> Result<(), StoreError> {
+        let link = (self.get(Table::Metadata, Link::KEY)?).and_then(|bytes| decode(&bytes).ok());
+        if is_continuous(journal_links, link, seqnos) {
+            return self
+                .update_link(|current| *current = link.unwrap_or_default())
+                .map(drop);
+        }
+        let mut batch = WriteBatch::new();
+        batch.put(Table::Metadata, UNVERIFIED_STATE_KEY, []);
+        batch.put(Table::Metadata, Link::KEY, encode(&Link::default()));
+        self.write(batch, Durability::Synced)
+    }
+
+    /// Returns the encoding of the updated link.
+    fn update_link(&self, update: impl FnOnce(&mut Link)) -> Result<Vec<u8>, StoreError> {
+        let mut link = self.link.lock().map_err(|_| StoreError::Poisoned)?;
+        update(&mut link);
+        Ok(encode(&*link))
     }
 
     fn lock_writes(&self) -> Result<MutexGuard<'_, SyncMarker>, StoreError> {
@@ -296,6 +330,12 @@ impl Store for FjallStore {
             }
         }
         let marker = self.lock_writes()?;
+        if !slot_indexes.is_empty() {
+            let seqno = self.database.supervisor.seqno.get();
+            let link =
+                self.update_link(|link| link.previous_batch = link.last_batch.replace(seqno))?;
+            fjall_batch.insert(self.get_keyspace(Table::Metadata), Link::KEY, link);
+        }
         self.absence_cache
             .track_write(slot_indexes, || fjall_batch.commit())?;
         if is_synced {
@@ -326,7 +366,17 @@ impl Store for FjallStore {
                 ingest_entries(&self.database, self.get_keyspace(table), entries)
             })?;
         self.threads.wake_threads();
-        Ok(())
+        let seqno = self
+            .get_keyspace(Table::State)
+            .tree
+            .get_highest_persisted_seqno();
+        let mut batch = WriteBatch::new();
+        batch.put(
+            Table::Metadata,
+            Link::KEY,
+            self.update_link(|link| link.ingested = seqno)?,
+        );
+        self.write(batch, Durability::Buffered)
     }
 
     fn clear_table(&self, table: Table) -> Result<(), StoreError> {

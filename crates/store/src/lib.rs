@@ -6,6 +6,7 @@
 mod absence_cache;
 mod background;
 mod compaction;
+mod continuity;
 mod error;
 mod file_checks;
 mod fjall_store;
@@ -19,6 +20,7 @@ mod scrub;
 mod sync_marker;
 
 pub use compaction::TableFile;
+pub use continuity::UNVERIFIED_STATE_KEY;
 pub use error::StoreError;
 pub use file_checks::check_files;
 pub use fjall_store::{FORMAT_VERSION, FjallStore};
@@ -28,5 +30,5 @@ pub use key_value::{
 pub use memory_store::MemoryStore;
 pub use metadata::read_metadata;
 pub use page_cache::{evict_pages, sync_and_evict};
-pub use quarantine::quarantine_store;
+pub use quarantine::{get_quarantine_path, quarantine_store};
 pub use scrub::Scrub;

@@ -2,6 +2,7 @@
 
 mod committee;
 mod demo;
+mod disks;
 mod fixtures;
 mod genesis;
 mod guides;

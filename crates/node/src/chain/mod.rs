@@ -2,6 +2,7 @@
 
 mod head;
 mod history;
+mod repair;
 mod writer;
 
 pub use head::Head;
@@ -10,13 +11,16 @@ pub(crate) use head::{HeadRecord, get_lower_bound};
 use crate::{NodeError, membership::get_leader_index, watch::Watch};
 use commonware_utils::sync::Mutex;
 use head::Failure;
+use repair::Doubts;
 use shardnote_history::{History, migrate_archive};
 use shardnote_ledger::{ExecutedBlock, create_genesis_block, list_checkpoint_entries};
 use shardnote_protocol::{
     block::Block, certificate::Certificate, chain::ChainId, digest::Digest, encoding::encode,
     genesis::Genesis,
 };
-use shardnote_store::{Durability, Scrub, Store, StoreError, Table, WriteBatch, read_metadata};
+use shardnote_store::{
+    Durability, Scrub, Store, StoreError, Table, UNVERIFIED_STATE_KEY, WriteBatch, read_metadata,
+};
 use std::sync::{
     Arc,
     atomic::{AtomicBool, AtomicU64, Ordering},
@@ -26,7 +30,7 @@ use writer::put_writes;
 /// The network id and the chain of the store.
 const OWNER_KEY: &[u8] = b"owner";
 const HEAD_KEY: &[u8] = b"head";
-/// Present while the state table is a mix of the head's entries and a snapshot's.
+/// Present while the state table is damaged, or a mix of the head's entries and a snapshot's.
 const INSTALLING_KEY: &[u8] = b"installing";
 const KEY_CHANGES_KEY: &[u8] = b"key_changes";
 
@@ -43,6 +47,8 @@ pub enum Phase {
     Voting,
     /// Signs nothing until the disk has free space.
     DiskFull,
+    /// Signs nothing, because its intact state cannot execute a certified block.
+    Diverged,
 }
 
 /// A cloneable handle on the node's finalized chain. The `read_` methods block on the disk.
@@ -57,6 +63,7 @@ struct Shared {
     write_lock: Mutex<()>,
     /// Whether the state table belongs to the head. It changes only under `write_lock`.
     has_state: AtomicBool,
+    doubts: Watch<Doubts>,
     phase: Watch<Phase>,
     view: AtomicU64,
     failure: Arc<Failure>,
@@ -94,6 +101,10 @@ impl FinalizedChain {
                     Some(_) => batch.put(Table::Metadata, INSTALLING_KEY, encode(&())),
                     None => {}
                 }
+                // The metadata has lost entries, so the state table is not empty.
+                if store.get(Table::Metadata, HEAD_KEY)?.is_some() {
+                    batch.put(Table::Metadata, UNVERIFIED_STATE_KEY, []);
+                }
                 put_writes(&mut batch, &writes);
                 batch.put(Table::Metadata, OWNER_KEY, encode(&owner));
                 let record = HeadRecord { state, certificate };
@@ -118,6 +129,10 @@ impl FinalizedChain {
             history,
             write_lock: Mutex::default(),
             has_state: AtomicBool::new(store.get(Table::Metadata, INSTALLING_KEY)?.is_none()),
+            doubts: Watch::new(Doubts {
+                needs_verification: store.get(Table::Metadata, UNVERIFIED_STATE_KEY)?.is_some(),
+                divergence: None,
+            }),
             phase: Watch::new(Phase::CatchingUp),
             view: AtomicU64::new(0),
             store,
@@ -169,19 +184,14 @@ impl FinalizedChain {
         self.0.has_state.load(Ordering::SeqCst)
     }
 
-    /// Starts a scrub of the state table, unless a snapshot is partly installed, and returns it with
+    /// Starts a scrub of the state table, unless it will be verified anyway, and returns it with
     /// the entry count that it must find.
     pub(crate) fn start_scrub(&self) -> Result<Option<(Scrub, u64)>, StoreError> {
         let _guard = self.0.write_lock.lock();
         let expected_count = self.head().state.entries_hash().entry_count();
-        let scrub = self
-            .has_state()
+        let scrub = (self.has_state() && !self.needs_verification())
             .then(|| self.0.store.start_scrub(Table::State));
         Ok(scrub.transpose()?.map(|scrub| (scrub, expected_count)))
-    }
-
-    pub(crate) fn report_failure(&self, error: StoreError) {
-        self.0.failure.observe_result::<()>(Err(error)).ok();
     }
 
     pub(crate) async fn wait_for_failure(&self) -> StoreError {

@@ -1,7 +1,11 @@
 //! Follows the certified tip of the chain while the node does not vote, and notices when it lags.
 
-use super::{Recovery, snapshot, status::Statuses};
-use crate::{NodeError, membership::PeerId, runtime::Runtime};
+use super::{Recovery, snapshot};
+use crate::{
+    NodeError,
+    membership::PeerId,
+    runtime::{Runtime, run_blocking},
+};
 use commonware_macros::select;
 use shardnote_protocol::genesis::MAX_FAULTY_COUNT;
 
@@ -9,6 +13,8 @@ use shardnote_protocol::genesis::MAX_FAULTY_COUNT;
 const CAUGHT_UP_BLOCK_COUNT: u64 = 8;
 /// A voting node this many blocks behind stops and catches up, which bounds marshal's memory.
 const MAX_LAG_BLOCK_COUNT: u64 = 32;
+/// After this many local blocks, the node checks whether a peer has a snapshot that is further ahead.
+const LOCAL_REPLAY_BLOCK_COUNT: u64 = 4096;
 
 /// Returns a height near the highest of `heights`, which 4 peers have if that many are near it.
 ///
@@ -25,16 +31,6 @@ fn select_target_height(heights: &[(PeerId, u64)]) -> u64 {
     .unwrap_or(0)
 }
 
-/// The result of one attempt to reach a height.
-#[derive(PartialEq, Eq)]
-pub(super) enum Download {
-    /// The node was already close to the height, and has reached it.
-    CaughtUp,
-    /// The node has reached the height, and the chain may have grown meanwhile.
-    Advanced,
-    Failed,
-}
-
 impl<E: Runtime> Recovery<E> {
     /// Follows the chain until the node is close to the highest head of a quorum. Returns the highest
     /// height that at most 3 peers claimed and none served, or 0.
@@ -42,28 +38,93 @@ impl<E: Runtime> Recovery<E> {
     /// A faulty peer can show a certificate and withhold its block, so such a height delays the node
     /// only once. The block's signers hold it in their logs, and finalize it again when they vote.
     pub(super) async fn catch_up(&self) -> Result<u64, NodeError> {
+        let chain = &self.replica.chain;
         let (mut withholders, mut withheld_height) = (Vec::new(), 0);
+        let (mut previous_lag, mut search_end_time) = (u64::MAX, None);
         loop {
-            let statuses = self.wait_for_quorum().await?;
-            let mut heights =
-                Vec::from_iter(statuses.iter().map(|(peer, status)| (*peer, status.height)));
-            heights.retain(|(peer, _)| !withholders.contains(peer));
+            self.wait_for_quorum().await?;
+            let height = chain.head().height();
+            let mut heights = self.list_source_heights();
+            heights.retain(|(peer, peer_height)| {
+                !withholders.contains(peer) && *peer_height >= height
+            });
             let target_height = select_target_height(&heights);
             heights.retain(|(_, height)| *height >= target_height);
             let sources = Vec::from_iter(heights.iter().map(|(peer, _)| *peer));
-            match self.download_chain(sources.clone(), target_height).await? {
-                Download::CaughtUp => return Ok(withheld_height),
-                Download::Advanced => {}
-                Download::Failed if withholders.len() + sources.len() <= MAX_FAULTY_COUNT => {
-                    withholders.extend(sources);
-                    withheld_height = withheld_height.max(target_height + CAUGHT_UP_BLOCK_COUNT);
+            let lag = target_height.saturating_sub(height);
+            if !chain.has_state() && sources.is_empty() {
+                let (now, timeouts) = (self.context.current(), self.replica.timeouts());
+                if now > *search_end_time.get_or_insert(now + timeouts.snapshot_search) {
+                    self.reset_state().await?;
+                    (withholders, search_end_time) = (Vec::new(), None);
                 }
-                Download::Failed => (withholders, withheld_height) = (Vec::new(), 0),
+                self.context.sleep(timeouts.recovery_retry).await;
+            } else if lag <= LOCAL_REPLAY_BLOCK_COUNT && self.replay_local_blocks().await? {
+                continue;
+            } else if self.download_chain(sources.clone(), target_height).await? {
+                // On a slow link, the chain grows by more than the margin during each attempt.
+                if lag <= CAUGHT_UP_BLOCK_COUNT
+                    || lag >= previous_lag && self.get_lag(withheld_height) <= MAX_LAG_BLOCK_COUNT
+                {
+                    return Ok(withheld_height);
+                }
+                previous_lag = lag;
+            } else if withholders.len() + sources.len() <= MAX_FAULTY_COUNT {
+                withholders.extend(sources);
+                withheld_height = withheld_height.max(target_height + CAUGHT_UP_BLOCK_COUNT);
+            } else {
+                (withholders, withheld_height) = (Vec::new(), 0);
             }
         }
     }
 
-    async fn wait_for_quorum(&self) -> Result<Statuses, NodeError> {
+    /// Returns the height of each peer that answers polls and has a state.
+    fn list_source_heights(&self) -> Vec<(PeerId, u64)> {
+        let min_time = self.context.current() - self.replica.timeouts().poll_sample_lifetime;
+        let mut reports = self.replica.peers.list_peers();
+        reports.retain(|report| report.has_state && report.reply_time > Some(min_time));
+        reports
+            .iter()
+            .map(|report| (report.peer, report.height))
+            .collect()
+    }
+
+    /// Returns how far the peers are ahead. A height up to `withheld_height` needs 4 of them.
+    fn get_lag(&self, withheld_height: u64) -> u64 {
+        let mut heights =
+            Vec::from_iter(self.list_source_heights().iter().map(|(_, height)| *height));
+        heights.sort_unstable_by(|a, b| b.cmp(a));
+        let highest = heights.first().filter(|height| **height > withheld_height);
+        let peer_height = highest.or(heights.get(MAX_FAULTY_COUNT)).unwrap_or(&0);
+        peer_height.saturating_sub(self.replica.chain.head().height())
+    }
+
+    /// Executes blocks of the local history that are above the head, and returns whether it had any.
+    async fn replay_local_blocks(&self) -> Result<bool, NodeError> {
+        let (chain, height) = (&self.replica.chain, self.replica.chain.head().height());
+        if chain.has_state() {
+            let target_height =
+                (chain.history().head_height()).min(height + LOCAL_REPLAY_BLOCK_COUNT);
+            self.replay_blocks(Vec::new(), target_height).await?;
+        }
+        Ok(chain.head().height() > height)
+    }
+
+    /// Rule STATE-3: restarts the node at height 0, unless its history is incomplete.
+    async fn reset_state(&self) -> Result<(), NodeError> {
+        let replica = self.replica.clone();
+        if !replica.chain.has_full_history() {
+            tracing::error!("no peer serves a state, and the history is not complete yet");
+            return Ok(());
+        }
+        let reset = move || {
+            (replica.chain).write_chain(|writer| writer.reset_state(&replica.membership.genesis))
+        };
+        run_blocking(&self.context, reset).await?;
+        Err(NodeError::StateReset)
+    }
+
+    async fn wait_for_quorum(&self) -> Result<(), NodeError> {
         let log_cause = async {
             loop {
                 self.context
@@ -79,17 +140,17 @@ impl<E: Runtime> Recovery<E> {
             }
         };
         select! {
-            statuses = self.poll_quorum() => statuses,
+            result = self.poll_quorum() => result,
             never = log_cause => never,
         }
     }
 
-    /// Makes one attempt to reach `target_height` from `sources`.
+    /// Makes one attempt to reach `target_height` from `sources`, and returns whether it has.
     pub(super) async fn download_chain(
         &self,
         mut sources: Vec<PeerId>,
         target_height: u64,
-    ) -> Result<Download, NodeError> {
+    ) -> Result<bool, NodeError> {
         let chain = &self.replica.chain;
         let head = chain.head();
         let lag = target_height.saturating_sub(head.height());
@@ -97,53 +158,39 @@ impl<E: Runtime> Recovery<E> {
         drop(head);
         sources.sort();
         if !prefers_snapshot && self.replay_blocks(sources.clone(), target_height).await? {
-            return Ok(match lag <= CAUGHT_UP_BLOCK_COUNT {
-                true => Download::CaughtUp,
-                false => Download::Advanced,
-            });
+            return Ok(true);
         }
+        // The caller stops asking a few sources after one failure, so each of them gets an attempt.
         let needs_snapshot = prefers_snapshot || lag > MAX_LAG_BLOCK_COUNT;
-        if needs_snapshot && self.install_snapshot(&sources, target_height).await? {
-            return Ok(Download::Advanced);
+        for _ in 0..sources.len().min(MAX_FAULTY_COUNT) {
+            if needs_snapshot && self.install_snapshot(&sources, target_height).await? {
+                return Ok(true);
+            }
         }
         self.context
             .sleep(self.replica.timeouts().recovery_retry)
             .await;
-        Ok(Download::Failed)
+        Ok(false)
     }
 
-    /// Returns once the node must catch up again, or has found its log to be lost. A height up to
-    /// `withheld_height` counts only if 4 peers claim it.
+    /// Returns once the node must catch up again, or has found its log to be lost.
     pub(super) async fn wait_until_behind(&self, withheld_height: u64) {
         let (mut previous_height, mut progress_time) = (0, self.context.current());
         while self.replica.log.is_intact() {
             self.context
                 .sleep(self.replica.timeouts().status_interval)
                 .await;
-            let mut heights = Vec::from_iter(
-                self.replica
-                    .peers
-                    .list_peers()
-                    .iter()
-                    .map(|report| report.height),
-            );
-            heights.sort_unstable_by(|a, b| b.cmp(a));
-            let peer_height = heights[if heights[0] > withheld_height {
-                0
-            } else {
-                MAX_FAULTY_COUNT
-            }];
+            let lag = self.get_lag(withheld_height);
             let height = self.replica.chain.head().height();
-            let is_stalled = height == previous_height && height < peer_height;
+            let is_stalled = height == previous_height && lag > 0;
             let now = self.context.current();
             if !is_stalled {
                 progress_time = now;
             }
             previous_height = height;
-            if peer_height > height + MAX_LAG_BLOCK_COUNT
-                || now >= progress_time + self.replica.timeouts().max_stall
+            if lag > MAX_LAG_BLOCK_COUNT || now >= progress_time + self.replica.timeouts().max_stall
             {
-                return tracing::warn!(height, peer_height, "fell behind the committee");
+                return tracing::warn!(height, lag, "fell behind the committee");
             }
         }
     }

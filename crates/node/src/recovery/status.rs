@@ -45,8 +45,6 @@ pub(crate) struct PeerStatus {
     pub process_ids: [u64; COMMITTEE_SIZE],
 }
 
-pub(super) type Statuses = Vec<(PeerId, PeerStatus)>;
-
 /// Returns [`PeerStatus::process_ids`] of the local node.
 fn list_process_ids(replica: &Replica, now: SystemTime) -> [u64; COMMITTEE_SIZE] {
     let mut ids = replica.peers.process_ids();
@@ -118,9 +116,9 @@ impl<E: Runtime> Recovery<E> {
         polls.next().await.expect("a committee has other members")
     }
 
-    /// Waits until `QUORUM_PEER_COUNT` peers have reported their status. The fastest comes first.
-    pub(super) async fn poll_quorum(&self) -> Result<Statuses, NodeError> {
-        let poll_peer = async |&peer: &PeerId| Ok((peer, self.poll_peer(peer).await?));
+    /// Waits until `QUORUM_PEER_COUNT` peers have reported their status.
+    pub(super) async fn poll_quorum(&self) -> Result<(), NodeError> {
+        let poll_peer = async |&peer: &PeerId| self.poll_peer(peer).await.map(drop);
         let polls: FuturesUnordered<_> = self.client.peers.iter().map(poll_peer).collect();
         polls.take(QUORUM_PEER_COUNT).try_collect().await
     }

@@ -11,7 +11,8 @@ mod timeouts;
 pub use backoff::PollSample;
 pub use timeouts::Timeouts;
 pub(crate) use timeouts::{
-    CONNECTION_TIMEOUT, HANDSHAKE_CLOCK_TOLERANCE, PING_INTERVAL, RESTART_DELAY,
+    CONNECTION_TIMEOUT, HANDSHAKE_CLOCK_TOLERANCE, MAX_TRANSIENT_DISK_FAILURE, PING_INTERVAL,
+    RESTART_DELAY,
 };
 
 use crate::watch::Watch;

@@ -8,4 +8,6 @@ mod pruning;
 mod recovery;
 mod resume;
 mod slow_sources;
+mod state;
+mod status;
 mod support;

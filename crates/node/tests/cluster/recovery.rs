@@ -3,7 +3,7 @@
 use crate::support::{Shard, get_peer, run_shard};
 use shardnote_ledger::EntriesHash;
 use shardnote_node::{ChannelId, Phase, SendFunction, testing::DEFAULT_LINK};
-use shardnote_store::{Durability, ScanLimit, Store, StoreReader, Table, WriteBatch};
+use shardnote_store::{ScanLimit, StoreReader, Table};
 use std::{
     ops::Bound::Unbounded,
     sync::{
@@ -124,21 +124,5 @@ fn stops_signing_on_a_full_disk_and_resumes_with_free_space() {
         shard.cluster.disks[&peer].store.set_disk_full(false);
         has_free_space.store(true, Ordering::Relaxed);
         shard.assert_node_votes(NODE).await;
-    });
-}
-
-#[test]
-#[should_panic(expected = "the store is corrupt: entry_count=")]
-fn a_store_that_lost_a_nullifier_is_reported_as_corrupt() {
-    run_shard(24, async |shard| {
-        shard.wait_for_progress().await;
-        shard.crash_nodes([NODE]).await;
-        let store = &shard.cluster.disks[&get_peer(NODE)].store;
-        let last_entry = store.get_last_entry(Table::State, (Unbounded, Unbounded));
-        let mut batch = WriteBatch::new();
-        batch.delete(Table::State, last_entry.unwrap().unwrap().0);
-        store.write(batch, Durability::Synced).unwrap();
-        shard.start_nodes([NODE]).await;
-        shard.sleep_ms(100).await;
     });
 }

@@ -1,0 +1,119 @@
+//! Rules STATE-1 to STATE-3: damaged states, and blocks that an intact state cannot execute.
+
+use crate::{
+    recovery::assert_entries_match_head,
+    support::{Shard, get_peer, run_shard},
+};
+use shardnote_node::Phase;
+use shardnote_store::{
+    Durability, Entry, Store, StoreReader, Table, UNVERIFIED_STATE_KEY, WriteBatch,
+};
+use std::ops::Range;
+
+fn list_entries(shard: &Shard, index: u8) -> Vec<Entry> {
+    let store = &shard.cluster.disks[&get_peer(index)].store;
+    store
+        .iterate_table(Table::State)
+        .map(Result::unwrap)
+        .collect()
+}
+
+/// Restarts all nodes, `indexes` without one nullifier. A store on disk notices that when it opens.
+async fn lose_nullifier(shard: &mut Shard, indexes: Range<u8>, is_noticed: bool) {
+    shard.run_load(3000).await;
+    shard.crash_nodes(0..10).await;
+    for index in indexes {
+        let mut batch = WriteBatch::new();
+        let (key, _) = list_entries(shard, index).pop().unwrap();
+        assert_eq!(key[0], b'n');
+        batch.delete(Table::State, key);
+        if is_noticed {
+            batch.put(Table::Metadata, UNVERIFIED_STATE_KEY, []);
+        }
+        let store = &shard.cluster.disks[&get_peer(index)].store;
+        store.write(batch, Durability::Synced).unwrap();
+    }
+    shard.start_nodes(0..10).await;
+}
+
+#[test]
+fn a_quorum_with_a_lost_nullifier_votes_only_after_its_repair() {
+    run_shard(60, async |shard| {
+        lose_nullifier(shard, 0..7, true).await;
+        let mut waiting_indexes = Vec::from_iter(0..7);
+        for _ in 0..10_000 {
+            for index in
+                waiting_indexes.extract_if(.., |index| shard.get_chain(*index).is_caught_up())
+            {
+                assert_entries_match_head(shard, index);
+            }
+            shard.sleep_ms(1).await;
+        }
+        assert!(waiting_indexes.is_empty());
+        shard.assert_node_votes(0).await;
+    });
+}
+
+#[test]
+fn the_scrub_finds_a_lost_nullifier_that_the_store_has_not_noticed() {
+    run_shard(24, async |shard| {
+        lose_nullifier(shard, 0..1, false).await;
+        shard.assert_node_votes(0).await;
+        assert_entries_match_head(shard, 0);
+    });
+}
+
+#[test]
+fn ten_damaged_states_are_rebuilt_from_history() {
+    run_shard(61, async |shard| {
+        lose_nullifier(shard, 0..10, true).await;
+        let entries = list_entries(shard, 0);
+        shard.sleep_ms(2000).await;
+        assert!(
+            list_entries(shard, 0) == entries,
+            "a peer with a state may still answer"
+        );
+        let mut reset_count = 0;
+        for index in (0..10).cycle().take(300) {
+            shard.sleep_ms(50).await;
+            if shard.cluster.nodes[&get_peer(index)].needs_restart() {
+                shard.crash_nodes([index]).await;
+                shard.start_nodes([index]).await;
+                reset_count += 1;
+            }
+        }
+        assert!(reset_count > 0);
+        shard.assert_node_votes(0).await;
+        (4..10).for_each(|index| assert_entries_match_head(shard, index));
+    });
+}
+
+#[test]
+fn a_certified_block_that_breaks_the_rules_leaves_an_intact_state_unchanged() {
+    run_shard(62, async |shard| {
+        shard.run_load(3000).await;
+        shard.crash_nodes(7..10).await;
+        shard.cluster.set_all_links(get_peer(0), None).await;
+        shard.sleep_ms(500).await;
+        let (chain, entries) = (shard.get_chain(0), list_entries(shard, 0));
+        let mut block = chain.read_block(chain.head().height()).unwrap();
+        block.header.parent = chain.head().digest;
+        block.header.height += 1;
+        let certificate = shard.cluster.network.sign_header(&block.header, 0..7);
+        (chain
+            .history()
+            .append_blocks([(&block, Some(&certificate))]))
+        .unwrap();
+        let image = shard.cluster.disks[&get_peer(0)].copy_data();
+        shard.crash_nodes([0]).await;
+        shard.cluster.restore_data(get_peer(0), image).await;
+        let link = Some(shardnote_node::testing::DEFAULT_LINK);
+        shard.cluster.set_all_links(get_peer(0), link).await;
+        let voted_views = shard.cluster.votes.list_views(get_peer(0));
+        shard.start_nodes([0]).await;
+        shard.sleep_ms(5000).await;
+        assert_eq!(shard.get_chain(0).phase(), Phase::Diverged);
+        assert!(list_entries(shard, 0) == entries);
+        assert_eq!(shard.cluster.votes.list_views(get_peer(0)), voted_views);
+    });
+}

@@ -1,0 +1,120 @@
+//! A store notices a rolled-back table and classifies a missing file.
+//!
+//! These tests also pin two assumptions about fjall: the sequence number of a batch is at least the
+//! counter's value before its commit, and flushes and compactions keep the numbers of entries.
+
+use std::{fs, path::Path};
+
+use shardnote_store::*;
+
+fn write_entry(store: &FjallStore, key: u8) {
+    let mut batch = WriteBatch::new();
+    batch.put(Table::State, [key], [key]);
+    batch.put(Table::Metadata, *b"head", [key]);
+    store.write(batch, Durability::Synced).unwrap();
+}
+
+fn is_unverified(store: &FjallStore) -> bool {
+    (store.get(Table::Metadata, UNVERIFIED_STATE_KEY).unwrap()).is_some()
+}
+
+/// Writes until fjall has flushed every table and deleted its first journal.
+fn rotate_journal(store: &FjallStore, directory: &Path) {
+    for _ in 0..2000 {
+        if !directory.join("0.jnl").exists() {
+            return;
+        }
+        let mut batch = WriteBatch::new();
+        batch.put(Table::Metadata, *b"padding", vec![1; 1 << 20]);
+        store.write(batch, Durability::Buffered).unwrap();
+    }
+    panic!("the first journal still exists");
+}
+
+#[test]
+fn notices_an_old_manifest_although_the_journal_restores_the_newest_entry() {
+    let directory = tempfile::tempdir().unwrap();
+    let (directory, open_store) = (directory.path(), || {
+        FjallStore::open(directory.path()).unwrap()
+    });
+    let store = open_store();
+    let paths = ["current", "v0"].map(|name| directory.join("keyspaces/1").join(name));
+    let old_files = paths.map(|path| (fs::read(&path).unwrap(), path));
+    write_entry(&store, 1);
+    rotate_journal(&store, directory);
+    write_entry(&store, 2);
+    drop(store);
+    assert!(!is_unverified(&open_store()));
+
+    old_files
+        .iter()
+        .for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    for _ in 0..2 {
+        let store = open_store();
+        let has_entry = |key| store.get(Table::State, &[key]).unwrap().is_some();
+        assert_eq!(
+            ([1, 2].map(has_entry), is_unverified(&store)),
+            ([false, true], true)
+        );
+    }
+    let mut batch = WriteBatch::new();
+    batch.delete(Table::Metadata, UNVERIFIED_STATE_KEY);
+    open_store().write(batch, Durability::Synced).unwrap();
+    write_entry(&open_store(), 3);
+    assert!(!is_unverified(&open_store()));
+}
+
+#[test]
+fn notices_a_lost_ingestion_and_a_deleted_journal() {
+    for deletes_journal in [false, true] {
+        let directory = tempfile::tempdir().unwrap();
+        let open_store = || FjallStore::open(directory.path()).unwrap();
+        let store = open_store();
+        let paths = ["current", "v0"].map(|name| directory.path().join("keyspaces/1").join(name));
+        let old_files = paths.map(|path| (fs::read(&path).unwrap(), path));
+        (store.ingest(Table::State, &mut [(vec![1], vec![1])].into_iter())).unwrap();
+        drop(store);
+        assert!(!is_unverified(&open_store()));
+        match deletes_journal {
+            true => fs::remove_file(directory.path().join("0.jnl")).unwrap(),
+            false => old_files
+                .iter()
+                .for_each(|(bytes, path)| fs::write(path, bytes).unwrap()),
+        }
+        assert!(
+            is_unverified(&open_store()),
+            "deletes_journal={deletes_journal}"
+        );
+    }
+}
+
+#[test]
+fn any_missing_file_is_harmless_or_noticed_and_never_an_unclassified_error() {
+    for file_index in 0.. {
+        let directory = tempfile::tempdir().unwrap();
+        let store = FjallStore::open(directory.path()).unwrap();
+        (store.ingest(Table::State, &mut [(vec![1], vec![1])].into_iter())).unwrap();
+        write_entry(&store, 2);
+        drop(store);
+        let entries = walkdir::WalkDir::new(directory.path())
+            .sort_by_file_name()
+            .into_iter();
+        let mut paths =
+            (entries.map(|entry| entry.unwrap().into_path())).filter(|path| path.is_file());
+        let Some(path) = paths.nth(file_index) else {
+            return assert!(file_index > 15);
+        };
+        fs::remove_file(&path).unwrap();
+        match FjallStore::open(directory.path()) {
+            Err(StoreError::Corrupt { .. }) => assert!(!path.ends_with("lock")),
+            Err(error) => panic!("path={path:?}: {error}"),
+            Ok(store) => {
+                let has_entry = |key| store.get(Table::State, &[key]).unwrap().is_some();
+                assert!(
+                    is_unverified(&store) || has_entry(1) && has_entry(2),
+                    "path={path:?}"
+                );
+            }
+        }
+    }
+}
