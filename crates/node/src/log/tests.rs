@@ -51,8 +51,8 @@ fn keeps_every_synced_vote_and_block_through_torn_writes_failed_syncs_and_damage
     for seed in 0..24 {
         let mut rng = StdRng::seed_from_u64(seed);
         let (files, mut log) = create_log();
+        let mut synced = copy_contents(&log);
         for crash_index in 0..24 {
-            let mut synced = copy_contents(&log);
             let success_count = [0, 1, 2, 3, 120][rng.random_range(0..5)];
             files.fail_sync_after(success_count);
             loop {
@@ -90,6 +90,8 @@ fn keeps_every_synced_vote_and_block_through_torn_writes_failed_syncs_and_damage
                     "{context}"
                 );
             }
+            // A block of the torn write is readable now, but nothing has promised to keep it.
+            (synced.votes, synced.journal) = (found.votes, found.journal);
         }
         let page_counts = files.page_counts();
         assert!(

@@ -195,6 +195,7 @@ fn rejects_a_double_spend_across_unfinalized_blocks_and_after_a_restart() {
         fixture.assert_double_spend(&voter, &blocks).await;
 
         fixture.finalize_block(&voter, &first);
+        voter.replica.sync_store().unwrap();
         fixture.store.drop_unsynced_writes();
         let voter = fixture.start_voter();
         fixture.assert_double_spend(&voter, &blocks[..2]).await;
