@@ -65,6 +65,7 @@ impl HealthMonitor {
                 Phase::CatchingUp => NodePhase::CatchingUp,
                 Phase::Rejoining => NodePhase::Rejoining,
                 Phase::DiskFull => NodePhase::DiskFull,
+                Phase::Diverged => NodePhase::Diverged,
             },
             head: Tip::from(&self.chain.head().state.header),
             certified_tip: Tip {

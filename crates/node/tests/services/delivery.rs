@@ -111,7 +111,12 @@ fn settles_after_33_key_changes_on_any_tier() {
             for number in 1..=32 {
                 (network.cluster).install_key_change(peer, [number; 32], u64::from(number) << 40);
             }
-            network.cluster.replace_key(peer, [33; 32], 3).await;
+            let first_view =
+                (network.cluster.votes.list_views(peer).last()).map_or(1, |view| view + 1);
+            network
+                .cluster
+                .replace_key(peer, [33; 32], first_view)
+                .await;
             for peer in list_peers(chain) {
                 network.cluster.start_node(peer).await;
             }
