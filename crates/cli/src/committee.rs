@@ -130,7 +130,7 @@ impl Propose {
             (network.genesis.list_chains().find_map(find_seat))
                 .with_context(|| format!("old_key={old_key:?} has no seat in the network"))?;
         let first_view = match self.first_view {
-            Some(view) => view,
+            Some(view) => block_on(self.view.check_unreached_view(&network, chain, view))?,
             None => block_on(fetch_first_view(&network, chain, member_index))?,
         };
         let change = KeyChange {
@@ -189,6 +189,25 @@ async fn fetch_first_view(network: &Network, chain: ChainId, member_index: usize
 }
 
 impl ViewSource {
+    /// Returns `first_view` unless the chain is known to have reached it. Restarted nodes would refuse
+    /// each other's stored certificates with a vote of the old key, which can stop the chain.
+    async fn check_unreached_view(
+        &self,
+        network: &Network,
+        chain: ChainId,
+        first_view: u64,
+    ) -> Result<u64> {
+        let current_view = match self.current_view {
+            Some(view) => view,
+            None => select_reached_view(&fetch_views(network, chain).await).unwrap_or(0),
+        };
+        ensure!(
+            first_view > current_view,
+            "first_view={first_view} is not above current_view={current_view} of chain={chain}, so the old key may have voted in it"
+        );
+        Ok(first_view)
+    }
+
     /// A seat cannot vote before its `first_view`, so a mistyped one costs the committee a member.
     fn check_first_view(&self, network: &Network, change: &KeyChange) -> Result<()> {
         let KeyChange {

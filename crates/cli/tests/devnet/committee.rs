@@ -113,6 +113,11 @@ fn replaced_keys_on_each_tier_settle_a_payment_that_everyone_accepts() {
         &format!("{propose} --first-view 9000000"),
         "views after current_view",
     );
+    assert_error(
+        root,
+        &format!("{propose} --first-view 1"),
+        "is not above current_view",
+    );
     let zone_key = devnet.open().network().genesis.zones[0].members[0];
     let reuse_key = |text: &str| text.replace(&format!("{new_key:?}"), &format!("{zone_key:?}"));
     assert_error(
