@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use shardnote_protocol::genesis::QUORUM_SIZE;
+use shardnote_protocol::version::Release;
 
 use crate::Severity::{Critical, Incomplete, Warning};
 use crate::{Health, ObservationTime, SubmissionCounts, Tip};
@@ -43,6 +44,7 @@ pub struct NodeObservation {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct NodeHealth {
     pub health: Health,
+    pub version: Release,
     pub phase: NodePhase,
     pub head: Tip,
     pub connected_peers: BTreeSet<u8>,
@@ -141,6 +143,7 @@ pub fn assess_node(observation: NodeObservation) -> NodeHealth {
     }
     NodeHealth {
         health,
+        version: Release::current(),
         phase,
         head,
         connected_peers,

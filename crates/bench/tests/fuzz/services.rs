@@ -50,6 +50,7 @@ pub fn list_targets(fixture: &'static Fixture) -> Vec<Target> {
         health: Health {
             problems: vec![problem],
         },
+        version: Release::current(),
         phase: NodePhase::Voting,
         head: Tip {
             height: 1,

@@ -24,6 +24,7 @@ use shardnote_protocol::{
     chain::{ChainId, NetworkId},
     genesis::COMMITTEE_SIZE,
     network::Network,
+    version::Release,
 };
 
 use crate::connection::Connection;
@@ -96,6 +97,7 @@ struct NodeRow {
     url: String,
     #[serde(flatten)]
     member: MemberHealth,
+    version: Option<Release>,
     height: Option<u64>,
     error: Option<String>,
     problems: Vec<Problem>,
@@ -244,6 +246,7 @@ async fn ask_committee(
             chain,
             url: endpoints[index].api_url.clone(),
             member: committee.members[index],
+            version: answer.as_ref().ok().map(|report| report.version),
             height: answer.as_ref().ok().map(|report| report.head.height),
             error: answer.as_ref().err().map(ToString::to_string),
             problems: answer

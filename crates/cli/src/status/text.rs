@@ -1,5 +1,7 @@
 //! The text form of `shardnote status`.
 
+use std::collections::BTreeMap;
+
 use shardnote_health::{MemberHealth, Problem};
 use shardnote_protocol::genesis::COMMITTEE_SIZE;
 
@@ -15,6 +17,13 @@ pub(super) fn format_status(status: &Status) -> String {
             (None, epoch) => format!("\nGateway {url}: epoch {}", epoch.unwrap_or_default()),
         };
         text += &format_problems(&gateway.health.problems);
+    }
+    let mut node_counts = BTreeMap::<_, usize>::new();
+    for version in status.nodes.iter().filter_map(|node| node.version) {
+        *node_counts.entry(version.to_string()).or_default() += 1;
+    }
+    for (version, node_count) in node_counts {
+        text += &format!("\nNodes with release {version}: {node_count}");
     }
     text += &format_node_problems(&status.nodes);
     text += match status.ok {

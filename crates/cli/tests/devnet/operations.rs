@@ -256,6 +256,7 @@ fn check_isolated_nodes(devnet: &Devnet, proxy: &Proxy) {
         let status = fetch_status(devnet, "--nodes");
         let [isolated, voting] = [22, 23].map(|index| &status["nodes"][index]);
         status["chains"][2]["voting_node_count"] == 7
+            && voting["version"] == env!("CARGO_PKG_VERSION")
             && status["problems"][0]["code"] == "nodes_not_ready"
             && (isolated["state"] == "isolated" && isolated["is_safe_to_stop"] == true)
             && (voting["state"] == "voting" && voting["is_safe_to_stop"] == false)

@@ -280,7 +280,10 @@ async fn acknowledges_a_payout_only_if_four_nodes_accept_it() {
             "first_nodes={first_nodes:?}, other_nodes={other_nodes:?}"
         );
     });
-    join_all(checks).await;
+    // Starting a network blocks the only thread, which would make the nodes of another row seem silent.
+    for check in checks {
+        check.await;
+    }
 }
 
 /// This is why `Overloaded` does not free a transaction's notes.

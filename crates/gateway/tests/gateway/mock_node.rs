@@ -186,6 +186,7 @@ impl HealthSource for MockNode {
         } = self.get_status();
         NodeHealth {
             health: Default::default(),
+            version: Release::current(),
             phase: NodePhase::Voting,
             head: Tip {
                 height,
