@@ -189,15 +189,20 @@ impl ConnectionContext {
             limits.client_max_requests,
         )?;
         let (handle, request_reference) = (self.handle.clone(), self.handle.requests.clone());
+        let max_request_bytes = self
+            .server
+            .options
+            .max_request_bytes
+            .unwrap_or(MAX_REQUEST_BYTES);
         let (mut parts, body) = request.into_parts();
-        let (body, _byte_permits) =
-            tokio::time::timeout(REQUEST_BODY_TIMEOUT, read_body(body, &quota))
-                .await
-                .map_err(|_| ApiError::Unreachable {
-                    detail: format!(
-                        "the request body took longer than timeout={REQUEST_BODY_TIMEOUT:?}"
-                    ),
-                })??;
+        let (body, _byte_permits) = tokio::time::timeout(
+            REQUEST_BODY_TIMEOUT,
+            read_body(body, &quota, max_request_bytes),
+        )
+        .await
+        .map_err(|_| ApiError::Unreachable {
+            detail: format!("the request body took longer than timeout={REQUEST_BODY_TIMEOUT:?}"),
+        })??;
         parts.extensions.insert(quota.clone());
         let Ok(response) = self
             .server
@@ -247,6 +252,7 @@ fn parse_forwarded_address(headers: &HeaderMap) -> Option<IpAddr> {
 async fn read_body(
     mut body: Incoming,
     quota: &ClientQuota,
+    max_request_bytes: usize,
 ) -> Result<(Bytes, [OwnedSemaphorePermit; 2]), ApiError> {
     let limits = &quota.pool.limits;
     let reserve_bytes = |count| {
@@ -274,9 +280,9 @@ async fn read_body(
         let Ok(data) = frame.into_data() else {
             continue;
         };
-        if buffer.len() + data.len() > MAX_REQUEST_BYTES {
+        if buffer.len() + data.len() > max_request_bytes {
             return Err(ApiError::Rejected {
-                detail: format!("the request is larger than max_request_bytes={MAX_REQUEST_BYTES}"),
+                detail: format!("the request is larger than max_request_bytes={max_request_bytes}"),
             });
         }
         if quota.request_byte_rate.take_tokens(data.len()) < data.len() {

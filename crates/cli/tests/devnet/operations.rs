@@ -2,15 +2,18 @@
 
 use std::{
     fs,
+    io::{BufRead, BufReader},
     net::TcpStream,
     os::unix::fs::PermissionsExt,
+    path::Path,
+    process::{Command, Stdio},
     time::{Duration, Instant},
 };
 
 use serde_json::{Value, json};
 use shardnote_api::{ClientOptions, GatewayClient, server::raise_descriptor_limit};
 use shardnote_command::files::edit_toml;
-use shardnote_devnet::{Devnet, Process, TREASURY_SHARD};
+use shardnote_devnet::{Devnet, Process, TREASURY_SHARD, WALLET_PASSPHRASE};
 use shardnote_faults::Proxy;
 use shardnote_gateway::GatewayConfig;
 use shardnote_protocol::{
@@ -154,7 +157,8 @@ fn check_idle_connections(test_devnet: &TestDevnet, runtime: &Runtime) {
     );
     fs::write(&wrapper_path, script).unwrap();
     fs::set_permissions(&wrapper_path, fs::Permissions::from_mode(0o700)).unwrap();
-    let limited_devnet = test_devnet.open().with_executable(wrapper_path);
+    let limited_devnet = test_devnet.open().with_executable(&wrapper_path);
+    check_wallet_server(test_devnet, &wrapper_path);
 
     for (name, is_limited) in [
         ("shard-0-0", false),
@@ -198,6 +202,38 @@ fn check_idle_connections(test_devnet: &TestDevnet, runtime: &Runtime) {
             "{log}"
         );
     }
+}
+
+fn check_wallet_server(test_devnet: &TestDevnet, limited_executable: &Path) {
+    test_devnet.create_wallet("till", 0);
+    let mut server = Command::new(limited_executable)
+        .args("wallet --dir till serve --listen 127.0.0.1:0".split(' '))
+        .current_dir(test_devnet.root.path())
+        .env("SHARDNOTE_PASSPHRASE", WALLET_PASSPHRASE)
+        .stderr(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let mut lines = BufReader::new(server.stderr.take().unwrap())
+        .lines()
+        .map_while(Result::ok);
+    let port = lines.find_map(|line| {
+        line.strip_prefix("Listening on http://127.0.0.1:")?
+            .parse()
+            .ok()
+    });
+    let process = Process {
+        name: "till".into(),
+        host: "127.0.0.1".into(),
+        port: port.unwrap(),
+        member: None,
+    };
+    let connect = |_| TcpStream::connect((&*process.host, process.port));
+    let idle_connections: Vec<_> = (0..1100).flat_map(connect).collect();
+    let page = process.fetch_page("/v1/balance");
+    server.kill().unwrap();
+    server.wait().unwrap();
+    assert_eq!((idle_connections.len(), page.unwrap().0), (1100, 401));
+    assert!(lines.any(|line| line.contains("limit=max_connections")));
 }
 
 fn check_too_few_operators(devnet: &Devnet) {

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use rand::RngExt;
 use serde_json::json;
+use shardnote_api::server::{Limits, ServerOptions, serve_router};
 use shardnote_command::{
     files::{read_text, write_secret},
     output::{Report, print_progress},
@@ -19,6 +20,8 @@ use tokio::{net::TcpListener, sync::watch};
 
 const TOKEN_VARIABLE: &str = "SHARDNOTE_API_TOKEN";
 const TOKEN_FILE_NAME: &str = "api-token";
+/// For the database and the connections to gateways.
+const RESERVED_DESCRIPTOR_COUNT: u64 = 128;
 const MIN_TOKEN_BYTE_COUNT: usize = 16;
 
 #[derive(Args)]
@@ -58,12 +61,23 @@ impl ServeArguments {
         });
         // Every payment is stored before it is submitted, so stopping at any point is safe.
         tokio::select! {
-            result = axum::serve(listener, router) => result?,
+            never = serve_router(listener, router, build_server_options()) => match never {},
             result = follow_chain(&wallet, state_sender) => result?,
             never = sweeps => match never {},
             result = wait_for_signal() => result.map(drop)?,
         }
         Ok(Report::new(json!({ "url": url }), ""))
+    }
+}
+
+/// All clients share the loopback address, and each route has its own, lower limit for the body.
+fn build_server_options() -> ServerOptions {
+    let limits = Limits::for_bulk_clients();
+    ServerOptions {
+        max_request_bytes: Some(limits.client_max_buffered_bytes as usize),
+        limits,
+        reserved_descriptor_count: RESERVED_DESCRIPTOR_COUNT,
+        ..ServerOptions::default()
     }
 }
 
