@@ -79,7 +79,7 @@ impl Outcome {
 
     fn expect_refusal(self, expected_cause: &str) {
         assert!(
-            !self.is_success && !self.stderr.contains("Proving"),
+            !self.is_success && !self.stderr.contains("Proving") && !self.stderr.contains("ADDR-"),
             "{}",
             self.stderr
         );

@@ -110,17 +110,14 @@ pub(super) async fn sync_or_read_stored_state(wallet: &Wallet) -> Result<SyncRes
     match sync_wallet(wallet).await {
         Err(cause) if cause.is_gateway_failure() => {
             let state = wallet.read_sync_state().await?;
-            let error = format!(
-                "the sync failed, so the result is that of block {}: {cause}",
-                state.height
+            let mut failure = Failure::new(&cause);
+            failure.error = format!(
+                "the sync failed, so the result is that of block {}: {}",
+                state.height, failure.error
             );
-            let failure = Some(Failure {
-                error,
-                ..Failure::new(&cause)
-            });
             Ok(SyncResult {
                 stale: true,
-                failure,
+                failure: Some(failure),
                 ..SyncResult::read(wallet, state).await?
             })
         }

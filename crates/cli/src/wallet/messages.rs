@@ -63,3 +63,21 @@ warning: too many requests are unpaid, so the holder of an earlier one can link 
 pub(super) const RESTORED_LIGHT_WALLET_NOTICE: &str = "\
 Note: all earlier requests still pay this wallet. This copy does not know the unpaid ones, so their
 holders may be able to link them to a new request.";
+
+/// Removes words such as `ADDR-1:`, with which the protocol's errors cite its specification.
+pub(super) fn remove_rule_ids(message: &str) -> String {
+    let is_rule_id = |word: &str| {
+        let parts = word.strip_suffix(':').and_then(|word| word.split_once('-'));
+        parts.is_some_and(|(name, number)| {
+            name.len() > 1
+                && name.bytes().all(|byte| byte.is_ascii_uppercase())
+                && number.len() < 3
+                && number.parse::<u8>().is_ok()
+        })
+    };
+    let words: Vec<_> = message
+        .split(' ')
+        .filter(|word| !is_rule_id(word))
+        .collect();
+    words.join(" ")
+}

@@ -9,7 +9,7 @@ use shardnote_wallet::{
     WageResult, Wallet, WalletError,
 };
 
-use super::messages::get_advice;
+use super::messages::{get_advice, remove_rule_ids};
 
 /// Why a command or a request failed.
 #[derive(Serialize)]
@@ -86,7 +86,7 @@ pub(super) struct PayrollResult {
 impl Failure {
     pub fn new(error: &WalletError) -> Self {
         Self {
-            error: error.to_string(),
+            error: remove_rule_ids(&error.to_string()),
             error_code: error.code(),
             payment: error
                 .unfinished_payment()
@@ -96,11 +96,12 @@ impl Failure {
 
     /// Turns an error of the wallet into the report of a failed command, and passes others on.
     pub fn report_error(error: anyhow::Error) -> anyhow::Result<Report> {
+        let message = remove_rule_ids(&describe_error(&error));
         let Some(cause) = error.downcast_ref::<WalletError>() else {
-            return Err(error);
+            anyhow::bail!(message);
         };
         let mut failure = Self {
-            error: describe_error(&error),
+            error: message,
             ..Self::new(cause)
         };
         if let Some(advice) = get_advice(cause) {

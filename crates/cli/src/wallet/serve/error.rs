@@ -11,7 +11,7 @@ use axum::{
 use serde_json::json;
 use shardnote_wallet::{ErrorKind, WalletError};
 
-use crate::wallet::results::Failure;
+use crate::wallet::{messages::remove_rule_ids, results::Failure};
 
 pub(super) struct HttpError {
     status: StatusCode,
@@ -25,7 +25,7 @@ impl HttpError {
             status,
             code,
             failure: Box::new(Failure {
-                error: message.to_string(),
+                error: remove_rule_ids(&message.to_string()),
                 error_code: code,
                 payment: None,
             }),
