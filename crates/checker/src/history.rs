@@ -8,7 +8,11 @@ use shardnote_protocol::{
     genesis::Genesis,
 };
 
-use super::{Property, violations::Violations};
+use super::{
+    HealthReport, Property,
+    progress::{ProgressLog, are_chains_healthy, find_healthy_start_ms},
+    violations::Violations,
+};
 
 /// The delay of a step that did not happen.
 pub const NEVER: u32 = u32::MAX;
@@ -88,6 +92,8 @@ pub struct History {
     pub end_ms: u64,
     pub genesis: Arc<Genesis>,
     pub(crate) receipts_in_flight: Vec<ReceiptInFlight>,
+    pub(crate) progress: ProgressLog,
+    pub(crate) health_reports: Vec<HealthReport>,
     pub(crate) safety_violations: Violations,
 }
 
@@ -142,6 +148,8 @@ impl History {
         self.check_settlement_times(unhealthy_intervals, &mut violations);
         self.check_starvation(unhealthy_intervals, &mut violations);
         self.check_receipts_in_flight(unhealthy_intervals, &mut violations);
+        self.check_chain_progress(unhealthy_intervals, &mut violations);
+        self.check_health_reports(unhealthy_intervals, &mut violations);
         violations.to_lines()
     }
 
@@ -155,38 +163,17 @@ impl History {
         let deadline_ms = submitted_ms + SETTLEMENT_EPOCH_COUNT * self.genesis.timing.epoch_ms;
         let shards = [record.source, record.destination];
         let is_cross_shard = record.source != record.destination;
-        self.is_healthy(
-            intervals,
-            &shards,
-            is_cross_shard,
-            (submitted_ms, deadline_ms),
-        )
+        let chains = self.list_carriers(&shards, is_cross_shard);
+        are_chains_healthy(intervals, &chains, (submitted_ms, deadline_ms))
     }
 
-    /// Tells whether the chains that carry a transfer were all healthy in `start_ms..=end_ms`.
-    /// With `needs_parents`, those are the zones of `shards` and the root too.
-    fn is_healthy(
-        &self,
-        intervals: &[UnhealthyInterval],
-        shards: &[ShardId],
-        needs_parents: bool,
-        (start_ms, end_ms): (u64, u64),
-    ) -> bool {
-        let is_involved = |chain| {
-            shards
-                .iter()
-                .map(|shard| ChainId::Shard(*shard))
-                .any(|shard| {
-                    let is_parent =
-                        || chain == ChainId::Root || self.genesis.get_parent(shard) == Some(chain);
-                    chain == shard || needs_parents && is_parent()
-                })
-        };
-        !intervals.iter().any(|interval| {
-            interval.start_ms <= end_ms
-                && start_ms <= interval.end_ms
-                && interval.chain.is_none_or(is_involved)
-        })
+    /// Returns the chains that carry a transfer: `shards`, and with `needs_parents` also their
+    /// zones and the root.
+    fn list_carriers(&self, shards: &[ShardId], needs_parents: bool) -> Vec<ChainId> {
+        let shards = shards.iter().copied().map(ChainId::Shard);
+        let zones = (shards.clone()).filter_map(|shard| self.genesis.get_parent(shard));
+        let parents = zones.chain([ChainId::Root]).filter(|_| needs_parents);
+        shards.chain(parents).collect()
     }
 
     /// An early refusal under overload is allowed. Every other submitted transfer must settle.
@@ -251,11 +238,12 @@ impl History {
             let stalls: Vec<_> = (progress_times_ms.windows(2))
                 .filter(|stall| stall[1] - stall[0] > limit_ms)
                 .collect();
+            let chains = self.list_carriers(&[shard], true);
             let find_starvation_start_ms = |record: &&TransferRecord| {
                 stalls.iter().find_map(|stall| {
                     let start_ms = stall[0].max(get_time_ms(record, record.submit_delay_ms));
                     let end_ms = stall[1].min(get_time_ms(record, record.retry_delay_ms));
-                    self.find_healthy_start_ms(intervals, shard, (start_ms, end_ms), limit_ms)
+                    find_healthy_start_ms(intervals, &chains, (start_ms, end_ms), limit_ms)
                 })
             };
             let starts_ms: Vec<_> = records
@@ -272,25 +260,6 @@ impl History {
         }
     }
 
-    /// Returns the start of `duration_ms` within `start_ms..end_ms` in which `shard` and its parents were healthy.
-    fn find_healthy_start_ms(
-        &self,
-        intervals: &[UnhealthyInterval],
-        shard: ShardId,
-        (start_ms, end_ms): (u64, u64),
-        duration_ms: u64,
-    ) -> Option<u64> {
-        let recovery_times_ms = intervals
-            .iter()
-            .map(|interval| interval.end_ms.saturating_add(1));
-        (recovery_times_ms.chain([start_ms]))
-            .filter(|time_ms| (start_ms..end_ms.saturating_sub(duration_ms)).contains(time_ms))
-            .filter(|&time_ms| {
-                self.is_healthy(intervals, &[shard], true, (time_ms, time_ms + duration_ms))
-            })
-            .min()
-    }
-
     fn check_receipts_in_flight(
         &self,
         intervals: &[UnhealthyInterval],
@@ -300,8 +269,9 @@ impl History {
         let final_period = (self.end_ms.saturating_sub(limit_ms), self.end_ms);
         let mut stranded_counts = BTreeMap::<_, u64>::new();
         for receipt in &self.receipts_in_flight {
+            let chains = self.list_carriers(&[receipt.waiting_shard], true);
             if receipt.saved_ms < final_period.0
-                && self.is_healthy(intervals, &[receipt.waiting_shard], true, final_period)
+                && are_chains_healthy(intervals, &chains, final_period)
             {
                 *stranded_counts
                     .entry((receipt.waiting_shard, receipt.is_decided))
@@ -314,7 +284,7 @@ impl History {
                 false => "the root's decision on a batch of",
             };
             violations.add(
-                Property::ExactlyOnce,
+                Property::Liveness,
                 format!("{count} receipts are neither minted nor refunded after {STRANDED_EPOCH_COUNT} healthy epochs; they wait for {step} shard-{shard}"),
             );
         }

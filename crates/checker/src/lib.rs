@@ -7,8 +7,11 @@
 //! Blocks are not retained. A transfer leaves two nullifiers, its unspent notes and one
 //! [`TransferRecord`] behind.
 
+mod health;
 mod history;
 mod notes;
+mod progress;
+mod replicas;
 mod root;
 mod segment;
 mod settlement;
@@ -21,7 +24,9 @@ mod wallets;
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
+pub use health::{HealthReport, HealthSubject};
 pub use history::{History, NEVER, Outcome, SealRecord, TransferRecord, UnhealthyInterval};
+pub use replicas::{MIN_REPLICA_COUNT, Replica};
 pub use segment::CheckedSegment;
 pub use settlement::{NoteLocation, SpendableNote};
 use shardnote_api::SubmitErrorCode;
@@ -41,6 +46,7 @@ pub use wallets::WalletReport;
 
 use self::{
     notes::NoteTable,
+    progress::ProgressLog,
     root::RootModel,
     segment::{CheckedBlock, Contents, get_fingerprint},
     settlement::Settlement,
@@ -49,9 +55,6 @@ use self::{
     votes::VoteLog,
     wallets::WalletModel,
 };
-
-/// A block that 7 nodes have signed is still on this many after 3 of them fail.
-pub const MIN_REPLICA_COUNT: usize = 4;
 
 /// Where the observed history starts.
 #[derive(Clone, Debug)]
@@ -107,6 +110,7 @@ pub struct Checker {
     /// The shards whose transactions are known. Of the others, only headers are checked.
     shards: BTreeMap<ShardId, ShardModel>,
     root: RootModel,
+    progress: ProgressLog,
     settlement: Settlement,
     notes: NoteTable,
     requests: HashMap<TransactionId, OpenRequest>,
@@ -174,6 +178,7 @@ impl Checker {
                 .map(|shard| (shard, ShardModel::new(&genesis, shard, &origin)))
                 .collect(),
             root,
+            progress: ProgressLog::default(),
             settlement: Settlement::new(&genesis),
             notes: NoteTable::default(),
             requests: HashMap::new(),
@@ -193,6 +198,11 @@ impl Checker {
     /// Returns the shards whose transactions are known.
     pub fn list_owned_shards(&self) -> Vec<ShardId> {
         self.shards.keys().copied().collect()
+    }
+
+    /// Returns the height at which the observed history of `chain` starts.
+    pub fn get_first_height(&self, chain: ChainId) -> u64 {
+        self.chains[&chain].first_height
     }
 
     /// Returns the height of the first block of `chain` that has not been observed.
@@ -285,16 +295,6 @@ impl Checker {
         self.votes.exempt_node(chain, signer_index);
     }
 
-    /// Records how many nodes of `chain` hold the observed block at `height` when the run ends.
-    pub fn record_replica_count(&mut self, chain: ChainId, height: u64, replica_count: usize) {
-        if replica_count < MIN_REPLICA_COUNT {
-            self.violations.add(
-                Property::Durability,
-                format!("only replica_count={replica_count} nodes hold the finalized block of {chain} at height={height}"),
-            );
-        }
-    }
-
     /// Adds a wallet before it is first paid. Its transactions need no [`Request`], because
     /// `viewing_key` opens them. Requests may pay it at `address`.
     pub fn add_wallet(&mut self, name: &str, viewing_key: &ViewingKey, address: &Address) {
@@ -326,6 +326,8 @@ impl Checker {
             seals: self.root.into_seals(),
             end_ms: now_ms,
             receipts_in_flight: self.settlement.list_receipts_in_flight(),
+            progress: self.progress,
+            health_reports: Vec::new(),
             safety_violations: self.violations,
             genesis: self.genesis,
         }
@@ -363,6 +365,7 @@ impl Checker {
 
     fn apply_block(&mut self, now_ms: u64, block: CheckedBlock) {
         let header = &block.header;
+        (self.progress).record_height(header.chain, header.height, now_ms);
         match block.contents {
             Contents::Transactions(batch) => self.apply_shard_block(now_ms, header, batch),
             Contents::Decisions(decisions) => self.apply_root_block(now_ms, header, decisions),

@@ -18,12 +18,16 @@ pub enum Property {
     DoubleSpend,
     /// Each note has exactly one possible spender, and only that one spends it.
     SingleSpender,
-    /// Each receipt ends minted or refunded, exactly once.
+    /// No receipt is decided or minted twice, or in another way than the root decided.
     ExactlyOnce,
     /// A wallet shows all its confirmed transfers, and no others.
     WalletView,
     /// No node signs two conflicting votes.
     ConflictingVotes,
+    /// A chain with 7 connected correct nodes advances, and each receipt is minted or refunded.
+    Liveness,
+    /// Reported health agrees with real progress.
+    Health,
     /// A transfer settles within 3 epochs while its committees are healthy.
     SettlementTime,
     /// Retried transfers are not all refused for 10 epochs while their committees are healthy.
@@ -43,6 +47,8 @@ impl fmt::Display for Property {
             Self::ExactlyOnce => "exactly_once",
             Self::WalletView => "wallet_view",
             Self::ConflictingVotes => "conflicting_votes",
+            Self::Liveness => "liveness",
+            Self::Health => "health",
             Self::SettlementTime => "settlement_time",
             Self::Starvation => "starvation",
             Self::Circuit => "circuit",

@@ -377,8 +377,8 @@ impl LoadRun {
         }
         let finish_ms = self.clock.time_ms();
         self.tasks.abort_all();
-        check_replicas(&self.network.network, &mut self.workload, finish_ms).await;
         let checker = self.workload.checker_mut();
+        check_replicas(&self.network.network, checker, finish_ms).await;
         for report in wallet_results.reports {
             match report {
                 Ok(report) => checker.record_wallet_report(report),

@@ -17,7 +17,7 @@ use crate::scenario::{AMOUNT, DESTINATION, OPENING_VALUE, SOURCE, Scenario, add_
 const SOURCE_CHAIN: ChainId = ChainId::Shard(SOURCE);
 const DESTINATION_CHAIN: ChainId = ChainId::Shard(DESTINATION);
 
-fn create_outage(chain: ChainId) -> [UnhealthyInterval; 1] {
+pub fn create_outage(chain: ChainId) -> [UnhealthyInterval; 1] {
     [UnhealthyInterval {
         chain: Some(chain),
         start_ms: 0,
@@ -81,7 +81,8 @@ fn accepts_a_refund_only_while_the_destination_is_unhealthy() {
     scenario.spend_note(&scenario.payer.clone(), SOURCE, &receipt);
     let history = scenario.assert_no_violation(&create_outage(DESTINATION_CHAIN));
     assert_eq!(history.transfers[0].outcome, Outcome::Refunded);
-    assert!(history.list_violations(&[])[0].contains("outcome=Refunded"));
+    let violations = history.list_violations(&[]);
+    assert!(violations.last().unwrap().contains("outcome=Refunded"));
 }
 
 #[test]
@@ -120,12 +121,6 @@ fn finds_a_saved_block_that_is_lost() {
         "durability",
         "shard-0 has replaced its finalized block at height=3",
     );
-
-    let mut scenario = Scenario::new();
-    scenario.checker.record_replica_count(SOURCE_CHAIN, 2, 4);
-    scenario.checker.record_replica_count(SOURCE_CHAIN, 2, 3);
-    let violations = scenario.finish().list_violations(&[]);
-    assert!(matches!(&violations[..], [line] if line.contains("replica_count=3")));
 }
 
 #[test]
@@ -279,7 +274,8 @@ fn finds_a_stranded_receipt_unless_its_chains_are_unhealthy() {
         let history = scenario.assert_no_violation(&create_outage(cut_off_chain));
         let violations = history.list_violations(&[]);
         assert!(violations[0].contains(expected_text), "{violations:#?}");
-        assert!(violations[1].contains("outcome=Saved"), "{violations:#?}");
+        assert!(violations[0].starts_with("liveness"), "{violations:#?}");
+        assert!(violations.last().unwrap().contains("outcome=Saved"));
     }
 }
 
