@@ -1,8 +1,10 @@
 //! Benchmarks. Nothing in this crate is linked into `shardnote`.
 
+pub mod catch_up;
 pub mod crypto;
 pub mod latency;
 pub mod payday;
+mod replay;
 pub mod report;
 pub mod store;
 pub mod wallet;

@@ -5,8 +5,8 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::Parser;
 use shardnote_bench::{
-    crypto, latency::LatencyCommand, payday::PaydayCommand, report::create_report,
-    store::StoreCommand, wallet::WalletCommand,
+    catch_up::CatchUpCommand, crypto, latency::LatencyCommand, payday::PaydayCommand,
+    report::create_report, store::StoreCommand, wallet::WalletCommand,
 };
 use shardnote_command::output::{Report, run_program};
 use shardnote_faults::{FaultsCommand, flood::FloodCommand};
@@ -43,6 +43,8 @@ enum Command {
     Store(StoreCommand),
     /// Measure the traffic and gateway time of light wallets, and the speed of a scan wallet
     Wallet(WalletCommand),
+    /// Check a light wallet's balance and traffic after many payments, weeks offline and operator faults
+    CatchUp(CatchUpCommand),
     /// Run all three tiers in simulated time under faults, once for each seed
     Simulate(SimulationOptions),
 }
@@ -60,6 +62,7 @@ fn run_command(command: Command) -> Result<Report> {
         Command::Payroll(command) => create_report(&command.measure_payroll()?),
         Command::Sweep(command) => create_report(&command.measure_sweep()?),
         Command::Wallet(command) => create_report(&command.run()?),
+        Command::CatchUp(command) => create_report(&command.run()?),
         Command::Crypto => create_report(&crypto::run()?),
         Command::Store(command) => create_report(&command.run()?),
         Command::Simulate(options) => create_report(&Setup::generate().simulate_seeds(&options)?),

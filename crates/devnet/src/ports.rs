@@ -16,7 +16,7 @@ const FIRST_PORT: u16 = 10_000;
 const DEFAULT_EPHEMERAL_RANGE: (u16, u16) = (32_768, u16::MAX);
 
 /// The claim on the ports of one process.
-pub(crate) struct PortReservation {
+pub struct PortReservation {
     pub port: u16,
     _socket: UdpSocket,
 }
@@ -38,7 +38,7 @@ impl PortReservation {
 ///
 /// They are outside the ephemeral range, in which an outgoing connection could take the port of
 /// a stopped node.
-pub(crate) fn reserve_free_ports(process_count: usize) -> Result<Vec<PortReservation>> {
+pub fn reserve_free_ports(process_count: usize) -> Result<Vec<PortReservation>> {
     let (first_ephemeral, last_ephemeral) =
         read_ephemeral_range().unwrap_or(DEFAULT_EPHEMERAL_RANGE);
     let mut candidates: Vec<u16> = (FIRST_PORT..u16::MAX)

@@ -4,6 +4,7 @@
 //! neither proofs nor other members' plaintexts.
 
 use std::{
+    collections::BTreeMap,
     fs,
     net::SocketAddr,
     path::Path,
@@ -21,13 +22,10 @@ use nix::{
     },
     unistd::Pid,
 };
-use rand::{RngExt, SeedableRng};
+use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
-use shardnote_api::{
-    ApiError, ClientOptions, GatewayClient, Limits, NodeHandler, NodeMode, NodeStatus, SubmitError,
-    SubmitErrorCode, SubmitOrigin, SubmitResult, serve_node,
-};
+use shardnote_api::{ClientOptions, GatewayClient, Limits};
 use shardnote_command::output::print_progress;
 use shardnote_devnet::WALLET_PASSPHRASE;
 use shardnote_gateway::{Gateway, GatewayConfig};
@@ -35,21 +33,14 @@ use shardnote_ledger::testing::TestLedger;
 use shardnote_load::network::find_shardnote_executable;
 use shardnote_protocol::{
     amount::Amount,
-    block::Block,
-    certificate::Segment,
     chain::{ChainId, ShardId},
-    compact::ChainHead,
-    encryption::{CompactOutput, Output},
     keys::Mnemonic,
-    network::{NETWORK_FILE_VERSION, Network, NodeEndpoint},
-    note::Nullifier,
-    tag::Tag,
     testing::TestNetwork,
-    transaction::{Authorization, Effects, ProofBytes, Shape, Transaction},
-    version::Release,
+    transaction::Shape,
 };
 use shardnote_wallet::{KeyDerivation, Wallet, WalletOptions, WalletSetup};
-use tokio::net::TcpListener;
+
+use crate::replay::{ReplayedLedger, generate_transaction};
 
 const SHARD_COUNT: u8 = 16;
 const ZONE_COUNT: u8 = 8;
@@ -69,88 +60,6 @@ pub(super) struct ScanReport {
     scan_peak_memory_bytes: Vec<u64>,
 }
 
-/// Serves the finished blocks of one chain.
-struct ChainReplay {
-    ledger: Arc<TestLedger>,
-    chain: ChainId,
-}
-
-impl NodeHandler for ChainReplay {
-    async fn submit_transactions(
-        &self,
-        _: SubmitOrigin,
-        transactions: Vec<Transaction>,
-    ) -> Vec<SubmitResult> {
-        let refusal = SubmitError::new(SubmitErrorCode::Unavailable, "the chain is a replay");
-        vec![Err(refusal); transactions.len()]
-    }
-
-    fn get_status(&self) -> NodeStatus {
-        let header = &self.ledger.chains[&self.chain].state.header;
-        NodeStatus {
-            version: Release::current(),
-            chain: self.chain,
-            height: header.height,
-            timestamp_ms: header.context.timestamp_ms,
-            view: header.context.view,
-            leader_index: 0,
-            mode: NodeMode::Voting,
-        }
-    }
-
-    async fn wait_for_height(&self, height: u64) {
-        if height > self.get_status().height {
-            std::future::pending().await
-        }
-    }
-
-    fn read_segment(&self, start_height: u64) -> Result<Segment<Block>, ApiError> {
-        let block = &self.ledger.chains[&self.chain].blocks[start_height as usize];
-        Ok(self.ledger.network.certify_blocks(vec![block.clone()]))
-    }
-
-    fn read_frame(&self, _: std::ops::Range<u64>) -> Vec<Segment<Block>> {
-        Vec::new()
-    }
-
-    /// Without a head, the gateway reads every block from the stream.
-    fn get_head(&self) -> Option<ChainHead> {
-        None
-    }
-}
-
-fn generate_payout(ledger: &TestLedger, shard: ShardId, rng: &mut ChaCha8Rng) -> Arc<Transaction> {
-    let header = &ledger.chains[&ChainId::Shard(shard)].state.header;
-    let anchor = header.anchor_opening().expect("the chain is a shard");
-    let nullifiers =
-        (0..Shape::Payout.input_count()).map(|_| Nullifier(rng.random::<u128>().into()));
-    let nullifiers = nullifiers.collect();
-    let outputs = (0..Shape::Payout.output_count()).map(|_| Output {
-        compact: CompactOutput {
-            commitment: rng.random::<u128>().into(),
-            ephemeral_key: rng.random(),
-            tag: Tag::Signed(rng.random()),
-            payee_ciphertext: rng.random(),
-        },
-        payer_ciphertext: rng.random(),
-    });
-    Arc::new(Transaction {
-        effects: Effects {
-            shard,
-            anchor_height: anchor.height,
-            anchor: anchor.compute_anchor(),
-            nullifiers,
-            outputs: outputs.collect(),
-            debit: None,
-            credit: None,
-        },
-        authorization: Authorization {
-            proof: Some(ProofBytes([0; _])),
-            signature: None,
-        },
-    })
-}
-
 /// Returns the ledger with its number of outputs.
 fn generate_ledger(epoch_count: u64) -> Result<(TestLedger, usize)> {
     let network = TestNetwork::with_parameters(1, SHARD_COUNT, ZONE_COUNT, |parameters| {
@@ -163,8 +72,14 @@ fn generate_ledger(epoch_count: u64) -> Result<(TestLedger, usize)> {
     for _ in 0..epoch_count {
         ledger.advance_epoch(&[]);
         for shard in (0..SHARD_COUNT).map(ShardId) {
-            let transactions =
-                (0..transaction_count).map(|_| generate_payout(&ledger, shard, &mut rng));
+            let transactions = (0..transaction_count).map(|_| {
+                Arc::new(generate_transaction(
+                    &ledger,
+                    shard,
+                    Shape::Payout,
+                    &mut rng,
+                ))
+            });
             ledger.save_transactions(shard, &transactions.collect::<Vec<_>>())?;
             output_count += transaction_count * Shape::Payout.output_count();
         }
@@ -174,42 +89,12 @@ fn generate_ledger(epoch_count: u64) -> Result<(TestLedger, usize)> {
 }
 
 /// Serves `ledger` through a gateway, and returns once it has every block.
-async fn start_gateway(ledger: Arc<TestLedger>, network_file: &Path) -> Result<()> {
-    let (genesis, loopback) = (
-        &ledger.network.genesis,
-        SocketAddr::from(([127, 0, 0, 1], 0)),
-    );
-    let mut nodes = Vec::new();
-    for chain in genesis.list_chains() {
-        let listener = TcpListener::bind(loopback).await?;
-        let api_url = format!("http://{}", listener.local_addr()?);
-        let members = genesis
-            .get_committee(chain)
-            .into_iter()
-            .flat_map(|committee| &committee.members);
-        nodes.extend(members.map(|&public_key| NodeEndpoint {
-            public_key,
-            peer_address: String::new(),
-            api_url: api_url.clone(),
-        }));
-        let ledger = ledger.clone();
-        let replay = Arc::new(ChainReplay { ledger, chain });
-        tokio::spawn(serve_node(
-            listener,
-            replay.ledger.committees.clone(),
-            replay,
-            Default::default(),
-            Default::default(),
-        ));
-    }
-    let mut network = Network {
-        format_version: NETWORK_FILE_VERSION,
-        operators: Vec::new(),
-        key_changes: Vec::new(),
-        gateways: Vec::new(),
-        nodes,
-        genesis: genesis.clone(),
-    };
+async fn start_gateway(ledger: TestLedger, network_file: &Path) -> Result<()> {
+    let chains = ledger.chains.iter();
+    let heights: BTreeMap<_, _> = chains
+        .map(|(&id, chain)| (id, chain.state.header.height))
+        .collect();
+    let mut network = ReplayedLedger::new(ledger).serve_chains().await?;
     fs::write(network_file, network.to_toml())?;
     let gateway = Gateway::open(GatewayConfig {
         table_cache_bytes: 0,
@@ -217,7 +102,7 @@ async fn start_gateway(ledger: Arc<TestLedger>, network_file: &Path) -> Result<(
         ..GatewayConfig::new(
             network_file.into(),
             network_file.with_file_name("gateway"),
-            loopback,
+            SocketAddr::from(([127, 0, 0, 1], 0)),
         )
     });
     let gateway = gateway.await?;
@@ -225,11 +110,9 @@ async fn start_gateway(ledger: Arc<TestLedger>, network_file: &Path) -> Result<(
     network.gateways.push(url.clone());
     fs::write(network_file, network.to_toml())?;
     tokio::spawn(gateway.serve());
-    let client = GatewayClient::new(&url, genesis.id(), &ClientOptions::default())?;
+    let client = GatewayClient::new(&url, network.genesis.id(), &ClientOptions::default())?;
     let deadline = Instant::now() + GATEWAY_TIMEOUT;
-    while (client.list_chain_tips().await?.iter())
-        .any(|tip| tip.height < ledger.chains[&tip.chain].state.header.height)
-    {
+    while (client.list_chain_tips().await?.iter()).any(|tip| tip.height < heights[&tip.chain]) {
         ensure!(
             Instant::now() < deadline,
             "the gateway is behind after timeout={GATEWAY_TIMEOUT:?}"
@@ -324,7 +207,7 @@ pub(super) fn measure_scan(epoch_count: u64) -> Result<ScanReport> {
     };
     let runtime = tokio::runtime::Runtime::new()?;
     runtime.block_on(async {
-        start_gateway(Arc::new(ledger), &setup.network_file).await?;
+        start_gateway(ledger, &setup.network_file).await?;
         let mnemonic = Mnemonic::generate(&mut rand::rng());
         Wallet::restore(
             &setup,

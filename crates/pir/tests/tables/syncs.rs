@@ -184,7 +184,7 @@ fn an_empty_ledger_has_a_complete_manifest_without_tables() {
     fixture.assert_all_found();
 }
 
-/// Zones check neither a batch's root nor its outputs, so a captured shard can certify all of these.
+/// A captured shard can certify all of these, and zone blocks of version 1 refuse none of them.
 #[test]
 fn malformed_and_unsigned_batches_do_not_hide_their_neighbors() {
     let edits: [fn(&mut SyntheticBatch); 6] = [
