@@ -5,8 +5,8 @@ use std::{net::Ipv4Addr, ops::Range, sync::Arc};
 use anyhow::Result;
 use rand::{Rng, RngExt};
 use shardnote_api::{
-    server::ServerOptions, ApiError, Limits, NodeHandler, NodeMode, NodeStatus, SubmitError, SubmitErrorCode, SubmitOrigin,
-    SubmitResult, serve_node,
+    ApiError, Limits, NodeHandler, NodeMode, NodeStatus, SubmitError, SubmitErrorCode,
+    SubmitOrigin, SubmitResult, serve_node, server::ServerOptions,
 };
 use shardnote_ledger::testing::TestLedger;
 use shardnote_proof::Verifier;
@@ -71,7 +71,10 @@ impl ReplayedLedger {
                 self.0.borrow().committees.clone(),
                 replay,
                 Default::default(),
-ServerOptions { limits: Limits::for_bulk_clients(), ..ServerOptions::default() },
+                ServerOptions {
+                    limits: Limits::for_bulk_clients(),
+                    ..ServerOptions::default()
+                },
             ));
         }
         Ok(Network {

@@ -21,8 +21,11 @@ use crate::{
     table::TableSequence,
 };
 
-/// The jobs that should share one call of [`Tables::answer_jobs`]. Each has up to 14 MiB of sums.
-pub const MAX_BATCH_JOB_COUNT: usize = 16;
+/// The jobs that should share one call of [`Tables::answer_jobs`]. The smallest batch query has 2
+/// selections, so with fewer jobs a pass is bound by reading the rows.
+pub const MAX_BATCH_JOB_COUNT: usize = 64;
+/// Bounds the working memory of a pass. It holds the sums of 64 queries for 8 note rows.
+const MAX_PASS_SUM_BYTES: usize = 128 << 20;
 
 /// One operator's part of a query.
 pub struct Job {
@@ -52,6 +55,7 @@ struct Accumulator {
     shape: Shape,
     mask_key: Option<QueryKey>,
     selections: Vec<u32>,
+    /// Empty until the job's pass starts.
     sums: Vec<u8>,
 }
 
@@ -104,11 +108,20 @@ impl Tables {
                 Err(error) => answers[job_index] = Err(error),
             }
         }
-        for mut pass in passes.into_values() {
-            let result = self.run_pass(&mut pass);
-            for accumulator in pass.accumulators {
-                let answer = &mut answers[accumulator.job_index];
-                *answer = result.clone().map(|()| accumulator.finish(&pass.layout));
+        for pass in passes.into_values() {
+            let Pass {
+                rows,
+                layout,
+                accumulators,
+            } = *pass;
+            let mut waiting = VecDeque::from(accumulators);
+            while !waiting.is_empty() {
+                let mut started = start_accumulators(&mut waiting, rows.tables.row_size());
+                let result = self.run_pass(&rows, &layout, &mut started);
+                for accumulator in started {
+                    let answer = &mut answers[accumulator.job_index];
+                    *answer = result.clone().map(|()| accumulator.finish(&layout));
+                }
             }
         }
         answers
@@ -170,14 +183,13 @@ impl Tables {
                 "explicit_share has word_count={word_count}; expected {expected_count}"
             )));
         }
-        let sums = vec![0; shape.sum_count() * rows.tables.row_size()];
         let accumulators = vec![Accumulator {
             job_index,
             span,
             shape,
             mask_key,
             selections,
-            sums,
+            sums: Vec::new(),
         }];
         Ok(PreparedJob::Pending(Box::new(Pass {
             rows,
@@ -240,11 +252,9 @@ impl Tables {
 
     fn run_pass(
         &self,
-        Pass {
-            rows,
-            layout,
-            accumulators,
-        }: &mut Pass,
+        rows: &SpanRows,
+        layout: &Layout,
+        accumulators: &mut [Accumulator],
     ) -> Result<()> {
         let (stripe_count, row_size) = (layout.stripe_count, rows.tables.row_size());
         self.visit_chunks(rows, WORD_RUN_COUNT * stripe_count, |chunk_index, chunk| {
@@ -284,6 +294,19 @@ impl Tables {
             }
         })
     }
+}
+
+/// Takes the first of `waiting` and allocates their sums, until these reach [`MAX_PASS_SUM_BYTES`].
+fn start_accumulators(waiting: &mut VecDeque<Accumulator>, row_size: usize) -> Vec<Accumulator> {
+    let (mut started, mut byte_count) = (Vec::new(), 0);
+    while byte_count < MAX_PASS_SUM_BYTES
+        && let Some(mut accumulator) = waiting.pop_front()
+    {
+        accumulator.sums = vec![0; accumulator.shape.sum_count() * row_size];
+        byte_count += accumulator.sums.len();
+        started.push(accumulator);
+    }
+    started
 }
 
 impl Accumulator {

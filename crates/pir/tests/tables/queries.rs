@@ -204,3 +204,17 @@ fn rows_are_cut_at_even_indexes_and_locate_each_payer_record() {
         );
     }
 }
+
+/// The sums of these jobs take 168 MiB, so they need two passes.
+#[test]
+fn jobs_that_exceed_one_pass_get_the_answer_of_a_single_job() {
+    let mut fixture = create_rows(521, Geometry::STANDARD);
+    let manifest = fixture.read_manifest(FROM_GENESIS);
+    fixture.run_exchange(manifest.fetch_note_rows(&[7], Capacity::Batch(512)));
+    let query: QueryRequest = decode(&fixture.calls.pop().unwrap().0.request).unwrap();
+    let answer_jobs = |job_count| {
+        let jobs = (0..job_count).map(|_| query.clone().split().0);
+        fixture.ledger.operators.tables.answer_jobs(jobs.collect())
+    };
+    assert!(answer_jobs(12) == vec![Ok(answer_jobs(1).remove(0).unwrap()); 12]);
+}
