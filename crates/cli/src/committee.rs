@@ -18,6 +18,7 @@ use shardnote_protocol::{
     genesis::{MAX_FAULTY_COUNT, QUORUM_SIZE},
     key_change::KeyChange,
     network::{Network, NodeEndpoint},
+    peer_address::PeerAddress,
     signature::{PublicKey, SigningKey},
 };
 
@@ -236,6 +237,7 @@ impl Proposal {
     /// Checks all that `apply` needs except the approvals. Every step calls it, because an approved
     /// change cannot be revoked.
     fn check_terms(&self, network: &Network) -> Result<()> {
+        self.peer_address.parse::<PeerAddress>()?;
         let change = &self.change;
         network.get_seats(change.chain)?.check_change(change)?;
         for chain in network

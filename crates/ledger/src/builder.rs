@@ -113,7 +113,7 @@ impl<'a> BlockBuilder<'a> {
 
     /// Like [`Self::new`], under the rules of `version`.
     ///
-    /// Rule BLOCK-2: timestamps strictly increase, so an expired anchor stays expired.
+    /// Rule BLOCK-2: timestamps strictly increase, except in a correction.
     /// Rule BLOCK-5: a block's version is never below its parent's.
     pub fn with_version(
         version: BlockVersion,
@@ -135,7 +135,7 @@ impl<'a> BlockBuilder<'a> {
         }
         let (timestamp_ms, parent_timestamp_ms) =
             (context.timestamp_ms, header.context.timestamp_ms);
-        if timestamp_ms <= parent_timestamp_ms {
+        if !genesis.allows_timestamp(parent_timestamp_ms, timestamp_ms) {
             return Err(LedgerError::TimestampNotIncreasing {
                 timestamp_ms,
                 parent_timestamp_ms,
@@ -150,20 +150,20 @@ impl<'a> BlockBuilder<'a> {
             parent: header.compute_digest(),
             context,
         };
+        let elapsed_ms = timestamp_ms.saturating_sub(parent_timestamp_ms);
         let data = data.clone();
-        let tier =
-            match (chain, &header.summary) {
-                (ChainId::Shard(shard), Summary::Shard(summary)) => TierBuilder::Shard(Box::new(
-                    ShardBuilder::new(slot, shard, **summary, data, reader),
-                )),
-                (ChainId::Zone(_), Summary::Zone(_)) => {
-                    TierBuilder::Zone(Box::new(ZoneBuilder::new(slot, data)))
-                }
-                (ChainId::Root, Summary::Root(seal)) => TierBuilder::Root(Box::new(
-                    RootBuilder::new(slot, *seal, timestamp_ms - parent_timestamp_ms, data),
-                )),
-                _ => return Err(LedgerError::WrongTier { chain }),
-            };
+        let tier = match (chain, &header.summary) {
+            (ChainId::Shard(shard), Summary::Shard(summary)) => TierBuilder::Shard(Box::new(
+                ShardBuilder::new(slot, shard, **summary, data, reader),
+            )),
+            (ChainId::Zone(_), Summary::Zone(_)) => {
+                TierBuilder::Zone(Box::new(ZoneBuilder::new(slot, data)))
+            }
+            (ChainId::Root, Summary::Root(seal)) => {
+                TierBuilder::Root(Box::new(RootBuilder::new(slot, *seal, elapsed_ms, data)))
+            }
+            _ => return Err(LedgerError::WrongTier { chain }),
+        };
         Ok(Self {
             chain,
             tier,

@@ -9,6 +9,7 @@ use shardnote_protocol::{
     encoding::{decode, encode},
     field::FieldElement,
     genesis::MULTISET_HASH_SIZE,
+    genesis::{BlockTime, Timing},
     note::Nullifier,
     signature::PublicKey,
 };
@@ -47,6 +48,20 @@ pub struct Account {
 pub(crate) struct AnchorRecord {
     pub anchor: FieldElement,
     pub timestamp_ms: u64,
+}
+
+impl AnchorRecord {
+    /// Rule ANCHOR-2, for the record of the block at `height`.
+    pub fn has_expired_at(&self, timing: &Timing, height: u64, block: BlockTime) -> bool {
+        let timestamp_ms = self.timestamp_ms;
+        timing.has_anchor_expired_at(
+            BlockTime {
+                height,
+                timestamp_ms,
+            },
+            block,
+        )
+    }
 }
 
 /// An order-independent hash of all entries (LtHash), with which a snapshot is verified.

@@ -6,7 +6,7 @@ use shardnote_protocol::{
     block::{Body, MAX_BATCH_OUTPUT_COUNT, MAX_BLOCK_TRANSACTION_COUNT, ShardBody},
     certificate::{CertificateVerifier, HeaderProof},
     chain::{ChainId, ShardId},
-    genesis::{Genesis, ShardGenesis},
+    genesis::{BlockTime, Genesis, ShardGenesis},
     header::{BlockVersion, ShardSummary, Summary},
     settlement::{AcceptMask, AnchorOpening, BatchContents, Leaf, compute_outputs_digest},
     signature::PublicKey,
@@ -91,12 +91,12 @@ fn check_anchor(
             height,
         });
     }
+    let block = BlockTime {
+        height: height + 1,
+        timestamp_ms,
+    };
     let record = read_anchor(reader, anchor_height)?
-        .filter(|record| {
-            !genesis
-                .timing
-                .is_anchor_expired(record.timestamp_ms, timestamp_ms)
-        })
+        .filter(|record| !record.has_expired_at(&genesis.timing, anchor_height, block))
         .ok_or(LedgerError::ExpiredAnchor { anchor_height })?;
     if record.anchor != effects.anchor {
         return Err(LedgerError::WrongAnchor { anchor_height });
@@ -324,7 +324,8 @@ impl<'a> ShardBuilder<'a> {
         Ok(())
     }
 
-    /// Records this block's anchor and deletes those that no later block can accept.
+    /// Records this block's anchor and deletes those that no later block can accept. A correction
+    /// deletes all others, which would otherwise become valid again as time passes.
     fn rotate_anchors(&mut self) -> Result<(), LedgerError> {
         let Slot {
             genesis,
@@ -343,13 +344,21 @@ impl<'a> ShardBuilder<'a> {
             timestamp_ms: context.timestamp_ms,
         };
         self.entries.write_anchor(height, Some(&record))?;
-        while read_anchor(&self.entries, self.data.oldest_anchor_height)?.is_some_and(|record| {
-            genesis
-                .timing
-                .is_anchor_expired(record.timestamp_ms, context.timestamp_ms)
-        }) {
-            self.entries
-                .write_anchor(self.data.oldest_anchor_height, None)?;
+        let timestamp_ms = context.timestamp_ms;
+        let block = BlockTime {
+            height,
+            timestamp_ms,
+        };
+        let is_correction = read_anchor(&self.entries, height.saturating_sub(1))?
+            .is_some_and(|parent| parent.timestamp_ms > timestamp_ms);
+        for oldest_height in self.data.oldest_anchor_height..height {
+            let has_expired = |oldest: AnchorRecord| {
+                is_correction || oldest.has_expired_at(&genesis.timing, oldest_height, block)
+            };
+            if !read_anchor(&self.entries, oldest_height)?.is_some_and(has_expired) {
+                break;
+            }
+            self.entries.write_anchor(oldest_height, None)?;
             self.data.oldest_anchor_height += 1;
         }
         Ok(())

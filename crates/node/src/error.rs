@@ -18,8 +18,6 @@ pub enum NodeError {
     KeyFile(#[from] shardnote_api::key_file::KeyFileError),
     #[error("public_key={public_key:?} is in no committee of the network")]
     UnknownKey { public_key: PublicKey },
-    #[error("peer_address={peer_address:?} in the network file is not host:port")]
-    InvalidPeerAddress { peer_address: String },
     #[error("cannot listen on address={address}: {cause}")]
     Listen {
         address: SocketAddr,
@@ -39,7 +37,7 @@ pub enum NodeError {
     Log(#[from] LogError),
     #[error(transparent)]
     Store(#[from] StoreError),
-    #[error("the wall clock has stepped back by step={step:?}")]
+    #[error("the system clock has stepped back by step={step:?}")]
     ClockStepped { step: Duration },
     #[error(transparent)]
     Diverged(#[from] Divergence),

@@ -75,7 +75,7 @@ impl HealthMonitor {
             connected_peers: connected_peers.map(|report| report.peer.index).collect(),
             missing_height_count: coverage.missing_height_count,
             damaged_height_count: coverage.damaged_height_count,
-            clock_step_ms: None,
+            clock_step_ms: self.timing.clock_step_ms(),
             submissions: self.submissions.lock().count_recent(now_ms),
         })
     }

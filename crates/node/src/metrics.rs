@@ -76,6 +76,7 @@ impl DeliveryMetrics {
 pub(crate) struct ViewMetrics {
     pub view_duration: Histogram,
     pub view_timeout_ms: Gauge,
+    pub backoff_ms: Gauge,
     pub expired_views: Counter,
 }
 
@@ -88,6 +89,7 @@ impl ViewMetrics {
                 [0.02, 0.04, 0.06, 0.08, 0.1, 0.15, 0.2, 0.3, 1.0],
             ),
             view_timeout_ms: context.gauge("view_timeout_ms", "Allowed once a block is due"),
+            backoff_ms: context.gauge("backoff_ms", "The delay that the timeouts allow for"),
             expired_views: context.counter("expired_views", "Exceeded view_timeout_ms"),
         }
     }

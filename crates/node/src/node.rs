@@ -61,6 +61,7 @@ pub struct ServiceInputs {
 pub struct RunningNode<S> {
     pub peers: Arc<PeerTable>,
     pub chain: FinalizedChain,
+    pub timing: Timing,
     /// What `start_services` returned beside the entry source.
     pub services: S,
     pub task: NodeTask,
@@ -145,7 +146,7 @@ pub fn start_node<E: Runtime, S, F: Display>(
             NodeError::Services { cause }
         })?;
     let replica = Arc::new(Replica {
-        timing,
+        timing: timing.clone(),
         chain: chain.clone(),
         gateways: inputs.gateways,
         source,
@@ -160,6 +161,7 @@ pub fn start_node<E: Runtime, S, F: Display>(
         .spawn(move |context| run_replica(context, replica, network, recovery_channel));
     Ok(RunningNode {
         peers,
+        timing,
         chain,
         services,
         task: NodeTask(task),

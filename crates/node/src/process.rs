@@ -7,6 +7,7 @@ mod damaged_store;
 
 use crate::{
     FinalizedChain, LogError, NodeConfig, NodeError, NodeInputs,
+    clock::{SteadyClock, SteadyContext, SystemClocks},
     log::{Bounds, JournalFiles, KeyLogFiles, Log, derive_checksum_key, list_log_paths},
     membership::Membership,
     migration::{get_mark_path, migrate_votes},
@@ -32,7 +33,6 @@ use std::{
     path::{Path, PathBuf},
     sync::{Arc, atomic::AtomicBool},
     thread,
-    time::{Duration, SystemTime},
 };
 use tempfile::TempDir;
 
@@ -208,12 +208,14 @@ fn run_until_failure(
             log_files.clone(),
         )
         .await?;
+        let clocks = Arc::new(SystemClocks::new(&config.data_directory));
+        let context = SteadyContext::new(context, SteadyClock::new(clocks));
         let (transport, network_task) = start_network(
             context.child("network"),
             network,
             membership,
             config.peer_listen_address,
-        )?;
+        );
         let inputs = NodeInputs {
             membership: membership.clone(),
             store,
@@ -245,25 +247,11 @@ fn run_until_failure(
             never = remove_when_replaceable(&store_directory, &node.chain, &node.peers) => never,
             _ = network_task => Err(NodeError::TaskStopped { task: "network" }),
             _ = api => Err(NodeError::TaskStopped { task: "api" }),
-            error = wait_for_clock_step(network.genesis.timing.epoch_ms) => Err(error),
+            step = context.follow_system_clock(&node.timing, &node.chain) => {
+                Err(NodeError::ClockStepped { step })
+            },
         }
     })
-}
-
-/// Returns once the wall clock has stepped back by more than one epoch.
-///
-/// Commonware's deadlines and rate limiters read the wall clock, so the node would otherwise send
-/// nothing until the clock has reached its earlier value again.
-async fn wait_for_clock_step(epoch_ms: u64) -> NodeError {
-    let epoch = Duration::from_millis(epoch_ms);
-    loop {
-        let previous_time = SystemTime::now();
-        tokio::time::sleep(epoch / 4).await;
-        match previous_time.duration_since(SystemTime::now()) {
-            Ok(step) if step > epoch => return NodeError::ClockStepped { step },
-            _ => {}
-        }
-    }
 }
 
 /// Opens or creates the store of a node that is not running.

@@ -179,6 +179,13 @@ impl NetworkKind {
     }
 }
 
+/// The position of a block in its chain and in time. Only the height always increases.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BlockTime {
+    pub height: u64,
+    pub timestamp_ms: u64,
+}
+
 impl Timing {
     /// Returns the standard profile, scaled to `epoch_ms`. Production uses 1000.
     pub fn from_epoch_ms(epoch_ms: u64) -> Self {
@@ -187,6 +194,18 @@ impl Timing {
             refund_timeout_ms: epoch_ms.saturating_mul(10),
             anchor_window_ms: epoch_ms.saturating_mul(120),
         }
+    }
+
+    /// Rule BLOCK-2: returns the least distance by which a timestamp may go back.
+    pub fn min_correction_ms(&self) -> u64 {
+        self.epoch_ms.saturating_mul(20)
+    }
+
+    /// Rule ANCHOR-2: tells whether neither `block` nor any descendant accepts the anchor of `anchor`.
+    /// A later block with an earlier timestamp follows a correction, which expires all anchors.
+    pub fn has_anchor_expired_at(&self, anchor: BlockTime, block: BlockTime) -> bool {
+        let age_ms = block.timestamp_ms.checked_sub(anchor.timestamp_ms);
+        block.height > anchor.height && age_ms.is_none_or(|age_ms| age_ms > self.anchor_window_ms)
     }
 
     /// Rule ANCHOR-2: tells whether a block at `timestamp_ms` is too late for the anchor.
@@ -275,6 +294,18 @@ impl TryFrom<GenesisParameters> for Genesis {
 }
 
 impl Genesis {
+    /// Rule BLOCK-2: a timestamp is after its parent's, or is a correction.
+    pub fn allows_timestamp(&self, parent_timestamp_ms: u64, timestamp_ms: u64) -> bool {
+        timestamp_ms > parent_timestamp_ms || self.is_correction(parent_timestamp_ms, timestamp_ms)
+    }
+
+    /// Tells whether `timestamp_ms` is so far before its parent's that no voter accepts both unless
+    /// its clock has stepped. A clock that was reset to before the genesis corrects nothing.
+    pub fn is_correction(&self, parent_timestamp_ms: u64, timestamp_ms: u64) -> bool {
+        timestamp_ms > self.timestamp_ms
+            && parent_timestamp_ms.saturating_sub(timestamp_ms) >= self.timing.min_correction_ms()
+    }
+
     /// Returns the network id.
     pub fn id(&self) -> &NetworkId {
         &self.id

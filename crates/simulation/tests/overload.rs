@@ -2,11 +2,15 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, LazyLock, mpsc},
+    sync::{
+        Arc, LazyLock,
+        atomic::{AtomicU64, Ordering},
+        mpsc,
+    },
     time::Duration,
 };
 
-use commonware_runtime::{Clock, Runner, Spawner, Supervisor, deterministic::Context};
+use commonware_runtime::{Clock, Runner, Spawner, Supervisor};
 use commonware_utils::SystemTimeExt;
 use futures::future::BoxFuture;
 use rand::SeedableRng;
@@ -16,7 +20,7 @@ use shardnote_ledger::{BlockBuilder, ChainState};
 use shardnote_load::simulator::Simulator;
 use shardnote_node::{
     Backlog, EntrySource, NodeHandle, Parent, PeerId, ServiceInputs, start_services,
-    testing::{Cluster, create_runner, list_peers},
+    testing::{Cluster, NodeContext, create_runner, list_peers},
 };
 use shardnote_proof::ProvingKey;
 use shardnote_protocol::{
@@ -44,8 +48,21 @@ static SETUP: LazyLock<(Simulator, [CircuitKeys; 3])> = LazyLock::new(|| {
 /// Gives a shard or a zone a capacity, because computing takes no simulated time.
 struct ThrottledSource {
     source: Arc<dyn EntrySource>,
-    clock: Context,
+    clock: NodeContext,
     outputs_per_second: u64,
+    /// Until when the finalized blocks use the capacity.
+    busy_until_ms: AtomicU64,
+}
+
+impl ThrottledSource {
+    fn get_busy_until_ms(&self, Block { header, .. }: &Block) -> u64 {
+        let batches = match header.zone_summary() {
+            Some(summary) => summary.batches.clone(),
+            None => header.batch_header().into_iter().collect(),
+        };
+        let output_count: u32 = (batches.iter().map(|batch| batch.contents.output_count)).sum();
+        header.context.timestamp_ms + u64::from(output_count) * 1000 / self.outputs_per_second
+    }
 }
 
 impl EntrySource for ThrottledSource {
@@ -58,14 +75,11 @@ impl EntrySource for ThrottledSource {
     }
 
     fn fill_block(&self, parent: &Parent, builder: &mut BlockBuilder<'_>) {
-        let header = &parent.state.header;
-        let batches = match header.zone_summary() {
-            Some(summary) => summary.batches.clone(),
-            None => header.batch_header().into_iter().collect(),
-        };
-        let output_count: u32 = (batches.iter().map(|batch| batch.contents.output_count)).sum();
-        let busy_ms = u64::from(output_count) * 1000 / self.outputs_per_second;
-        if self.clock.current().epoch_millis() >= header.context.timestamp_ms + busy_ms {
+        let blocks = parent.unfinalized_blocks.iter();
+        let busy_until_ms = blocks
+            .map(|block| self.get_busy_until_ms(block))
+            .fold(self.busy_until_ms.load(Ordering::Relaxed), u64::max);
+        if self.clock.current().epoch_millis() >= busy_until_ms {
             builder.limit_entries_size(THROTTLED_BLOCK_SIZE);
             self.source.fill_block(parent, builder);
         }
@@ -76,6 +90,8 @@ impl EntrySource for ThrottledSource {
     }
 
     fn observe_finalized(&self, block: &Block, state: &ChainState) {
+        self.busy_until_ms
+            .fetch_max(self.get_busy_until_ms(block), Ordering::Relaxed);
         self.source.observe_finalized(block, state);
     }
 }
@@ -104,7 +120,7 @@ fn run_traffic(
         // The transactions spend notes that do not exist, so fees would break rule SUPPLY-3.
         parameters.fee = Amount(0);
     });
-    let start_node_services = move |context: Context, inputs: ServiceInputs| {
+    let start_node_services = move |context: NodeContext, inputs: ServiceInputs| {
         let throttle = throttle.filter(|(chain, _)| *chain == inputs.local_peer.chain);
         let clock = context.child("throttle");
         let (mut source, handle) = start_services(context, inputs).unwrap();
@@ -113,6 +129,7 @@ fn run_traffic(
                 source,
                 clock,
                 outputs_per_second,
+                busy_until_ms: AtomicU64::default(),
             });
         }
         (source, Arc::new(handle))

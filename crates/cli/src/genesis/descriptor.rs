@@ -1,6 +1,6 @@
 //! What an operator publishes about one node.
 
-use std::{net::IpAddr, path::Path};
+use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -9,6 +9,7 @@ use shardnote_protocol::{
     chain::ChainId,
     encoding::encode,
     network::NodeEndpoint,
+    peer_address::Host,
     signature::{PublicKey, Signature, SigningKey},
 };
 
@@ -105,14 +106,7 @@ impl Descriptor {
             !operator.trim().is_empty() && !operator.contains(char::is_control),
             "operator={operator:?} is not a name"
         );
-        let is_host_name = !host.is_empty()
-            && host
-                .bytes()
-                .all(|byte| byte.is_ascii_alphanumeric() || b".-".contains(&byte));
-        ensure!(
-            is_host_name || host.parse::<IpAddr>().is_ok(),
-            "host={host:?} is not a host name or an IP address"
-        );
+        host.parse::<Host>()?;
         ensure!(
             peer_port != api_port && *peer_port > 0 && *api_port > 0,
             "peer_port={peer_port} and api_port={api_port} must be two different ports above 0"

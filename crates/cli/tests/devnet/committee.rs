@@ -125,6 +125,11 @@ fn replaced_keys_on_each_tier_settle_a_payment_that_everyone_accepts() {
         &reuse_key(&propose),
         "already has a seat on chain=zone-0",
     );
+    assert_error(
+        root,
+        &format!("{propose} --peer-address east.example"),
+        "is not host:port",
+    );
     devnet.run(&propose);
 
     let approve =
@@ -132,6 +137,10 @@ fn replaced_keys_on_each_tier_settle_a_payment_that_everyone_accepts() {
     assert_error(root, &approve("zone-0-0"), "this key has no seat");
     let proposal = fs::read_to_string(root.join("change.toml")).unwrap();
     for (edited, expected) in [
+        (
+            proposal.replace("peer_address = \"", "peer_address = \"-"),
+            "is not a host name",
+        ),
         (reuse_key(&proposal), "already has a seat on chain=zone-0"),
         (
             proposal.replace("first_view = ", "first_view = 900000"),

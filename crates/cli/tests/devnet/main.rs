@@ -1,6 +1,7 @@
 //! End-to-end tests: real processes, sockets, disks and proofs.
 
 mod committee;
+mod delay_proxy;
 mod demo;
 mod disks;
 mod fixtures;
@@ -12,4 +13,5 @@ mod operations;
 mod payments;
 mod setup;
 mod support;
+mod timing;
 mod wages;

@@ -1,4 +1,4 @@
-use shardnote_ledger::{ChainState, EntriesHash, execute_block};
+use shardnote_ledger::{BlockBuilder, ChainState, EntriesHash, execute_block};
 use shardnote_protocol::{
     block::{Body, MAX_BATCH_OUTPUT_COUNT},
     builder::build_clear_transfer,
@@ -230,4 +230,41 @@ fn the_header_commits_to_every_entry() {
     assert_eq!(&hash, state.entries_hash());
     state.header = chain.blocks[1].header.clone();
     assert!(!state.matches_header());
+}
+
+/// BLOCK-2 and ANCHOR-2.
+#[test]
+fn a_correction_expires_every_anchor_for_good() {
+    for error_ms in [20_000, 60_000, 365 * 86_400_000] {
+        let mut ledger = create_ledger();
+        let correct_ms = ledger.now_ms + 1000;
+        let mut transactions = vec![Arc::new(build_payment(&ledger, SHARD, 1))];
+        ledger.now_ms = correct_ms + error_ms;
+        ledger.save_transactions(SHARD, &[]).unwrap();
+        transactions.push(Arc::new(build_payment(&ledger, SHARD, 2)));
+
+        let (genesis, chain) = (&ledger.network.genesis, &ledger.chains[&SHARD_CHAIN]);
+        let child = ledger.build_block(SHARD_CHAIN, |_| Ok(())).unwrap();
+        let build_at = |timestamp_ms| {
+            let context = BlockContext {
+                timestamp_ms,
+                ..child.block.header.context
+            };
+            BlockBuilder::new(genesis, &chain.state, &chain.entries, context)?.finish()
+        };
+        assert_breaks_rule(build_at(correct_ms + error_ms - 19_999), "BLOCK-2");
+        assert_breaks_rule(build_at(genesis.timestamp_ms), "BLOCK-2");
+        let correction = build_at(correct_ms).unwrap();
+        ledger.finalize_block(correction);
+
+        for (seed, now_ms) in [(3, correct_ms), (4, correct_ms + error_ms)] {
+            ledger.now_ms = now_ms;
+            for transaction in transactions.chunks(1) {
+                assert_breaks_rule(ledger.save_transactions(SHARD, transaction), "ANCHOR-2");
+            }
+            ledger.save_transactions(SHARD, &[]).unwrap();
+            let fresh = Arc::new(build_payment(&ledger, SHARD, seed));
+            ledger.save_transactions(SHARD, &[fresh]).unwrap();
+        }
+    }
 }

@@ -1,6 +1,6 @@
 //! Ends a view early if a block is due and its leader does not deliver one.
 //!
-//! Simplex's own timeouts are fixed, and must cover an idle leader's wait and an overloaded
+//! Simplex's own timeouts must cover an idle leader's wait and an overloaded
 //! committee. Twelve Byzantine views of that length, three before each block of a cross-shard
 //! transfer, would exceed 3 epochs. So every voter works out when a block is due, as the leader
 //! does, and from then on allows only the view timeout. No timeout affects safety.
@@ -10,7 +10,9 @@ use super::{
     pending::PendingBlocks,
     progress::{Deadline, Position, Progress},
 };
-use crate::{metrics::ViewMetrics, replica::Replica, runtime::Runtime, watch::Watch};
+use crate::{
+    metrics::ViewMetrics, replica::Replica, runtime::Runtime, timing::Observation, watch::Watch,
+};
 use commonware_macros::select;
 use std::{future::pending, sync::Arc};
 
@@ -57,14 +59,19 @@ impl DeadlineMonitor {
         loop {
             schedule.wait_until_due(context).await;
             let now = context.current();
-            let Some(view_timeout) = self.update_view(position, |progress| {
-                progress.due_time = Some(now);
-                progress.estimator.get_view_timeout(&replica.timeouts())
-            }) else {
+            if self
+                .update_view(position, |progress| progress.due_time = Some(now))
+                .is_none()
+            {
                 return;
-            };
-            (self.metrics.view_timeout_ms).set(view_timeout.as_millis() as i64);
-            context.sleep_until(now + view_timeout).await;
+            }
+            let timeouts = replica.timeouts();
+            (self.metrics.view_timeout_ms).set(timeouts.view.as_millis() as i64);
+            (self.metrics.backoff_ms).set(timeouts.backoff.as_millis() as i64);
+            replica
+                .timing
+                .sleep(context, |timeouts| timeouts.view)
+                .await;
             // A late finalization can remove the reason for a block.
             if schedule.get_due_times().block <= context.current() {
                 break;
@@ -72,9 +79,12 @@ impl DeadlineMonitor {
         }
         let has_expired = self.update_view(position, |progress| {
             progress.deadline = Deadline::Expired;
-            progress.estimator.record_expiry(position.view);
         });
         if has_expired.is_some() {
+            let view = position.view;
+            replica
+                .timing
+                .record_observation(Observation::Expiry { view });
             self.metrics.expired_views.inc();
             if let Some(parent) = schedule.parent() {
                 replica.source.share_backlog(parent);
@@ -94,11 +104,4 @@ impl DeadlineMonitor {
             is_open.then(|| writer(progress))
         })
     }
-}
-
-/// Returns once for each view whose deadline expires.
-pub(super) async fn wait_for_expiry(progress: &Watch<Progress>) {
-    let is_expired = |progress: &Progress| (progress.deadline == Deadline::Expired).then_some(());
-    progress.wait_for(is_expired).await;
-    progress.update(|progress| progress.deadline = Deadline::Delivered);
 }

@@ -8,14 +8,14 @@
 use super::{Digest, MarshalMailbox, ViewContext};
 use crate::{
     runtime::{Runtime, get_time_ms},
-    timing::{Timeouts, Timing},
+    timing::Timing,
 };
 use commonware_consensus::{
     Automaton, CertifiableAutomaton, marshal::core::DigestFallback, types::Round,
 };
 use commonware_macros::select;
 use commonware_utils::channel::oneshot;
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 pub(super) struct TimestampCheck<E, A> {
     pub context: Arc<E>,
@@ -33,22 +33,6 @@ impl<E, A: Clone> Clone for TimestampCheck<E, A> {
             timing: self.timing.clone(),
         }
     }
-}
-
-/// Rule BLOCK-2: a voter accepts a timestamp only near its own clock.
-fn is_timestamp_current(timestamp_ms: u64, now_ms: u64, timeouts: &Timeouts) -> bool {
-    let bound = match timestamp_ms > now_ms {
-        true => timeouts.max_timestamp_lead,
-        false => timeouts.max_timestamp_lag,
-    };
-    Duration::from_millis(timestamp_ms.abs_diff(now_ms)) <= bound
-}
-
-/// Later blocks inherit a timestamp from the future, and the root's seal waits for it, so such a
-/// proposal should miss the view timeout.
-fn get_vote_delay(timestamp_ms: u64, now_ms: u64, timeouts: &Timeouts) -> Duration {
-    let lead = Duration::from_millis(timestamp_ms.saturating_sub(now_ms));
-    (lead.saturating_sub(timeouts.prompt_timestamp_lead)).min(timeouts.max_vote_delay)
 }
 
 #[allow(clippy::async_yields_async)]
@@ -78,7 +62,7 @@ impl<E: Runtime, A: Automaton<Context = ViewContext, Digest = Digest>> Automaton
             };
             let proposed = block.inner().block.header.context;
             let now_ms = get_time_ms(&context);
-            let is_current = is_timestamp_current(proposed.timestamp_ms, now_ms, &timeouts);
+            let is_current = timeouts.is_timestamp_current(proposed.timestamp_ms, now_ms);
             if !is_current {
                 tracing::warn!(
                     proposed.timestamp_ms,
@@ -87,7 +71,7 @@ impl<E: Runtime, A: Automaton<Context = ViewContext, Digest = Digest>> Automaton
                     "BLOCK-2: the proposed timestamp is too far from the local clock"
                 );
             }
-            let delay = get_vote_delay(proposed.timestamp_ms, now_ms, &timeouts);
+            let delay = timeouts.get_vote_delay(proposed.timestamp_ms, now_ms);
             if is_current && !delay.is_zero() {
                 context.sleep(delay).await;
             }
@@ -103,32 +87,5 @@ impl<E: Runtime, A: CertifiableAutomaton<Context = ViewContext, Digest = Digest>
 {
     async fn certify(&mut self, round: Round, digest: Digest) -> oneshot::Receiver<bool> {
         self.automaton.certify(round, digest).await
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn accepts_half_an_epoch_ahead_and_two_epochs_behind() {
-        let rows = [(7999, false), (8000, true), (10_500, true), (10_501, false)];
-        for (timestamp_ms, expected) in rows {
-            let is_current = is_timestamp_current(timestamp_ms, 10_000, &Timeouts::new(1000));
-            assert_eq!(is_current, expected, "timestamp_ms={timestamp_ms}");
-        }
-    }
-
-    #[test]
-    fn delays_the_vote_for_a_future_timestamp_up_to_a_limit() {
-        let rows = [(9000, 0), (10_100, 0), (10_150, 50), (10_500, 120)];
-        for (timestamp_ms, expected_ms) in rows {
-            let delay = get_vote_delay(timestamp_ms, 10_000, &Timeouts::new(1000));
-            assert_eq!(
-                delay.as_millis(),
-                expected_ms,
-                "timestamp_ms={timestamp_ms}"
-            );
-        }
     }
 }

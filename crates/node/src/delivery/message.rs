@@ -20,6 +20,8 @@ pub(super) const MAX_REPORT_SIZE: usize = 2 << 20;
 /// A sender stops adding reports to a message at this size.
 pub(super) const TARGET_MESSAGE_SIZE: usize = 1 << 20;
 pub(super) const MAX_MESSAGE_REPORT_COUNT: usize = 64;
+/// For a report with more descendant headers, a receiver asks its other senders for a shorter proof.
+pub(super) const MAX_USUAL_DESCENDANT_COUNT: usize = 8;
 
 /// A finalized block as the parent chain records it. A zone's report has no outputs.
 pub(super) type Report = ShardReport;
@@ -91,6 +93,14 @@ pub(super) fn list_recipients(sender_index: u8, chain: ChainId) -> impl Iterator
         chain,
         index: (sender_index + rank) % COMMITTEE_SIZE as u8,
     })
+}
+
+/// Returns the nodes of `chain` that serve the node at `recipient_index`.
+pub(super) fn list_senders(recipient_index: u8, chain: ChainId) -> impl Iterator<Item = PeerId> {
+    let is_sender = move |index: &u8| get_rank(*index, recipient_index).is_some();
+    (0..COMMITTEE_SIZE as u8)
+        .filter(is_sender)
+        .map(move |index| PeerId { chain, index })
 }
 
 /// Returns the position of the recipient in [`list_recipients`], if it is there.

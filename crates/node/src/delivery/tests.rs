@@ -18,6 +18,7 @@ use shardnote_protocol::{
     header::Summary,
     settlement::{BatchContents, BatchHeader, compute_outputs_digest},
     testing::TestNetwork,
+    tree::BatchTree,
 };
 use std::{
     sync::Arc,
@@ -55,20 +56,14 @@ impl Zone {
         batch_count: u64,
         has_batch: bool,
     ) -> Report {
-        let output: CompactOutput =
-            borsh::BorshDeserialize::deserialize(&mut &[0; 1024][..]).unwrap();
-        let outputs = vec![output; has_batch.into()];
+        let (contents, mut outputs) = create_batch();
+        outputs.retain(|_| has_batch);
         let mut header = self.ledger.chains[&chain].state.header.clone();
         let Summary::Shard(summary) = &mut header.summary else {
             panic!("chain={chain} is not a shard");
         };
         (header.height, summary.batch_count) = (height, batch_count);
-        summary.batch = has_batch.then(|| BatchContents {
-            root: height.into(),
-            outputs_digest: compute_outputs_digest(&outputs),
-            output_count: 1,
-            transfer_count: 1,
-        });
+        summary.batch = has_batch.then_some(contents);
         let proof = self.ledger.network.certify_header(&header);
         Report { proof, outputs }
     }
@@ -87,6 +82,7 @@ impl Zone {
         Parent {
             state: Arc::new(self.ledger.chains[&ZONE].state.clone()),
             unfinalized_blocks: Vec::new(),
+            failed_rotation_count: 0,
         }
     }
 
@@ -105,6 +101,20 @@ impl Zone {
             .map(|child| (child.height, child.batch_count))
             .collect()
     }
+}
+
+/// Returns a valid batch of one transfer.
+pub(super) fn create_batch() -> (BatchContents, Vec<CompactOutput>) {
+    let output: CompactOutput = borsh::BorshDeserialize::deserialize(&mut &[0; 1024][..]).unwrap();
+    let root = BatchTree::new(vec![output.commitment; 2]).root();
+    let outputs = vec![output; 2];
+    let contents = BatchContents {
+        root,
+        outputs_digest: compute_outputs_digest(&outputs),
+        output_count: 2,
+        transfer_count: 1,
+    };
+    (contents, outputs)
 }
 
 fn get_time(offset_ms: u64) -> SystemTime {
@@ -144,6 +154,7 @@ fn the_root_is_due_by_the_age_of_its_reports() {
         let parent = Parent {
             state: Arc::new(ledger.chains[&ChainId::Root].state.clone()),
             unfinalized_blocks: Vec::new(),
+            failed_rotation_count: 0,
         };
         (header.context.timestamp_ms, buffer.get_backlog(&parent))
     };
@@ -382,5 +393,46 @@ fn adopts_only_newer_and_certified_progress() {
     for progress in [&newer, &older] {
         assert_eq!(adopt(ZONE, progress), Ok(()));
         assert_eq!(known.read(Clone::clone), newer);
+    }
+}
+
+#[test]
+fn a_report_whose_certificate_the_ledger_refuses_is_pulled_again_with_its_successors() {
+    let mut zone = Zone::new();
+    for height in 1..=3 {
+        let mut report = zone.create_report(SHARD, height, height, true);
+        if height == 2 {
+            report.proof.certificate.signatures.pop();
+        }
+        assert!(zone.buffer.append_report(Arc::new(report), 0));
+    }
+    assert_eq!(zone.finalize_block(), [(1, 1), (0, 0)]);
+    for height in 2..=3 {
+        let report = zone.create_report(SHARD, height, height, true);
+        assert_eq!(zone.append_report(SHARD, report), Ok(1));
+    }
+    assert_eq!(zone.finalize_block(), [(3, 3), (0, 0)]);
+}
+
+#[test]
+fn another_child_is_first_after_each_failed_rotation() {
+    let zone = Zone::new();
+    for child in [SHARD, OTHER_SHARD] {
+        zone.append_report(child, zone.create_report(child, 1, 1, true))
+            .unwrap();
+    }
+    for (failed_rotation_count, expected_heights) in [(0, [1, 0]), (1, [0, 1])] {
+        let parent = Parent {
+            failed_rotation_count,
+            ..zone.parent()
+        };
+        let executed = zone.ledger.build_block(ZONE, |builder| {
+            builder.limit_entries_size(1);
+            zone.buffer.fill_block(&parent, builder);
+            Ok(())
+        });
+        let state = executed.unwrap().state;
+        let heights: Vec<_> = state.children().iter().map(|child| child.height).collect();
+        assert_eq!(heights, expected_heights);
     }
 }

@@ -1,24 +1,28 @@
 //! The timing policy of a node.
 //!
-//! [`Timeouts`] has every duration, as a pure function of the epoch and one *backoff*. [`Backoff`]
+//! [`Timeouts`] has every duration, as a pure function of the epoch and one *backoff*. [`Policy`]
 //! derives that value from measurements, and is pure too. [`Timing`] shares the result among tasks.
 
-mod backoff;
+mod policy;
+mod polls;
 #[cfg(test)]
 mod settlement;
 mod timeouts;
+mod timestamps;
+mod views;
 
-pub use backoff::PollSample;
+pub(crate) use policy::Observation;
+pub use polls::PollSample;
 pub use timeouts::Timeouts;
 pub(crate) use timeouts::{
-    CONNECTION_TIMEOUT, HANDSHAKE_CLOCK_TOLERANCE, MAX_TRANSIENT_DISK_FAILURE, PING_INTERVAL,
-    RESTART_DELAY,
+    CONNECTION_TIMEOUT, HANDSHAKE_CLOCK_TOLERANCE, HANDSHAKE_TIMEOUT, MAX_TRANSIENT_DISK_FAILURE,
+    PING_INTERVAL, RESTART_DELAY,
 };
 
 use crate::watch::Watch;
-use backoff::Backoff;
 use commonware_macros::select;
 use commonware_runtime::Clock;
+use policy::Policy;
 use std::{
     sync::Arc,
     time::{Duration, SystemTime},
@@ -29,8 +33,8 @@ use std::{
 pub struct Timing(Arc<Watch<State>>);
 
 struct State {
-    epoch_ms: u64,
-    backoff: Backoff,
+    policy: Policy,
+    clock_step_ms: Option<i64>,
     timeouts: Arc<Timeouts>,
 }
 
@@ -39,8 +43,8 @@ impl Timing {
     pub fn new(epoch_ms: u64) -> Self {
         let timeouts = Timeouts::new(epoch_ms);
         Self(Arc::new(Watch::new(State {
-            epoch_ms,
-            backoff: Backoff::new(&timeouts),
+            policy: Policy::new(epoch_ms),
+            clock_step_ms: None,
             timeouts: Arc::new(timeouts),
         })))
     }
@@ -50,14 +54,35 @@ impl Timing {
         self.0.read(|state| state.timeouts.clone())
     }
 
+    /// Rule TIME-3: returns how far the system clock is ahead of the node's, while the node ignores a step.
+    pub fn clock_step_ms(&self) -> Option<i64> {
+        self.0.read(|state| state.clock_step_ms)
+    }
+
+    pub(crate) fn set_clock_step_ms(&self, step_ms: Option<i64>) {
+        if self.clock_step_ms() != step_ms {
+            self.0.update(|state| state.clock_step_ms = step_ms);
+        }
+    }
+
     /// Rule TIME-1: records the answer of a committee member to a status poll, however late it is.
     pub fn record_poll(&self, sample: PollSample, now: SystemTime) {
-        self.update_backoff(|backoff| backoff.record_poll(sample, now));
+        self.record_observation(Observation::Poll(sample, now));
     }
 
     /// Sleeps for the duration that `select_duration` picks, and follows its changes meanwhile.
     pub async fn sleep(&self, clock: &impl Clock, select_duration: impl Fn(&Timeouts) -> Duration) {
-        let start_time = clock.current();
+        self.sleep_from(clock, clock.current(), select_duration)
+            .await;
+    }
+
+    /// Like [`Self::sleep`], for a duration that began at `start_time`.
+    pub async fn sleep_from(
+        &self,
+        clock: &impl Clock,
+        start_time: SystemTime,
+        select_duration: impl Fn(&Timeouts) -> Duration,
+    ) {
         loop {
             let duration = select_duration(&self.timeouts());
             let has_changed =
@@ -69,12 +94,16 @@ impl Timing {
         }
     }
 
-    fn update_backoff(&self, writer: impl FnOnce(&mut Backoff)) {
+    pub(crate) fn record_observation(&self, observation: Observation) {
         self.0.update(|state| {
-            writer(&mut state.backoff);
-            let timeouts = Timeouts::with_backoff(state.epoch_ms, state.backoff.duration());
-            state.timeouts = Arc::new(timeouts);
+            state.policy.record_observation(observation);
+            state.timeouts = Arc::new(state.policy.compute_timeouts());
         });
+    }
+
+    /// See [`Policy::get_growth_percent`].
+    pub(crate) fn get_growth_percent(&self) -> usize {
+        self.0.read(|state| state.policy.get_growth_percent())
     }
 }
 

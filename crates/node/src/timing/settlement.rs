@@ -11,8 +11,8 @@ const BLOCK_COUNT: u32 = 4;
 const FAULTY_COUNT: u32 = MAX_FAULTY_COUNT as u32;
 
 /// Returns the delays of one transfer if 3 Byzantine leaders precede each of its blocks.
-fn list_delays(timeouts: &Timeouts, view_timeout: Duration) -> [Duration; 5] {
-    let grace_period = view_timeout / 3;
+fn list_delays(timeouts: &Timeouts) -> [Duration; 5] {
+    let (view_timeout, grace_period) = (timeouts.view, timeouts.grace_period());
     let relay = timeouts
         .gossip_backup_delay
         .max(timeouts.gossip_repeat_delay)
@@ -35,7 +35,7 @@ fn list_delays(timeouts: &Timeouts, view_timeout: Duration) -> [Duration; 5] {
 #[test]
 fn worst_case_settlement_is_at_most_2910_ms() {
     let timeouts = Timeouts::new(1000);
-    let delays = list_delays(&timeouts, timeouts.min_view);
+    let delays = list_delays(&timeouts);
     let total: Duration = delays.iter().sum();
     assert!(total <= Duration::from_millis(2910), "delays={delays:?}");
 }

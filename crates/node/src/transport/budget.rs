@@ -3,10 +3,11 @@
 //! Commonware counts only messages, and all peers share one inbound queue for each channel. Here a
 //! message owns a part of its peer's budget until its buffer is dropped, wherever that happens.
 
-use super::{ChannelId, RawChannel};
+use super::{ChannelId, RawChannel, handshakes::HandshakeSlots};
 use crate::membership::{PeerDirectory, PeerId};
 use bytes::{Buf, Bytes};
 use commonware_cryptography::ed25519::PublicKey;
+use commonware_macros::select;
 use commonware_runtime::{Clock, IoBufs, Sink, Stream, telemetry::metrics::Counter};
 use commonware_stream::{Receiver, Upgrader};
 use futures::StreamExt;
@@ -150,6 +151,15 @@ impl Budgets {
 pub(super) struct BudgetedUpgrader<U> {
     pub upgrader: U,
     pub budgets: Arc<Budgets>,
+    pub handshakes: Arc<HandshakeSlots>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum UpgradeError<E> {
+    #[error(transparent)]
+    Handshake(#[from] E),
+    #[error("a newer connection has taken the handshake's slot")]
+    Evicted,
 }
 
 pub(super) struct BudgetedReceiver<R> {
@@ -215,7 +225,7 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for BudgetedUpgrader<U> {
     const MAX_SIZE: u32 = U::MAX_SIZE;
 
     type PublicKey = PublicKey;
-    type Error = U::Error;
+    type Error = UpgradeError<U::Error>;
     type Sender<I: Stream, O: Sink> = U::Sender<I, O>;
     type Receiver<I: Stream, O: Sink> = BudgetedReceiver<U::Receiver<I, O>>;
 
@@ -231,7 +241,7 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for BudgetedUpgrader<U> {
         key: PublicKey,
         stream: I,
         sink: O,
-    ) -> Result<(Self::Sender<I, O>, Self::Receiver<I, O>), U::Error> {
+    ) -> Result<(Self::Sender<I, O>, Self::Receiver<I, O>), Self::Error> {
         let upgrade = (self.upgrader).dial(context, namespace, max_size, key.clone(), stream, sink);
         let (sender, receiver) = upgrade.await?;
         Ok((sender, BudgetedReceiver::new(receiver, self.budgets, &key)))
@@ -245,7 +255,7 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for BudgetedUpgrader<U> {
         bouncer: B,
         stream: I,
         sink: O,
-    ) -> Result<(PublicKey, Self::Sender<I, O>, Self::Receiver<I, O>), U::Error>
+    ) -> Result<(PublicKey, Self::Sender<I, O>, Self::Receiver<I, O>), Self::Error>
     where
         C: Clock + CryptoRng,
         I: Stream,
@@ -254,7 +264,10 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for BudgetedUpgrader<U> {
         F: Future<Output = bool> + Send,
     {
         let upgrade = (self.upgrader).listen(context, namespace, max_size, bouncer, stream, sink);
-        let (key, sender, receiver) = upgrade.await?;
+        let (key, sender, receiver) = select! {
+            result = upgrade => result?,
+            _ = self.handshakes.acquire_slot() => return Err(UpgradeError::Evicted),
+        };
         let receiver = BudgetedReceiver::new(receiver, self.budgets, &key);
         Ok((key, sender, receiver))
     }

@@ -7,6 +7,9 @@ mod authenticated;
 mod budget;
 mod channel;
 mod committee;
+mod handshakes;
+mod resolver;
+mod sockets;
 #[cfg(test)]
 mod tests;
 mod version;

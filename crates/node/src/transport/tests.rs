@@ -3,9 +3,14 @@
 use super::{
     ChannelId, RawChannel, Transport,
     budget::{Budgets, InboundBudget, MAX_OUTBOUND_BYTE_COUNT},
+    handshakes::MAX_HANDSHAKE_COUNT,
     start_network,
 };
-use crate::membership::{Membership, PeerId, convert_key};
+use crate::{
+    clock::{SteadyClock, SteadyContext, SystemClocks},
+    membership::{Membership, PeerId, convert_key},
+    timing::CONNECTION_TIMEOUT,
+};
 use bytes::Bytes;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_runtime::{Runner, Supervisor, telemetry::metrics::MetricsExt, tokio as runtime};
@@ -15,7 +20,12 @@ use shardnote_protocol::{
     network::{NETWORK_FILE_VERSION, Network, NodeEndpoint},
     testing::TestNetwork,
 };
-use std::{net::TcpListener, sync::Arc, time::Duration};
+use std::{
+    io::{ErrorKind, Read},
+    net::{TcpListener, TcpStream},
+    sync::Arc,
+    time::Duration,
+};
 use tokio::time::{sleep, timeout};
 
 const MEBIBYTE: usize = 1 << 20;
@@ -59,6 +69,15 @@ impl TestNode {
 
 /// Connects the nodes `seats`. The addresses of all other nodes are sockets that never answer.
 fn run_nodes<const N: usize>(seats: [(ChainId, u8); N], test: impl AsyncFnOnce([TestNode; N])) {
+    run_prepared_nodes(seats, |_| {}, test);
+}
+
+/// Like [`run_nodes`]. `prepare` gets each node's endpoint once it listens, before the next starts.
+fn run_prepared_nodes<const N: usize>(
+    seats: [(ChainId, u8); N],
+    mut prepare: impl FnMut(&mut NodeEndpoint),
+    test: impl AsyncFnOnce([TestNode; N]),
+) {
     let keys = TestNetwork::new(0, 1, 1);
     let (mut listeners, mut nodes) = (Vec::new(), Vec::new());
     for chain in keys.genesis.list_chains() {
@@ -72,7 +91,7 @@ fn run_nodes<const N: usize>(seats: [(ChainId, u8); N], test: impl AsyncFnOnce([
             listeners.push((PeerId { chain, index }, listener));
         }
     }
-    let network = Network {
+    let mut network = Network {
         format_version: NETWORK_FILE_VERSION,
         operators: Vec::new(),
         gateways: Vec::new(),
@@ -83,6 +102,8 @@ fn run_nodes<const N: usize>(seats: [(ChainId, u8); N], test: impl AsyncFnOnce([
     let directory = tempfile::tempdir().unwrap();
     let config = runtime::Config::new().with_storage_directory(directory.path());
     runtime::Runner::new(config).start(|context| async move {
+        let clock = SteadyClock::new(Arc::new(SystemClocks::new(directory.path())));
+        let context = SteadyContext::new(context, clock);
         let nodes = seats.map(|(chain, index)| {
             let seed = &keys.node_seeds[&chain][usize::from(index)];
             let membership = Membership::new(keys.genesis.clone(), &[], seed).unwrap();
@@ -91,10 +112,17 @@ fn run_nodes<const N: usize>(seats: [(ChainId, u8); N], test: impl AsyncFnOnce([
             let endpoint = network.list_endpoints(chain)[usize::from(index)];
             let address = endpoint.peer_address.parse().unwrap();
             let context = context.child("network").with_attribute("peer", peer);
-            TestNode {
-                key: convert_key(&endpoint.public_key),
-                transport: (start_network(context, &network, &membership, address).unwrap()).0,
-            }
+            let public_key = endpoint.public_key;
+            let (transport, _) = start_network(context, &network, &membership, address);
+            prepare(
+                network
+                    .nodes
+                    .iter_mut()
+                    .find(|node| node.public_key == public_key)
+                    .unwrap(),
+            );
+            let key = convert_key(&public_key);
+            TestNode { key, transport }
         });
         test(nodes).await;
     });
@@ -185,4 +213,41 @@ async fn a_frame_over_the_budget_waits_for_the_reader() {
     assert!(charge_frame(0).await.is_none());
     let (charged, ()) = futures::join!(charge_frame(600), async { drop(unread) });
     assert!(charged.is_some());
+}
+
+#[test]
+fn a_peer_with_an_unusable_address_can_still_dial_in() {
+    let damage_address =
+        |endpoint: &mut NodeEndpoint| endpoint.peer_address = "east..example".into();
+    run_prepared_nodes(
+        [(ROOT, 0), (ROOT, 1)],
+        damage_address,
+        async |[mut first, second]| second.flush_connection(&mut first).await,
+    );
+}
+
+#[test]
+fn idle_connections_are_evicted_and_keep_no_peer_out() {
+    let mut sockets = Vec::new();
+    let open_sockets = |endpoint: &mut NodeEndpoint| {
+        let attempts = (0..10_000).filter_map(|_| {
+            std::thread::sleep(Duration::from_millis(5));
+            TcpStream::connect(&endpoint.peer_address).ok()
+        });
+        let mut opened: Vec<_> = attempts.take(MAX_HANDSHAKE_COUNT + 8).collect();
+        opened[0]
+            .set_read_timeout(Some(CONNECTION_TIMEOUT / 2))
+            .unwrap();
+        let result = opened[0].read_to_end(&mut Vec::new());
+        assert_ne!(
+            result.map_err(|error| error.kind()),
+            Err(ErrorKind::WouldBlock)
+        );
+        sockets.extend(opened);
+    };
+    run_prepared_nodes(
+        [(ROOT, 0), (ROOT, 1)],
+        open_sockets,
+        async |[mut first, second]| second.flush_connection(&mut first).await,
+    );
 }

@@ -2,18 +2,24 @@
 
 use crate::support::{INVALID_PROOF, SHARD, Shard, get_peer, run_shard, run_stopped_shard};
 use commonware_p2p::simulated::Link;
-use commonware_runtime::Clock;
+use commonware_runtime::{Clock, Spawner, Supervisor};
 use commonware_utils::{SystemTimeExt, sync::Mutex};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use shardnote_node::{
-    ChannelId, SendFunction,
+    ChannelId, SendFunction, Timeouts,
     testing::{DEFAULT_LINK, list_peers},
 };
 use shardnote_protocol::{
     block::Block,
     chain::{ChainId, ZoneId},
 };
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
 
 fn list_intervals_ms(blocks: &[Block]) -> Vec<u64> {
     let timestamps: Vec<_> = (blocks.iter().map(|b| b.header.context.timestamp_ms)).collect();
@@ -242,6 +248,32 @@ fn a_block_with_an_invalid_proof_is_never_finalized() {
     });
 }
 
+#[test]
+fn leaders_do_not_propose_an_entry_that_voters_would_refuse() {
+    run_shard(30, async |shard| {
+        shard.wait_for_progress().await;
+        let mut transaction = shard.create_transaction();
+        transaction.authorization.proof = Some(INVALID_PROOF);
+        shard.source.is_defective.store(true, Ordering::Relaxed);
+        shard.source.submit_transaction(transaction);
+        // Three heartbeats.
+        let elapsed_ms = shard.wait_for_progress().await;
+        assert!(elapsed_ms < 4000, "elapsed_ms={elapsed_ms}");
+    });
+}
+
+/// The network drops every block that has a transaction.
+#[test]
+fn an_entry_that_no_voter_can_receive_does_not_stop_the_chain() {
+    run_stopped_shard(31, 0, async |shard| {
+        start_with_block_size_limit(shard, 1000).await;
+        shard.run_load(50).await;
+        shard.sleep_ms(180_000).await;
+        assert!(shard.get_height(0) > 0);
+        assert_eq!(shard.source.transactions.lock().len(), 1);
+    });
+}
+
 /// Rule BLOCK-2. The genesis is in the future, so every proposed timestamp is too.
 #[test]
 fn a_timestamp_far_ahead_of_the_voters_clocks_gets_no_quorum() {
@@ -297,23 +329,28 @@ fn damaged_messages_of_three_peers_stop_neither_consensus_nor_recovery() {
     });
 }
 
+/// Starts all nodes on a network that drops blocks of `max_size` bytes or more.
+async fn start_with_block_size_limit(shard: &mut Shard, max_size: usize) {
+    for index in 0..10 {
+        let start = (shard.cluster).start_modified_node(get_peer(index), |inputs| {
+            let channel = inputs.transport.channels.get_mut(&ChannelId::Blocks);
+            let slot = &mut channel.unwrap().send;
+            let send = slot.clone();
+            *slot = Arc::new(move |recipients, message, is_priority| {
+                if message.len() < max_size {
+                    send(recipients, message, is_priority);
+                }
+            });
+        });
+        start.await;
+    }
+}
+
 /// The network drops large blocks, as if they always arrived after the leader timeout.
 #[test]
 fn leaders_shrink_their_blocks_until_a_backlog_drains() {
     run_stopped_shard(25, 0, async |shard| {
-        for index in 0..10 {
-            let start = (shard.cluster).start_modified_node(get_peer(index), |inputs| {
-                let channel = inputs.transport.channels.get_mut(&ChannelId::Blocks);
-                let slot = &mut channel.unwrap().send;
-                let send = slot.clone();
-                *slot = Arc::new(move |recipients, message, is_priority| {
-                    if message.len() < 250_000 {
-                        send(recipients, message, is_priority);
-                    }
-                });
-            });
-            start.await;
-        }
+        start_with_block_size_limit(shard, 250_000).await;
         shard.wait_for_progress().await;
         for _ in 0..600 {
             let transaction = shard.create_transaction();
@@ -321,5 +358,95 @@ fn leaders_shrink_their_blocks_until_a_backlog_drains() {
         }
         shard.sleep_ms(8000).await;
         assert_eq!(shard.source.transactions.lock().len(), 0);
+    });
+}
+
+/// Rule TIME-2. The status polls do not show this delay.
+fn assert_timeouts_grow_and_return(channel_id: ChannelId, added_ms: u64, view_ms: u64) {
+    run_stopped_shard(28, 0, async |shard| {
+        let delay_ms = Arc::new(AtomicU64::new(added_ms));
+        for index in 0..10 {
+            let (context, delay_ms) = (shard.cluster.context.child("delay"), delay_ms.clone());
+            let start = (shard.cluster).start_modified_node(get_peer(index), |inputs| {
+                let channel = inputs.transport.channels.get_mut(&channel_id);
+                let slot = &mut channel.unwrap().send;
+                let send = slot.clone();
+                *slot = Arc::new(move |recipients, message, is_priority| {
+                    let (send, delay_ms) = (send.clone(), delay_ms.load(Ordering::Relaxed));
+                    context.child("message").spawn(move |context| async move {
+                        context.sleep(Duration::from_millis(delay_ms)).await;
+                        send(recipients, message, is_priority);
+                    });
+                });
+            });
+            start.await;
+        }
+        shard.wait_for_progress().await;
+        let elapsed_ms = shard.wait_for_progress().await;
+        assert!(elapsed_ms < 4 * view_ms, "elapsed_ms={elapsed_ms}");
+
+        delay_ms.store(0, Ordering::Relaxed);
+        let has_returned = |shard: &Shard| {
+            (shard.cluster.nodes.values())
+                .all(|node| *node.timing.timeouts() == Timeouts::new(1000))
+        };
+        let elapsed_ms = shard
+            .run_load_until("the timeouts return", has_returned)
+            .await;
+        assert!((1..5000).contains(&elapsed_ms), "elapsed_ms={elapsed_ms}");
+        shard.assert_chains_agree().await;
+    });
+}
+
+#[test]
+fn timeouts_grow_while_only_blocks_are_slow_and_then_return() {
+    assert_timeouts_grow_and_return(ChannelId::Blocks, 1500, 1600);
+}
+
+/// A vote leaves only after its sync, so this models a slow disk.
+#[test]
+fn timeouts_grow_while_only_votes_are_slow_and_then_return() {
+    assert_timeouts_grow_and_return(ChannelId::Votes, 200, 500);
+}
+
+/// Node 0 gets blocks only through Commonware's resolver, whose first three answers are lost.
+#[test]
+fn the_resolver_repeats_a_request_when_its_placeholder_sleep_ends() {
+    run_stopped_shard(29, 0, async |shard| {
+        let victim = shard
+            .cluster
+            .network
+            .genesis
+            .get_committee(SHARD)
+            .unwrap()
+            .members[0];
+        let answer_count = Arc::new(AtomicU64::new(0));
+        for index in 0..10 {
+            let answer_count = answer_count.clone();
+            let start = (shard.cluster).start_modified_node(get_peer(index), |inputs| {
+                let channels = &mut inputs.transport.channels;
+                let slot = &mut channels.get_mut(&ChannelId::BlockRequests).unwrap().send;
+                let send = slot.clone();
+                *slot = Arc::new(move |recipients, message, is_priority| {
+                    if index == 0 || answer_count.fetch_add(1, Ordering::Relaxed) >= 3 {
+                        send(recipients, message, is_priority);
+                    }
+                });
+                let slot = &mut channels.get_mut(&ChannelId::Blocks).unwrap().send;
+                let send = slot.clone();
+                *slot = Arc::new(move |mut recipients, message, is_priority| {
+                    recipients.retain(|key| key[..] != victim.0);
+                    send(recipients, message, is_priority);
+                });
+            });
+            start.await;
+        }
+        let has_dropped = |_: &Shard| answer_count.load(Ordering::Relaxed) > 0;
+        shard
+            .run_load_until("an answer is dropped", has_dropped)
+            .await;
+        // Recovery would take over only after `max_stall`.
+        let elapsed_ms = shard.wait_for_progress().await;
+        assert!(elapsed_ms < 2000, "elapsed_ms={elapsed_ms}");
     });
 }

@@ -19,11 +19,17 @@ use shardnote_protocol::{
     testing::TestNetwork,
     transaction::{ProofBytes, Shape, Transaction},
 };
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 use tokio::sync::Notify;
 
 pub const SHARD: ChainId = ChainId::Shard(ShardId(0));
-/// The only proof that voters reject. Only nodes 0 to 2 propose it.
+/// The only proof that honest nodes reject. Nodes 0 to 2 propose and accept it.
 pub const INVALID_PROOF: ProofBytes = ProofBytes([0xff; 192]);
 
 pub fn get_peer(index: u8) -> PeerId {
@@ -35,6 +41,8 @@ pub fn get_peer(index: u8) -> PeerId {
 #[derive(Default)]
 pub struct SharedSource {
     pub transactions: Mutex<Vec<Arc<Transaction>>>,
+    /// Makes the source offer [`INVALID_PROOF`] to every leader, and every node reject it.
+    pub is_defective: AtomicBool,
     change_signal: Notify,
 }
 
@@ -64,7 +72,10 @@ impl EntrySource for NodeSource {
 
     fn fill_block(&self, _: &Parent, builder: &mut BlockBuilder<'_>) {
         for transaction in self.shared.transactions.lock().iter() {
-            if self.is_byzantine || transaction.authorization.proof != Some(INVALID_PROOF) {
+            if self.is_byzantine
+                || self.shared.is_defective.load(Ordering::Relaxed)
+                || transaction.authorization.proof != Some(INVALID_PROOF)
+            {
                 builder.add_transaction(transaction).ok();
             }
         }
@@ -73,7 +84,9 @@ impl EntrySource for NodeSource {
     fn verify_block(&self, block: Arc<Block>) -> BoxFuture<'_, bool> {
         let mut transactions = block.body.transactions().iter();
         let is_valid = transactions.all(|t| t.authorization.proof != Some(INVALID_PROOF));
-        Box::pin(std::future::ready(is_valid))
+        Box::pin(std::future::ready(
+            is_valid || self.is_byzantine && !self.shared.is_defective.load(Ordering::Relaxed),
+        ))
     }
 
     fn observe_finalized(&self, block: &Block, _: &ChainState) {

@@ -1,11 +1,9 @@
-use crate::network::{Network, PRIMARY, SHARD, ZONE, run_network};
+use crate::network::{ALL_CHAINS, Network, PRIMARY, SHARD, ZONE, run_network};
 use shardnote_node::{
     PeerId,
     testing::{DEFAULT_LINK, list_peers},
 };
 use shardnote_protocol::chain::ChainId;
-
-const ALL_CHAINS: [ChainId; 3] = [ChainId::Root, ZONE, SHARD];
 
 /// Returns the number of batches that the zone has certified, and that the shard has minted.
 fn count_batches(network: &Network) -> (u64, u64) {

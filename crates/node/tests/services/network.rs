@@ -22,6 +22,7 @@ use std::{sync::Arc, time::Duration};
 
 pub const SHARD: ChainId = ChainId::Shard(ShardId(0));
 pub const ZONE: ChainId = ChainId::Zone(ZoneId(0));
+pub const ALL_CHAINS: [ChainId; 3] = [ChainId::Root, ZONE, SHARD];
 pub const PRIMARY: SubmitOrigin = SubmitOrigin::from_operator(1);
 
 pub struct Network {
@@ -43,9 +44,25 @@ pub fn create_test_network() -> TestNetwork {
 
 /// Starts all nodes of `chains` and runs `test` once they vote.
 pub fn run_network(chains: &[ChainId], test: impl AsyncFnOnce(&mut Network)) {
+    run_custom_network(create_test_network(), chains, test);
+}
+
+/// Like [`run_network`], with the standard anchor window.
+pub fn run_standard_network(chains: &[ChainId], test: impl AsyncFnOnce(&mut Network)) {
+    let network = TestNetwork::with_parameters(1, 1, 1, |parameters| {
+        parameters.circuits = load_keys().circuits.clone()
+    });
+    run_custom_network(network, chains, test);
+}
+
+fn run_custom_network(
+    network: TestNetwork,
+    chains: &[ChainId],
+    test: impl AsyncFnOnce(&mut Network),
+) {
     create_runner(1).start(|context| async move {
         let factory = Arc::new(|context, inputs| start_services(context, inputs).unwrap());
-        let cluster = Cluster::new(context.child("cluster"), create_test_network(), factory).await;
+        let cluster = Cluster::new(context.child("cluster"), network, factory).await;
         let mut network = Network { cluster, context };
         for peer in chains.iter().copied().flat_map(list_peers) {
             network.cluster.start_node(peer).await;
@@ -78,6 +95,15 @@ impl Network {
             }
             self.sleep(5).await;
         }
+        for (peer, node) in &self.cluster.nodes {
+            let (phase, height, view) = (
+                node.chain.phase(),
+                node.chain.head().height(),
+                node.chain.view().0,
+            );
+            let backoff = node.timing.timeouts().backoff;
+            println!("node={peer} phase={phase:?} height={height} view={view} backoff={backoff:?}");
+        }
         panic!("the condition did not hold within timeout_ms={timeout_ms}");
     }
 
@@ -101,6 +127,26 @@ impl Network {
     pub async fn wait_until_saved(&self, transactions: &[Transaction]) {
         let is_saved = |network: &Self| transactions.iter().all(|t| network.count_saved(t) == 1);
         self.wait_until(2000, is_saved).await;
+    }
+
+    /// Submits the shield with `nonce`, and returns the simulated ms until the shard has minted its batch.
+    pub async fn settle_batch(&self, nonce: u64, timeout_ms: u64) -> u64 {
+        let shield = [self.build_shield(nonce)];
+        assert_eq!(
+            self.submit_transactions(9, PRIMARY, &shield).await,
+            [Ok(())]
+        );
+        self.wait_until(timeout_ms, |network| {
+            network
+                .get_header(SHARD)
+                .shard_summary()
+                .unwrap()
+                .1
+                .minted_seal
+                .leaf_count
+                > nonce
+        })
+        .await
     }
 
     pub async fn submit_transactions(

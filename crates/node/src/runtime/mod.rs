@@ -1,5 +1,9 @@
 //! The clock, tasks, journal storage and randomness on which node logic runs.
 
+mod layered;
+
+pub(crate) use layered::{ClockLayer, Layer, Layered};
+
 use commonware_runtime::{Clock, Metrics, Spawner, Storage};
 use commonware_utils::SystemTimeExt;
 use rand::CryptoRng;

@@ -1,0 +1,132 @@
+//! Makes Commonware's fixed timeouts follow the timing policy.
+//!
+//! Commonware has no interface for a timeout that changes. So its configuration gets a *placeholder*
+//! for each: a duration far longer than any real one. The runtime context recognizes a sleep until
+//! such a deadline, and ends it when the policy's timeout has passed instead.
+//!
+//! This relies on one behavior of the pinned release: simplex's voter and the resolver treat the end
+//! of their sleep as the timeout, without reading the clock again. The cluster tests
+//! `three_consecutive_dead_leaders_cost_three_short_views_once` (voter) and
+//! `the_resolver_repeats_a_request_when_its_placeholder_sleep_ends` fail if that changes.
+
+use super::progress::{Deadline, Progress};
+use crate::{
+    runtime::{ClockLayer, Layer, Layered, Runtime},
+    timing::{Observation, Timeouts, Timing},
+    watch::Watch,
+};
+use commonware_macros::select;
+use futures::future::{BoxFuture, FutureExt};
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Timer {
+    Fetch = 1,
+    Leader,
+    Certification,
+}
+
+impl Timer {
+    pub fn get_placeholder(self, timeouts: &Timeouts) -> Duration {
+        timeouts.placeholder_step * self as u32
+    }
+
+    /// Returns the timer whose placeholder is nearest to `remaining`. After a long pause of the
+    /// process that can be the wrong one, which only moves a timeout that is overdue.
+    fn from_remaining(remaining: Duration, timeouts: &Timeouts) -> Option<Self> {
+        let is_near = |timer: &Self| {
+            timer.get_placeholder(timeouts).abs_diff(remaining) <= timeouts.placeholder_step / 2
+        };
+        [Self::Fetch, Self::Leader, Self::Certification]
+            .into_iter()
+            .find(is_near)
+    }
+
+    fn select_timeout(self, timeouts: &Timeouts) -> Duration {
+        match self {
+            Self::Fetch => timeouts.fetch,
+            Self::Leader => timeouts.leader,
+            Self::Certification => timeouts.certification,
+        }
+    }
+}
+
+pub(super) struct Timers<E> {
+    clock: E,
+    timing: Timing,
+    progress: Arc<Watch<Progress>>,
+}
+
+impl<E: Runtime> Layer for Timers<E> {
+    fn override_sleep(self: &Arc<Self>, deadline: SystemTime) -> Option<BoxFuture<'static, ()>> {
+        let remaining = deadline.duration_since(self.clock.current()).ok()?;
+        let timeouts = self.timing.timeouts();
+        let timer = Timer::from_remaining(remaining, &timeouts)?;
+        let start_time = deadline - timer.get_placeholder(&timeouts);
+        Some(self.clone().wait_for_timeout(timer, start_time).boxed())
+    }
+}
+
+impl<E: Runtime> ClockLayer for Timers<E> {}
+
+impl<E: Runtime> Timers<E> {
+    /// Returns a context below which the placeholders follow `timing` and `progress`.
+    pub fn wrap_context(
+        context: E,
+        timing: &Timing,
+        progress: &Arc<Watch<Progress>>,
+    ) -> Layered<E, Self> {
+        let timers = Self {
+            clock: context.child("timers"),
+            timing: timing.clone(),
+            progress: progress.clone(),
+        };
+        Layered::new(context, timers)
+    }
+
+    async fn wait_for_timeout(self: Arc<Self>, timer: Timer, start_time: SystemTime) {
+        let select_timeout = |timeouts: &Timeouts| timer.select_timeout(timeouts);
+        let sleep = (self.timing).sleep_from(&self.clock, start_time, select_timeout);
+        if timer == Timer::Fetch {
+            return sleep.await;
+        }
+        let is_expired =
+            |progress: &Progress| (progress.deadline == Deadline::Expired).then_some(());
+        select! {
+            _ = sleep => {},
+            _ = self.progress.wait_for(is_expired) => {},
+        }
+        let (previous, view) = self.progress.update(|progress| {
+            let previous = std::mem::replace(&mut progress.deadline, Deadline::Delivered);
+            (previous, progress.position.view)
+        });
+        if previous == Deadline::Open {
+            self.timing.record_observation(Observation::Expiry { view });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn recognizes_a_placeholder_until_the_longest_timeout_has_passed() {
+        for epoch_ms in [100, 1000, 60_000] {
+            let healthy = Timeouts::new(epoch_ms);
+            let longest = Timeouts::with_backoff(epoch_ms, healthy.max_backoff, Duration::ZERO);
+            for timer in [Timer::Fetch, Timer::Leader, Timer::Certification] {
+                for elapsed in [Duration::ZERO, timer.select_timeout(&longest)] {
+                    let remaining = timer.get_placeholder(&healthy) - elapsed;
+                    assert_eq!(Timer::from_remaining(remaining, &longest), Some(timer));
+                }
+            }
+            for remaining in [longest.nullify_retry, longest.fetch_retry, Duration::MAX] {
+                assert_eq!(Timer::from_remaining(remaining, &longest), None);
+            }
+        }
+    }
+}

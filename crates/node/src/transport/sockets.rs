@@ -1,0 +1,138 @@
+//! The runtime context of the peer network: its own resolver, and sockets that time out only when idle.
+
+use super::resolver::HostResolver;
+use crate::{
+    clock::SteadyContext,
+    runtime::{Layer, Layered},
+    timing::CONNECTION_TIMEOUT,
+};
+use commonware_runtime::{
+    Error, IoBufs, Listener, ListenerOf, Network, Resolver, Sink, SinkOf, Stream, StreamOf,
+    tokio::Context,
+};
+use std::{
+    io,
+    net::{IpAddr, SocketAddr},
+};
+
+/// Commonware's socket timeout covers a whole call. With calls of this size, a connection that
+/// carries 105 kbit/s stays open.
+const CHUNK_SIZE: usize = 64 << 10;
+
+pub(super) type PeerContext = Layered<SteadyContext<Context>, HostResolver>;
+
+/// A listener, sink or stream that transfers at most [`CHUNK_SIZE`] bytes in one call.
+pub(super) struct Chunked<T>(T);
+
+impl Layer for HostResolver {}
+
+impl Resolver for PeerContext {
+    async fn resolve(&self, host: &str) -> Result<Vec<IpAddr>, Error> {
+        Ok(self.layer.resolve_host(host).await)
+    }
+}
+
+impl Network for PeerContext {
+    type Listener = Chunked<ListenerOf<Context>>;
+
+    async fn bind(&self, address: SocketAddr) -> Result<Self::Listener, Error> {
+        self.runtime.runtime.bind(address).await.map(Chunked)
+    }
+
+    async fn dial(&self, address: SocketAddr) -> Result<(SinkOf<Self>, StreamOf<Self>), Error> {
+        // The kernel repeats a lost SYN ever more rarely, so a new dial ends a partition sooner.
+        let dial = tokio::time::timeout(CONNECTION_TIMEOUT, self.runtime.runtime.dial(address));
+        let (sink, stream) = dial.await.map_err(|_| Error::Timeout)??;
+        Ok((Chunked(sink), Chunked(stream)))
+    }
+}
+
+impl<L: Listener> Listener for Chunked<L> {
+    type Sink = Chunked<L::Sink>;
+    type Stream = Chunked<L::Stream>;
+
+    async fn accept(&mut self) -> Result<(SocketAddr, Self::Sink, Self::Stream), Error> {
+        let (address, sink, stream) = self.0.accept().await?;
+        Ok((address, Chunked(sink), Chunked(stream)))
+    }
+
+    fn local_addr(&self) -> io::Result<SocketAddr> {
+        self.0.local_addr()
+    }
+}
+
+impl<S: Sink> Sink for Chunked<S> {
+    async fn send(&mut self, buffers: impl Into<IoBufs> + Send) -> Result<(), Error> {
+        let mut buffers = buffers.into();
+        while buffers.len() > CHUNK_SIZE {
+            self.0.send(buffers.split_to(CHUNK_SIZE)).await?;
+        }
+        self.0.send(buffers).await
+    }
+}
+
+impl<S: Stream> Stream for Chunked<S> {
+    async fn recv(&mut self, length: usize) -> Result<IoBufs, Error> {
+        let mut buffers = self.0.recv(length.min(CHUNK_SIZE)).await?;
+        for offset in (CHUNK_SIZE..length).step_by(CHUNK_SIZE) {
+            buffers.append(
+                self.0
+                    .recv(CHUNK_SIZE.min(length - offset))
+                    .await?
+                    .coalesce(),
+            );
+        }
+        Ok(buffers)
+    }
+
+    fn peek(&self, max_length: usize) -> &[u8] {
+        self.0.peek(max_length)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A connection that times out if one call transfers more than a chunk.
+    #[derive(Default)]
+    struct SlowConnection(IoBufs);
+
+    impl Sink for SlowConnection {
+        async fn send(&mut self, buffers: impl Into<IoBufs> + Send) -> Result<(), Error> {
+            let buffer = buffers.into().coalesce();
+            (buffer.len() <= CHUNK_SIZE)
+                .then(|| self.0.append(buffer))
+                .ok_or(Error::Timeout)
+        }
+    }
+
+    impl Stream for SlowConnection {
+        async fn recv(&mut self, length: usize) -> Result<IoBufs, Error> {
+            (length <= CHUNK_SIZE)
+                .then(|| self.0.split_to(length))
+                .ok_or(Error::Timeout)
+        }
+
+        fn peek(&self, _: usize) -> &[u8] {
+            &[]
+        }
+    }
+
+    #[tokio::test]
+    async fn messages_of_any_size_pass_a_slow_connection() {
+        let mut connection = Chunked(SlowConnection::default());
+        for size in [
+            1,
+            CHUNK_SIZE,
+            CHUNK_SIZE + 1,
+            2 * CHUNK_SIZE,
+            crate::MAX_MESSAGE_SIZE,
+        ] {
+            let message: Vec<_> = (0..size).map(|index| (index % 251) as u8).collect();
+            connection.send(message.clone()).await.unwrap();
+            let received = connection.recv(size).await.unwrap().coalesce();
+            assert!(received.as_ref() == message, "size={size}");
+        }
+    }
+}
