@@ -1,6 +1,5 @@
 //! The client of a gateway.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,8 +26,8 @@ use crate::proto::{
 };
 use crate::transport::{decode_message, decode_response, decode_segments, submit_in_chunks};
 use crate::{
-    ApiError, ChainTip, FollowEvent, FrameRequest, MAX_WAIT, ResponseStream, SegmentStream,
-    SubmitResult, Transport,
+    ApiError, ChainTip, FollowEvent, MAX_WAIT, ResponseStream, SegmentStream, SubmitResult,
+    Transport,
 };
 
 /// The largest proving key that a client downloads.
@@ -166,15 +165,17 @@ impl GatewayClient {
     }
 
     /// Returns the newest blocks of `heights`, or none if the gateway lacks the last one.
+    #[cfg(feature = "grpc")]
     pub async fn get_frame(
         &self,
         chain: ChainId,
-        heights: Range<u64>,
+        heights: std::ops::Range<u64>,
     ) -> Result<Vec<Segment<Block>>, ApiError> {
-        let request = FrameRequest { chain, heights };
-        let call =
-            self.call_with_payload("/shardnote.v1.Gateway/GetFrame", &request, Duration::ZERO);
-        self.complete_response(call.await?).await
+        let request = Payload::from_value(&crate::FrameRequest { chain, heights });
+        let payload: Payload = self
+            .call("/shardnote.v1.Gateway/GetFrame", request, Duration::ZERO)
+            .await?;
+        self.complete_response(payload.decode_frame()?).await
     }
 
     /// Returns compact blocks of `shard`.

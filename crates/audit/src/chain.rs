@@ -1,6 +1,6 @@
 //! The audit of one chain.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use rayon::prelude::*;
 use shardnote_ledger::{
@@ -18,6 +18,8 @@ use crate::{AuditError, ChainReport, Context, StaleChain, Violation, source::Dow
 
 /// The number of proofs that one thread verifies together.
 const PROOF_BATCH_SIZE: usize = 128;
+/// How far the chains may be ahead of the auditor's clock.
+const MAX_CLOCK_ERROR: Duration = Duration::from_secs(600);
 
 pub(crate) struct ChainAudit<'a> {
     context: &'a Context<'a>,
@@ -63,8 +65,13 @@ impl<'a> ChainAudit<'a> {
     /// the audit.
     pub fn extend_to(&mut self, min_height: u64) -> Result<(), AuditError> {
         let options = self.context.options;
+        let start_time = self.context.start_time;
         let is_last = |header: &Header| {
-            header.height >= min_height && header.context.timestamp_ms >= options.start_timestamp_ms
+            // Rule BLOCK-2: an old block may be dated in the future, and the chain continues after it.
+            let now_ms = options.now_ms.max(options.start_timestamp_ms);
+            let margin_ms = (start_time.elapsed() + MAX_CLOCK_ERROR).as_millis() as u64;
+            let timestamps = options.start_timestamp_ms..=now_ms.saturating_add(margin_ms);
+            header.height >= min_height && timestamps.contains(&header.context.timestamp_ms)
         };
         while self.failure.is_none() && !is_last(&self.state.header) {
             let start_height = self.state.header.height + 1;

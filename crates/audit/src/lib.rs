@@ -10,7 +10,11 @@ mod report;
 mod source;
 mod workspace;
 
-use std::{collections::BTreeMap, thread, time::Duration};
+use std::{
+    collections::BTreeMap,
+    thread,
+    time::{Duration, Instant},
+};
 
 use shardnote_ledger::LedgerError;
 use shardnote_proof::{KeyError, Verifier};
@@ -60,6 +64,7 @@ pub enum AuditError {
 struct Context<'a> {
     genesis: &'a Genesis,
     options: &'a AuditOptions<'a>,
+    start_time: Instant,
     verifier: Verifier,
     workspace: Workspace<'a>,
 }
@@ -79,6 +84,7 @@ pub fn audit_network(
     let context = Context {
         genesis,
         options,
+        start_time: Instant::now(),
         verifier: Verifier::new(genesis)?,
         workspace: Workspace(store),
     };

@@ -27,7 +27,7 @@ pub struct ChainReport {
     pub height: u64,
     pub timestamp_ms: u64,
     pub transaction_count: u64,
-    /// The idle blocks that were checked without their reports or mint (rule PRUNE-3).
+    /// The blocks that were checked without their reports or mint (rule PRUNE-3).
     pub pruned_block_count: u64,
 }
 

@@ -449,7 +449,7 @@ fn refuses_the_blocks_of_a_replaced_key_after_its_change() {
     );
 }
 
-/// Returns `ledger` as an archive serves it after it has pruned every idle block.
+/// Returns `ledger` as an archive serves it after it has pruned every block without a transaction.
 fn prune_ledger(ledger: &TestLedger) -> TestLedger {
     let mut pruned = ledger.clone();
     for (&chain, test_chain) in &mut pruned.chains {
@@ -716,4 +716,20 @@ fn an_idle_block_with_an_invalid_certificate_inside_stays_whole() {
         block.header.body_digest = block.body.compute_digest();
         assert_violation(&audit_old_ledger(&prune_ledger(&ledger)), chain, "CERT-2");
     }
+}
+
+#[test]
+fn a_block_that_is_dated_in_the_future_does_not_end_the_audit() {
+    let mut ledger = create_ledger();
+    let now_ms = ledger.now_ms + 1;
+    ledger.now_ms += 365 * 86_400_000;
+    ledger.advance_epoch(&[]);
+    let transfer = build_transfer(&ledger, 0, 30);
+    save_transaction(&mut ledger, transfer);
+    ledger.now_ms = now_ms;
+    let report = audit_ledger(&ledger);
+    assert_eq!(
+        (report.transaction_count, report.stale_chains.len()),
+        (1, 5)
+    );
 }

@@ -2,6 +2,7 @@
 
 pub mod catch_up;
 pub mod crypto;
+pub mod history;
 pub mod latency;
 pub mod payday;
 mod replay;

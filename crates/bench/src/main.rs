@@ -5,8 +5,8 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::Parser;
 use shardnote_bench::{
-    catch_up::CatchUpCommand, crypto, latency::LatencyCommand, payday::PaydayCommand,
-    report::create_report, store::StoreCommand, wallet::WalletCommand,
+    catch_up::CatchUpCommand, crypto, history::HistoryCommand, latency::LatencyCommand,
+    payday::PaydayCommand, report::create_report, store::StoreCommand, wallet::WalletCommand,
 };
 use shardnote_command::output::{Report, run_program};
 use shardnote_faults::{FaultsCommand, flood::FloodCommand};
@@ -41,6 +41,8 @@ enum Command {
     Crypto,
     /// Check and insert nullifiers in one large store
     Store(StoreCommand),
+    /// Measure the disk growth of each role and the cost of a backfill, on modelled chains
+    History(HistoryCommand),
     /// Measure the traffic and gateway time of light wallets, and the speed of a scan wallet
     Wallet(WalletCommand),
     /// Check a light wallet's balance and traffic after many payments, weeks offline and operator faults
@@ -64,6 +66,7 @@ fn run_command(command: Command) -> Result<Report> {
         Command::Wallet(command) => create_report(&command.run()?),
         Command::CatchUp(command) => create_report(&command.run()?),
         Command::Crypto => create_report(&crypto::run()?),
+        Command::History(command) => create_report(&command.run()?),
         Command::Store(command) => create_report(&command.run()?),
         Command::Simulate(options) => create_report(&Setup::generate().simulate_seeds(&options)?),
     }

@@ -145,7 +145,7 @@ pub fn describe_report(report: &AuditReport) -> String {
         .sum();
     if pruned_block_count > 0 {
         lines.push(format!(
-            "{pruned_block_count} old idle blocks were pruned, and were checked against the chains that they cite."
+            "{pruned_block_count} old blocks were pruned, and were checked against the chains that they cite."
         ));
     }
     lines.extend(list_messages(&report.violations));

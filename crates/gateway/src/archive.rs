@@ -20,7 +20,8 @@ use shardnote_protocol::network::Network;
 use shardnote_protocol::settlement::Decision;
 use shardnote_protocol::tree::{Frontier, Group, GroupId};
 use shardnote_store::{
-    Durability, FjallStore, Store, StoreError, Table, WriteBatch, quarantine_store, read_metadata,
+    Durability, FjallStore, Store, StoreError, StoreReader, Table, WriteBatch, quarantine_store,
+    read_metadata,
 };
 use tokio::sync::watch;
 
@@ -101,6 +102,10 @@ impl Archive {
         let genesis = network.genesis.clone();
         let followed_chains = config.list_followed_chains(&genesis)?;
         let store = FjallStore::open(&config.data_directory.join(STORE_DIRECTORY))?;
+        // A damaged file that no lookup reads would still fail every compaction.
+        store
+            .iterate_table(Table::Metadata)
+            .try_for_each(|entry| entry.map(drop))?;
         let network_id = *genesis.id();
         match read_metadata::<NetworkId>(&store, &encode(&MetadataKey::NetworkId))? {
             Some(stored_id) if stored_id != network_id => {

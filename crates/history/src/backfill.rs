@@ -21,6 +21,9 @@ const CONCURRENT_CHUNK_COUNT: usize = 4;
 const CHUNK_HEIGHT_COUNT: u64 = 2048;
 /// The gaps are listed again after this many chunks, so that new damage does not wait for a backfill.
 const PASS_CHUNK_COUNT: usize = 64;
+/// Log files are several times larger than range files, so full chunks wait while this many ranges
+/// wait for their rewrite.
+const MAX_FRAGMENTED_RANGE_COUNT: usize = 16;
 /// No measured wait counts for more than this.
 const MAX_WAIT_EPOCH_COUNT: u32 = 60;
 
@@ -98,11 +101,16 @@ pub async fn run_backfill(
 /// Returns the newest parts of the gaps, newest first.
 fn list_chunks(history: &History) -> Vec<Range<u64>> {
     let gaps = history.list_gaps(1..history.head_height() + 1);
+    if gaps.is_empty() {
+        return Vec::new();
+    }
     let chunks = gaps.into_iter().rev().flat_map(|gap| {
         let indexes = (gap.start - 1) / CHUNK_HEIGHT_COUNT..=(gap.end - 2) / CHUNK_HEIGHT_COUNT;
         let starts = indexes.rev().map(|index| index * CHUNK_HEIGHT_COUNT + 1);
         starts.map(move |start| gap.start.max(start)..gap.end.min(start + CHUNK_HEIGHT_COUNT))
     });
+    let is_paused = history.count_fragmented_ranges() >= MAX_FRAGMENTED_RANGE_COUNT;
+    let chunks = chunks.filter(|chunk| !is_paused || chunk.end - chunk.start < CHUNK_HEIGHT_COUNT);
     chunks.take(PASS_CHUNK_COUNT).collect()
 }
 

@@ -9,8 +9,8 @@ use shardnote_protocol::digest::Digest;
 
 /// The largest block with the most descendants that rule CERT-4 allows stays below this.
 pub(crate) const MAX_FRAME_SIZE: usize = 64 << 20;
-/// A frame's blocks repeat most of their predecessor, so a short window finds all matches.
-const COMPRESSION_LEVEL: i32 = 6;
+/// `journal/history-files.md` compares the levels.
+const COMPRESSION_LEVEL: i32 = 3;
 
 /// The first byte of a payload.
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -50,7 +50,7 @@ pub async fn run_maintenance(
                 !rewrite_ranges(environment, history, committees, epoch, pause_ratio).await;
             for _ in 0..RETRY_INTERVAL_EPOCH_COUNT {
                 environment.sleep(epoch).await;
-                if !has_failed && history.has_fragmented_range() {
+                if !has_failed && history.count_fragmented_ranges() > 0 {
                     break;
                 }
             }

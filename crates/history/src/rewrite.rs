@@ -93,10 +93,13 @@ impl History {
         })
     }
 
-    /// Tells whether a complete range is not one range file. It does not block.
-    pub(crate) fn has_fragmented_range(&self) -> bool {
+    /// Returns the number of complete ranges that are not one range file. It does not block.
+    pub(crate) fn count_fragmented_ranges(&self) -> usize {
         let ranges = self.list_unfinished_ranges(1);
-        ranges.iter().any(|(_, is_one_file)| !is_one_file)
+        ranges
+            .iter()
+            .filter(|(_, is_one_file)| !is_one_file)
+            .count()
     }
 
     /// Returns the complete ranges that are not one pruned file, each with whether it is one whole file.
@@ -177,7 +180,16 @@ impl Rewrite {
         }
         if let Some(pruner) = &mut self.pruner {
             segments = join_segments(segments);
-            for block in segments.iter_mut().flat_map(|segment| &mut segment.blocks) {
+            let mut blocks = segments
+                .iter_mut()
+                .flat_map(|segment| &mut segment.blocks)
+                .peekable();
+            while let Some(block) = blocks.next() {
+                // Of consecutive pruned blocks, the pruner needs only the last one's state.
+                if block.body.is_pruned() && blocks.peek().is_some_and(|next| next.body.is_pruned())
+                {
+                    continue;
+                }
                 if let Some(pruned) = pruner.prune_block(&self.committees, block)
                     && has_pruning_age(&history.genesis.timing, &block.header, self.now_ms)
                 {

@@ -33,7 +33,7 @@ pub enum StoreError {
     },
     /// The directory of a history belongs to another network or chain, or has a later format.
     #[error(
-        "the history directory has owner={owner}, which is another format, network or chain than expected_prefix={expected_prefix}"
+        "the history directory belongs to another network, chain or format: owner={owner} lacks expected_prefix={expected_prefix}"
     )]
     ForeignHistory {
         owner: String,

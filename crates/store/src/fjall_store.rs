@@ -380,10 +380,17 @@ impl Store for FjallStore {
     }
 
     fn clear_table(&self, table: Table) -> Result<(), StoreError> {
-        let marker = self.lock_writes()?;
-        let clear = || self.get_keyspace(table).clear();
-        (self.absence_cache).track_write(AbsenceCache::list_all_slots(), clear)?;
-        self.sync_journal(&marker)
+        // `Keyspace::clear` would write a journal entry that `check_files` does not know.
+        let keyspace = self.get_keyspace(table);
+        self.sync_journal(&*self.lock_writes()?)?;
+        keyspace.flush(true)?;
+        let drop_files = || keyspace.tree.drop_range::<&[u8], _>(..);
+        (self.absence_cache).track_write(AbsenceCache::list_all_slots(), drop_files)?;
+        // Without a file of a later batch, recovery would replay the table's entries from the journal.
+        let mut batch = WriteBatch::new();
+        batch.delete(table, [0]);
+        self.write(batch, Durability::Synced)?;
+        Ok(keyspace.flush(true)?)
     }
 
     fn start_scrub(&self, table: Table) -> Result<Scrub, StoreError> {

@@ -143,7 +143,8 @@ pub trait Store: StoreReader {
         entries: &mut dyn Iterator<Item = Entry>,
     ) -> Result<(), StoreError>;
 
-    /// Durably deletes all entries of `table` without reading them, and frees their space.
+    /// Durably deletes all entries of `table` without reading them. Their space is free once the
+    /// store has been closed, at the latest.
     fn clear_table(&self, table: Table) -> Result<(), StoreError>;
 
     /// Starts to read and count the entries that `table` has now, with at most 6% of a core.

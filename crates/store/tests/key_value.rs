@@ -183,6 +183,39 @@ fn fjall_store_refuses_a_second_process_and_another_format_version() {
     assert_eq!(FjallStore::open(directory.path()).err(), Some(expected));
 }
 
+#[test]
+fn a_cleared_table_stays_empty_after_reopening_and_its_files_are_deleted() {
+    let (directory, tables) = (
+        tempfile::tempdir().unwrap(),
+        [Table::Blocks, Table::Headers],
+    );
+    let store = FjallStore::open(directory.path()).unwrap();
+    // The first value is flushed to a file, and the second one is only in the journal.
+    for (key, size) in [(1, 17 << 20), (2, 100)] {
+        let mut batch = WriteBatch::new();
+        batch.put(Table::State, [key], [7]);
+        tables
+            .iter()
+            .for_each(|&table| batch.put(table, [key], vec![1; size]));
+        store.write(batch, Durability::Synced).unwrap();
+    }
+    tables
+        .iter()
+        .for_each(|&table| store.clear_table(table).unwrap());
+    drop(store);
+    let store = FjallStore::open(directory.path()).unwrap();
+    assert_eq!(
+        tables.map(|table| store.iterate_table(table).count()),
+        [0, 0]
+    );
+    assert_eq!(store.iterate_table(Table::State).count(), 2);
+    let files = walkdir::WalkDir::new(directory.path().join("keyspaces")).into_iter();
+    let size: u64 = files
+        .map(|file| file.unwrap().metadata().unwrap().len())
+        .sum();
+    assert!(size < 1 << 20, "size={size}");
+}
+
 /// Older releases refuse version 3, so they cannot take a store without blocks for a damaged one.
 #[test]
 fn fjall_store_writes_version_3_and_upgrades_versions_1_and_2() {

@@ -5,6 +5,7 @@ use std::{
     sync::Arc,
 };
 
+use shardnote_api::proto::Payload;
 use shardnote_history::{
     History, HistoryOptions, MemoryFiles, SEGMENT_LIMIT, compress_frame, decode_frame, decode_pack,
 };
@@ -31,6 +32,7 @@ pub fn list_targets(fixture: &'static Fixture) -> Vec<Target> {
         create_pruned_block_target(fixture),
         create_pruned_segment_target(fixture),
         create_frame_target(fixture),
+        create_frame_response_target(fixture),
     ];
     targets.extend(list_file_targets());
     targets
@@ -72,6 +74,21 @@ fn create_pruned_block_target(fixture: &'static Fixture) -> Target {
         };
         let genesis = &ledger.network.genesis;
         execute_pruned_block(genesis, &parent.state, &parent.entries, &header, &body).is_ok()
+    })
+}
+
+fn create_frame_response_target(fixture: &'static Fixture) -> Target {
+    let segment = fixture
+        .ledger
+        .network
+        .certify_blocks(fixture.blocks[..1].to_vec());
+    let seeds = vec![Payload::from_frame(&[segment]).data.to_vec()];
+    Target::new("frame_response", seeds, |bytes| {
+        Payload {
+            data: bytes.to_vec().into(),
+        }
+        .decode_frame()
+        .is_ok()
     })
 }
 

@@ -89,7 +89,7 @@ fn a_full_disk_fails_appends_and_rewrites_without_a_loss() {
 }
 
 #[test]
-fn a_directory_of_another_chain_or_network_is_refused() {
+fn a_directory_with_blocks_of_another_chain_or_network_is_refused() {
     let (directory, options) = (tempfile::tempdir().unwrap(), HistoryOptions::new(None));
     let open_history = |network: &TestNetwork, chain| {
         History::open_directory(
@@ -99,7 +99,14 @@ fn a_directory_of_another_chain_or_network_is_refused() {
             options,
         )
     };
-    open_history(&LEDGER.network, SHARD).unwrap();
+    open_history(&LEDGER.network, ZONE).unwrap();
+    let segment = LEDGER
+        .network
+        .certify_blocks(list_whole_blocks(SHARD)[..1].to_vec());
+    open_history(&LEDGER.network, SHARD)
+        .unwrap()
+        .append_segments(&[segment])
+        .unwrap();
     for (network, chain) in [(&LEDGER.network, ZONE), (&TestNetwork::new(2, 1, 1), SHARD)] {
         assert!(matches!(
             open_history(network, chain),

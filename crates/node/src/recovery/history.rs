@@ -19,8 +19,8 @@ use std::{
 
 /// The backfill takes at most half of one core.
 const BACKFILL_PAUSE_RATIO: u32 = 1;
-/// A rewrite takes at most a quarter of one core.
-const REWRITE_PAUSE_RATIO: u32 = 3;
+/// A rewrite takes at most a third of one core.
+const REWRITE_PAUSE_RATIO: u32 = 2;
 const MIN_SCRUB_BYTES_PER_EPOCH: u64 = 1 << 20;
 
 impl<E: Runtime> Recovery<E> {
