@@ -1,6 +1,8 @@
 //! Damaged histories, and peers that abuse the requests for them.
 
-use crate::support::{Shard, get_peer, run_shard};
+use crate::support::{SHARD, Shard, get_peer, run_shard};
+use commonware_codec::{Copying, DecodeExt};
+use commonware_cryptography::ed25519::PublicKey;
 use commonware_utils::sync::Mutex;
 use shardnote_node::{
     ChannelId, NodeInputs,
@@ -41,86 +43,99 @@ fn latent_damage_on_all_nodes_is_repaired_while_they_vote() {
     });
 }
 
-/// Node 0 replaces each of its recovery messages by `copy_count` copies of `request`, if there is one.
-#[derive(Default)]
-struct Attack {
-    request: Option<Vec<u8>>,
-    copy_count: usize,
-    /// Those of node 1.
-    responses: Vec<SnapshotResponse>,
+/// Requests that nodes 0 and 2 send to node 1 beside their own, and the responses to them.
+struct Requesters {
+    senders: Vec<Box<dyn Fn(Option<u64>)>>,
+    responses: Arc<Mutex<Vec<SnapshotResponse>>>,
 }
 
-async fn start_attack(shard: &mut Shard) -> Arc<Mutex<Attack>> {
-    let attack = Arc::new(Mutex::new(Attack::default()));
-    shard.crash_nodes(0..2).await;
-    for index in 0..2 {
-        let attack = attack.clone();
-        let wrap_channel = |inputs: &mut NodeInputs| {
-            let channel = (inputs.transport.channels.get_mut(&ChannelId::Recovery)).unwrap();
-            let send = channel.send.clone();
-            channel.send = Arc::new(move |recipients, message, is_priority| {
-                let mut attack = attack.lock();
-                attack
-                    .responses
-                    .extend(decode_snapshot_response(message.as_ref()));
-                match attack.request.as_ref().filter(|_| index == 0) {
-                    Some(request) => (0..attack.copy_count).for_each(|_| {
-                        send(recipients.clone(), request.clone().into(), is_priority)
-                    }),
-                    None => send(recipients, message, is_priority),
-                }
-            });
-        };
-        shard
+impl Requesters {
+    async fn start(shard: &mut Shard) -> Self {
+        let (mut senders, responses) = (Vec::new(), Arc::new(Mutex::new(Vec::new())));
+        let key = shard
             .cluster
-            .start_modified_node(get_peer(index), wrap_channel)
-            .await;
+            .network
+            .genesis
+            .get_committee(SHARD)
+            .unwrap()
+            .members[1];
+        let key = PublicKey::decode(Copying(&borsh::to_vec(&key).unwrap()[..])).unwrap();
+        shard.crash_nodes(0..3).await;
+        for index in 0..3 {
+            let (responses, key) = (responses.clone(), key.clone());
+            let wrap_channel = |inputs: &mut NodeInputs| {
+                let channel = (inputs.transport.channels.get_mut(&ChannelId::Recovery)).unwrap();
+                let (send, send_request) = (channel.send.clone(), channel.send.clone());
+                senders.push(Box::new(move |height| {
+                    send_request(
+                        vec![key.clone()],
+                        encode_snapshot_request(height).into(),
+                        false,
+                    );
+                }) as _);
+                channel.send = Arc::new(move |recipients, message, is_priority| {
+                    responses.lock().extend(decode_snapshot_response(&message));
+                    send(recipients, message, is_priority);
+                });
+            };
+            shard
+                .cluster
+                .start_modified_node(get_peer(index), wrap_channel)
+                .await;
+        }
+        shard.wait_until_voting().await;
+        Self { senders, responses }
     }
-    shard.wait_until_voting().await;
-    attack.lock().request = Some(encode_snapshot_request(None));
-    attack
+
+    /// Lets node `index` request a new snapshot, or the first chunk of the one at `height`. Returns
+    /// all responses of the next second.
+    async fn request_snapshot(
+        &self,
+        shard: &Shard,
+        index: usize,
+        height: Option<u64>,
+    ) -> Vec<SnapshotResponse> {
+        self.senders[index](height);
+        shard.sleep_ms(1000).await;
+        std::mem::take(&mut self.responses.lock())
+    }
 }
 
 #[test]
 fn a_snapshot_pins_no_head_and_expires_although_its_peer_repeats_a_request() {
     run_shard(61, async |shard| {
-        let (attack, mut heads) = (start_attack(shard).await, Vec::new());
-        attack.lock().copy_count = 1;
-        while attack.lock().responses.is_empty() {
-            heads.push(Arc::downgrade(&shard.get_chain(1).head()));
-            shard.sleep_ms(10).await;
+        let requesters = Requesters::start(shard).await;
+        shard.sleep_ms(2000).await;
+        let height = shard.get_height(1) + 1;
+        let head = Arc::downgrade(&shard.get_chain(1).wait_for_height(height).await);
+        let responses = requesters.request_snapshot(shard, 0, None).await;
+        assert_eq!(responses, [SnapshotResponse::Head { height }]);
+        let mut responses = Vec::new();
+        for second in 0..70 {
+            responses.extend(requesters.request_snapshot(shard, 0, Some(height)).await);
+            // A head holds a store snapshot, which keeps every later write in memory.
+            assert!(second < 10 || head.strong_count() == 0);
         }
-        let Some(SnapshotResponse::Head { height }) = attack.lock().responses.pop() else {
-            panic!("node 1 has opened no snapshot");
-        };
-        attack.lock().request = Some(encode_snapshot_request(Some(height)));
-        shard.run_load(1000).await;
-        shard.sleep_ms(30_000).await;
-        assert_eq!(attack.lock().responses.pop(), Some(SnapshotResponse::Chunk));
-        // A head holds a store snapshot, which keeps every later write in memory.
-        assert!(heads.iter().all(|head| head.strong_count() == 0));
-        shard.sleep_ms(40_000).await;
-        assert_eq!(
-            attack.lock().responses.pop(),
-            Some(SnapshotResponse::Unavailable)
-        );
+        assert_eq!(responses[..50], [SnapshotResponse::Chunk; 50]);
+        assert_eq!(responses[65..], [SnapshotResponse::Unavailable; 5]);
     });
 }
 
 #[test]
 fn a_flood_of_requests_fills_only_the_queue_of_its_peer() {
+    const BURST_COUNT: usize = 100;
     run_shard(62, async |shard| {
-        let attack = start_attack(shard).await;
-        shard.crash_nodes([9]).await;
-        shard.run_load(4000).await;
-        attack.lock().copy_count = 30;
-        shard.start_nodes([9]).await;
-        shard.wait_until_voting().await;
-        shard.run_load(2000).await;
-        assert!(
-            attack.lock().responses.len() >= 5,
-            "the flood has not arrived"
-        );
-        shard.assert_chains_agree().await;
+        let requesters = Requesters::start(shard).await;
+        for _ in 0..10 {
+            (0..BURST_COUNT).for_each(|_| requesters.senders[0](Some(0)));
+            let mut responses = requesters.request_snapshot(shard, 2, None).await;
+            let response_count = responses.len();
+            assert!(
+                (6..BURST_COUNT / 2).contains(&response_count),
+                "response_count={response_count}"
+            );
+            responses.retain(|response| *response != SnapshotResponse::Unavailable);
+            assert!(matches!(responses[..], [SnapshotResponse::Head { .. }]));
+        }
     });
 }
