@@ -31,7 +31,8 @@ other grow, and overload would loosen the limits of admission. So block sizes an
 measurement. It was first blamed for a failure of the backpressure test, wrongly: there, an empty block had reset the mock's throttle, and the
 zone took 500 outputs per second instead of 400.
 
-Latency grows linearly: a transfer takes about 10 round trips. docs/timing.md has the figures.
+Latency grows linearly: a transfer takes about 10 round trips. docs/timing.md has the figures. With 3 dead nodes in each committee
+and a round trip of 2 s, four builds gave 24 to 42 s.
 
 ## Clocks
 
