@@ -3,10 +3,13 @@
 use std::{
     io::Write,
     process::ExitCode,
-    sync::atomic::{AtomicBool, Ordering},
+    sync::{
+        OnceLock,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
-use anyhow::Result;
+use anyhow::{Context, Result, bail};
 use clap::{Args, FromArgMatches, Parser};
 use serde_json::{Value, json};
 
@@ -15,6 +18,8 @@ use crate::logging::LogOptions;
 const USAGE_EXIT_CODE: u8 = 2;
 
 static IS_JSON: AtomicBool = AtomicBool::new(false);
+/// The first failure of [`print_line`].
+static STDOUT_ERROR: OnceLock<std::io::Error> = OnceLock::new();
 
 /// The result of a command, for scripts and for people.
 pub struct Report {
@@ -54,6 +59,17 @@ impl Report {
         stdout.flush()
     }
 
+    /// Names the id and the status, if the result has them, so that nobody repeats a payment.
+    /// The rest of a result can be secret.
+    fn describe_lost_result(&self) -> String {
+        let state = match (self.json.get("id"), self.json.get("status")) {
+            (Some(id), Some(status)) => format!(" with id={id} and status={status}"),
+            (Some(id), None) => format!(" with id={id}"),
+            _ => String::new(),
+        };
+        format!("the command has ended{state}, but cannot write to stdout")
+    }
+
     /// Makes the exit status 1 unless `is_success`; the result is printed either way.
     pub fn with_success(self, is_success: bool) -> Self {
         Self { is_success, ..self }
@@ -90,14 +106,28 @@ pub fn run_program<C: Parser>(run: impl FnOnce(C) -> Result<Report>) -> ExitCode
             print_line(&json!({ "error": error.to_string().trim() }).to_string());
             return ExitCode::from(USAGE_EXIT_CODE);
         }
-        Err(error) => error.exit(),
+        Err(error) if error.use_stderr() => error.exit(),
+        Err(help) => {
+            return match help.print() {
+                Ok(()) => ExitCode::SUCCESS,
+                Err(cause) => {
+                    print_progress(&format!("error: cannot write to stdout: {cause}"));
+                    ExitCode::FAILURE
+                }
+            };
+        }
     };
     IS_JSON.store(options.json, Ordering::Relaxed);
-    match options.log_options.install().and_then(|()| run(command)) {
-        Ok(report) => {
-            let _ = report.print();
-            ExitCode::from(u8::from(!report.is_success))
-        }
+    let result = options.log_options.install().and_then(|()| {
+        let report = run(command)?;
+        check_stdout()?;
+        report
+            .print()
+            .with_context(|| report.describe_lost_result())?;
+        Ok(report)
+    });
+    match result {
+        Ok(report) => ExitCode::from(u8::from(!report.is_success)),
         Err(error) => {
             let message = describe_error(&error);
             print_progress(&format!("error: {message}"));
@@ -134,6 +164,16 @@ pub fn print_partial_result(line: &str) {
     }
 }
 
+/// Fails once a partial result could not be written. Every command is checked when it ends.
+pub fn check_stdout() -> Result<()> {
+    match STDOUT_ERROR.get() {
+        Some(cause) => bail!("cannot write to stdout: {cause}"),
+        None => Ok(()),
+    }
+}
+
 fn print_line(line: &str) {
-    let _ = writeln!(std::io::stdout(), "{line}");
+    if let Err(cause) = writeln!(std::io::stdout(), "{line}") {
+        STDOUT_ERROR.get_or_init(|| cause);
+    }
 }

@@ -299,12 +299,12 @@ impl OperatorPool {
             if cursor.height() > stored.height() {
                 store.write_cursor(&cursor)?;
             }
+            if let Some(status) = &newest_status {
+                store.write_shard_statuses(&ShardStatuses::new(status.clone()))?;
+            }
             apply(store)?;
             for (&(tree, id), &group) in groups {
                 store.write_needed_group(tree, id, group)?;
-            }
-            if let Some(status) = &newest_status {
-                store.write_shard_statuses(&ShardStatuses::new(status.clone()))?;
             }
             store.settle_payments()?;
             Ok::<_, WalletError>(None)

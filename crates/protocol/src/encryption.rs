@@ -109,6 +109,7 @@ pub struct SmallOrderKey;
 pub struct OutputScanner {
     viewing_key: ViewingKey,
     incoming_key: AgreementKey,
+    fixed_owner: Option<FieldElement>,
 }
 
 crate::impl_redacted_debug!(NoteSeed, PayerRecord, OpenedNote, SentNote, OutputScanner);
@@ -285,6 +286,15 @@ impl OutputScanner {
         Self {
             viewing_key: viewing_key.clone(),
             incoming_key: AgreementKey::new(&viewing_key.incoming_key),
+            fixed_owner: None,
+        }
+    }
+
+    /// Rule TILL-2: like [`Self::new`], for addresses that all have `owner`.
+    pub(crate) fn with_fixed_owner(viewing_key: &ViewingKey, owner: FieldElement) -> Self {
+        Self {
+            fixed_owner: Some(owner),
+            ..Self::new(viewing_key)
         }
     }
 
@@ -296,7 +306,8 @@ impl OutputScanner {
         let shared_secret = self.incoming_key.multiply_point(ephemeral_key)?;
         let cipher = derive_payee_cipher(shared_secret.as_slice(), &output.ephemeral_key);
         let plaintext: PayeePlaintext = decrypt(&cipher, &output.payee_ciphertext)?;
-        plaintext.check(self.viewing_key.derive_owner(plaintext.diversifier), output)
+        let derive_owner = || self.viewing_key.derive_owner(plaintext.diversifier);
+        plaintext.check(self.fixed_owner.unwrap_or_else(derive_owner), output)
     }
 }
 

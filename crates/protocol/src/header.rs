@@ -97,6 +97,9 @@ pub struct ZoneSummary {
     pub shards: Vec<ShardStatus>,
 }
 
+/// Rule SEAL-2: a longer gap between two seals counts as a stall of the root.
+pub const MAX_ACTIVE_EPOCH_COUNT: u64 = 2;
+
 /// The receipt tree at the end of an epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Seal {

@@ -10,9 +10,12 @@ use shardnote_protocol::{
     address::{Address, ClearAddress},
     chain::ShardId,
     committee_tracker::CommitteeTracker,
+    digest::derive_secret,
     genesis::Genesis,
     keys::{Diversifier, ViewingKey, WalletKind, WalletProfile},
     signature::PublicKey,
+    text::PaymentId,
+    till::TillKey,
 };
 
 use crate::error::{Result, WalletError};
@@ -27,6 +30,8 @@ pub struct Account {
     pub clear_account: PublicKey,
     /// `None` for keys that do not carry one, which are a scan wallet's.
     pub profile: Option<WalletProfile>,
+    /// Set in a till, whose other keys are derived from it and unrelated to the shop's.
+    pub till_key: Option<TillKey>,
     /// The other shards on which this process has seen a note of these keys.
     pub other_shards: Mutex<BTreeSet<ShardId>>,
 }
@@ -48,14 +53,41 @@ impl Account {
         shard == self.shard
     }
 
+    /// Fails in a till.
+    pub fn check_not_till(&self) -> Result<()> {
+        match self.till_key {
+            Some(_) => Err(WalletError::TillRestricted),
+            None => Ok(()),
+        }
+    }
+
+    pub fn derive_address(&self, diversifier: Diversifier) -> Address {
+        match &self.till_key {
+            Some(key) => key.secret.derive_address(self.shard, diversifier),
+            None => self.viewing_key.derive_address(self.shard, diversifier),
+        }
+    }
+
     pub fn derive_default_address(&self) -> Address {
-        (self.viewing_key).derive_address(self.shard, self.viewing_key.derive_diversifier(0))
+        self.derive_address(self.viewing_key.derive_diversifier(0))
+    }
+
+    /// Rule REQ-1: returns the address that every copy of a scan wallet gives the request `id`.
+    pub fn derive_request_address(&self, id: &PaymentId) -> Address {
+        let parts: [&[u8]; 3] = [
+            &self.viewing_key.diversifier_key,
+            &self.genesis.id().0,
+            id.as_bytes(),
+        ];
+        self.derive_address(Diversifier(*derive_secret(
+            "shardnote 2 request diversifier",
+            &parts,
+        )))
     }
 
     /// Returns a fresh address that nobody can link to the wallet's others.
     pub fn generate_address(&self) -> Address {
-        self.viewing_key
-            .derive_address(self.shard, Diversifier(rand::rng().random()))
+        self.derive_address(Diversifier(rand::rng().random()))
     }
 
     pub fn clear_address(&self) -> ClearAddress {

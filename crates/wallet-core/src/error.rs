@@ -247,10 +247,44 @@ pub enum WalletError {
     AmountMismatch,
     #[error("the invoice is one-time, and this wallet has already paid it with id=\"{id}\"")]
     InvoiceAlreadyPaid { id: PaymentId },
-    #[error("the id is already used for a request of another kind, amount or memo")]
+    #[error("the id is already used for a request of another kind, amount, memo or lifetime")]
     RequestIdReused,
     #[error("the wallet has no payment request with this id")]
     UnknownRequest,
+    #[error(
+        "this copy of the wallet lacks the request, but has received payment_count={payment_count} payments for its id; create it again with the same terms to get its status"
+    )]
+    RequestTermsMissing { payment_count: usize },
+    #[error(
+        "the invoice is one of this wallet's own, so paying it would count as a sale; a refund needs the customer's address or request"
+    )]
+    OwnInvoice,
+    #[error(
+        "cursor={cursor} does not match the history of this copy of the wallet; read from cursor 0, and skip the payment ids that are already recorded"
+    )]
+    UnknownCursor { cursor: u64 },
+    #[error(
+        "a till only issues invoices and reads their payments; anything else needs the shop's wallet"
+    )]
+    TillRestricted,
+    #[error(
+        "a till issues only one-time invoices that expire within max_day_count={max_day_count} days"
+    )]
+    TillRequest { max_day_count: u64 },
+    #[error("the shop has retired this till, so it issues no more invoices")]
+    TillRetired,
+    #[error(
+        "a light wallet cannot have tills, because only a scan finds their sales; a shop with tills needs a scan wallet"
+    )]
+    LightTill,
+    #[error("the wallet has no till with this name")]
+    UnknownTill,
+    #[error("the name of the till is empty")]
+    EmptyTillName,
+    #[error(
+        "the transaction that changes the till is still pending after timeout={timeout:?}; repeating the call continues it"
+    )]
+    TillChangePending { timeout: Duration },
     #[error("the payment has part_count={part_count} matching parts, and a disclosure proves one")]
     AmbiguousPart { part_count: usize },
     #[error(
@@ -399,6 +433,16 @@ impl WalletError {
             Self::InvoiceAlreadyPaid { .. } => (Conflict, "invoice_already_paid"),
             Self::RequestIdReused => (Conflict, "request_id_reused"),
             Self::UnknownRequest => (NotFound, "unknown_request"),
+            Self::RequestTermsMissing { .. } => (Conflict, "request_terms_missing"),
+            Self::OwnInvoice => (InvalidInput, "own_invoice"),
+            Self::UnknownCursor { .. } => (InvalidInput, "unknown_cursor"),
+            Self::TillRestricted => (ViewOnly, "till_restricted"),
+            Self::TillRequest { .. } => (InvalidInput, "till_request"),
+            Self::TillRetired => (Conflict, "till_retired"),
+            Self::LightTill => (InvalidInput, "light_till"),
+            Self::UnknownTill => (NotFound, "unknown_till"),
+            Self::EmptyTillName => (InvalidInput, "empty_till_name"),
+            Self::TillChangePending { .. } => (Unavailable, "till_change_pending"),
             Self::AmbiguousPart { .. } => (InvalidInput, "ambiguous_part"),
             Self::NotDisclosable { .. } => (Conflict, "not_disclosable"),
             Self::InvalidDisclosure { .. } => (InvalidInput, "invalid_disclosure"),

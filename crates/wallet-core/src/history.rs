@@ -1,7 +1,7 @@
 //! The history as people and other programs read it.
 
 use serde::Serialize;
-use shardnote_protocol::amount::Amount;
+use shardnote_protocol::{address::Address, amount::Amount};
 
 use crate::{
     error::Result,
@@ -29,6 +29,9 @@ pub struct HistoryEntry {
     pub memo: String,
     /// The wallet's request that an incoming payment pays.
     pub request_id: Option<String>,
+    /// The name of the shop's till whose address the payment pays.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub till: Option<String>,
     pub height: Option<u64>,
     pub timestamp_ms: u64,
 }
@@ -46,9 +49,15 @@ impl HistoryEntry {
 
 pub(crate) fn list_history(store: &Store, query: HistoryQuery) -> Result<Vec<HistoryEntry>> {
     let network_id = store.account.genesis.id();
+    let tills = store.list_tills()?;
+    let find_till_name = |address: &Address| {
+        let till = tills.iter().find(|till| till.owner == address.owner)?;
+        Some(till.name.to_string())
+    };
     let entries = store.list_history(query)?.into_iter();
     let entries = entries.map(|(sequence, payment, request_id)| HistoryEntry {
         sequence,
+        till: payment.address().and_then(find_till_name),
         id: payment.id.to_string(),
         part_index: payment.part_index,
         direction: payment.direction,

@@ -11,13 +11,15 @@
 //! | `scan` | The scan wallet: fills the store from certified blocks and epochs |
 //! | `spend` | Proves, stores, submits and waits |
 //! | `payroll` | Pays many wages, each exactly once |
-//! | `requests`, `history`, `disclosure` | Invoices, exports and proofs of payment |
+//! | `requests`, `tills` | Invoices, and the keys of a shop's tills |
+//! | `history`, `feed`, `disclosure` | Exports, cursors and proofs of payment |
 
 pub mod account;
 pub mod backend;
 pub mod context;
 mod disclosure;
 pub mod error;
+mod feed;
 pub mod gateways;
 pub mod headers;
 mod history;
@@ -34,6 +36,7 @@ mod spreadsheet;
 pub mod status;
 pub mod storage;
 pub mod store;
+mod tills;
 mod wallet;
 
 pub use self::{types::*, wallet::Wallet};
@@ -44,6 +47,7 @@ pub mod types {
         backend::SyncProgress,
         disclosure::{DisclosedPayment, Disclosure},
         error::{ErrorKind, GatewayFailure, GatewayFault, WalletError},
+        feed::HistoryFeed,
         history::{HistoryEntry, format_history_csv},
         keystore::{KeyDerivation, ViewOnlyKey},
         payment::{Balance, Payee, Payment},
@@ -55,7 +59,8 @@ pub mod types {
             ActivePayment, PaymentEvent, PaymentOptions, PaymentOutcome, ProvenTransaction, Quote,
             Recovery, Sweeper, Transfer, TransferAmount, WaitTarget,
         },
-        status::{Direction, PaymentKind, PaymentState, PaymentStatus, RequestStatus},
-        store::{ChainLag, HistoryQuery, PartSelector, SyncState},
+        status::{Direction, Outcome, PaymentKind, PaymentState, PaymentStatus, RequestStatus},
+        store::{ChainLag, HistoryQuery, Lifetime, PartSelector, SyncState},
+        tills::{TillEntry, Tills},
     };
 }

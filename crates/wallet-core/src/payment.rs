@@ -222,7 +222,7 @@ impl Payment {
         commitment: FieldElement,
     ) -> Self {
         let id = derive_payment_id(&commitment.to_bytes());
-        let address = (account.viewing_key).derive_address(account.shard, opened.diversifier);
+        let address = account.derive_address(opened.diversifier);
         Self {
             payee: Some(Payee::Private(address)),
             memo: opened.memo.clone(),

@@ -1,12 +1,12 @@
 //! Issues payment requests, and tells what each has received. A request has its own address, so
 //! a payment identifies it whatever memo the payer writes.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use serde::Serialize;
 use shardnote_protocol::{
     amount::Amount,
-    request::{PaymentUri, RequestKind},
+    request::{PaymentUri, RequestKind, TAG_PERIOD_MS},
     text::{Memo, PaymentId},
 };
 
@@ -14,9 +14,14 @@ use crate::{
     backend::Backend,
     context::Context,
     error::{Result, WalletError},
-    status::{Direction, RequestStatus},
-    store::Store,
+    status::{Direction, Outcome, RequestStatus},
+    store::{Lifetime, Store},
 };
+
+/// Rule TILL-5.
+const MAX_TILL_INVOICE_DAY_COUNT: u64 = 7;
+/// It is short, because an unpaid invoice has no final outcome before it expires.
+const DEFAULT_TILL_LIFETIME_MS: u64 = 120_000;
 
 /// What a payee asks for.
 #[derive(Clone, Debug)]
@@ -26,7 +31,7 @@ pub struct RequestTerms {
     pub kind: RequestKind,
     pub amount: Option<Amount>,
     pub memo: Option<Memo>,
-    pub lifetime: Option<Duration>,
+    pub lifetime: Option<Lifetime>,
 }
 
 /// A request as of the last sync. The fields are the keys of its JSON form.
@@ -39,6 +44,14 @@ pub struct RequestEntry {
     pub memo: Option<String>,
     pub expires_at_ms: Option<u64>,
     pub status: RequestStatus,
+    /// `None` for a standing request.
+    pub outcome: Option<Outcome>,
+    /// While the chains run, `outcome` is final within a few epochs after this time.
+    pub final_after_ms: Option<u64>,
+    /// Whether the wallet's newest block is old, so that it may lack a payment.
+    pub stale: bool,
+    /// The chains that may delay a payment from some shard.
+    pub lagging_chains: Vec<String>,
     /// The sum of the settled payments.
     pub received: Amount,
     pub payment_count: usize,
@@ -67,7 +80,23 @@ fn build_entry(store: &Store, id: &PaymentId, uri: &PaymentUri) -> Result<Reques
             _ => RequestStatus::Paid,
         }
     };
+    let genesis = &store.account.genesis;
+    // Rules TAG-3 and ANCHOR-2: no later block saves a payment of the request.
+    let last_save_ms = uri
+        .expires_at_ms
+        .map(|expiry_ms| expiry_ms.saturating_add(genesis.timing.anchor_window_ms));
+    let outcome = match (status, last_save_ms) {
+        (RequestStatus::Paid | RequestStatus::Overpaid, _) => Outcome::Paid,
+        (_, Some(last_save_ms)) if store.read_final_timestamp()? > last_save_ms => Outcome::Unpaid,
+        _ => Outcome::Wait,
+    };
+    let lags = store.list_lagging_chains(genesis.list_shards())?;
     Ok(RequestEntry {
+        outcome: (!is_standing).then_some(outcome),
+        final_after_ms: last_save_ms
+            .map(|save_ms| save_ms.saturating_add(genesis.timing.refund_timeout_ms)),
+        stale: store.read_sync_state()?.is_stale,
+        lagging_chains: lags.iter().map(|lag| lag.chain.to_string()).collect(),
         id: id.to_string(),
         uri: uri.to_uri(store.account.genesis.id()),
         standing: is_standing,
@@ -81,7 +110,25 @@ fn build_entry(store: &Store, id: &PaymentId, uri: &PaymentUri) -> Result<Reques
     })
 }
 
-pub(crate) fn create_request(
+/// Stores the request of `terms` at the time of the stored cursor, unless its id has one.
+pub(crate) async fn create_request(
+    context: &Context,
+    backend: Arc<dyn Backend>,
+    terms: RequestTerms,
+) -> Result<RequestEntry> {
+    let entry = context
+        .write_store(move |store| write_request(store, &*backend, terms))
+        .await?;
+    // The ledger does not hold the terms, so a copy of the database file must.
+    let storage = Arc::clone(&context.storage);
+    context
+        .executor
+        .run_blocking(move || storage.checkpoint_log())
+        .await?;
+    Ok(entry)
+}
+
+fn write_request(
     store: &Store,
     backend: &dyn Backend,
     terms: RequestTerms,
@@ -92,35 +139,64 @@ pub(crate) fn create_request(
     if terms.amount == Some(Amount(0)) {
         return Err(WalletError::ZeroAmount);
     }
-    let lifetime_ms = terms
-        .lifetime
-        .map(|lifetime| u64::try_from(lifetime.as_millis()).unwrap_or(u64::MAX));
+    let amount = terms.amount.map(|amount| amount.0);
+    if let Some(stored) = store.read_request(&terms.id)? {
+        if (stored.kind, stored.amount, &stored.memo) != (terms.kind, amount, &terms.memo)
+            || store.has_other_lifetime(&terms.id, terms.lifetime)?
+        {
+            return Err(WalletError::RequestIdReused);
+        }
+        return build_entry(store, &terms.id, &stored);
+    }
     let now_ms = store.read_cursor()?.timestamp_ms();
     let mut uri = PaymentUri {
         kind: terms.kind,
-        amount: terms.amount.map(|amount| amount.0),
+        amount,
         memo: terms.memo,
-        expires_at_ms: lifetime_ms.map(|lifetime_ms| now_ms.saturating_add(lifetime_ms)),
+        expires_at_ms: terms.lifetime.map(|lifetime| match lifetime {
+            Lifetime::Relative { duration_ms } => now_ms.saturating_add(duration_ms),
+            Lifetime::Absolute { expires_at_ms } => expires_at_ms,
+        }),
         ..PaymentUri::from_address(store.account.derive_default_address())
     };
-    match store.read_request(&terms.id)? {
-        Some(stored)
-            if (stored.kind, stored.amount, &stored.memo) == (uri.kind, uri.amount, &uri.memo) =>
-        {
-            uri = stored
-        }
-        Some(_) => return Err(WalletError::RequestIdReused),
-        None => {
-            backend.issue_request(store, &terms.id, &mut uri)?;
-            store.insert_request(&terms.id, &uri)?;
-        }
+    if store.account.till_key.is_some() {
+        limit_till_invoice(store, &mut uri, now_ms)?;
     }
+    backend.issue_request(store, &terms.id, &mut uri)?;
+    store.insert_request(&terms.id, &uri, terms.lifetime)?;
     build_entry(store, &terms.id, &uri)
 }
 
+/// Rule TILL-5: no invoice of a till can be paid after its shop has stopped scanning for it.
+fn limit_till_invoice(store: &Store, uri: &mut PaymentUri, now_ms: u64) -> Result<()> {
+    if store.is_retired()? {
+        return Err(WalletError::TillRetired);
+    }
+    let expiry_ms = *uri
+        .expires_at_ms
+        .get_or_insert(now_ms + DEFAULT_TILL_LIFETIME_MS);
+    if uri.kind != RequestKind::Invoice
+        || expiry_ms > now_ms + MAX_TILL_INVOICE_DAY_COUNT * TAG_PERIOD_MS
+    {
+        return Err(WalletError::TillRequest {
+            max_day_count: MAX_TILL_INVOICE_DAY_COUNT,
+        });
+    }
+    Ok(())
+}
+
 pub(crate) fn read_request(store: &Store, id: &PaymentId) -> Result<RequestEntry> {
-    let uri = store.read_request(id)?.ok_or(WalletError::UnknownRequest)?;
-    build_entry(store, id, &uri)
+    if let Some(uri) = store.read_request(id)? {
+        return build_entry(store, id, &uri);
+    }
+    let payments = store.list_live_payments(
+        &store.account.derive_request_address(id),
+        Direction::Incoming,
+    )?;
+    Err(match payments.len() {
+        0 => WalletError::UnknownRequest,
+        payment_count => WalletError::RequestTermsMissing { payment_count },
+    })
 }
 
 pub(crate) fn list_requests(store: &Store) -> Result<Vec<RequestEntry>> {

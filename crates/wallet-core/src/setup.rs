@@ -10,6 +10,7 @@ use shardnote_protocol::{
     network::Network,
     request::{TAG_PERIOD_MS, get_tag_period},
     spend_context::{LeafCounts, SpendContextError, SpendContextRequest},
+    till::TillKey,
     witness::TreeKind,
 };
 use zeroize::Zeroizing;
@@ -38,6 +39,7 @@ pub enum KeySource {
         shard: Option<ShardId>,
     },
     ViewOnly(ViewOnlyKey),
+    Till(TillKey),
 }
 
 /// What defines a new or restored wallet.
@@ -86,6 +88,7 @@ impl KeySource {
             Self::New { shard, .. } => (Some(*shard), None),
             Self::Mnemonic { mnemonic, shard } => (*shard, mnemonic.decode_profile()),
             Self::ViewOnly(key) => (Some(key.shard), key.profile),
+            Self::Till(key) => (Some(key.shard), None),
         };
         match (shard, profile.map(|profile| profile.shard)) {
             (Some(shard), Some(expected_shard)) if shard != expected_shard => {
@@ -136,14 +139,21 @@ impl WalletDefinition {
             }
             KeySource::Mnemonic { mnemonic, .. } => (Secret::from_mnemonic(&mnemonic), None, None),
             KeySource::ViewOnly(key) => (Secret::ViewOnly(key), None, None),
+            KeySource::Till(key) => {
+                let cursor = finder.fetch_cursor_before(key.start_timestamp_ms).await?;
+                (Secret::Till(key), None, cursor)
+            }
         };
         let (key, _) = secret.derive_keys(shard);
         if let Some(profile) = key
             .profile
             .filter(|profile| profile.kind == WalletKind::Scan && cursor.is_none())
         {
-            cursor = finder.fetch_cursor_before(profile.first_day).await?;
+            cursor = finder
+                .fetch_cursor_before(u64::from(profile.first_day) * TAG_PERIOD_MS)
+                .await?;
         }
+        let account = create_account(key, &secret, finder.committees);
         let passphrase = Zeroizing::new(passphrase.to_owned());
         let identity = platform.executor.run_blocking(move || Identity {
             shard,
@@ -155,9 +165,9 @@ impl WalletDefinition {
         Ok(NewWallet {
             identity: identity.await,
             cursor: cursor.unwrap_or_else(|| {
-                Cursor::from_genesis(&network.genesis, shard, key.clear_account)
+                Cursor::from_genesis(&network.genesis, shard, account.clear_account)
             }),
-            account: create_account(key, finder.committees),
+            account,
             network,
             mnemonic,
         })
@@ -176,9 +186,9 @@ impl StartFinder {
         .await
     }
 
-    /// Returns the cursor of a block before `day`, or `None` if the shard has none.
-    async fn fetch_cursor_before(&self, day: u16) -> Result<Option<Cursor>> {
-        let (chain, timestamp_ms) = (ChainId::Shard(self.shard), u64::from(day) * TAG_PERIOD_MS);
+    /// Returns the cursor of a block before `timestamp_ms`, or `None` if the shard has none.
+    async fn fetch_cursor_before(&self, timestamp_ms: u64) -> Result<Option<Cursor>> {
+        let chain = ChainId::Shard(self.shard);
         if timestamp_ms <= self.committees.genesis().timestamp_ms {
             return Ok(None);
         }
@@ -226,7 +236,7 @@ impl StartFinder {
     }
 }
 
-fn create_account(key: ViewOnlyKey, committees: CommitteeTracker) -> Account {
+fn create_account(key: ViewOnlyKey, secret: &Secret, committees: CommitteeTracker) -> Account {
     Account {
         genesis: Arc::clone(committees.genesis()),
         committees,
@@ -234,6 +244,7 @@ fn create_account(key: ViewOnlyKey, committees: CommitteeTracker) -> Account {
         viewing_key: key.viewing_key,
         clear_account: key.clear_account,
         profile: key.profile,
+        till_key: secret.till_key().cloned(),
         other_shards: Default::default(),
     }
 }
@@ -279,7 +290,7 @@ impl UnlockedWallet {
         let gateways = Gateways::new(&network, &committees, &platform)?;
         let (key, spending_key) = secret.derive_keys(identity.shard);
         committees.restore_changes(&key_changes);
-        let account = Arc::new(create_account(key, committees));
+        let account = Arc::new(create_account(key, &secret, committees));
         let context = Context {
             account,
             gateways,

@@ -78,6 +78,18 @@ define_named_enum! {
     }
 }
 
+define_named_enum! {
+    /// What a cashier or a customer does about an invoice or its payment (rule REQ-2).
+    Outcome {
+        /// The payee has the whole amount.
+        Paid = "paid",
+        /// A payment can still arrive, so paying in another way may pay twice.
+        Wait = "wait",
+        /// Nothing more will arrive.
+        Unpaid = "unpaid",
+    }
+}
+
 /// What the wallet knows of one payment id. Its JSON form is its text.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PaymentState {
@@ -86,6 +98,16 @@ pub enum PaymentState {
     /// The wallet cannot tell whether the payment is stored. Repeating its id is safe.
     Unknown,
     Stored(PaymentStatus),
+}
+
+impl PaymentState {
+    pub fn outcome(self) -> Outcome {
+        match self {
+            Self::Stored(PaymentStatus::Settled) => Outcome::Paid,
+            Self::Stored(status) if !status.is_live() => Outcome::Unpaid,
+            _ => Outcome::Wait,
+        }
+    }
 }
 
 impl fmt::Display for PaymentState {

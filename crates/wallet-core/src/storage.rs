@@ -37,6 +37,11 @@ pub trait Storage: MaybeSendSync {
     /// Starts a transaction. Dropping it rolls it back.
     fn begin_transaction(&self, access: Access) -> Result<Box<dyn SqlTransaction + '_>>;
 
+    /// Copies the committed writes from a write-ahead log, if there is one, into the database file.
+    fn checkpoint_log(&self) -> Result<()> {
+        Ok(())
+    }
+
     /// Returns `None` while another [`Lease`] of `name` exists.
     fn try_acquire_lease(&self, name: LeaseName) -> Result<Option<Lease>>;
 }

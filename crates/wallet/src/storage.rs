@@ -2,6 +2,7 @@
 
 use std::{
     fs::{self, File},
+    io::ErrorKind,
     path::{Path, PathBuf},
     sync::{Mutex, MutexGuard, PoisonError},
     time::Duration,
@@ -20,12 +21,14 @@ use shardnote_wallet_core::{
     storage::{Access, Lease, LeaseName, SqlTransaction, SqlValue, Storage},
     store::has_wallet,
 };
+use tempfile::NamedTempFile;
 
 use crate::files::{create_private_directory, open_private_file};
 
 const DATABASE_FILE_NAME: &str = "wallet.sqlite";
 const LOCK_DIRECTORY_NAME: &str = "locks";
 const PAYROLL_LOCK_FILE_NAME: &str = "payroll.lock";
+const WAL_PRAGMA: &str = "PRAGMA journal_mode = WAL;";
 /// How long a write waits for another process's write.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -72,7 +75,7 @@ impl DirectoryStorage {
         if !path.exists() {
             open_private_file(&path)?;
         }
-        Self::connect(directory, "PRAGMA journal_mode = WAL;")
+        Self::connect(directory, WAL_PRAGMA)
     }
 
     /// Opens the database of the wallet in `directory`.
@@ -93,6 +96,36 @@ impl DirectoryStorage {
     pub fn delete(directory: &Path) -> Result<()> {
         let path = directory.join(DATABASE_FILE_NAME);
         fs::remove_file(&path).map_err(WalletError::from_path(&path))
+    }
+
+    /// Writes one snapshot of the database as that of `backup_directory`, which must hold none.
+    pub fn write_backup(&self, backup_directory: &Path) -> Result<()> {
+        create_private_directory(backup_directory)?;
+        let to_error = WalletError::from_path(backup_directory);
+        let file = NamedTempFile::new_in(backup_directory).map_err(&to_error)?;
+        let connection = self
+            .connection
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner);
+        let path_bytes = file.path().as_os_str().as_encoded_bytes();
+        connection
+            .execute("VACUUM INTO CAST(?1 AS TEXT)", [path_bytes])
+            .map_err(convert_error)?;
+        Connection::open(file.path())
+            .and_then(|backup| backup.execute_batch(WAL_PRAGMA))
+            .map_err(convert_error)?;
+        file.as_file().sync_all().map_err(&to_error)?;
+        match file.persist_noclobber(backup_directory.join(DATABASE_FILE_NAME)) {
+            Ok(_) => File::open(backup_directory)
+                .and_then(|directory| directory.sync_all())
+                .map_err(to_error),
+            Err(failure) if failure.error.kind() == ErrorKind::AlreadyExists => {
+                Err(WalletError::AlreadyExists {
+                    directory: backup_directory.into(),
+                })
+            }
+            Err(failure) => Err(to_error(failure.error)),
+        }
     }
 
     fn connect(directory: &Path, extra_pragmas: &str) -> Result<Self> {
@@ -129,6 +162,16 @@ pub(crate) fn begin_transaction(
 impl Storage for DirectoryStorage {
     fn begin_transaction(&self, access: Access) -> Result<Box<dyn SqlTransaction + '_>> {
         begin_transaction(&self.connection, access)
+    }
+
+    fn checkpoint_log(&self) -> Result<()> {
+        let connection = self
+            .connection
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner);
+        connection
+            .execute_batch("PRAGMA wal_checkpoint(PASSIVE)")
+            .map_err(convert_error)
     }
 
     fn try_acquire_lease(&self, name: LeaseName) -> Result<Option<Lease>> {

@@ -17,6 +17,7 @@ use shardnote_proof::KEY_DIRECTORY_NAME;
 use shardnote_protocol::{
     chain::ShardId,
     keys::{Mnemonic, WalletKind},
+    till::TillKey,
 };
 use shardnote_wallet_core::{
     Callback, KeyDerivation, SyncProgress, ViewOnlyKey,
@@ -185,6 +186,19 @@ impl Wallet {
             options,
             |_, _| Ok(()),
         )
+        .await
+    }
+
+    /// Like [`Self::restore`], for a till. `key` overrides `setup.shard`.
+    pub async fn restore_till(
+        setup: &WalletSetup,
+        key: TillKey,
+        passphrase: &str,
+        options: WalletOptions,
+    ) -> Result<Self> {
+        Self::initialize(setup, KeySource::Till(key), passphrase, options, |_, _| {
+            Ok(())
+        })
         .await
     }
 

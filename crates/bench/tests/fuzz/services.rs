@@ -19,6 +19,7 @@ use shardnote_protocol::{
     committee_tracker::{CommitteeTracker, KnownChange},
     compact::NetworkStatus,
     encoding::encode,
+    till::TillKey,
     version::Release,
 };
 use shardnote_wallet::{Disclosure, ViewOnlyKey};
@@ -91,6 +92,7 @@ pub fn list_targets(fixture: &'static Fixture) -> Vec<Target> {
             |_| true,
         ),
         create_text_form_target::<ViewOnlyKey>(fixture, "view_only_key", &[1; 193]),
+        create_text_form_target::<TillKey>(fixture, "till_key", &[1; 105]),
         create_text_form_target::<Disclosure>(fixture, "disclosure", &[1; 153]),
         create_known_changes_target(fixture),
         create_file_target("node_config", &[NODE_CONFIG], |path| {

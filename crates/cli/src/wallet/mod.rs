@@ -15,10 +15,11 @@ mod secrets;
 mod serve;
 mod setup;
 mod terminal;
+mod tills;
 
 use std::{path::PathBuf, sync::Arc};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
 use indicatif::{ProgressBar, ProgressDrawTarget, ProgressStyle};
 use shardnote_command::{
@@ -61,6 +62,13 @@ enum Action {
     Restore(setup::RestoreArguments),
     /// Create a view-only wallet from the viewing key on stdin
     ImportViewingKey(setup::NetworkArguments),
+    /// Create a till from the till key on stdin
+    ImportTillKey(setup::NetworkArguments),
+    /// Manage the shop's tills, which issue invoices and see only their own sales
+    #[command(subcommand)]
+    Till(tills::TillAction),
+    /// Copy the wallet to a new directory, also while it is in use
+    Backup(setup::BackupArguments),
     /// Print the key that shows all payments and balances, but cannot spend
     ViewingKey,
     /// Print an address of the wallet
@@ -106,17 +114,31 @@ impl WalletCommand {
     pub fn run(self) -> Result<Report> {
         let location = &self.location;
         block_on(async {
-            let open_wallet = || location.open_wallet();
+            let open_wallet_or_till = || location.open_wallet();
+            let open_wallet = async || {
+                let wallet = open_wallet_or_till().await?;
+                ensure!(!wallet.is_till(), WalletError::TillRestricted);
+                Ok(wallet)
+            };
             match self.action {
                 Action::Create(arguments) => arguments.create_wallet(location).await,
                 Action::Restore(arguments) => arguments.restore_wallet(location).await,
                 Action::ImportViewingKey(arguments) => arguments.import_viewing_key(location).await,
+                Action::ImportTillKey(arguments) => arguments.import_till_key(location).await,
+                Action::Till(action) => action.run_action(&open_wallet().await?).await,
+                Action::Backup(arguments) => arguments.write_backup(location),
                 Action::ViewingKey => Ok(account::report_viewing_key(&open_wallet().await?)),
                 Action::Address(arguments) => arguments.report_address(&open_wallet().await?).await,
-                Action::Sync(arguments) => arguments.report_sync(&open_wallet().await?).await,
+                Action::Sync(arguments) => {
+                    arguments.report_sync(&open_wallet_or_till().await?).await
+                }
                 Action::Recover(arguments) => arguments.recover_notes(&open_wallet().await?).await,
                 Action::Balance => account::report_balance(&open_wallet().await?).await,
-                Action::History(arguments) => arguments.report_history(&open_wallet().await?).await,
+                Action::History(arguments) => {
+                    arguments
+                        .report_history(&open_wallet_or_till().await?)
+                        .await
+                }
                 Action::Send(arguments) => arguments.send_private(&open_wallet().await?).await,
                 Action::Payment(arguments) => arguments.report_payment(&open_wallet().await?).await,
                 Action::Shield(arguments) => arguments.shield_amount(&open_wallet().await?).await,
@@ -128,18 +150,24 @@ impl WalletCommand {
                 Action::MarkPaid(arguments) => {
                     arguments.mark_wage_paid(&open_wallet().await?).await
                 }
-                Action::Request(arguments) => arguments.create_request(&open_wallet().await?).await,
-                Action::Requests(arguments) => {
-                    arguments.report_requests(&open_wallet().await?).await
+                Action::Request(arguments) => {
+                    arguments
+                        .create_request(&open_wallet_or_till().await?)
+                        .await
                 }
-                Action::Watch => requests::watch_payments(&open_wallet().await?).await,
+                Action::Requests(arguments) => {
+                    arguments
+                        .report_requests(&open_wallet_or_till().await?)
+                        .await
+                }
+                Action::Watch => requests::watch_payments(&open_wallet_or_till().await?).await,
                 Action::Sweep(arguments) => arguments.sweep_notes(&open_wallet().await?).await,
                 Action::Disclose(arguments) => {
                     arguments.disclose_payment(&open_wallet().await?).await
                 }
                 Action::Serve(arguments) => {
                     arguments
-                        .serve_wallet(open_wallet().await?, &location.directory)
+                        .serve_wallet(open_wallet_or_till().await?, &location.directory)
                         .await
                 }
             }

@@ -16,9 +16,9 @@ use shardnote_protocol::{
     text::{Memo, PaymentId},
 };
 use shardnote_wallet::{
-    Callback, ErrorKind, Operation, PaymentEvent, PaymentOptions, PaymentOutcome, PaymentRequest,
-    PaymentState, PaymentStatus, Quote, Transfer, TransferAmount, WaitTarget, Wallet,
-    generate_payment_id,
+    Callback, ErrorKind, Operation, Outcome, PaymentEvent, PaymentOptions, PaymentOutcome,
+    PaymentRequest, PaymentState, PaymentStatus, Quote, Transfer, TransferAmount, WaitTarget,
+    Wallet, generate_payment_id,
 };
 
 use super::{
@@ -255,9 +255,22 @@ impl WaitArguments {
 impl LookupArguments {
     pub async fn report_payment(self, wallet: &Wallet) -> Result<Report> {
         let sync = sync_or_read_stored_state(wallet).await?;
-        let LookupResult { id, status, parts } = LookupResult::read(wallet, &self.id).await?;
+        let LookupResult {
+            id,
+            status,
+            outcome,
+            parts,
+        } = LookupResult::read(wallet, &self.id).await?;
         let mut json = json!(sync);
         (json["id"], json["status"], json["parts"]) = (json!(id), json!(status), json!(parts));
+        json["outcome"] = json!(outcome);
+        print_progress(match outcome {
+            Outcome::Paid => "Paid: the payee has the money.",
+            Outcome::Wait => "Wait: the payment can still arrive, so do not pay in another way.",
+            Outcome::Unpaid => {
+                "Unpaid: what was refunded or failed cannot arrive, unless you repeat the payment."
+            }
+        });
         Ok(build_report(
             &json,
             format!("Payment {id}: {status}"),

@@ -7,7 +7,8 @@ use clap::Args;
 use qrcode::{EcLevel, QrCode, render::unicode::Dense1x2};
 use serde_json::json;
 use shardnote_command::{
-    output::{Report, print_partial_result, print_progress},
+    get_unix_time_ms,
+    output::{Report, check_stdout, print_partial_result, print_progress},
     wait_for_signal,
 };
 use shardnote_protocol::{
@@ -16,10 +17,10 @@ use shardnote_protocol::{
     text::{Memo, PaymentId},
 };
 use shardnote_wallet::{
-    HistoryQuery, RequestEntry, RequestStatus, RequestTerms, Wallet, generate_payment_id,
+    HistoryQuery, Lifetime, Outcome, RequestEntry, RequestTerms, Wallet, generate_payment_id,
 };
 
-use super::{account::sync_wallet, messages};
+use super::{account::sync_or_read_stored_state, messages, results::build_report};
 
 #[derive(Args)]
 pub(super) struct RequestArguments {
@@ -35,9 +36,13 @@ pub(super) struct RequestArguments {
     /// Make a request that can be paid any number of times, instead of a one-time invoice
     #[arg(long = "standing")]
     is_standing: bool,
-    /// Make payers' wallets refuse the request after this many seconds
+    /// Make payers' wallets refuse the request after this many seconds [default: never; 120 in a till;
+    /// 7 days for an invoice of a light wallet]
     #[arg(long = "expires-in", value_name = "SECONDS")]
     lifetime_seconds: Option<u64>,
+    /// Like --expires-in, in milliseconds since the Unix epoch
+    #[arg(long, value_name = "TIME", conflicts_with = "lifetime_seconds")]
+    expires_at_ms: Option<u64>,
     /// Watch the invoice for this many seconds, and fail unless it is paid by then. The wait does not
     /// end early, because that would show the payment to the gateway
     #[arg(long = "wait", value_name = "SECONDS", num_args = 0..=1, default_missing_value = "30", conflicts_with = "is_standing")]
@@ -59,6 +64,43 @@ pub(super) fn select_request_kind(is_standing: bool) -> RequestKind {
     }
 }
 
+pub(super) fn select_lifetime(
+    lifetime_seconds: Option<u64>,
+    expires_at_ms: Option<u64>,
+) -> Option<Lifetime> {
+    let absolute = expires_at_ms.map(|expires_at_ms| Lifetime::Absolute { expires_at_ms });
+    absolute.or(lifetime_seconds.map(|seconds| Duration::from_secs(seconds).into()))
+}
+
+/// Tells the cashier what to do about an invoice that is not paid.
+fn print_advice(entry: &RequestEntry) {
+    let advice = match (entry.outcome, entry.final_after_ms) {
+        (None | Some(Outcome::Paid), _) => return,
+        (Some(Outcome::Unpaid), _) => {
+            return print_progress(
+                "Unpaid: nothing more can arrive, so take another form of payment.",
+            );
+        }
+        (Some(Outcome::Wait), None) => "The invoice never expires.".into(),
+        (Some(Outcome::Wait), Some(final_ms)) => format!(
+            "The answer is final in {} s at the earliest.",
+            final_ms
+                .saturating_sub(get_unix_time_ms())
+                .div_ceil(1000)
+                .max(1)
+        ),
+    };
+    print_progress(&format!(
+        "Wait: a payment can still arrive, and `requests` shows it. {advice}"
+    ));
+    if !entry.lagging_chains.is_empty() {
+        print_progress(&format!(
+            "It may be delayed by {}.",
+            entry.lagging_chains.join(" and ")
+        ));
+    }
+}
+
 /// Draws black on white, whatever the terminal's colours are.
 fn render_qr_code(uri: &str) -> Result<String> {
     let code = QrCode::with_error_correction_level(uri.to_uppercase(), EcLevel::L)?;
@@ -76,7 +118,7 @@ impl RequestArguments {
             kind: select_request_kind(self.is_standing),
             amount: self.amount,
             memo: self.memo,
-            lifetime: self.lifetime_seconds.map(Duration::from_secs),
+            lifetime: select_lifetime(self.lifetime_seconds, self.expires_at_ms),
         };
         let id = terms.id.clone();
         let entry = wallet.create_request(terms).await?;
@@ -91,10 +133,17 @@ impl RequestArguments {
         if entry.linkable {
             print_progress(messages::LINKABLE_REQUEST_WARNING);
         }
+        if !entry.standing && entry.payment_count > 0 {
+            print_progress(&format!(
+                "Note: this invoice has already received {}. A new sale needs a new --id.",
+                entry.received
+            ));
+        }
         let Some(duration) = self.wait_seconds.map(Duration::from_secs) else {
             return Ok(Report::new(json!(entry), entry.uri));
         };
         print_partial_result(&entry.uri);
+        check_stdout()?;
         let format_status = |entry: &RequestEntry| {
             format!(
                 "Request {}: {}, received {}",
@@ -104,35 +153,38 @@ impl RequestArguments {
         let entry = wallet
             .wait_for_request(id, duration, |entry| print_progress(&format_status(entry)))
             .await?;
-        let is_paid = matches!(entry.status, RequestStatus::Paid | RequestStatus::Overpaid);
-        if !is_paid {
-            print_progress("The invoice is not paid yet. `requests` syncs and shows its status.");
-        }
+        print_advice(&entry);
+        let is_paid = entry.outcome == Some(Outcome::Paid);
         Ok(Report::new(json!(entry), format_status(&entry)).with_success(is_paid))
     }
 }
 
 impl ListArguments {
     pub async fn report_requests(self, wallet: &Wallet) -> Result<Report> {
-        let mut json = json!(sync_wallet(wallet).await?);
+        let sync = sync_or_read_stored_state(wallet).await?;
+        let mut json = json!(sync);
         let entries = match self.id {
-            Some(id) => vec![wallet.get_request(id).await?],
+            Some(id) => vec![wallet.get_request(id).await.inspect(print_advice)?],
             None => wallet.list_requests().await?,
         };
         json["requests"] = json!(entries);
         let mut text = format!(
-            "{:<34}{:<11}{:>14}{:>14}  memo\n",
-            "id", "status", "amount", "received"
+            "{:<34}{:<11}{:>14}{:>14}  {:<9}memo\n",
+            "id", "status", "amount", "received", "outcome"
         );
         for entry in entries {
             let amount = entry.amount.map_or_else(|| "any".into(), String::from);
+            let outcome = entry
+                .outcome
+                .map(|outcome| outcome.to_string())
+                .unwrap_or_default();
             let memo = entry.memo.unwrap_or_default();
             text += &format!(
-                "{:<32}  {:<11}{amount:>14}{:>14}  {memo}\n",
+                "{:<32}  {:<11}{amount:>14}{:>14}  {outcome:<9}{memo}\n",
                 entry.id, entry.status, entry.received
             );
         }
-        Ok(Report::new(json, text))
+        Ok(build_report(&json, text, sync.failure.as_ref()))
     }
 }
 
@@ -169,6 +221,7 @@ pub(super) async fn watch_payments(wallet: &Wallet) -> Result<Report> {
                     entry.amount,
                     entry.memo
                 ));
+                check_stdout()?;
                 query.after_sequence = entry.sequence;
                 payment_count += 1;
             }

@@ -5,8 +5,8 @@ use serde_json::json;
 use shardnote_command::output::{Report, describe_error, print_progress};
 use shardnote_protocol::{amount::Amount, text::PaymentId};
 use shardnote_wallet::{
-    Balance, Payment, PaymentState, PaymentStatus, PayrollPlan, Quote, SyncState, UnpaidWage,
-    WageResult, Wallet, WalletError,
+    Balance, Outcome, Payment, PaymentState, PaymentStatus, PayrollPlan, Quote, SyncState,
+    UnpaidWage, WageResult, Wallet, WalletError,
 };
 
 use super::messages::{get_advice, remove_rule_ids};
@@ -56,6 +56,7 @@ pub(super) struct PaymentResult {
 pub(super) struct LookupResult {
     pub id: String,
     pub status: PaymentState,
+    pub outcome: Outcome,
     pub parts: Vec<PartResult>,
 }
 
@@ -229,6 +230,7 @@ impl LookupResult {
         Ok(Self {
             id: id.to_string(),
             status,
+            outcome: status.outcome(),
             parts: parts.collect(),
         })
     }

@@ -1,4 +1,4 @@
-//! `create`, `restore` and `import-viewing-key`.
+//! `create`, `restore`, `import-viewing-key`, `import-till-key` and `backup`.
 
 use std::path::PathBuf;
 
@@ -9,7 +9,7 @@ use shardnote_command::{
     files::read_network,
     output::{Report, print_progress},
 };
-use shardnote_protocol::{address::TextForm, chain::ShardId, keys::Mnemonic};
+use shardnote_protocol::{address::TextForm, chain::ShardId, keys::Mnemonic, till::TillKey};
 use shardnote_wallet::{
     DirectoryStorage, ReadMethod, ViewOnlyKey, Wallet, WalletError, WalletSetup,
 };
@@ -52,6 +52,24 @@ pub(super) struct NetworkArguments {
     /// Make this copy of a light wallet download all outputs instead of querying 4 operators
     #[arg(long = "scan")]
     reads_by_scanning: bool,
+}
+
+#[derive(Args)]
+pub(super) struct BackupArguments {
+    /// The directory of the copy, which opens with the same passphrase
+    #[arg(long = "to", value_name = "DIRECTORY")]
+    backup_directory: PathBuf,
+}
+
+impl BackupArguments {
+    pub fn write_backup(self, location: &WalletLocation) -> Result<Report> {
+        DirectoryStorage::open(&location.directory)?.write_backup(&self.backup_directory)?;
+        let directory = self.backup_directory.to_string_lossy();
+        Ok(Report::new(
+            json!({ "directory": directory }),
+            format!("Copied the wallet to {directory}."),
+        ))
+    }
 }
 
 impl CreateArguments {
@@ -118,11 +136,7 @@ impl RestoreArguments {
 impl NetworkArguments {
     pub async fn import_viewing_key(self, location: &WalletLocation) -> Result<Report> {
         check_directory(location)?;
-        let network = read_network(&self.network_file)?;
-        let parse_key = |text: &str| ViewOnlyKey::from_text(text, network.genesis.id());
-        let key = parse_key(&secrets::read_secret("viewing key", |text| {
-            parse_key(text).is_ok()
-        })?)?;
+        let key: ViewOnlyKey = self.read_key()?;
         let setup = self.into_setup(location, key.shard);
         let passphrase = secrets::read_new_passphrase()?;
         let options = location.connection.build_options()?;
@@ -131,6 +145,33 @@ impl NetworkArguments {
             location,
         )
         .await
+    }
+
+    pub async fn import_till_key(self, location: &WalletLocation) -> Result<Report> {
+        check_directory(location)?;
+        let key: TillKey = self.read_key()?;
+        let setup = self.into_setup(location, key.shard);
+        let passphrase = secrets::read_new_passphrase()?;
+        let till = Wallet::restore_till(
+            &setup,
+            key,
+            &passphrase,
+            location.connection.build_options()?,
+        )
+        .await?;
+        let sync = (sync_wallet(&till).await)
+            .context("the till is created, but its scan is incomplete; `sync` resumes it")?;
+        let mut json = json!(sync);
+        json["shard"] = json!(till.shard());
+        Ok(Report::new(json, "The till is ready to issue invoices."))
+    }
+
+    fn read_key<K: TextForm>(&self) -> Result<K> {
+        let network = read_network(&self.network_file)?;
+        let parse_key = |text: &str| K::from_text(text, network.genesis.id());
+        Ok(parse_key(&secrets::read_secret(K::KIND, |text| {
+            parse_key(text).is_ok()
+        })?)?)
     }
 
     fn into_setup(self, location: &WalletLocation, shard: ShardId) -> WalletSetup {

@@ -63,13 +63,18 @@ fn employer_and_shop_guides_work() {
         .port()
         .to_string();
     let stdout = run_guide(&devnet, "shop.md", &[("SUPPLIER", &bo), ("PORT", &port)]);
-    let is_paid = |line: &str| line.split_whitespace().take(2).eq(["order-17", "paid"]);
-    assert!(
-        stdout.lines().any(is_paid) && stdout.contains("\"order-18\""),
-        "{stdout}"
+    for id in ["order-17", "order-18"] {
+        let is_paid = |line: &str| line.split_whitespace().take(2).eq([id, "paid"]);
+        assert!(stdout.lines().any(is_paid), "{stdout}");
+    }
+    let history = devnet.run("wallet --dir till history");
+    assert_eq!(
+        history["payments"].as_array().unwrap().len(),
+        1,
+        "{history}"
     );
-    assert_eq!(devnet.fetch_balance("shop"), "0.00");
-    assert_eq!(devnet.fetch_balance("bo"), "994.98");
+    assert_eq!(devnet.fetch_balance("shop"), "8.66");
+    assert_eq!(devnet.fetch_balance("bo"), "990.50");
     assert!(read_file("sales.csv").contains(",order-17,"));
 }
 

@@ -13,5 +13,6 @@ mod operations;
 mod payments;
 mod setup;
 mod support;
+mod tills;
 mod timing;
 mod wages;

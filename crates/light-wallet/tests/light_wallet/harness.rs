@@ -542,7 +542,7 @@ impl Device {
                 kind,
                 amount: None,
                 memo: None,
-                lifetime,
+                lifetime: lifetime.map(Into::into),
             })
             .await?;
         let request = PaymentUri::parse_payee(&entry.uri, self.genesis().id()).unwrap();

@@ -6,11 +6,15 @@ use shardnote_protocol::{
     chain::ChainId,
     encryption::{OutputRole, OutputScanner},
     keys::WalletKind,
+    note::Nullifier,
     request::RequestKind::{Invoice, Standing},
+    request::TAG_PERIOD_MS,
+    till::{TillKey, TillSecret},
 };
 use shardnote_wallet::MemoryStorage;
 use shardnote_wallet_core::{
-    PaymentOptions, PaymentStatus::Settled, RequestEntry, RequestStatus, setup::KeySource,
+    Outcome, PaymentOptions, PaymentStatus::Settled, RequestEntry, RequestStatus, RequestTerms,
+    setup::KeySource,
 };
 
 use crate::{
@@ -233,6 +237,40 @@ async fn checks_show_payments_without_a_sync() {
     assert_eq!(phone.pay_member("all", HOME_SHARD, 16 - FEE).await, Settled);
 }
 
+/// Rule REQ-2.
+#[tokio::test(start_paused = true)]
+async fn polling_seller_issues_invoices_without_a_call_and_gets_a_final_outcome() {
+    let world = World::start().await;
+    let phone = world.create_wallet().await;
+    let result = phone
+        .tills()
+        .add_till(&"front".parse().unwrap(), &Default::default())
+        .await;
+    assert_eq!(result.unwrap_err().code(), "light_till");
+    phone.poll_chain().await.unwrap();
+    world.take_calls();
+    // The count exceeds the gap limit, at which `create_request` syncs.
+    for index in 0..40 {
+        let terms = RequestTerms {
+            id: format!("order-{index}").parse().unwrap(),
+            kind: Invoice,
+            amount: None,
+            memo: None,
+            lifetime: Some(EPOCH.into()),
+        };
+        phone.create_request_while_polling(terms).await.unwrap();
+    }
+    assert!(world.take_calls().is_empty());
+    for (epoch_count, expected_outcome) in [(10, Outcome::Wait), (140, Outcome::Unpaid)] {
+        world.wait_for_epochs(epoch_count).await;
+        phone.sync().await.unwrap();
+        assert_eq!(
+            phone.list_requests().await.unwrap()[0].outcome,
+            Some(expected_outcome)
+        );
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn only_a_complete_sync_shows_invoice_as_expired() {
     let world = World::start().await;
@@ -311,7 +349,7 @@ async fn late_hit_of_recovered_note_counts_once() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn restore_of_scan_wallet_starts_before_its_first_day() {
+async fn restore_of_scan_wallet_or_till_starts_before_its_first_day() {
     let world = World::start().await;
     world.save_traffic(21);
     world.wait_for_epochs(3).await;
@@ -325,17 +363,24 @@ async fn restore_of_scan_wallet_starts_before_its_first_day() {
             shard: HOME_SHARD,
         })
         .await;
-    let restored = world
-        .prepare_wallet(KeySource::Mnemonic {
-            mnemonic: created.mnemonic.unwrap(),
-            shard: None,
-        })
-        .await;
-    let result = restored.write_to(&MemoryStorage::new().unwrap(), |store| {
-        let cursor = store.read_cursor()?;
-        assert_eq!(cursor.height(), expected_height);
-        // This fails unless both trees match the certified anchor.
-        store.write_cursor(&cursor)
-    });
-    assert!(result.unwrap());
+    let till_key = TillKey {
+        shard: HOME_SHARD,
+        secret: TillSecret::derive(&created.account.viewing_key, 0),
+        start_timestamp_ms: (world.day() - 1) * TAG_PERIOD_MS,
+        retirement_nullifier: Nullifier(1u64.into()),
+    };
+    let mnemonic = KeySource::Mnemonic {
+        mnemonic: created.mnemonic.unwrap(),
+        shard: None,
+    };
+    for keys in [mnemonic, KeySource::Till(till_key)] {
+        let restored = world.prepare_wallet(keys).await;
+        let result = restored.write_to(&MemoryStorage::new().unwrap(), |store| {
+            let cursor = store.read_cursor()?;
+            assert_eq!(cursor.height(), expected_height);
+            // This fails unless both trees match the certified anchor.
+            store.write_cursor(&cursor)
+        });
+        assert!(result.unwrap());
+    }
 }

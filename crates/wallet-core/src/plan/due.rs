@@ -152,10 +152,21 @@ fn remove_paid_parts(
     Ok(is_unpaid.then_some(resources))
 }
 
-/// Refuses an invoice that the stored history has paid under another id than `id`.
+/// Refuses an invoice of the wallet or its tills, and one that the stored history has paid
+/// under another id than `id`.
 pub fn check_invoice(store: &Store, output: &PlannedOutput, id: &PaymentId) -> Result<()> {
     if !output.is_invoice {
         return Ok(());
+    }
+    let owner = output.address.owner;
+    if owner
+        == store
+            .account
+            .viewing_key
+            .derive_owner(output.address.diversifier)
+        || store.list_tills()?.iter().any(|till| till.owner == owner)
+    {
+        return Err(WalletError::OwnInvoice);
     }
     let payments = store.list_live_payments(&output.address, Direction::Outgoing)?;
     match payments.into_iter().find(|payment| payment.id != *id) {

@@ -3,19 +3,26 @@
 use std::collections::HashSet;
 
 use shardnote_protocol::{
-    encryption::SentNote, field::FieldElement, header::Header, settlement::Leaf,
-    transaction::Effects, tree::MerklePath, witness::TreeKind,
+    encryption::SentNote,
+    field::FieldElement,
+    header::Header,
+    settlement::Leaf,
+    till::{TillSecret, derive_owner_diversifier},
+    transaction::Effects,
+    tree::MerklePath,
+    witness::TreeKind,
 };
 
 use super::{
     decrypt::{FoundNote, ScannedBlock, ScannedEpoch, build_batch_tree, list_outputs},
-    locks::record_spent_lock,
+    locks::{Lock, TillLock, record_spent_lock},
+    tills::TillTracker,
 };
 use crate::{
     error::Result,
     payment::{Payee, Payment, StatusEvent, derive_own_payments, derive_payment_id},
     status::{Direction, PaymentKind},
-    store::{Cursor, NoteOpening, OwnedNote, Resource, Store, UndecidedPayment},
+    store::{Cursor, NoteOpening, OwnedNote, Resource, Store, Till, UndecidedPayment},
 };
 
 /// Applies `blocks`, skipping what another process has applied already, and returns the height.
@@ -28,12 +35,23 @@ pub(super) fn apply_blocks(
     let mut cursor = store.read_cursor()?;
     let (start_height, start_epoch) = (cursor.height(), cursor.minted_epoch());
     let mut epochs = (epochs.into_iter().filter(|epoch| epoch.epoch > start_epoch)).peekable();
+    let mut tracker = TillTracker::new(store.account, store.list_tills()?);
+    let mut spent_till_locks = Vec::new();
     for scanned in blocks {
         let header = scanned.block.header.clone();
         if header.height <= start_height {
             continue;
         }
+        for till in tracker.observe_block(store.account, &scanned.block) {
+            store.write_till(&till)?;
+            let lock = match till.retirement {
+                None => TillLock::Addition(till.index),
+                Some(_) => TillLock::Retirement(till.index),
+            };
+            spent_till_locks.push(Lock::derive_for_till(store.account, lock).nullifier);
+        }
         let mut applier = BlockApplier {
+            tills: &tracker.tills,
             store,
             cursor: &mut cursor,
             header: &header,
@@ -44,10 +62,15 @@ pub(super) fn apply_blocks(
         applier.apply_block(scanned)?;
         cursor.header = Some(header);
     }
+    // Another copy of the wallet has spent a lock if its holder remains.
+    for nullifier in spent_till_locks {
+        store.fail_lock_holder(&Resource::Note(nullifier))?;
+    }
     if cursor.height() > start_height {
         store.write_cursor(&cursor)?;
         store.fail_expired_reservations(cursor.timestamp_ms())?;
         store.settle_payments()?;
+        store.advance_final_timestamp()?;
     }
     Ok(cursor.height())
 }
@@ -56,6 +79,7 @@ struct BlockApplier<'a> {
     store: &'a Store<'a>,
     cursor: &'a mut Cursor,
     header: &'a Header,
+    tills: &'a [Till],
 }
 
 impl BlockApplier<'_> {
@@ -85,7 +109,11 @@ impl BlockApplier<'_> {
         let mut change_commitments = HashSet::new();
         let mut first_output_index = 0;
         for effects in &block.transactions {
-            if self.consume_inputs(effects)? {
+            if let Some(key) = &account.till_key {
+                if effects.nullifiers.contains(&key.retirement_nullifier) {
+                    self.store.mark_retired()?;
+                }
+            } else if self.consume_inputs(effects)? {
                 change_commitments.extend(
                     effects
                         .outputs
@@ -202,18 +230,39 @@ impl BlockApplier<'_> {
         let account = self.store.account;
         for FoundNote {
             opened,
+            till_index,
             commitment,
             batch_path,
         } in notes
         {
+            // Whether a scan opens an output before its till is added depends on the segments.
+            let is_added = |index: u32| {
+                (self.tills.get(index as usize))
+                    .is_some_and(|till| till.added_at_ms <= self.header.context.timestamp_ms)
+            };
+            if !till_index.is_none_or(is_added) {
+                continue;
+            }
             if !change_commitments.contains(&commitment) {
-                let payment = Payment::from_incoming_note(account, &opened, commitment);
+                let mut payment = Payment::from_incoming_note(account, &opened, commitment);
+                if let Some(index) = till_index {
+                    let secret = TillSecret::derive(&account.viewing_key, index);
+                    payment.payee = Some(Payee::Private(
+                        secret.derive_address(account.shard, opened.diversifier),
+                    ));
+                }
                 self.store
                     .insert_payment(&self.mark_saved(payment), None, None)?;
             }
+            // A till cannot tell when a note is spent, so it keeps none.
+            if account.till_key.is_some() {
+                continue;
+            }
             let opening = NoteOpening {
                 note: opened.note.clone(),
-                diversifier: opened.diversifier,
+                diversifier: till_index.map_or(opened.diversifier, |index| {
+                    derive_owner_diversifier(&account.viewing_key, index)
+                }),
                 batch_path,
             };
             self.insert_note(opening, leaf, tree)?;

@@ -6,17 +6,20 @@ use shardnote_protocol::{
     certificate::{CertificateError, Segment},
     chain::ChainId,
     compact::{CompactBlock, CompactEpoch},
-    encryption::{CompactOutput, OpenedNote, OutputScanner},
+    encryption::{CompactOutput, OpenedNote},
     field::FieldElement,
     settlement::Decision,
     tree::{BatchTree, MerklePath},
 };
 
-use crate::account::Account;
+use super::tills::{Scanners, TillTracker};
+use crate::{account::Account, store::Till};
 
 /// An output that pays the wallet on its shard.
 pub(super) struct FoundNote {
     pub opened: OpenedNote,
+    /// Set if the output pays one of the shop's tills.
+    pub till_index: Option<u32>,
     pub commitment: FieldElement,
     pub batch_path: MerklePath,
 }
@@ -53,8 +56,10 @@ pub(super) fn build_batch_tree(outputs: &[&CompactOutput]) -> BatchTree {
     BatchTree::new(outputs.iter().map(|output| output.commitment).collect())
 }
 
+/// `tills` must be those at the block before `first_height`, or at a later one. It updates them.
 pub(super) fn scan_blocks(
     account: &Account,
+    tills: &mut Vec<Till>,
     segment: Segment<CompactBlock>,
     first_height: u64,
 ) -> Result<Vec<ScannedBlock>, CertificateError> {
@@ -63,12 +68,22 @@ pub(super) fn scan_blocks(
         ChainId::Shard(account.shard),
         first_height,
     )?;
-    let scanner = OutputScanner::new(&account.viewing_key);
+    let mut tracker = TillTracker::new(account, std::mem::take(tills));
+    for block in &segment.blocks {
+        tracker.observe_block(account, block);
+    }
+    *tills = tracker.tills;
+    let scanners = Scanners::new(account, tills);
     let blocks = segment.into_inner().blocks.into_par_iter().map(|block| {
         let height = block.header.height;
         let summary = block.header.shard_summary();
         let (_, summary) = summary.ok_or(CertificateError::ContentsMismatch { height })?;
-        let (notes, batch_tree) = find_notes(account, &scanner, &list_outputs(&block));
+        let (notes, batch_tree) = find_notes(
+            account,
+            &scanners,
+            &list_outputs(&block),
+            block.header.context.timestamp_ms,
+        );
         Ok(ScannedBlock {
             minted_epoch: summary.minted_epoch,
             block,
@@ -79,15 +94,17 @@ pub(super) fn scan_blocks(
     blocks.collect()
 }
 
+/// `tills` must be those at the block that mints `last_epoch`, or at a later one.
 pub(super) fn scan_epochs(
     account: &Account,
+    tills: &[Till],
     segment: Segment<CompactEpoch>,
     first_epoch: u64,
     last_epoch: u64,
 ) -> Result<Vec<ScannedEpoch>, CertificateError> {
     let segment = segment.verify(&account.committees, ChainId::Root, first_epoch)?;
-    let scanner = OutputScanner::new(&account.viewing_key);
-    let scan_batch = |(&decision, outputs): (&Decision, &Vec<CompactOutput>)| {
+    let scanners = Scanners::new(account, tills);
+    let scan_batch = |(&decision, outputs): (&Decision, &Vec<CompactOutput>), timestamp_ms| {
         // Rule WALLET-1: a receipt counts only under a set bit. The notes that the home shard
         // created for itself are already in the local tree.
         let is_minted_here = decision.batch.source_shard != account.shard
@@ -97,7 +114,7 @@ pub(super) fn scan_epochs(
             decision,
 
             leaf_hash: decision.leaf().compute_hash(),
-            notes: find_notes(account, &scanner, &outputs).0,
+            notes: find_notes(account, &scanners, &outputs, timestamp_ms).0,
         }
     };
     let epochs = (segment.blocks.par_iter())
@@ -108,7 +125,7 @@ pub(super) fn scan_epochs(
                 .decisions
                 .par_iter()
                 .zip(&epoch.outputs)
-                .map(scan_batch)
+                .map(|batch| scan_batch(batch, epoch.header.context.timestamp_ms))
                 .collect(),
         });
     Ok(epochs.collect())
@@ -117,22 +134,28 @@ pub(super) fn scan_epochs(
 /// Rule WALLET-1: returns the notes of one batch that have a value and name the wallet's shard.
 fn find_notes(
     account: &Account,
-    scanner: &OutputScanner,
+    scanners: &Scanners,
     outputs: &[&CompactOutput],
+    timestamp_ms: u64,
 ) -> (Vec<FoundNote>, Option<BatchTree>) {
     let opened_notes: Vec<_> = (outputs.par_iter().enumerate())
-        .filter_map(|(index, output)| Some((index, scanner.open_as_payee(output)?)))
-        .filter(|(_, opened)| opened.note.value > 0 && account.accept_note_shard(opened.note.shard))
+        .filter_map(|(index, output)| Some((index, scanners.open_output(output, timestamp_ms)?)))
+        .filter(|(_, (opened, _))| {
+            opened.note.value > 0 && account.accept_note_shard(opened.note.shard)
+        })
         .collect();
     if opened_notes.is_empty() {
         return (Vec::new(), None);
     }
     let batch_tree = build_batch_tree(outputs);
-    let notes = opened_notes.into_iter().map(|(index, opened)| FoundNote {
-        opened,
-        commitment: outputs[index].commitment,
+    let notes = opened_notes
+        .into_iter()
+        .map(|(index, (opened, till_index))| FoundNote {
+            till_index,
+            opened,
+            commitment: outputs[index].commitment,
 
-        batch_path: batch_tree.get_path(index),
-    });
+            batch_path: batch_tree.get_path(index),
+        });
     (notes.collect(), Some(batch_tree))
 }

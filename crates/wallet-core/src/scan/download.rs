@@ -144,10 +144,14 @@ impl ScanBackend {
         report_progress: &(impl Fn(u64) + MaybeSendSync),
     ) -> Result<(), AttemptError> {
         let (account, first_height) = (Arc::clone(&self.context.account), cursor.height() + 1);
-        let mut blocks = self
+        let mut tills = self.context.read_store(|store| store.list_tills()).await?;
+        let (mut blocks, tills) = self
             .context
             .executor
-            .run_blocking(move || scan_blocks(&account, segment, first_height))
+            .run_blocking(move || {
+                scan_blocks(&account, &mut tills, segment, first_height)
+                    .map(|blocks| (blocks, tills))
+            })
             .await?;
         let mut scanned_epoch = cursor.minted_epoch();
         let mut epochs: Vec<ScannedEpoch> = Vec::new();
@@ -159,10 +163,12 @@ impl ScanBackend {
                     Some(segment) => segment?,
                     None => self.fetch_epochs(source, first_epoch).await?,
                 };
+                let tills = tills.clone();
                 let next_epoch = find_next_height(&segment, last_epoch);
                 let (new_epochs, next_segment) = futures::join!(
                     self.context.executor.run_blocking(move || scan_epochs(
                         &account,
+                        &tills,
                         segment,
                         first_epoch,
                         last_epoch

@@ -29,14 +29,31 @@ pub(super) struct Lock {
     pub nullifier: Nullifier,
 }
 
+/// Rule TILL-1: one of the two locks of the till with this index.
+#[derive(Clone, Copy, borsh::BorshSerialize)]
+pub(crate) enum TillLock {
+    Addition(u32),
+    Retirement(u32),
+}
+
 impl Lock {
     pub fn derive(account: &Account, id: &PaymentId, lane: usize, sequence: u64) -> Self {
-        let label = encode(&("payment lock", id, lane as u32, sequence));
+        Self::from_label(
+            account,
+            &encode(&("payment lock", id, lane as u32, sequence)),
+        )
+    }
+
+    pub fn derive_for_till(account: &Account, lock: TillLock) -> Self {
+        Self::from_label(account, &encode(&("till lock", lock)))
+    }
+
+    fn from_label(account: &Account, label: &[u8]) -> Self {
         let input = derive_dummy_input(
             &account.viewing_key,
             account.genesis.id(),
             account.shard,
-            &label,
+            label,
         );
         Self {
             nullifier: input

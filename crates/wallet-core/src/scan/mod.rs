@@ -9,6 +9,7 @@ mod payroll;
 mod planner;
 mod submit;
 mod sync;
+mod tills;
 
 use std::time::Duration;
 
@@ -18,6 +19,7 @@ use shardnote_protocol::{
 };
 use tokio::sync::Mutex;
 
+pub(crate) use self::{locks::TillLock, planner::plan_till_change};
 use self::{planner::Planner, submit::Submitter};
 use crate::{
     backend::{Backend, SyncProgress},
@@ -109,13 +111,8 @@ impl Backend for ScanBackend {
         payroll::plan_round(store, id, due_outputs, options)
     }
 
-    fn issue_request(
-        &self,
-        store: &Store,
-        _id: &PaymentId,
-        request: &mut PaymentUri,
-    ) -> Result<()> {
-        request.address = store.account.generate_address();
+    fn issue_request(&self, store: &Store, id: &PaymentId, request: &mut PaymentUri) -> Result<()> {
+        request.address = store.account.derive_request_address(id);
         Ok(())
     }
 

@@ -11,7 +11,7 @@ use shardnote_protocol::{
     transaction::{ClearCredit, Shape},
 };
 
-use super::locks::{Lock, encode_boundaries};
+use super::locks::{Lock, TillLock, encode_boundaries};
 use crate::{
     error::{Result, WalletError},
     payment::{OPENING_PART_INDEX, derive_opening_id},
@@ -31,6 +31,11 @@ pub(super) struct Planner<'a> {
     lock: Option<Lock>,
     /// Set if the transaction opens these lanes.
     opened_lanes: Option<&'a Lanes>,
+}
+
+/// Rule TILL-4: plans `request` as the transaction that spends `lock`.
+pub(crate) fn plan_till_change(store: &Store, request: DueRequest, lock: TillLock) -> Result<Step> {
+    Planner::new(store)?.plan_with_lock(request, Lock::derive_for_till(store.account, lock))
 }
 
 impl<'a> Planner<'a> {
@@ -69,13 +74,12 @@ impl<'a> Planner<'a> {
     }
 
     /// Rule LOCK-3: `sequence` must be that of the history in which `request` is due.
-    pub fn plan_in_lane(
-        mut self,
-        mut request: DueRequest,
-        lane: usize,
-        sequence: u64,
-    ) -> Result<Step> {
+    pub fn plan_in_lane(self, request: DueRequest, lane: usize, sequence: u64) -> Result<Step> {
         let lock = Lock::derive(self.store.account, &request.id, lane, sequence);
+        self.plan_with_lock(request, lock)
+    }
+
+    fn plan_with_lock(mut self, mut request: DueRequest, lock: Lock) -> Result<Step> {
         let resource = Resource::Note(lock.nullifier);
         if self.store.find_lock_holder(&resource)?.is_some() {
             return Ok(Step::Wait);

@@ -48,6 +48,7 @@ pub(crate) async fn prepare_transfer(
     transfer: Transfer,
     options: &PaymentOptions,
 ) -> Result<(PaymentRequest, Amount)> {
+    payer.context.account.check_not_till()?;
     let Transfer {
         id,
         payee,

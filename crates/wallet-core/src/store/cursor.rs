@@ -63,7 +63,7 @@ pub struct SyncState {
 pub struct ShardStatuses {
     pub epoch: u64,
     pub timestamp_ms: u64,
-    active_time_ms: u64,
+    pub(super) active_time_ms: u64,
     shards: Vec<ShardStatus>,
 }
 
@@ -182,7 +182,8 @@ impl Store<'_> {
 
     pub fn write_synced_block(&self, block: SyncedBlock) -> Result<()> {
         self.sql
-            .execute_statement("UPDATE sync_state SET synced_block = ?1", &[&Blob(block)])
+            .execute_statement("UPDATE sync_state SET synced_block = ?1", &[&Blob(block)])?;
+        self.advance_final_timestamp()
     }
 
     /// Tells whether a light wallet lacks its first complete sync, so that it may hold spent notes.

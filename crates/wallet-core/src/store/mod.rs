@@ -1,6 +1,7 @@
 //! The wallet's tables. `schema.sql` and its migrations describe them.
 
 mod cursor;
+mod finality;
 mod key_changes;
 mod lag;
 mod lanes;
@@ -12,6 +13,7 @@ mod reservations;
 mod schema;
 pub mod sql;
 mod tags;
+mod tills;
 mod wages;
 
 pub use self::{
@@ -20,8 +22,10 @@ pub use self::{
     lanes::Lanes,
     notes::{NoteOpening, OwnedNote},
     payments::{HistoryQuery, UndecidedPayment},
+    requests::Lifetime,
     reservations::{Reservation, ReservationTerms, Resource},
     schema::{Identity, create_database, has_wallet, open_database},
+    tills::{Retirement, Till},
     wages::{PartSelector, compute_wage_digest},
 };
 use crate::{

@@ -120,6 +120,18 @@ impl Store<'_> {
         )
     }
 
+    /// Returns the highest sequence number that an entry has ever had.
+    pub fn read_last_sequence(&self) -> Result<u64> {
+        self.sql
+            .query_total("SELECT seq FROM sqlite_sequence WHERE name = 'payments'")
+    }
+
+    /// Returns the highest sequence number that an earlier release can have issued as a cursor.
+    pub fn read_last_plain_cursor(&self) -> Result<u64> {
+        self.sql
+            .query_total("SELECT last_plain_cursor FROM sync_state")
+    }
+
     /// Returns the payments in `direction` that have reached `address` or still can.
     pub fn list_live_payments(
         &self,

@@ -26,6 +26,7 @@ const MIGRATIONS: &[Migration] = &[
     },
     |sql| sql.run_script(include_str!("schema_locks.sql")),
     |sql| sql.run_script(include_str!("schema_light.sql")),
+    |sql| sql.run_script(include_str!("schema_tills.sql")),
 ];
 const SCHEMA_VERSION: u32 = MIGRATIONS.len() as u32;
 

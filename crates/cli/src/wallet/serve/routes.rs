@@ -1,6 +1,6 @@
 //! The handlers: JSON in, one library call, JSON out.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use axum::{
     Json, Router,
@@ -8,7 +8,7 @@ use axum::{
         DefaultBodyLimit, Path, Query, Request, State,
         rejection::{JsonRejection, PathRejection, QueryRejection},
     },
-    http::{HeaderMap, StatusCode, header},
+    http::{HeaderMap, Method, StatusCode, header},
     middleware::{self, Next},
     response::{
         IntoResponse, Response, Sse,
@@ -27,22 +27,21 @@ use shardnote_protocol::{
     text::{Memo, PaymentId},
 };
 use shardnote_wallet::{
-    HistoryQuery, PaymentOptions, PaymentState, RequestTerms, SyncState, Transfer, TransferAmount,
+    HistoryFeed, PaymentOptions, PaymentState, RequestTerms, SyncState, Transfer, TransferAmount,
     Wage, WaitTarget, Wallet, WalletError,
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
 use super::error::HttpError;
 use crate::wallet::{
-    requests::select_request_kind,
+    requests::{select_lifetime, select_request_kind},
     results::{BalanceResult, LookupResult, PaymentResult, PayrollResult, SyncResult},
 };
 
 const MAX_BODY_SIZE: usize = 16 << 10;
 /// About 100,000 wages.
 const MAX_PAYROLL_BODY_SIZE: usize = 32 << 20;
-const MAX_PAGE_SIZE: u64 = 1000;
-/// The most requests in progress, and separately the most open streams.
+/// The limit of each of: payments and payrolls in progress, other requests, and open streams.
 const MAX_CONCURRENT_REQUEST_COUNT: usize = 64;
 
 type Reply = Result<Json<Value>, HttpError>;
@@ -53,6 +52,8 @@ struct Service {
     /// Comparing digests does not reveal by its duration how much of a token is right.
     token_digest: Digest,
     sync_states: watch::Receiver<SyncState>,
+    feed: HistoryFeed,
+    payment_permits: Arc<Semaphore>,
     request_permits: Arc<Semaphore>,
     stream_permits: Arc<Semaphore>,
 }
@@ -91,6 +92,7 @@ struct RequestBody {
     #[serde(default)]
     standing: bool,
     expires_in_seconds: Option<u64>,
+    expires_at_ms: Option<u64>,
 }
 
 #[derive(Default, Deserialize)]
@@ -119,6 +121,8 @@ pub(super) fn build_router(
     sync_states: watch::Receiver<SyncState>,
 ) -> Router {
     let service = Service {
+        feed: wallet.create_history_feed(),
+        payment_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_REQUEST_COUNT)),
         wallet,
         token_digest: Digest::from_file_contents(token.as_bytes()),
         sync_states,
@@ -182,7 +186,14 @@ async fn admit_request(
         );
         return Ok(([(header::WWW_AUTHENTICATE, "Bearer")], error).into_response());
     }
-    let _permit = acquire_permit(&service.request_permits)?;
+    // A payment can wait for minutes, and must not keep the shop from selling.
+    let is_payment = request.method() == Method::POST
+        && ["/v1/payments", "/v1/payrolls"].contains(&request.uri().path());
+    let _permit = acquire_permit(if is_payment {
+        &service.payment_permits
+    } else {
+        &service.request_permits
+    })?;
     Ok(next.run(request).await)
 }
 
@@ -194,20 +205,39 @@ fn acquire_permit(permits: &Arc<Semaphore>) -> Result<OwnedSemaphorePermit, Http
     })
 }
 
-fn parse_idempotency_key(headers: &HeaderMap) -> Result<PaymentId, HttpError> {
-    const NAME: &str = "Idempotency-Key";
-    let value = headers
-        .get(NAME)
-        .ok_or_else(|| HttpError::from_field(NAME)("the header is missing"))?;
-    let text = value.to_str().map_err(HttpError::from_field(NAME))?;
-    text.parse().map_err(HttpError::from_field(NAME))
-}
-
 fn parse_memo(memo: Option<String>, name: &str) -> Result<Option<Memo>, HttpError> {
     (memo.map(|memo| memo.parse()).transpose()).map_err(HttpError::from_field(name))
 }
 
 impl Service {
+    /// Accepts the key bare, or as the quoted string of RFC 9651.
+    async fn parse_idempotency_key(&self, headers: &HeaderMap) -> Result<PaymentId, HttpError> {
+        const NAME: &str = "Idempotency-Key";
+        let [value] = headers.get_all(NAME).iter().collect::<Vec<_>>()[..] else {
+            return Err(HttpError::from_field(NAME)(
+                "the header is missing or repeated",
+            ));
+        };
+        let text = value.to_str().map_err(HttpError::from_field(NAME))?;
+        if !text.starts_with('"') {
+            return text.parse().map_err(HttpError::from_field(NAME));
+        }
+        // Release 0.1.0 kept the quotes in the id, and a retry of such a key must not pay again.
+        if let Ok(id) = text.parse::<PaymentId>()
+            && self.wallet.is_id_used(id.clone()).await?
+        {
+            return Ok(id);
+        }
+        let item: sfv::Item = sfv::Parser::new(text)
+            .parse()
+            .map_err(HttpError::from_field(NAME))?;
+        let key = item
+            .bare_item
+            .as_string()
+            .expect("an item that starts with a quote is a string");
+        key.as_str().parse().map_err(HttpError::from_field(NAME))
+    }
+
     fn parse_payee(&self, text: &str, name: &str) -> Result<PaymentUri, HttpError> {
         PaymentUri::parse_payee(text, self.wallet.genesis().id())
             .map_err(HttpError::from_field(name))
@@ -241,16 +271,14 @@ async fn list_payments(
     State(service): State<Service>,
     query: Result<Query<CursorQuery>, QueryRejection>,
 ) -> Reply {
-    let after_sequence = query?.after;
-    let query = HistoryQuery {
-        after_sequence,
-        max_entry_count: Some(MAX_PAGE_SIZE),
-        is_incoming_only: false,
-    };
-    let entries = service.wallet.list_history(query).await?;
-    let next = entries
-        .last()
-        .map_or(after_sequence, |entry| entry.sequence);
+    let cursor = query?.after;
+    let (cursors, entries): (Vec<_>, Vec<_>) = service
+        .feed
+        .read_page(cursor, false)
+        .await?
+        .into_iter()
+        .unzip();
+    let next = cursors.last().unwrap_or(&cursor);
     Ok(Json(json!({ "payments": entries, "next": next })))
 }
 
@@ -269,7 +297,7 @@ async fn create_payment(
     body: Result<Json<PaymentBody>, JsonRejection>,
 ) -> Reply {
     let (Json(body), options) = (body?, query?.build_options());
-    let id = parse_idempotency_key(&headers)?;
+    let id = service.parse_idempotency_key(&headers).await?;
     let _active = service.wallet.begin_payment(&id);
     let transfer = Transfer {
         id: Some(id),
@@ -301,7 +329,10 @@ async fn create_payroll(
     body: Result<Json<PayrollBody>, JsonRejection>,
 ) -> Reply {
     let (Json(body), options, wallet) = (body?, query?.build_options(), &service.wallet);
-    let id = parse_idempotency_key(&headers)?;
+    let id = service.parse_idempotency_key(&headers).await?;
+    if wallet.is_till() {
+        return Err(WalletError::TillRestricted.into());
+    }
     if !body.dry_run && wallet.is_view_only() {
         return Err(WalletError::ViewOnly.into());
     }
@@ -335,14 +366,21 @@ async fn create_request(
     body: Result<Json<RequestBody>, JsonRejection>,
 ) -> Reply {
     let Json(body) = body?;
+    if body.expires_in_seconds.is_some() && body.expires_at_ms.is_some() {
+        return Err(HttpError::from_field("expires_at_ms")(
+            "it excludes expires_in_seconds",
+        ));
+    }
     let terms = RequestTerms {
-        id: parse_idempotency_key(&headers)?,
+        id: service.parse_idempotency_key(&headers).await?,
         kind: select_request_kind(body.standing),
         amount: body.amount,
         memo: parse_memo(body.memo, "memo")?,
-        lifetime: body.expires_in_seconds.map(Duration::from_secs),
+        lifetime: select_lifetime(body.expires_in_seconds, body.expires_at_ms),
     };
-    Ok(Json(json!(service.wallet.create_request(terms).await?)))
+    Ok(Json(json!(
+        service.wallet.create_request_while_polling(terms).await?
+    )))
 }
 
 async fn get_request(
@@ -360,42 +398,32 @@ async fn stream_incoming(
     query: Result<Query<CursorQuery>, QueryRejection>,
 ) -> Result<Response, HttpError> {
     const NAME: &str = "Last-Event-ID";
-    let after_sequence = match headers.get(NAME) {
+    let cursor = match headers.get(NAME) {
         Some(value) => (String::from_utf8_lossy(value.as_bytes()).parse())
             .map_err(HttpError::from_field(NAME))?,
         None => query?.after,
     };
-    let query = HistoryQuery {
-        after_sequence,
-        max_entry_count: Some(MAX_PAGE_SIZE),
-        is_incoming_only: true,
-    };
     let permit = acquire_permit(&service.stream_permits)?;
+    // The first page is read before the response starts, so that a wrong cursor gets its status.
+    let page = service.feed.read_page(cursor, true).await?;
     let pages = stream::try_unfold(
-        (service, query, permit),
-        |(mut service, mut query, permit)| async move {
-            loop {
-                let entries = service.wallet.list_history(query).await?;
-                if let Some(last_entry) = entries.last() {
-                    query.after_sequence = last_entry.sequence;
-                    let events = entries.into_iter().map(|entry| {
-                        let event = Event::default()
-                            .event("payment")
-                            .id(entry.sequence.to_string());
-                        Ok::<_, WalletError>(event.data(json!(entry).to_string()))
-                    });
-                    return Ok::<_, WalletError>(Some((
-                        stream::iter(events),
-                        (service, query, permit),
-                    )));
-                }
-                if service.sync_states.changed().await.is_err() {
+        (service, cursor, page, permit),
+        |(mut service, cursor, mut page, permit)| async move {
+            while page.is_empty() {
+                page = service.feed.read_page(cursor, true).await?;
+                if page.is_empty() && service.sync_states.changed().await.is_err() {
                     return Ok(None);
                 }
             }
+            let state = (service, page[page.len() - 1].0, Vec::new(), permit);
+            let events = page.into_iter().map(|(cursor, entry)| {
+                let event = Event::default().event("payment").id(cursor.to_string());
+                Ok::<_, WalletError>(event.data(json!(entry).to_string()))
+            });
+            Ok::<_, WalletError>(Some((stream::iter(events), state)))
         },
     );
-    Ok(Sse::new(pages.try_flatten())
-        .keep_alive(KeepAlive::default())
-        .into_response())
+    let events = Sse::new(pages.try_flatten()).keep_alive(KeepAlive::default());
+    // Without this header, nginx holds the events until its buffer is full.
+    Ok(([("X-Accel-Buffering", "no")], events).into_response())
 }

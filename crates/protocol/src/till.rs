@@ -1,0 +1,83 @@
+//! The key of a till, which issues a shop's invoices and reads only their payments.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use zeroize::{Zeroize, ZeroizeOnDrop};
+
+use crate::{
+    address::{Address, TextForm},
+    chain::ShardId,
+    digest::derive_secret,
+    encryption::OutputScanner,
+    field::FieldElement,
+    keys::{Diversifier, SpendingKey, ViewingKey},
+    note::Nullifier,
+};
+
+/// Rule TILL-2: derives a till's addresses and opens their payments. Only the shop can spend those.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Zeroize, ZeroizeOnDrop)]
+pub struct TillSecret {
+    seed: [u8; 32],
+    /// The `owner` of all the till's addresses.
+    pub owner: FieldElement,
+}
+
+/// Rule TILL-1: everything that a till knows of its shop.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TillKey {
+    pub shard: ShardId,
+    pub secret: TillSecret,
+    /// No earlier block concerns the till.
+    pub start_timestamp_ms: u64,
+    /// The shop publishes it to retire the till.
+    pub retirement_nullifier: Nullifier,
+}
+
+crate::impl_redacted_debug!(TillSecret, TillKey);
+
+impl TextForm for TillKey {
+    const PREFIX: &'static str = "sntill";
+    const KIND: &'static str = "till key";
+}
+
+/// Returns the diversifier with which `shop` spends the notes of the till with `till_index`.
+pub fn derive_owner_diversifier(shop: &ViewingKey, till_index: u32) -> Diversifier {
+    Diversifier(*derive_secret(
+        "shardnote 2 till owner diversifier",
+        &[&shop.outgoing_key, &till_index.to_le_bytes()],
+    ))
+}
+
+impl TillSecret {
+    /// Returns the secret of the till with `till_index`.
+    pub fn derive(shop: &ViewingKey, till_index: u32) -> Self {
+        Self {
+            seed: *derive_secret(
+                "shardnote 2 till secret",
+                &[&shop.outgoing_key, &till_index.to_le_bytes()],
+            ),
+            owner: shop.derive_owner(derive_owner_diversifier(shop, till_index)),
+        }
+    }
+
+    /// Returns keys that are independent of the shop's. The till uses their incoming key and their
+    /// diversifier key. They own nothing, because every address has [`Self::owner`] instead.
+    pub fn derive_local_keys(&self) -> SpendingKey {
+        SpendingKey::from_seed(&derive_secret("shardnote 2 till seed", &[&self.seed]))
+    }
+
+    /// Returns the till's address with `diversifier`.
+    pub fn derive_address(&self, shard: ShardId, diversifier: Diversifier) -> Address {
+        Address {
+            owner: self.owner,
+            ..self
+                .derive_local_keys()
+                .viewing_key()
+                .derive_address(shard, diversifier)
+        }
+    }
+
+    /// Returns the scanner that opens the payments to the till's addresses.
+    pub fn create_scanner(&self) -> OutputScanner {
+        OutputScanner::with_fixed_owner(self.derive_local_keys().viewing_key(), self.owner)
+    }
+}

@@ -1,0 +1,55 @@
+//! The tills of a shop, and the retirement of a till.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use shardnote_protocol::{field::FieldElement, note::Nullifier, text::Memo};
+
+use super::{Store, sql::Blob};
+use crate::error::Result;
+
+/// What the ledger has established about one till. It holds no key.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Till {
+    pub index: u32,
+    pub name: Memo,
+    /// The `owner` of all its addresses.
+    pub owner: FieldElement,
+    pub retirement_nullifier: Nullifier,
+    pub added_at_ms: u64,
+    pub retirement: Option<Retirement>,
+}
+
+/// The end of a till.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Retirement {
+    pub retired_at_ms: u64,
+    /// The shop does not scan later blocks and seals with the till's key.
+    pub scan_end_ms: u64,
+}
+
+impl Store<'_> {
+    /// Returns the shop's tills by index.
+    pub fn list_tills(&self) -> Result<Vec<Till>> {
+        self.sql
+            .query_rows("SELECT till FROM tills ORDER BY till_index", &[], |row| {
+                row.get_blob(0)
+            })
+    }
+
+    pub fn write_till(&self, till: &Till) -> Result<()> {
+        self.sql.execute_statement(
+            "INSERT OR REPLACE INTO tills VALUES (?1, ?2)",
+            &[&till.index, &Blob(till)],
+        )
+    }
+
+    /// Tells whether this wallet is a till that has seen its retirement.
+    pub fn is_retired(&self) -> Result<bool> {
+        self.sql
+            .has_row("SELECT 1 FROM sync_state WHERE is_retired", &[])
+    }
+
+    pub fn mark_retired(&self) -> Result<()> {
+        self.sql
+            .execute_statement("UPDATE sync_state SET is_retired = 1", &[])
+    }
+}
