@@ -23,7 +23,7 @@ const PEER_COUNT: usize = QUERY_OPERATOR_COUNT - 1;
 pub(crate) const TIMEOUT_EPOCH_COUNT: u32 = 3;
 /// The reply to a query takes a pass over a table, and can have megabytes.
 const DOWNLOAD_TIMEOUT_FACTOR: u32 = 5;
-/// If all gateways time out, the device's link is slow, and the timeout grows by this factor.
+/// If most gateways time out, the device's link is slow, and the timeout grows by this factor.
 const SLOW_LINK_TIMEOUT_FACTOR: u32 = 10;
 /// The timer of a call that follows tag lookups has this many ticks in an epoch.
 const CALL_TICKS_PER_EPOCH: u32 = 100;
@@ -96,6 +96,16 @@ fn require_operators(operator_count: usize) -> Result<()> {
     Ok(())
 }
 
+fn have_most_timed_out(error: &WalletError) -> bool {
+    let WalletError::GatewaysFailed { failures } = error else {
+        return false;
+    };
+    let timeouts = failures
+        .iter()
+        .filter(|failure| matches!(failure.fault, GatewayFault::Timeout(_)));
+    2 * timeouts.count() > failures.len()
+}
+
 impl OperatorPool {
     pub fn new(context: Context, network: &Network) -> Self {
         let operators = sort_operators(network, &context.account.viewing_key);
@@ -125,25 +135,17 @@ impl OperatorPool {
     where
         F: Future<Output = Result<T, AttemptError>>,
     {
-        let slow_timeout = self
-            .context
-            .get_epoch_duration(TIMEOUT_EPOCH_COUNT * SLOW_LINK_TIMEOUT_FACTOR);
-        loop {
-            match fail_over(self.context.gateways.list_by_preference(), &attempt).await {
-                Err(WalletError::GatewaysFailed { failures })
-                    if self.timeout() < slow_timeout
-                        && failures
-                            .iter()
-                            .filter(|failure| matches!(failure.fault, GatewayFault::Timeout(_)))
-                            .count()
-                            * 2
-                            > failures.len() =>
-                {
-                    self.lock_state().timeout = slow_timeout;
-                }
-                result => return result,
+        let fast_timeout = self.context.get_epoch_duration(TIMEOUT_EPOCH_COUNT);
+        let run_attempts = || fail_over(self.context.gateways.list_by_preference(), &attempt);
+        let mut result = run_attempts().await;
+        if self.timeout() == fast_timeout && result.as_ref().is_err_and(have_most_timed_out) {
+            self.lock_state().timeout = fast_timeout * SLOW_LINK_TIMEOUT_FACTOR;
+            result = run_attempts().await;
+            if result.is_err() {
+                self.lock_state().timeout = fast_timeout;
             }
         }
+        result
     }
 
     /// Runs `attempt` until a group of operators succeeds. It replaces a peer that is reported

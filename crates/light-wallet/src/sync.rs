@@ -2,10 +2,11 @@
 
 use std::ops::RangeInclusive;
 
+use shardnote_api::ApiError;
 use shardnote_pir::{Manifest, Scope};
 use shardnote_wallet_core::{
     backend::SyncProgress,
-    error::Result,
+    error::{GatewayFault, Result, WalletError},
     platform::Callback,
     store::{Store, SyncedBlock},
 };
@@ -21,6 +22,8 @@ use crate::{
     state::{LightState, ReadPosition, ScanStart, read_search},
     tables::TableReader,
 };
+
+const MAX_RESTART_COUNT: usize = 2;
 
 /// Runs the syncs of one wallet. Any number may run at once.
 #[derive(Clone)]
@@ -40,6 +43,26 @@ struct TableFindings {
 impl Synchronizer {
     /// Runs a complete sync. It commits as it goes, so an interrupted one resumes.
     pub async fn sync_completely(&self) -> Result<()> {
+        for _ in 0..MAX_RESTART_COUNT {
+            match self.read_to_checkpoint().await {
+                // Committing the closed days leaves less to read before the next window expires.
+                Err(error) if is_manifest_expired(&error) => self.read_closed_days().await?,
+                result => return result,
+            }
+        }
+        self.read_to_checkpoint().await
+    }
+
+    /// Reads the days that have ended. It reads no tail, so it never fails a transaction. A device
+    /// that scans has no closed days, and syncs completely.
+    pub async fn sync_closed_days(&self) -> Result<()> {
+        match self.read_position().await?.0 {
+            ReadPosition::Tables(_) => self.read_closed_days().await,
+            ReadPosition::Scan(_) => self.read_to_checkpoint().await,
+        }
+    }
+
+    async fn read_to_checkpoint(&self) -> Result<()> {
         let pool = &self.pool;
         let (position, read_block) = self.read_position().await?;
         let mut cursor = match position {
@@ -65,10 +88,9 @@ impl Synchronizer {
         }
     }
 
-    /// Reads the days that have ended. It reads no tail, so it never fails a transaction.
-    pub async fn sync_closed_days(&self) -> Result<()> {
+    async fn read_closed_days(&self) -> Result<()> {
         let (ReadPosition::Tables(mut cursor), _) = self.read_position().await? else {
-            return self.sync_completely().await;
+            return Ok(());
         };
         loop {
             let (mut checkpoint, manifest) = self
@@ -215,4 +237,14 @@ fn record_complete_sync(store: &Store, block: SyncedBlock) -> Result<()> {
         store.write_synced_block(block)?;
     }
     Ok(())
+}
+
+/// Operators answer queries on the window of a manifest only for a limited time.
+fn is_manifest_expired(error: &WalletError) -> bool {
+    let WalletError::GatewaysFailed { failures } = error else {
+        return false;
+    };
+    failures
+        .iter()
+        .any(|failure| matches!(failure.fault, GatewayFault::Api(ApiError::NotFound { .. })))
 }

@@ -5,7 +5,8 @@ use std::{
     cell::Cell,
     fs,
     io::{BufRead, BufReader},
-    process::Stdio,
+    panic::{AssertUnwindSafe, catch_unwind},
+    process::{Command, Stdio},
     sync::mpsc::{self, TryRecvError},
     thread,
     time::{Duration, Instant},
@@ -15,7 +16,7 @@ use nix::{
     sys::signal::{Signal, kill},
     unistd::Pid,
 };
-use serde_json::Value;
+use serde_json::{Value, json};
 use shardnote_protocol::{
     amount::Amount,
     request::{PaymentUri, TagKey},
@@ -27,7 +28,7 @@ use crate::{
 };
 
 const FEE: u64 = 1;
-const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
+const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// The wallet is on shard 1, like `neighbor`. `shop` is on shard 0.
 struct Member<'a> {
@@ -177,7 +178,7 @@ impl Member<'_> {
         });
         let results = [(); 2].map(|()| {
             self.receive_payment(&request);
-            receiver.recv_timeout(RECOVERY_TIMEOUT)
+            receiver.recv_timeout(WAIT_TIMEOUT)
         });
         watcher.kill().unwrap();
         watcher.wait().unwrap();
@@ -186,6 +187,82 @@ impl Member<'_> {
                 .into_iter()
                 .all(|line| line.unwrap().contains("received 2.00 for request gifts"))
         );
+    }
+
+    fn serve_invoice_and_payment(&self) {
+        let root = self.devnet.root.path();
+        let mut server = build_command(root, "wallet --dir phone serve --listen 127.0.0.1:0")
+            .stderr(Stdio::piped())
+            .spawn()
+            .unwrap();
+        let mut lines = BufReader::new(server.stderr.take().unwrap())
+            .lines()
+            .map_while(Result::ok);
+        let url = lines
+            .find_map(|line| Some(line.strip_prefix("Listening on ")?.to_owned()))
+            .unwrap();
+        let token = fs::read_to_string(root.join("phone/api-token")).unwrap();
+        let call = |path: &str, body: Option<Value>| -> Value {
+            let mut curl = Command::new("curl");
+            curl.args([
+                "--silent",
+                "--noproxy",
+                "*",
+                "--oauth2-bearer",
+                token.trim(),
+                &format!("{url}/v1/{path}"),
+            ]);
+            if let Some(body) = body {
+                curl.args([
+                    "--header",
+                    "Idempotency-Key: http",
+                    "--json",
+                    &body.to_string(),
+                ]);
+            }
+            serde_json::from_slice(&curl.output().unwrap().stdout).unwrap()
+        };
+        let result = catch_unwind(AssertUnwindSafe(|| {
+            self.receive_payment(&get_text(
+                &call("requests", Some(json!({ "amount": "2.00" }))),
+                "uri",
+            ));
+            self.wait_until("the invoice is paid", || {
+                call("requests/http", None)["status"] == "paid"
+            });
+            call(
+                "payments",
+                Some(json!({ "to": self.neighbor, "amount": "1.00" })),
+            )
+        }));
+        server.kill().unwrap();
+        server.wait().unwrap();
+        assert_eq!(result.unwrap()["status"], "settled");
+        self.add_to_balance(-100 - FEE as i64);
+    }
+
+    fn wait_until(&self, description: &str, is_met: impl Fn() -> bool) {
+        let started_at = Instant::now();
+        while !is_met() {
+            assert!(
+                started_at.elapsed() < WAIT_TIMEOUT,
+                "timed out waiting until {description}"
+            );
+            thread::sleep(self.devnet.open().epoch());
+        }
+    }
+
+    /// Replaces the ledger with its copy from before the wallet's first payment.
+    fn sync_with_replaced_history(&self) {
+        let root = self.devnet.root.path();
+        self.devnet.run("devnet down --dir net");
+        fs::remove_dir_all(root.join("net")).unwrap();
+        fs::rename(root.join("old-net"), root.join("net")).unwrap();
+        self.devnet.run("devnet up --dir net");
+        let request = get_text(&self.run("phone", "address"), "address");
+        self.devnet
+            .run(&format!("devnet fund --dir net --to {request} --amount 10"));
+        assert_error(root, "wallet --dir phone balance", "conflicting history");
     }
 
     fn recover_payment_with_wrong_tag(&self) {
@@ -270,19 +347,13 @@ impl Member<'_> {
         );
         assert_eq!(refusal["error_code"], "chain_behind", "{refusal}");
         self.devnet.run("devnet up --dir net");
-        let started_at = Instant::now();
-        while !build_command(root, "status --network net/network.toml")
-            .output()
-            .unwrap()
-            .status
-            .success()
-        {
-            assert!(
-                started_at.elapsed() < RECOVERY_TIMEOUT,
-                "chain={chain} has not recovered"
-            );
-            thread::sleep(self.devnet.open().epoch());
-        }
+        self.wait_until("the network is healthy", || {
+            build_command(root, "status --network net/network.toml")
+                .output()
+                .unwrap()
+                .status
+                .success()
+        });
         self.verify_balances(&["phone", "backup"]);
     }
 
@@ -317,6 +388,16 @@ impl Member<'_> {
 #[test]
 fn light_wallet_is_exact_on_every_device() {
     let devnet = TestDevnet::start_with_gateways(5);
+    devnet.run("devnet down --dir net");
+    assert!(
+        Command::new("cp")
+            .args(["-a", "net", "old-net"])
+            .current_dir(devnet.root.path())
+            .status()
+            .unwrap()
+            .success()
+    );
+    devnet.run("devnet up --dir net");
     let created =
         devnet.run("wallet --dir phone create --light --network net/network.toml --shard 1");
     let member = Member {
@@ -345,6 +426,7 @@ fn light_wallet_is_exact_on_every_device() {
         member.pay_from_copies();
         member.wait_for_invoice_of_view_only_copy();
         member.watch_payment();
+        member.serve_invoice_and_payment();
         member.recover_payment_with_wrong_tag();
         member.pay_while_operator_is_paused();
         member.pay_while_chain_is_down("zone-0");
@@ -358,4 +440,5 @@ fn light_wallet_is_exact_on_every_device() {
             .len()
             > 10
     );
+    member.sync_with_replaced_history();
 }

@@ -24,7 +24,7 @@ use shardnote_protocol::{
 };
 
 use crate::{
-    harness::World,
+    harness::{EPOCH, World},
     ledger::{Ledger, list_effects},
 };
 
@@ -37,6 +37,8 @@ pub enum Fault {
     Unreachable,
     /// It accepts calls and never answers.
     Silent,
+    /// It answers after 4 epochs.
+    Slow,
     CorruptAnswers,
     OtherTables,
     /// It serves the home shard's checkpoint at this height.
@@ -81,6 +83,9 @@ impl MemoryGateway {
             .world
             .record_call(self.operator_index, method, request.len());
         tokio::time::sleep(ROUND_TRIP_TIME).await;
+        if fault == Some(Fault::Slow) {
+            tokio::time::sleep(4 * EPOCH).await;
+        }
         match fault {
             Some(Fault::Unreachable) => Err(ApiError::Unreachable {
                 detail: "connection refused".into(),

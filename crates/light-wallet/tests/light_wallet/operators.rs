@@ -5,7 +5,7 @@ use shardnote_wallet_core::PaymentStatus::Settled;
 
 use crate::{
     gateway::Fault,
-    harness::{FEE, HOME_SHARD, REMOTE_SHARD, World},
+    harness::{EPOCH, FEE, HOME_SHARD, REMOTE_SHARD, World},
     ledger::OPERATOR_COUNT,
 };
 
@@ -90,4 +90,50 @@ async fn replaced_history_is_an_error() {
         new_world.wait_for_epochs(60).await;
     }
     assert_eq!(copy.read_history().await, ["incoming private 50 settled"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_link_extends_timeouts() {
+    let world = World::start().await;
+    let phone = world.create_funded_wallet(100).await;
+    world.set_all_faults(Some(Fault::Slow));
+    assert_eq!(
+        phone
+            .open_again()
+            .pay_member("rent", REMOTE_SHARD, 10)
+            .await,
+        Settled
+    );
+    assert_eq!(phone.open_again().sync_and_verify().await, 90 - FEE);
+}
+
+#[tokio::test(start_paused = true)]
+async fn sync_outlasts_window_of_its_manifest() {
+    let world = World::start().await;
+    let phone = world.create_funded_wallet(100).await;
+    world.save_traffic(20);
+    world
+        .pay_request(&phone.issue_request(Standing).await, 5)
+        .await;
+    world.take_calls();
+    let expire_window = async {
+        while !world.take_calls().iter().any(|call| call.method == "Query") {
+            tokio::time::sleep(EPOCH / 200).await;
+        }
+        for _ in 0..2 {
+            world.save_traffic(8);
+            world.skip_to_midnight(1, 400);
+        }
+    };
+    let (balance, expiry) = tokio::join!(
+        phone.sync_and_verify(),
+        tokio::time::timeout(EPOCH, expire_window)
+    );
+    assert_eq!((balance, expiry), (105, Ok(())));
+    assert!(
+        world
+            .take_calls()
+            .iter()
+            .any(|call| call.method == "GetManifest")
+    );
 }
