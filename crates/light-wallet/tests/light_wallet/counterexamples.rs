@@ -150,7 +150,11 @@ async fn payment_just_after_midnight_does_not_raise_limit_of_previous_day() {
     assert_eq!(phone.sync_and_verify().await, 5);
     let output = world.plan_income(2, &phone.issue_request(Standing).await, 7, world.day() - 1);
     world.save_transactions([world.build_transaction(REMOTE_SHARD, vec![output])]);
-    world.wait_for_epochs(2).await;
+    // Both payments leave the window, so each day has its own table.
+    for _ in 0..2 {
+        world.save_traffic(8);
+        world.wait_for_epochs(40).await;
+    }
     phone.verify_restore(12).await;
 }
 

@@ -16,7 +16,7 @@ use shardnote_wallet_core::{
 
 use crate::{
     gateway::Fault,
-    harness::{Device, FEE, HOME_SHARD, REMOTE_SHARD, World, build_options},
+    harness::{Device, EPOCH, FEE, HOME_SHARD, REMOTE_SHARD, World, build_options},
 };
 
 #[tokio::test(start_paused = true)]
@@ -205,4 +205,37 @@ async fn payroll_from_two_devices_sweeps_and_pays_each_wage_once() {
     tokio::join!(run_payroll(&phone), run_payroll(&tablet));
     assert_eq!(worker.sync_and_verify().await, 820);
     phone.verify_restore(phone.sync_and_verify().await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn sync_finds_refund_of_transaction_that_was_followed_until_saved() {
+    let world = World::start().await;
+    let phone = world.create_funded_wallet(100).await;
+    world.start_refunds(REMOTE_SHARD).await;
+    let payment = phone.build_payment("rent", REMOTE_SHARD, 90);
+    phone
+        .open_again()
+        .pay(&payment, &build_options(WaitTarget::Saved))
+        .await
+        .unwrap();
+    world.wait_for_epochs(3).await;
+    assert_eq!(phone.sync_and_verify().await, 100 - FEE);
+}
+
+#[tokio::test(start_paused = true)]
+async fn note_keeps_its_path_if_cursor_moves_during_its_sync() {
+    let world = World::start().await;
+    let phone = world.create_wallet().await;
+    world.save_income(HOME_SHARD, &phone.issue_request(Standing).await, 100);
+    let move_cursor = async {
+        tokio::time::sleep(EPOCH / 10).await;
+        world.save_traffic(40);
+        phone.open_again().issue_request(Standing).await;
+        assert!(
+            phone.read_history().await.is_empty(),
+            "the sync has already ended"
+        );
+    };
+    assert_eq!(tokio::join!(phone.sync_and_verify(), move_cursor).0, 100);
+    assert_eq!(phone.pay_member("rent", HOME_SHARD, 90).await, Settled);
 }

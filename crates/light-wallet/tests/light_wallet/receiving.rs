@@ -38,11 +38,13 @@ async fn one_sync_finds_many_payments_of_one_payer_and_of_many() {
         phone.issue_request(Standing).await,
         phone.issue_request(Standing).await,
     );
+    for _ in 0..40 {
+        let outputs = (0..15).map(|_| world.plan_income(0, &wage_request, 1, world.day()));
+        world.save_transactions([world.build_transaction(REMOTE_SHARD, outputs.collect())]);
+    }
     for payer_index in 0..50 {
-        let mut outputs =
-            Vec::from_iter((0..12).map(|_| world.plan_income(0, &wage_request, 1, world.day())));
-        outputs.push(world.plan_income(payer_index, &shared_request, 1000, world.day()));
-        world.save_transactions([world.build_transaction(REMOTE_SHARD, outputs)]);
+        let output = world.plan_income(payer_index, &shared_request, 1000, world.day());
+        world.save_transactions([world.build_transaction(REMOTE_SHARD, vec![output])]);
         world.save_traffic(1);
     }
     world.wait_for_epochs(2).await;
