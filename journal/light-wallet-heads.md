@@ -1,0 +1,76 @@
+# Light wallets with a head note
+
+This replaces the design of [light-wallet.md](light-wallet.md).
+
+## Problem
+
+Trials of the first light wallet under default settings gave wrong answers:
+
+| Trial | Result | Cause |
+|---|---|---|
+| A vendor is paid 30 times | It showed 6 | A sync had a fixed size |
+| A copy of a wallet that holds 69.99 | It showed 169.99, and paid one id twice | No table shows nullifiers, so a copy took the other's change for income |
+| A backup from before an invoice | It missed the payment | The lookups depended on local counters |
+| One of 4 gateways, or the zone, is down | No payment completed | A payment needed a query |
+| A restore after a year | 740 GB (extrapolated) | It scanned the ledger |
+
+## Options
+
+Only the chosen option of each row was built.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| How a copy learns of spends | A nullifier table: 2 billion entries a year. Refusing a second copy: a lost phone's backup is one | Every transaction spends the previous change, whose memo lists the other inputs. It limits a wallet to one transaction at a time |
+| More payments than a sync holds | A backlog: the balance is wrong until the user acts | Further rounds. The entry gateway learns a volume class |
+| Storage | A key-value store of its own, which would repeat notes, history, ids and payroll matching | The core's store, with 9 more tables |
+| A sync and a payment at once | A lock between processes: a paused process blocks the others | Either commits first. Complete tree groups never change, so one more path connects the two checkpoints |
+
+## Changes to the modelled rules
+
+The rules were first checked in an abstract model, without cryptography, paths or operators. The code differs from that design as
+follows. None of these changes adds anything to the ledger.
+
+| # | Change | Reason |
+|---|---|---|
+| 1 | A request's diversifier is a 48-bit nonce and a 32-bit MAC of its key index, instead of 80 random bits (TAG-5) | A restored device must also see that a hit used another request's tag key |
+| 2 | A restored device starts issuing in the middle of each gap | It repeated the tag keys of unpaid requests. Now the first 8 standing requests and 16 invoices differ from those of the original. Two restores still collide |
+| 3 | `address` keeps its index until that is used, and then takes the next by TAG-4. Its nonce is zero | The lowest unused index may already belong to a named request |
+| 4 | Head counters are kept for each day, and every day is searched from its own counter | A clock correction (BLOCK-2) can make a later head's day earlier. The wallet could not have paid until the wrong date |
+| 5 | Every round fills its free capacity, in proportion to each sequence's length so far. A match beyond the limits is ignored | A wage at standing index 9 needs 11 further lookups, more than the second round's 8 |
+| 6 | The second round is cut to 8 lookups, instead of growing | It leaves two visible classes |
+| 7 | A sync's checkpoint must reach the heights that its peers report, and is fetched again if not | An entry gateway that lags by less than 3 epochs would hide a settled payment. It costs a second manifest on a busy ledger |
+| 8 | After a wrong reply, the wallet omits each peer before the entry gateway | It shares the scan wallet's failover, and shows its IP address to fewer operators |
+| 9 | A payment whose checkpoint looks old asks 2 more gateways | Otherwise a stalled entry gateway supplies an expired anchor. A device with a clock that is ahead always asks them |
+| 10 | A transaction that stays pending for 15 epochs causes a sync | Gateways could withhold a conflict until the anchor expired |
+| 11 | Half of a check's lookups rotate through all tags. A sync follows 8 epochs without a successful check, not each failed check. No message reports a hit that leaves the window unread | The window holds 30 epochs, so rotation also finds the invoices of other devices. The sync every 300 epochs finds the rest |
+| 12 | A disclosure carries no counter. The verifier tries 32,768 for each day | Disclosures keep their format |
+| 13 | A recovery leaves notes that are worth at most the fee, and stores the others before it spends them | Dust would cost fees. After an interruption only that device shows the notes, until it spends them |
+| 14 | A note that is found after the head that lists it becomes income, and reduces that head's `recovered` entry | The history then equals that of a restore |
+| 15 | Applied notes are remembered by 8 bytes of their nullifier, and a head's memo omits dummy inputs | One table serves both lookups |
+| 16 | The first day is the day before the earlier of the checkpoint's and the device's time | A chain that is dated ahead would hide the first payments from a restore |
+| 17 | The `Decided` event also proves that no earlier epoch holds the batch | A gateway could have named a later epoch, which makes the payment's disclosure invalid |
+
+## Wrong guesses
+
+- Equal shares of a round's free capacity seemed enough. With 1,000 paid invoices, each invoice's next counters took nearly all of
+  it, and the search needed 26 rounds. With shares by length it needs at most 8.
+- A conflict seemed certain to be reported. When the mock gateway withheld it, a stale device waited for 120 epochs and then failed
+  the payment. That led to change 10.
+- About 1 in 300 random schedules failed because operators dropped the manifest's window during a sync. A sync now commits the closed
+  days and starts again.
+- The named tests seemed to cover the rules. Of 14 bugs planted one at a time, 4 passed all of them: no delay after midnight, no
+  lookup of undecided heads, only the first occurrence group, and no connecting path. Each now fails a test.
+
+## Measurements
+
+On a 32-core machine with a load average of 60 to 200 from other jobs, so no times are given. The first three rows use simulated
+time, real queries and witness checks without proofs. The first two come from temporary instrumentation.
+
+| | Result |
+|---|---|
+| SQLite instructions for the 11th, 101st and 301st payment, with as many incoming ones | 3,285, 3,312 and 3,288 |
+| Memory of an open wallet in `MemoryStorage`, over 1,000 copies | 174 KiB |
+| Calls of one payment through the library | 2, to one gateway |
+| `light_wallet_is_exact_on_every_device` with 5 rounds, real binaries and real proofs | Every balance exact |
+
+No test yet runs a light wallet across a clock correction.
