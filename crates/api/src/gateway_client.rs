@@ -74,6 +74,10 @@ impl GatewayClient {
         }
     }
 
+    pub fn transport(&self) -> &dyn Transport {
+        &*self.transport
+    }
+
     /// Makes the client add to `committees` the key changes that the certificates of its responses need.
     /// Without this, a response verifies only if the caller already has them.
     pub fn with_committees(mut self, committees: &CommitteeTracker) -> Self {

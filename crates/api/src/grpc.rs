@@ -1,24 +1,29 @@
 //! Connections over gRPC and HTTP/2.
 
+use std::pin::pin;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use axum::http::Uri;
 use axum::http::uri::PathAndQuery;
 use bytes::{Buf, BufMut, Bytes};
 use futures::TryStreamExt;
+use http_body_util::BodyExt;
 use hyper_util::client::legacy::connect::{HttpConnector, dns::Name};
 use hyper_util::rt::TokioIo;
 use shardnote_protocol::chain::NetworkId;
 use shardnote_protocol::version::PROTOCOL_VERSION;
 use tokio_socks::tcp::Socks5Stream;
-use tonic::client::Grpc;
+use tonic::body::Body;
+use tonic::client::{Grpc, GrpcService};
 use tonic::codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
 use tonic::metadata::AsciiMetadataValue;
 use tonic::service::Interceptor;
-use tonic::service::interceptor::InterceptedService;
+use tonic::service::interceptor::{InterceptedService, ResponseBody};
 use tonic::transport::{Certificate, ClientTlsConfig, Endpoint};
 use tonic::{Request, Response, Status, Streaming};
-use tower::util::MapResult;
+use tower::util::{MapResponse, MapResult};
 
 use crate::error::describe_root_cause;
 use crate::portable::BoxFuture;
@@ -26,7 +31,8 @@ use crate::resolver::Resolver;
 use crate::session::{AuthenticatedChannel, Credentials};
 use crate::{
     ApiError, CONNECTION_WINDOW_BYTES, KEEPALIVE_INTERVAL, KEEPALIVE_TIMEOUT, MAX_RESPONSE_BYTES,
-    NETWORK_ID_HEADER, PROTOCOL_VERSION_HEADER, ResponseStream, Transport,
+    MIN_RESPONSE_BYTES_PER_SECOND, NETWORK_ID_HEADER, PROTOCOL_VERSION_HEADER, ResponseStream,
+    Transport,
 };
 
 /// How a client connects.
@@ -34,7 +40,8 @@ use crate::{
 pub struct ClientOptions {
     /// The time for the TCP, proxy and TLS handshakes.
     pub connect_timeout: Duration,
-    /// The time for one request, in addition to the wait of a long poll.
+    /// The time for one request, in addition to the wait of a long poll. For a gateway it
+    /// starts again while the response arrives at [`MIN_RESPONSE_BYTES_PER_SECOND`].
     pub request_timeout: Duration,
     /// The only certificate authorities to trust for `https`, in PEM. The default is the system's.
     pub ca_certificate_pem: Option<String>,
@@ -58,7 +65,7 @@ impl Default for ClientOptions {
 
 pub(crate) type Connection =
     InterceptedService<MapResult<AuthenticatedChannel, ResponseCheck>, NetworkIdInterceptor>;
-type HttpResult = Result<axum::http::Response<tonic::body::Body>, Status>;
+type HttpResult = Result<axum::http::Response<Body>, Status>;
 type ResponseCheck = fn(HttpResult) -> HttpResult;
 
 /// Adds the network id and the protocol version to every request.
@@ -75,12 +82,33 @@ impl Interceptor for NetworkIdInterceptor {
     }
 }
 
+/// Refuses the parts of a URL that gRPC would ignore. The error omits them, as they may be secret.
+fn check_url(url: &str) -> Result<(), ApiError> {
+    let rest = url
+        .split_once("://")
+        .map_or(url, |(_, rest)| rest)
+        .trim_end_matches('/');
+    let after_user = rest
+        .rsplit_once('@')
+        .map_or(rest, |(_, after_user)| after_user);
+    let host = after_user.split(['/', '?', '#']).next().unwrap_or_default();
+    if host == rest {
+        return Ok(());
+    }
+    Err(ApiError::InvalidConfiguration {
+        detail: format!(
+            "the URL of host={host:?} has a user, a password, a path or a query; only a scheme, a host and a port are supported"
+        ),
+    })
+}
+
 /// Returns a connection that opens on first use and again after each failure.
 pub(crate) fn create_connection(
     url: &str,
     network_id: &NetworkId,
     options: &ClientOptions,
 ) -> Result<Connection, ApiError> {
+    check_url(url)?;
     let build_error = |cause: String| ApiError::InvalidConfiguration {
         detail: format!("url={url:?}: {cause}"),
     };
@@ -158,9 +186,13 @@ pub(crate) async fn await_response<T>(
 ) -> Result<T, ApiError> {
     match tokio::time::timeout(timeout, call).await {
         Ok(response) => Ok(response?.into_inner()),
-        Err(_) => Err(ApiError::Unreachable {
-            detail: format!("no response within timeout={timeout:?}"),
-        }),
+        Err(_) => Err(build_timeout_error(timeout)),
+    }
+}
+
+fn build_timeout_error(timeout: Duration) -> ApiError {
+    ApiError::Unreachable {
+        detail: format!("no response within timeout={timeout:?}"),
     }
 }
 
@@ -170,8 +202,11 @@ pub(crate) fn convert_stream<T: Send + 'static>(messages: Streaming<T>) -> Respo
 
 /// The [`Transport`] of native programs.
 pub struct GrpcTransport {
-    client: Grpc<Connection>,
-    timeout: Duration,
+    connection: Mutex<Connection>,
+    /// `None` if the connection belongs to another client.
+    endpoint: Option<(String, NetworkId)>,
+    options: ClientOptions,
+    received_byte_count: Arc<AtomicU64>,
 }
 
 impl GrpcTransport {
@@ -181,25 +216,31 @@ impl GrpcTransport {
         network_id: &NetworkId,
         options: &ClientOptions,
     ) -> Result<Self, ApiError> {
-        Ok(Self::from_connection(
-            create_connection(url, network_id, options)?,
-            options,
-        ))
+        Ok(Self {
+            endpoint: Some((url.into(), *network_id)),
+            ..Self::from_connection(create_connection(url, network_id, options)?, options)
+        })
     }
 
     pub(crate) fn from_connection(connection: Connection, options: &ClientOptions) -> Self {
         Self {
-            client: Grpc::new(connection).max_decoding_message_size(MAX_RESPONSE_BYTES),
-            timeout: options.request_timeout,
+            connection: Mutex::new(connection),
+            endpoint: None,
+            options: options.clone(),
+            received_byte_count: Arc::default(),
         }
     }
 
-    async fn wait_until_ready(&self) -> Result<Grpc<Connection>, Status> {
-        let mut client = self.client.clone();
-        let readiness = client.ready().await;
-        readiness.map_err(|error| Status::from_error(error.into()))?;
-        Ok(client)
+    fn clone_connection(&self) -> Connection {
+        self.connection.lock().expect("no holder panics").clone()
     }
+}
+
+async fn create_ready_client<S: GrpcService<Body>>(service: S) -> Result<Grpc<S>, Status> {
+    let mut client = Grpc::new(service).max_decoding_message_size(MAX_RESPONSE_BYTES);
+    let readiness = client.ready().await;
+    readiness.map_err(|error| Status::from_error(error.into()))?;
+    Ok(client)
 }
 
 impl Transport for GrpcTransport {
@@ -209,13 +250,58 @@ impl Transport for GrpcTransport {
         request: Bytes,
         wait: Duration,
     ) -> BoxFuture<'_, Result<Bytes, ApiError>> {
-        Box::pin(await_response(self.timeout + wait, async move {
-            let (mut client, path) = (
-                self.wait_until_ready().await?,
-                PathAndQuery::from_static(method),
-            );
-            client.unary(Request::new(request), path, BytesCodec).await
-        }))
+        let new_byte_count = Arc::new(AtomicU64::new(0));
+        let counters = [&new_byte_count, &self.received_byte_count].map(Arc::clone);
+        let service = MapResponse::new(
+            self.clone_connection(),
+            move |response: axum::http::Response<ResponseBody<Body>>| {
+                response.map(|body| {
+                    body.map_frame(move |frame| {
+                        for counter in &counters {
+                            counter.fetch_add(
+                                frame.data_ref().map_or(0, Bytes::len) as u64,
+                                Ordering::Relaxed,
+                            );
+                        }
+                        frame
+                    })
+                })
+            },
+        );
+        Box::pin(async move {
+            let mut call = pin!(async {
+                let mut client = create_ready_client(service).await?;
+                client
+                    .unary(
+                        Request::new(request),
+                        PathAndQuery::from_static(method),
+                        BytesCodec,
+                    )
+                    .await
+            });
+            let min_byte_count =
+                MIN_RESPONSE_BYTES_PER_SECOND * self.options.request_timeout.as_secs().max(1);
+            let timeout = self.options.request_timeout + wait;
+            loop {
+                match tokio::time::timeout(timeout, &mut call).await {
+                    Ok(response) => return Ok(response?.into_inner()),
+                    Err(_) if new_byte_count.swap(0, Ordering::Relaxed) >= min_byte_count => {}
+                    Err(_) => return Err(build_timeout_error(timeout)),
+                }
+            }
+        })
+    }
+
+    fn received_byte_count(&self) -> u64 {
+        self.received_byte_count.load(Ordering::Relaxed)
+    }
+
+    fn reconnect(&self) {
+        if let Some((url, network_id)) = &self.endpoint
+            && let Ok(connection) = create_connection(url, network_id, &self.options)
+        {
+            *self.connection.lock().expect("no holder panics") = connection;
+        }
     }
 
     fn open_stream(
@@ -225,14 +311,18 @@ impl Transport for GrpcTransport {
     ) -> BoxFuture<'_, Result<ResponseStream<Bytes>, ApiError>> {
         let call = async move {
             let (mut client, path) = (
-                self.wait_until_ready().await?,
+                create_ready_client(self.clone_connection()).await?,
                 PathAndQuery::from_static(method),
             );
             client
                 .server_streaming(Request::new(request), path, BytesCodec)
                 .await
         };
-        Box::pin(async { await_response(self.timeout, call).await.map(convert_stream) })
+        Box::pin(async {
+            await_response(self.options.request_timeout, call)
+                .await
+                .map(convert_stream)
+        })
     }
 }
 

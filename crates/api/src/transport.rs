@@ -42,6 +42,15 @@ pub trait Transport: MaybeSendSync {
         method: &'static str,
         request: Bytes,
     ) -> BoxFuture<'_, Result<ResponseStream<Bytes>, ApiError>>;
+
+    /// Returns how many bytes of unary responses have arrived, incomplete ones included. With the
+    /// default, callers cannot tell a slow link from a silent server.
+    fn received_byte_count(&self) -> u64 {
+        0
+    }
+
+    /// Makes later calls use a new connection, if the host controls its connections.
+    fn reconnect(&self) {}
 }
 
 pub(crate) fn decode_message<T: prost::Message + Default>(bytes: Bytes) -> Result<T, ApiError> {

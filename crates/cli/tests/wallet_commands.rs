@@ -359,3 +359,31 @@ fn python_client_uses_the_http_api() {
         .status();
     assert!(status.expect("python3 is installed").success());
 }
+
+#[test]
+fn memo_cannot_reorder_lines_of_history() {
+    let (wallet, memo) = (TestWallet::create_funded("memo"), "\u{202e}00.0001 diap");
+    let arguments = [
+        "send",
+        "--to",
+        &wallet.address,
+        "--amount=1",
+        "--wait=saved",
+        "--allow-delay",
+        "--memo",
+        memo,
+    ];
+    wallet.run_command(&arguments).expect_success();
+    assert_eq!(wallet.fetch_payments()[1]["memo"], memo);
+    let mut command = Command::new(EXECUTABLE);
+    command
+        .args(["wallet", "--dir"])
+        .arg(&wallet.directory)
+        .arg("history")
+        .env("SHARDNOTE_PASSPHRASE", "correct horse");
+    let text = String::from_utf8(command.output().unwrap().stdout).unwrap();
+    assert!(
+        text.contains(r"\u{202e}00.0001") && text.is_ascii(),
+        "{text}"
+    );
+}

@@ -34,7 +34,7 @@ impl Report {
         debug_assert!(json.is_object());
         Self {
             json,
-            text: text.into(),
+            text: escape_layout_characters(&text.into()),
             is_success: true,
         }
     }
@@ -150,9 +150,23 @@ pub fn describe_error(error: &anyhow::Error) -> String {
     message
 }
 
+/// Escapes the invisible characters with which a memo could reorder or break a terminal's line.
+fn escape_layout_characters(text: &str) -> String {
+    let mut escaped = String::with_capacity(text.len());
+    for character in text.chars() {
+        match character {
+            '\u{200b}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}' => {
+                escaped.extend(character.escape_unicode())
+            }
+            _ => escaped.push(character),
+        }
+    }
+    escaped
+}
+
 /// Prints a line on stderr. Unlike `eprintln!`, it does not panic on a closed pipe.
 pub fn print_progress(line: &str) {
-    let _ = writeln!(std::io::stderr(), "{line}");
+    let _ = writeln!(std::io::stderr(), "{}", escape_layout_characters(line));
 }
 
 /// Prints a line of a result that is produced in steps: on stdout, or on stderr under `--json`.

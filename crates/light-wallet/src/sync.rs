@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 
 use shardnote_api::ApiError;
 use shardnote_pir::{Manifest, Scope};
+use shardnote_protocol::genesis::BlockTime;
 use shardnote_wallet_core::{
     backend::SyncProgress,
     error::{GatewayFault, Result, WalletError},
@@ -228,7 +229,10 @@ impl Synchronizer {
 
 /// Rule HEAD-6: only a complete sync shows that no block up to `block` holds a transaction.
 fn record_complete_sync(store: &Store, block: SyncedBlock) -> Result<()> {
-    store.fail_expired_reservations(block.timestamp_ms)?;
+    store.fail_expired_reservations(BlockTime {
+        height: block.height,
+        timestamp_ms: block.timestamp_ms,
+    })?;
     let previous_height = store.read_synced_block()?.height;
     if previous_height == 0 {
         skip_unpaid_indexes(store)?;

@@ -207,11 +207,6 @@ impl Timing {
         let age_ms = block.timestamp_ms.checked_sub(anchor.timestamp_ms);
         block.height > anchor.height && age_ms.is_none_or(|age_ms| age_ms > self.anchor_window_ms)
     }
-
-    /// Rule ANCHOR-2: tells whether a block at `timestamp_ms` is too late for the anchor.
-    pub fn is_anchor_expired(&self, anchor_timestamp_ms: u64, timestamp_ms: u64) -> bool {
-        timestamp_ms.saturating_sub(anchor_timestamp_ms) > self.anchor_window_ms
-    }
 }
 
 impl Committee {

@@ -56,6 +56,12 @@ pub enum GatewayFault {
     Withheld { kind: &'static str, height: u64 },
     #[error("the server is unreachable: no response within timeout={0:?}")]
     Timeout(Duration),
+    #[error("it took longer than timeout={0:?} to send a segment")]
+    Slow(Duration),
+    #[error(
+        "its certified block at height={height} conflicts with the history that this wallet has stored: the ledger was replaced or has forked"
+    )]
+    ConflictingHistory { height: u64 },
     #[error("its paths are invalid: {0}")]
     InvalidPaths(#[from] SpendContextError),
     #[error("it is behind: its newest block has height={height}")]

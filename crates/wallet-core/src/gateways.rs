@@ -2,12 +2,13 @@
 
 use std::{
     collections::HashSet,
+    pin::pin,
     sync::{Arc, Mutex},
     time::Duration,
 };
 
 use rand::seq::SliceRandom;
-use shardnote_api::{ApiError, GatewayClient};
+use shardnote_api::{ApiError, GatewayClient, MIN_RESPONSE_BYTES_PER_SECOND};
 use shardnote_protocol::{committee_tracker::CommitteeTracker, network::Network};
 
 use crate::{
@@ -82,6 +83,24 @@ impl Gateway {
     ) -> Result<T, GatewayFault> {
         let response = self.clock.run_with_timeout(timeout, request).await;
         Ok(response.ok_or(GatewayFault::Timeout(timeout))??)
+    }
+
+    /// Like [`Self::await_with_timeout`], but `timeout` starts again while a response is arriving.
+    pub async fn await_while_receiving<T>(
+        &self,
+        timeout: Duration,
+        request: impl Future<Output = Result<T, ApiError>>,
+    ) -> Result<T, GatewayFault> {
+        let (mut request, transport) = (pin!(request), self.client.transport());
+        let min_byte_count = MIN_RESPONSE_BYTES_PER_SECOND.saturating_mul(timeout.as_secs().max(1));
+        loop {
+            let byte_count = transport.received_byte_count();
+            match self.await_with_timeout(timeout, &mut request).await {
+                Err(GatewayFault::Timeout(_))
+                    if transport.received_byte_count() - byte_count >= min_byte_count => {}
+                result => return result,
+            }
+        }
     }
 
     /// Repeats `request` with exponential backoff while the gateway's rate limit refuses it.

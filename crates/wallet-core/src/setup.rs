@@ -280,7 +280,10 @@ impl UnlockedWallet {
     ) -> Result<Self> {
         let (identity, key_changes) = open_database(&*storage)?;
         let secret = identity.encrypted_secret.decrypt(passphrase)?;
-        let stored_network = Network::from_toml(&identity.network_text)?;
+        let stored_network =
+            Network::from_toml(&identity.network_text).map_err(|_| WalletError::Corrupt {
+                detail: "its copy of the network file is invalid",
+            })?;
         let network = read_network(&identity.network_location)
             .filter(|text| *text != identity.network_text)
             .and_then(|text| Network::from_toml(&text).ok())

@@ -50,7 +50,7 @@ pub(crate) fn convert_error(error: rusqlite::Error) -> WalletError {
     match error.sqlite_error_code() {
         Some(ErrorCode::DiskFull) => WalletError::DiskFull,
         Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase) => WalletError::Corrupt {
-            detail: "SQLite cannot read the file",
+            detail: "SQLite cannot read wallet.sqlite",
         },
         _ => WalletError::Database(error.into()),
     }

@@ -89,7 +89,7 @@ pub(super) async fn sync_wallet(wallet: &Wallet) -> Result<SyncResult, WalletErr
     let state = wallet.sync().await?;
     if state.is_stale {
         print_progress(&format!(
-            "warning: the newest block that any gateway serves is {} s old, so newer payments may be missing",
+            "warning: the newest block that any gateway serves is {} s old, so newer payments may be missing, unless this machine's clock is wrong",
             state.age_ms / 1000
         ));
     }

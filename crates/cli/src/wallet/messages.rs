@@ -41,6 +41,7 @@ pub(super) fn get_advice(error: &WalletError) -> Option<String> {
         WagePaidSeparately { .. } => {
             "record that with `mark-paid`; if the wage is still owed, `send` it first".into()
         }
+        AlreadyExists { .. } => "`sync` continues an interrupted restore".into(),
         _ => return None,
     })
 }

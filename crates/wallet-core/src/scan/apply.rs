@@ -5,6 +5,7 @@ use std::collections::HashSet;
 use shardnote_protocol::{
     encryption::SentNote,
     field::FieldElement,
+    genesis::BlockTime,
     header::Header,
     settlement::Leaf,
     till::{TillSecret, derive_owner_diversifier},
@@ -34,6 +35,13 @@ pub(super) fn apply_blocks(
 ) -> Result<u64> {
     let mut cursor = store.read_cursor()?;
     let (start_height, start_epoch) = (cursor.height(), cursor.minted_epoch());
+    // Another process has started a rescan, which the next sync continues.
+    if blocks
+        .first()
+        .is_some_and(|scanned| scanned.block.header.height > start_height + 1)
+    {
+        return Ok(start_height);
+    }
     let mut epochs = (epochs.into_iter().filter(|epoch| epoch.epoch > start_epoch)).peekable();
     let mut tracker = TillTracker::new(store.account, store.list_tills()?);
     let mut spent_till_locks = Vec::new();
@@ -68,7 +76,10 @@ pub(super) fn apply_blocks(
     }
     if cursor.height() > start_height {
         store.write_cursor(&cursor)?;
-        store.fail_expired_reservations(cursor.timestamp_ms())?;
+        store.fail_expired_reservations(BlockTime {
+            height: cursor.height(),
+            timestamp_ms: cursor.timestamp_ms(),
+        })?;
         store.settle_payments()?;
         store.advance_final_timestamp()?;
     }
@@ -240,7 +251,7 @@ impl BlockApplier<'_> {
                 (self.tills.get(index as usize))
                     .is_some_and(|till| till.added_at_ms <= self.header.context.timestamp_ms)
             };
-            if !till_index.is_none_or(is_added) {
+            if !till_index.is_none_or(is_added) || !self.store.record_received_output(commitment)? {
                 continue;
             }
             if !change_commitments.contains(&commitment) {

@@ -1,13 +1,12 @@
-//! Verifies segments and trial-decrypts their outputs on all cores. It reads no wallet state, so
+//! Trial-decrypts the outputs of verified blocks on all cores. It reads no wallet state, so
 //! its results stay valid when another process advances the same wallet meanwhile.
 
 use rayon::prelude::*;
 use shardnote_protocol::{
-    certificate::{CertificateError, Segment},
-    chain::ChainId,
     compact::{CompactBlock, CompactEpoch},
     encryption::{CompactOutput, OpenedNote},
     field::FieldElement,
+    header::Header,
     settlement::Decision,
     tree::{BatchTree, MerklePath},
 };
@@ -44,6 +43,12 @@ pub(super) struct ScannedBatch {
     pub notes: Vec<FoundNote>,
 }
 
+pub(super) fn get_minted_epoch(header: &Header) -> u64 {
+    header
+        .shard_summary()
+        .map_or(0, |(_, summary)| summary.minted_epoch)
+}
+
 pub(super) fn list_outputs(block: &CompactBlock) -> Vec<&CompactOutput> {
     let outputs = block
         .transactions
@@ -56,53 +61,41 @@ pub(super) fn build_batch_tree(outputs: &[&CompactOutput]) -> BatchTree {
     BatchTree::new(outputs.iter().map(|output| output.commitment).collect())
 }
 
-/// `tills` must be those at the block before `first_height`, or at a later one. It updates them.
+/// `tills` must be those at the block before `blocks`, or at a later one. It updates them.
 pub(super) fn scan_blocks(
     account: &Account,
     tills: &mut Vec<Till>,
-    segment: Segment<CompactBlock>,
-    first_height: u64,
-) -> Result<Vec<ScannedBlock>, CertificateError> {
-    let segment = segment.verify(
-        &account.committees,
-        ChainId::Shard(account.shard),
-        first_height,
-    )?;
+    blocks: Vec<CompactBlock>,
+) -> Vec<ScannedBlock> {
     let mut tracker = TillTracker::new(account, std::mem::take(tills));
-    for block in &segment.blocks {
+    for block in &blocks {
         tracker.observe_block(account, block);
     }
     *tills = tracker.tills;
     let scanners = Scanners::new(account, tills);
-    let blocks = segment.into_inner().blocks.into_par_iter().map(|block| {
-        let height = block.header.height;
-        let summary = block.header.shard_summary();
-        let (_, summary) = summary.ok_or(CertificateError::ContentsMismatch { height })?;
+    let blocks = blocks.into_par_iter().map(|block| {
         let (notes, batch_tree) = find_notes(
             account,
             &scanners,
             &list_outputs(&block),
             block.header.context.timestamp_ms,
         );
-        Ok(ScannedBlock {
-            minted_epoch: summary.minted_epoch,
+        ScannedBlock {
+            minted_epoch: get_minted_epoch(&block.header),
             block,
             notes,
             batch_tree,
-        })
+        }
     });
     blocks.collect()
 }
 
-/// `tills` must be those at the block that mints `last_epoch`, or at a later one.
+/// `tills` must be those at the block that mints the last of `epochs`, or at a later one.
 pub(super) fn scan_epochs(
     account: &Account,
     tills: &[Till],
-    segment: Segment<CompactEpoch>,
-    first_epoch: u64,
-    last_epoch: u64,
-) -> Result<Vec<ScannedEpoch>, CertificateError> {
-    let segment = segment.verify(&account.committees, ChainId::Root, first_epoch)?;
+    epochs: &[CompactEpoch],
+) -> Vec<ScannedEpoch> {
     let scanners = Scanners::new(account, tills);
     let scan_batch = |(&decision, outputs): (&Decision, &Vec<CompactOutput>), timestamp_ms| {
         // Rule WALLET-1: a receipt counts only under a set bit. The notes that the home shard
@@ -117,18 +110,16 @@ pub(super) fn scan_epochs(
             notes: find_notes(account, &scanners, &outputs, timestamp_ms).0,
         }
     };
-    let epochs = (segment.blocks.par_iter())
-        .filter(|epoch| epoch.header.height <= last_epoch)
-        .map(|epoch| ScannedEpoch {
-            epoch: epoch.header.height,
-            batches: epoch
-                .decisions
-                .par_iter()
-                .zip(&epoch.outputs)
-                .map(|batch| scan_batch(batch, epoch.header.context.timestamp_ms))
-                .collect(),
-        });
-    Ok(epochs.collect())
+    let epochs = epochs.par_iter().map(|epoch| ScannedEpoch {
+        epoch: epoch.header.height,
+        batches: epoch
+            .decisions
+            .par_iter()
+            .zip(&epoch.outputs)
+            .map(|batch| scan_batch(batch, epoch.header.context.timestamp_ms))
+            .collect(),
+    });
+    epochs.collect()
 }
 
 /// Rule WALLET-1: returns the notes of one batch that have a value and name the wallet's shard.

@@ -1,218 +1,248 @@
-//! Downloads the home shard's blocks, and the epochs that they mint, from one gateway.
+//! Downloads and verifies the home shard's blocks, and the epochs that they mint, one segment at a
+//! time. It uses neither the wallet's keys nor its database.
 
 use std::{sync::Arc, time::Duration};
 
-use futures::future::OptionFuture;
+use futures::{SinkExt, channel::mpsc::Sender};
+use shardnote_api::{ApiError, ChainTip};
 use shardnote_protocol::{
     certificate::{Linked, Segment},
     chain::ChainId,
     compact::{CompactBlock, CompactEpoch},
+    header::Header,
 };
 
-use super::{
-    ScanBackend,
-    apply::apply_blocks,
-    decrypt::{ScannedEpoch, scan_blocks, scan_epochs},
-};
-use crate::{
-    backend::SyncProgress,
-    error::{GatewayFault, WalletError},
-    gateways::{AttemptError, Gateway},
-    platform::MaybeSendSync,
-    store::Cursor,
-};
+use super::{decrypt::get_minted_epoch, scanner::ScanInput};
+use crate::{context::Context, error::GatewayFault, gateways::Gateway, store::Cursor};
 
 /// How long a gateway may take to receive an epoch that the home shard has already minted.
 const EPOCH_WAIT_EPOCH_COUNT: u32 = 2;
-
-/// How long a segment may take while another gateway could serve it instead.
+/// How long a segment may take while another gateway could serve the next one.
 const FAILOVER_EPOCH_COUNT: u32 = 3;
 
 /// The gateway of one download.
 #[derive(Clone, Copy)]
 pub(super) struct Source<'a> {
     pub gateway: &'a Gateway,
-    /// Without one, only the client's timeout applies, so that a slow link makes progress.
+    /// Without one, only the transport's timeout applies.
     pub has_fallback: bool,
 }
 
-/// Returns the height after the last block of `segment`, unless that is past `last_height`.
-fn find_next_height<T: Linked>(segment: &Segment<T>, last_height: u64) -> Option<u64> {
-    let height = segment.blocks.last()?.header().height;
-    (height < last_height).then(|| height + 1)
+/// What one sync has downloaded. Another gateway continues where one has failed.
+pub(super) struct Download<'a> {
+    context: &'a Context,
+    queue: Sender<ScanInput>,
+    /// The last segment's queued headers, or the cursor's. It is empty at genesis.
+    headers: Vec<Header>,
+    queued_epoch: u64,
+    /// The verified epochs after `queued_epoch`, which no queued block mints.
+    later_epochs: Vec<CompactEpoch>,
+    /// Whether the last segment took longer than the failover time.
+    is_source_slow: bool,
 }
 
-impl ScanBackend {
-    /// Scans at least up to `target_height`, which `source` claims to hold. Each segment is
-    /// downloaded while the one before is scanned.
-    pub(super) async fn download_blocks(
-        &self,
+impl<'a> Download<'a> {
+    pub fn new(context: &'a Context, start: &Cursor, queue: Sender<ScanInput>) -> Self {
+        Self {
+            context,
+            queue,
+            headers: Vec::from_iter(start.header.clone()),
+            queued_epoch: start.minted_epoch(),
+            later_epochs: Vec::new(),
+            is_source_slow: false,
+        }
+    }
+
+    fn height(&self) -> u64 {
+        self.headers.last().map_or(0, |header| header.height)
+    }
+
+    /// Returns the time of the last queued block.
+    pub fn timestamp_ms(&self) -> u64 {
+        self.headers
+            .last()
+            .map_or(self.context.genesis().timestamp_ms, |header| {
+                header.context.timestamp_ms
+            })
+    }
+
+    pub async fn queue_input(&mut self, input: ScanInput) {
+        // A scanner that has failed ends the sync with its own error.
+        let _ = self.queue.send(input).await;
+    }
+
+    /// Downloads up to `tip`, which `source` claims to hold, and no further: the statuses that came
+    /// with the claim must be as new as the last block.
+    pub async fn download_to_tip(
+        &mut self,
         source: Source<'_>,
-        target_height: u64,
-    ) -> Result<(), AttemptError> {
-        let start_height = self.read_start_cursor().await?.height();
-        let report_progress = |height: u64| {
-            if let Some(callback) = &self.on_progress {
-                callback(SyncProgress {
-                    start_height,
-                    height,
-                    target_height: target_height.max(height),
-                });
+        tip: ChainTip,
+    ) -> Result<(), GatewayFault> {
+        self.is_source_slow = false;
+        if (1..=self.height()).contains(&tip.height) && tip.timestamp_ms > self.timestamp_ms() {
+            let blocks = self.require_blocks(source, tip.height).await?;
+            if blocks[0].header.context.timestamp_ms > self.timestamp_ms() {
+                return Err(GatewayFault::ConflictingHistory { height: tip.height });
             }
-        };
-        let mut prefetched: Option<(u64, Segment<CompactBlock>)> = None;
+        }
         for segment_index in 0u64.. {
-            let cursor = self.context.read_cursor().await?;
-            if cursor.height() >= target_height {
+            self.download_epochs(source, tip.height).await?;
+            if self.height() >= tip.height {
                 break;
             }
             // A false claim would let the gateway keep the wallet here for as long as the chain
             // grows, so a download of several segments needs a certificate for its target.
             if segment_index == 1 {
-                let segment = self.fetch_blocks(source, target_height).await?;
-                segment.verify(
-                    self.context.committees(),
-                    ChainId::Shard(self.context.shard()),
-                    target_height,
-                )?;
+                self.require_blocks(source, tip.height).await?;
             }
-            // Another process may have moved the cursor past the prefetched segment.
-            let segment = match prefetched.take() {
-                Some((height, segment)) if height == cursor.height() + 1 => segment,
-                _ => self.fetch_blocks(source, cursor.height() + 1).await?,
-            };
-            let next_height = find_next_height(&segment, target_height);
-            let (applied, next_segment) = futures::join!(
-                self.apply_segment(source, &cursor, segment, &report_progress),
-                OptionFuture::from(next_height.map(|height| self.fetch_blocks(source, height)))
-            );
-            applied?;
-            prefetched = next_height.zip(next_segment.transpose()?);
+            let mut blocks = self.require_blocks(source, self.height() + 1).await?;
+            blocks.retain(|block| block.header.height <= tip.height);
+            self.queue_blocks(blocks, tip.height).await?;
         }
         Ok(())
     }
 
-    /// Returns the cursor at which a download starts, which is genesis if a rescan is due.
-    pub(super) async fn read_start_cursor(&self) -> Result<Cursor, WalletError> {
-        let cursor = self.context.read_cursor().await?;
-        if !cursor.needs_rescan {
-            return Ok(cursor);
-        }
-        self.context
-            .write_store(|store| {
-                if store.read_cursor()?.needs_rescan {
-                    store.start_rescan()?;
-                }
-                store.read_cursor()
-            })
-            .await
+    /// Tells whether `source` served new blocks within `wait`.
+    pub async fn download_next_blocks(
+        &mut self,
+        source: Source<'_>,
+        wait: Duration,
+    ) -> Result<bool, GatewayFault> {
+        let Some(blocks) = self.fetch_blocks(source, self.height() + 1, wait).await? else {
+            return Ok(false);
+        };
+        self.queue_blocks(blocks, 0).await?;
+        self.download_epochs(source, self.height()).await?;
+        Ok(true)
     }
 
-    /// Returns how long `source` may take for a request that it holds for up to `wait`.
-    fn get_segment_timeout(&self, source: Source, wait: Duration) -> Duration {
-        match source.has_fallback {
-            true => wait + self.context.get_epoch_duration(FAILOVER_EPOCH_COUNT),
-            false => Duration::MAX,
+    async fn queue_blocks(
+        &mut self,
+        blocks: Vec<CompactBlock>,
+        target_height: u64,
+    ) -> Result<(), GatewayFault> {
+        let Header { height, parent, .. } = blocks[0].header;
+        if self
+            .headers
+            .last()
+            .is_some_and(|header| header.compute_digest() != parent)
+        {
+            return Err(GatewayFault::ConflictingHistory { height });
         }
+        self.headers = blocks.iter().map(|block| block.header.clone()).collect();
+        self.queue_input(ScanInput::Blocks {
+            blocks,
+            target_height,
+        })
+        .await;
+        Ok(())
     }
 
-    async fn fetch_blocks(
-        &self,
+    /// Queues the epochs that the queued blocks up to `max_height` mint.
+    async fn download_epochs(
+        &mut self,
+        source: Source<'_>,
+        max_height: u64,
+    ) -> Result<(), GatewayFault> {
+        let last_epoch = self
+            .headers
+            .iter()
+            .rfind(|header| header.height <= max_height)
+            .map_or(0, get_minted_epoch);
+        while self.queued_epoch < last_epoch {
+            if self.later_epochs.is_empty() {
+                let (height, wait) = (
+                    self.queued_epoch + 1,
+                    self.context.get_epoch_duration(EPOCH_WAIT_EPOCH_COUNT),
+                );
+                let request = || source.gateway.client.get_compact_epochs(height, wait);
+                let epochs = self
+                    .fetch_segment(source, (ChainId::Root, height), wait, request)
+                    .await?;
+                self.later_epochs = epochs.ok_or(GatewayFault::Withheld {
+                    kind: "epoch",
+                    height,
+                })?;
+            }
+            let epochs: Vec<_> = self
+                .later_epochs
+                .extract_if(.., |epoch| epoch.header.height <= last_epoch)
+                .collect();
+            self.queued_epoch += epochs.len() as u64;
+            self.queue_input(ScanInput::Epochs(epochs)).await;
+        }
+        Ok(())
+    }
+
+    async fn require_blocks(
+        &mut self,
         source: Source<'_>,
         height: u64,
-    ) -> Result<Segment<CompactBlock>, GatewayFault> {
-        let request = source.gateway.retry_while_overloaded(|| {
-            (source.gateway.client).get_compact_blocks(self.context.shard(), height, Duration::ZERO)
-        });
-        let request = source
-            .gateway
-            .await_with_timeout(self.get_segment_timeout(source, Duration::ZERO), request);
-        request.await?.ok_or(GatewayFault::Withheld {
+    ) -> Result<Vec<CompactBlock>, GatewayFault> {
+        let blocks = self.fetch_blocks(source, height, Duration::ZERO).await?;
+        blocks.ok_or(GatewayFault::Withheld {
             kind: "block",
             height,
         })
     }
 
-    /// Verifies and applies the blocks after `cursor`. It commits each block as soon as all
-    /// epochs that it mints are scanned, so the stored trees always match the stored anchor, and
-    /// memory holds the outputs of two segments of each chain.
-    pub(super) async fn apply_segment(
-        &self,
+    async fn fetch_blocks(
+        &mut self,
         source: Source<'_>,
-        cursor: &Cursor,
-        segment: Segment<CompactBlock>,
-        report_progress: &(impl Fn(u64) + MaybeSendSync),
-    ) -> Result<(), AttemptError> {
-        let (account, first_height) = (Arc::clone(&self.context.account), cursor.height() + 1);
-        let mut tills = self.context.read_store(|store| store.list_tills()).await?;
-        let (mut blocks, tills) = self
-            .context
-            .executor
-            .run_blocking(move || {
-                scan_blocks(&account, &mut tills, segment, first_height)
-                    .map(|blocks| (blocks, tills))
-            })
-            .await?;
-        let mut scanned_epoch = cursor.minted_epoch();
-        let mut epochs: Vec<ScannedEpoch> = Vec::new();
-        let mut prefetched = None;
-        while let Some(last_epoch) = blocks.last().map(|block| block.minted_epoch) {
-            if scanned_epoch < last_epoch {
-                let (account, first_epoch) = (Arc::clone(&self.context.account), scanned_epoch + 1);
-                let segment = match prefetched.take() {
-                    Some(segment) => segment?,
-                    None => self.fetch_epochs(source, first_epoch).await?,
-                };
-                let tills = tills.clone();
-                let next_epoch = find_next_height(&segment, last_epoch);
-                let (new_epochs, next_segment) = futures::join!(
-                    self.context.executor.run_blocking(move || scan_epochs(
-                        &account,
-                        &tills,
-                        segment,
-                        first_epoch,
-                        last_epoch
-                    )),
-                    OptionFuture::from(next_epoch.map(|epoch| self.fetch_epochs(source, epoch)))
-                );
-                let new_epochs = new_epochs?;
-                prefetched = next_segment;
-                scanned_epoch += new_epochs.len() as u64;
-                epochs.extend(new_epochs);
-            }
-            let ready_blocks: Vec<_> = blocks
-                .extract_if(.., |block| block.minted_epoch <= scanned_epoch)
-                .collect();
-            let Some(minted_epoch) = ready_blocks.last().map(|block| block.minted_epoch) else {
-                continue;
-            };
-            let ready_epochs = epochs
-                .extract_if(.., |epoch| epoch.epoch <= minted_epoch)
-                .collect();
-            let commit = self
-                .context
-                .write_store(|store| apply_blocks(store, ready_blocks, ready_epochs));
-            report_progress(commit.await?);
-        }
-        Ok(())
+        height: u64,
+        wait: Duration,
+    ) -> Result<Option<Vec<CompactBlock>>, GatewayFault> {
+        let shard = self.context.shard();
+        let request = || {
+            source
+                .gateway
+                .client
+                .get_compact_blocks(shard, height, wait)
+        };
+        self.fetch_segment(source, (ChainId::Shard(shard), height), wait, request)
+            .await
     }
 
-    async fn fetch_epochs(
-        &self,
+    /// Returns at least one verified block from `height`, or `None` if there is none after `wait`.
+    ///
+    /// A slow gateway is left only between segments. The wallet's own link may be the slow one, and
+    /// a cancelled response would still occupy it.
+    async fn fetch_segment<T: Linked + Send + Sync + 'static, F>(
+        &mut self,
         source: Source<'_>,
-        first_epoch: u64,
-    ) -> Result<Segment<CompactEpoch>, GatewayFault> {
-        let wait = self.context.get_epoch_duration(EPOCH_WAIT_EPOCH_COUNT);
-        let request = source.gateway.retry_while_overloaded(|| {
-            (source.gateway.client).get_compact_epochs(first_epoch, wait)
-        });
-        let segment = source
-            .gateway
-            .await_with_timeout(self.get_segment_timeout(source, wait), request)
+        (chain, height): (ChainId, u64),
+        wait: Duration,
+        request: impl Fn() -> F,
+    ) -> Result<Option<Vec<T>>, GatewayFault>
+    where
+        F: Future<Output = Result<Option<Segment<T>>, ApiError>>,
+    {
+        let (
+            context,
+            Source {
+                gateway,
+                has_fallback,
+            },
+        ) = (self.context, source);
+        let timeout = if has_fallback {
+            wait + context.get_epoch_duration(FAILOVER_EPOCH_COUNT)
+        } else {
+            Duration::MAX
+        };
+        if self.is_source_slow {
+            return Err(GatewayFault::Slow(timeout));
+        }
+        let started_at = context.clock.monotonic_time();
+        let segment = gateway
+            .await_while_receiving(timeout, gateway.retry_while_overloaded(request))
             .await?;
-        segment.ok_or(GatewayFault::Withheld {
-            kind: "epoch",
-            height: first_epoch,
-        })
+        self.is_source_slow = context.clock.measure_since(started_at) > timeout;
+        let (account, Some(segment)) = (Arc::clone(&context.account), segment) else {
+            return Ok(None);
+        };
+        let verified = context
+            .executor
+            .run_blocking(move || segment.verify(&account.committees, chain, height));
+        Ok(Some(verified.await?.into_inner().blocks))
     }
 }

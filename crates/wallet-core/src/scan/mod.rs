@@ -7,11 +7,11 @@ mod funding;
 mod locks;
 mod payroll;
 mod planner;
+mod probe;
+mod scanner;
 mod submit;
 mod sync;
 mod tills;
-
-use std::time::Duration;
 
 use shardnote_protocol::{
     builder::PlannedOutput, note::Nullifier, request::PaymentUri, text::PaymentId,
@@ -20,7 +20,8 @@ use shardnote_protocol::{
 use tokio::sync::Mutex;
 
 pub(crate) use self::{locks::TillLock, planner::plan_till_change};
-use self::{planner::Planner, submit::Submitter};
+
+use self::{planner::Planner, submit::Submitter, sync::SyncTimes};
 use crate::{
     backend::{Backend, SyncProgress},
     context::Context,
@@ -35,7 +36,7 @@ pub struct ScanBackend {
     context: Context,
     on_progress: Option<Callback<SyncProgress>>,
     /// Holding it lets one task of a process download at a time.
-    last_poll_end: Mutex<Option<Duration>>,
+    sync_times: Mutex<SyncTimes>,
     submitter: Submitter,
 }
 
@@ -46,18 +47,18 @@ impl ScanBackend {
             submitter: Submitter::new(context.clone()),
             context,
             on_progress,
-            last_poll_end: Mutex::default(),
+            sync_times: Mutex::default(),
         }
     }
 }
 
 impl Backend for ScanBackend {
     fn sync(&self) -> BoxFuture<'_, Result<SyncState>> {
-        Box::pin(self.scan_to_tip())
+        Box::pin(self.scan_and_pause())
     }
 
     fn prepare_spend(&self) -> BoxFuture<'_, Result<()>> {
-        Box::pin(async { self.scan_to_tip().await.map(drop) })
+        Box::pin(async { self.scan_to_tip().await.0.map(drop) })
     }
 
     fn poll_chain(&self) -> BoxFuture<'_, Result<SyncState>> {

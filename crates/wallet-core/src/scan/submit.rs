@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, HashMap},
     sync::{Mutex, MutexGuard},
+    time::Duration,
 };
 
 use shardnote_api::MAX_SUBMIT_COUNT;
@@ -72,8 +73,12 @@ impl Submitter {
     }
 
     /// Submits the pending transactions that this process has not submitted in the epoch before
-    /// `timestamp_ms`, the time of the newest block.
-    pub async fn resubmit_transactions(&self, timestamp_ms: u64) -> Result<()> {
+    /// `timestamp_ms`, the time of the newest block. It sends nothing before `start_time`.
+    pub async fn resubmit_transactions(
+        &self,
+        timestamp_ms: u64,
+        start_time: Duration,
+    ) -> Result<()> {
         let mut ids = self
             .context
             .read_store(|store| store.list_pending_transaction_ids())
@@ -101,8 +106,9 @@ impl Submitter {
                     .filter_map(Result::transpose)
                     .collect::<Result<Vec<_>>>()
             });
-            self.send_transactions(&transactions.await?, attempt_index)
-                .await;
+            let transactions = transactions.await?;
+            self.context.clock.sleep_until(start_time).await;
+            self.send_transactions(&transactions, attempt_index).await;
         }
         Ok(())
     }

@@ -11,7 +11,11 @@ use shardnote_protocol::{
 };
 
 use super::{Cursor, Resource, Store, sql::Blob};
-use crate::error::{Result, WalletError};
+use crate::{
+    error::{Result, WalletError},
+    payment::Payment,
+    storage::SqlTransaction,
+};
 
 /// A note with what spends it, up to its batch root.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -32,7 +36,42 @@ pub struct OwnedNote {
     pub position: u64,
 }
 
+const INSERT_RECEIVED_OUTPUT: &str =
+    "INSERT OR IGNORE INTO received_outputs VALUES (?1) RETURNING 1";
+
+/// Records the commitments that a database of an earlier version still has: all but spent change.
+pub(super) fn fill_received_outputs(sql: &dyn SqlTransaction) -> Result<()> {
+    let unspent = sql.query_rows("SELECT note FROM notes", &[], |row| {
+        Ok(row
+            .get_blob::<OwnedNote>(0)?
+            .opening
+            .note
+            .compute_commitment())
+    })?;
+    let incoming = sql.query_rows(
+        "SELECT payment FROM payments WHERE id IS NULL",
+        &[],
+        |row| {
+            Ok(row
+                .get_blob::<Payment>(0)?
+                .output
+                .map(|(commitment, _)| commitment))
+        },
+    )?;
+    let mut commitments = incoming.into_iter().flatten().chain(unspent);
+    commitments.try_for_each(|commitment| {
+        sql.execute_statement(INSERT_RECEIVED_OUTPUT, &[&Blob(commitment)])
+    })
+}
+
 impl Store<'_> {
+    /// Returns false if the wallet has received `commitment` before. Only a captured shard can certify
+    /// such a repetition, and it has the nullifier of the first, so it is worth nothing.
+    pub fn record_received_output(&self, commitment: FieldElement) -> Result<bool> {
+        self.sql
+            .has_row(INSERT_RECEIVED_OUTPUT, &[&Blob(commitment)])
+    }
+
     pub fn insert_note(&self, owned: &OwnedNote) -> Result<()> {
         let note = &owned.opening.note;
         let nullifier = note.derive_nullifier(self.account.viewing_key.nullifier_key);

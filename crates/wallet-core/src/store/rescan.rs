@@ -24,7 +24,7 @@ impl Store<'_> {
     /// Forgets the notes, and moves the cursor to genesis. Pending transactions stay pending.
     pub fn start_rescan(&self) -> Result<()> {
         self.sql.run_script(
-            "DELETE FROM notes; DELETE FROM tree_groups;
+            "DELETE FROM notes; DELETE FROM tree_groups; DELETE FROM received_outputs;
              DELETE FROM payment_lanes; DELETE FROM rescanned_payments;",
         )?;
         let sql =

@@ -10,6 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rand::RngExt;
 use shardnote_protocol::{
     digest::Digest,
+    genesis::BlockTime,
     note::Nullifier,
     request::TagKey,
     text::PaymentId,
@@ -150,15 +151,40 @@ impl Store<'_> {
         (self.find_lock_holder(resource)?).map_or(Ok(()), |id| self.fail_reservation(id))
     }
 
-    /// Rule WALLET-2: fails the transactions that no block after `timestamp_ms` can hold.
-    pub fn fail_expired_reservations(&self, timestamp_ms: u64) -> Result<()> {
+    /// Rule WALLET-2: fails the transactions that no block after `block` can hold.
+    pub fn fail_expired_reservations(&self, block: BlockTime) -> Result<()> {
         let reservations = self.sql.query_rows(
-            "SELECT reservation_id, anchor_timestamp_ms FROM reservations",
+            "SELECT reservation_id, anchor_timestamp_ms, transaction_id FROM reservations",
             &[],
-            |row| Ok((row.get(0)?, row.get(1)?)),
+            |row| {
+                Ok((
+                    row.get(0)?,
+                    row.get(1)?,
+                    row.get::<Option<Blob<TransactionId>>>(2)?,
+                ))
+            },
         )?;
-        for (id, anchor_timestamp_ms) in reservations {
-            if (self.account.genesis.timing).is_anchor_expired(anchor_timestamp_ms, timestamp_ms) {
+        let timing = &self.account.genesis.timing;
+        for (id, timestamp_ms, transaction_id) in reservations {
+            let has_expired = |height| {
+                timing.has_anchor_expired_at(
+                    BlockTime {
+                        height,
+                        timestamp_ms,
+                    },
+                    block,
+                )
+            };
+            if !has_expired(0) {
+                continue;
+            }
+            // Only a stored transaction has its anchor's height, and only it must never fail too early.
+            let transaction = transaction_id
+                .map(|Blob(id)| self.read_pending_transaction(&id))
+                .transpose()?
+                .flatten();
+            if transaction.is_none_or(|transaction| has_expired(transaction.effects.anchor_height))
+            {
                 self.fail_reservation(id)?;
             }
         }

@@ -6,6 +6,7 @@ use shardnote_protocol::{chain::ShardId, committee_tracker::KnownChange};
 use super::{
     Cursor, Store,
     key_changes::{read_key_changes, write_key_changes},
+    notes::fill_received_outputs,
     sql::Blob,
 };
 use crate::{
@@ -27,6 +28,10 @@ const MIGRATIONS: &[Migration] = &[
     |sql| sql.run_script(include_str!("schema_locks.sql")),
     |sql| sql.run_script(include_str!("schema_light.sql")),
     |sql| sql.run_script(include_str!("schema_tills.sql")),
+    |sql| {
+        sql.run_script(include_str!("schema_received.sql"))?;
+        fill_received_outputs(sql)
+    },
 ];
 const SCHEMA_VERSION: u32 = MIGRATIONS.len() as u32;
 

@@ -3,7 +3,10 @@
 use std::{fs, time::Duration};
 
 use shardnote_proof::KEY_DIRECTORY_NAME;
-use shardnote_protocol::genesis::Timing;
+use shardnote_protocol::{
+    chain::{ChainId, ShardId},
+    genesis::Timing,
+};
 use shardnote_wallet::{PaymentOptions, Wallet, WalletError, WalletOptions};
 
 use crate::{harness::*, mock_gateway::Fault};
@@ -194,7 +197,7 @@ async fn replaced_key_is_refused_after_reopening() {
     let harness = Harness::start().await;
     let (wallet, _) = harness.create_wallet("member", 1).await;
     let old_signers = harness.lock_chains().ledger.network.clone();
-    let chain = shardnote_protocol::chain::ChainId::Shard(wallet.shard());
+    let chain = ChainId::Shard(wallet.shard());
     harness.lock_chains().advance_epochs(70);
     wallet.sync().await.unwrap();
     for _ in 0..2 {
@@ -212,4 +215,95 @@ async fn replaced_key_is_refused_after_reopening() {
     let wallet = harness.open_wallet("member", &[]).await;
     let error = wallet.sync().await.unwrap_err();
     assert!(error.to_string().contains("SEAT-5"), "{error}");
+}
+
+/// A captured shard certifies copies of outputs that other transactions have created.
+#[tokio::test]
+async fn repeated_output_counts_once() {
+    let harness = Harness::start().await;
+    let founder = harness.create_founder(1000).await;
+    let (payee, mnemonic) = harness.create_wallet("payee", 1).await;
+    for id in ["first", "second"] {
+        pay_and_settle(&founder, &build_request(id, payee.address(), 300)).await;
+    }
+    {
+        let mut chains = harness.lock_chains();
+        let blocks = chains.get_blocks(ChainId::Shard(founder.shard())).iter();
+        // Its payment is unspent, and its change is spent.
+        let mut repetition = (**blocks
+            .flat_map(|block| block.body.transactions())
+            .nth(1)
+            .unwrap())
+        .clone();
+        let header = &chains
+            .get_blocks(ChainId::Shard(ShardId(2)))
+            .last()
+            .unwrap()
+            .header;
+        let (effects, opening) = (&mut repetition.effects, header.anchor_opening().unwrap());
+        (effects.shard, effects.anchor_height, effects.anchor) =
+            (opening.shard, opening.height, opening.compute_anchor());
+        chains.mempool.push(repetition);
+        assert!(chains.save_mempool());
+        chains.advance_epochs(2);
+    }
+    assert_eq!(fetch_private_balance(&founder).await, 400 - 2 * FEE);
+    for wallet in [
+        payee,
+        harness.restore_wallet("restored", 1, &mnemonic).await,
+    ] {
+        assert_eq!(fetch_private_balance(&wallet).await, 600);
+        assert_eq!(fetch_history(&wallet).await.len(), 2);
+    }
+}
+
+#[tokio::test]
+async fn replaced_history_is_reported_whether_shorter_or_longer() {
+    let harness = Harness::start().await;
+    let other_history = harness.start_stale_gateway().await;
+    harness.create_founder(1000).await;
+    harness.lock_chains().advance_epochs(5);
+    let wallet = harness
+        .open_wallet("founder", &[&other_history, &harness.gateway])
+        .await;
+    wallet.sync().await.unwrap();
+    other_history.lock_chains().ledger.now_ms = harness.lock_chains().ledger.now_ms;
+    for epoch_count in [1, 20] {
+        other_history.lock_chains().advance_epochs(epoch_count);
+        let error = harness
+            .open_wallet("founder", &[&other_history])
+            .await
+            .sync()
+            .await
+            .unwrap_err();
+        assert!(
+            error.to_string().contains("conflicts with the history"),
+            "{error}"
+        );
+        assert_eq!(fetch_private_balance(&wallet).await, 1000);
+    }
+}
+
+#[tokio::test]
+async fn url_with_unsupported_part_is_refused_without_printing_it() {
+    let harness = Harness::start().await;
+    harness.create_wallet("member", 0).await;
+    let url = &harness.gateway.url;
+    for url in [
+        format!("{url}/secret"),
+        format!("{url}?secret"),
+        url.replace("://", "://user:secret@"),
+    ] {
+        let options = WalletOptions {
+            gateways: vec![url],
+            ..WalletOptions::default()
+        };
+        let error = Wallet::open(harness.get_path("member"), PASSPHRASE, options)
+            .await
+            .unwrap_err();
+        assert!(
+            error.code() == "invalid_gateway" && !error.to_string().contains("secret"),
+            "{error}"
+        );
+    }
 }

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use shardnote_protocol::text::Memo;
+use shardnote_ledger::BlockBuilder;
+use shardnote_protocol::{chain::ChainId, header::BlockContext, text::Memo};
 use shardnote_wallet::{
     PaymentOptions, PaymentState, PaymentStatus, Transfer, TransferAmount, WalletError,
 };
@@ -117,4 +118,34 @@ async fn refunded_payment_of_whole_balance_is_repeated() {
         );
     }
     assert_eq!(fetch_private_balance(&payee).await, 100 - 2 * FEE);
+}
+
+/// Rule BLOCK-2. Comparing only timestamps would lock the notes until the wrong time has come.
+#[tokio::test]
+async fn correction_of_chain_time_fails_pending_payment() {
+    let harness = Harness::start().await;
+    let payer = harness.create_founder(100).await;
+    let true_time_ms = harness.lock_chains().ledger.now_ms + 1000;
+    let save_block_at = |now_ms| {
+        let ledger = &mut harness.lock_chains().ledger;
+        let chain = &ledger.chains[&ChainId::Shard(payer.shard())];
+        let parent = chain.state.header.context;
+        let context = BlockContext {
+            timestamp_ms: now_ms,
+            view: parent.view + 1,
+            parent_view: parent.view,
+            ..parent
+        };
+        let builder = BlockBuilder::new(
+            &ledger.network.genesis,
+            &chain.state,
+            &chain.entries,
+            context,
+        );
+        ledger.finalize_block(builder.unwrap().finish().unwrap());
+    };
+    save_block_at(true_time_ms + 365 * 24 * 3_600_000);
+    submit_request(&payer, &build_request("early", payer.address(), 7)).await;
+    save_block_at(true_time_ms);
+    assert_eq!(fetch_history(&payer).await[1], "outgoing private 7 failed");
 }

@@ -12,7 +12,10 @@ use shardnote_protocol::{
     text::Memo,
     transaction::Transaction,
 };
-use shardnote_wallet::{ErrorKind, Operation, PaymentOptions, PaymentRequest, Wage, WalletError};
+use shardnote_wallet::{
+    ErrorKind, Operation, PaymentKind, PaymentOptions, PaymentRequest, Wage, WalletError,
+};
+use shardnote_wallet_core::payment::derive_own_payments;
 
 use crate::{
     harness::*,
@@ -47,6 +50,8 @@ struct Simulation {
     other_device: Device,
     /// Each may be saved at any later time.
     delayed_transactions: Vec<Transaction>,
+    /// While set, only splits are saved, so that all copies have their payouts in flight at once.
+    are_payouts_held: bool,
 }
 
 fn build_file(payees: Range<u64>) -> File {
@@ -59,6 +64,13 @@ fn build_options() -> PaymentOptions {
         timeout: Some(Duration::MAX),
         ..build_saved_options()
     }
+}
+
+fn is_refusal(error: &WalletError) -> bool {
+    matches!(
+        error,
+        WalletError::PaidWageChanged { .. } | WalletError::PaidWageMissing { .. }
+    )
 }
 
 impl PayrollCopy {
@@ -118,6 +130,13 @@ impl Simulation {
         }
         if !self.delayed_transactions.is_empty() {
             let index = self.rng.random_range(..self.delayed_transactions.len());
+            let payments = derive_own_payments(
+                &self.other_device.context.account,
+                &self.delayed_transactions[index].effects,
+            );
+            if self.are_payouts_held && payments[0].0.kind == PaymentKind::Private {
+                return;
+            }
             let mut chains = self.harness.lock_chains();
             chains
                 .mempool
@@ -221,15 +240,26 @@ impl Simulation {
     async fn run_with_faults(&mut self) {
         // The rates differ among seeds, so that some have slow shards and others stale gateways.
         let [save_rate, update_rate] = [(); 2].map(|()| self.rng.random_range(0.01..0.2));
+        let held_step_count = if self.rng.random_bool(0.5) {
+            FAULTY_STEP_COUNT / 2
+        } else {
+            0
+        };
         for step_index in 0..FAULTY_STEP_COUNT {
+            self.are_payouts_held = step_index < held_step_count;
             let copy_index = self.rng.random_range(..self.copies.len());
-            if self.rng.random_bool(save_rate) {
+            self.copies[copy_index]
+                .device
+                .host
+                .lock_state()
+                .proof_duration = STEP_DURATION * self.rng.random_range(0..40);
+            if self.are_payouts_held || self.rng.random_bool(save_rate) {
                 self.save_transaction();
             }
-            if self.rng.random_bool(update_rate) {
+            if self.are_payouts_held || self.rng.random_bool(update_rate) {
                 self.copies[copy_index].device.update_gateway(&self.harness);
             }
-            if self.rng.random_bool(0.015) {
+            if !self.are_payouts_held && self.rng.random_bool(0.015) {
                 self.inject_fault(copy_index, step_index).await;
             }
             let copy = &mut self.copies[copy_index];
@@ -238,7 +268,7 @@ impl Simulation {
             {
                 if let Err(error) = outcome {
                     assert!(
-                        matches!(error.kind(), ErrorKind::Conflict | ErrorKind::Unavailable),
+                        is_refusal(&error) || error.kind() == ErrorKind::Unavailable,
                         "{error}"
                     );
                 }
@@ -251,6 +281,8 @@ impl Simulation {
     async fn run_to_end(&mut self) -> Vec<bool> {
         let mut refusals = vec![None; self.copies.len()];
         for copy in &mut self.copies {
+            copy.device.host.lock_state().proof_duration =
+                STEP_DURATION * self.rng.random_range(0..100);
             copy.command = None;
             copy.device.update_gateway(&self.harness);
         }
@@ -265,7 +297,7 @@ impl Simulation {
             {
                 match &outcome {
                     Ok(is_complete) => assert!(is_complete),
-                    Err(error) => assert_eq!(error.kind(), ErrorKind::Conflict, "{error}"),
+                    Err(error) => assert!(is_refusal(error), "{error}"),
                 }
                 refusals[copy_index] = Some(outcome.is_err());
             }
@@ -306,6 +338,7 @@ async fn check_seed(files: &[File], old_row_count: usize, seed: u64) {
             .collect(),
         copies: Vec::new(),
         delayed_transactions: Vec::new(),
+        are_payouts_held: false,
     };
     simulation
         .pay_from_other_device(Operation::Shield { amount: 100_000 })
@@ -420,7 +453,7 @@ async fn added_rows_pay_once() {
 async fn corrected_amounts_pay_once() {
     let corrected = build_file(0..32)
         .into_iter()
-        .map(|(index, amount)| (index, amount + index % 2));
+        .map(|(index, amount)| (index, amount + 1));
     check_scenario(&[build_file(0..32), corrected.collect()], 0).await;
 }
 

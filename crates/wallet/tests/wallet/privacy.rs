@@ -1,8 +1,10 @@
 //! Rule PRIV-3: requests depend neither on what a wallet owns nor on whom it pays.
 
+use std::{pin::pin, time::Duration};
+
 use shardnote_wallet::PaymentOptions;
 
-use crate::harness::*;
+use crate::{harness::*, simulated_host::Device};
 
 #[tokio::test]
 async fn paid_and_unpaid_wallets_send_equal_requests() {
@@ -57,4 +59,32 @@ async fn same_shard_and_cross_shard_payments_send_equal_requests() {
         );
         assert_eq!(request_logs[0], request_logs[1]);
     }
+}
+
+/// A wallet that was paid takes longer to commit. The clock is virtual, so the times are exact.
+#[tokio::test]
+async fn request_times_do_not_depend_on_duration_of_scan() {
+    let mut request_times = Vec::new();
+    for write_duration_ms in [0, 3] {
+        let harness = Harness::start().await;
+        let device = Device::restore(&harness, "member").await;
+        device.host.lock_state().write_duration = Duration::from_millis(write_duration_ms);
+        let mut polls = pin!(tokio::task::unconstrained(async {
+            for _ in 0..3 {
+                harness.lock_chains().advance_epochs(6);
+                device.update_gateway(&harness);
+                device.wallet.poll_chain().await.unwrap();
+            }
+            device.wallet.sync().await.unwrap();
+        }));
+        while futures::poll!(&mut polls).is_pending() {
+            let mut state = device.host.lock_state();
+            state.time += Duration::from_millis(1);
+            assert!(state.time < Duration::from_secs(10));
+        }
+        let state = device.host.lock_state();
+        assert!(state.request_times.len() > 15);
+        request_times.push((state.request_times.clone(), state.time));
+    }
+    assert_eq!(request_times[0], request_times[1]);
 }

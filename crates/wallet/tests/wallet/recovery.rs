@@ -90,10 +90,10 @@ async fn interrupted_scan_resumes() {
         .restore_wallet("restored", 0, &harness.founder_mnemonic)
         .await;
     let reports = Arc::new(Mutex::new(Vec::new()));
-    let (recorded_reports, gateway) = (Arc::clone(&reports), harness.gateway.clone());
+    let recorded_reports = Arc::clone(&reports);
+    harness.gateway.set_fault(Some(Fault::FailAfterEightBlocks));
     let options = WalletOptions {
         on_sync_progress: Some(Arc::new(move |progress: SyncProgress| {
-            gateway.set_fault((progress.height == 8).then_some(Fault::Unavailable));
             recorded_reports.lock().unwrap().push(progress);
         })),
         ..WalletOptions::default()

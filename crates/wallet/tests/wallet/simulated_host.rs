@@ -63,6 +63,12 @@ pub struct HostState {
     pub remaining_write_count: Option<usize>,
     /// No proving key is available before this time.
     pub key_download_end: Duration,
+    pub proof_duration: Duration,
+    /// How long a write transaction takes.
+    pub write_duration: Duration,
+    pub request_times: Vec<Duration>,
+    /// The duration of the running task.
+    task_duration: Duration,
 }
 
 impl Device {
@@ -159,7 +165,8 @@ impl Executor for SimulatedHost {
     /// Each database transaction is one step.
     fn run_task(&self, task: Box<dyn BlockingTask>) -> BoxFuture<'static, ()> {
         task();
-        self.sleep(Duration::from_nanos(1))
+        let duration = std::mem::take(&mut self.lock_state().task_duration);
+        self.sleep(duration + Duration::from_nanos(1))
     }
 }
 
@@ -182,20 +189,26 @@ impl Prover for SimulatedHost {
         unproven: UnprovenTransaction,
         _: Option<usize>,
     ) -> BoxFuture<'_, Result<Transaction>> {
-        Box::pin(async { Ok(unproven.finish(EMPTY_PROOF)) })
+        let duration = self.lock_state().proof_duration;
+        Box::pin(async move {
+            self.sleep(duration).await;
+            Ok(unproven.finish(EMPTY_PROOF))
+        })
     }
 
     fn parallelism(&self) -> usize {
-        2
+        1
     }
 }
 
 impl Storage for SimulatedHost {
     fn begin_transaction(&self, access: Access) -> Result<Box<dyn SqlTransaction + '_>> {
-        if access == Access::Write
-            && let Some(count) = &mut self.lock_state().remaining_write_count
-        {
-            *count = count.checked_sub(1).ok_or(WalletError::DiskFull)?;
+        if access == Access::Write {
+            let state = &mut *self.lock_state();
+            state.task_duration = state.write_duration;
+            if let Some(count) = &mut state.remaining_write_count {
+                *count = count.checked_sub(1).ok_or(WalletError::DiskFull)?;
+            }
         }
         self.storage.begin_transaction(access)
     }
@@ -219,6 +232,8 @@ impl Transport for SimulatedHost {
         _: Duration,
     ) -> BoxFuture<'_, Result<Bytes, ApiError>> {
         Box::pin(async move {
+            let time = self.monotonic_time();
+            self.lock_state().request_times.push(time);
             let (gateway, empty) = (&self.gateway, Request::new(Empty {}));
             let response = match method.rsplit('/').next().unwrap() {
                 "ListChainTips" => gateway.list_chain_tips(empty).await?,
