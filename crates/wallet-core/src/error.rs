@@ -306,6 +306,8 @@ pub enum WalletError {
     EmptyPayroll,
     #[error("a payroll is running in this wallet; wait for it to end")]
     PayrollInProgress,
+    #[error("the payroll's transactions expired before the shard saved them")]
+    PayrollStalled,
     #[error("{}", join_messages(errors))]
     InvalidWages { errors: Vec<RowError> },
     #[error("the one-time invoice is also on line {other_line_number}")]
@@ -453,6 +455,7 @@ impl WalletError {
             Self::NotDisclosable { .. } => (Conflict, "not_disclosable"),
             Self::InvalidDisclosure { .. } => (InvalidInput, "invalid_disclosure"),
             Self::EmptyPayroll => (InvalidInput, "empty_payroll"),
+            Self::PayrollStalled => (Unavailable, "payroll_stalled"),
             Self::PayrollInProgress => (Unavailable, "payroll_in_progress"),
             Self::InvalidWages { .. } => (InvalidInput, "invalid_wages"),
             Self::PaidMemoChanged { .. } => (Conflict, "paid_memo_changed"),

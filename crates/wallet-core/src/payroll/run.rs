@@ -120,7 +120,7 @@ pub(crate) async fn mark_wage_paid(
     }
 }
 
-/// Ends when nothing is due, or when no transaction has been saved for one anchor window.
+/// Ends when nothing is due. Fails if no transaction has been saved for one anchor window.
 async fn run_rounds(
     payer: &Payer,
     id: &PaymentId,
@@ -162,7 +162,7 @@ async fn run_rounds(
         if has_progress {
             progress_timestamp_ms = timestamp_ms;
         } else if timestamp_ms.abs_diff(progress_timestamp_ms) > timing.anchor_window_ms {
-            return Ok(());
+            return Err(WalletError::PayrollStalled);
         }
         let ids = run_batch(payer, jobs, options).await?.into_iter();
         let (payout_ids, split_ids): (Vec<_>, Vec<_>) = ids.partition(|other| other == id);
