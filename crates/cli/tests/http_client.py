@@ -122,7 +122,7 @@ def check_invoice(customer, shop):
     shop.call("POST", "/v1/requests", {"amount": "1"}, "order-1", expected_status=409)
     events = shop.open_stream()
     with ThreadPoolExecutor() as pool:
-        outcomes = list(pool.map(lambda _: customer.pay("/v1/payments", "tea", {"to": invoice["uri"]}), range(3)))
+        outcomes = list(pool.map(lambda key: customer.pay("/v1/payments", key, {"to": invoice["uri"]}), ["tea", "tea", '"tea"']))
     assert outcomes == [{"id": "tea", "amount": "12.50", "status": "settled"}] * 3
     customer.pay("/v1/payments", "tea-again", {"to": invoice["uri"]}, 409)
     cursor, payment = next(events)

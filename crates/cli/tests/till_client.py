@@ -1,4 +1,4 @@
-"""Runs a shop's till through a restore and two outages.
+"""Runs a shop's till through a restore and three outages.
 
 Usage: till_client.py SHARDNOTE
 The working directory holds a devnet with 2 shards in `net`.
@@ -139,6 +139,9 @@ def check_first_sale(till):
     assert till.call("POST", "/v1/requests", TERMS, '"order-1"')["uri"] == invoice["uri"]
     till.call("POST", "/v1/requests", TERMS, '"order-1', expected_status=400)
     till.call("POST", "/v1/requests", {**TERMS, "expires_in_seconds": 60}, "order-1", expected_status=409)
+    # Release 0.1.0 stored a quoted key with its quotes.
+    old_invoice = run_wallet("till", 'request --id "old"')
+    assert till.call("POST", "/v1/requests", {}, '"old"')["id"] == old_invoice["id"] == '"old"'
     assert run_wallet("shop", f"send --to {invoice['uri']}", expected_exit_code=1)["error_code"] == "own_invoice"
     with start_proxy(till) as proxy, start_wallet("till", "watch", "Watching") as watch:
         watch.stdout.close()
@@ -200,8 +203,12 @@ def check_interrupted_payment(till):
     wait_for_invoice(till, "order-2", lambda invoice: invoice["outcome"] == "paid")
 
 
-def check_lost_gateway(till):
-    assert not till.call("POST", "/v1/requests", TERMS, "order-3")["stale"]
+def check_stale_till(till):
+    till.call("POST", "/v1/requests", TERMS, "order-3")
+    with pause_chain("shard-1"), start_wallet("till", "watch", "warning: the newest block"):
+        invoice = wait_for_invoice(till, "order-3", lambda invoice: invoice["stale"] and "shard-1" in invoice["lagging_chains"])
+        assert invoice["outcome"] == "wait"
+    wait_for_invoice(till, "order-3", lambda invoice: not invoice["stale"])
     with pause_chain("gateway"):
         assert wait_for_invoice(till, "order-3", lambda invoice: invoice["stale"])["outcome"] == "wait"
 
@@ -221,7 +228,7 @@ def main():
             assert payment["id"] == till.call("GET", "/v1/payments")["payments"][1]["id"]
             replacement.call("GET", "/v1/incoming", headers={"Last-Event-ID": "99999"}, expected_status=400)
         assert run_wallet("shop", "balance")["private"] == "204.97"
-        check_lost_gateway(till)
+        check_stale_till(till)
 
 
 if __name__ == "__main__":

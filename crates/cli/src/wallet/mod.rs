@@ -7,6 +7,7 @@ mod parts;
 mod payments;
 mod payroll;
 mod payroll_file;
+mod poller;
 mod progress;
 mod recover;
 mod requests;

@@ -20,7 +20,9 @@ use shardnote_wallet::{
     HistoryQuery, Lifetime, Outcome, RequestEntry, RequestTerms, Wallet, generate_payment_id,
 };
 
-use super::{account::sync_or_read_stored_state, messages, results::build_report};
+use super::{
+    account::sync_or_read_stored_state, messages, poller::ChainPoller, results::build_report,
+};
 
 #[derive(Args)]
 pub(super) struct RequestArguments {
@@ -199,19 +201,9 @@ pub(super) async fn watch_payments(wallet: &Wallet) -> Result<Report> {
     print_progress("Watching for payments; press Ctrl-C to stop.");
     let mut payment_count = 0;
     let print_payments = async {
-        let mut is_failing = false;
+        let mut poller = ChainPoller::default();
         loop {
-            match wallet.poll_chain().await {
-                Err(error) if error.is_gateway_failure() => {
-                    if !std::mem::replace(&mut is_failing, true) {
-                        print_progress(&format!("warning: {error}"));
-                    }
-                }
-                result => {
-                    result?;
-                    is_failing = false;
-                }
-            }
+            poller.poll_chain(wallet).await?;
             for entry in wallet.list_history(query).await? {
                 let request = (entry.request_id.as_ref())
                     .map_or_else(String::new, |id| format!(" for request {id}"));

@@ -15,8 +15,10 @@ use shardnote_command::{
     output::{Report, print_progress},
     wait_for_signal,
 };
-use shardnote_wallet::{SyncState, Wallet};
+use shardnote_wallet::Wallet;
 use tokio::{net::TcpListener, sync::watch};
+
+use super::poller::ChainPoller;
 
 const TOKEN_VARIABLE: &str = "SHARDNOTE_API_TOKEN";
 const TOKEN_FILE_NAME: &str = "api-token";
@@ -49,8 +51,10 @@ impl ServeArguments {
         let token = load_token(directory)?;
         let listener = (TcpListener::bind(address).await)
             .with_context(|| format!("cannot listen on {address}"))?;
-        let (state_sender, sync_states) = watch::channel(wallet.sync().await?);
-        let router = routes::build_router(wallet.clone(), &token, sync_states);
+        // Rule TILL-3.
+        wallet.sync().await?;
+        let (poll_sender, poll_receiver) = watch::channel(());
+        let router = routes::build_router(wallet.clone(), &token, poll_receiver);
         let url = format!("http://{}", listener.local_addr()?);
         print_progress(&format!("Listening on {url}"));
         let sweeper = wallet.sweeper();
@@ -62,7 +66,7 @@ impl ServeArguments {
         // Every payment is stored before it is submitted, so stopping at any point is safe.
         tokio::select! {
             never = serve_router(listener, router, build_server_options()) => match never {},
-            result = follow_chain(&wallet, state_sender) => result?,
+            result = follow_chain(&wallet, poll_sender) => result?,
             never = sweeps => match never {},
             result = wait_for_signal() => result.map(drop)?,
         }
@@ -101,21 +105,10 @@ fn load_token(directory: &Path) -> Result<String> {
     Ok(token)
 }
 
-async fn follow_chain(wallet: &Wallet, states: watch::Sender<SyncState>) -> Result<()> {
-    let mut is_failing = false;
+async fn follow_chain(wallet: &Wallet, poll_sender: watch::Sender<()>) -> Result<()> {
+    let mut poller = ChainPoller::default();
     loop {
-        match wallet.poll_chain().await {
-            Ok(state) => {
-                states.send_replace(state);
-
-                is_failing = false;
-            }
-            Err(error) if error.is_gateway_failure() => {
-                if !std::mem::replace(&mut is_failing, true) {
-                    print_progress(&format!("warning: {error}"));
-                }
-            }
-            Err(error) => return Err(error.into()),
-        }
+        poller.poll_chain(wallet).await?;
+        poll_sender.send_replace(());
     }
 }

@@ -27,8 +27,8 @@ use shardnote_protocol::{
     text::{Memo, PaymentId},
 };
 use shardnote_wallet::{
-    HistoryFeed, PaymentOptions, PaymentState, RequestTerms, SyncState, Transfer, TransferAmount,
-    Wage, WaitTarget, Wallet, WalletError,
+    HistoryFeed, PaymentOptions, PaymentState, RequestTerms, Transfer, TransferAmount, Wage,
+    WaitTarget, Wallet, WalletError,
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
@@ -51,7 +51,7 @@ struct Service {
     wallet: Wallet,
     /// Comparing digests does not reveal by its duration how much of a token is right.
     token_digest: Digest,
-    sync_states: watch::Receiver<SyncState>,
+    poll_receiver: watch::Receiver<()>,
     feed: HistoryFeed,
     payment_permits: Arc<Semaphore>,
     request_permits: Arc<Semaphore>,
@@ -118,14 +118,14 @@ struct CursorQuery {
 pub(super) fn build_router(
     wallet: Wallet,
     token: &str,
-    sync_states: watch::Receiver<SyncState>,
+    poll_receiver: watch::Receiver<()>,
 ) -> Router {
     let service = Service {
         feed: wallet.create_history_feed(),
         payment_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_REQUEST_COUNT)),
         wallet,
         token_digest: Digest::from_file_contents(token.as_bytes()),
-        sync_states,
+        poll_receiver,
         request_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_REQUEST_COUNT)),
         stream_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_REQUEST_COUNT)),
     };
@@ -411,7 +411,7 @@ async fn stream_incoming(
         |(mut service, cursor, mut page, permit)| async move {
             while page.is_empty() {
                 page = service.feed.read_page(cursor, true).await?;
-                if page.is_empty() && service.sync_states.changed().await.is_err() {
+                if page.is_empty() && service.poll_receiver.changed().await.is_err() {
                     return Ok(None);
                 }
             }
