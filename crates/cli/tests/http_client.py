@@ -147,7 +147,8 @@ def check_payroll_and_sweep(customer, shop, address, cursor):
         assert time.monotonic() < deadline, "the shop did not sweep"
         time.sleep(0.2)
     balance = shop.call("GET", "/v1/balance")
-    assert (balance["private"], balance["note_count"]) == ("23.94", 4), balance
+    # One background sweep merges a random 5 to 8 of the 11 notes.
+    assert balance["private"] == "23.94" and 4 <= balance["note_count"] <= 7, balance
     assert customer.call("GET", "/v1/balance")["private"] == "76.03"
 
 
