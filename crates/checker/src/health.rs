@@ -16,7 +16,7 @@ const FRESH_EPOCH_COUNT: u64 = 4;
 /// An alarm is false if it lasts this many epochs with progress and without a fault.
 const FALSE_ALARM_EPOCH_COUNT: u64 = 10;
 
-/// What a [`HealthReport`] is about. Heights come from certified blocks, not from the report.
+/// What a [`HealthReport`] is about.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum HealthSubject {
     /// A node's `/serving`, with the height of its newest block.

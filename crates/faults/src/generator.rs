@@ -1,9 +1,9 @@
 //! Draws a schedule from a seed.
 //!
 //! Most faults leave 7 nodes of each committee untouched, so that the settlement promise stays in
-//! force. At most one outage, which takes a chain's quorum or cuts it off, is in progress at a time.
+//! force. At most one outage, which takes a chain's quorum, slows it or cuts it off, is in progress at a time.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, num::NonZeroU64};
 
 use rand::{
     RngExt, SeedableRng,
@@ -15,7 +15,9 @@ use shardnote_protocol::{
     genesis::{COMMITTEE_SIZE, QUORUM_SIZE},
 };
 
-use super::schedule::{Fault, FaultKind, SCHEDULE_VERSION, Schedule, Selector};
+use super::schedule::{
+    Fault, FaultKind, MAX_SKEW_EPOCH_COUNT, SCHEDULE_VERSION, Schedule, Selector,
+};
 
 const MAX_FAULTY_NODE_COUNT: usize = COMMITTEE_SIZE - QUORUM_SIZE;
 /// A node is not counted as healthy for this long after its fault.
@@ -26,8 +28,19 @@ const FINAL_EPOCH_COUNT: f64 = 4.0;
 const OUTAGE_GAP_EPOCH_COUNT: f64 = 20.0;
 const OUTAGE_PROBABILITY: f64 = 0.15;
 const MEAN_GAP_EPOCH_COUNT: f64 = 1.0;
-const SKEW_EPOCH_COUNTS: [f64; 6] = [-300.0, -5.0, -0.3, 0.3, 5.0, 300.0];
-const OUTAGE_KINDS: [FaultKind; 5] = [
+const SKEW_EPOCH_COUNTS: [f64; 4] = [0.3, 5.0, 300.0, MAX_SKEW_EPOCH_COUNT];
+const ROUND_TRIP_EPOCH_COUNTS: [f64; 3] = [0.1, 0.34, 0.5];
+const SYNC_DELAY_EPOCH_COUNTS: [f64; 3] = [0.02, 0.1, 0.2];
+const LINK_BYTES_PER_EPOCH: [u64; 3] = [100_000, 300_000, 800_000];
+/// The expected time for wiping a committee in turn.
+const WIPE_IN_TURN_EPOCH_COUNT: f64 = 30.0;
+/// Dealt without replacement, like [`DECK`].
+const OUTAGE_KINDS: [FaultKind; 10] = [
+    FaultKind::FlipBits,
+    FaultKind::FailSync,
+    FaultKind::SlowDisk,
+    FaultKind::DelayLinks,
+    FaultKind::CapLinks,
     FaultKind::Kill,
     FaultKind::Pause,
     FaultKind::Partition,
@@ -35,7 +48,7 @@ const OUTAGE_KINDS: [FaultKind; 5] = [
     FaultKind::PartitionOutbound,
 ];
 /// Dealt without replacement, so that a short run has every kind.
-const DECK: [Card; 15] = [
+const DECK: [Card; 23] = [
     Card::Leader(FaultKind::Kill),
     Card::Leader(FaultKind::Kill),
     Card::Leader(FaultKind::Pause),
@@ -49,6 +62,14 @@ const DECK: [Card; 15] = [
     Card::Node(FaultKind::RollBackDisk),
     Card::Node(FaultKind::CorruptFile),
     Card::Node(FaultKind::FillDisk),
+    Card::Node(FaultKind::FlipBits),
+    Card::Node(FaultKind::FailSync),
+    Card::Node(FaultKind::SlowDisk),
+    Card::Node(FaultKind::DelayLinks),
+    Card::Node(FaultKind::CapLinks),
+    Card::Committee(FaultKind::SkewClock),
+    Card::Committee(FaultKind::SilenceDns),
+    Card::WipeInTurn,
     Card::Gateway,
     Card::Wallet,
 ];
@@ -57,6 +78,9 @@ const DECK: [Card; 15] = [
 enum Card {
     Leader(FaultKind),
     Node(FaultKind),
+    /// A fault of all nodes of a chain that causes no outage.
+    Committee(FaultKind),
+    WipeInTurn,
     Gateway,
     Wallet,
 }
@@ -72,6 +96,7 @@ struct Generator<'a> {
     topology: &'a Topology,
     rng: ChaCha20Rng,
     deck: Vec<Card>,
+    outage_kinds: Vec<FaultKind>,
     last_epoch: f64,
     /// For each chain, when each of its faulty nodes is expected to have recovered.
     recovery_epochs: BTreeMap<ChainId, Vec<f64>>,
@@ -85,6 +110,7 @@ pub(crate) fn generate_schedule(seed: u64, epoch_count: f64, topology: &Topology
         topology,
         rng: ChaCha20Rng::seed_from_u64(seed),
         deck: Vec::new(),
+        outage_kinds: Vec::new(),
         last_epoch: epoch_count - FINAL_EPOCH_COUNT,
         recovery_epochs: BTreeMap::new(),
         next_outage_epoch: 0.0,
@@ -96,6 +122,7 @@ pub(crate) fn generate_schedule(seed: u64, epoch_count: f64, topology: &Topology
         faults.extend(generator.draw_fault(epoch));
         epoch = round_to_tenths(epoch + generator.draw_epoch_count(2.0 * MEAN_GAP_EPOCH_COUNT));
     }
+    faults.retain(|fault| topology.has_shim || !fault.kind.needs_shim());
     Schedule {
         format_version: SCHEDULE_VERSION,
         faults,
@@ -115,9 +142,25 @@ impl Generator<'_> {
             self.deck = DECK.to_vec();
             self.deck.shuffle(&mut self.rng);
         }
-        let epoch_count = self.draw_duration(epoch, 8.0);
-        let (kind, targets) = match self.deck.pop()? {
-            Card::Node(kind) if kind.needs_shim() && !self.topology.has_shim => return None,
+        // A card that finds no free node is dealt again.
+        let card = *self.deck.last()?;
+        let fault = self.play_card(card, epoch)?;
+        self.deck.pop();
+        Some(fault)
+    }
+
+    fn play_card(&mut self, card: Card, epoch: f64) -> Option<Fault> {
+        let mut epoch_count = self.draw_duration(epoch, 8.0);
+        let (kind, targets) = match card {
+            Card::Committee(kind) => {
+                let (chain, _) = self.reserve_nodes(epoch, 0.0, 1)?;
+                (kind, vec![Selector::Chain(chain)])
+            }
+            Card::WipeInTurn => {
+                let (chain, _) = self.reserve_nodes(epoch, WIPE_IN_TURN_EPOCH_COUNT, 1)?;
+                epoch_count = 0.0;
+                (FaultKind::WipeInTurn, vec![Selector::Chain(chain)])
+            }
             Card::Leader(kind) => {
                 let (chain, _) = self.reserve_nodes(epoch, epoch_count, 1)?;
                 (kind, vec![Selector::Leader(chain)])
@@ -132,34 +175,54 @@ impl Generator<'_> {
                 self.next_gateway_epoch = epoch + epoch_count + RECOVERY_EPOCH_COUNT;
                 let index = self.rng.random_range(0..self.topology.gateway_count);
                 (
-                    FaultKind::Kill,
+                    self.draw_value(&[FaultKind::Kill, FaultKind::WipeDisk]),
                     vec![Selector::Process(format!("gateway-{index}"))],
                 )
             }
             Card::Wallet => (FaultKind::KillWallet, Vec::new()),
         };
-        let skew_epoch_count = SKEW_EPOCH_COUNTS.choose(&mut self.rng).copied();
-        Some(Fault {
-            skew_epoch_count: skew_epoch_count.filter(|_| kind == FaultKind::SkewClock),
-            ..Fault::new(kind, epoch, epoch_count, targets)
-        })
+        Some(self.draw_parameters(Fault::new(kind, epoch, epoch_count, targets)))
+    }
+
+    fn draw_parameters(&mut self, mut fault: Fault) -> Fault {
+        match fault.kind {
+            FaultKind::SkewClock => {
+                let sign = self.draw_value(&[-1.0, 1.0]);
+                fault.skew_epoch_count = Some(sign * self.draw_value(&SKEW_EPOCH_COUNTS));
+            }
+            FaultKind::DelayLinks => {
+                fault.delay_epoch_count = Some(self.draw_value(&ROUND_TRIP_EPOCH_COUNTS))
+            }
+            FaultKind::SlowDisk => {
+                fault.delay_epoch_count = Some(self.draw_value(&SYNC_DELAY_EPOCH_COUNTS))
+            }
+            FaultKind::CapLinks => {
+                fault.bytes_per_epoch = NonZeroU64::new(self.draw_value(&LINK_BYTES_PER_EPOCH))
+            }
+            _ => {}
+        }
+        fault
+    }
+
+    fn draw_value<T: Copy>(&mut self, values: &[T]) -> T {
+        *values.choose(&mut self.rng).expect("there are values")
     }
 
     /// The outage lasts for less than, about or more than the refund timeout of 10 epochs.
     fn draw_outage(&mut self, epoch: f64) -> Fault {
         let epoch_count = self.draw_duration(epoch, 16.0);
         self.next_outage_epoch = epoch + epoch_count + OUTAGE_GAP_EPOCH_COUNT;
-        let kind = *OUTAGE_KINDS.choose(&mut self.rng).expect("there are kinds");
-        let chain = *self
-            .topology
-            .chains
-            .choose(&mut self.rng)
-            .expect("there are chains");
-        let targets = match self.rng.random_bool(0.5) {
+        if self.outage_kinds.is_empty() {
+            self.outage_kinds = OUTAGE_KINDS.to_vec();
+            self.outage_kinds.shuffle(&mut self.rng);
+        }
+        let kind = self.outage_kinds.pop().expect("there are kinds");
+        let chain = self.draw_value(&self.topology.chains);
+        let targets = match kind == FaultKind::FlipBits || self.rng.random_bool(0.5) {
             true => vec![Selector::Chain(chain)],
             false => self.draw_nodes(chain, COMMITTEE_SIZE / 2),
         };
-        Fault::new(kind, epoch, epoch_count, targets)
+        self.draw_parameters(Fault::new(kind, epoch, epoch_count, targets))
     }
 
     /// Chooses a chain that can lose more nodes, and how many of at most `max_count`.
@@ -220,8 +283,8 @@ mod tests {
         let schedule = generate(1, true);
         assert_eq!(schedule, generate(1, true));
         assert_ne!(schedule, generate(2, true));
-        assert_eq!(count_kinds(&schedule), 11);
-        assert_eq!(count_kinds(&generate(1, false)), 9);
+        assert_eq!(count_kinds(&schedule), 18);
+        assert_eq!(count_kinds(&generate(1, false)), 13);
         assert!(schedule.end_epoch() <= 60.1 - FINAL_EPOCH_COUNT);
         let text = toml::to_string(&schedule).unwrap();
         assert_eq!(toml::from_str::<Schedule>(&text).unwrap(), schedule);

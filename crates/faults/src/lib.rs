@@ -3,29 +3,35 @@
 //! Every fault is injected from outside, through signals, files, a proxy or a preloaded library.
 //! The `shardnote` binary has no fault hook. `docs/faults.md` describes the command.
 
+mod actions;
 mod disk;
 pub mod flood;
 mod generator;
-mod health;
 mod injector;
+mod monitor;
+mod outages;
 mod proxy;
 mod schedule;
 mod shim;
+mod targets;
 mod wallets;
 
 use std::{
     collections::BTreeMap,
+    fs,
     path::{Path, PathBuf},
 };
 
 use anyhow::{Result, bail, ensure};
 use clap::{Args, value_parser};
 pub use schedule::Schedule;
+use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
+use shardnote_checker::HealthReport;
 use shardnote_command::{
     block_on, cancel_on_signal, files::write_toml, get_core_count, output::print_progress,
 };
-use shardnote_devnet::Devnet;
+use shardnote_devnet::{Devnet, Process};
 use shardnote_load::{
     LoadOptions, LoadResult, LoadRun, Measurement,
     network::{
@@ -35,14 +41,18 @@ use shardnote_load::{
     workload::{SyntheticTraffic, Traffic},
 };
 
-pub use self::proxy::Proxy;
 use self::{
+    actions::Testbed,
     generator::{Topology, generate_schedule},
-    health::{list_intervals_without_isolation, list_unhealthy_intervals},
-    injector::{FaultEvent, Injector},
+    injector::{FaultEvent, Injector, find_exit},
+    outages::{Downtime, list_unhealthy_intervals, list_violations},
     schedule::FaultKind,
-    shim::Shim,
+    targets::TargetPool,
     wallets::FaultWallets,
+};
+pub use self::{
+    proxy::{LinkEffect, LinkFault, Proxy},
+    shim::{Field, Shim},
 };
 
 const DEFAULT_SHARD_COUNT: usize = 4;
@@ -86,9 +96,8 @@ pub struct FaultsCommand {
 
 /// A started network with everything that its schedule needs.
 struct FaultRun {
-    devnet: Devnet,
+    testbed: Testbed,
     schedule: Schedule,
-    proxy: Option<Proxy>,
     duration_ms: u64,
     /// Why the kinds that need the shim were left out of a random schedule.
     shim_error: Option<String>,
@@ -107,10 +116,11 @@ impl FaultsCommand {
         let directory = (self.keep_directory.as_deref()).unwrap_or(temporary_directory.path());
         let mut run = self.prepare_run(directory, schedule)?;
         let _guard = run
+            .testbed
             .devnet
             .create_stop_guard(self.keep_directory.is_none())?;
         block_on(cancel_on_signal(async {
-            run.devnet.start().await?;
+            run.testbed.devnet.start().await?;
             run.inject_faults_under_load(self.seed, self.rate()).await
         }))
     }
@@ -137,7 +147,7 @@ impl FaultsCommand {
         let mut devnet = open_devnet(directory)?;
         devnet.reserve_ports()?;
         let epoch_seconds = devnet.epoch().as_secs_f64();
-        let shim = Shim::compile(devnet.directory());
+        let shim = Shim::compile();
         let default_seconds = schedule.as_ref().map_or(DEFAULT_SECONDS, |schedule| {
             ((schedule.end_epoch() + TRAILING_EPOCH_COUNT) * epoch_seconds).ceil() as u64
         });
@@ -159,7 +169,9 @@ impl FaultsCommand {
         write_toml(&directory.join("schedule.toml"), &schedule)?;
 
         let shim_error = shim.as_ref().err().map(|error| {
-            format!("skew_clock and fill_disk are unavailable on this machine: {error:#}")
+            format!(
+                "the faults of the preloaded library are unavailable on this machine: {error:#}"
+            )
         });
         match (&shim, &shim_error, schedule.has_kind(FaultKind::needs_shim)) {
             (Ok(shim), _, true) => shim.install(&mut devnet)?,
@@ -167,10 +179,15 @@ impl FaultsCommand {
             (_, Some(message), false) => print_progress(&format!("warning: {message}")),
             _ => {}
         }
-        let needs_proxy = schedule.has_kind(FaultKind::is_partition);
+        let needs_proxy = schedule.has_kind(FaultKind::needs_proxy);
+        let uses_host_names = schedule.has_kind(|kind| kind == FaultKind::SilenceDns);
+        let proxy = needs_proxy.then(|| Proxy::install(&devnet, uses_host_names));
         Ok(FaultRun {
-            proxy: needs_proxy.then(|| Proxy::install(&devnet)).transpose()?,
-            devnet,
+            testbed: Testbed {
+                devnet,
+                proxy: proxy.transpose()?,
+                shim: shim.ok(),
+            },
             schedule,
             duration_ms: seconds * 1000,
             shim_error,
@@ -180,53 +197,58 @@ impl FaultsCommand {
 
 impl FaultRun {
     async fn inject_faults_under_load(&self, seed: u64, rate: u64) -> Result<Value> {
-        let devnet = &self.devnet;
+        let devnet = &self.testbed.devnet;
         let wallets = FaultWallets::create(devnet).await?;
         let traffic = Traffic::Synthetic(SyntheticTraffic::new(rate as f64, self.duration_ms));
         let options = LoadOptions {
             seed,
             drain_timeout_epoch_count: DRAIN_TIMEOUT_EPOCH_COUNT,
+            follows_zones: true,
             external_wallets: wallets.list_wallets().cloned().collect(),
             ..LoadOptions::new(traffic)
         };
         let load = LoadRun::prepare(BenchmarkNetwork::open(devnet.directory())?, options).await?;
         let epoch_ms = devnet.network().genesis.timing.epoch_ms;
         let injector = Injector {
-            devnet,
-            proxy: self.proxy.as_ref(),
+            testbed: &self.testbed,
+            pool: TargetPool::new(devnet),
             wallets: &wallets,
             seed,
             start_ms: load.start_ms(),
             end_ms: load.start_ms() + self.duration_ms + SETTLEMENT_EPOCH_COUNT * epoch_ms,
-            held_names: Default::default(),
         };
         // A task of its own, so that a blocking step of a fault does not delay the load.
-        let load = tokio::spawn(load.run(None));
-        let (events, ()) = tokio::try_join!(
-            injector.inject_faults(&self.schedule.faults),
-            wallets.run_flows(devnet, seed, injector.end_ms)
-        )?;
+        let (completion_sender, completion) = tokio::sync::oneshot::channel::<()>();
+        let load = tokio::spawn(load.run_beside(None, completion));
+        let run_faults = async {
+            let _completion_sender = completion_sender;
+            tokio::try_join!(
+                injector.inject_faults(&self.schedule.faults),
+                wallets.run_flows(devnet, seed, injector.end_ms)
+            )
+        };
+        let record_health =
+            async { Ok(monitor::record_health(devnet, || load.is_finished()).await) };
+        let ((events, ()), health_reports) = tokio::try_join!(run_faults, record_health)?;
         let result = load.await??;
 
         let mut violations: Vec<_> = events
             .iter()
             .flat_map(|event| event.violations.clone())
             .collect();
-        violations.extend(
-            devnet
-                .list_processes()
-                .filter_map(|process| injector.find_exit(process)),
-        );
+        for process in devnet.list_processes() {
+            violations.extend(find_exit(devnet, process).or(find_crash(devnet, process)?));
+        }
         let wallet_reports = wallets.check_groups(devnet).await?;
         for (name, report) in &wallet_reports {
             violations
                 .extend((report.violations.iter()).map(|text| format!("{name} wallets: {text}")));
         }
         print_progress("Auditing");
-        let audit = run_audit(devnet).await?;
+        let audit: AuditResult = run_shardnote(devnet, &["audit"]).await?;
         let findings = audit.violations.iter().chain(&audit.stale_chains);
         violations.extend(findings.map(|text| format!("audit: {text}")));
-        let mut report = self.build_report(&result, &events, violations);
+        let mut report = self.build_report(result, &events, health_reports, violations);
         report["wallet_flows"] = json!(wallet_reports);
         report["seed"] = seed.into();
         report["rate"] = rate.into();
@@ -236,11 +258,12 @@ impl FaultRun {
 
     fn build_report(
         &self,
-        result: &LoadResult,
+        mut result: LoadResult,
         events: &[FaultEvent],
+        health_reports: Vec<HealthReport>,
         mut violations: Vec<String>,
     ) -> Value {
-        let network = self.devnet.network();
+        let network = self.testbed.devnet.network();
         let (genesis, gateway_count) = (&network.genesis, network.gateways.len());
         let downtimes: Vec<_> = events
             .iter()
@@ -248,12 +271,23 @@ impl FaultRun {
             .collect();
         let intervals =
             list_unhealthy_intervals(&downtimes, gateway_count, genesis.timing.epoch_ms);
-        let mut history_violations = result.history.list_violations(&intervals);
-        if history_violations.is_empty() {
-            let intervals = list_intervals_without_isolation(&downtimes, gateway_count, genesis);
-            history_violations = result.history.list_violations(&intervals);
+        let alarms = health_reports.iter().filter(|report| !report.is_healthy);
+        let health_counts =
+            json!({ "report_count": health_reports.len(), "alarm_count": alarms.count() });
+        for mut report in health_reports {
+            report.is_faulty = downtimes.iter().any(
+                |Downtime {
+                     name,
+                     start_ms,
+                     end_ms,
+                     ..
+                 }| {
+                    *name == report.name && (*start_ms..=*end_ms).contains(&report.time_ms)
+                },
+            );
+            result.history.add_health_report(report);
         }
-        violations.extend(history_violations);
+        violations.extend(list_violations(&result.history, &downtimes, gateway_count));
         let mut counts_by_kind = BTreeMap::<_, u64>::new();
         for event in events {
             *counts_by_kind.entry(event.kind).or_default() += 1;
@@ -265,10 +299,12 @@ impl FaultRun {
                 "end_ms": interval.end_ms.saturating_sub(result.start_ms),
             })
         });
-        let mut report = Measurement::new(result, &intervals).to_report();
+        let mut report = Measurement::new(&result, &intervals).to_report();
         report["fault_count"] = events.len().into();
         report["fault_counts"] = json!(counts_by_kind);
         report["faults"] = json!(events);
+        report["health"] = health_counts;
+        report["start_ms"] = result.start_ms.into();
         report["outages"] = outages.collect();
         report["unavailable_faults"] = json!(self.shim_error);
         report["violations"] = violations.into();
@@ -284,16 +320,28 @@ struct AuditResult {
     stale_chains: Vec<String>,
 }
 
-async fn run_audit(devnet: &Devnet) -> Result<AuditResult> {
+/// Returns a violation if the log of `process` shows a panic, or a restart by its supervisor.
+fn find_crash(devnet: &Devnet, process: &Process) -> Result<Option<String>> {
+    let log = fs::read(process.get_log_path(devnet.directory()))?;
+    let log = String::from_utf8_lossy(&log);
+    let restart_text = format!("{} ended with ", process.name);
+    let crash =
+        (log.lines()).find(|line| line.contains("panicked") || line.contains(&restart_text));
+    Ok(crash.map(|line| format!("exit: the log of {} has: {line}", process.name)))
+}
+
+/// Runs a `shardnote` command on the network file, and returns its JSON output.
+async fn run_shardnote<T: DeserializeOwned>(devnet: &Devnet, arguments: &[&str]) -> Result<T> {
     let output = tokio::process::Command::new(devnet.executable())
-        .args(["--json", "audit", "--network"])
+        .args(arguments)
+        .args(["--json", "--network"])
         .arg(devnet.network_file())
         .kill_on_drop(true)
         .output()
         .await?;
     serde_json::from_slice(&output.stdout).map_err(|_| {
         anyhow::anyhow!(
-            "the audit failed: {}",
+            "`shardnote` with arguments={arguments:?} failed: {}",
             String::from_utf8_lossy(&output.stderr)
         )
     })

@@ -1,6 +1,6 @@
 //! The schedule file: which faults happen when. `docs/faults.md` describes its format.
 
-use std::{fmt, path::Path, str::FromStr};
+use std::{fmt, num::NonZeroU64, path::Path, str::FromStr};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -8,9 +8,13 @@ use shardnote_command::files::read_toml;
 use shardnote_devnet::{Devnet, Process};
 use shardnote_protocol::chain::ChainId;
 
+use crate::shim::Field;
+
 pub(crate) const SCHEDULE_VERSION: u32 = 1;
 const MAX_FAULT_COUNT: usize = 100_000;
 const MAX_EPOCH_COUNT: f64 = 86_400.0;
+/// A year of epochs of 1 s.
+pub(crate) const MAX_SKEW_EPOCH_COUNT: f64 = 365.0 * 86_400.0;
 
 /// The faults of one run. Times are in epochs, so a schedule suits every timing profile.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -31,11 +35,15 @@ pub struct Fault {
     pub epoch_count: Option<f64>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub targets: Vec<Selector>,
-    /// The other side of a partition; by default every other node.
+    /// The other ends of the affected links; by default every other node.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub peers: Vec<Selector>,
     /// How far a skewed clock is ahead; negative if it is behind.
     pub skew_epoch_count: Option<f64>,
+    /// What is added to each round trip of a link, or to each sync of a disk.
+    pub delay_epoch_count: Option<f64>,
+    /// What a capped connection carries in each direction.
+    pub bytes_per_epoch: Option<NonZeroU64>,
     /// Starts the fault again at a fixed interval.
     pub repeat: Option<Repeat>,
 }
@@ -63,10 +71,25 @@ pub enum FaultKind {
     PartitionInbound,
     /// The peers receive nothing from the targets.
     PartitionOutbound,
+    /// Each round trip between the targets and the peers takes `delay_epoch_count` longer.
+    DelayLinks,
+    /// Each connection between the targets and the peers carries `bytes_per_epoch`.
+    CapLinks,
+    /// No lookup of a host name returns. The first target is disconnected until one has begun.
+    SilenceDns,
     /// The wall clock steps by `skew_epoch_count`, and back at the end.
     SkewClock,
     /// A kill, with a restart on an empty data directory.
     WipeDisk,
+    /// `WipeDisk` on one target after the other, each once the previous one is `/ready`.
+    WipeInTurn,
+    /// Bits flip in the history and the store of the running targets. At the end all targets are
+    /// killed, and restart after one sector of each file of the write-ahead log was overwritten.
+    FlipBits,
+    /// Syncs fail with EIO.
+    FailSync,
+    /// Each sync takes `delay_epoch_count` longer.
+    SlowDisk,
     /// A kill at the end, with a restart on the data directory of the start.
     RollBackDisk,
     /// A kill, with a restart after one file was overwritten in part, truncated or deleted.
@@ -161,7 +184,7 @@ impl Schedule {
 }
 
 impl Fault {
-    /// Returns a fault without peers, skew or repetition.
+    /// Returns a fault without peers, parameters or repetition.
     pub fn new(
         kind: FaultKind,
         start_epoch: f64,
@@ -175,22 +198,24 @@ impl Fault {
             targets,
             peers: Vec::new(),
             skew_epoch_count: None,
+            delay_epoch_count: None,
+            bytes_per_epoch: None,
             repeat: None,
         }
     }
 
     fn validate(&self) -> Result<()> {
-        for (name, value) in [
-            ("start_epoch", self.start_epoch),
-            ("epoch_count", self.epoch_count.unwrap_or(0.0)),
-            (
-                "abs(skew_epoch_count)",
-                self.skew_epoch_count.unwrap_or(0.0).abs(),
-            ),
+        let skew_size = self.skew_epoch_count.map(f64::abs);
+        for (name, value, max_value) in [
+            ("start_epoch", Some(self.start_epoch), MAX_EPOCH_COUNT),
+            ("epoch_count", self.epoch_count, MAX_EPOCH_COUNT),
+            ("delay_epoch_count", self.delay_epoch_count, MAX_EPOCH_COUNT),
+            ("abs(skew_epoch_count)", skew_size, MAX_SKEW_EPOCH_COUNT),
         ] {
+            let value = value.unwrap_or(0.0);
             ensure!(
-                (0.0..=MAX_EPOCH_COUNT).contains(&value),
-                "{name}={value} is not between 0 and {MAX_EPOCH_COUNT}"
+                (0.0..=max_value).contains(&value),
+                "{name}={value} is not between 0 and {max_value}"
             );
         }
         let kind = self.kind;
@@ -198,12 +223,32 @@ impl Fault {
             self.targets.is_empty() == (kind == FaultKind::KillWallet),
             "every kind except kill_wallet needs targets, and kill_wallet takes none"
         );
+        for (name, is_set, kinds) in [
+            (
+                "skew_epoch_count",
+                self.skew_epoch_count.is_some(),
+                &[FaultKind::SkewClock][..],
+            ),
+            (
+                "delay_epoch_count",
+                self.delay_epoch_count.is_some(),
+                &[FaultKind::DelayLinks, FaultKind::SlowDisk],
+            ),
+            (
+                "bytes_per_epoch",
+                self.bytes_per_epoch.is_some(),
+                &[FaultKind::CapLinks],
+            ),
+        ] {
+            let verb = if is_set { "takes no" } else { "needs" };
+            ensure!(is_set == kinds.contains(&kind), "kind={kind} {verb} {name}");
+        }
         ensure!(
-            self.skew_epoch_count.is_some() == (kind == FaultKind::SkewClock),
-            "skew_clock needs skew_epoch_count, and no other kind takes it"
+            self.epoch_count.is_some() || kind != FaultKind::WipeInTurn,
+            "kind={kind} needs epoch_count, the time for which each target is down"
         );
         ensure!(
-            self.peers.is_empty() || kind.is_partition(),
+            self.peers.is_empty() || kind.needs_proxy() && kind != FaultKind::SilenceDns,
             "kind={kind} takes no peers"
         );
         Ok(())
@@ -211,7 +256,12 @@ impl Fault {
 }
 
 impl FaultKind {
-    /// Tells whether the fault needs the proxy between nodes.
+    /// Tells whether the fault needs the proxy between nodes. Such a fault combines with any other.
+    pub fn needs_proxy(self) -> bool {
+        self.is_partition() || matches!(self, Self::DelayLinks | Self::CapLinks | Self::SilenceDns)
+    }
+
+    /// Tells whether the fault blocks links.
     pub fn is_partition(self) -> bool {
         matches!(
             self,
@@ -221,13 +271,29 @@ impl FaultKind {
 
     /// Tells whether the fault needs the preloaded library.
     pub fn needs_shim(self) -> bool {
-        matches!(self, Self::SkewClock | Self::FillDisk)
+        self.shim_counter().is_some()
+    }
+
+    /// Returns the shim's count of the calls that the fault affects.
+    pub(crate) fn shim_counter(self) -> Option<Field> {
+        match self {
+            Self::SkewClock => Some(Field::SkewedReadCount),
+            Self::FillDisk => Some(Field::FullDiskCount),
+            Self::SlowDisk => Some(Field::SlowSyncCount),
+            Self::FailSync => Some(Field::FailedSyncCount),
+            Self::SilenceDns => Some(Field::SilentLookupCount),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn kills_at_start(self) -> bool {
+        matches!(self, Self::Kill | Self::WipeDisk | Self::CorruptFile)
     }
 
     fn applies_to_gateways(self) -> bool {
         matches!(
             self,
-            Self::Kill | Self::Pause | Self::WipeDisk | Self::RollBackDisk
+            Self::Kill | Self::Pause | Self::WipeDisk | Self::WipeInTurn | Self::RollBackDisk
         )
     }
 }
@@ -333,6 +399,18 @@ mod tests {
             (
                 r#"kind = "skew_clock", start_epoch = 1, targets = ["root"]"#,
                 "needs skew_epoch_count",
+            ),
+            (
+                r#"kind = "slow_disk", start_epoch = 1, targets = ["root"]"#,
+                "needs delay_epoch_count",
+            ),
+            (
+                r#"kind = "wipe_in_turn", start_epoch = 1, targets = ["root"]"#,
+                "needs epoch_count",
+            ),
+            (
+                r#"kind = "kill", start_epoch = 1, targets = ["root"], bytes_per_epoch = 1"#,
+                "takes no bytes_per_epoch",
             ),
             (
                 r#"kind = "pause", start_epoch = 1, targets = ["root"], peers = ["root"]"#,

@@ -1,6 +1,7 @@
-//! Skews clocks and fills disks through a library that nodes preload. It needs no privileges.
+//! Injects faults of clocks, disks and name resolution through a preloaded library, `shim.c`.
 
 use std::{
+    ffi::OsString,
     fs::{self, File},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
@@ -8,30 +9,56 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use shardnote_devnet::{Devnet, Process};
+use shardnote_devnet::Devnet;
+use tempfile::TempDir;
 
 const SOURCE: &str = include_str!("shim.c");
-/// The layout of `struct control`.
-const CLOCK_OFFSET_POSITION: u64 = 0;
-const DISK_FULL_POSITION: u64 = 8;
-const CONTROL_SIZE: usize = 16;
+const FIELD_SIZE: usize = size_of::<i64>();
+const CONTROL_SIZE: usize = (Field::DiskSyncfsCount as usize + 1) * FIELD_SIZE;
 
-/// The compiled library.
-pub(crate) struct Shim(PathBuf);
+/// A field of `struct control`: a setting, or a count of the calls that a setting has affected.
+#[derive(Clone, Copy, Debug)]
+pub enum Field {
+    ClockOffsetMs,
+    /// Unless 0, no free space is reported and writes to the data directory fail with ENOSPC.
+    IsDiskFull,
+    SyncDelayMs,
+    /// Unless 0, a lookup logs "silent lookup", blocks until this is 0, and then fails.
+    IsDnsSilent,
+    /// With n > 0, the n-th sync of the write-ahead log from now fails with EIO. With -1, all do.
+    LogSyncCountdown,
+    /// The same for the journal of the store.
+    StoreSyncCountdown,
+    /// The same for all other files and directories.
+    OtherSyncCountdown,
+    SkewedReadCount,
+    FullDiskCount,
+    SlowSyncCount,
+    SilentLookupCount,
+    FailedSyncCount,
+    /// The calls of `syncfs` on tmpfs.
+    MemorySyncfsCount,
+    /// The calls of `syncfs` on other file systems.
+    DiskSyncfsCount,
+}
+
+/// The compiled library, and one control file for each process name.
+///
+/// They have their own directory, because `LD_PRELOAD` cannot name a path with a space.
+pub struct Shim(TempDir);
 
 impl Shim {
-    /// Compiles the library into `directory`. The error says why this machine cannot.
-    pub fn compile(directory: &Path) -> Result<Self> {
+    /// Compiles the library. The error says why this machine cannot.
+    pub fn compile() -> Result<Self> {
         ensure!(
             cfg!(all(target_os = "linux", target_env = "gnu")),
             "LD_PRELOAD needs Linux with glibc"
         );
-        let (source_path, library_path) = (directory.join("shim.c"), directory.join("shim.so"));
-        fs::write(&source_path, SOURCE)?;
+        let directory = TempDir::with_prefix("shardnote-shim-")?;
+        fs::write(directory.path().join("shim.c"), SOURCE)?;
         let output = Command::new("cc")
-            .args(["-shared", "-fPIC", "-O2", "-o"])
-            .args([&library_path, &source_path])
-            .arg("-ldl")
+            .args(["-shared", "-fPIC", "-O2", "-o", "shim.so", "shim.c", "-ldl"])
+            .current_dir(&directory)
             .output()
             .context("cannot run the C compiler `cc`")?;
         ensure!(
@@ -39,49 +66,57 @@ impl Shim {
             "`cc` failed: {}",
             String::from_utf8_lossy(&output.stderr)
         );
-        Ok(Self(library_path))
+        Ok(Self(directory))
     }
 
-    /// Makes every later start of a node preload the library.
+    /// Makes every later start of a node or gateway preload the library.
     pub fn install(&self, devnet: &mut Devnet) -> Result<()> {
-        let nodes = devnet
-            .list_processes()
-            .filter(|process| !process.is_gateway());
-        for node in nodes.cloned().collect::<Vec<_>>() {
-            let control_path = get_control_path(devnet, &node);
-            fs::write(&control_path, [0; CONTROL_SIZE])?;
-            let data_directory = node.get_data_directory(devnet.directory()).join("");
-            devnet.add_environment_variable(&node, "LD_PRELOAD", &self.0);
-            devnet.add_environment_variable(&node, "FAULT_CONTROL_FILE", control_path);
-            devnet.add_environment_variable(&node, "FAULT_DATA_DIRECTORY", data_directory);
+        for process in Vec::from_iter(devnet.list_processes().cloned()) {
+            let data_directory = process.get_data_directory(devnet.directory());
+            for (key, value) in self.create_environment(&process.name, &data_directory)? {
+                devnet.add_environment_variable(&process, key, value);
+            }
         }
         Ok(())
     }
+
+    /// Sets all fields of `name` to 0, and returns the environment of a process that uses them.
+    /// `data_directory` must be a canonical path.
+    pub fn create_environment(
+        &self,
+        name: &str,
+        data_directory: &Path,
+    ) -> Result<[(&'static str, OsString); 3]> {
+        fs::write(self.get_control_path(name), [0; CONTROL_SIZE])?;
+        Ok([
+            ("LD_PRELOAD", self.0.path().join("shim.so").into()),
+            ("FAULT_CONTROL_FILE", self.get_control_path(name).into()),
+            ("FAULT_DATA_DIRECTORY", data_directory.join("").into()),
+        ])
+    }
+
+    /// Sets `field` for the process `name`, with immediate effect.
+    pub fn set_field(&self, name: &str, field: Field, value: i64) -> Result<()> {
+        let file = (File::options().write(true)).open(self.get_control_path(name))?;
+        Ok(file.write_all_at(&value.to_ne_bytes(), field.offset())?)
+    }
+
+    /// Returns `field` of the process `name`.
+    pub fn read_field(&self, name: &str, field: Field) -> Result<i64> {
+        let mut bytes = [0; FIELD_SIZE];
+        File::open(self.get_control_path(name))?.read_exact_at(&mut bytes, field.offset())?;
+        Ok(i64::from_ne_bytes(bytes))
+    }
+
+    fn get_control_path(&self, name: &str) -> PathBuf {
+        self.0.path().join(format!("{name}.control"))
+    }
 }
 
-pub(crate) fn set_clock_offset(devnet: &Devnet, node: &Process, offset_ms: i64) -> Result<()> {
-    write_control(
-        &get_control_path(devnet, node),
-        CLOCK_OFFSET_POSITION,
-        offset_ms,
-    )
-}
-
-pub(crate) fn set_disk_full(devnet: &Devnet, node: &Process, is_full: bool) -> Result<()> {
-    write_control(
-        &get_control_path(devnet, node),
-        DISK_FULL_POSITION,
-        is_full.into(),
-    )
-}
-
-fn get_control_path(devnet: &Devnet, node: &Process) -> PathBuf {
-    node.get_directory(devnet.directory()).join("faults")
-}
-
-fn write_control(path: &Path, position: u64, value: i64) -> Result<()> {
-    let file = File::options().write(true).open(path)?;
-    Ok(file.write_all_at(&value.to_ne_bytes(), position)?)
+impl Field {
+    fn offset(self) -> u64 {
+        self as u64 * FIELD_SIZE as u64
+    }
 }
 
 #[cfg(all(test, target_os = "linux", target_env = "gnu"))]
@@ -91,35 +126,34 @@ mod tests {
     use super::*;
 
     #[test]
-    fn skews_the_clock_and_fails_writes_only_in_the_data_directory() {
+    fn each_setting_affects_only_its_calls_and_counts_them() {
         let temporary = tempfile::tempdir().unwrap();
         let directory = temporary.path().canonicalize().unwrap();
-        let shim = Shim::compile(&directory).unwrap();
-        let (control_path, data_directory) = (directory.join("control"), directory.join("data/"));
-        fs::write(&control_path, [0; CONTROL_SIZE]).unwrap();
-        fs::create_dir(&data_directory).unwrap();
-        let run_script = |script: &str| {
-            let mut command = Command::new("sh");
-            command.args(["-c", script]).current_dir(&directory);
-            command
-                .env("LD_PRELOAD", &shim.0)
-                .env("FAULT_CONTROL_FILE", &control_path);
-            command.env("FAULT_DATA_DIRECTORY", &data_directory);
-            command.output().unwrap()
-        };
-        let can_write = |path| {
-            run_script(&format!("dd if=shim.c of={path}"))
-                .status
-                .success()
-        };
-        assert!(can_write("data/file"));
-        write_control(&control_path, DISK_FULL_POSITION, 1).unwrap();
-        assert!(!can_write("data/file") && can_write("file"));
-
-        let year_ms = 365 * 24 * 60 * 60 * 1000;
-        write_control(&control_path, CLOCK_OFFSET_POSITION, -year_ms).unwrap();
-        let text = String::from_utf8(run_script("date +%s").stdout).unwrap();
-        let lag_ms = get_unix_time_ms() as i64 - text.trim().parse::<i64>().unwrap() * 1000;
-        assert_eq!(lag_ms / year_ms, 1);
+        fs::create_dir(directory.join("data")).unwrap();
+        let shim = Shim::compile().unwrap();
+        let year_ms = 365 * 86_400_000;
+        let last_year = (get_unix_time_ms() as i64 - year_ms / 2) / 1000;
+        let check_date = format!("test $(date +%s) -lt {last_year}");
+        let check_writes = "echo | dd of=file && ! echo | dd of=data/file";
+        let check_one_sync = "touch a.wal && sync a.wal . && ! sync a.wal && sync a.wal";
+        let check_all_syncs = "touch a.jnl && ! sync a.jnl && ! sync -d a.jnl && sync .";
+        use Field::*;
+        for (field, value, script, counter) in [
+            (ClockOffsetMs, -year_ms, &*check_date, SkewedReadCount),
+            (IsDiskFull, 1, check_writes, FullDiskCount),
+            (SyncDelayMs, 1, "sync .", SlowSyncCount),
+            (LogSyncCountdown, 2, check_one_sync, FailedSyncCount),
+            (StoreSyncCountdown, -1, check_all_syncs, FailedSyncCount),
+        ] {
+            for is_set in [false, true] {
+                let environment = shim.create_environment("test", &directory.join("data"));
+                (shim.set_field("test", field, value * i64::from(is_set))).unwrap();
+                let mut command = Command::new("sh");
+                command.args(["-c", script]).current_dir(&directory);
+                let output = command.envs(environment.unwrap()).output().unwrap();
+                assert_eq!(output.status.success(), is_set, "{field:?}");
+                assert_eq!(shim.read_field("test", counter).unwrap() > 0, is_set);
+            }
+        }
     }
 }

@@ -66,7 +66,7 @@ fn defer_checks<T: Send + 'static>(
 
 impl Gateways {
     /// A shard with a shard gateway uses only that one. The others spread over the gateways that
-    /// follow every chain. The root is read where `first_shard` is.
+    /// follow every chain. The root and the zones are read where `first_shard` is.
     pub fn new(network: &BenchmarkNetwork, first_shard: ShardId) -> Result<Self> {
         let genesis = Arc::clone(&network.network.genesis);
         let committees = CommitteeTracker::new(genesis.clone(), &network.network.key_changes);
@@ -97,10 +97,12 @@ impl Gateways {
                 failure_count: AtomicUsize::new(index),
             }
         };
-        let shard_routes =
-            (genesis.list_shards()).map(|shard| (ChainId::Shard(shard), create_route(shard)));
+        let routes = genesis.list_chains().map(|chain| match chain {
+            ChainId::Shard(shard) => (chain, create_route(shard)),
+            _ => (chain, create_route(first_shard)),
+        });
         Ok(Self {
-            routes: (shard_routes.chain([(ChainId::Root, create_route(first_shard))])).collect(),
+            routes: routes.collect(),
             committees,
         })
     }
@@ -152,7 +154,7 @@ impl Gateways {
     ) {
         let epoch = Duration::from_millis(self.committees.genesis().timing.epoch_ms);
         let route = &self.routes[&chain];
-        // Every chain that is followed has a block in each epoch.
+        // The root and every shard have a block in each epoch.
         let silence_timeout = match route.clients.len() {
             1 => Duration::MAX,
             _ => epoch * 3 / 2,

@@ -23,7 +23,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 pub use command::{LoadCommand, MergeCommand};
-use futures::future::try_join_all;
+use futures::{FutureExt, future::try_join_all};
 pub use histogram::{Histogram, LatencySummary};
 pub use measurement::{Measurement, split_into_windows};
 use shardnote_api::{MAX_SUBMIT_COUNT, SubmitErrorCode};
@@ -86,6 +86,8 @@ pub struct LoadOptions {
     pub payroll_row_count: usize,
     /// After the traffic, the run ends once no note has become spendable for this many epochs.
     pub drain_timeout_epoch_count: u64,
+    /// Whether the blocks of the zones are checked too, from height 1.
+    pub follows_zones: bool,
     /// The caller's own wallets, whose transactions the checker opens with their viewing keys.
     pub external_wallets: Vec<shardnote_wallet::Wallet>,
 }
@@ -157,6 +159,7 @@ impl LoadOptions {
             wallet_count: 2,
             payroll_row_count: 0,
             drain_timeout_epoch_count: 15,
+            follows_zones: false,
             external_wallets: Vec::new(),
         }
     }
@@ -272,11 +275,9 @@ impl LoadRun {
         let clock = Clock(Instant::now(), get_unix_time_ms());
         let (sender, receiver) = channel(CHANNEL_CAPACITY);
         let mut tasks = JoinSet::new();
-        for chain in genesis
-            .list_shards()
-            .map(ChainId::Shard)
-            .chain([ChainId::Root])
-        {
+        let is_followed =
+            |chain: &ChainId| options.follows_zones || !matches!(chain, ChainId::Zone(_));
+        for chain in genesis.list_chains().filter(is_followed) {
             let is_owned = matches!(chain, ChainId::Shard(shard) if owned_shards.contains(&shard));
             let (next_height, sender) = (checker.get_next_height(chain), sender.clone());
             tasks.spawn(Arc::clone(&gateways).follow_chain(
@@ -348,7 +349,16 @@ impl LoadRun {
     }
 
     /// Runs the traffic and waits for its outcomes. The processes of `devnet` are timed too.
-    pub async fn run(mut self, devnet: Option<&Devnet>) -> Result<LoadResult> {
+    pub async fn run(self, devnet: Option<&Devnet>) -> Result<LoadResult> {
+        self.run_beside(devnet, std::future::ready(())).await
+    }
+
+    /// Like [`Self::run`], but observes the chains at least until `completion` is ready.
+    pub async fn run_beside(
+        mut self,
+        devnet: Option<&Devnet>,
+        mut completion: impl Future + Unpin,
+    ) -> Result<LoadResult> {
         let (start_ms, end_ms) = (self.start_ms, self.start_ms + self.duration_ms);
         let proving_delay_ms = self.proving_delay_ms;
         self.workload.start_traffic(start_ms - proving_delay_ms);
@@ -363,7 +373,7 @@ impl LoadRun {
             .await;
         let cpu_cores = CpuSample::take(devnet).compute_core_counts(&first_sample);
         self.run_until(end_ms).await;
-        while !wallet_task.is_finished() {
+        while !wallet_task.is_finished() || (&mut completion).now_or_never().is_none() {
             self.run_tick().await;
         }
         let wallet_results = wallet_task.await?;

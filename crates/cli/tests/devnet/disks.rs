@@ -4,13 +4,13 @@ use std::{
     fs,
     os::unix::fs::FileExt,
     path::PathBuf,
-    process::Command,
     thread,
     time::{Duration, Instant},
 };
 
 use shardnote_command::files::write_toml;
 use shardnote_devnet::{Devnet, Process, Signal};
+use shardnote_faults::{Field, Shim};
 use shardnote_node::{NodeConfig, list_log_paths};
 use shardnote_protocol::chain::{ChainId, ShardId};
 use shardnote_store::{Durability, FjallStore, Store, StoreReader, Table, WriteBatch};
@@ -105,38 +105,34 @@ impl Scenario {
 
     /// Rules LOG-5 and STATE-3.
     fn fail_one_sync_of_every_log_and_store(&mut self) {
-        let library_path = self.test.root.path().join("failed_sync.so");
-        let status = Command::new("cc")
-            .args([
-                "-shared",
-                "-fPIC",
-                concat!(env!("CARGO_MANIFEST_DIR"), "/tests/devnet/failed_sync.c"),
-                "-o",
-            ])
-            .arg(&library_path)
-            .status();
-        assert!(status.unwrap().success());
-        let (mut devnet, trigger_path) = (self.test.open(), library_path.with_extension("trigger"));
+        let (mut devnet, shim) = (self.test.open(), Shim::compile().unwrap());
+        shim.install(&mut devnet).unwrap();
         self.kill_nodes(&self.nodes);
         for node in &self.nodes {
-            devnet.add_environment_variable(node, "LD_PRELOAD", &library_path);
-            devnet.add_environment_variable(node, "FAILED_SYNC_TRIGGER", &trigger_path);
             devnet.start_process(node).unwrap();
         }
         self.wait_for_log_line(&self.nodes, "phase=Voting");
-        fs::write(trigger_path, []).unwrap();
-        self.wait_for_log_line(
-            &self.nodes,
-            "cannot access the log beside the key: Input/output error",
-        );
-        self.wait_for_log_line(&self.nodes, "the store is intact");
+        // A start syncs the log fewer than 12 times, so that sync is for a vote.
+        for (field, sync_number, expected_line) in [
+            (Field::StoreSyncCountdown, 1, "the store is intact"),
+            (
+                Field::LogSyncCountdown,
+                12,
+                "cannot access the log beside the key: Input/output error",
+            ),
+        ] {
+            for node in &self.nodes {
+                shim.set_field(&node.name, field, sync_number).unwrap();
+            }
+            self.wait_for_log_line(&self.nodes, expected_line);
+        }
         for node in &self.nodes {
+            let read_count = |field| shim.read_field(&node.name, field).unwrap();
+            assert_eq!(read_count(Field::FailedSyncCount), 2);
+            assert!(read_count(Field::MemorySyncfsCount) > 0);
+            assert_eq!(read_count(Field::DiskSyncfsCount), 0);
             let log = self.read_log(node);
-            assert!(log.contains("syncfs in memory") && !log.contains("syncfs on a disk"));
-            assert!(
-                log.contains("injected EIO into .jnl") && !log.contains("STATE-"),
-                "{log}"
-            );
+            assert!(!log.contains("STATE-"), "{log}");
         }
     }
 
@@ -264,7 +260,6 @@ impl Scenario {
 
 #[test]
 fn committees_survive_failed_and_damaged_disks() {
-    // `LD_PRELOAD` cannot name a path with a space.
     let (machine, root) = (
         lock_machine(),
         TempDir::with_prefix("shardnote-disks-").unwrap(),

@@ -1,7 +1,6 @@
 //! End-to-end tests: real processes, sockets, disks and proofs.
 
 mod committee;
-mod delay_proxy;
 mod demo;
 mod disks;
 mod fixtures;

@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 use shardnote_api::{ClientOptions, GatewayClient, server::raise_descriptor_limit};
 use shardnote_command::files::edit_toml;
 use shardnote_devnet::{Devnet, Process, TREASURY_SHARD, WALLET_PASSPHRASE};
-use shardnote_faults::Proxy;
+use shardnote_faults::{LinkEffect, Proxy};
 use shardnote_gateway::GatewayConfig;
 use shardnote_protocol::{
     builder::build_clear_transfer,
@@ -74,7 +74,7 @@ fn limits_hold_and_health_follows_faults() {
 
     devnet.stop().unwrap();
     devnet.reserve_ports().unwrap();
-    let proxy = Proxy::install(&devnet).unwrap();
+    let proxy = Proxy::install(&devnet, false).unwrap();
     runtime.block_on(devnet.start()).unwrap();
     check_isolated_nodes(&devnet, &proxy);
     check_replaced_history(&devnet);
@@ -252,21 +252,16 @@ fn check_too_few_operators(devnet: &Devnet) {
 
 fn check_isolated_nodes(devnet: &Devnet, proxy: &Proxy) {
     let nodes: Vec<_> = devnet.list_nodes(SHARD).collect();
-    let set_isolated = |is_isolated| {
-        for node in nodes[..3].iter().filter_map(|node| node.member) {
-            for other in devnet.list_processes().filter_map(|process| process.member) {
-                proxy.set_blocked(node.public_key, other.public_key, is_isolated);
-                proxy.set_blocked(other.public_key, node.public_key, is_isolated);
-            }
-        }
-    };
+    let is_isolated = |key| (nodes[..3].iter()).any(|node| node.member.unwrap().public_key == key);
     let is_confirmed = |options: &str| fetch_status(devnet, options)["ok"] == true;
     wait_until(devnet, || is_confirmed("--safe-to-wipe shard-0-3"));
     for node in &nodes {
         wait_for_page(devnet, node, "/ready", 200, "");
     }
     let log_size = read_log(devnet, nodes[0]).len();
-    set_isolated(true);
+    let isolation = proxy.add_fault(LinkEffect::Block, |sender, receiver| {
+        is_isolated(sender) || is_isolated(receiver)
+    });
     for (node, path) in nodes.iter().zip(["/ready", "/serving", "/ready"]) {
         wait_for_page(devnet, node, path, 503, "no_quorum: only peer_count=0");
     }
@@ -306,7 +301,7 @@ fn check_isolated_nodes(devnet: &Devnet, proxy: &Proxy) {
     devnet.kill_processes([nodes[3]]).unwrap();
     wait_for_page(devnet, nodes[4], "/serving", 503, "stalled");
     assert!(!is_confirmed("--nodes"));
-    set_isolated(false);
+    drop(isolation);
     devnet.start_process(nodes[3]).unwrap();
     wait_until(devnet, || {
         fetch_status(devnet, "--nodes")["problems"] == json!([])

@@ -3,45 +3,33 @@
 use std::{
     collections::BTreeSet,
     fs,
-    process::Command,
     thread::sleep,
     time::{Duration, Instant},
 };
 
 use shardnote_command::get_unix_time_ms;
 use shardnote_devnet::{Devnet, Process};
+use shardnote_faults::{Field, LinkEffect, Proxy, Shim};
 use shardnote_protocol::network::Network;
 
-use crate::{
-    delay_proxy::DelayProxy,
-    support::{TestDevnet, build_command},
-};
+use crate::support::{TestDevnet, build_command};
 
 const DAY_MS: u64 = 86_400_000;
 
-/// A devnet whose processes run on `system_mock.c`, with a payer and a payee on different shards.
+/// A devnet whose processes preload the [`Shim`], with a payer and a payee on different shards.
 struct MockedDevnet {
     devnet: Devnet,
     running: Vec<Process>,
     payee_address: String,
     test: TestDevnet,
+    shim: Shim,
 }
 
 impl MockedDevnet {
     fn start(edit_network: impl FnOnce(&mut Network), is_running: fn(&Process) -> bool) -> Self {
         let test = TestDevnet::start();
-        // The loader splits `LD_PRELOAD` at spaces, and the devnet's path has some.
-        let library = format!("{}/system_mock.so", env!("CARGO_TARGET_TMPDIR"));
-        let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/devnet/system_mock.c");
-        let arguments = ["-shared", "-fPIC", "-o", &library, source, "-ldl"];
-        assert!(
-            Command::new("cc")
-                .args(arguments)
-                .status()
-                .unwrap()
-                .success()
-        );
-        let mut devnet = test.open();
+        let (mut devnet, shim) = (test.open(), Shim::compile().unwrap());
+        shim.install(&mut devnet).unwrap();
         devnet.kill_processes(devnet.list_processes()).unwrap();
         let mut network = devnet.network().clone();
         edit_network(&mut network);
@@ -49,8 +37,8 @@ impl MockedDevnet {
         let mut running: Vec<_> = devnet.list_processes().cloned().collect();
         running.retain(is_running);
         for process in &running {
-            devnet.add_environment_variable(process, "LD_PRELOAD", &library);
-            devnet.add_environment_variable(process, "MOCK_DIRECTORY", test.root.path());
+            shim.set_field(&process.name, Field::IsDnsSilent, 1)
+                .unwrap();
             devnet.start_process(process).unwrap();
         }
         let payer_address = test.create_wallet("payer", 0);
@@ -60,6 +48,7 @@ impl MockedDevnet {
             running,
             payee_address,
             test,
+            shim,
         };
         mocked.wait_for_chain_time(0);
         (mocked.test).run(&format!(
@@ -68,11 +57,9 @@ impl MockedDevnet {
         mocked
     }
 
-    fn set_fault(&self, name: &str, is_active: bool) {
-        let path = self.test.root.path().join(name);
-        match is_active {
-            true => fs::write(path, []).unwrap(),
-            false => fs::remove_file(path).unwrap(),
+    fn set_fault(&self, field: Field, value: u64) {
+        for process in &self.running {
+            (self.shim.set_field(&process.name, field, value as i64)).unwrap();
         }
     }
 
@@ -160,38 +147,40 @@ fn payments_settle_despite_clock_steps_and_silent_name_servers() {
         |process: &Process| process.member.is_none_or(|member| member.signer_index < 7);
     let mocked = MockedDevnet::start(rename_hosts, is_running);
 
-    mocked.set_fault("ahead", true);
+    mocked.set_fault(Field::ClockOffsetMs, 365 * DAY_MS);
     for node in mocked.list_nodes() {
         mocked.wait_for_log_line(node, "ignoring a step of the system clock");
         mocked.wait_for_log_line(node, "not dialing a peer");
     }
     mocked.restart_nodes(false);
     mocked.wait_for_chain_time(0);
-    mocked.set_fault("ahead", false);
+    mocked.set_fault(Field::ClockOffsetMs, 0);
     mocked.send_payment("after a brief step");
 
-    for (is_ahead, lead_ms) in [(true, 365 * DAY_MS), (false, 0)] {
-        mocked.set_fault("ahead", is_ahead);
+    for lead_ms in [365 * DAY_MS, 0] {
+        mocked.set_fault(Field::ClockOffsetMs, lead_ms);
         mocked.restart_nodes(true);
         mocked.wait_for_chain_time(lead_ms);
         mocked.send_payment(&format!("at lead_ms={lead_ms}"));
     }
     mocked.assert_total_paid("3.00");
 
-    let lookups = fs::read_to_string(mocked.test.root.path().join("lookups")).unwrap();
-    let distinct: BTreeSet<_> = lookups.lines().collect();
+    let read_log = |process: &Process| {
+        fs::read_to_string(process.get_log_path(mocked.devnet.directory())).unwrap()
+    };
+    let logs: String = mocked.running.iter().map(read_log).collect();
+    let lookups = logs
+        .lines()
+        .filter(|line| line.starts_with("silent lookup"));
+    let distinct: BTreeSet<_> = lookups.clone().collect();
     assert!(distinct.len() > mocked.running.len());
-    assert_eq!(
-        lookups.lines().count(),
-        distinct.len(),
-        "a lookup was repeated"
-    );
+    assert_eq!(lookups.count(), distinct.len(), "a lookup was repeated");
 }
 
 /// Rule TIME-1. The links between wallets, the gateway and nodes are slow too.
 #[test]
 fn payments_settle_on_slow_links_and_slow_disks() {
-    let proxy = DelayProxy::new();
+    let mut proxy = Proxy::new().unwrap();
     let redirect_addresses = |network: &mut Network| {
         let nodes = network.nodes.iter_mut();
         let addresses = nodes.flat_map(|node| [&mut node.peer_address, &mut node.api_url]);
@@ -200,22 +189,22 @@ fn payments_settle_on_slow_links_and_slow_disks() {
             .iter_mut()
             .flat_map(|operator| &mut operator.urls);
         (addresses.chain(urls).chain(&mut network.gateways))
-            .for_each(|address| proxy.redirect_address(address));
+            .for_each(|address| proxy.redirect_address(address).unwrap());
     };
     let mocked = MockedDevnet::start(redirect_addresses, |_| true);
     mocked.send_payment("healthy");
 
     let round_trip = Duration::from_millis(500);
-    proxy.set_round_trip(round_trip);
+    let delay = proxy.add_fault(LinkEffect::Delay(round_trip / 2), |_, _| true);
     mocked.restart_nodes(false);
     mocked.wait_for_chain_time(10_000);
     assert!(mocked.send_payment("slow links") > 4 * round_trip);
-    proxy.set_round_trip(Duration::ZERO);
+    drop(delay);
 
-    mocked.set_fault("slow-disk", true);
+    mocked.set_fault(Field::SyncDelayMs, 200);
     mocked.wait_for_chain_time(5000);
     assert!(mocked.send_payment("slow disks") > 8 * Duration::from_millis(200));
-    mocked.set_fault("slow-disk", false);
+    mocked.set_fault(Field::SyncDelayMs, 0);
     mocked.wait_for_chain_time(0);
     mocked.send_payment("afterwards");
     mocked.assert_total_paid("4.00");

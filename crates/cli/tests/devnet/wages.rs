@@ -13,6 +13,7 @@ use nix::{
     unistd::Pid,
 };
 use serde_json::{Value, json};
+use shardnote_faults::{Field, Shim};
 use shardnote_protocol::{address::TextForm, chain::ShardId};
 use shardnote_wallet::ViewOnlyKey;
 
@@ -259,23 +260,24 @@ fn check_payroll(devnet: &TestDevnet, wage_count: u64) {
 /// A zone outage keeps two payments waiting until a full disk and Ctrl-C end them.
 fn check_interruptions(devnet: &TestDevnet) {
     let (root, payee) = (devnet.root.path(), devnet.create_wallet("payee", 1));
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/devnet/full_disk.c");
-    let status = Command::new("cc")
-        .args(["-shared", "-fPIC", "-o", "full_disk.so", source])
-        .current_dir(root)
-        .status();
-    assert!(status.unwrap().success());
+    let (shim, wallet_directory) = (
+        Shim::compile().unwrap(),
+        root.join("laptop").canonicalize().unwrap(),
+    );
     devnet.signal_chain("zone-0", Signal::SIGSTOP);
     for (is_disk_full, expected_cause) in [(true, "is full"), (false, "interrupted")] {
         let mut command = build_command(
             root,
             &format!("wallet --dir laptop send --to {payee} --amount 7 --allow-delay"),
         );
-        command.env("LD_PRELOAD", "./full_disk.so");
+        command.envs(
+            shim.create_environment("laptop", &wallet_directory)
+                .unwrap(),
+        );
         let mut send = spawn_command(command);
         wait_for_line(&mut send, "Saved");
         if is_disk_full {
-            fs::write(root.join("disk-full"), "").unwrap();
+            shim.set_field("laptop", Field::IsDiskFull, 1).unwrap();
         } else {
             wait_for_line(&mut send, "Waiting for zone-0");
             kill(Pid::from_raw(send.id() as i32), Signal::SIGINT).unwrap();
@@ -288,7 +290,7 @@ fn check_interruptions(devnet: &TestDevnet) {
             "{json}"
         );
         assert_eq!(
-            fs::remove_file(root.join("disk-full")).is_ok(),
+            shim.read_field("laptop", Field::FullDiskCount).unwrap() > 0,
             is_disk_full
         );
         let lookup = devnet.run_wallet(

@@ -1,6 +1,6 @@
 //! Kills a `shardnote wallet` command at one of its steps, and repeats it until it succeeds.
 
-use std::{process::Stdio, time::Duration};
+use std::{fs::File, process::Stdio, time::Duration};
 
 use anyhow::Result;
 use rand::{Rng, RngExt, seq::IndexedRandom};
@@ -27,6 +27,7 @@ pub(super) struct WalletCommand<'a> {
 }
 
 impl<'a> WalletCommand<'a> {
+    /// Only a command that pays has `steps`.
     pub fn new(
         devnet: &'a Devnet,
         wallet_name: &str,
@@ -38,7 +39,7 @@ impl<'a> WalletCommand<'a> {
             .args(["--json", "wallet", "--dir"])
             .arg(devnet.get_wallet_directory(wallet_name))
             .args(arguments)
-            .arg("--allow-delay")
+            .args((!steps.is_empty()).then_some("--allow-delay"))
             .env("SHARDNOTE_PASSPHRASE", WALLET_PASSPHRASE)
             .stdin(Stdio::null())
             .stdout(Stdio::piped())
@@ -65,6 +66,16 @@ impl<'a> WalletCommand<'a> {
         Self::new(devnet, wallet_name, &arguments, steps)
     }
 
+    /// Makes the next run read `file` as its standard input.
+    pub fn set_input(&mut self, file: File) {
+        self.command.stdin(file);
+    }
+
+    /// Returns the command's JSON output.
+    pub async fn fetch_output(&mut self) -> Result<Value> {
+        Ok(serde_json::from_slice(&self.command.output().await?.stdout).unwrap_or_default())
+    }
+
     /// Starts the command and kills it shortly after a random step.
     /// Returns a description, or `None` if the process ended before it could be killed.
     pub async fn run_until_killed(&mut self, rng: &mut impl Rng) -> Result<Option<String>> {
@@ -89,16 +100,24 @@ impl<'a> WalletCommand<'a> {
     /// Repeats the command after a refund or a refusal. Returns the last error if it still fails
     /// long after `end_ms`, when the last fault ends.
     pub async fn run_until_success(&mut self, end_ms: u64) -> Result<Option<String>> {
-        let epoch = self.devnet.epoch();
-        let deadline_ms =
-            end_ms.max(get_unix_time_ms()) + RETRY_TIMEOUT_EPOCH_COUNT * epoch.as_millis() as u64;
-        loop {
-            let is_last_attempt = get_unix_time_ms() > deadline_ms;
-            let error = self.run_once().await?;
-            if error.is_none() || is_last_attempt {
-                return Ok(error);
-            }
-            sleep(epoch).await;
+        retry_until_success(self.devnet.epoch(), end_ms, async || self.run_once().await).await
+    }
+}
+
+/// Repeats `attempt` while it returns an error text, like [`WalletCommand::run_until_success`].
+pub(super) async fn retry_until_success(
+    epoch: Duration,
+    end_ms: u64,
+    mut attempt: impl AsyncFnMut() -> Result<Option<String>>,
+) -> Result<Option<String>> {
+    let deadline_ms =
+        end_ms.max(get_unix_time_ms()) + RETRY_TIMEOUT_EPOCH_COUNT * epoch.as_millis() as u64;
+    loop {
+        let is_last_attempt = get_unix_time_ms() > deadline_ms;
+        let error = attempt().await?;
+        if error.is_none() || is_last_attempt {
+            return Ok(error);
         }
+        sleep(epoch).await;
     }
 }

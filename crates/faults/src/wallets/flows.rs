@@ -1,8 +1,10 @@
-//! The work of an employer, a shop and a member with a light wallet, repeated while faults occur.
+//! The work of an employer, a shop and members with several devices, repeated while faults occur.
 
 use std::fs;
 
 use anyhow::Result;
+use futures::future::try_join_all;
+use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use shardnote_command::get_unix_time_ms;
 use shardnote_devnet::Devnet;
@@ -17,17 +19,18 @@ use tokio::time::sleep;
 
 use super::{
     command::WalletCommand,
+    devices::Devices,
     group::{PAYER_INDEX, WalletGroup},
 };
 
-/// The shop or the light wallet.
+/// The shop or the member.
 const PAYEE_INDEX: usize = 1;
 /// More than one transaction holds, so that a kill can leave a payroll partly paid.
 const PAYROLL_ROW_COUNT: usize = 20;
 /// The pause between two rounds of a flow, which bounds the CPU time of its proofs.
 const PAUSE_EPOCH_COUNT: u32 = 2;
 const INVOICES_PER_SWEEP: usize = 3;
-const MIN_LIGHT_BALANCE: u64 = 500;
+const MIN_MEMBER_BALANCE: u64 = 500;
 
 /// One flow. It starts rounds until `end_ms`, at least one, and completes all of them.
 pub(super) struct Flow<'a> {
@@ -103,25 +106,43 @@ impl<'a> Flow<'a> {
         }
     }
 
-    /// A light wallet is paid, and pays a larger amount back, which takes an older note too.
-    pub async fn run_light_wallet(mut self) -> Result<()> {
-        let group = self.group;
-        // Rule TAG-4 limits a light wallet's invoices, so the rounds use its standing request.
+    /// A member is paid, and pays a larger amount back, which takes an older note too. It pays that
+    /// id from three devices at once: the wallet, a copy from before the round, and a new restore.
+    pub async fn run_member(mut self) -> Result<()> {
+        let (devnet, group, end_ms) = (self.devnet, self.group, self.end_ms);
+        let devices = Devices::new(devnet, &group.get_wallet_name(PAYEE_INDEX));
         self.pay_invoice().await?;
         loop {
-            for (payer_index, payee_index) in
-                [(PAYER_INDEX, PAYEE_INDEX), (PAYEE_INDEX, PAYER_INDEX)]
-            {
-                let request = group.wallets[payee_index].read_default_request().await?;
-                let amount = group.expect_payment(payee_index);
-                self.interrupt_payment(payer_index, &request, amount)
-                    .await?;
-            }
-            // A round costs the light wallet 1 more than it receives, and a fee for each attempt.
-            if group.wallets[PAYEE_INDEX].get_balance().await?.private.0 < MIN_LIGHT_BALANCE {
+            devices.copy_wallet().await?;
+            let request = group.wallets[PAYEE_INDEX].read_default_request().await?;
+            self.interrupt_payment(&request, group.expect_payment(PAYEE_INDEX))
+                .await?;
+            group.record_restore(
+                devices
+                    .restore_wallet(&group.phrases[PAYEE_INDEX], end_ms)
+                    .await?,
+            );
+
+            let request = group.wallets[PAYER_INDEX].read_default_request().await?;
+            let amount = group.expect_payment(PAYER_INDEX);
+            let payments = devices.names.iter().map(|name| {
+                let (payment, mut rng) = (
+                    (&**name, &request, amount),
+                    ChaCha20Rng::from_rng(&mut self.rng),
+                );
+                async move {
+                    group
+                        .interrupt_payment(devnet, payment, end_ms, &mut rng)
+                        .await
+                }
+            });
+            try_join_all(payments).await?;
+            // A round costs the member 1 more than it receives, and a fee for each attempt.
+            if group.wallets[PAYEE_INDEX].get_balance().await?.private.0 < MIN_MEMBER_BALANCE {
                 self.pay_invoice().await?;
             }
             if !self.wait_for_next_round().await {
+                group.record_violation(devices.compare_balances(end_ms).await?);
                 return Ok(());
             }
         }
@@ -139,16 +160,12 @@ impl<'a> Flow<'a> {
         let payee = &self.group.wallets[PAYEE_INDEX];
         let uri = payee.create_request(terms).await?.uri;
         let invoice = PaymentUri::parse_payee(&uri, payee.genesis().id())?;
-        self.interrupt_payment(PAYER_INDEX, &invoice, amount).await
+        self.interrupt_payment(&invoice, amount).await
     }
 
-    async fn interrupt_payment(
-        &mut self,
-        payer_index: usize,
-        payee: &PaymentUri,
-        amount: u64,
-    ) -> Result<()> {
-        let payment = (payer_index, payee, amount);
+    async fn interrupt_payment(&mut self, payee: &PaymentUri, amount: u64) -> Result<()> {
+        let payer_name = self.group.get_wallet_name(PAYER_INDEX);
+        let payment = (&*payer_name, payee, amount);
         let interruption =
             (self.group).interrupt_payment(self.devnet, payment, self.end_ms, &mut self.rng);
         interruption.await.map(drop)

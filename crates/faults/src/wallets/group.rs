@@ -23,6 +23,8 @@ const BASE_AMOUNT: u64 = 1000;
 pub(super) struct WalletGroup {
     pub name: &'static str,
     pub wallets: Vec<Wallet>,
+    /// The mnemonic of each wallet.
+    pub phrases: Vec<String>,
     log: Mutex<GroupLog>,
 }
 
@@ -31,6 +33,7 @@ struct GroupLog {
     /// For each payment, the index of its payee.
     payee_indexes: Vec<usize>,
     kill_count: usize,
+    restore_count: usize,
     violations: Vec<String>,
 }
 
@@ -42,6 +45,7 @@ pub(crate) struct GroupReport {
     /// Splits included.
     sweep_count: usize,
     kill_count: usize,
+    restore_count: usize,
     #[serde(skip)]
     pub violations: Vec<String>,
 }
@@ -56,6 +60,7 @@ impl WalletGroup {
         let mut group = Self {
             name,
             wallets: Vec::new(),
+            phrases: Vec::new(),
             log: Mutex::default(),
         };
         for (shard, is_light) in members {
@@ -68,7 +73,9 @@ impl WalletGroup {
                 ..WalletSetup::new(directory, devnet.network_file(), shard)
             };
             let creation = Wallet::create(&setup, WALLET_PASSPHRASE, WalletOptions::default());
-            group.wallets.push(creation.await?.0);
+            let (wallet, mnemonic) = creation.await?;
+            group.wallets.push(wallet);
+            group.phrases.push(mnemonic.to_phrase().to_string());
         }
         Ok(group)
     }
@@ -82,6 +89,11 @@ impl WalletGroup {
         let payee_indexes = &mut self.lock_log().payee_indexes;
         payee_indexes.push(payee_index);
         BASE_AMOUNT + payee_indexes.len() as u64 - 1
+    }
+
+    pub fn record_restore(&self, error: Option<String>) {
+        self.lock_log().restore_count += usize::from(error.is_none());
+        self.record_violation(error.map(|error| format!("a restore still fails with {error}")));
     }
 
     pub fn record_violation(&self, violation: Option<String>) {
@@ -114,12 +126,11 @@ impl WalletGroup {
     pub async fn interrupt_payment(
         &self,
         devnet: &Devnet,
-        (payer_index, payee, amount): (usize, &PaymentUri, u64),
+        (payer_name, payee, amount): (&str, &PaymentUri, u64),
         end_ms: u64,
         rng: &mut impl Rng,
     ) -> Result<Option<String>> {
-        let payer_name = self.get_wallet_name(payer_index);
-        let mut command = WalletCommand::from_payment(devnet, &payer_name, payee, amount);
+        let mut command = WalletCommand::from_payment(devnet, payer_name, payee, amount);
         let description = self.kill_command(&mut command, rng).await?;
         self.complete_command(&mut command, end_ms).await?;
         Ok(description)
@@ -132,6 +143,7 @@ impl WalletGroup {
             let log = self.lock_log();
             let report = GroupReport {
                 kill_count: log.kill_count,
+                restore_count: log.restore_count,
                 violations: log.violations.clone(),
                 ..GroupReport::default()
             };

@@ -2,6 +2,7 @@
 //! arrive exactly once.
 
 mod command;
+mod devices;
 mod flows;
 mod group;
 
@@ -34,6 +35,7 @@ pub(super) struct FaultWallets {
     send: WalletGroup,
     payroll: WalletGroup,
     shop: WalletGroup,
+    scan: WalletGroup,
     /// `None` if the network has too few gateways.
     light: Option<WalletGroup>,
 }
@@ -58,6 +60,7 @@ impl FaultWallets {
             )
             .await?,
             shop: WalletGroup::create(devnet, "shop", pair(last_shard, first_shard, false)).await?,
+            scan: WalletGroup::create(devnet, "scan", pair(last_shard, first_shard, false)).await?,
             light: match network.gateways.len() >= QUERY_OPERATOR_COUNT {
                 true => {
                     let members = pair(first_shard, shards[shards.len() / 2], true);
@@ -104,11 +107,12 @@ impl FaultWallets {
         let payee = self.send.wallets[payee_index]
             .read_default_request()
             .await?;
-        let payment = (PAYER_INDEX, &payee, self.send.expect_payment(payee_index));
+        let payer_name = self.send.get_wallet_name(PAYER_INDEX);
+        let payment = (&*payer_name, &payee, self.send.expect_payment(payee_index));
         (self.send.interrupt_payment(devnet, payment, end_ms, rng)).await
     }
 
-    /// Runs the flows of the employer, the shop and the light wallet until `end_ms`.
+    /// Runs the flows of the employer, the shop and the members until `end_ms`.
     pub async fn run_flows(&self, devnet: &Devnet, seed: u64, end_ms: u64) -> Result<()> {
         let mut rng = ChaCha20Rng::seed_from_u64(seed);
         let mut create_flow = |group| Flow {
@@ -118,14 +122,21 @@ impl FaultWallets {
             rng: ChaCha20Rng::from_rng(&mut rng),
         };
         let (payroll, shop) = (create_flow(&self.payroll), create_flow(&self.shop));
+        let scan = create_flow(&self.scan);
         let light = self.light.as_ref().map(create_flow);
         let run_light_wallet = async {
             match light {
-                Some(flow) => flow.run_light_wallet().await,
+                Some(flow) => flow.run_member().await,
                 None => Ok(()),
             }
         };
-        tokio::try_join!(payroll.run_payrolls(), shop.run_shop(), run_light_wallet).map(drop)
+        tokio::try_join!(
+            payroll.run_payrolls(),
+            shop.run_shop(),
+            scan.run_member(),
+            run_light_wallet
+        )
+        .map(drop)
     }
 
     /// Returns the report of each group by its name.
@@ -148,6 +159,6 @@ impl FaultWallets {
     }
 
     fn list_groups(&self) -> impl Iterator<Item = &WalletGroup> {
-        ([&self.send, &self.payroll, &self.shop].into_iter()).chain(&self.light)
+        ([&self.send, &self.payroll, &self.shop, &self.scan].into_iter()).chain(&self.light)
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shardnote_checker::UnhealthyInterval;
+use shardnote_checker::{History, Property, UnhealthyInterval};
 use shardnote_protocol::{
     chain::ChainId,
     genesis::{COMMITTEE_SIZE, Genesis, QUORUM_SIZE},
@@ -19,8 +19,44 @@ pub(crate) struct Downtime {
     pub chain: Option<ChainId>,
     pub start_ms: u64,
     pub end_ms: u64,
-    /// Whether the node was cut off from other chains together with its whole committee.
-    pub is_isolation: bool,
+    pub impact: Impact,
+}
+
+/// What a fault leaves of a process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Impact {
+    Failed,
+    /// It is cut off only from other chains, so its own chain must advance on time.
+    Isolated,
+    /// Its links or its disk are slow, so its chain must advance, but not on time.
+    Slow,
+}
+
+/// Returns the violations of `history`. Each property is excused only by the impacts that break
+/// its premise.
+pub(crate) fn list_violations(
+    history: &History,
+    downtimes: &[Downtime],
+    gateway_count: usize,
+) -> Vec<String> {
+    let genesis = &history.genesis;
+    let intervals = list_unhealthy_intervals(downtimes, gateway_count, genesis.timing.epoch_ms);
+    let mut violations = history.list_violations(&intervals);
+    if violations.is_empty() {
+        let intervals = list_intervals_without_isolation(downtimes, gateway_count, genesis);
+        violations = history.list_violations(&intervals);
+    }
+    let failures = (downtimes.iter()).filter(|downtime| downtime.impact == Impact::Failed);
+    let intervals = list_unhealthy_intervals(failures, gateway_count, genesis.timing.epoch_ms);
+    let is_liveness = |line: &String| line.starts_with(&Property::Liveness.to_string());
+    violations.retain(|line| !is_liveness(line));
+    violations.extend(
+        history
+            .list_violations(&intervals)
+            .into_iter()
+            .filter(is_liveness),
+    );
+    violations
 }
 
 /// Returns when each chain had fewer than 7 healthy nodes, and when no gateway was healthy.
@@ -62,14 +98,16 @@ pub(crate) fn list_unhealthy_intervals<'a>(
 
 /// Like [`list_unhealthy_intervals`], but an isolated shard counts as an outage of its zone, so
 /// that it must keep settling same-shard payments.
-pub(crate) fn list_intervals_without_isolation(
+fn list_intervals_without_isolation(
     downtimes: &[Downtime],
     gateway_count: usize,
     genesis: &Genesis,
 ) -> Vec<UnhealthyInterval> {
     let attribute_to_zone = |downtime: &Downtime| Downtime {
         chain: match downtime.chain {
-            Some(chain @ ChainId::Shard(_)) if downtime.is_isolation => genesis.get_parent(chain),
+            Some(chain @ ChainId::Shard(_)) if downtime.impact == Impact::Isolated => {
+                genesis.get_parent(chain)
+            }
             chain => chain,
         },
         ..downtime.clone()
@@ -89,7 +127,7 @@ mod tests {
             chain: (name != "gateway").then_some(ChainId::Root),
             start_ms,
             end_ms,
-            is_isolation: false,
+            impact: Impact::Failed,
         };
         let downtimes = [
             ("a", 0, 900),
