@@ -119,18 +119,31 @@ impl<'a> ActiveFault<'a> {
 
     /// Tells whether the fault has affected a call or a file of every target, or any connection.
     /// Signals and the other changes of files fail at the start if they have no effect.
-    pub fn poll_injection(&mut self, rng: &mut impl Rng) -> Result<bool> {
+    pub fn poll_injection(&mut self, is_overdue: bool, rng: &mut impl Rng) -> Result<bool> {
         let counts = self.read_shim_counts()?.into_iter();
-        let mut hits = (counts.zip(&self.initial_counts)).map(|(count, initial)| count > *initial);
+        let hits: Vec<_> = (counts.zip(&self.initial_counts))
+            .map(|(count, initial)| count > *initial)
+            .collect();
+        if is_overdue && self.fault.kind == FaultKind::FailSync {
+            // The remaining targets sync only once their chain has a quorum again.
+            for (target, _) in self
+                .targets
+                .iter()
+                .zip(&hits)
+                .filter(|(_, is_hit)| **is_hit)
+            {
+                self.end_on_target(target, rng)?;
+            }
+        }
         Ok(match (self.fault.kind, &self.link_fault) {
             (FaultKind::SilenceDns, _) => {
-                let is_injected = hits.any(|is_hit| is_hit);
+                let is_injected = hits.contains(&true);
                 self.link_fault.take_if(|_| is_injected);
                 is_injected
             }
             (FaultKind::FlipBits, _) => self.flip_pending_bits(rng)?,
             (_, Some(link_fault)) => link_fault.hit_count() > 0,
-            (_, None) => hits.all(|is_hit| is_hit),
+            (_, None) => !hits.contains(&false),
         })
     }
 

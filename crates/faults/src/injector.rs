@@ -176,15 +176,17 @@ impl Injector<'_> {
             let mut active =
                 block_in_place(|| ActiveFault::start(testbed, fault, (&targets, &peers), rng))
                     .with_context(|| format!("cannot apply kind={kind} to {:?}", event.targets))?;
-            let poll_injection = async || {
-                let is_injected = block_in_place(|| active.poll_injection(rng))?;
-                Ok((!is_injected).then(|| "the fault has had no effect".into()))
-            };
-            obstacle = self.wait_until(poll_injection).await?;
             let duration_ms = (fault.epoch_count).map(|count| testbed.convert_to_ms(count) as u64);
             let end_ms =
                 duration_ms.map(|duration_ms| self.start_ms + event.start_ms + duration_ms);
-            sleep_until(end_ms.unwrap_or(self.end_ms)).await;
+            let end_ms = end_ms.unwrap_or(self.end_ms);
+            let poll_injection = async || {
+                let is_overdue = get_unix_time_ms() > end_ms;
+                let is_injected = block_in_place(|| active.poll_injection(is_overdue, rng))?;
+                Ok((!is_injected).then(|| "the fault has had no effect".into()))
+            };
+            obstacle = self.wait_until(poll_injection).await?;
+            sleep_until(end_ms).await;
             event.details = block_in_place(|| active.end(rng))
                 .with_context(|| format!("cannot undo kind={kind} on {:?}", event.targets))?;
         }
