@@ -83,6 +83,23 @@ impl CheckedSegment {
         })
     }
 
+    /// Checks another copy of the observed blocks below `end_height`, and drops later blocks. It
+    /// computes no note tree, so it costs much less than [`Self::from_blocks`].
+    pub fn from_observed_blocks(
+        committees: &CommitteeTracker,
+        segment: Segment<Block>,
+        end_height: u64,
+    ) -> Self {
+        let mut checked = Self::check_segment(committees, segment, |block| {
+            let is_match = block.matches_header();
+            (block.header, Contents::None, is_match)
+        });
+        checked
+            .blocks
+            .retain(|block| block.header.height < end_height);
+        checked
+    }
+
     /// Checks compact blocks of a shard.
     pub fn from_compact_blocks(
         committees: &CommitteeTracker,

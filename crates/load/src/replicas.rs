@@ -66,8 +66,9 @@ impl ReplicaReader<'_> {
         while next_height < self.heights.end
             && let Ok(Some(Ok(segment))) = timeout(self.epoch * 5, stream.next()).await
         {
-            let committees = self.committees.clone();
-            let check = move || CheckedSegment::from_blocks(&committees, segment);
+            let (committees, end_height) = (self.committees.clone(), self.heights.end);
+            let check =
+                move || CheckedSegment::from_observed_blocks(&committees, segment, end_height);
             let segment = (tokio::task::spawn_blocking(check).await).expect("no check panics");
             next_height = segment.next_height().unwrap_or(next_height);
             let mut checker = self.checker.lock().expect("no reader panics");
