@@ -479,3 +479,37 @@ async fn lane_of_several_payouts_pays_once() {
 async fn payroll_begun_without_locks_pays_once() {
     check_scenario(&[build_file(0..36), build_file(0..41)], 10).await;
 }
+
+/// Rule LOCK-3. A payout that waited in the queue must not take the lane's newer sequence.
+#[tokio::test]
+async fn queued_payouts_are_planned_again_after_other_copy_has_paid() {
+    let harness = Harness::start().await;
+    harness.create_founder(10_000).await;
+    let (workers, _) = harness.create_wallet("workers", 0).await;
+    let (wages, options) = (build_wages(&workers, 1..=90), build_options());
+    let pay_wages = async |device: &Device, wages: &[Wage]| {
+        let plan = device
+            .wallet
+            .plan_payroll(ID.parse().ok(), wages.into(), &options)
+            .await?;
+        device.wallet.run_payroll(&plan, &options).await
+    };
+    let (slow, fast) = (
+        Device::restore(&harness, "slow").await,
+        Device::restore(&harness, "fast").await,
+    );
+    let proof_duration = slow.context.get_epoch_duration(100);
+    slow.host.lock_state().proof_duration = proof_duration;
+    let run_fast_copy = async {
+        // By then the opening is saved, and two of five payouts are being proved.
+        slow.context.clock.sleep(proof_duration * 3 / 2).await;
+        assert_eq!(harness.count_transactions(0), 2);
+        fast.run_to_end(&harness, pay_wages(&fast, &wages))
+            .await
+            .unwrap();
+    };
+    let runs = futures::future::join(pay_wages(&slow, &wages[..75]), run_fast_copy);
+    let error = slow.run_to_end(&harness, runs).await.0.unwrap_err();
+    assert!(is_refusal(&error), "{error}");
+    assert_eq!(fetch_private_balance(&workers).await, (1..=90).sum::<u64>());
+}
