@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator
 from .clients import Payment
 from .devnet import FEE
 from .recorder import Call, Json, parse_amount
-from .scenario import OPENING_BALANCE, Scenario, Snapshot
+from .scenario import Scenario, Snapshot
 
 Cases = Iterator[str | None]
 
@@ -50,7 +50,7 @@ def check_exactly_once(scenario: Scenario) -> Cases:
             (payment.memo, payment.amount)
             for payment in list_all_payments(scenario)
             if payment.payee is wallet and is_paid(scenario, payment)
-        ) + Counter([("", OPENING_BALANCE)])
+        ) + Counter([("", wallet.opening_balance)] if wallet.opening_balance else [])
         actual = Counter(
             (entry["memo"], parse_amount(entry["amount"]))
             for entry in scenario.snapshots[wallet.name].entries
@@ -67,7 +67,7 @@ def check_conservation(scenario: Scenario) -> Cases:
     paid_payments = [row for row in list_all_payments(scenario) if is_paid(scenario, row)]
     for wallet in scenario.wallets:
         snapshot = scenario.snapshots[wallet.name]
-        expected_balance = OPENING_BALANCE - sum_fees(snapshot)
+        expected_balance = wallet.opening_balance - sum_fees(snapshot)
         for payment in paid_payments:
             expected_balance += payment.amount * (
                 (payment.payee is wallet) - (payment.payer is wallet)
@@ -84,12 +84,12 @@ def check_conservation(scenario: Scenario) -> Cases:
     yield compare_values(
         "all balances and fees",
         sum(map(sum_balance, snapshots)) + fee_total,
-        OPENING_BALANCE * len(scenario.wallets),
+        sum(wallet.opening_balance for wallet in scenario.wallets),
     )
     if scenario.devnet.load_rate:
         # The audit's totals then include the generator's transactions.
         return
-    first, last = (audit.reply for audit in scenario.audits)
+    first, last = scenario.audits[0].reply, scenario.audits[-1].reply
     transaction_count = last["transaction_count"] - first["transaction_count"]
     yield compare_values("fees of the audited transactions", transaction_count * FEE, fee_total)
     yield compare_values(
@@ -119,13 +119,32 @@ def check_mint_or_refund(scenario: Scenario) -> Cases:
     yield None if refund_count else "nothing was refunded, although shard-1 was down"
 
 
+def check_unpaid_wages(scenario: Scenario) -> Cases:
+    """Every copy of the employer lists a refunded wage until it is paid again."""
+    for snapshot in scenario.refund_snapshots:
+        expected = sorted(
+            wage.amount
+            for wages in scenario.payrolls.values()
+            for wage in wages
+            if {row["status"] for row in wage.select_entries(snapshot.entries, "outgoing")}
+            - {"failed"}
+            == {"refunded"}
+        )
+        actual = sorted(parse_amount(row["amount"]) for row in snapshot.balance["unpaid_wages"])
+        yield compare_values("unpaid wages after the outage", actual, expected)
+        yield None if expected else "no wage was refunded, although shard-1 was down"
+    for name, snapshot in [*scenario.snapshots.items(), *scenario.restored_snapshots]:
+        yield compare_values(f"{name} unpaid wages", snapshot.balance["unpaid_wages"], [])
+
+
 def check_durability(scenario: Scenario) -> Cases:
     """Whatever a wallet ever showed as confirmed is in a wallet restored after all faults."""
     for name, restored in scenario.restored_snapshots:
         wallet = next(wallet for wallet in scenario.wallets if wallet.name == name)
         observations = {
             (entry["direction"], entry["memo"], entry["amount"], entry["height"], entry["status"])
-            for call in wallet.history_calls
+            for device in wallet.list_devices()
+            for call in device.history_calls
             for entry in call.reply.get("payments", [])
             if entry["status"] in CONFIRMED_STATUSES and call.end_time <= scenario.restore_time
         }
@@ -148,22 +167,31 @@ def check_durability(scenario: Scenario) -> Cases:
 
 
 def check_own_view(scenario: Scenario) -> Cases:
-    """After a confirmation, every history of the payer lists it; while healthy, the payee's too."""
+    """After a confirmation, every history of the paying device lists it.
+
+    While the network is healthy, so do those of the payer's other devices and of the payee's.
+    """
     for payment in scenario.payments:
-        confirmation_times = [
-            attempt.call.end_time
+        confirmations = [
+            attempt
             for attempt in payment.attempts
             if attempt.call.reply.get("status") in CONFIRMED_STATUSES
         ]
         views = [
-            (payment.payer, call, "outgoing")
-            for call in payment.payer.history_calls
-            if confirmation_times and call.start_time >= min(confirmation_times)
+            (device, call, "outgoing")
+            for device in payment.payer.list_devices()
+            for call in device.history_calls
+            if any(
+                call.start_time >= attempt.call.end_time
+                and (attempt.device is device or find_window(scenario, call))
+                for attempt in confirmations
+            )
         ]
         views += [
-            (payment.payee, attempt.payee_history, "incoming")
+            (device, call, "incoming")
             for attempt in payment.attempts
-            if attempt.payee_history and find_window(scenario, attempt.payee_history)
+            for device, call in attempt.payee_histories
+            if find_window(scenario, call)
         ]
         for wallet, call, direction in views:
             entries = payment.select_entries(call.reply.get("payments", []), direction)
@@ -173,7 +201,7 @@ def check_own_view(scenario: Scenario) -> Cases:
 
 
 def check_restore(scenario: Scenario) -> Cases:
-    """A restored wallet equals the original, also after repeating its ids."""
+    """A second device and a restored wallet equal the original, also after repeating its ids."""
 
     def count_entries(snapshot: Snapshot) -> Counter[tuple[str, ...]]:
         keys = ("id", "part_index", "direction", "kind", "amount", "fee", "status", "to", "memo")
@@ -203,7 +231,8 @@ def measure_settlement(scenario: Scenario) -> dict[str, list[tuple[str, float]]]
     """Returns, by healthy window, the epochs from "Submitted" until `send` reports `settled`.
 
     It covers the cross-shard payments of scan wallets that were submitted at least 3 epochs
-    before the window's end. Any other status counts as infinite.
+    before the window's end. Any other status counts as infinite. A light wallet is left out,
+    because its submission may lose against that of its other device.
     """
     epoch_seconds = scenario.recorder.epoch_seconds
     latencies: dict[str, list[tuple[str, float]]] = {name: [] for name in scenario.healthy_windows}
@@ -237,7 +266,9 @@ def check_audit(scenario: Scenario) -> Cases:
     """`shardnote audit` passes before and after the faults, with the same supply."""
     for audit in scenario.audits:
         yield None if audit.exit_status == 0 and audit.reply["ok"] else str(audit.reply)
-    yield compare_values("supply", *(audit.reply.get("supply") for audit in scenario.audits))
+        yield compare_values(
+            "supply", audit.reply.get("supply"), scenario.audits[0].reply.get("supply")
+        )
 
 
 def check_exit_statuses(scenario: Scenario) -> Cases:
@@ -253,10 +284,9 @@ def check_load(scenario: Scenario) -> Cases:
     That checker assumes that the generator is the only client, so its property `supply` rejects
     the wallets' transactions. `check_conservation` and `check_audit` cover the supply.
     """
-    call = scenario.load_call
-    assert call is not None
-    yield None if call.reply.get("outcomes", {}).get("settled") else f"no load: {call.reply}"
-    yield from (row for row in call.reply.get("violations", []) if not row.startswith("supply:"))
+    for reply in (call.reply for call in scenario.load_calls):
+        yield None if reply.get("outcomes", {}).get("settled") else f"no load: {reply}"
+        yield from (row for row in reply.get("violations", []) if not row.startswith("supply:"))
 
 
 def summarize_outcomes(scenario: Scenario) -> Json:
@@ -272,6 +302,7 @@ CHECKS: dict[str, Callable[[Scenario], Cases]] = {
     "conservation": check_conservation,
     "exactly_once": check_exactly_once,
     "mint_or_refund": check_mint_or_refund,
+    "unpaid_wages": check_unpaid_wages,
     "settlement_time": check_settlement_time,
     "own_view": check_own_view,
     "restore": check_restore,

@@ -1,41 +1,54 @@
 """The wallets, and the payments that they intend to make."""
 
 import random
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
-from .devnet import NETWORK_FILE
+from .devnet import NETWORK_FILE, map_concurrently
 from .recorder import Call, Json, Recorder, format_amount
 
 # Amounts have 4 significant bytes, so that a search of the nodes' files can identify them.
 AMOUNT_RANGE = (2**28, 2**31)
+OPENING_BALANCE = 10**11
 SEND_TIMEOUT_EPOCH_COUNT = 8
 NETWORK_ARGUMENTS = ["--network", NETWORK_FILE, "--allow-benchmark-network"]
 
 
-@dataclass
+@dataclass(eq=False)
 class Wallet:
+    """One wallet directory."""
+
     recorder: Recorder
     name: str
     shard: int
     is_light: bool = False
+    opening_balance: int = OPENING_BALANCE
     address: str = ""
     mnemonic: str = ""
     history_calls: list[Call] = field(default_factory=list)
     # None selects the recorder's executable.
     executable: Path | None = None
+    # A mnemonic of the earlier release does not encode its shard.
+    is_shard_required: bool = False
+    # The other directories with these keys that are in use during the faults.
+    copies: list["Wallet"] = field(default_factory=list)
+
+    def list_devices(self) -> list["Wallet"]:
+        return [self, *self.copies]
 
     def run_action(self, *arguments: str, kill_prefix: str | None = None) -> Call:
         command = ["wallet", "--dir", self.name, *arguments]
         return self.recorder.run_command(command, "", kill_prefix, self.executable)
 
     def create_keys(self) -> None:
-        reply = self.run_action("create", *self._list_setup_arguments()).require_reply()
+        arguments = [*NETWORK_ARGUMENTS, "--shard", str(self.shard)] + ["--light"] * self.is_light
+        reply = self.run_action("create", *arguments).require_reply()
         self.address, self.mnemonic = reply["address"], reply["mnemonic"]
 
-    def restore_copy(self, name: str, is_light: bool = False) -> "Wallet":
-        copy = Wallet(self.recorder, name, self.shard, is_light, self.address, self.mnemonic)
-        command = ["wallet", "--dir", name, "restore", *copy._list_setup_arguments()]
+    def restore_copy(self, suffix: str, *arguments: str) -> "Wallet":
+        copy = replace(self, name=f"{self.name}-{suffix}", history_calls=[], copies=[])
+        command = ["wallet", "--dir", copy.name, "restore", *NETWORK_ARGUMENTS, *arguments]
+        command += ["--shard", str(self.shard)] * self.is_shard_required
         self.recorder.run_command(command, self.mnemonic + "\n").require_reply()
         return copy
 
@@ -44,16 +57,14 @@ class Wallet:
         self.history_calls.append(call)
         return call
 
-    def _list_setup_arguments(self) -> list[str]:
-        return [*NETWORK_ARGUMENTS, "--shard", str(self.shard)] + ["--light"] * self.is_light
-
 
 @dataclass
 class Attempt:
-    """One `send`, and the payee's history right after it was settled."""
+    """One `send`, and the history of each of the payee's devices right after it was settled."""
 
+    device: Wallet
     call: Call
-    payee_history: Call | None = None
+    payee_histories: list[tuple[Wallet, Call]] = field(default_factory=list)
 
 
 @dataclass
@@ -70,22 +81,27 @@ class Payment:
     is_refund_final: bool = False
     attempts: list[Attempt] = field(default_factory=list)
 
-    def send_once(self, *arguments: str, kill_prefix: str | None = None) -> str | None:
+    def send_once(
+        self, *arguments: str, device: Wallet | None = None, kill_prefix: str | None = None
+    ) -> str | None:
         """Runs `send` and returns the status, or None after a refusal or a kill."""
         timeout_seconds = round(SEND_TIMEOUT_EPOCH_COUNT * self.payer.recorder.epoch_seconds)
-        call = self.payer.run_action(
+        device = device or self.payer
+        call = device.run_action(
             *("send", "--to", self.destination, "--amount", format_amount(self.amount)),
             *("--memo", self.memo, "--id", self.id, "--timeout", str(timeout_seconds)),
             *arguments,
             kill_prefix=kill_prefix,
         )
-        attempt = Attempt(call)
+        attempt = Attempt(device, call)
         self.attempts.append(attempt)
         status: str | None = call.reply.get("status")
         if status in ("saved", "settled"):
-            self.payer.fetch_history()
+            device.fetch_history()
         if status == "settled" and "saved" not in arguments:
-            attempt.payee_history = self.payee.fetch_history()
+            attempt.payee_histories = map_concurrently(
+                lambda payee: (payee, payee.fetch_history()), self.payee.list_devices()
+            )
         return status
 
     def select_entries(self, entries: list[Json], direction: str) -> list[Json]:

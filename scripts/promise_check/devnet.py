@@ -14,7 +14,8 @@ from .recorder import Call, Json, Recorder, ScenarioError
 NETWORK_DIRECTORY = "net"
 NETWORK_FILE = "net/network.toml"
 CHAINS = ["root", "zone-0", "shard-0", "shard-1"]
-GATEWAYS = [f"gateway-{index}" for index in range(4)]
+# The default of `devnet up`.
+GATEWAY_COUNT = 5
 BENCH_NAME = "shardnote-bench"
 FEE = 1
 # docs/faults.md: every process is current again within 60 epochs of the last fault.
@@ -49,6 +50,17 @@ class Devnet:
         command = ["devnet", action, "--dir", NETWORK_DIRECTORY, *arguments]
         return self.recorder.run_command(command, executable=self.executable)
 
+    def inspect_network(self, command: str, executable: Path | None = None) -> Call:
+        """Runs `status` or `audit`, by default with the release of the servers."""
+        arguments = [command, "--network", NETWORK_FILE]
+        return self.recorder.run_command(arguments, executable=executable or self.executable)
+
+    def list_processes(self) -> list[str]:
+        return list(self._processes)
+
+    def list_gateways(self) -> list[str]:
+        return [name for name in self._processes if name.startswith("gateway-")]
+
     def get_running_executable(self, name: str) -> Path:
         return Path(f"/proc/{self._processes[name]['pid']}/exe").readlink()
 
@@ -56,7 +68,7 @@ class Devnet:
         """The load generator needs a benchmark network; without load it is a plain devnet."""
         if self.load_rate:
             arguments = ["network", "generate", "--dir", NETWORK_DIRECTORY, "--shards", "2"]
-            arguments += ["--gateways", str(len(GATEWAYS)), "--epoch-ms", str(epoch_ms)]
+            arguments += ["--gateways", str(GATEWAY_COUNT), "--epoch-ms", str(epoch_ms)]
             bench_executable = self.executable.with_name(BENCH_NAME)
             self.recorder.run_command(arguments, executable=bench_executable).require_reply()
         self.run_action("up", "--epoch-ms", str(epoch_ms))
@@ -67,7 +79,7 @@ class Devnet:
         arguments = ["load", "--network-directory", NETWORK_DIRECTORY, "--wallets", "0"]
         arguments += ["--rate", str(self.load_rate), "--seconds", str(seconds)]
         arguments += ["--start-at", str(start_time), "--outage", f"all:0:{10 * seconds}"]
-        bench_executable = self.recorder.executable.with_name(BENCH_NAME)
+        bench_executable = self.executable.with_name(BENCH_NAME)
         return self.recorder.run_command(arguments, executable=bench_executable)
 
     def wait_until_recovered(self, stopped_names: Iterable[str] = ()) -> None:
@@ -83,7 +95,7 @@ class Devnet:
             }
             if "stopped" in unready_states.values():
                 raise ScenarioError(f"a process exited by itself: {unready_states}")
-            status_call = self.recorder.run_command(["status", "--network", NETWORK_FILE])
+            status_call = self.inspect_network("status")
             if not unready_states and status_call.exit_status == 0:
                 return
             if time.time() > deadline:
@@ -117,4 +129,4 @@ class Devnet:
             if all(row["pid"] is None for row in rows if row["name"] in names):
                 return
             self.recorder.sleep_epochs(1)
-        raise ScenarioError(f"names={names} are still running after SIGKILL")
+        raise ScenarioError(f"names={names} are still running after {RECOVERY_EPOCH_COUNT} epochs")

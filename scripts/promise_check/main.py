@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 from .checks import CHECKS, check_load, list_all_payments, measure_settlement, summarize_outcomes
-from .devnet import BENCH_NAME, NETWORK_DIRECTORY, Devnet
+from .devnet import BENCH_NAME, Devnet
 from .privacy import check_privacy
 from .recorder import Json, Recorder, ScenarioError
 from .scenario import Scenario
@@ -48,7 +48,7 @@ def parse_arguments() -> argparse.Namespace:
 def evaluate_promises(scenario: Scenario) -> Json:
     promises = {}
     checks = {**CHECKS, "privacy": check_privacy}
-    if scenario.load_call:
+    if scenario.devnet.load_rate:
         checks["background_load"] = check_load
     if isinstance(scenario, UpgradeScenario):
         checks["upgrade"] = lambda _: iter(scenario.upgrade_cases)
@@ -73,7 +73,7 @@ def evaluate_promises(scenario: Scenario) -> Json:
         "payment_count": len(list_all_payments(scenario)),
         "send_outcomes": summarize_outcomes(scenario),
         "settlement": settlement,
-        "load_outcomes": scenario.load_call.reply.get("outcomes") if scenario.load_call else None,
+        "load_outcomes": [call.reply.get("outcomes") for call in scenario.load_calls],
     }
 
 
@@ -97,7 +97,7 @@ def run_check() -> int:
             devnet.start_network(arguments.epoch_ms)
             scenario.run_phases()
         finally:
-            recorder.run_command(["devnet", "down", "--dir", NETWORK_DIRECTORY])
+            devnet.try_action("down")
         report |= evaluate_promises(scenario)
     except ScenarioError as error:
         report |= {"ok": False, "error": str(error)}

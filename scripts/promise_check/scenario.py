@@ -13,8 +13,6 @@ from dataclasses import dataclass, replace
 from .clients import AMOUNT_RANGE, NETWORK_ARGUMENTS, Payment, Wallet, draw_payment
 from .devnet import (
     CHAINS,
-    GATEWAYS,
-    NETWORK_FILE,
     RECOVERY_EPOCH_COUNT,
     Devnet,
     list_nodes,
@@ -22,14 +20,12 @@ from .devnet import (
 )
 from .recorder import Call, Json, ScenarioError, format_amount
 
-OPENING_BALANCE = 10**11
 WAGE_COUNT = 20
 # docs/faults.md: an outage includes the 3 epochs after it.
 OUTAGE_MARGIN_EPOCH_COUNT = 3
 REFUND_TIMEOUT_EPOCH_COUNT = 10
 LOAD_SETUP_EPOCH_COUNT = 15
-# docs/light-wallet.md: each payment of the day takes a lookup, and a sync has 12 for each unit.
-LIGHT_SCHEDULE_SCALE = 16
+LOAD_EPOCH_COUNT = 110
 
 
 @dataclass
@@ -46,8 +42,6 @@ def take_snapshot(wallet: Wallet) -> Snapshot:
 
 
 class Scenario:
-    load_epoch_count = 110
-
     def __init__(self, devnet: Devnet, seed: int) -> None:
         self.devnet, self.recorder, self.seed = devnet, devnet.recorder, seed
         self.generator = random.Random(seed)
@@ -64,7 +58,7 @@ class Scenario:
         self.payments: list[Payment] = []
         self.invoice_payment = draw_payment(self.generator, self.members[0], self.shop)
         self.payrolls: dict[str, list[Payment]] = {}
-        # The intervals in which at least 7 nodes of each committee and all gateways are up.
+        # The intervals in which at least 7 nodes of each committee and 4 gateways are up.
         self.healthy_windows: dict[str, tuple[float, float]] = {}
         self.audits: list[Call] = []
         self.snapshots: dict[str, Snapshot] = {}
@@ -73,34 +67,47 @@ class Scenario:
         self.invoice_reply: Json = {}
         self.disclosures: list[tuple[Payment, Call]] = []
         self.restore_time = 0.0
-        self.load_call: Call | None = None
+        self.refund_snapshots: list[Snapshot] = []
+        self.load_calls: list[Call] = []
         self._stop_event = threading.Event()
         self._load_end_event = threading.Event()
 
     def run_phases(self) -> None:
         self._open_accounts()
+        self._add_copies()
+        with self._run_traffic(LOAD_EPOCH_COUNT):
+            self._start_phase("healthy")
+            with self._record_healthy_window("10_of_10", 15):
+                self._pay_invoice()
+            self._run_minority_failure()
+            self._run_shard_outage()
+            self._run_total_outage()
+        self._complete_payments()
+        self._read_final_state()
+
+    @contextmanager
+    def _run_traffic(self, load_epoch_count: int) -> Iterator[None]:
+        self._stop_event.clear()
+        self._load_end_event.clear()
         with ThreadPoolExecutor(max_workers=len(self.members) + 2) as executor:
             clients = []
             if self.devnet.load_rate:
                 delay_seconds = LOAD_SETUP_EPOCH_COUNT * self.recorder.epoch_seconds
-                clients.append(executor.submit(self._run_load, round(time.time() + delay_seconds)))
+                start_time = round(time.time() + delay_seconds)
+                clients.append(executor.submit(self._run_load, start_time, load_epoch_count))
                 time.sleep(delay_seconds)
-            clients += [executor.submit(self._run_client, member) for member in self.members]
-            clients.append(executor.submit(self._run_probe))
+            for member in self.members:
+                clients.append(executor.submit(self._run_client, member, self._fork_generator()))
+            clients.append(executor.submit(self._run_probe, self._fork_generator()))
             try:
-                self._run_healthy_phase()
-                self._run_faults()
+                yield
             finally:
                 self._stop_event.set()
             for client in clients:
                 client.result()
-        self._complete_payments()
-        self._read_final_state()
 
-    def _run_faults(self) -> None:
-        self._run_minority_failure()
-        self._run_shard_outage()
-        self._run_total_outage()
+    def _fork_generator(self) -> random.Random:
+        return random.Random(self.generator.getrandbits(64))
 
     def _start_phase(self, name: str) -> None:
         print(f"{time.strftime('%T')} {name}", file=sys.stderr)
@@ -108,43 +115,39 @@ class Scenario:
 
     @contextmanager
     def _record_healthy_window(self, name: str, min_epoch_count: int) -> Iterator[None]:
-        """A payee must see a payment at once, so a light one needs a schedule for its traffic."""
-        self._set_light_scale(LIGHT_SCHEDULE_SCALE)
         start_time = time.time()
         yield
         min_end_time = start_time + min_epoch_count * self.recorder.epoch_seconds
         time.sleep(max(0.0, min_end_time - time.time()))
         self.healthy_windows[name] = (start_time, time.time())
-        self._set_light_scale(1)
-
-    def _set_light_scale(self, scale: int) -> None:
-        self.light.run_action("schedule", "--scale", str(scale)).require_reply()
 
     def _run_audit(self) -> None:
-        self.audits.append(self.recorder.run_command(["audit", "--network", NETWORK_FILE]))
+        self.audits.append(self.devnet.inspect_network("audit"))
 
     def _open_accounts(self) -> None:
         self._start_phase("open accounts")
         self.devnet.wait_until_recovered()
         map_concurrently(Wallet.create_keys, [*self.wallets, self.collector])
-        amount_text = format_amount(OPENING_BALANCE)
         map_concurrently(
             lambda wallet: self.devnet.run_action(
-                "fund", "--to", wallet.address, "--amount", amount_text
+                "fund", "--to", wallet.address, "--amount", format_amount(wallet.opening_balance)
             ),
             self.wallets,
         )
         self._run_audit()
 
-    def _run_load(self, start_time: int) -> None:
+    def _add_copies(self) -> None:
+        for wallet in (self.employer, self.light):
+            wallet.copies.append(wallet.restore_copy("copy"))
+
+    def _run_load(self, start_time: int, epoch_count: int) -> None:
         try:
-            self.load_call = self.devnet.run_load(start_time, self.load_epoch_count)
+            self.load_calls.append(self.devnet.run_load(start_time, epoch_count))
         finally:
             self._load_end_event.set()
 
-    def _run_probe(self) -> None:
+    def _run_probe(self, generator: random.Random) -> None:
         """Pays only across shards, so that every healthy window has settlement times."""
-        generator = random.Random(f"{self.seed} {self.probe.name}")
         while not self._stop_event.is_set():
             payment = draw_payment(generator, self.probe, self.employer)
             # The probe receives nothing, so its opening balance must cover the whole run.
@@ -153,44 +156,46 @@ class Scenario:
             if payment.send_once() is None:
                 self.recorder.sleep_epochs(3)
 
-    def _run_client(self, payer: Wallet) -> None:
-        """Pays random members. Some commands are killed, duplicated or repeated."""
-        generator = random.Random(f"{self.seed} {payer.name}")
+    def _run_client(self, payer: Wallet, generator: random.Random) -> None:
+        """Pays random members. Some commands are killed, duplicated or repeated, on any device."""
         payees = [member for member in self.members if member is not payer]
         while not self._stop_event.is_set():
             payment = draw_payment(generator, payer, generator.choice(payees))
             self.payments.append(payment)
             arguments = generator.choice([[], [], ["--allow-delay"], ["--wait", "saved"]])
             variant = generator.choice(["plain", "plain", "kill", "duplicate", "repeat"])
+            devices = generator.sample(payer.list_devices(), len(payer.list_devices()))
+            device, other_device = devices[0], devices[-1]
             if variant == "kill":
                 kill_prefix = generator.choice(["Proving", "Submitted", "Saved"])
-                payment.send_once(*arguments, kill_prefix=kill_prefix)
+                payment.send_once(*arguments, device=other_device, kill_prefix=kill_prefix)
             with ThreadPoolExecutor() as executor:
-                copy_count = 2 if variant == "duplicate" else 1
-                sends = [executor.submit(payment.send_once, *arguments) for _ in range(copy_count)]
+                sends = [
+                    executor.submit(payment.send_once, *arguments, device=sender)
+                    for sender in [device] + [other_device] * (variant == "duplicate")
+                ]
             if None in [send.result() for send in sends]:
                 self.recorder.sleep_epochs(3)
             if variant == "repeat":
-                payment.send_once(*arguments)
+                payment.send_once(*arguments, device=other_device)
 
-    def _run_healthy_phase(self) -> None:
-        self._start_phase("healthy")
+    def _pay_invoice(self) -> None:
         payment = self.invoice_payment
-        with self._record_healthy_window("10_of_10", 15):
-            payment.destination = self.shop.run_action(
-                "request", "--id", "order", "--amount", format_amount(payment.amount)
-            ).require_reply()["uri"]
-            self.payments.append(payment)
-            # Under any other id, at once or later, the wallet must refuse the invoice.
-            rival = replace(payment, id=f"{payment.id}-2", attempts=[])
-            statuses = map_concurrently(Payment.send_once, [payment, rival])
-            if statuses[0] is None:
-                payment.id = rival.id
-            payment.payer.run_action("send", "--to", payment.destination)
-            for _ in range(2):
-                amount_text = format_amount(self.unshielded_amount)
-                call = self.shop.run_action("unshield", "--amount", amount_text, "--id", "cash")
-                call.require_reply()
+        payment.destination = self.shop.run_action(
+            "request", "--id", "order", "--amount", format_amount(payment.amount)
+        ).require_reply()["uri"]
+        self.payments.append(payment)
+        # Under any other id, at once or later, the wallet must refuse the invoice.
+        rival = replace(payment, id=f"{payment.id}-2", attempts=[])
+        statuses = map_concurrently(Payment.send_once, [payment, rival])
+        if statuses[0] is None:
+            payment.id = rival.id
+        payment.payer.run_action("send", "--to", payment.destination)
+        amount_text = format_amount(self.unshielded_amount)
+        for _ in range(2):
+            self.shop.run_action(
+                "unshield", "--amount", amount_text, "--id", "cash"
+            ).require_reply()
 
     def _draw_minorities(self) -> list[list[str]]:
         """Returns 3 disjoint lists, each with one node of every committee."""
@@ -204,11 +209,14 @@ class Scenario:
             self.devnet.send_signal(killed_names + wiped_names, signal.SIGKILL)
             self.devnet.send_signal(paused_names, signal.SIGSTOP)
             self._write_payroll("january")
-            for kill_prefix in ("Submitted 1 ", "Submitted 1 "):
-                self._run_payroll("january", kill_prefix=kill_prefix)
-        self._start_phase("2 gateways fail; all processes return")
-        killed_gateway, paused_gateway = self.generator.sample(GATEWAYS, 2)
-        self.devnet.send_signal([killed_gateway], signal.SIGKILL)
+            for device in self.employer.list_devices():
+                self._run_payroll("january", wallet=device, kill_prefix="Submitted 1 ")
+        self._start_phase("1 gateway fails; both copies continue the payroll")
+        killed_gateway, paused_gateway = self.generator.sample(self.devnet.list_gateways(), 2)
+        with self._record_healthy_window("7_of_10_without_a_gateway", 12):
+            self.devnet.send_signal([killed_gateway], signal.SIGKILL)
+            self._run_payroll_on_all_devices("january")
+        self._start_phase("a second gateway fails; all processes return")
         self.devnet.send_signal([paused_gateway], signal.SIGSTOP)
         self.recorder.sleep_epochs(4)
         self.devnet.send_signal([*paused_names, paused_gateway], signal.SIGCONT)
@@ -226,14 +234,16 @@ class Scenario:
             payment.is_refund_final = True
             self.payments.append(payment)
             start_time = time.time()
-            payment.send_once("--allow-delay", "--wait", "saved")
+            device = self.generator.choice(payer.list_devices())
+            payment.send_once("--allow-delay", "--wait", "saved", device=device)
             interval_seconds = REFUND_TIMEOUT_EPOCH_COUNT / 3 * self.recorder.epoch_seconds
             time.sleep(max(0.0, start_time + interval_seconds - time.time()))
         self._write_payroll("february")
-        self._run_payroll("february", "--allow-delay", "--wait", "saved")
+        self._run_payroll_on_all_devices("february", "--allow-delay", "--wait", "saved")
         self.recorder.sleep_epochs(2)
         self.devnet.restart_processes(list_nodes("shard-1"))
         self.devnet.wait_until_recovered()
+        self.refund_snapshots = map_concurrently(take_snapshot, self.employer.list_devices())
 
     def _run_total_outage(self) -> None:
         self._start_phase("all processes are killed; 7 of each committee return")
@@ -241,12 +251,12 @@ class Scenario:
         payment = draw_payment(self.generator, self.shop, self.members[0])
         self.payments.append(payment)
         payment.send_once("--allow-delay", kill_prefix="Saved")
-        names = [name for chain in CHAINS for name in list_nodes(chain)] + GATEWAYS
+        names = self.devnet.list_processes()
         self.devnet.send_signal(names, signal.SIGKILL)
         map_concurrently(Wallet.fetch_history, self.wallets)
         lost_names = [name for minority in self._draw_minorities() for name in minority]
         # Without the gateways' archives, every saved block must come from the 7 other nodes.
-        self.devnet.wipe_disks(lost_names + GATEWAYS)
+        self.devnet.wipe_disks(lost_names + self.devnet.list_gateways())
         self.devnet.restart_processes([name for name in names if name not in lost_names])
         self.devnet.wait_until_recovered(lost_names)
         self.recorder.sleep_epochs(OUTAGE_MARGIN_EPOCH_COUNT)
@@ -281,6 +291,12 @@ class Scenario:
         wallet.fetch_history()
         return call
 
+    def _run_payroll_on_all_devices(self, payroll_id: str, *arguments: str) -> list[Call]:
+        return map_concurrently(
+            lambda device: self._run_payroll(payroll_id, *arguments, wallet=device),
+            self.employer.list_devices(),
+        )
+
     def _complete_payments(self) -> None:
         self._start_phase("repeat every unsettled id")
         deadline = time.time() + RECOVERY_EPOCH_COUNT * self.recorder.epoch_seconds
@@ -310,9 +326,11 @@ class Scenario:
                 self.recorder.sleep_epochs(1)
 
         with ThreadPoolExecutor() as executor:
-            completion = executor.submit(map_concurrently, complete_wallet, self.wallets)
+            devices = [device for wallet in self.wallets for device in wallet.list_devices()]
+            completion = executor.submit(map_concurrently, complete_wallet, devices)
             for payroll_id in self.payrolls:
-                self._run_payroll(payroll_id).require_reply()
+                for call in self._run_payroll_on_all_devices(payroll_id):
+                    call.require_reply()
             completion.result()
         # A light wallet sees a payment once its shard has minted the epoch.
         self.recorder.sleep_epochs(OUTAGE_MARGIN_EPOCH_COUNT)
@@ -323,6 +341,9 @@ class Scenario:
         self.snapshots = dict(
             zip(names, map_concurrently(take_snapshot, self.wallets), strict=True)
         )
+        self.restored_snapshots += [
+            (wallet.name, take_snapshot(copy)) for wallet in self.wallets for copy in wallet.copies
+        ]
         self.invoice_reply = self.shop.run_action("requests").require_reply()["requests"][0]
         for payment in self.payments:
             if payment.is_refund_final or payment is self.invoice_payment:
@@ -336,7 +357,7 @@ class Scenario:
         self.restore_time = time.time()
 
         def restore_wallet(wallet: Wallet) -> None:
-            copy = wallet.restore_copy(f"{wallet.name}-restored")
+            copy = wallet.restore_copy("restored")
             if wallet is self.employer:
                 for payroll_id in self.payrolls:
                     self._run_payroll(payroll_id, wallet=copy).require_reply()
@@ -349,7 +370,7 @@ class Scenario:
                     break
             self.restored_snapshots.append((wallet.name, take_snapshot(copy)))
             if wallet.is_light:
-                copy = wallet.restore_copy(f"{wallet.name}-restored-light", is_light=True)
+                copy = wallet.restore_copy("restored-scan", "--scan")
                 self.restored_snapshots.append((wallet.name, take_snapshot(copy)))
 
         map_concurrently(restore_wallet, self.wallets)

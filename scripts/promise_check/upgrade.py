@@ -1,126 +1,144 @@
-"""Follows the upgrade steps of CHANGELOG.md while the wallets of the earlier release pay."""
+"""Follows the coordinated restart of CHANGELOG.md, with transfers in flight at each stage."""
 
 import signal
 from pathlib import Path
 
 from .checks import compare_values
-from .clients import Wallet, draw_payment
-from .devnet import GATEWAYS, NETWORK_FILE, Devnet, list_nodes, map_concurrently
-from .scenario import OUTAGE_MARGIN_EPOCH_COUNT, Scenario, take_snapshot
+from .clients import OPENING_BALANCE, Wallet, draw_payment
+from .devnet import Devnet, list_nodes, map_concurrently
+from .recorder import Json
+from .scenario import LOAD_EPOCH_COUNT, OUTAGE_MARGIN_EPOCH_COUNT, Scenario
+
+ANCHOR_WINDOW_EPOCH_COUNT = 120
+OLD_TRAFFIC_EPOCH_COUNT = 15
+# The treasury holds 10 opening balances, and also pays fees.
+LIGHT_FUNDING = OPENING_BALANCE * 9 // 10
+
+
+def read_stored_state(wallet: Wallet) -> Json:
+    """Returns the balances and the history that `wallet` prints while all gateways are down."""
+    reply = wallet.run_action("balance").reply | wallet.fetch_history().reply
+    return {key: reply[key] for key in ("private", "clear", "pending", "payments") if key in reply}
 
 
 class UpgradeScenario(Scenario):
-    load_epoch_count = 150
-
     def __init__(self, devnet: Devnet, seed: int, old_executable: Path) -> None:
         super().__init__(devnet, seed)
         self.old_executable, self.new_executable = old_executable, self.recorder.executable
         self.upgrade_cases: list[str | None] = []
-        second_light = Wallet(self.recorder, "light-1", 1, is_light=True)
-        self.members.append(second_light)
-        self.wallets.append(second_light)
-        # These are upgraded with an unfinished payment, and the others when all have settled.
-        self._interrupted_wallets = [self.members[1], self.members[2], second_light]
+        self._old_light_wallets = [
+            Wallet(self.recorder, f"old-light-{shard}", shard, is_light=True) for shard in range(2)
+        ]
+        # `light` is created after the upgrade.
+        for wallets in (self.members, self.wallets):
+            wallets.remove(self.light)
+            wallets.extend(self._old_light_wallets)
+        self.employer.opening_balance += LIGHT_FUNDING
         devnet.executable = old_executable
-        for wallet in self.wallets:
-            wallet.executable = old_executable
+        for wallet in [*self.wallets, self.collector]:
+            wallet.executable, wallet.is_shard_required = old_executable, True
 
-    def _run_faults(self) -> None:
-        self._start_phase("step 1: gateways")
-        for name in GATEWAYS:
-            self._replace_processes([name], self.new_executable)
-        self.recorder.sleep_epochs(OUTAGE_MARGIN_EPOCH_COUNT)
+    def run_phases(self) -> None:
+        self._open_accounts()
+        with self._run_traffic(OLD_TRAFFIC_EPOCH_COUNT):
+            self._start_phase("the old release")
+            self._pay_invoice()
+            self.recorder.sleep_epochs(OLD_TRAFFIC_EPOCH_COUNT)
+            self._wait_for_load()
+            self._stop_old_network()
+        self._start_phase("the wallets are converted")
+        map_concurrently(self._upgrade_wallet, [*self.wallets, self.collector])
+        self._start_new_network()
+        self._open_light_account()
+        self._add_copies()
+        with self._run_traffic(LOAD_EPOCH_COUNT):
+            self._start_phase("the new release, until the old transactions have expired")
+            with self._record_healthy_window("upgraded", ANCHOR_WINDOW_EPOCH_COUNT):
+                self._wait_for_load()
+            self._run_shard_outage()
+        self._complete_payments()
+        self._read_final_state()
 
-        self._start_phase("step 2: shards")
-        with self._record_healthy_window("upgrade_of_shards", 20):
-            for index, names in enumerate(
-                zip(*map(list_nodes, ["shard-0", "shard-1"]), strict=True)
-            ):
-                self._replace_processes(list(names), self.new_executable)
-                if index == 4:
-                    self._downgrade_node(names[0])
-                    self._replace_processes([names[0]], self.new_executable)
-                    self._write_payroll("january")
-                    self._run_payroll("january")
-        self._start_phase("step 3: zones")
-        with self._record_healthy_window("upgrade_of_zones", 15):
-            for name in list_nodes("zone-0"):
-                self._replace_processes([name], self.new_executable)
-        self._start_phase("step 4: root")
-        self._replace_processes(list_nodes("root"), self.new_executable)
-        self.recorder.sleep_epochs(OUTAGE_MARGIN_EPOCH_COUNT)
-        with self._record_healthy_window("upgraded", 15):
-            # The generator counts the replicas of each chain when it ends, so no shard may be down.
-            if self.devnet.load_rate:
-                has_load_ended = self._load_end_event.is_set()
-                self.upgrade_cases.append(
-                    "the load ended before step 4" if has_load_ended else None
-                )
-                self._load_end_event.wait()
-        self._run_shard_outage()
-
-    def _set_light_scale(self, scale: int) -> None:
-        """A light wallet of 0.1.0 has no schedule, and adds query rounds by itself."""
+    def _wait_for_load(self) -> None:
+        """The generator counts the replicas of each chain when it ends, so no chain may be down."""
+        if self.devnet.load_rate:
+            self._load_end_event.wait()
 
     def _stop_processes(self, names: list[str]) -> None:
         self.devnet.send_signal(names, signal.SIGTERM)
         self.devnet.wait_until_stopped(names)
 
-    def _start_processes(self, names: list[str], executable: Path) -> None:
-        self.devnet.executable = executable
-        self.devnet.restart_processes(names)
-        self.devnet.wait_until_recovered()
-        for name in names:
-            actual = self.devnet.get_running_executable(name)
-            self.upgrade_cases.append(compare_values(f"{name} executable", actual, executable))
+    def _stop_old_network(self) -> None:
+        """Three chains stop early, so that the wait of step 2 cannot settle every transfer."""
+        self._start_phase("the root stops: transfers are saved, but not sealed")
+        self._stop_processes(list_nodes("root"))
+        self._stop_event.set()
+        self._leave_payment(self.members[0], self.shop, "saved")
+        # Without the root, a light wallet of 0.1.0 cannot see that its transaction is saved.
+        payment = draw_payment(self.generator, self._old_light_wallets[0], self.shop)
+        self.payments.append(payment)
+        payment.send_once("--allow-delay", "--wait", "saved")
+        self._start_phase("the zone stops: transfers are saved, but not reported")
+        self._stop_processes(list_nodes("zone-0"))
+        self._leave_payment(self.members[2], self.shop, "saved")
+        self._write_payroll("january")
+        self._run_payroll("january", "--allow-delay", "--wait", "saved").require_reply()
+        self._start_phase("shard-1 stops: transactions are built, but not saved")
+        self._stop_processes(list_nodes("shard-1"))
+        self._leave_payment(self.shop, self.members[0], "pending")
+        self._start_phase("step 2: the gateways stop, and then the last nodes")
+        self._stop_processes(self.devnet.list_gateways())
+        self.recorder.sleep_epochs(OUTAGE_MARGIN_EPOCH_COUNT)
+        self._stop_processes(list_nodes("shard-0"))
 
-    def _replace_processes(self, names: list[str], executable: Path) -> None:
-        self._stop_processes(names)
-        self._start_processes(names, executable)
-        self.recorder.sleep_epochs(1)
-
-    def _downgrade_node(self, name: str) -> None:
-        """The earlier release refuses the converted store, and rejoins with an empty one."""
-        self._stop_processes([name])
-        self.devnet.executable = self.old_executable
-        call = self.devnet.try_action("start-node", name)
+    def _leave_payment(self, payer: Wallet, payee: Wallet, expected_status: str) -> None:
+        payment = draw_payment(self.generator, payer, payee)
+        payment.is_refund_final = expected_status == "saved"
+        self.payments.append(payment)
+        status = payment.send_once("--allow-delay", "--wait", "saved")
         self.upgrade_cases.append(
-            compare_values(f"exit_status of the old {name} on a new store", call.exit_status, 1)
-        )
-        self.devnet.wipe_disks([name])
-        self._start_processes([name], self.old_executable)
-
-    def _complete_payments(self) -> None:
-        self._start_phase("upgrade wallets that have an unfinished payment")
-        for wallet in self._interrupted_wallets:
-            payment = draw_payment(self.generator, wallet, self.members[0])
-            self.payments.append(payment)
-            payment.send_once("--allow-delay", kill_prefix="Submitted")
-            wallet.executable = self.new_executable
-        super()._complete_payments()
-        self._start_phase("upgrade the other wallets")
-        old_wallets = [row for row in self.wallets if row.executable == self.old_executable]
-        map_concurrently(self._upgrade_wallet, old_wallets)
-        call = self.recorder.run_command(
-            ["audit", "--network", NETWORK_FILE], executable=self.old_executable
-        )
-        self.upgrade_cases.append(
-            compare_values("exit_status of the old audit", call.exit_status, 1)
+            compare_values(f"{payment.id} at the restart", status, expected_status)
         )
 
     def _upgrade_wallet(self, wallet: Wallet) -> None:
         """The conversion keeps the balances and the history, and the earlier release refuses it."""
-        expected = take_snapshot(wallet)
-        wallet.executable = self.new_executable
-        actual = take_snapshot(wallet)
-        wallet.executable = self.old_executable
-        exit_status = wallet.run_action("balance").exit_status
-        wallet.executable = self.new_executable
-        self.upgrade_cases += [
-            compare_values(f"{wallet.name} history", actual.entries, expected.entries),
-            compare_values(f"exit_status of the old {wallet.name}", exit_status, 1),
-            *(
-                compare_values(f"{wallet.name} {key}", actual.balance[key], expected.balance[key])
-                for key in ("private", "clear", "pending")
-            ),
-        ]
+        expected = read_stored_state(wallet)
+        wallet.executable, wallet.is_light = self.new_executable, False
+        actual = read_stored_state(wallet)
+        old_reply = self.recorder.run_command(
+            ["wallet", "--dir", wallet.name, "balance"], executable=self.old_executable
+        ).reply
+        self.upgrade_cases.extend(
+            [
+                None if expected else f"the old {wallet.name} printed no state",
+                compare_values(f"{wallet.name} after its conversion", actual, expected),
+                compare_values(f"reply keys of the old {wallet.name}", list(old_reply), ["error"]),
+            ]
+        )
+
+    def _start_new_network(self) -> None:
+        self._start_phase("steps 4 to 6: the new release starts, with operators")
+        self.devnet.executable = self.new_executable
+        self.devnet.run_action("up")
+        self.devnet.wait_until_recovered()
+        self._run_audit()
+        for name in self.devnet.list_processes():
+            actual = self.devnet.get_running_executable(name)
+            self.upgrade_cases.append(
+                compare_values(f"{name} executable", actual, self.new_executable)
+            )
+        call = self.devnet.inspect_network("audit", self.old_executable)
+        self.upgrade_cases.append(
+            compare_values("exit_status of the old audit", call.exit_status, 1)
+        )
+
+    def _open_light_account(self) -> None:
+        """The employer funds it, because the treasury's fee would be missing from `conservation`."""
+        self.light.opening_balance = 0
+        self.light.create_keys()
+        payment = draw_payment(self.generator, self.employer, self.light)
+        payment.amount += LIGHT_FUNDING
+        self.payments.append(payment)
+        payment.send_once("--allow-delay")
+        self.members.append(self.light)
+        self.wallets.append(self.light)
