@@ -5,7 +5,17 @@ mod support;
 #[test]
 fn recordings_hold_no_private_value_and_link_no_payment() {
     let report = support::run_command("privacy --quick --epoch-ms 2500");
-    assert_eq!(report["searches"].as_array().unwrap().len(), 7, "{report}");
+    assert_eq!(report["searches"].as_array().unwrap().len(), 9, "{report}");
+    // The observer of connection times must find the payer where no other member pays.
+    let control = report["connection_linkage"]
+        .as_array()
+        .unwrap()
+        .last()
+        .unwrap();
+    assert!(
+        control["success_rates"][0].as_f64() > Some(0.9),
+        "{control}"
+    );
     let runs = report["linkage"].as_array().unwrap();
     assert!(runs.iter().any(|run| run["is_control"] == true), "{report}");
     for run in runs {

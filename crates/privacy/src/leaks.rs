@@ -9,48 +9,46 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use shardnote_api::{ClientOptions, GatewayClient};
-use shardnote_command::{
-    block_on, cancel_on_signal,
-    files::{edit_toml, write_toml},
-    output::print_progress,
-};
+use shardnote_command::{block_on, cancel_on_signal, output::print_progress};
 use shardnote_devnet::{Devnet, WALLET_PASSPHRASE};
-use shardnote_gateway::GatewayConfig;
 use shardnote_load::network::{NetworkSettings, generate_benchmark_network, open_devnet};
 use shardnote_protocol::{
     address::TextForm,
     amount::Amount,
     builder::PlannedOutput,
     chain::{ChainId, ShardId},
-    encryption::OutputRole,
-    request::{PaymentUri, RequestKind},
-    text::Memo,
+    encryption::{Output, OutputRole, SentNote},
+    operator::QUERY_OPERATOR_COUNT,
+    request::{PaymentUri, get_tag_period},
     transaction::Shape,
 };
 use shardnote_wallet::{
-    KeyDerivation, Operation, PaymentOptions, PaymentRequest, PaymentStatus, RequestTerms, Wallet,
-    WalletOptions, WalletSetup, generate_payment_id,
+    Operation, PaymentOptions, PaymentRequest, PaymentStatus, Wallet, WalletOptions, WalletSetup,
 };
 use walkdir::WalkDir;
 
 use super::{
     commands::WalletCommands,
-    recorder::{MessageLog, fetch_page, record_log},
-    search::{Findings, Label, Patterns},
+    messages::Recordings,
+    recorder::{fetch_page, record_log},
+    search::{Findings, LOOKUP_KEY, Label, Patterns, Searcher},
+    tills::{SEARCHED_TILL_NAME, Till},
+    wallets::{build_setup, generate_memo, issue_invoice},
 };
 
 const SHARD_COUNT: u8 = 2;
-/// The filter of 9 nodes of each committee. One node and the gateway trace their libraries too.
+/// The filter of 9 nodes of each committee. One node and the gateways trace their libraries too.
 const OWN_TRACE_FILTER: &str = "info,shardnote=trace";
 /// Three of them need a sweep, and the treasury covers all of them.
 const WAGE_RANGE: std::ops::Range<u64> = 60_000_000_000..80_000_000_000;
 const WAGE_COUNT: usize = 3;
-const LIGHT_GATEWAY_COUNT: usize = 4;
 
-/// The findings in what operators see, and in the wallets' own files as a control.
 pub(crate) struct LeakResult {
+    /// How long the entry gateway saw `request --wait` read.
+    pub invoice_wait: Duration,
     pub findings: Vec<Findings>,
-    pub wallet_findings: Findings,
+    /// Searches that must find the private values with these labels.
+    pub controls: Vec<(Findings, &'static [&'static str])>,
 }
 
 /// Runs the payments on a new network and searches its recordings.
@@ -59,6 +57,7 @@ pub(crate) fn search_processes(epoch_ms: Option<u64>) -> Result<LeakResult> {
     let directory = directory.path();
     let settings = NetworkSettings {
         shard_count: Some(SHARD_COUNT.into()),
+        gateway_count: Some(QUERY_OPERATOR_COUNT),
         epoch_ms,
         ..NetworkSettings::default()
     };
@@ -78,12 +77,12 @@ pub(crate) fn search_processes(epoch_ms: Option<u64>) -> Result<LeakResult> {
         )?);
     }
     let _guard = devnet.create_stop_guard(true)?;
-    let (node_log, gateway_log) = (MessageLog::default(), MessageLog::default());
-    let (patterns, pages, commands) = block_on(cancel_on_signal(async {
-        let gateway_urls = install_proxies(&devnet, &node_log, &gateway_log).await?;
+    let recordings = Recordings::default();
+    let ((mut patterns, till_patterns), pages, commands) = block_on(cancel_on_signal(async {
+        let gateway_urls = recordings.install_proxies(&devnet).await?;
         devnet.start().await?;
         let mut commands = WalletCommands::new(&devnet, gateway_urls.clone());
-        let patterns = make_payments(&devnet, gateway_urls, &mut commands).await?;
+        let patterns = make_payments(&devnet, gateway_urls, &mut commands, &recordings).await?;
         let mut pages = Vec::new();
         for process in devnet.list_processes() {
             pages.push(fetch_page(process.port, "/metrics").await?);
@@ -100,24 +99,52 @@ pub(crate) fn search_processes(epoch_ms: Option<u64>) -> Result<LeakResult> {
 
     print_progress("Searching the recordings");
     let wallet_log_findings = commands.search_logs(patterns.clone());
+    recordings.check_methods()?;
+    // Anyone can recover a lookup key from its output. A message with one would name its payee.
+    let message_searcher = patterns.clone().into_searcher();
+    patterns.remove_label(LOOKUP_KEY);
     let searcher = patterns.into_searcher();
-    let search_files = |source, name| {
+    let search_files = |searcher: &Searcher, source, path: &str| {
         let mut failure = Ok(());
-        let files = read_files(&directory.join(name));
+        let files = read_files(&directory.join(path));
         let files = files.map_while(|file| file.map_err(|error| failure = Err(error)).ok());
         let findings = searcher.search_records(source, files);
         failure.map(|()| findings)
     };
     Ok(LeakResult {
+        invoice_wait: recordings.measure_invoice_wait()?,
         findings: vec![
-            searcher.search_records("wallet_to_gateway_messages", gateway_log.list_records()),
-            searcher.search_records("gateway_to_node_messages", node_log.list_records()),
+            message_searcher.search_records(
+                "wallet_to_gateway_messages",
+                recordings.wallets.list_records(),
+            ),
+            message_searcher.search_records(
+                "operator_to_operator_messages",
+                recordings.operators.list_records(),
+            ),
+            message_searcher
+                .search_records("gateway_to_node_messages", recordings.nodes.list_records()),
             searcher.search_records("metrics", pages),
-            search_files("data_directories", "data")?,
-            search_files("logs", "logs")?,
+            search_files(&searcher, "data_directories", "data")?,
+            search_files(&searcher, "logs", "logs")?,
             wallet_log_findings,
+            search_files(
+                &till_patterns.into_searcher(),
+                "till_directory",
+                &format!("wallets/{SEARCHED_TILL_NAME}"),
+            )?,
         ],
-        wallet_findings: search_files("wallet_directories", "wallets")?,
+        controls: vec![
+            (
+                search_files(&searcher, "wallet_directories", "wallets")?,
+                &["address", "amount", "memo"],
+            ),
+            (
+                message_searcher
+                    .search_records("planted_request", recordings.planted.list_records()),
+                &["tag_key", "lookup_key"],
+            ),
+        ],
     })
 }
 
@@ -133,29 +160,6 @@ fn read_files(directory: &Path) -> impl Iterator<Item = Result<Vec<u8>>> + use<>
         contents.truncate(last_index.map_or(0, |index| index + size_of::<u64>()));
         Ok(contents)
     })
-}
-
-/// Routes the gateway's requests through `node_log`, which so gets every block of every chain.
-/// Returns URLs that reach the gateway through `gateway_log`, as many as a light wallet needs.
-async fn install_proxies(
-    devnet: &Devnet,
-    node_log: &MessageLog,
-    gateway_log: &MessageLog,
-) -> Result<Vec<String>> {
-    let mut network = devnet.network().clone();
-    for node in &mut network.nodes {
-        node.api_url = node_log.start_proxy(node.api_url.clone()).await?;
-    }
-    let network_file = devnet.directory().join("recorded-network.toml");
-    write_toml(&network_file, &network)?;
-    let gateway = devnet.find_process("gateway-0")?;
-    edit_toml(
-        &gateway.get_config_path(devnet.directory()),
-        |config: &mut GatewayConfig| {
-            config.network_file = network_file;
-        },
-    )?;
-    try_join_all((0..LIGHT_GATEWAY_COUNT).map(|_| gateway_log.start_proxy(gateway.api_url()))).await
 }
 
 async fn pay(payer: &Wallet, operation: Operation) -> Result<()> {
@@ -186,11 +190,6 @@ async fn wait_for_balance(wallet: &Wallet) -> Result<()> {
     bail!("a wallet has not found a settled payment within the anchor window")
 }
 
-fn generate_memo() -> Memo {
-    let text = hex::encode(rand::random::<[u8; 12]>());
-    text.parse().expect("the text fits a memo")
-}
-
 /// Returns an output with a random memo to a fresh address of `payee`.
 fn plan_output(payee: &Wallet, amount: u64, part_index: u32) -> PlannedOutput {
     PlannedOutput {
@@ -200,12 +199,14 @@ fn plan_output(payee: &Wallet, amount: u64, part_index: u32) -> PlannedOutput {
     }
 }
 
-/// Makes payments of every shape within and across shards, and returns all their values.
+/// Makes payments of every shape within and across shards. Returns all their values, and those
+/// that the searched till must not hold.
 async fn make_payments(
     devnet: &Devnet,
     gateways: Vec<String>,
     commands: &mut WalletCommands,
-) -> Result<Patterns> {
+    recordings: &Recordings,
+) -> Result<(Patterns, Patterns)> {
     print_progress("Paying with real proofs");
     let options = WalletOptions {
         gateways,
@@ -214,12 +215,9 @@ async fn make_payments(
     let mut patterns = Patterns::default();
     let mut wallets = Vec::new();
     for (shard, is_light) in [(ShardId(0), false), (ShardId(1), false), (ShardId(1), true)] {
-        let directory = get_member_directory(devnet, wallets.len());
         let setup = WalletSetup {
-            key_derivation: KeyDerivation::Minimal,
-            allow_benchmark_network: true,
             is_light,
-            ..WalletSetup::new(directory, devnet.network_file(), shard)
+            ..build_setup(devnet, &format!("member-{}", wallets.len()), shard)
         };
         let (wallet, mnemonic) = Wallet::create(&setup, WALLET_PASSPHRASE, options.clone()).await?;
         patterns.add_bytes(Label::Private("key"), mnemonic.to_phrase().as_bytes());
@@ -227,21 +225,21 @@ async fn make_payments(
         patterns.add_keys(&mnemonic.derive_spending_key());
         wallets.push(wallet);
     }
-    let treasury = devnet.open_treasury(options).await?;
+    let treasury = devnet.open_treasury(options.clone()).await?;
     let (first, second, light) = (&wallets[0], &wallets[1], &wallets[2]);
-    let terms = RequestTerms {
-        id: generate_payment_id(),
-        kind: RequestKind::Invoice,
-        amount: None,
-        memo: Some(generate_memo()),
-        lifetime: None,
-    };
-    let invoice = PaymentUri::parse_payee(
-        &light.create_request(terms).await?.uri,
-        light.genesis().id(),
-    )?;
+    let (invoice_id, invoice) = issue_invoice(light).await?;
     let tag_key = invoice.tag_key.context("the invoice has no tag key")?;
-    patterns.add_bytes(Label::Private("key"), &tag_key.0);
+    let (network_id, day) = (
+        light.genesis().id(),
+        get_tag_period(light.sync().await?.timestamp_ms),
+    );
+    patterns.add_tag_key(&tag_key, network_id, day);
+    let lookup_key = tag_key
+        .derive_signing_key(network_id, day, 0)
+        .compute_lookup_key();
+    recordings
+        .send_planted_request(devnet, tag_key, lookup_key)
+        .await?;
 
     let payees = [first, second].repeat(WAGE_COUNT).into_iter();
     let wages = (payees.zip(1..))
@@ -261,13 +259,19 @@ async fn make_payments(
             small_amount + rand::random_range(WAGE_RANGE) / 2,
         ),
     ];
-    try_join_all(payments.map(|(payer, payee, amount)| {
+    let payments = try_join_all(payments.map(|(payer, payee, amount)| {
         pay(
             payer,
             Operation::Private(vec![plan_output(payee, amount, 0)]),
         )
-    }))
-    .await?;
+    }));
+    let (invoice_id, memo) = (
+        invoice_id.to_string(),
+        invoice.plan_output(0).memo.to_string(),
+    );
+    let wait = ["request", "--id", &invoice_id, "--memo", &memo, "--wait"];
+    let light_directory = get_member_directory(devnet, 2);
+    tokio::try_join!(payments, commands.run_command(&light_directory, &wait))?;
     pay(
         second,
         Operation::Unshield {
@@ -276,7 +280,22 @@ async fn make_payments(
     )
     .await?;
 
+    // The shop with the tills also runs the payroll.
+    let mut tills = Vec::new();
+    for name in [SEARCHED_TILL_NAME, "back"] {
+        let price = rand::random_range(WAGE_RANGE) / 4;
+        tills.push(Till::create(devnet, first, name, price, &options).await?);
+    }
+    let sales = tills.iter().map(|till| till.sale.clone());
+    pay(second, Operation::Private(sales.collect())).await?;
     pay_with_commands(devnet, &wallets, commands, &mut patterns).await?;
+    wallets.push(treasury);
+    let outputs = open_outputs(devnet, &wallets).await?;
+    tills[1].add_keys(&mut patterns);
+    let till_patterns = tills[0]
+        .list_patterns(&wallets[0], patterns.clone(), &outputs)
+        .await?;
+    tills[0].add_keys(&mut patterns);
 
     let genesis = &devnet.network().genesis;
     patterns.add_amount(Label::Public("unshielded_amount"), public_amount);
@@ -285,9 +304,12 @@ async fn make_payments(
     for member in devnet.list_processes().filter_map(|process| process.member) {
         patterns.add_bytes(Label::Public("node_key"), &member.public_key.0);
     }
-    wallets.push(treasury);
-    add_outputs(devnet, &wallets, &mut patterns).await?;
-    Ok(patterns)
+    for (output, sent) in &outputs {
+        patterns.add_output(sent);
+        let lookup_key = output.compact.recover_lookup_key();
+        patterns.add_bytes(LOOKUP_KEY, &lookup_key.context("a tag recovers no key")?);
+    }
+    Ok((patterns, till_patterns))
 }
 
 fn get_member_directory(devnet: &Devnet, member_index: usize) -> PathBuf {
@@ -356,7 +378,8 @@ async fn pay_with_commands(
         let invoice = commands.run_command(payee, &request).await?;
         let invoice = invoice.trim();
         if let Some(tag_key) = PaymentUri::parse_payee(invoice, network_id)?.tag_key {
-            patterns.add_bytes(Label::Private("key"), &tag_key.0);
+            let day = get_tag_period(wallets[0].sync().await?.timestamp_ms);
+            patterns.add_tag_key(&tag_key, network_id, day);
         }
         let send = [
             "send",
@@ -379,14 +402,14 @@ async fn pay_with_commands(
 }
 
 /// Opens every output of a transaction without a clear debit with the key of its payer.
-async fn add_outputs(devnet: &Devnet, wallets: &[Wallet], patterns: &mut Patterns) -> Result<()> {
+async fn open_outputs(devnet: &Devnet, wallets: &[Wallet]) -> Result<Vec<(Output, SentNote)>> {
     let network = devnet.network();
     let client = GatewayClient::new(
         &network.gateways[0],
         network.genesis.id(),
         &ClientOptions::default(),
     )?;
-    let mut shapes = Vec::new();
+    let (mut shapes, mut outputs) = (Vec::new(), Vec::new());
     for chain in network.genesis.list_shards().map(ChainId::Shard) {
         let mut height = 1;
         while let Some(segment) = client.get_blocks(chain, height, Duration::ZERO).await? {
@@ -401,7 +424,10 @@ async fn add_outputs(devnet: &Devnet, wallets: &[Wallet], patterns: &mut Pattern
                     let sent = wallets
                         .iter()
                         .find_map(|wallet| output.open_as_payer(wallet.viewing_key()));
-                    patterns.add_output(&sent.context("an output has no known payer")?);
+                    outputs.push((
+                        output.clone(),
+                        sent.context("an output has no known payer")?,
+                    ));
                 }
             }
         }
@@ -410,5 +436,5 @@ async fn add_outputs(devnet: &Devnet, wallets: &[Wallet], patterns: &mut Pattern
         Shape::ALL.iter().all(|shape| shapes.contains(shape)),
         "the payments had only shapes={shapes:?}"
     );
-    Ok(())
+    Ok(outputs)
 }

@@ -1,15 +1,20 @@
-//! `shardnote-bench privacy`: a search for private values, and a linkage classifier.
+//! `shardnote-bench privacy`: a search for private values, a linkage classifier, and
+//! linkage by connection times.
 //!
 //! `docs/privacy.md` has the results.
 
 mod classifier;
 mod commands;
+mod connections;
 mod drivers;
 mod leaks;
 mod linkage;
+mod messages;
 mod recorder;
 mod search;
+mod tills;
 mod traffic;
+mod wallets;
 
 use anyhow::Result;
 use clap::{Args, ValueEnum};
@@ -47,7 +52,7 @@ pub struct PrivacyCommand {
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
 enum Part {
-    /// Search the messages, files, logs and metrics of real processes
+    /// Search the messages, files, logs and metrics of real processes, and link connection times
     Processes,
     /// Search the messages between simulated nodes, and classify what they carry
     Nodes,
@@ -79,9 +84,10 @@ struct LinkageResult {
 #[derive(Default, Serialize)]
 pub struct PrivacyReport {
     searches: Vec<Findings>,
-    /// The control of the search: wallets keep private values in their own files.
-    wallet_search: Option<Findings>,
+    /// Searches of recordings that do hold private values.
+    control_searches: Vec<Findings>,
     linkage: Vec<LinkageResult>,
+    connection_linkage: Vec<connections::ConnectionLinkage>,
     violations: Vec<String>,
 }
 
@@ -103,20 +109,24 @@ impl PrivacyCommand {
         let mut report = PrivacyReport::default();
         if self.is_selected(Part::Processes) {
             let result = leaks::search_processes(self.epoch_ms)?;
-            for name in ["address", "amount", "memo"] {
-                if !result
-                    .wallet_findings
-                    .private
-                    .iter()
-                    .any(|finding| finding.starts_with(name))
-                {
-                    report.violations.push(format!(
-                        "control: the search finds no {name} in the wallets' files"
-                    ));
+            report.connection_linkage =
+                connections::link_connections(result.invoice_wait, self.seed);
+            report.searches = result.findings;
+            for (findings, expected_labels) in result.controls {
+                for label in expected_labels {
+                    if !findings
+                        .private
+                        .iter()
+                        .any(|found| found.starts_with(label))
+                    {
+                        let source = findings.source;
+                        report.violations.push(format!(
+                            "control: the search finds no {label} in source={source}"
+                        ));
+                    }
                 }
+                report.control_searches.push(findings);
             }
-            (report.searches, report.wallet_search) =
-                (result.findings, Some(result.wallet_findings));
         }
         let mut setup = None;
         for scenario in self.list_scenarios() {

@@ -7,16 +7,18 @@ use std::{
     path::PathBuf,
     sync::{Arc, Mutex},
     thread::{self, JoinHandle},
+    time::Instant,
 };
 
 use anyhow::Result;
 use axum::{Router, body::Body, extract::Request, http::StatusCode};
 use http_body_util::BodyExt;
-use nix::{sys::stat::Mode, unistd::mkfifo};
-use shardnote_api::{
-    Limits,
-    server::{ServerOptions, serve_router},
+use hyper_util::{
+    rt::{TokioExecutor, TokioIo},
+    server::conn::auto,
+    service::TowerToHyperService,
 };
+use nix::{sys::stat::Mode, unistd::mkfifo};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
@@ -24,9 +26,20 @@ use tokio::{
 use tonic::transport::Endpoint;
 use tower::ServiceExt;
 
-/// The headers and bodies that passed through HTTP/2 proxies, without framing or compression.
+/// A request or a response, without HTTP/2 framing or header compression.
+#[derive(Clone)]
+pub(crate) struct Message {
+    /// The path of a request; `None` for a response.
+    pub path: Option<String>,
+    /// The headers and the trailers.
+    headers: String,
+    pub body: Vec<u8>,
+    pub received_at: Instant,
+}
+
+/// The messages that passed through HTTP/2 proxies.
 #[derive(Clone, Default)]
-pub(crate) struct MessageLog(Arc<Mutex<Vec<Vec<u8>>>>);
+pub(crate) struct MessageLog(Arc<Mutex<Vec<Message>>>);
 
 impl MessageLog {
     /// Returns the URL of a new proxy to `url`, which runs as long as the runtime.
@@ -36,42 +49,70 @@ impl MessageLog {
         let proxy_url = format!("http://{}", listener.local_addr()?);
         let log = self.clone();
         let forward_request = move |request: Request| async move {
+            let path = request.uri().path().to_owned();
             let headers = format!("{} {:?}", request.uri(), request.headers());
-            let request = request.map(|body| log.record_message(headers, body));
+            let request = request.map(|body| log.record_message(Some(path), headers, body));
             let response = channel.oneshot(request).await;
             let response = response.map_err(|_| StatusCode::SERVICE_UNAVAILABLE)?;
             let headers = format!("{:?}", response.headers());
-            Ok::<_, StatusCode>(response.map(|body| log.record_message(headers, Body::new(body))))
+            Ok::<_, StatusCode>(
+                response.map(|body| log.record_message(None, headers, Body::new(body))),
+            )
         };
-        let options = ServerOptions {
-            limits: Limits::for_bulk_clients(),
-            ..ServerOptions::default()
-        };
-        tokio::spawn(serve_router(
+        tokio::spawn(serve_proxy(
             listener,
             Router::new().fallback(forward_request),
-            options,
         ));
         Ok(proxy_url)
     }
 
-    /// Returns one record for each request and response so far.
-    pub fn list_records(&self) -> Vec<Vec<u8>> {
+    pub fn list_messages(&self) -> Vec<Message> {
         self.0.lock().expect("no holder panics").clone()
     }
 
-    fn record_message(&self, headers: String, body: Body) -> tonic::body::Body {
-        let mut records = self.0.lock().expect("no holder panics");
-        let (log, index) = (self.clone(), records.len());
-        records.push(headers.into());
+    /// Returns the headers and the body of each message so far.
+    pub fn list_records(&self) -> impl Iterator<Item = Vec<u8>> + use<> {
+        let messages = self.list_messages().into_iter();
+        messages.map(|message| [message.headers.into_bytes(), message.body].concat())
+    }
+
+    fn record_message(
+        &self,
+        path: Option<String>,
+        headers: String,
+        body: Body,
+    ) -> tonic::body::Body {
+        let mut messages = self.0.lock().expect("no holder panics");
+        let (log, index) = (self.clone(), messages.len());
+        messages.push(Message {
+            path,
+            headers,
+            body: Vec::new(),
+            received_at: Instant::now(),
+        });
         tonic::body::Body::new(body.map_frame(move |frame| {
-            let record = &mut log.0.lock().expect("no holder panics")[index];
+            let message = &mut log.0.lock().expect("no holder panics")[index];
             match frame.data_ref() {
-                Some(data) => record.extend_from_slice(data),
-                None => record.extend(format!("{:?}", frame.trailers_ref()).bytes()),
+                Some(data) => message.body.extend_from_slice(data),
+                None => message.headers += &format!("{:?}", frame.trailers_ref()),
             }
             frame
         }))
+    }
+}
+
+/// The product's server cannot be the proxy: it refuses an operator session of another server.
+async fn serve_proxy(listener: TcpListener, router: Router) -> io::Result<()> {
+    loop {
+        let (socket, _) = listener.accept().await?;
+        socket.set_nodelay(true)?;
+        let service = TowerToHyperService::new(router.clone());
+        let builder = auto::Builder::new(TokioExecutor::new());
+        tokio::spawn(
+            builder
+                .serve_connection(TokioIo::new(socket), service)
+                .into_owned(),
+        );
     }
 }
 

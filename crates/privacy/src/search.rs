@@ -5,13 +5,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use aho_corasick::AhoCorasick;
 use serde::Serialize;
 use shardnote_protocol::{
-    address::Address, amount::Amount, encryption::SentNote, keys::SpendingKey,
+    address::Address, amount::Amount, chain::NetworkId, encryption::SentNote, keys::SpendingKey,
+    request::TagKey,
 };
 
 /// Longer patterns are cut to this size, so that a truncated value is found too.
 const MAX_PATTERN_SIZE: usize = 32;
 const BASE64_DIGITS: &str = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789";
 const BECH32_DIGITS: &str = "qpzry9x8gf2tvdw0s3jn54khce6mua7l";
+/// The counters of a tag key for which each day's lookup keys are searched.
+const TAG_COUNTER_COUNT: u64 = 4;
+pub const LOOKUP_KEY: Label = Label::Private("lookup_key");
 
 /// What a value is, such as `amount`, and whether it may be visible.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -165,6 +169,22 @@ impl Patterns {
             Label::Public("commitment"),
             &note.compute_commitment().to_bytes(),
         );
+    }
+
+    /// Adds `tag_key`, and its first lookup keys of `day` and the adjacent days.
+    pub fn add_tag_key(&mut self, tag_key: &TagKey, network_id: &NetworkId, day: u64) {
+        self.add_bytes(Label::Private("tag_key"), &tag_key.0);
+        for day in day - 1..=day + 1 {
+            for counter in 0..TAG_COUNTER_COUNT {
+                let key = tag_key.derive_signing_key(network_id, day, counter);
+                self.add_bytes(LOOKUP_KEY, &key.compute_lookup_key());
+            }
+        }
+    }
+
+    /// Removes every value with `label`.
+    pub fn remove_label(&mut self, label: Label) {
+        self.0.retain(|_, (other, _)| *other != label);
     }
 
     /// Compiles the patterns.
