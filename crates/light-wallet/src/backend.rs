@@ -25,7 +25,7 @@ use tokio::sync::Mutex;
 
 use crate::{
     check::{CheckTarget, Checker},
-    follow::{Follower, FollowerRegistry},
+    follow::{Follower, FollowerRegistry, UNIFORM_WAIT_EPOCH_COUNT},
     issue,
     operators::{OperatorPool, list_gateway_urls},
     plan::{self, Holdings},
@@ -388,6 +388,10 @@ impl Backend for LightBackend {
 
     fn read_default_request(&self, store: &Store) -> Result<PaymentUri> {
         issue::issue_default_request(store)
+    }
+
+    fn uniform_wait_epoch_count(&self) -> u32 {
+        UNIFORM_WAIT_EPOCH_COUNT
     }
 
     fn allows_background_sweeps(&self) -> bool {

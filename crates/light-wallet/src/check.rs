@@ -17,7 +17,7 @@ use crate::{
     blocks::BatchSearcher,
     checkpoint::VerifiedCheckpoint,
     keys::{KeyId, MAX_INVOICE_DAY_COUNT, Series, TagId},
-    operators::OperatorPool,
+    operators::{DECODING_TICKS_PER_EPOCH, OperatorPool},
     rounds::TagLookup,
     search::TagSearch,
     state::read_search,
@@ -177,6 +177,7 @@ impl Checker {
                 reader
                     .slices
                     .find_hits(&context.account, tags.into_iter(), &mut checkpoint.groups);
+            pool.wait_for_tick(DECODING_TICKS_PER_EPOCH).await;
         }
         hits.extend(
             pool.read_tail(&mut checkpoint, BatchSearcher::new(None, false))
@@ -194,6 +195,8 @@ impl Checker {
         pool.commit_findings(checkpoint, move |store| apply_hits(store, &hits))
             .await?;
         self.tail_block = tail_block;
+        // After slow replies the next check is due at once, and after the last one the process exits.
+        pool.wait_for_tick(DECODING_TICKS_PER_EPOCH).await;
         Ok(())
     }
 

@@ -28,12 +28,16 @@ use crate::{
     apply::{apply_decision, apply_hits},
     checkpoint::{VerifiedCheckpoint, get_leaf_counts},
     hit::{BatchLocation, Hit},
+    operators::TIMEOUT_EPOCH_COUNT,
     state::{has_undecided_head, read_next_head_tag},
     sync::Synchronizer,
 };
 
 /// A transaction that stays pending for this long causes a sync, whatever the gateways say.
 const SYNC_DELAY_EPOCH_COUNT: u32 = 15;
+/// Rule PRIV-3: a gateway can use up 3 timeouts after a transaction is saved. If the uniform wait
+/// ended meanwhile, only a same-shard payer would close the stream.
+pub(crate) const UNIFORM_WAIT_EPOCH_COUNT: u32 = 3 * TIMEOUT_EPOCH_COUNT + 1;
 
 /// The transactions that this process follows.
 #[derive(Clone, Default)]
@@ -254,6 +258,10 @@ impl Follower {
             }
             _ => {
                 self.next_sync_at = Duration::ZERO;
+                if subscription.batch.is_some() {
+                    // This gateway could prolong the sync beyond `UNIFORM_WAIT_EPOCH_COUNT`.
+                    subscription.gateway.mark_failed();
+                }
                 let height = self.transaction.effects.anchor_height;
                 // An honest gateway ends the stream of a transaction that conflicts or has expired.
                 return match self.prepare_submission().await? {

@@ -85,6 +85,19 @@ impl FetchedSlices {
     }
 }
 
+/// Rule LIGHT-4: fills a batch query with random lookups. A full query sometimes needs the next
+/// larger shape, which would show a payment if only a paid wallet filled its second round.
+fn pad_lookups(mut lookups: Vec<Lookup>, capacity: Capacity) -> Vec<Lookup> {
+    if let Capacity::Batch(lookup_count) = capacity {
+        lookups.resize_with(lookup_count.max(lookups.len()), || Lookup {
+            day: 0,
+            key: rand::random(),
+            group: 0,
+        });
+    }
+    lookups
+}
+
 /// Queries the tables of `manifest`.
 pub(crate) struct TableReader<'a> {
     pool: &'a OperatorPool,
@@ -146,10 +159,14 @@ impl<'a> TableReader<'a> {
             key: tag.derive_lookup_key(&self.pool.context.account),
             group,
         });
-        let lookups: Vec<_> = lookups.collect();
-        self.pool
+        let lookup_count = lookups.len();
+        let lookups = pad_lookups(lookups.collect(), capacity);
+        let mut results = self
+            .pool
             .run_query(self.manifest.look_up_tags(table_index, &lookups, capacity))
-            .await
+            .await?;
+        results.truncate(lookup_count);
+        Ok(results)
     }
 
     pub async fn fetch_rows(&mut self, row_indexes: &[u64], capacity: Capacity) -> Result<()> {
@@ -241,5 +258,17 @@ impl<'a> TableReader<'a> {
                 .push((output, slice.get_batch_path(index)));
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn empty_round_has_as_many_distinct_lookups_as_a_full_one() {
+        let lookups = pad_lookups(Vec::new(), Capacity::Batch(8));
+        assert_eq!(BTreeSet::from_iter(&lookups).len(), 8);
+        assert_eq!(pad_lookups(lookups.clone(), Capacity::Batch(4)), lookups);
     }
 }

@@ -115,6 +115,11 @@ pub trait Backend: MaybeSendSync {
     /// Returns the standing request that the wallet shows as its address.
     fn read_default_request(&self, store: &Store) -> Result<PaymentUri>;
 
+    /// For how many epochs after a private payment is saved its wait is the same for every destination.
+    fn uniform_wait_epoch_count(&self) -> u32 {
+        5
+    }
+
     /// Tells whether the wallet may merge its notes unasked. A sweep shows gateways that it was paid.
     fn allows_background_sweeps(&self) -> bool;
 }

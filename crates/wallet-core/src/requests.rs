@@ -227,11 +227,12 @@ pub(crate) async fn wait_for_request(
     let (started_at, (mut entry, address)) = (context.clock.monotonic_time(), read_entry().await?);
     loop {
         let result = backend.poll_request(address.clone()).await;
+        // The time that `on_change` takes must not decide whether another check follows.
+        let is_over = context.clock.measure_since(started_at) >= duration;
         let earlier_entry = std::mem::replace(&mut entry, read_entry().await?.0);
         if entry != earlier_entry {
             on_change(&entry);
         }
-        let is_over = context.clock.measure_since(started_at) >= duration;
         match result {
             Err(error) if !error.is_gateway_failure() || (is_over && entry.payment_count == 0) => {
                 return Err(error);

@@ -382,8 +382,16 @@ impl World {
     }
 
     fn open_device(self: &Arc<Self>, storage: Arc<MemoryStorage>, mnemonic: Mnemonic) -> Device {
-        let mut unlocked =
-            UnlockedWallet::open(storage.clone(), "", self.create_platform(), |_| None).unwrap();
+        self.open_on_platform(storage, mnemonic, self.create_platform())
+    }
+
+    fn open_on_platform(
+        self: &Arc<Self>,
+        storage: Arc<MemoryStorage>,
+        mnemonic: Mnemonic,
+        platform: Platform,
+    ) -> Device {
+        let mut unlocked = UnlockedWallet::open(storage.clone(), "", platform, |_| None).unwrap();
         let backend = Arc::new(LightBackend::new(&mut unlocked, None));
         let wallet = Wallet::new(unlocked, backend, Arc::new(Host(Arc::clone(self))));
         Device {
@@ -496,6 +504,17 @@ impl Device {
     pub fn open_again(&self) -> Self {
         self.world
             .open_device(Arc::clone(&self.storage), self.mnemonic.clone())
+    }
+
+    /// Like [`Self::open_again`], on the platform that `customize` makes.
+    pub fn open_with_platform(
+        &self,
+        customize: impl FnOnce(&mut Platform, Arc<MemoryStorage>),
+    ) -> Self {
+        let mut platform = self.world.create_platform();
+        customize(&mut platform, Arc::clone(&self.storage));
+        self.world
+            .open_on_platform(Arc::clone(&self.storage), self.mnemonic.clone(), platform)
     }
 
     /// Opens a copy of the database on `world`.

@@ -293,37 +293,6 @@ async fn only_a_complete_sync_shows_invoice_as_expired() {
 }
 
 /// Rule LIGHT-4.
-#[tokio::test(start_paused = true)]
-async fn paid_and_unpaid_wallets_send_equal_requests() {
-    let mut traces = Vec::new();
-    for is_paid in [true, false] {
-        let world = World::start().await;
-        let (phone, other) = (world.create_wallet().await, world.create_wallet().await);
-        let (entry, invoice) = phone.issue_entry(Invoice, None).await.unwrap();
-        let other_invoice = other.issue_request(Invoice).await;
-        world.save_traffic(40);
-        world.save_income(
-            REMOTE_SHARD,
-            if is_paid { &invoice } else { &other_invoice },
-            5,
-        );
-        world.take_calls();
-        let entry = phone
-            .wait_for_request(entry.id.parse().unwrap(), 5 * EPOCH, |_| {})
-            .await
-            .unwrap();
-        assert_eq!(entry.status == RequestStatus::Paid, is_paid);
-        phone.sync_and_verify().await;
-        traces.push(Vec::from_iter(
-            world
-                .take_calls()
-                .iter()
-                .map(|call| (call.method, call.byte_count)),
-        ));
-    }
-    assert_eq!(traces[0], traces[1]);
-}
-
 /// Rule HEAD-3: the head is found first, and the note that it lists only later.
 #[tokio::test(start_paused = true)]
 async fn late_hit_of_recovered_note_counts_once() {

@@ -18,9 +18,6 @@ use crate::{
     store::{ChainLag, Store},
 };
 
-/// For how long after a private payment is saved its wait is the same for every destination.
-const UNIFORM_WAIT_EPOCH_COUNT: u32 = 5;
-
 /// The combined state of all parts of one payment.
 struct Progress {
     /// The least advanced status among the payment's parts.
@@ -33,7 +30,7 @@ struct Progress {
 }
 
 impl Progress {
-    fn read(store: &Store, id: &PaymentId) -> Result<Self> {
+    fn read(store: &Store, id: &PaymentId, uniform_epoch_count: u32) -> Result<Self> {
         let mut parts = store.list_parts(id)?;
         let status = PaymentStatus::combine(parts.iter().map(|part| part.status))
             .ok_or(WalletError::UnknownPayment)?;
@@ -59,7 +56,7 @@ impl Progress {
             })
         };
         let is_uniform_wait_over = parts.iter().all(|part| {
-            now_ms > part.timestamp_ms + u64::from(UNIFORM_WAIT_EPOCH_COUNT) * epoch_ms
+            now_ms > part.timestamp_ms + u64::from(uniform_epoch_count) * epoch_ms
                 || part.sealed_epoch.is_some_and(is_minted_everywhere)
         });
         Ok(Self {
@@ -164,7 +161,8 @@ pub(crate) async fn wait_for_payment(
 ) -> Result<PaymentStatus> {
     let clock = &payer.context.clock;
     let (started_at, timeout) = (clock.monotonic_time(), options.get_timeout(&payer.context));
-    let uniform_wait = payer.context.get_epoch_duration(UNIFORM_WAIT_EPOCH_COUNT);
+    let uniform_epoch_count = payer.backend.uniform_wait_epoch_count();
+    let uniform_wait = payer.context.get_epoch_duration(uniform_epoch_count);
     let mut reported_events = HashSet::new();
     let mut saved_at = None;
     let mut sync_error = None;
@@ -172,7 +170,7 @@ pub(crate) async fn wait_for_payment(
         let owned_id = id.clone();
         let progress = payer
             .context
-            .read_store(move |store| Progress::read(store, &owned_id))
+            .read_store(move |store| Progress::read(store, &owned_id, uniform_epoch_count))
             .await?;
         for event in progress.list_events() {
             if reported_events.insert(discriminant(&event)) {

@@ -1,0 +1,249 @@
+//! Rules PRIV-3 and LIGHT-4: the sequence, sizes and times of calls show neither that a wallet was
+//! paid nor where it pays, whatever its entry gateway does.
+
+use std::{collections::HashSet, time::Duration};
+
+use prost::Message;
+use shardnote_api::proto::Payload;
+use shardnote_pir::{Method, messages::QueryRequest};
+use shardnote_protocol::{
+    chain::{ChainId, ShardId},
+    encoding::decode,
+    request::RequestKind::Invoice,
+};
+use shardnote_wallet_core::{PaymentStatus::Settled, RequestEntry};
+
+use crate::{
+    harness::{Device, EPOCH, HOME_SHARD, REMOTE_SHARD, World},
+    observer::{
+        Behavior::{self, *},
+        Observation, Trace, observe_process,
+    },
+};
+
+const CHECK_COUNT: u32 = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Read {
+    Sync,
+    BackgroundSync,
+    InvoiceWait,
+    Watch,
+    /// The root is down, so each check also reads the home shard's new blocks.
+    WatchDuringOutage,
+    /// The control: a wait that ends with the payment.
+    WatchUntilPaid,
+}
+
+async fn is_paid(device: &Device) -> bool {
+    !device.read_history().await.is_empty()
+}
+
+async fn run_read(device: &Device, read: Read, invoice: &RequestEntry) {
+    match read {
+        Read::Sync => _ = device.sync().await.unwrap(),
+        Read::BackgroundSync => _ = device.sync_closed_days().await.unwrap(),
+        Read::InvoiceWait => {
+            let id = invoice.id.parse().unwrap();
+            device
+                .wait_for_request(id, 3 * CHECK_COUNT * EPOCH, |_| {})
+                .await
+                .unwrap();
+        }
+        Read::Watch | Read::WatchDuringOutage | Read::WatchUntilPaid => {
+            for _ in 0..CHECK_COUNT {
+                device.poll_chain().await.unwrap();
+                if read == Read::WatchUntilPaid && is_paid(device).await {
+                    return;
+                }
+            }
+        }
+    }
+}
+
+/// Returns the traces of a paid and an unpaid wallet that run `read` at once on one ledger.
+async fn observe_reads(read: Read, behavior: Behavior) -> [Trace; 2] {
+    let world = World::start().await;
+    let (paid, unpaid) = (world.create_wallet().await, world.create_wallet().await);
+    let (paid_entry, invoice) = paid.issue_entry(Invoice, None).await.unwrap();
+    let (unpaid_entry, _) = unpaid.issue_entry(Invoice, None).await.unwrap();
+    let is_sync = matches!(read, Read::Sync | Read::BackgroundSync);
+    world.save_traffic(30);
+    if is_sync {
+        world.save_income(REMOTE_SHARD, &invoice, 5);
+    }
+    world.wait_for_epochs(2).await;
+    if read == Read::BackgroundSync {
+        world.skip_to_midnight(1, 400);
+        world.save_traffic(8);
+        world.wait_for_epochs(2).await;
+    }
+    let pay_during_read = async {
+        world.wait_for_epochs(2).await;
+        if read == Read::WatchDuringOutage {
+            world.cut_off_chains(&[ChainId::Root]);
+            world.save_income(HOME_SHARD, &invoice, 5);
+            for _ in 0..CHECK_COUNT {
+                world.wait_for_epochs(1).await;
+                world.save_traffic(2);
+            }
+        } else if !is_sync {
+            world.save_income(REMOTE_SHARD, &invoice, 5);
+        }
+    };
+    let (paid_trace, unpaid_trace, ()) = tokio::join!(
+        biased;
+        observe_process(&paid, behavior, async |process| run_read(process, read, &paid_entry).await),
+        observe_process(&unpaid, behavior, async |process| run_read(process, read, &unpaid_entry).await),
+        pay_during_read,
+    );
+    assert!(
+        is_paid(&paid).await && !is_paid(&unpaid).await,
+        "{read:?} {behavior:?}"
+    );
+    [paid_trace, unpaid_trace]
+}
+
+fn has_failover(trace: &Trace) -> bool {
+    trace.calls.iter().any(|call| !call.is_entry)
+}
+
+/// Checks that no query key repeats, and that the entry gateway's shares and replies look random.
+/// Returns the number of replies that do not: those of tables that are sent whole.
+fn verify_queries(trace: &Trace) -> usize {
+    let (mut keys, mut words, mut unmasked_count) = (HashSet::new(), Vec::new(), 0);
+    for (_, request, reply) in trace
+        .messages
+        .iter()
+        .filter(|message| message.0 == Method::Query.path())
+    {
+        let request: QueryRequest =
+            decode(&Payload::decode(request.clone()).unwrap().data).unwrap();
+        // Rows are padded with zeros, and an unused slot is all zeros.
+        let is_unmasked = reply.windows(16).any(|bytes| bytes == [0; 16]);
+        unmasked_count += usize::from(is_unmasked);
+        if let Some(shares) = request.shares {
+            assert!(!is_unmasked);
+            assert!(
+                shares
+                    .peers
+                    .iter()
+                    .all(|key| keys.insert(key.encapsulated_key))
+            );
+            words.extend(shares.explicit_share);
+        }
+    }
+    // A word of a selection in the clear has at most one bit set.
+    let sparse_count = words.iter().filter(|word| word.count_ones() <= 1).count();
+    assert!(sparse_count <= 1 && words.len() > 1);
+    unmasked_count
+}
+
+async fn compare_reads(read: Read) {
+    let faults =
+        (1..6).flat_map(|call_index| [DropCall { call_index }, ReplayReplies { call_index }]);
+    let mut failover_count = 0;
+    for behavior in [Honest, ReplayQueries, DelayReplies]
+        .into_iter()
+        .chain(faults)
+    {
+        let [paid, unpaid] = observe_reads(read, behavior).await;
+        assert_eq!(paid.calls, unpaid.calls, "{behavior:?}");
+        assert_eq!(paid.exited_at, unpaid.exited_at, "{behavior:?}");
+        verify_queries(&paid);
+        failover_count += usize::from(has_failover(&paid));
+    }
+    assert!(failover_count >= 6, "failover_count={failover_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn sync_shows_no_payment() {
+    compare_reads(Read::Sync).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn background_sync_shows_no_payment() {
+    compare_reads(Read::BackgroundSync).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn invoice_wait_shows_no_payment() {
+    compare_reads(Read::InvoiceWait).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn watch_shows_no_payment() {
+    compare_reads(Read::Watch).await;
+}
+
+/// Decoding takes no simulated time, so this checks the timer that hides it.
+#[tokio::test(start_paused = true)]
+async fn watch_during_outage_shows_no_payment() {
+    let [paid, unpaid] = observe_reads(Read::WatchDuringOutage, Honest).await;
+    assert_eq!(paid.calls, unpaid.calls);
+    let pairs = paid
+        .calls
+        .windows(2)
+        .filter(|pair| [pair[0].method, pair[1].method] == ["Query", "GetSegment"]);
+    let delays: HashSet<_> = pairs
+        .map(|pair| pair[1].started_at - pair[0].ended_at)
+        .collect();
+    assert_eq!(delays, HashSet::from([EPOCH / 10]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn controls_show_a_reaction_and_an_unmasked_reply() {
+    let [paid, unpaid] = observe_reads(Read::WatchUntilPaid, Honest).await;
+    assert_ne!(paid.calls, unpaid.calls);
+    assert_ne!(paid.exited_at, unpaid.exited_at);
+    assert!(verify_queries(&paid) > 0);
+}
+
+/// Returns the calls of a payment to `shard`, and the time at which its process exits.
+async fn observe_payment(
+    shard: ShardId,
+    behavior: Behavior,
+    outage_epoch_count: u32,
+) -> (Vec<Observation>, Duration) {
+    let world = World::start().await;
+    let phone = world.create_funded_wallet(100).await;
+    let interrupt_root = async {
+        if outage_epoch_count > 0 {
+            world.cut_off_chains(&[ChainId::Root]);
+            world.wait_for_epochs(outage_epoch_count).await;
+            world.cut_off_chains(&[]);
+        }
+    };
+    let pay = async |process: &Device| {
+        let status = process.pay_member("rent", shard, 10).await;
+        assert!(status == Settled || outage_epoch_count > 0);
+    };
+    let (trace, ()) = tokio::join!(observe_process(&phone, behavior, pay), interrupt_root);
+    (trace.calls, trace.exited_at)
+}
+
+#[tokio::test(start_paused = true)]
+async fn payment_shows_no_destination() {
+    let faults = [
+        DropCall { call_index: 0 },
+        DropCall { call_index: 1 },
+        DelayEvents,
+    ];
+    let ended_streams = (0..4).map(|event_count| EndStream { event_count });
+    for behavior in [Honest].into_iter().chain(faults).chain(ended_streams) {
+        assert_eq!(
+            observe_payment(HOME_SHARD, behavior, 0).await,
+            observe_payment(REMOTE_SHARD, behavior, 0).await,
+            "{behavior:?}"
+        );
+    }
+}
+
+/// The control, which `docs/privacy.md` lists among what remains.
+#[tokio::test(start_paused = true)]
+async fn long_outage_shows_that_a_waiting_payment_is_cross_shard() {
+    assert_ne!(
+        observe_payment(HOME_SHARD, Honest, 20).await,
+        observe_payment(REMOTE_SHARD, Honest, 20).await
+    );
+}
