@@ -49,6 +49,7 @@ follows. None of these changes adds anything to the ledger.
 | 15 | Applied notes are remembered by 8 bytes of their nullifier, and a head's memo omits dummy inputs | One table serves both lookups |
 | 16 | The first day is the day before the earlier of the checkpoint's and the device's time | A chain that is dated ahead would hide the first payments from a restore |
 | 17 | The `Decided` event also proves that no earlier epoch holds the batch | A gateway could have named a later epoch, which makes the payment's disclosure invalid |
+| 18 | Random lookups fill each round, and the uniform wait of a payment lasts 10 epochs | See [privacy-test.md](privacy-test.md#light-wallets-and-tills) |
 
 ## Wrong guesses
 

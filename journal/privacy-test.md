@@ -38,6 +38,48 @@ guess. `docs/privacy.md` reports both baselines. With 10-minute re-spends the cl
 destination, and 48% against 43% for the spender. At 1,000 transfers/s that advantage is gone. A wallet could delay a re-spend or
 send cover traffic; neither is built.
 
+## Light wallets and tills
+
+Operator sessions broke the leak search. Its proxies ran the product's HTTP server, which refuses a session that it cannot
+authenticate, so the gateway got no block. The proxies are now plain HTTP/2 servers. Signed tags broke a control without failing
+it: outputs now set a flag in the commitment's last byte, so the search found no commitment in blocks, and another public value
+satisfied the rule. The test now requires commitments there.
+
+Times of calls cannot be compared on real processes, where the noise exceeds the signal. Two wallets therefore run at once on one
+ledger in simulated time, where work is free unless the test charges for it. It charges 30 ms for storing a payment. The earlier
+tests compared only methods and request sizes, with an honest gateway. Reading the code suggested four leaks:
+
+| Leak | Evidence | Change |
+|---|---|---|
+| Replies of 0.5 s make the next check overdue, so it starts as soon as the previous one is stored | The paid wallet called at 7.09 s and the unpaid one at 7.06 s | A check ends on a tick |
+| A check reads the tail right after it decodes its rows, and only a paid wallet has rows | No timer: a delay of 0 | A tick in between |
+| A gateway holds each event for 2.75 s, within the timeout but beyond the uniform wait of 5 epochs | The same-shard payer closed the stream at 8.60 s and the cross-shard one at 8.95 s | The uniform wait outlasts 3 timeouts. A gateway that ends a saved transaction's stream does not get the sync that follows |
+| Only a paid wallet fills its second round, and 8 lookups need the larger shape in about 0.7% of cases | Calculated, not observed: test ledgers send their tag tables whole | Random lookups fill every round |
+
+The longer uniform wait costs a same-shard `send` 5 more epochs while its zone or the root is down. One deadline of 5 epochs for the
+whole stream would instead blame honest gateways on slow links; we did not build it. Note rows are not padded, because each costs
+Poseidon hashes and key recoveries, and 1 or 2 rows almost never overflow. Scan wallets were not tested against a delaying gateway.
+
+A review of the cryptography, by reading, changed nothing:
+
+| Part | Finding |
+|---|---|
+| HPKE | Export only, with fresh keys for each call; repeated and small-order operator keys are refused. Operators' keys are static, so there is no forward secrecy |
+| Selections and masks | Both depend on the manifest's id and digest, the table, the span and the shape. A replay returns the same bytes or an independent stream |
+| Failures | Every row is checked and the remainder must be zero, so a changed share fails for every target. Errors that depend on a row need all 4 operators |
+| Signed tags | The signature covers the commitment, which no other transaction can repeat (NOTE-2). High `s` is refused |
+| Operator sessions | The transcript names the network, the server and the operator, so it cannot be relayed. Without TLS, a party on the path can replace a body and use the operator's quota. A session grants nothing else, and wallets detect a changed peer request |
+
+## Connection times
+
+The payer's submission always lies in an interval that the payee's read defines, so only the intervals' length and number matter.
+The length of an invoice wait is measured at the proxy (30.05 and 29.89 s in two runs). Members of one activity class with equally many coincidences
+rank alike, so a trial draws group sizes instead of 77 million payments.
+
+The design had estimated 12%, 81% and 98% after 2, 3 and 4 payments. This model gives 98% after 2: two waits hold 960 payers each,
+and among 40 million members they rarely share a second one. Its observer discounts busy members. With 100 unrelated waits it gives
+2%, 83% and 93%. Cover waits or a delayed submission could lower that; neither is built.
+
 ## Floods
 
 On loopback all clients share one address and so one quota, so each kind of flood binds its own 127.0.0.x. At first all kinds

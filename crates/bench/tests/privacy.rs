@@ -6,6 +6,14 @@ mod support;
 fn recordings_hold_no_private_value_and_link_no_payment() {
     let report = support::run_command("privacy --quick --epoch-ms 2500");
     assert_eq!(report["searches"].as_array().unwrap().len(), 9, "{report}");
+    for search in report["searches"].as_array().unwrap() {
+        let has_blocks = ["gateway_to_node_messages", "data_directories"]
+            .contains(&search["source"].as_str().unwrap());
+        assert!(
+            !has_blocks || search["public"].to_string().contains("commitment"),
+            "{search}"
+        );
+    }
     // The observer of connection times must find the payer where no other member pays.
     let control = report["connection_linkage"]
         .as_array()

@@ -8,8 +8,15 @@ use tokio::process::Command;
 
 use super::search::{Findings, Label, Patterns};
 
-/// The lines of the summary that `wallet payroll` shows for confirmation. They hold its id and total.
-const SUMMARY_PREFIXES: [&str; 3] = ["Payroll ", "File: ", "To pay: "];
+/// The lines that show private values on purpose: the summary that `wallet payroll` asks the user to
+/// confirm, and the warning of `wallet request` about a paid invoice.
+const SUMMARY_PREFIXES: [&str; 5] = [
+    "Payroll ",
+    "File: ",
+    "Memos: ",
+    "To pay: ",
+    "Note: this invoice has already received ",
+];
 
 pub(crate) struct WalletCommands {
     executable: PathBuf,

@@ -286,7 +286,13 @@ async fn make_payments(
         let price = rand::random_range(WAGE_RANGE) / 4;
         tills.push(Till::create(devnet, first, name, price, &options).await?);
     }
-    let sales = tills.iter().map(|till| till.sale.clone());
+    let sales = tills
+        .iter()
+        .zip(0..)
+        .map(|(till, part_index)| PlannedOutput {
+            part_index,
+            ..till.sale.clone()
+        });
     pay(second, Operation::Private(sales.collect())).await?;
     pay_with_commands(devnet, &wallets, commands, &mut patterns).await?;
     wallets.push(treasury);

@@ -5,7 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use aho_corasick::AhoCorasick;
 use serde::Serialize;
 use shardnote_protocol::{
-    address::Address, amount::Amount, chain::NetworkId, encryption::SentNote, keys::SpendingKey,
+    address::Address,
+    amount::Amount,
+    chain::NetworkId,
+    encryption::{OutputRole, SentNote},
+    keys::SpendingKey,
     request::TagKey,
 };
 
@@ -15,6 +19,8 @@ const BASE64_DIGITS: &str = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxy
 const BECH32_DIGITS: &str = "qpzry9x8gf2tvdw0s3jn54khce6mua7l";
 /// The counters of a tag key for which each day's lookup keys are searched.
 const TAG_COUNTER_COUNT: u64 = 4;
+/// A smaller amount occurs by chance. Only outputs that wallets add themselves have one.
+const MIN_SEARCHED_AMOUNT: u64 = 1 << 28;
 pub const LOOKUP_KEY: Label = Label::Private("lookup_key");
 
 /// What a value is, such as `amount`, and whether it may be visible.
@@ -147,11 +153,13 @@ impl Patterns {
     pub fn add_output(&mut self, SentNote { opened, record }: &SentNote) {
         let note = &opened.note;
         self.add_address(&record.address);
-        if note.value > 0 {
+        if note.value >= MIN_SEARCHED_AMOUNT {
             self.add_amount(Label::Private("amount"), note.value);
         }
+        // The memo of a light wallet's change is mostly zeros.
+        let memo = (record.role != OutputRole::Change).then(|| opened.memo.to_string());
         for (name, text) in [
-            ("memo", opened.memo.to_string()),
+            ("memo", memo.unwrap_or_default()),
             ("payment_id", record.payment_id.to_string()),
         ] {
             if !text.is_empty() {
@@ -165,9 +173,10 @@ impl Patterns {
         ] {
             self.add_bytes(Label::Private("note_opening"), &field);
         }
+        // An output's encoding sets a flag in the last byte.
         self.add_bytes(
             Label::Public("commitment"),
-            &note.compute_commitment().to_bytes(),
+            &note.compute_commitment().to_bytes()[..31],
         );
     }
 
