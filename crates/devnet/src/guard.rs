@@ -8,33 +8,41 @@ use std::{
 
 use anyhow::{Context, Result};
 
-use super::Devnet;
+use super::{Devnet, ports::PortExclusion};
 
 /// Stops the devnet when it is dropped or when this process dies.
 ///
 /// A child process waits for the end of a pipe that only this process holds open.
+/// Meanwhile, no new devnet chooses the ports of a stopped process.
 #[must_use = "dropping the guard stops the devnet"]
-pub struct StopGuard(Child);
+pub struct StopGuard {
+    child: Child,
+    _port_exclusions: Vec<PortExclusion>,
+}
 
 impl Devnet {
     /// Returns a guard that stops all processes and, if `removes_directory`, deletes all files.
     pub fn create_stop_guard(&self, removes_directory: bool) -> Result<StopGuard> {
-        Command::new(&self.executable)
+        let child = Command::new(&self.executable)
             .args(["devnet", "guard", "--dir"])
             .arg(&self.directory)
             .args(removes_directory.then_some("--remove"))
             .stdin(Stdio::piped())
             .stdout(Stdio::null())
             .spawn()
-            .map(StopGuard)
-            .with_context(|| format!("cannot run {:?}", self.executable))
+            .with_context(|| format!("cannot run {:?}", self.executable))?;
+        let ports = self.list_processes().map(|process| process.port);
+        Ok(StopGuard {
+            child,
+            _port_exclusions: ports.filter_map(PortExclusion::acquire).collect(),
+        })
     }
 }
 
 impl Drop for StopGuard {
     fn drop(&mut self) {
         // `wait` closes the pipe. The child reports its own errors on stderr.
-        let _ = self.0.wait();
+        let _ = self.child.wait();
     }
 }
 

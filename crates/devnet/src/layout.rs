@@ -90,18 +90,21 @@ impl Manifest {
     }
 
     pub(crate) fn list_node_endpoints(&self) -> Vec<NodeEndpoint> {
-        let endpoints = self.processes.iter().filter_map(|process| {
-            Some(NodeEndpoint {
-                public_key: process.member?.public_key,
-                peer_address: format!("{}:{}", process.host, process.peer_port()),
-                api_url: process.api_url(),
-            })
-        });
-        endpoints.collect()
+        (self.processes.iter())
+            .filter_map(|process| Some(process.to_endpoint(process.member?.public_key)))
+            .collect()
     }
 }
 
 impl Process {
+    pub(crate) fn to_endpoint(&self, public_key: PublicKey) -> NodeEndpoint {
+        NodeEndpoint {
+            public_key,
+            peer_address: format!("{}:{}", self.host, self.peer_port()),
+            api_url: self.api_url(),
+        }
+    }
+
     /// Tells whether this is a gateway instead of a node.
     pub fn is_gateway(&self) -> bool {
         self.member.is_none()

@@ -34,6 +34,20 @@ impl PortReservation {
     }
 }
 
+/// Keeps [`reserve_free_ports`] from choosing the ports of a process, even while it is stopped.
+/// Unlike a [`PortReservation`], it lets another command start that process.
+pub(crate) struct PortExclusion {
+    _socket: UdpSocket,
+}
+
+impl PortExclusion {
+    /// Returns `None` if `port` is already excluded.
+    pub(crate) fn acquire(port: u16) -> Option<Self> {
+        let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, port + 1)).ok()?;
+        Some(Self { _socket: socket })
+    }
+}
+
 /// Reserves free ports for `process_count` processes, consecutive where possible.
 ///
 /// They are outside the ephemeral range, in which an outgoing connection could take the port of
@@ -48,7 +62,7 @@ pub fn reserve_free_ports(process_count: usize) -> Result<Vec<PortReservation>> 
     let start_index = rand::random_range(0..=candidates.len());
     candidates.rotate_left(start_index);
     let reservations: Vec<_> = (candidates.into_iter())
-        .filter_map(PortReservation::acquire)
+        .filter_map(reserve_unless_excluded)
         .take(process_count)
         .collect();
     let found_count = reservations.len();
@@ -60,6 +74,10 @@ pub fn reserve_free_ports(process_count: usize) -> Result<Vec<PortReservation>> 
                  processes; raise `ulimit -n` or pass --base-port"
             )
         })
+}
+
+fn reserve_unless_excluded(port: u16) -> Option<PortReservation> {
+    PortExclusion::acquire(port).and_then(|_| PortReservation::acquire(port))
 }
 
 fn read_ephemeral_range() -> Option<(u16, u16)> {
@@ -80,6 +98,16 @@ mod tests {
         let _listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port + 1)).unwrap();
         drop(reservation);
         assert!(PortReservation::acquire(port).is_none());
+    }
+
+    #[test]
+    fn an_excluded_port_is_not_free_but_its_process_can_start() {
+        let reservation = reserve_free_ports(1).unwrap().remove(0);
+        let port = reservation.port;
+        let _exclusion = PortExclusion::acquire(port).unwrap();
+        drop(reservation);
+        assert!(reserve_unless_excluded(port).is_none());
+        assert!(PortReservation::acquire(port).is_some());
     }
 
     #[test]
