@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeSet,
     fs,
+    io::Write,
     thread::sleep,
     time::{Duration, Instant},
 };
@@ -15,6 +16,8 @@ use shardnote_protocol::network::Network;
 use crate::support::{TestDevnet, build_command};
 
 const DAY_MS: u64 = 86_400_000;
+/// Separates the starts of a node in its log.
+const RESTART_MARKER: &str = "\nrestarted by the test\n";
 
 /// A devnet whose processes preload the [`Shim`], with a payer and a payee on different shards.
 struct MockedDevnet {
@@ -78,6 +81,9 @@ impl MockedDevnet {
                 )
                 .unwrap();
             }
+            let log_path = node.get_log_path(self.devnet.directory());
+            let mut log = fs::File::options().append(true).open(log_path).unwrap();
+            log.write_all(RESTART_MARKER.as_bytes()).unwrap();
             self.devnet.start_process(node).unwrap();
         }
     }
@@ -168,13 +174,18 @@ fn payments_settle_despite_clock_steps_and_silent_name_servers() {
     let read_log = |process: &Process| {
         fs::read_to_string(process.get_log_path(mocked.devnet.directory())).unwrap()
     };
-    let logs: String = mocked.running.iter().map(read_log).collect();
-    let lookups = logs
-        .lines()
-        .filter(|line| line.starts_with("silent lookup"));
-    let distinct: BTreeSet<_> = lookups.clone().collect();
-    assert!(distinct.len() > mocked.running.len());
-    assert_eq!(lookups.count(), distinct.len(), "a lookup was repeated");
+    let mut lookup_count = 0;
+    // The kernel reuses pids, so the lookups of each start are compared separately.
+    for process in &mocked.running {
+        for log in read_log(process).split(RESTART_MARKER) {
+            let mut lookups = BTreeSet::new();
+            for line in log.lines().filter(|line| line.starts_with("silent lookup")) {
+                assert!(lookups.insert(line), "{} repeated a {line}", process.name);
+            }
+            lookup_count += lookups.len();
+        }
+    }
+    assert!(lookup_count > mocked.running.len());
 }
 
 /// Rule TIME-1. The links between wallets, the gateway and nodes are slow too.
