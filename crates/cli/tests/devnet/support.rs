@@ -21,7 +21,8 @@ pub struct TestDevnet {
     _machine: MutexGuard<'static, ()>,
 }
 
-/// A devnet sizes its epoch for the whole machine, so the tests run one at a time.
+/// A devnet sizes its epoch for the whole machine, so `cargo test` runs one at a time.
+/// Nextest gives each test a process, and `.config/nextest.toml` limits those.
 pub fn lock_machine() -> MutexGuard<'static, ()> {
     static MACHINE: Mutex<()> = Mutex::new(());
     MACHINE.lock().unwrap_or_else(PoisonError::into_inner)
