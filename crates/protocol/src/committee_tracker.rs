@@ -14,10 +14,10 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    certificate::{Certificate, CertificateError, CertificateVerifier, Position},
+    certificate::{Certificate, CertificateError, CertificateVerifier, HeaderProof, Position},
     chain::ChainId,
     digest::Digest,
-    genesis::{Genesis, MAX_FAULTY_COUNT},
+    genesis::{COMMITTEE_SIZE, Genesis, MAX_FAULTY_COUNT},
     key_change::{
         ChangeId, KeyChange, MAX_KEY_CHANGE_COUNT, MAX_KEY_CHANGE_PAGE_SIZE, Seats, count_changes,
     },
@@ -193,6 +193,18 @@ impl CommitteeTracker {
         }
     }
 
+    /// Rules SEAT-4 and SEAT-6 for a `proof` inside a block. It verifies no signature and learns
+    /// nothing. Three faulty members cannot make it fail, whatever changes the tracker knows.
+    pub fn check_cited_signers(&self, proof: &HeaderProof) -> Result<(), CertificateError> {
+        let (chain, certificate) = (proof.header.chain, &proof.certificate);
+        let changes = certificate.list_applied_changes();
+        let change_count = count_changes(certificate.last_change).max(changes.len());
+        let history = self.lock_history(chain)?;
+        let first_index = (change_count - changes.len()).min(history.known.len());
+        history.check_conflict(chain, first_index, changes)?;
+        history.check_replaced_count(certificate, change_count, proof.get_position(chain))
+    }
+
     fn find_seats(
         &self,
         chain: ChainId,
@@ -228,7 +240,8 @@ impl CertificateVerifier for CommitteeTracker {
         changes.extend_from_slice(certificate.list_applied_changes());
         history.check_conflict(chain, first_index, &changes)?;
         let change_count = first_index + changes.len();
-        history.check_signers(certificate, change_count, position)?;
+        history.check_transitions(certificate, change_count, height)?;
+        history.check_replaced_count(certificate, change_count, position)?;
         history.merge_changes(first_index, changes.iter().map(|change| (change, None)));
         history.record_height(change_count, height);
         Ok(())
@@ -280,38 +293,68 @@ impl History {
         }
     }
 
-    /// Rules SEAT-5 and SEAT-6, for a certificate whose keys are those after `change_count` changes.
-    fn check_signers(
-        &self,
-        certificate: &Certificate,
-        change_count: usize,
-        position: Position,
-    ) -> Result<(), CertificateError> {
-        let height = position.height;
+    /// For a certificate whose keys are those after `change_count` changes, returns the index in
+    /// `known` of each change that has replaced the key of a signer.
+    fn list_replacements(&self, certificate: &Certificate, change_count: usize) -> Vec<usize> {
         let newest_seats = &self.seats[self.known.len()];
         let is_replaced = |&signer_index: &u8| {
             count_changes(newest_seats.find_needed_change([signer_index].into_iter()))
                 > change_count
         };
-        let mut replaced_count = 0;
-        for signer_index in certificate.signer_indexes().filter(is_replaced) {
-            let mut omitted = self.known[change_count..].iter();
-            let known = omitted.find(|known| known.change.member_index == signer_index);
-            let known = known.expect("a later change has replaced the signer's key");
+        let find_change = |signer_index| {
+            (change_count..self.known.len())
+                .find(|&index| self.known[index].change.member_index == signer_index)
+                .expect("a later change has replaced the signer's key")
+        };
+        // An unverified certificate may repeat its signers.
+        let signer_indexes = certificate.signer_indexes().take(COMMITTEE_SIZE);
+        signer_indexes
+            .filter(is_replaced)
+            .map(find_change)
+            .collect()
+    }
+
+    /// Rule SEAT-5.
+    fn check_transitions(
+        &self,
+        certificate: &Certificate,
+        change_count: usize,
+        height: u64,
+    ) -> Result<(), CertificateError> {
+        for index in self.list_replacements(certificate, change_count) {
+            let (known, later_count) = (&self.known[index], self.known.len() - index - 1);
             let change_height = known.height.filter(|change_height| *change_height < height);
             if let Some(change_height) = change_height
-                && (omitted.len() >= MAX_FAULTY_COUNT
+                && (later_count >= MAX_FAULTY_COUNT
                     || height - change_height > TRANSITION_BLOCK_COUNT)
             {
                 return Err(CertificateError::ReplacedKey {
-                    signer_index,
+                    signer_index: known.change.member_index,
                     height,
                 });
             }
-            // A height is never above its view.
-            let is_due = certificate.view.max(height) >= known.change.first_view;
-            replaced_count += usize::from(is_due || change_height.is_some() || position.is_tip);
         }
+        Ok(())
+    }
+
+    /// Rule SEAT-6.
+    fn check_replaced_count(
+        &self,
+        certificate: &Certificate,
+        change_count: usize,
+        Position { height, is_tip, .. }: Position,
+    ) -> Result<(), CertificateError> {
+        let is_in_effect = |known: &&KnownChange| {
+            // A height is never above its view.
+            certificate.view.max(height) >= known.change.first_view
+                || known
+                    .height
+                    .is_some_and(|change_height| change_height < height)
+                || is_tip
+        };
+        let indexes = self.list_replacements(certificate, change_count);
+        let changes = indexes.into_iter().map(|index| &self.known[index]);
+        let replaced_count = changes.filter(is_in_effect).count();
         if replaced_count > MAX_FAULTY_COUNT {
             return Err(CertificateError::ReplacedCommittee { replaced_count });
         }

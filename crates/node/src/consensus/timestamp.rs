@@ -1,5 +1,6 @@
 //! Withholds the notarize vote from a block whose timestamp disagrees with the local clock, or that
-//! cites a certificate with a key that this node knows to be replaced.
+//! cites a certificate of a committee that this node knows to be replaced. Logs every other block, so
+//! that the sync of the notarize vote makes it durable.
 //!
 //! `Deferred` runs the application's checks during certification, where all honest nodes must agree,
 //! however late they are. Checks against local knowledge therefore belong before the notarize vote. A
@@ -7,8 +8,8 @@
 
 use super::{Digest, MarshalMailbox, ViewContext};
 use crate::{
+    replica::Replica,
     runtime::{Runtime, get_time_ms},
-    timing::Timing,
 };
 use commonware_consensus::{
     Automaton, CertifiableAutomaton, marshal::core::DigestFallback, types::Round,
@@ -21,7 +22,7 @@ pub(super) struct TimestampCheck<E, A> {
     pub context: Arc<E>,
     pub automaton: A,
     pub marshal: MarshalMailbox,
-    pub timing: Timing,
+    pub replica: Arc<Replica>,
 }
 
 impl<E, A: Clone> Clone for TimestampCheck<E, A> {
@@ -30,7 +31,7 @@ impl<E, A: Clone> Clone for TimestampCheck<E, A> {
             context: self.context.clone(),
             automaton: self.automaton.clone(),
             marshal: self.marshal.clone(),
-            timing: self.timing.clone(),
+            replica: self.replica.clone(),
         }
     }
 }
@@ -50,7 +51,7 @@ impl<E: Runtime, A: Automaton<Context = ViewContext, Digest = Digest>> Automaton
         let block = (self.marshal).subscribe_by_digest(digest, DigestFallback::Wait);
         let verdict = self.automaton.verify(view, digest).await;
         let (mut sender, receiver) = oneshot::channel();
-        let timeouts = self.timing.timeouts();
+        let (replica, timeouts) = (self.replica.clone(), self.replica.timeouts());
         let context = self.context.child("timestamp_check");
         context.spawn(move |context| async move {
             let results = select! {
@@ -60,7 +61,8 @@ impl<E: Runtime, A: Automaton<Context = ViewContext, Digest = Digest>> Automaton
             let (Ok(block), Ok(is_valid)) = results else {
                 return;
             };
-            let proposed = block.inner().block.header.context;
+            let block = &block.inner().block;
+let proposed = block.header.context;
             let now_ms = get_time_ms(&context);
             let is_current = timeouts.is_timestamp_current(proposed.timestamp_ms, now_ms);
             if !is_current {
@@ -75,7 +77,14 @@ impl<E: Runtime, A: Automaton<Context = ViewContext, Digest = Digest>> Automaton
             if is_current && !delay.is_zero() {
                 context.sleep(delay).await;
             }
-            sender.send(is_valid && is_current).ok();
+            let mut proofs = block.body.list_cited_proofs().into_iter();
+let signers = proofs.try_for_each(|proof| replica.committees.check_cited_signers(proof));
+if let Err(error) = &signers {
+tracing::warn!(proposed.leader_index, %error, "the proposal cites a replaced committee");
+}
+let may_vote = is_valid && is_current && signers.is_ok();
+if may_vote { replica.log.add_block(block); }
+sender.send(may_vote).ok();
         });
         receiver
     }

@@ -163,8 +163,9 @@ impl Log {
 
     fn add_encoded_block(&self, digest: Digest, block: LoggedBlock) {
         let mut state = self.state.lock();
-        if block.view > state.contents.votes.bounds.stored_view {
-            state.contents.blocks.insert(digest, block);
+        if block.view > state.contents.votes.bounds.stored_view
+            && state.contents.blocks.insert(digest, block).is_none()
+        {
             state.changes.block_digests.insert(digest);
         }
     }

@@ -1,7 +1,7 @@
 //! The contents of a log, and their translation to and from the frames in its two files.
 
 use super::{
-    Bounds, Integrity, LogError, LogFiles, VoteId, Votes,
+    Bounds, Integrity, LogError, LogFiles, VoteId, VoteKind, Votes,
     page::{ChecksumKey, FORMAT_VERSION, FrameReader, PAGE_SIZE, append_frame},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -180,15 +180,19 @@ impl Writer {
     ) -> Result<(), LogError> {
         self.sequence += 1;
         let (is_snapshot, mut pages) = (record.is_snapshot, Vec::new());
+        // Rule LOG-3: a torn write could keep a finalize vote and lose its block or an ancestor.
+        let oldest_view = blocks.iter().map(|(_, block)| block.view).min();
+        let has_dependent_vote = (record.votes.iter())
+            .any(|vote| vote.kind == VoteKind::Finalize && Some(vote.view) >= oldest_view);
         for (digest, block) in blocks {
             self.encode_frame(&Frame::Block(digest, block), &mut pages);
         }
         if is_snapshot {
             (self.file_index, self.offset) = (1 - self.file_index, 0);
-            // Once a snapshot is readable, a rotation may overwrite the old copies of its blocks.
-            if !pages.is_empty() {
-                self.write_pages(&std::mem::take(&mut pages))?;
-            }
+        }
+        // Once a snapshot is readable, a rotation may overwrite the old copies of its blocks.
+        if (is_snapshot || has_dependent_vote) && !pages.is_empty() {
+            self.write_pages(&std::mem::take(&mut pages))?;
         }
         self.encode_frame(&Frame::Record(record), &mut pages);
         self.write_pages(&pages)?;

@@ -82,7 +82,10 @@ fn keeps_every_synced_vote_and_block_through_torn_writes_failed_syncs_and_damage
                 found.votes == expected.votes && found.journal == expected.journal
             });
             let context = format!("seed={seed} crash_index={crash_index}");
-            outcome_counts[outcome_index.expect(&context)] += 1;
+            let outcome_index = outcome_index.expect(&context);
+            outcome_counts[outcome_index] += 1;
+            // Rule LOG-3: a finalize vote that survives a torn write is sent after the restart.
+            synced = [&synced, &in_flight][outcome_index].clone();
             for (digest, block) in &synced.blocks {
                 let is_stored = block.view <= found.votes.bounds.stored_view;
                 assert!(
@@ -90,8 +93,6 @@ fn keeps_every_synced_vote_and_block_through_torn_writes_failed_syncs_and_damage
                     "{context}"
                 );
             }
-            // A block of the torn write is readable now, but nothing has promised to keep it.
-            (synced.votes, synced.journal) = (found.votes, found.journal);
         }
         let page_counts = files.page_counts();
         assert!(
