@@ -3,11 +3,12 @@
 use super::{Recovery, snapshot};
 use crate::{
     NodeError,
+    log::Integrity,
     membership::PeerId,
     runtime::{Runtime, run_blocking},
 };
 use commonware_macros::select;
-use shardnote_protocol::genesis::MAX_FAULTY_COUNT;
+use shardnote_protocol::{certificate::MAX_SEGMENT_HEADER_COUNT, genesis::MAX_FAULTY_COUNT};
 
 /// A node this many blocks behind counts as caught up. Marshal fetches the rest.
 const CAUGHT_UP_BLOCK_COUNT: u64 = 8;
@@ -89,14 +90,16 @@ impl<E: Runtime> Recovery<E> {
             .collect()
     }
 
-    /// Returns how far the peers are ahead. A height up to `withheld_height` needs 4 of them.
+    /// Returns how far the peers are ahead. Until the head reaches `withheld_height`, that needs 4 of
+    /// them: while this node does not vote, faulty peers can finalize further blocks among themselves.
     fn get_lag(&self, withheld_height: u64) -> u64 {
         let mut heights =
             Vec::from_iter(self.list_source_heights().iter().map(|(_, height)| *height));
         heights.sort_unstable_by(|a, b| b.cmp(a));
-        let highest = heights.first().filter(|height| **height > withheld_height);
+        let height = self.replica.chain.head().height();
+        let highest = heights.first().filter(|_| height >= withheld_height);
         let peer_height = highest.or(heights.get(MAX_FAULTY_COUNT)).unwrap_or(&0);
-        peer_height.saturating_sub(self.replica.chain.head().height())
+        peer_height.saturating_sub(height)
     }
 
     /// Executes blocks of the local history that are above the head, and returns whether it had any.
@@ -154,14 +157,23 @@ impl<E: Runtime> Recovery<E> {
         let chain = &self.replica.chain;
         let head = chain.head();
         let lag = target_height.saturating_sub(head.height());
-        let prefers_snapshot = !chain.has_state() || snapshot::is_faster_than_replay(&head, lag);
+        // Rule STATE-3: a snapshot overwrites the state before it is verified. If all sources may be
+        // faulty and the node can vote, its own votes finalize the blocks that they withhold.
+        let bounds = self.replica.log.bounds();
+        let keeps_state = chain.has_state()
+            && sources.len() <= MAX_FAULTY_COUNT
+            && lag <= MAX_SEGMENT_HEADER_COUNT as u64
+            && bounds.integrity == Integrity::Intact
+            && head.state.header.context.view >= bounds.stored_view;
+        let prefers_snapshot =
+            !chain.has_state() || !keeps_state && snapshot::is_faster_than_replay(&head, lag);
         drop(head);
         sources.sort();
         if !prefers_snapshot && self.replay_blocks(sources.clone(), target_height).await? {
             return Ok(true);
         }
         // The caller stops asking a few sources after one failure, so each of them gets an attempt.
-        let needs_snapshot = prefers_snapshot || lag > MAX_LAG_BLOCK_COUNT;
+        let needs_snapshot = prefers_snapshot || !keeps_state && lag > MAX_LAG_BLOCK_COUNT;
         for _ in 0..sources.len().min(MAX_FAULTY_COUNT) {
             if needs_snapshot && self.install_snapshot(&sources, target_height).await? {
                 return Ok(true);

@@ -7,6 +7,7 @@ mod log;
 mod pruning;
 mod recovery;
 mod resume;
+mod safety;
 mod slow_sources;
 mod state;
 mod status;

@@ -125,6 +125,22 @@ fn waits_for_peers_whose_intact_votes_are_not_in_use_yet() {
     });
 }
 
+/// Peers with intact logs are `Rejoining` too while their data directories are behind those logs.
+#[test]
+fn does_not_resume_below_the_intact_votes_of_rejoining_peers() {
+    run_shard(47, async |shard| {
+        shard.run_load(3000).await;
+        shard.crash_nodes(0..10).await;
+        wipe_nodes(shard, 0..4).await;
+        for peer in (4..10).map(get_peer) {
+            shard.cluster.restore_data(peer, DataImage::default()).await;
+        }
+        shard.start_nodes(4..10).await;
+        start_resuming_nodes(shard, 0..4).await;
+        assert_rejoining(shard, 0..10).await;
+    });
+}
+
 #[test]
 fn resumes_from_one_store_when_every_vote_is_lost() {
     run_shard(43, async |shard| {
