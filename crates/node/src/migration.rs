@@ -186,7 +186,7 @@ fn import_blocks(directory: &Path, membership: &Membership, log: &Log) -> Result
     Ok(())
 }
 
-/// Does nothing but remove leftover files unless there is a vote mark.
+/// Without a vote mark, it only removes the files that a written log has replaced.
 pub(crate) async fn migrate_votes(
     context: impl Runtime,
     config: &NodeConfig,
@@ -219,6 +219,14 @@ pub(crate) async fn migrate_votes(
             fs::remove_file(path)?;
             File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()
         })?;
+    } else if directory.exists()
+        && Log::open(log_files, derive_checksum_key(membership))?.is_unwritten()
+    {
+        tracing::warn!(
+            ?mark_path,
+            "the vote mark is missing, so the votes count as lost. To keep them, move the mark there and restart the node"
+        );
+        return Ok(());
     }
     access_path(&directory, fs::remove_dir_all).map(drop)
 }
@@ -281,9 +289,18 @@ mod tests {
             fs::write(cache_path, cache).unwrap();
 
             let files = Arc::<MemoryLogFiles>::default();
-            create_runner(0)
-                .start(|context| migrate_votes(context, &config, &membership, files.clone()))
-                .unwrap();
+            let run_migration = || {
+                create_runner(0)
+                    .start(|context| migrate_votes(context, &config, &membership, files.clone()))
+                    .unwrap()
+            };
+            // The key has been moved to another volume without its mark.
+            let old_mark_path = root.path().join("old.votes");
+            fs::rename(&mark_path, &old_mark_path).unwrap();
+            run_migration();
+            assert!(directory.exists(), "the only copy of the votes must stay");
+            fs::rename(old_mark_path, &mark_path).unwrap();
+            run_migration();
             let log = Log::open(files, derive_checksum_key(&membership)).unwrap();
             assert!(log.is_intact() && !mark_path.exists() && !directory.exists());
             let blocks = log.list_blocks_after(0);
