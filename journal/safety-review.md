@@ -81,6 +81,73 @@ within each client's limits, but about 64 addresses can hold the server's unsent
 - fjall reports a torn last batch as corrupt if its end marker reached the disk before its middle. Such a power loss costs the
   node a download of the state. If it hit all 10 nodes, an operator would have to truncate one journal in `store.corrupt`.
 - A node votes while the scan for lost nullifiers is still running, so until it ends such a node counts as Byzantine.
-- The fallback after 60 epochs, for a node without a vote mark, trusts the node's clock to be less than 60 epochs behind.
 - Voters do not enforce the delay after 32 unfinalized blocks, so Byzantine leaders can ignore it.
-- If the clocks of 7 nodes jump forward together and are then corrected, their chain waits until the time of its last block.
+
+## Second review: the log, key changes, corrections, block version 2 and history
+
+A language model that wrote none of these rules read them against their code. **This is not an outside audit either.** Each finding
+below was reproduced by a test that failed before its fix. The same model wrote the fixes, and nobody else has reviewed them.
+
+It read the ledger, the certificates and key changes, the node's log, consensus adapter, recovery, clock and migration, and most of
+`history`. It did not read the changes to `store`, the frame files of `history`, the transport, the mempool or the audit's use of citations.
+
+### Findings
+
+| Problem | Fix | Test |
+|---|---|---|
+| LOG-3: a block and its finalize vote shared one write. A power loss could keep the short vote and tear the long block, and the restart would then use the vote. All nodes write at about the same time, so by reading, a final block could survive only on its leader | The block enters the log before the notarize vote. If it is still unsynced at the finalize vote, it gets its own sync first | `keeps_every_synced_vote_and_block_through_torn_writes_failed_syncs_and_damage` |
+| STATE-3: while one correct node is slow, 3 faulty nodes can withhold their finalize votes and finalize alone. Once 33 blocks ahead, they served no blocks and an invalid snapshot, which is merged before it is verified. That overwrote intact states. With all of them overwritten, the committee would execute its chain again from height 0 | A node that can vote takes no snapshot from 3 or fewer peers within 4,096 blocks | `three_peers_that_finalize_alone_cannot_overwrite_the_state_of_the_others` |
+| Each further certificate of those nodes made the others stop voting again. While one correct node is stopped they get more certificates, so by reading this could go on for good | After a withheld height, only 4 peers can stop a node until its chain has passed that height | `three_peers_that_finalize_alone_interrupt_the_votes_of_the_others_only_once` |
+| LOG-6: a node without its log that booted with a slow clock took the old head for a block proposed 60 epochs after its start. It entered `voting` in a view in which it had voted | That block must also be 60 epochs after the first verified tip | `a_node_that_boots_with_a_slow_clock_does_not_take_an_old_block_for_a_new_one` |
+| SEAT-8: a chain's state has no key change until a block of version 2 records it. Until then, as after the upgrade, one faulty leader could cite a report that replaced genesis keys had signed, although every voter knew the changes. Release 0.1.0 refused it. The same holds for a mint, which would create money | Voters again apply SEAT-4 and SEAT-6 before the notarize vote. They do not apply SEAT-5, with which 3 faulty nodes had stopped a zone | `a_parent_votes_for_no_report_of_a_replaced_committee_that_its_state_still_accepts` |
+| The migration deleted the old vote journal and block cache unread if the key had been moved without its vote mark | They stay until a log has been written | `migrates_the_votes_and_blocks_of_each_release` |
+
+Two wrong starts: a flipped last byte made the snapshot undecodable, so it overwrote nothing. And one check at the end of the test
+passed, because the nodes had by then copied the state from a peer that was not yet overwritten. The test now checks every 50 ms.
+
+### Found sound, by reading
+
+| Question | Reason |
+|---|---|
+| Can a vote's id be synced without its journal entry? | Simplex appends to one section in each iteration, and syncs it with one write. Creating a section syncs nothing |
+| Can the journal lose a vote above the floor? | It is pruned only after a later finalization is in the same or an earlier record |
+| Does a logged block skip verification after a restart? | No. `certify` executes and verifies it again, and marshal keeps several blocks of one view |
+| RESUME-1 with heights that fell in a power loss | A voting peer's open view comes from its log, not its store. A peer with an intact log that does not vote blocks the resume |
+| Can faulty leaders cause a correction? | Two quorums share a correct voter, which accepts timestamps within at most 18.5 epochs at the greatest backoff. A correction needs 20 |
+| Can an expired transaction become valid again? | The block that expires an anchor deletes it, and a correction deletes all others |
+| MASK-2, SEAL-1 and SEAL-2 across a correction | The differences saturate at 0. A batch is still decided once, so clocks choose only between mint and refund |
+| Can a clock cause early pruning? | Pruning also needs active time, to which a seal adds at most 2 epochs |
+| One encoding for each value | The output's flag is a bit that no field element has. Unknown header and certificate versions are refused. A certificate with other attached changes makes its block differ from the executed one |
+| An upgrade with blocks in flight | Blocks of version 1 execute under their own rules, and the first correct leader ends that version. Every correct shard block of version 1 passes REPORT-4 |
+| Pruned blocks | The header commits to all that remains, masks and trees are computed again, and a block that records a key change stays whole |
+| History repair | Files are deleted only after their replacement is synced, read back and renamed. Fetched frames must link to the stored child |
+
+**SEAT-5's transition** is needed: a node that has not restarted can hold only a certificate with the old key, and a parent cannot skip a
+batch. It is sound only if each replaced key counts as one of the 3 faulty members during that time. One stolen replaced key and 3
+faulty members can certify a block that the committee abandons. Replaced keys alone forge nothing, because at most 3 count.
+
+### Changed tests
+
+| Test | Verdict |
+|---|---|
+| Gateway `acknowledges_a_payout_only_if_four_nodes_accept_it` | As strict: the same rows, run in sequence |
+| `resume.rs` | Weaker: no test covered a rejoining peer with an intact log any more. Added `does_not_resume_below_the_intact_votes_of_rejoining_peers`. `resumes_from_one_store_when_every_vote_is_lost` now keeps unsynced writes, because the promise is weaker; see below |
+| `slow_sources.rs` | As strict: the assertions are unchanged, and the gap grew with the frames |
+| The log's property test | Weaker: its reason, that no vote depends on a block of a torn write, was false. See the first finding |
+| `rejects_a_double_spend_across_unfinalized_blocks_and_after_a_restart` | As strict for double spends. The power loss tests cover unsynced blocks |
+| `settles_after_33_key_changes_on_any_tier` | The assertions are unchanged, but it no longer covers a first view below a vote of the old key |
+| `a_timestamp_far_ahead_of_the_voters_clocks_gets_no_quorum` | The bound on the lead is unchanged. But leaders now wait, so no voter refused a timestamp in it. Added `voters_refuse_the_timestamps_of_three_leaders_with_wrong_clocks` |
+| Simulation `overload.rs` | Stricter: an empty block no longer ends the throttle |
+| SEAT-5 | They test both limits of the new rule exactly. The deleted test of a parent's votes is back, for SEAT-4 and SEAT-6 |
+| Circuit equations and Jacobian | Only additions, with a control that removes constraints. Since release 0.1.0 the circuit's source has changed only in two getter names |
+
+### Still open
+
+- After a power loss of the whole committee, a node enters `voting` before marshal has restored the logged blocks. Until then it
+  answers with an older certified head, and can report ready if that head is under 5 epochs old. A newer anchor gets `UnknownAnchor`.
+- If 7 logs are lost in a power loss, the stores may lack about 32 saved blocks. The resume procedure compares heights first.
+- With 4 or more peers ahead, a faulty one can still overwrite a lagging node's state. The correct one then replaces it.
+- The 60 epochs of LOG-6 can be met by a block that is dated in the future and precedes a correction. That needs 3 faulty peers and
+  3 correct ones that have been cut off since before that block.
+- If operators abandon an approved key change, its holder can make a parent record it, and that cannot be undone.
+- Backfill checks a pruned block's age only by timestamps. A faulty source can so make a zone node drop the outputs of a shard that is cut off.
