@@ -73,6 +73,10 @@ pub enum RowError {
         "the row has more cells than the header; an amount or a name with a comma may lack its quotes"
     )]
     TooManyCells,
+    #[error(
+        "the row is below a second header, on line {0}, that names another amount column; pay each table from its own file"
+    )]
+    ConflictingHeader(u64),
     #[error("the row is hidden or filtered out; unhide it to pay it, or delete it")]
     Hidden,
     #[error("the address or the amount is the error {0:?}; correct its formula")]

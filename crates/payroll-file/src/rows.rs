@@ -55,6 +55,8 @@ struct RowReader<'a, P> {
     first_line_numbers: HashMap<(String, u64, Vec<&'a str>), u64>,
     /// By address.
     address_rows: HashMap<String, Vec<&'a Row>>,
+    /// The line of the newest header, if it gives the amount column another name than the first.
+    conflicting_header_line_number: Option<u64>,
     skipped_rows: Vec<SkippedRow>,
     totals_rows: Vec<TotalsRow>,
     rows: Vec<PayrollRow<P>>,
@@ -94,6 +96,7 @@ pub(crate) fn read_rows<P>(
         allows_shared_address: options.allows_shared_address,
         other_columns: other_columns.collect(),
         address_rows: HashMap::new(),
+        conflicting_header_line_number: None,
         skipped_rows: Vec::new(),
         currency: String::new(),
         first_line_numbers: HashMap::new(),
@@ -250,14 +253,42 @@ impl<'a, P> RowReader<'a, P> {
                 is_labelled,
             });
         } else {
+            if self.repeats_header(row, self.columns.address_index) {
+                let is_conflicting = !self.repeats_header(row, self.columns.amount_index);
+                self.conflicting_header_line_number = is_conflicting.then_some(row.line_number);
+            }
             self.skip_row(row);
         }
         Ok(())
     }
 
+    fn repeats_header(&self, row: &Row, column_index: usize) -> bool {
+        let read_label = |row: &Row| fold_label(&row.get_cell(column_index).text);
+        self.columns
+            .header
+            .is_some_and(|header| read_label(header) == read_label(row))
+    }
+
+    /// An unquoted `1,250.00` takes two cells, which may push only an empty cell beyond the header.
+    fn has_surplus_cell(&self, row: &Row, header: &Row) -> bool {
+        let [amount, next] =
+            [0, 1].map(|offset| &row.get_cell(self.columns.amount_index + offset).text);
+        let may_be_split =
+            Number::from_cell(&Cell::from_text(&format!("{amount},{next}"))).is_some();
+        let cells = if may_be_split {
+            &row.cells
+        } else {
+            row.get_filled_cells()
+        };
+        cells.len() > header.cells.len()
+    }
+
     fn read_wage(&mut self, row: &'a Row, payee: P) -> Result<(), RowError> {
         if row.is_hidden {
             return Err(RowError::Hidden);
+        }
+        if let Some(line_number) = self.conflicting_header_line_number {
+            return Err(RowError::ConflictingHeader(line_number));
         }
         let cells = row.get_filled_cells();
         let is_workbook = cells.iter().any(|cell| cell.kind == CellKind::Number);
@@ -265,7 +296,7 @@ impl<'a, P> RowReader<'a, P> {
             && self
                 .columns
                 .header
-                .is_some_and(|header| cells.len() > header.cells.len())
+                .is_some_and(|header| self.has_surplus_cell(row, header))
         {
             return Err(RowError::TooManyCells);
         }

@@ -55,6 +55,16 @@ fn reads_the_same_wages_from_every_layout() {
 }
 
 #[test]
+fn refuses_a_second_header_with_another_amount_column() {
+    let result = read_text("Account,Amount,Hours\n@1,1234.50,160\nAccount,Hours,Amount\n@2,80,987");
+    let message = result.unwrap_err().to_string();
+    assert!(
+        message.contains("line 4: the row is below a second header, on line 3"),
+        "{message}"
+    );
+}
+
+#[test]
 fn reads_the_encodings_that_excel_writes() {
     let text = expand_addresses(
         "一月份员工工资发放明细表\n工号,姓名,钱包地址,实发金额\n1,张三,@1,1234.50\n2,李四,@2,987\n合计,,,2221.50\n",
@@ -119,6 +129,10 @@ fn refuses_with_the_line_and_cause() {
         ),
         (
             "to,amount\n@1,1,234.50",
+            "line 2: the row has more cells than the header",
+        ),
+        (
+            "to,amount,note\n@1,1,234.50,\n@2,987,",
             "line 2: the row has more cells than the header",
         ),
         ("to,amount\n@1,$5\n@2,€5", "line 3: the currency"),
