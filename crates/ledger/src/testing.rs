@@ -84,7 +84,15 @@ impl TestLedger {
         let TestChain { state, entries, .. } = &self.chains[&chain];
         let parent = state.header.context;
         let context = BlockContext {
-            timestamp_ms: self.now_ms.max(parent.timestamp_ms + 1),
+            timestamp_ms: if self
+                .network
+                .genesis
+                .is_correction(parent.timestamp_ms, self.now_ms)
+            {
+                self.now_ms
+            } else {
+                self.now_ms.max(parent.timestamp_ms + 1)
+            },
             view: parent.view + 1,
             parent_view: parent.view,
             ..parent

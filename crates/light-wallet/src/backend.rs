@@ -370,7 +370,12 @@ impl Backend for LightBackend {
             id: id.clone(),
             operation: Operation::Private(outputs),
         };
+        let attempts = store.list_attempts(id)?;
         Ok(vec![Arc::new(move |store| {
+            // Rule LOCK-3: the wages are due only in the history from which they were selected.
+            if store.list_attempts(&request.id)? != attempts {
+                return Ok(Step::Skip);
+            }
             plan_request(store, request.clone(), options.allow_delay, |due| {
                 plan::plan_transaction(store, due)
             })

@@ -244,7 +244,7 @@ impl OperatorPool {
             if served.height() >= min_height.max(stored.height()) {
                 break reply;
             }
-            if served.timestamp_ms() > stored.timestamp_ms() {
+            if served.height() < stored.height() && served.timestamp_ms() > stored.timestamp_ms() {
                 return Err(GatewayFault::OtherHistory {
                     height: served.height(),
                     verified_height: stored.height(),

@@ -161,6 +161,16 @@ pub(crate) fn read_next_head_tag(store: &Store, day: u64) -> Result<TagId> {
     })
 }
 
+/// Tells whether each of `tags` under the head's tag key is that of an applied head.
+pub(crate) fn are_heads_applied(store: &Store, tags: &[TagId]) -> Result<bool> {
+    for tag in tags.iter().filter(|tag| tag.key == KeyId::HEAD) {
+        if tag.counter >= read_next_head_tag(store, tag.day)?.counter {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
 /// Under the head's tag key, only an applied head may be recorded.
 pub(crate) fn record_hit(store: &Store, tag: TagId, is_minted: bool) -> Result<()> {
     store.sql.execute_statement(

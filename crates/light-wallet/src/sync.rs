@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use shardnote_api::ApiError;
-use shardnote_pir::{Manifest, Scope};
+use shardnote_pir::{Cursor, Manifest, Scope};
 use shardnote_protocol::genesis::BlockTime;
 use shardnote_wallet_core::{
     backend::SyncProgress,
@@ -16,11 +16,12 @@ use crate::{
     apply::apply_hits,
     blocks::BatchSearcher,
     checkpoint::VerifiedCheckpoint,
+    head::Head,
     hit::Hit,
     issue::skip_unpaid_indexes,
     operators::{DECODING_TICKS_PER_EPOCH, OperatorPool},
     search::TagSearch,
-    state::{LightState, ReadPosition, ScanStart, read_search},
+    state::{LightState, ReadPosition, ScanStart, are_heads_applied, read_search},
     tables::TableReader,
 };
 
@@ -71,6 +72,8 @@ impl Synchronizer {
             ReadPosition::Scan(start) => return self.scan_ledger(start, read_block).await,
         };
         let mut first_leaf = None;
+        // The cursor of the first manifest with an unlinked head, and the newest head before it.
+        let mut retry: Option<(Cursor, Head)> = None;
         loop {
             let (mut checkpoint, manifest) = pool
                 .fetch_manifest(Scope::Sync(cursor), Some(read_block))
@@ -78,14 +81,26 @@ impl Synchronizer {
             let first_leaf = *first_leaf.get_or_insert(manifest.leaf_range().start);
             let leaves = first_leaf..=checkpoint.cursor.receipt_frontier.leaf_count();
             self.report_progress(manifest.leaf_range().start, leaves.clone());
-            let findings = self.read_tables(&manifest, &mut checkpoint).await?;
-            if manifest.is_complete() {
+            let head = self.read_head().await?;
+            let mut findings = self.read_tables(&manifest, &mut checkpoint).await?;
+            if retry.is_some() {
+                findings.next_position = None;
+            } else if manifest.is_complete() {
                 self.finish_sync(checkpoint, findings).await?;
                 self.report_progress(*leaves.end(), leaves);
                 return Ok(());
             }
-            self.commit_tables(checkpoint, findings, None).await?;
-            cursor = manifest.next_cursor().unwrap_or(cursor);
+            let are_heads_linked = self.commit_tables(checkpoint, findings, None).await?;
+            if !manifest.is_complete() {
+                if !are_heads_linked {
+                    retry.get_or_insert((cursor, head));
+                }
+                cursor = manifest.next_cursor().unwrap_or(cursor);
+            } else if let Some((retry_cursor, old_head)) = retry.take()
+                && self.read_head().await? != old_head
+            {
+                cursor = retry_cursor;
+            }
         }
     }
 
@@ -102,10 +117,12 @@ impl Synchronizer {
                 return Ok(());
             }
             let findings = self.read_tables(&manifest, &mut checkpoint).await?;
-            self.commit_tables(checkpoint, findings, None).await?;
+            let are_heads_linked = self.commit_tables(checkpoint, findings, None).await?;
             // The cursor stays before a closed table whose batches are not all minted.
             match manifest.next_cursor() {
-                Some(next_cursor) if next_cursor != cursor => cursor = next_cursor,
+                Some(next_cursor) if next_cursor != cursor && are_heads_linked => {
+                    cursor = next_cursor
+                }
                 _ => return Ok(()),
             }
         }
@@ -121,6 +138,10 @@ impl Synchronizer {
                 target_height: end,
             });
         }
+    }
+
+    async fn read_head(&self) -> Result<Head> {
+        Ok(self.pool.context.read_store(LightState::read).await?.head)
     }
 
     async fn read_position(&self) -> Result<(ReadPosition, SyncedBlock)> {
@@ -206,24 +227,33 @@ impl Synchronizer {
         let synced_block = SyncedBlock::from_cursor(&checkpoint.cursor);
         self.commit_tables(checkpoint, findings, Some(synced_block))
             .await
+            .map(drop)
     }
 
+    /// Rule HEAD-7: tells whether every head of `findings` is applied. Otherwise only a complete sync
+    /// moves the stored position.
     async fn commit_tables(
         &self,
         checkpoint: VerifiedCheckpoint,
         findings: TableFindings,
         synced_block: Option<SyncedBlock>,
-    ) -> Result<()> {
+    ) -> Result<bool> {
+        let tags: Vec<_> = findings.hits.iter().map(|hit| hit.tag).collect();
+        let are_heads_linked = move |store: &Store| are_heads_applied(store, &tags);
+        let may_advance = are_heads_linked.clone();
         let apply = move |store: &Store| {
             apply_hits(store, &findings.hits)?;
-            if let Some(position) = findings.next_position {
+            if let Some(position) = findings.next_position
+                && (synced_block.is_some() || may_advance(store)?)
+            {
                 LightState::write_position(store, position)?;
             }
             synced_block.map_or(Ok(()), |block| record_complete_sync(store, block))
         };
         self.pool.commit_findings(checkpoint, apply).await?;
+        let result = self.pool.context.read_store(are_heads_linked).await;
         self.pool.wait_for_tick(DECODING_TICKS_PER_EPOCH).await;
-        Ok(())
+        result
     }
 }
 

@@ -5,6 +5,7 @@ mod counterexamples;
 mod devices;
 mod gateway;
 mod harness;
+mod interleavings;
 mod ledger;
 mod observer;
 mod operators;

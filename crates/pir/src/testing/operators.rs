@@ -34,6 +34,8 @@ pub enum Fault {
     CorruptAnswers,
     /// It also corrupts its manifests and attestations, as different tables would.
     OtherTables,
+    /// As a peer it attests heights that no shard has reached.
+    FalseHeight,
 }
 
 /// An archive in memory.
@@ -196,7 +198,9 @@ impl MemoryOperators {
         let identity = &self.identities[index];
         match task {
             PeerTask::Attest(id) => {
-                let get_height = |shard| self.source.get_height(shard);
+                let is_lying = lock(&self.faults)[index] == Some(Fault::FalseHeight);
+                let get_height =
+                    |shard| self.source.get_height(shard) + 1_000_000 * u64::from(is_lying);
                 let answer = identity.attest_manifest(&self.tables, &key, id, get_height);
                 self.apply_fault(index, Method::GetManifest, answer.ok()?)
             }
@@ -243,7 +247,8 @@ impl MemoryOperators {
         mut answer: Vec<u8>,
     ) -> Option<Vec<u8>> {
         match (lock(&self.faults)[operator_index], method) {
-            (None, _) | (Some(Fault::CorruptAnswers), Method::GetManifest) => {}
+            (None | Some(Fault::FalseHeight), _)
+            | (Some(Fault::CorruptAnswers), Method::GetManifest) => {}
             (Some(Fault::Unreachable), _) => return None,
             (Some(_), Method::Query) => *answer.last_mut()? ^= 1,
             (Some(Fault::OtherTables), Method::GetManifest) => {
