@@ -249,7 +249,7 @@ impl BlockApplier<'_> {
             // Whether a scan opens an output before its till is added depends on the segments.
             let is_added = |index: u32| {
                 (self.tills.get(index as usize))
-                    .is_some_and(|till| till.added_at_ms <= self.header.context.timestamp_ms)
+                    .is_some_and(|till| till.added_height <= self.header.height)
             };
             if !till_index.is_none_or(is_added) || !self.store.record_received_output(commitment)? {
                 continue;

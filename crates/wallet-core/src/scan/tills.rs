@@ -56,6 +56,7 @@ impl TillTracker {
                         TillLock::Retirement(index),
                     )
                     .nullifier,
+                    added_height: block.header.height,
                     added_at_ms: timestamp_ms,
                     retirement: None,
                 };

@@ -15,6 +15,11 @@ impl Store<'_> {
     /// Advances [`Self::read_final_timestamp`], if the wallet has read everything up to its cursor.
     pub fn advance_final_timestamp(&self) -> Result<()> {
         let (cursor, timing) = (self.read_cursor()?, &self.account.genesis.timing);
+        // Rule BLOCK-2: after a correction, blocks of an earlier time save payments again.
+        self.sql.execute_statement(
+            "UPDATE sync_state SET final_timestamp_ms = 0 WHERE final_timestamp_ms > ?1",
+            &[&cursor.timestamp_ms()],
+        )?;
         let summary = cursor.header.as_ref().and_then(Header::shard_summary);
         let (Some((_, summary)), Some(statuses)) = (summary, self.read_shard_statuses()?) else {
             return Ok(());

@@ -4,7 +4,7 @@
 use shardnote_protocol::digest::Digest;
 
 use super::{Cursor, Store, sql::Blob};
-use crate::{error::Result, payment::Payment};
+use crate::{error::Result, payment::Payment, status::Direction};
 
 /// Returns what a stored entry has in common with the one that a scan derives.
 fn compute_identity(payment: &Payment) -> Digest {
@@ -41,14 +41,24 @@ impl Store<'_> {
             .execute_statement("UPDATE sync_state SET cursor = ?1", &[&Blob(cursor)])
     }
 
-    /// Deletes the entry that a rescan has found again as `payment`, and returns its sequence number.
+    /// Deletes the entry that a rescan has found again as `payment`. Returns its sequence number,
+    /// unless an earlier attempt of the same part has a higher one: the last attempt must sort last.
     pub(super) fn take_rescanned_payment(&self, payment: &Payment) -> Result<Option<i64>> {
-        self.sql.query_first_row(
+        let sequence: Option<i64> = self.sql.query_first_row(
             "DELETE FROM payments
              WHERE sequence = (SELECT MIN(sequence) FROM rescanned_payments WHERE identity = ?1)
              RETURNING sequence",
             &[&Blob(compute_identity(payment))],
             |row| row.get(0),
-        )
+        )?;
+        let is_out_of_order = sequence.is_some()
+            && payment.direction != Direction::Incoming
+            && self.sql.has_row(
+                "SELECT 1 FROM payments WHERE id = ?1 AND part_index = ?2 AND sequence > ?3
+                     AND +status NOT IN ('pending', 'failed')
+                     AND sequence NOT IN (SELECT sequence FROM rescanned_payments)",
+                &[&Blob(&payment.id), &payment.part_index, &sequence],
+            )?;
+        Ok(sequence.filter(|_| !is_out_of_order))
     }
 }

@@ -14,6 +14,7 @@ pub struct Till {
     /// The `owner` of all its addresses.
     pub owner: FieldElement,
     pub retirement_nullifier: Nullifier,
+    pub added_height: u64,
     pub added_at_ms: u64,
     pub retirement: Option<Retirement>,
 }

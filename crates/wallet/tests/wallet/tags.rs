@@ -147,6 +147,19 @@ async fn history_and_wage_results_show_no_payable_address_of_light_payee() {
     }
 }
 
+/// Runs `statement` on the wallet `name`, and sets `needs_rescan`, the last byte of its cursor.
+fn request_rescan(harness: &Harness, name: &str, statement: &str) {
+    let path = harness.get_path(name).join("wallet.sqlite");
+    let script = format!(
+        "{statement};
+         UPDATE sync_state SET cursor = unhex(hex(substr(cursor, 1, length(cursor) - 1)) || '01')"
+    );
+    rusqlite::Connection::open(path)
+        .unwrap()
+        .execute_batch(&script)
+        .unwrap();
+}
+
 /// The fixtures have real directories of light wallets, but no proving keys to pay with.
 #[tokio::test]
 async fn former_light_wallet_rescans_around_pending_payment_and_is_paid_by_old_request() {
@@ -165,11 +178,8 @@ async fn former_light_wallet_rescans_around_pending_payment_and_is_paid_by_old_r
     submit_request(&phone, &pending_request).await;
     let history = phone.list_history(HistoryQuery::default()).await.unwrap();
 
-    // The last byte of a cursor is `needs_rescan`. The notes stand for those that it had missed.
-    let connection = rusqlite::Connection::open(harness.get_path("phone/wallet.sqlite")).unwrap();
-    let script = "DELETE FROM notes;
-        UPDATE sync_state SET cursor = unhex(hex(substr(cursor, 1, length(cursor) - 1)) || '01')";
-    connection.execute_batch(script).unwrap();
+    // The notes stand for those that it had missed.
+    request_rescan(&harness, "phone", "DELETE FROM notes");
     assert_eq!(fetch_balances(&phone).await, [170 - 2 * FEE, 0, 20]);
     assert_eq!(
         phone.list_history(HistoryQuery::default()).await.unwrap(),
@@ -184,4 +194,37 @@ async fn former_light_wallet_rescans_around_pending_payment_and_is_paid_by_old_r
     )
     .await;
     assert_eq!(fetch_balances(&phone).await, [0; 3]);
+}
+
+/// The deleted entry stands for the refunded attempt of another device.
+#[tokio::test]
+async fn rescan_keeps_missed_refund_before_its_settled_retry() {
+    let harness = Harness::start().await;
+    let founder = harness.create_founder(1000).await;
+    let (payee, _) = harness.create_wallet("payee", 1).await;
+    let request = build_request("rent", payee.address(), 100);
+    let options = PaymentOptions {
+        allow_delay: true,
+        ..PaymentOptions::default()
+    };
+    harness.cut_off_shard(1);
+    harness.lock_chains().advance_epochs(12);
+    founder.pay(&request, &options).await.unwrap();
+    harness.lock_chains().cut_off_chains.clear();
+    harness.lock_chains().advance_epochs(2);
+    pay_and_settle(&founder, &request).await;
+
+    request_rescan(
+        &harness,
+        "founder",
+        "DELETE FROM payments WHERE status = 'refunded'",
+    );
+    pay_and_settle(&founder, &request).await;
+    assert_eq!(
+        fetch_history(&founder).await[1..],
+        [
+            "outgoing private 100 refunded",
+            "outgoing private 100 settled"
+        ]
+    );
 }

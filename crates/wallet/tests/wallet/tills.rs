@@ -397,3 +397,37 @@ async fn invoice_is_unpaid_only_once_no_payment_can_arrive() {
         );
     }
 }
+
+/// Rules TILL-4 and REQ-2 across a correction of rule BLOCK-2.
+#[tokio::test]
+async fn sale_after_clock_correction_is_awaited_and_reaches_the_shop() {
+    let harness = Harness::start().await;
+    let shop = harness.create_founder(1000).await;
+    let (customer, _) = harness.create_wallet("customer", 0).await;
+    pay_and_settle(&shop, &build_request("wage", customer.address(), 300)).await;
+    skip_days(&harness, 30);
+    // The mock gateway does not serve the search for a later start.
+    let key = TillKey {
+        start_timestamp_ms: 0,
+        ..add_till(&shop, "front").await
+    };
+    let till = import_till(&harness, "front", &key).await;
+    harness.lock_chains().advance_epochs(4);
+    till.sync().await.unwrap();
+    harness.lock_chains().ledger.now_ms -= 30 * TAG_PERIOD_MS;
+    harness.lock_chains().advance_epochs(4);
+
+    let invoice = issue_invoice(&till, build_terms("order")).await;
+    let first_outcome = fetch_request(&till, "order").await.outcome;
+    pay_and_settle(&customer, &build_payment(&invoice)).await;
+    assert_eq!(
+        (
+            [first_outcome, fetch_request(&till, "order").await.outcome],
+            fetch_private_balance(&shop).await
+        ),
+        (
+            [Some(Outcome::Wait), Some(Outcome::Paid)],
+            1000 - 300 + PRICE - 2 * FEE
+        )
+    );
+}
