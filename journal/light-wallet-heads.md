@@ -74,4 +74,4 @@ time, real queries and witness checks without proofs. The first two come from te
 | Calls of one payment through the library | 2, to one gateway |
 | `light_wallet_is_exact_on_every_device` with 5 rounds, real binaries and real proofs | Every balance exact |
 
-No test yet runs a light wallet across a clock correction.
+[wallet-review.md](wallet-review.md) has the review of these rules, and the tests across a clock correction.
