@@ -7,6 +7,7 @@ mod authenticated;
 mod budget;
 mod channel;
 mod committee;
+mod dials;
 mod handshakes;
 mod resolver;
 mod sockets;

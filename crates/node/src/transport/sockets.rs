@@ -1,6 +1,9 @@
 //! The runtime context of the peer network: its own resolver, and sockets that time out only when idle.
 
-use super::resolver::HostResolver;
+use super::{
+    dials::{Dial, DialPauses},
+    resolver::HostResolver,
+};
 use crate::{
     clock::SteadyContext,
     runtime::{Layer, Layered},
@@ -19,16 +22,24 @@ use std::{
 /// carries 105 kbit/s stays open.
 const CHUNK_SIZE: usize = 64 << 10;
 
-pub(super) type PeerContext = Layered<SteadyContext<Context>, HostResolver>;
+pub(super) type PeerContext = Layered<SteadyContext<Context>, PeerLayer>;
+
+pub(super) struct PeerLayer {
+    pub resolver: HostResolver,
+    pub dial_pauses: DialPauses,
+}
 
 /// A listener, sink or stream that transfers at most [`CHUNK_SIZE`] bytes in one call.
 pub(super) struct Chunked<T>(T);
 
-impl Layer for HostResolver {}
+/// A stream with the dial that opened it, until the peer has answered.
+pub(super) struct PeerStream<S>(S, Option<Dial>);
+
+impl Layer for PeerLayer {}
 
 impl Resolver for PeerContext {
     async fn resolve(&self, host: &str) -> Result<Vec<IpAddr>, Error> {
-        Ok(self.layer.resolve_host(host).await)
+        Ok(self.layer.resolver.resolve_host(host).await)
     }
 }
 
@@ -40,20 +51,25 @@ impl Network for PeerContext {
     }
 
     async fn dial(&self, address: SocketAddr) -> Result<(SinkOf<Self>, StreamOf<Self>), Error> {
+        let attempt = self
+            .layer
+            .dial_pauses
+            .start_dial(address)
+            .ok_or(Error::ConnectionFailed)?;
         // The kernel repeats a lost SYN ever more rarely, so a new dial ends a partition sooner.
         let dial = tokio::time::timeout(CONNECTION_TIMEOUT, self.runtime.runtime.dial(address));
         let (sink, stream) = dial.await.map_err(|_| Error::Timeout)??;
-        Ok((Chunked(sink), Chunked(stream)))
+        Ok((Chunked(sink), PeerStream(Chunked(stream), Some(attempt))))
     }
 }
 
 impl<L: Listener> Listener for Chunked<L> {
     type Sink = Chunked<L::Sink>;
-    type Stream = Chunked<L::Stream>;
+    type Stream = PeerStream<Chunked<L::Stream>>;
 
     async fn accept(&mut self) -> Result<(SocketAddr, Self::Sink, Self::Stream), Error> {
         let (address, sink, stream) = self.0.accept().await?;
-        Ok((address, Chunked(sink), Chunked(stream)))
+        Ok((address, Chunked(sink), PeerStream(Chunked(stream), None)))
     }
 
     fn local_addr(&self) -> io::Result<SocketAddr> {
@@ -81,6 +97,20 @@ impl<S: Stream> Stream for Chunked<S> {
                     .await?
                     .coalesce(),
             );
+        }
+        Ok(buffers)
+    }
+
+    fn peek(&self, max_length: usize) -> &[u8] {
+        self.0.peek(max_length)
+    }
+}
+
+impl<S: Stream> Stream for PeerStream<S> {
+    async fn recv(&mut self, length: usize) -> Result<IoBufs, Error> {
+        let buffers = self.0.recv(length).await?;
+        if let Some(dial) = self.1.take() {
+            dial.mark_answered();
         }
         Ok(buffers)
     }
