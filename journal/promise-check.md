@@ -158,3 +158,32 @@ settlement of 1.14 epochs.
 f177dcd was reviewed by a model that had not written it. The `own_view` check is unchanged, but the light payee gets a larger schedule
 while it applies. That is accepted because the old expectation contradicts LIGHT-4: a wallet that shows any number of payments at once
 must vary its queries. The cost is real, and is in the README's limits.
+
+## Default settings, second devices and the coordinated restart
+
+A model that wrote none of the product made this change. The light wallet no longer has a schedule, so the one of f177dcd is gone.
+`own_view` keeps every case that it had before that commit, and adds the other devices of the payer and the payee.
+
+| New promise | Check |
+|---|---|
+| An id or a wage is paid once from several copies, in turn or at once | `exactly_once`, with a second device of the employer and of the light wallet |
+| Every device of a light wallet is exact, also with one operator down | `own_view`, `restore` |
+| The mnemonic alone restores a wallet, and `--scan` finds the same | `restore` |
+| Refunded wages stay listed until they are paid | `unpaid_wages` |
+| A transfer that is saved before the upgrade is minted or refunded, and an unsaved one fails and can be repeated | `upgrade`, `mint_or_refund`, `exactly_once` |
+| A light directory of 0.1.0 keeps its money and history, and its requests still pay it | `upgrade`, `conservation`, `restore` |
+| Till keys, an invoice's final outcome, `mark-paid`, `recover`, lying operators, payroll layouts and clock corrections | None here; only the crates' tests |
+
+These are all runs that got past opening the accounts. They used seed 1 and the binaries of 2900008, which lack tills and the fixes of
+[wallet-review.md](wallet-review.md). Other jobs kept the 32 cores at a load average of 130 to 570. Wallets' proofs are real, and the load's simulated.
+
+| Run | Epoch | Load | Payments | Slowest settlement, epochs | Time | Result |
+|---|---|---|---|---|---|---|
+| Faults | 2,000 ms | 20/s | 166 | 1.71 | 553 s | No violation |
+| Upgrade from e832dc8 | 1,500 ms | 20/s | | | 582 s | Error: 4 ids were unsettled after 60 epochs |
+| Upgrade from e832dc8 | 2,500 ms | None | 333 | 2.48 | 818 s | No violation |
+
+In the failed run, a wallet with one note had to repeat 14 refused ids one after another, at a load average of 450. Both loads had
+settled completely, and no promise was evaluated. The limit is unchanged. The next run had a longer epoch, and its clients stopped with
+the root instead of with shard 1, which leaves fewer refused ids. That record also showed a wrong expectation: without the root, a light
+wallet of 0.1.0 reports its payment as `pending`. The script no longer requires `saved` from it.
