@@ -67,6 +67,8 @@ impl StepFilter {
     }
 
     /// Tells whether the head's timestamp contradicts the node's clock, and is nearer to `reading`.
+    ///
+    /// A head is also old after a power loss or a stall, so it confirms only a large step back.
     fn is_confirmed_by_head(
         &self,
         reading: ClockReading,
@@ -80,9 +82,9 @@ impl StepFilter {
         let error = get_distance(implied_us, self.boot_time_us);
         let tolerance = match implied_us > self.boot_time_us {
             true => timeouts.max_timestamp_lead,
-            false => timeouts.zone_heartbeat_interval + timeouts.max_timestamp_lag,
+            false => timeouts.max_clock_hold,
         };
-        error > tolerance && get_distance(implied_us, reading.boot_time_us) < error
+        get_distance(implied_us, reading.boot_time_us) + tolerance < error
     }
 }
 
@@ -121,6 +123,8 @@ mod tests {
             ("a small step", 0, 5000, Some(0), 35),
             ("a small step back", 0, -5000, Some(0), 35),
             ("the same on an idle zone", 0, -5000, Some(-4000), 35),
+            ("the same after a power loss", 0, -5000, Some(-30_000), 35),
+            ("the same with an empty disk", 0, -5000, Some(-YEAR_MS), 35),
             ("a year ahead", 0, YEAR_MS, Some(0), 600),
             ("a year ahead, on a stopped chain", 0, YEAR_MS, None, 600),
             ("a year behind", 0, -YEAR_MS, Some(0), 600),

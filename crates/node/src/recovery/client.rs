@@ -90,11 +90,11 @@ impl<E: Runtime> RecoveryClient<E> {
             return Some(response);
         }
         let (start_time, min_timeout) = (self.context.current(), self.timing.timeouts().bulk_fetch);
-        let timeout = min_timeout * (1 << count_doublings(&self.timeout_counts.lock(), peer));
+        let factor = 1 << count_doublings(&self.timeout_counts.lock(), peer);
         let mut response = self.start_request(peer, request);
         let result = select! {
             (result, ..) = select_all(late_response.iter_mut().chain([&mut response])) => result.ok(),
-            _ = self.context.sleep(timeout) => None,
+            _ = self.timing.sleep(&self.context, |timeouts| timeouts.bulk_fetch * factor) => None,
         };
         if result.is_none() {
             *self.timeout_counts.lock().entry(peer).or_default() += 1;
@@ -128,7 +128,7 @@ impl<E: Runtime> RecoveryClient<E> {
             ));
             let (result, copy_index) = select! {
                 (result, index, _) = select_all(copies.iter_mut().map(|copy| &mut copy.1)) => (result, index),
-                _ = self.context.sleep(self.timing.timeouts().fetch) => continue,
+                _ = self.timing.sleep(&self.context, |timeouts| timeouts.fetch) => continue,
             };
             let round_trip = self.context.current().duration_since(copies[copy_index].0);
             let response = result.expect("a waiter is dropped only after its receiver");

@@ -72,6 +72,31 @@ fn assert_survives_round_trip(round_trip_ms: u64) {
     });
 }
 
+/// Rule TIME-1 ignores one slow peer, so rule TIME-2 must adapt to it.
+#[test]
+fn settles_while_the_quorum_needs_one_slow_node() {
+    run_standard_network(&ALL_CHAINS, async |network| {
+        let link = Link {
+            latency: Duration::from_millis(250),
+            ..DEFAULT_LINK
+        };
+        for chain in ALL_CHAINS {
+            let [slow_node, dead_nodes @ ..] = [0, 1, 2, 3].map(|index| PeerId { chain, index });
+            network
+                .cluster
+                .set_all_links(slow_node, Some(link.clone()))
+                .await;
+            network.cluster.crash_nodes(&dead_nodes).await;
+        }
+        for nonce in 0..3 {
+            println!(
+                "settlement_ms={}",
+                network.settle_batch(nonce, 20_000).await
+            );
+        }
+    });
+}
+
 #[test]
 fn settles_and_rejoins_at_a_round_trip_of_500_ms() {
     assert_survives_round_trip(500);
