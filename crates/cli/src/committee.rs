@@ -190,8 +190,8 @@ async fn fetch_first_view(network: &Network, chain: ChainId, member_index: usize
 }
 
 impl ViewSource {
-    /// Returns `first_view` unless the chain is known to have reached it. Restarted nodes would refuse
-    /// each other's stored certificates with a vote of the old key, which can stop the chain.
+    /// Returns `first_view` unless the chain is known to have reached it. Rule SEAT-6 would make
+    /// verifiers refuse the chain's real history after 4 changes with first views in the far past.
     async fn check_unreached_view(
         &self,
         network: &Network,

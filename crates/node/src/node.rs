@@ -154,6 +154,7 @@ pub fn start_node<E: Runtime, S, F: Display>(
         peers: peers.clone(),
         has_free_space: inputs.has_free_space,
         may_resume: inputs.may_resume,
+        completed_change_count: Arc::default(),
         membership,
         committees,
     });

@@ -14,7 +14,10 @@ use shardnote_api::GatewayClient;
 use shardnote_ledger::ExecutedBlock;
 use shardnote_protocol::{committee_tracker::CommitteeTracker, digest::Digest, encoding::encode};
 use shardnote_store::{Store, StoreError, Table, WriteBatch, read_metadata};
-use std::sync::{Arc, atomic::AtomicBool};
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, AtomicUsize, Ordering},
+};
 
 pub(crate) struct Replica {
     pub membership: Arc<Membership>,
@@ -27,6 +30,8 @@ pub(crate) struct Replica {
     pub peers: Arc<PeerTable>,
     pub has_free_space: Arc<dyn Fn() -> bool + Send + Sync>,
     pub may_resume: Arc<AtomicBool>,
+    /// The result of [`Self::update_completed_changes`].
+    pub completed_change_count: Arc<AtomicUsize>,
 }
 
 /// A data directory may be a copy of another node's, so the key names the signer.
@@ -73,6 +78,15 @@ impl Replica {
     /// Returns the durations that apply now.
     pub fn timeouts(&self) -> Arc<Timeouts> {
         self.timing.timeouts()
+    }
+
+    /// Rule SEAT-3: finds the own committee's changes whose transition has ended at the head.
+    pub fn update_completed_changes(&self) {
+        let (chain, head) = (self.membership.local_peer.chain, self.chain.head());
+        let last_change =
+            (head.certificate.as_ref()).and_then(|certificate| certificate.last_change);
+        let count = (self.committees).count_completed_changes(chain, last_change, head.height());
+        self.completed_change_count.store(count, Ordering::Relaxed);
     }
 
     /// Rule LOG-3: every batch of blocks records the last vote that the log has synced.
@@ -125,6 +139,7 @@ impl Replica {
             let certificates = blocks.iter().map(|(_, certificate)| certificate.as_ref());
             let blocks = branch.blocks.iter().map(Arc::as_ref).zip(certificates);
             writer.append_blocks(blocks, self.create_vote_batch())?;
+            self.update_completed_changes();
             for executed in &branch.blocks {
                 (self.source).observe_finalized(&executed.block, &executed.state);
             }

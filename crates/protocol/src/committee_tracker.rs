@@ -26,6 +26,9 @@ use crate::{
 /// Rule SEAT-5: for this many blocks after a new key has signed, the old key may still sign. Nodes that
 /// have not restarted with the change count its votes, and a parent cannot skip their blocks.
 pub const TRANSITION_BLOCK_COUNT: u64 = 1 << 20;
+/// Rule SEAT-3: a committee ends the transition before its verifiers do, so that they accept all its
+/// certificates although each has first seen the new key at another height.
+pub const COMMITTEE_TRANSITION_BLOCK_COUNT: u64 = TRANSITION_BLOCK_COUNT / 4 * 3;
 
 /// The stored form of one entry of a [`CommitteeTracker`].
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -178,6 +181,25 @@ impl CommitteeTracker {
         history.check_conflict(chain, first_index, &changes)?;
         history.merge_changes(first_index, changes.iter().map(|change| (change, None)));
         Ok(())
+    }
+
+    /// Rule SEAT-3: returns the number of changes whose replaced keys a member of `chain` refuses in
+    /// certificates. Records that its head at `height` has a verified certificate with `last_change`.
+    pub fn count_completed_changes(
+        &self,
+        chain: ChainId,
+        last_change: Option<ChangeId>,
+        height: u64,
+    ) -> usize {
+        let Ok(mut history) = self.lock_history(chain) else {
+            return 0;
+        };
+        let signed_count = count_changes(last_change.filter(|id| history.is_known(*id)));
+        history.record_height(signed_count, height);
+        let expired_count = history.known.partition_point(|known| {
+            (known.height).is_some_and(|first| first + COMMITTEE_TRANSITION_BLOCK_COUNT <= height)
+        });
+        expired_count.max(history.known.len().saturating_sub(MAX_FAULTY_COUNT))
     }
 
     /// Returns the seats that `certificate` of `chain` claims as its signers.

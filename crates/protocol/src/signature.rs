@@ -14,7 +14,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use serde::{Deserialize, Serialize};
 
-use crate::digest::Digest;
+use crate::{digest::Digest, verdict_cache::verify_claims};
 
 /// An Ed25519 public key. It may be an invalid point, under which nothing verifies.
 #[derive(
@@ -79,8 +79,13 @@ impl PublicKey {
 
     /// Tells whether `signature` signs `message` under `namespace`.
     pub fn verify(&self, namespace: &[u8], message: &[u8], signature: &Signature) -> bool {
-        self.decode()
-            .is_some_and(|key| key.verify(namespace, message, &signature.decode()))
+        verify_claims(
+            [(namespace, message, &self.0[..], &signature.0[..])],
+            || {
+                (self.decode())
+                    .is_some_and(|key| key.verify(namespace, message, &signature.decode()))
+            },
+        )
     }
 
     fn decode(&self) -> Option<ed25519::PublicKey> {
@@ -95,14 +100,19 @@ impl Signature {
 }
 
 /// Tells whether every signature in `signatures` signs `message` under `namespace`.
-///
-/// The batch weights are derived from all inputs, so the verdict is deterministic and a
-/// forger cannot choose signatures after seeing them.
 pub(crate) fn verify_all(
     namespace: &[u8],
     message: &[u8],
     signatures: &[(PublicKey, Signature)],
 ) -> bool {
+    let claims = (signatures.iter())
+        .map(|(key, signature)| (namespace, message, &key.0[..], &signature.0[..]));
+    verify_claims(claims, || verify_batch(namespace, message, signatures))
+}
+
+/// The batch weights are derived from all inputs, so the verdict is deterministic and a
+/// forger cannot choose signatures after seeing them.
+fn verify_batch(namespace: &[u8], message: &[u8], signatures: &[(PublicKey, Signature)]) -> bool {
     let decoded: Option<Vec<_>> = signatures
         .iter()
         .map(|(key, signature)| Some((key.decode()?, signature.decode())))

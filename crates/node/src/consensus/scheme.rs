@@ -31,8 +31,12 @@ use shardnote_protocol::{
     digest,
     genesis::{COMMITTEE_SIZE, QUORUM_SIZE},
     key_change::{ChangeId, KeyChange},
+    verdict_cache::verify_claims,
 };
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering},
+};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Scheme {
@@ -45,6 +49,8 @@ pub(crate) struct Scheme {
     change_ids: Arc<[ChangeId]>,
     /// A certificate up to this view may have been stored before the node learned of a change.
     stored_view: u64,
+    /// Rule SEAT-3: the number of changes whose replaced keys no longer count in a certificate.
+    pub(super) completed_change_count: Arc<AtomicUsize>,
     /// Records each signature. A scheme without it only verifies.
     pub(super) log: Option<Arc<Log>>,
 }
@@ -80,6 +86,7 @@ impl Scheme {
             change_ids: change_ids.into(),
             changes: membership.key_changes.clone().into(),
             stored_view,
+            completed_change_count: Arc::default(),
             log: None,
         }
     }
@@ -132,17 +139,21 @@ impl Scheme {
             .collect();
         let (namespace, message) = (subject.namespace(&self.signer.namespace), subject.message());
         entries.is_some_and(|entries| {
-            PublicKey::verify_batch(
-                rng,
-                &entries,
-                |_, (public_key, signature)| BatchEntry {
-                    namespace,
-                    message: &message,
-                    public_key,
-                    signature,
-                },
-                &Sequential,
-            )
+            let claims = (entries.iter())
+                .map(|(key, signature)| (namespace, &message[..], &key[..], &signature[..]));
+            verify_claims(claims, || {
+                PublicKey::verify_batch(
+                    rng,
+                    &entries,
+                    |_, (public_key, signature)| BatchEntry {
+                        namespace,
+                        message: &message,
+                        public_key,
+                        signature,
+                    },
+                    &Sequential,
+                )
+            })
         })
     }
 }
@@ -162,7 +173,10 @@ impl Verifier for Scheme {
     ) -> bool {
         let view = subject.view().get();
         let last = self.count_changes(view);
-        let first = if view <= self.stored_view { 0 } else { last };
+        let first = match view <= self.stored_view {
+            true => 0,
+            false => last.min(self.completed_change_count.load(Ordering::Relaxed)),
+        };
         let mut key_sets = self.key_sets[first..=last].iter().rev();
         key_sets.any(|keys| self.verify_signatures(rng, subject, certificate, keys))
     }
@@ -220,9 +234,11 @@ impl certificate::Scheme for Scheme {
     ) -> bool {
         let keys = &self.key_sets[self.count_changes(subject.view().get())];
         let key = keys.get(usize::from(attestation.signer));
-        let namespace = subject.namespace(&self.signer.namespace);
-        (key.zip(attestation.signature.get()))
-            .is_some_and(|(key, signature)| key.verify(namespace, &subject.message(), signature))
+        let (namespace, message) = (subject.namespace(&self.signer.namespace), subject.message());
+        (key.zip(attestation.signature.get())).is_some_and(|(key, signature)| {
+            let claim = (namespace, &message[..], &key[..], &signature[..]);
+            verify_claims([claim], || key.verify(namespace, &message, signature))
+        })
     }
 
     fn optimistic_assemble<'a, R, D, I, J>(
@@ -270,18 +286,20 @@ mod tests {
         let mut new = old.clone();
         new.replace_key(ChainId::Root, 0, [1; 32], 10);
         let membership = Membership::new(new.genesis.clone(), &new.key_changes, &[1; 32]).unwrap();
-        // The expected value is the number of changes that a valid certificate needs.
+        // The signers, the view, the stored view and the number of completed changes. The expected
+        // value is the number of changes that a valid certificate needs.
         let rows = [
-            (&old, 0..7, 9, 0, Some(0)),
-            (&old, 0..7, 10, 0, None),
-            (&old, 0..7, 10, 10, Some(0)),
-            (&old, 1..8, 10, 0, Some(0)),
-            (&new, 0..7, 9, 0, None),
-            (&new, 0..7, 10, 0, Some(1)),
-            (&new, 0..6, 10, 0, None),
+            (&old, 0..7, 9, 0, 1, Some(0)),
+            (&old, 0..7, 10, 0, 0, Some(0)),
+            (&old, 0..7, 10, 0, 1, None),
+            (&old, 0..7, 10, 10, 1, Some(0)),
+            (&old, 1..8, 10, 0, 1, Some(0)),
+            (&new, 0..7, 9, 0, 0, None),
+            (&new, 0..7, 10, 0, 0, Some(1)),
+            (&new, 0..6, 10, 0, 0, None),
         ];
         for (row_index, row) in rows.into_iter().enumerate() {
-            let (signers, indexes, view, stored_view, expected) = row;
+            let (signers, indexes, view, stored_view, completed_count, expected) = row;
             let mut header = create_genesis_block(&old.genesis, ChainId::Root)
                 .block
                 .header;
@@ -289,6 +307,7 @@ mod tests {
             let digest = convert_digest(header.compute_digest());
             let votes = convert_to_finalization(&signers.sign_header(&header, indexes), digest);
             let scheme = Scheme::new(&membership, stored_view);
+            (scheme.completed_change_count).store(completed_count, Ordering::Relaxed);
             let is_valid = votes.verify(&mut StdRng::seed_from_u64(0), &scheme, &Sequential);
             let change_count = is_valid.then(|| count_changes(scheme.find_needed_change(&votes)));
             assert_eq!(change_count, expected, "row_index={row_index}");

@@ -4,7 +4,7 @@ use super::{pool::MAX_POOL_SIZE, recent::RecentMap};
 use crate::metrics::MempoolMetrics;
 use commonware_utils::sync::{Condvar, Mutex};
 use shardnote_proof::{Verifier, VerifyError};
-use shardnote_protocol::{digest::Digest, transaction::Transaction};
+use shardnote_protocol::{digest::Digest, transaction::Transaction, verdict_cache::verify_claims};
 use std::{collections::HashSet, sync::Arc};
 
 pub(super) struct CachedVerifier {
@@ -87,7 +87,11 @@ impl CachedVerifier {
     }
 
     fn run_verifier(&self, batch: &[&Transaction]) -> Vec<Result<(), VerifyError>> {
-        let verdicts = self.verifier.verify_transactions(batch);
+        let mut verdicts = vec![Ok(()); batch.len()];
+        verify_claims(batch, || {
+            verdicts = self.verifier.verify_transactions(batch);
+            verdicts.iter().all(Result::is_ok)
+        });
         let invalid_count = verdicts.iter().filter(|verdict| verdict.is_err()).count();
         self.metrics.verified_batches.inc();
         self.metrics

@@ -4,7 +4,9 @@ use crate::support::{SHARD, Shard, get_peer, run_shard};
 use shardnote_node::{Membership, PeerId, testing::list_peers};
 use shardnote_protocol::{
     chain::{ChainId, ZoneId},
+    committee_tracker::{COMMITTEE_TRANSITION_BLOCK_COUNT, TRANSITION_BLOCK_COUNT},
     key_change::count_changes,
+    testing::TestNetwork,
 };
 use std::sync::Arc;
 
@@ -63,6 +65,53 @@ fn replaced_keys_vote_and_their_certificates_name_their_changes() {
         assert!(change_counts.contains(&0) && change_counts.contains(&1));
         assert_eq!(change_counts.last(), Some(&2));
     });
+}
+
+/// Rule SEAT-3: approvals take days, and the old key votes until its last peer has restarted.
+#[test]
+fn a_first_view_in_the_past_stops_neither_the_chain_nor_a_peer() {
+    run_shard(33, async |shard| {
+        shard.wait_for_progress().await;
+        let old_node = shard.cluster.nodes.remove(&get_peer(0)).unwrap();
+        shard.cluster.install_key_change(get_peer(0), [0; 32], 1);
+        for index in 1..10 {
+            shard.crash_nodes([index]).await;
+            shard.sleep_ms(700).await;
+            shard.start_nodes([index]).await;
+            shard.wait_until_voting().await;
+            shard.wait_for_progress().await;
+        }
+        assert!(old_node.chain.view().0 > 20);
+        assert_eq!(shard.cluster.list_blocked_peers().await, []);
+    });
+}
+
+/// Rule SEAT-3.
+#[test]
+fn a_committee_completes_a_change_after_its_transition_or_three_further_changes() {
+    let mut network = TestNetwork::new(0, 1, 1);
+    let id = network.replace_key(SHARD, 0, [0; 32], 1).compute_id(None);
+    let (tracker, first_height) = (network.create_tracker(), 2 * TRANSITION_BLOCK_COUNT);
+    let end_height = first_height + COMMITTEE_TRANSITION_BLOCK_COUNT;
+    let rows = [
+        (None, first_height - 1, 0),
+        (Some(id), first_height, 0),
+        (Some(id), end_height - 1, 0),
+        (None, end_height, 1),
+    ];
+    for (last_change, height, expected_count) in rows {
+        let count = tracker.count_completed_changes(SHARD, last_change, height);
+        assert_eq!(count, expected_count, "height={height}");
+    }
+    for (index, expected_count) in (1..).zip([0, 0, 1, 2]) {
+        network.replace_key(SHARD, index, [index; 32], u64::from(index) + 1);
+        assert_eq!(
+            network
+                .create_tracker()
+                .count_completed_changes(SHARD, None, 10),
+            expected_count
+        );
+    }
 }
 
 /// Rule SEAT-3: the old key is still running, and it is one of only seven.
