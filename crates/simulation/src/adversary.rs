@@ -20,7 +20,13 @@ use rand::{
     seq::{IndexedRandom, SliceRandom},
 };
 use rand_chacha::ChaCha20Rng;
-use shardnote_node::{ChannelId, FinalizedChain, PeerId, testing::list_peers};
+use shardnote_node::{
+    ChannelId, FinalizedChain, PeerId,
+    testing::{
+        forged_messages::{MessageForger, StolenKey, get_delay_attack_name, remove_held_vote},
+        list_peers,
+    },
+};
 use shardnote_protocol::{
     block::Block,
     chain::ChainId,
@@ -37,6 +43,8 @@ use super::{
 
 /// How many sent packets each Byzantine node keeps for replays.
 const HISTORY_SIZE: usize = 256;
+/// The delays of a slow response. A download times out after 2 s.
+const RESPONSE_DELAYS_MS: [u64; 3] = [200, 1900, 3000];
 
 /// What a Byzantine node tries to achieve.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,7 +62,7 @@ pub enum Strategy {
 #[derive(Clone, Copy, Debug)]
 pub struct Tampering {
     pub strategy: Strategy,
-    /// For each view that it leads.
+    /// For each view that it leads, and each message of delivery or recovery.
     pub attack_probability: f64,
     /// For each packet outside of attacks.
     pub withhold_probability: f64,
@@ -66,6 +74,8 @@ pub struct Adversary {
     pub(crate) context: Context,
     pub(crate) genesis: Arc<Genesis>,
     pub(crate) network: Arc<Network>,
+    /// The keys at genesis.
+    keys: TestNetwork,
     monitor: Arc<VoteMonitor>,
     nodes: BTreeMap<PeerId, (Scheme, Tampering)>,
     pub(crate) state: Mutex<State>,
@@ -74,6 +84,9 @@ pub struct Adversary {
 pub(crate) struct State {
     pub rng: ChaCha20Rng,
     pub chains: BTreeMap<PeerId, FinalizedChain>,
+    forgers: BTreeMap<PeerId, MessageForger>,
+    /// The seat of each chain whose replaced key the adversary holds.
+    stolen_seats: BTreeMap<ChainId, u8>,
     histories: BTreeMap<PeerId, Vec<Packet>>,
     /// For each view of a Byzantine leader, whether it attacks.
     attack_plans: BTreeMap<(ChainId, u64), bool>,
@@ -95,6 +108,7 @@ impl Adversary {
             context,
             genesis: keys.genesis.clone(),
             network,
+            keys: keys.clone(),
             monitor,
             nodes: (nodes.iter())
                 .map(|(peer, tampering)| (*peer, (create_scheme(keys, *peer), *tampering)))
@@ -102,6 +116,8 @@ impl Adversary {
             state: Mutex::new(State {
                 rng,
                 chains: BTreeMap::new(),
+                forgers: BTreeMap::new(),
+                stolen_seats: BTreeMap::new(),
                 histories: BTreeMap::new(),
                 attack_plans: BTreeMap::new(),
                 attacked_views: BTreeSet::new(),
@@ -116,11 +132,35 @@ impl Adversary {
 
     /// Gives the adversary the chain of a node that has started.
     pub fn set_chain(&self, peer: PeerId, chain: &FinalizedChain) {
-        self.state.lock().chains.insert(peer, chain.clone());
+        let state = &mut *self.state.lock();
+        state.chains.insert(peer, chain.clone());
+        state
+            .forgers
+            .insert(peer, MessageForger::new(chain.clone()));
+    }
+
+    /// Gives the adversary the genesis key of `seat`, with which it signs finalized blocks again.
+    pub fn steal_key(&self, seat: PeerId) {
+        self.state
+            .lock()
+            .stolen_seats
+            .insert(seat.chain, seat.index);
     }
 
     pub fn attack_counts(&self) -> BTreeMap<&'static str, u64> {
         self.state.lock().attack_counts.clone()
+    }
+
+    /// A Byzantine node would stop voting if a status showed it a vote that the adversary has signed
+    /// with its key (rule LOG-6).
+    pub fn hide_forged_votes(&self, packets: &mut [Packet]) {
+        if let [packet] = packets
+            && packet.channel == ChannelId::Recovery
+            && self.controls_node(packet.recipient)
+            && let Some(message) = remove_held_vote(&packet.message)
+        {
+            packet.message = message.into();
+        }
     }
 
     /// Handles one message of a Byzantine node.
@@ -163,7 +203,38 @@ impl Adversary {
             .or_insert_with(|| state.rng.random_bool(tampering.attack_probability))
     }
 
+    /// Replaces a message of delivery or recovery, or returns by how many milliseconds to delay it.
+    fn forge_message(&self, state: &mut State, packet: &mut Packet) -> Option<u64> {
+        let (tampering, rng) = (self.nodes[&packet.sender].1, &mut state.rng);
+        if tampering.strategy != Strategy::Forging || !rng.random_bool(tampering.attack_probability)
+        {
+            return None;
+        }
+        let (forger, bytes) = (state.forgers.get_mut(&packet.sender)?, &packet.message);
+        let mut delay_ms = None;
+        let (name, message) = match packet.channel {
+            ChannelId::Delivery => {
+                let stolen_key =
+                    (state.stolen_seats.get(&packet.sender.chain)).map(|&signer_index| StolenKey {
+                        network: &self.keys,
+                        signer_index,
+                    });
+                forger.forge_delivery_message(bytes, stolen_key, rng)?
+            }
+            ChannelId::Recovery if rng.random_ratio(1, 3) => {
+                delay_ms = RESPONSE_DELAYS_MS.choose(rng).copied();
+                (get_delay_attack_name(bytes)?, bytes.to_vec())
+            }
+            ChannelId::Recovery => forger.forge_recovery_message(bytes, rng)?,
+            _ => return None,
+        };
+        *state.attack_counts.entry(name).or_default() += 1;
+        packet.message = message.into();
+        delay_ms
+    }
+
     fn tamper_with_packet(&self, state: &mut State, mut packet: Packet) {
+        let delay_ms = self.forge_message(state, &mut packet).unwrap_or(0);
         let (tampering, rng) = (self.nodes[&packet.sender].1, &mut state.rng);
         let history = state.histories.entry(packet.sender).or_default();
         if rng.random_bool(tampering.corrupt_probability) {
@@ -183,7 +254,7 @@ impl Adversary {
             packet.message = bytes.into();
         }
         if !rng.random_bool(tampering.withhold_probability) {
-            self.network.send_packets([packet]);
+            self.network.send_late_packets([packet], delay_ms);
         }
     }
 

@@ -4,11 +4,12 @@
 
 use std::collections::BTreeMap;
 
-use shardnote_checker::UnhealthyInterval;
+use shardnote_api::health::HealthSource;
+use shardnote_checker::{HealthReport, HealthSubject, UnhealthyInterval};
 use shardnote_node::{PeerId, testing::list_peers};
-use shardnote_protocol::chain::ChainId;
+use shardnote_protocol::{chain::ChainId, genesis::MAX_FAULTY_COUNT};
 
-use super::{nodes::Nodes, scenario::MAX_FAULTY_COUNT};
+use super::nodes::Nodes;
 
 /// After a committee has regained its quorum, it has this long to work off what has waited.
 const BACKLOG_TIMEOUT_MS: u64 = 2000;
@@ -16,6 +17,7 @@ const BACKLOG_TIMEOUT_MS: u64 = 2000;
 const RECOVERY_TIMEOUT_MS: u64 = 15_000;
 /// A node is at the tip if it lacks at most this many finalized blocks.
 const MAX_LAG_BLOCK_COUNT: u64 = 1;
+const PROBE_INTERVAL_MS: u64 = 250;
 
 #[derive(Default)]
 pub struct HealthLog {
@@ -23,12 +25,37 @@ pub struct HealthLog {
     /// Each node that has not recovered, with the last time at which its committee had a fault.
     recovering_nodes: BTreeMap<PeerId, u64>,
     pub violations: Vec<String>,
+    /// What the correct nodes have said about themselves.
+    pub reports: Vec<HealthReport>,
 }
 
 impl HealthLog {
     /// Tells whether every node has recovered from its faults.
     pub fn is_recovered(&self) -> bool {
         self.recovering_nodes.is_empty()
+    }
+
+    /// Asks each correct node for its health, unless that was done recently.
+    pub fn probe_nodes(&mut self, nodes: &Nodes, now_ms: u64) {
+        if (self.reports.last()).is_some_and(|last| now_ms < last.time_ms + PROBE_INTERVAL_MS) {
+            return;
+        }
+        for chain in nodes.keys.genesis.list_chains() {
+            for (peer, node) in nodes.list_correct_nodes(chain) {
+                let (health, height) = (
+                    node.services.assess_health().health,
+                    node.chain.head().height(),
+                );
+                self.reports.push(HealthReport {
+                    time_ms: now_ms,
+                    name: peer.to_string(),
+                    subject: HealthSubject::Node { chain, height },
+                    is_healthy: health.is_serving(),
+                    is_faulty: self.recovering_nodes.contains_key(&peer),
+                    detail: format!("{:?}", health.problems),
+                });
+            }
+        }
     }
 
     /// Samples the committee of `chain`, whose newest known block is at `tip_height`.

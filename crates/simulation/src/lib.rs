@@ -5,10 +5,12 @@
 
 mod adversary;
 mod censor;
+mod fault;
 mod forgery;
 mod health;
 pub mod network;
 mod nodes;
+mod replicas;
 mod run;
 mod scenario;
 mod votes;
@@ -25,7 +27,7 @@ use rayon::iter::{ParallelBridge, ParallelIterator};
 use serde::Serialize;
 use shardnote_load::simulator::Simulator;
 use shardnote_proof::ProvingKey;
-use shardnote_protocol::genesis::CircuitKeys;
+use shardnote_protocol::{genesis::CircuitKeys, verdict_cache::run_with_cache};
 use tracing::subscriber::{NoSubscriber, set_default};
 
 /// The options of `shardnote-bench simulate`.
@@ -99,7 +101,9 @@ impl Setup {
     /// Simulates one seed on the calling thread. A panic of a node is a violation.
     pub fn simulate_seed(&self, seed: u64, options: &SimulationOptions) -> SeedResult {
         let _span = tracing::error_span!("simulation", seed).entered();
-        let result = catch_unwind(AssertUnwindSafe(|| run::run_seed(self, seed, options)));
+        let result = run_with_cache(|| {
+            catch_unwind(AssertUnwindSafe(|| run::run_seed(self, seed, options)))
+        });
         result.unwrap_or_else(|payload| {
             let message = (payload.downcast_ref::<String>().map(String::as_str))
                 .or_else(|| payload.downcast_ref::<&str>().copied());

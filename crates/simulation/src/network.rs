@@ -4,7 +4,7 @@
 //! Byzantine node can keep misbehaving.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, HashMap},
     num::NonZeroUsize,
     sync::Arc,
     time::{Duration, UNIX_EPOCH},
@@ -22,7 +22,7 @@ use futures::StreamExt;
 use rand::RngExt;
 use rand_chacha::ChaCha20Rng;
 use shardnote_node::{ChannelId, PeerId, RawChannel, Transport, testing::list_peers};
-use shardnote_protocol::{chain::ChainId, genesis::Genesis};
+use shardnote_protocol::{chain::ChainId, genesis::Genesis, signature};
 use tokio::sync::{Notify, mpsc};
 
 /// The size of each inbound queue. A full queue drops messages.
@@ -31,6 +31,8 @@ const MIN_LATENCY_MS: u64 = 1;
 /// The jitter of every link, which reorders messages.
 const MAX_LATENCY_MS: u64 = 10;
 const DUPLICATE_PROBABILITY: f64 = 0.01;
+/// A sender with a capped link drops a message that would wait longer.
+const MAX_QUEUE_DELAY_US: u64 = 1_000_000;
 
 /// A message on its way to one recipient.
 #[derive(Clone)]
@@ -42,7 +44,7 @@ pub struct Packet {
 }
 
 /// Degrades the links from `senders` to `recipients`.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct LinkFault {
     pub senders: BTreeSet<PeerId>,
     pub recipients: BTreeSet<PeerId>,
@@ -50,6 +52,9 @@ pub struct LinkFault {
     pub loss_probability: f64,
     pub duplicate_probability: f64,
     pub max_extra_delay_ms: u64,
+    pub fixed_delay_ms: u64,
+    /// The limit of each sender, on all its links together.
+    pub bytes_per_second: Option<u64>,
 }
 
 /// Receives everything that a node sends, as one packet for each recipient.
@@ -57,8 +62,6 @@ pub type PacketHandler = Arc<dyn Fn(Vec<Packet>) + Send + Sync>;
 
 pub struct Network {
     context: Context,
-    keys: BTreeMap<PeerId, PublicKey>,
-    peers: BTreeMap<PublicKey, PeerId>,
     state: Mutex<State>,
     /// Notified when a packet is due before all others.
     schedule_signal: Notify,
@@ -66,8 +69,13 @@ pub struct Network {
 
 struct State {
     rng: ChaCha20Rng,
+    /// The key with which each node runs.
+    keys: BTreeMap<PeerId, PublicKey>,
+    peers: HashMap<PublicKey, PeerId>,
     /// By arrival time and sequence number.
     packets: BTreeMap<(u64, u64), Packet>,
+    /// When each sender with a capped link has sent its queue.
+    idle_times_us: BTreeMap<PeerId, u64>,
     packet_count: u64,
     inboxes: BTreeMap<(PeerId, ChannelId), mpsc::Sender<(PublicKey, Bytes)>>,
     /// By the index of the fault in the schedule.
@@ -87,21 +95,28 @@ pub fn collect_peers(chains: impl IntoIterator<Item = ChainId>) -> BTreeSet<Peer
     chains.into_iter().flat_map(list_peers).collect()
 }
 
+fn convert_key(key: &signature::PublicKey) -> PublicKey {
+    PublicKey::decode(Copying(&key.0)).expect("GEN-1, SEAT-2: every committee key is valid")
+}
+
 impl Network {
     pub fn new(context: Context, genesis: &Genesis, rng: ChaCha20Rng) -> Arc<Self> {
         let get_key = |peer: PeerId| {
             let committee = genesis.get_committee(peer.chain).expect("the chain exists");
-            let key = PublicKey::decode(Copying(&committee.members[usize::from(peer.index)].0));
-            (peer, key.expect("GEN-1: every committee key is valid"))
+            (
+                peer,
+                convert_key(&committee.members[usize::from(peer.index)]),
+            )
         };
         let keys: BTreeMap<_, _> = (collect_peers(genesis.list_chains()).into_iter())
             .map(get_key)
             .collect();
         Arc::new(Self {
             context,
-            peers: (keys.iter().map(|(peer, key)| (key.clone(), *peer))).collect(),
-            keys,
             state: Mutex::new(State {
+                peers: (keys.iter().map(|(peer, key)| (key.clone(), *peer))).collect(),
+                keys,
+                idle_times_us: BTreeMap::new(),
                 rng,
                 packets: BTreeMap::new(),
                 packet_count: 0,
@@ -120,7 +135,7 @@ impl Network {
             self.state.lock().inboxes.insert((sender, channel), inbox);
             let (network, handler) = (self.clone(), handler.clone());
             let send = move |keys: Vec<PublicKey>, message: Bytes, _is_priority| {
-                let recipients = keys.iter().map(|key| network.peers[key]);
+                let recipients = network.find_peers(&keys).into_iter();
                 let packets = recipients.map(|recipient| Packet {
                     sender,
                     recipient,
@@ -147,8 +162,34 @@ impl Network {
         Transport::new(ChannelId::ALL.map(open_channel).into(), blocker)
     }
 
+    /// Leaves out the keys with which no node runs.
+    fn find_peers(&self, keys: &[PublicKey]) -> Vec<PeerId> {
+        let peers = &self.state.lock().peers;
+        keys.iter()
+            .filter_map(|key| peers.get(key).copied())
+            .collect()
+    }
+
+    /// Gives a stopped node a new key, and drops the packets of its old connections.
+    pub fn replace_key(&self, peer: PeerId, key: &signature::PublicKey) {
+        let state = &mut *self.state.lock();
+        state.peers.retain(|_, other| *other != peer);
+        state.peers.insert(convert_key(key), peer);
+        state.keys.insert(peer, convert_key(key));
+        (state.packets).retain(|_, packet| packet.sender != peer && packet.recipient != peer);
+    }
+
     /// Schedules `packets` under the current faults.
     pub fn send_packets(&self, packets: impl IntoIterator<Item = Packet>) {
+        self.send_late_packets(packets, 0);
+    }
+
+    /// Like [`Self::send_packets`], and adds `extra_delay_ms` to each.
+    pub fn send_late_packets(
+        &self,
+        packets: impl IntoIterator<Item = Packet>,
+        extra_delay_ms: u64,
+    ) {
         let now_ms = self.context.current().epoch_millis();
         let state = &mut *self.state.lock();
         let get_first_key = |state: &State| state.packets.keys().next().copied();
@@ -156,6 +197,7 @@ impl Network {
         for packet in packets {
             let (mut loss, mut duplication, mut max_delay_ms) =
                 (0f64, DUPLICATE_PROBABILITY, MAX_LATENCY_MS);
+            let (mut departure_ms, mut rate) = (now_ms + extra_delay_ms, None);
             for fault in state.faults.values().flatten() {
                 if fault.senders.contains(&packet.sender)
                     && fault.recipients.contains(&packet.recipient)
@@ -163,14 +205,28 @@ impl Network {
                     loss = loss.max(fault.loss_probability);
                     duplication = duplication.max(fault.duplicate_probability);
                     max_delay_ms += fault.max_extra_delay_ms;
+                    departure_ms += fault.fixed_delay_ms;
+                    rate = rate.or(fault.bytes_per_second);
                 }
+            }
+            if let Some(bytes_per_second) = rate {
+                let idle_time_us = state.idle_times_us.entry(packet.sender).or_default();
+                let queue_us = idle_time_us.saturating_sub(now_ms * 1000);
+                if queue_us > MAX_QUEUE_DELAY_US {
+                    continue;
+                }
+                let delay_us =
+                    queue_us + packet.message.len() as u64 * 1_000_000 / bytes_per_second;
+                *idle_time_us = now_ms * 1000 + delay_us;
+                departure_ms += delay_us / 1000;
             }
             let copy_count = match state.rng.random_bool(loss) {
                 true => 0,
                 false => 1 + u8::from(state.rng.random_bool(duplication)),
             };
             for _ in 0..copy_count {
-                let arrival_ms = now_ms + state.rng.random_range(MIN_LATENCY_MS..=max_delay_ms);
+                let arrival_ms =
+                    departure_ms + state.rng.random_range(MIN_LATENCY_MS..=max_delay_ms);
                 (state.packets).insert((arrival_ms, state.packet_count), packet.clone());
                 state.packet_count += 1;
             }
@@ -217,7 +273,7 @@ impl Network {
             let packet = entry.remove();
             if let Some(inbox) = state.inboxes.get(&(packet.recipient, packet.channel)) {
                 // The queue is full, or the recipient has crashed.
-                let _ = inbox.try_send((self.keys[&packet.sender].clone(), packet.message));
+                let _ = inbox.try_send((state.keys[&packet.sender].clone(), packet.message));
             }
         }
     }
@@ -227,8 +283,13 @@ impl Blocker for AccusationRecorder {
     type PublicKey = PublicKey;
 
     fn block(&mut self, key: PublicKey) -> Feedback {
-        let accusation = (self.accuser, self.network.peers[&key]);
-        self.network.state.lock().accusations.insert(accusation);
+        for accused in self.network.find_peers(&[key]) {
+            self.network
+                .state
+                .lock()
+                .accusations
+                .insert((self.accuser, accused));
+        }
         Feedback::Ok
     }
 

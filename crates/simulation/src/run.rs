@@ -36,6 +36,7 @@ use super::{
     health::HealthLog,
     network::{Network, collect_peers},
     nodes::Nodes,
+    replicas::check_replicas,
     scenario::Scenario,
     votes::VoteMonitor,
 };
@@ -105,15 +106,7 @@ pub fn run_seed(setup: &Setup, seed: u64, options: &SimulationOptions) -> SeedRe
         run.apply_faults(&scenario, traffic_ms).await;
         let is_settled = |run: &Run| run.workload.is_drained() && run.health.is_recovered();
         run.advance_until("settlement", is_settled).await;
-        let tips: Vec<_> = (run.digests.iter().map(|(chain, log)| (*chain, log.len()))).collect();
-        let is_replicated = |run: &Run| {
-            tips.iter().all(|&(chain, height)| {
-                run.nodes.list_correct_nodes(chain).all(|(_, node)| {
-                    node.chain.head().height() >= height as u64 && node.chain.has_full_history()
-                })
-            })
-        };
-        run.advance_until("replication", is_replicated).await;
+        run.check_stored_data().await;
         run.finish()
     })
 }
@@ -145,16 +138,9 @@ async fn start_nodes(
         let (source, handle) = start_services(context, inputs).expect("the keys are valid");
         (source, Arc::new(handle))
     });
-    let mut nodes = Nodes {
-        cluster: Cluster::new(context.child("cluster"), keys, factory).await,
-        network,
-        adversary: Arc::new(adversary),
-        monitor,
-        victims: BTreeMap::new(),
-        images: BTreeMap::new(),
-        rejoining_nodes: Default::default(),
-        fault_counts: BTreeMap::new(),
-    };
+    let cluster = Cluster::new(context.child("cluster"), keys, factory).await;
+    let rng = ChaCha20Rng::from_rng(rng);
+    let mut nodes = Nodes::new(cluster, network, Arc::new(adversary), monitor, rng);
     for peer in peers {
         nodes.start_node(peer).await;
     }
@@ -229,6 +215,7 @@ impl Run {
 
     async fn apply_faults(&mut self, scenario: &Scenario, traffic_ms: u64) {
         let start_ms = self.time_ms();
+        self.nodes.create_backups();
         self.workload.start_traffic(start_ms);
         let mut events: Vec<_> = (scenario.faults.iter().enumerate())
             .flat_map(|(index, fault)| {
@@ -241,7 +228,7 @@ impl Run {
                 self.advance_tick().await;
             }
             let (fault, now_ms) = (&scenario.faults[index], self.time_ms());
-            tracing::debug!(now_ms, is_end, chain = %fault.chain, kind = ?fault.kind, "fault");
+            tracing::debug!(now_ms, is_end, chain = %fault.chain, kind = ?fault.kind, indexes = ?Vec::from_iter(fault.nodes.iter().map(|peer| peer.index)), "fault");
             match is_end {
                 false => self.nodes.begin_fault(index, fault).await,
                 true => self.nodes.end_fault(index, fault).await,
@@ -251,16 +238,58 @@ impl Run {
         while self.time_ms() < start_ms + traffic_ms {
             self.advance_tick().await;
         }
+        for step_count in (0..self.nodes.count_procedure_steps()).rev() {
+            let has_advanced = |run: &Self| run.nodes.count_procedure_steps() <= step_count;
+            self.advance_until("maintenance", has_advanced).await;
+            if !has_advanced(self) {
+                return;
+            }
+        }
+    }
+
+    /// Lets every node scrub its history, as it would within 300 epochs, and repair what it finds.
+    async fn check_stored_data(&mut self) {
+        let tips = Vec::from_iter(
+            self.digests
+                .iter()
+                .map(|(chain, log)| (*chain, log.len() as u64)),
+        );
+        for node in self.nodes.cluster.nodes.values() {
+            let history = node.chain.history();
+            history.scrub_heights(1..history.head_height() + 1);
+        }
+        let is_replicated = |run: &Self| {
+            tips.iter().all(|&(chain, height)| {
+                run.nodes.list_correct_nodes(chain).all(|(_, node)| {
+                    node.chain.head().height() >= height && node.chain.has_full_history()
+                })
+            })
+        };
+        self.advance_until("replication", is_replicated).await;
+        let now_ms = self.time_ms();
+        for &(chain, height) in &tips {
+            self.observe_chain(chain, now_ms);
+            check_replicas(
+                &self.nodes,
+                self.workload.checker_mut(),
+                chain,
+                height,
+                now_ms,
+            );
+        }
     }
 
     async fn advance_tick(&mut self) {
         let now_ms = self.time_ms();
+        self.nodes.restart_failed_nodes(now_ms).await;
+        self.nodes.advance_procedures().await;
         self.vote_count += (self.nodes.monitor).report_votes(self.workload.checker_mut());
         for chain in self.genesis.list_chains() {
             self.observe_chain(chain, now_ms);
             let tip_height = self.digests[&chain].len() as u64;
             (self.health).observe_committee(&self.nodes, chain, tip_height, now_ms);
         }
+        self.health.probe_nodes(&self.nodes, now_ms);
         for (id, reply) in self.replies.1.try_iter() {
             self.workload.record_reply(now_ms, id, reply);
         }
@@ -292,7 +321,7 @@ impl Run {
                 );
                 let header = &segment.blocks[0].header;
                 tracing::debug!(now_ms, %chain, header.height, header.context.view, "finalized");
-                let committees = self.nodes.cluster.network.create_tracker();
+                let committees = self.nodes.keys.create_tracker();
                 let segment = CheckedSegment::from_blocks(&committees, segment);
                 self.workload.observe_segment(now_ms, segment);
             }
@@ -332,17 +361,20 @@ impl Run {
 
     fn finish(self) -> SeedResult {
         let now_ms = self.time_ms();
-        let history = self.workload.finish(now_ms);
+        let mut history = self.workload.finish(now_ms);
+        let alarm_count = (self.health.reports.iter())
+            .filter(|report| !report.is_healthy)
+            .count();
+        (self.health.reports.into_iter()).for_each(|report| history.add_health_report(report));
         let mut violations = history.list_violations(&self.health.intervals);
         violations.extend(self.health.violations);
-        for (accuser, accused) in self.nodes.network.list_accusations() {
-            let is_correct = |peer| !self.nodes.adversary.controls_node(peer);
-            if is_correct(accuser) && is_correct(accused) {
-                violations.push(format!(
-                    "accusation: correct node={accuser} blocked correct node={accused}"
-                ));
-            }
-        }
+        let is_correct = |peer| !self.nodes.adversary.controls_node(peer);
+        let mut accusations = self.nodes.network.list_accusations();
+        accusations.retain(|&(accuser, accused)| is_correct(accuser) && is_correct(accused));
+        violations.extend(accusations.first().map(|(accuser, accused)| {
+            let pair_count = accusations.len();
+            format!("accusation: correct node={accuser} blocked correct node={accused}; pair_count={pair_count}")
+        }));
         tracing::debug!(intervals = ?self.health.intervals, "the unhealthy intervals");
         let count_transfers = |outcome| {
             let transfers = history.transfers.iter();
@@ -367,6 +399,7 @@ impl Run {
                 "blocks".to_owned(),
                 self.digests.values().map(|log| log.len() as u64).sum(),
             ),
+            ("failed_health_probes".to_owned(), alarm_count as u64),
             ("votes".to_owned(), self.vote_count),
             (
                 "settled_transfers".to_owned(),

@@ -1,81 +1,26 @@
 //! Draws the topology, the Byzantine nodes and the faults of one run from its seed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use rand::{
-    Rng, RngExt,
-    seq::{IndexedRandom, SliceRandom},
-};
+use rand::{Rng, RngExt, seq::SliceRandom};
 use shardnote_node::{PeerId, testing::list_peers};
 use shardnote_protocol::{
     chain::ChainId,
-    genesis::{COMMITTEE_SIZE, Genesis, QUORUM_SIZE},
+    genesis::{COMMITTEE_SIZE, Genesis, MAX_FAULTY_COUNT},
 };
 
 use super::{
     adversary::{Strategy, Tampering},
-    network::{LinkFault, collect_peers},
+    fault::{Fault, FaultKind, choose_value},
 };
 
-/// The most faulty nodes with which a committee is healthy.
-pub const MAX_FAULTY_COUNT: usize = COMMITTEE_SIZE - QUORUM_SIZE;
 /// The time that a mild scenario leaves for recovery between two faults of one committee.
 const MILD_FAULT_GAP_MS: u64 = 4000;
-
-/// What a crashed node finds when it starts again. Its unsynced writes are always gone.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum DiskOutcome {
-    Intact,
-    /// The data directory is as it was at the node's previous crash.
-    RolledBack,
-    Wiped,
-    /// A new machine: only the key is left, without its log.
-    Replaced,
-}
-
-#[derive(Clone, Debug)]
-pub enum FaultKind {
-    /// `node_count` consecutive nodes from the current leader lose power.
-    LeaderCrash {
-        node_count: usize,
-    },
-    Crash {
-        nodes: Vec<PeerId>,
-        disk: DiskOutcome,
-    },
-    FullDisk {
-        nodes: Vec<PeerId>,
-    },
-    /// Cuts `nodes` off from all other nodes, in one or both directions.
-    Partition {
-        nodes: Vec<PeerId>,
-        cuts_outbound: bool,
-        cuts_inbound: bool,
-    },
-    /// Loses, duplicates and delays what the committee sends and receives.
-    LossyLinks {
-        loss_probability: f64,
-        max_extra_delay_ms: u64,
-    },
-}
-
-#[derive(Clone, Debug)]
-pub struct Fault {
-    pub chain: ChainId,
-    /// Since the start of the traffic.
-    pub start_ms: u64,
-    pub end_ms: u64,
-    pub kind: FaultKind,
-}
 
 pub struct Scenario {
     pub byzantine_nodes: BTreeMap<PeerId, Tampering>,
     /// In order of their start.
     pub faults: Vec<Fault>,
-}
-
-fn choose_value<T: Copy>(values: &[T], rng: &mut impl Rng) -> T {
-    *values.choose(rng).expect("the list is not empty")
 }
 
 fn choose_nodes(chain: ChainId, node_count: usize, rng: &mut impl Rng) -> Vec<PeerId> {
@@ -120,7 +65,8 @@ impl Scenario {
                     chain,
                     start_ms,
                     end_ms: duration_ms.min(start_ms + length_ms),
-                    kind: FaultKind::generate(chain, node_count, is_mild, rng),
+                    nodes: choose_nodes(chain, node_count, rng),
+                    kind: FaultKind::generate(is_mild, rng),
                 });
             }
             start_ms += rng.random_range(1..max_gap_ms);
@@ -181,80 +127,5 @@ impl Scenario {
             true => 0,
             false => MAX_FAULTY_COUNT - byzantine_nodes.count(),
         }
-    }
-}
-
-impl FaultKind {
-    fn generate(chain: ChainId, node_count: usize, is_mild: bool, rng: &mut impl Rng) -> Self {
-        let nodes = choose_nodes(chain, node_count, rng);
-        match rng.random_range(0..if is_mild { 10 } else { 12 }) {
-            0..2 => Self::LeaderCrash { node_count },
-            2..6 => {
-                use DiskOutcome::{Intact, Replaced, RolledBack, Wiped};
-                let disk = choose_value(&[Intact, Intact, RolledBack, Wiped, Replaced], rng);
-                Self::Crash { nodes, disk }
-            }
-            6 => Self::FullDisk { nodes },
-            7..10 => {
-                let directions = [(true, true), (true, true), (true, false), (false, true)];
-                let (cuts_outbound, cuts_inbound) = choose_value(&directions, rng);
-                Self::Partition {
-                    nodes,
-                    cuts_outbound,
-                    cuts_inbound,
-                }
-            }
-            _ => Self::LossyLinks {
-                loss_probability: choose_value(&[0.02, 0.1, 0.3], rng),
-                max_extra_delay_ms: choose_value(&[0, 50, 400], rng),
-            },
-        }
-    }
-
-    pub fn name(&self) -> &'static str {
-        match self {
-            Self::LeaderCrash { .. } => "leader_crash",
-            Self::Crash { .. } => "crash",
-            Self::FullDisk { .. } => "full_disk",
-            Self::Partition { .. } => "partition",
-            Self::LossyLinks { .. } => "lossy_links",
-        }
-    }
-}
-
-impl Fault {
-    /// Returns how the fault changes the network.
-    pub fn list_link_faults(&self, genesis: &Genesis) -> Vec<LinkFault> {
-        let all_nodes = collect_peers(genesis.list_chains());
-        let (inside, outside, directions, template): (BTreeSet<_>, _, _, _) = match self.kind {
-            FaultKind::Partition {
-                ref nodes,
-                cuts_outbound,
-                cuts_inbound,
-            } => {
-                let inside = nodes.iter().copied().collect();
-                let outside = &all_nodes - &inside;
-                (inside, outside, [cuts_outbound, cuts_inbound], (1.0, 0))
-            }
-            FaultKind::LossyLinks {
-                loss_probability,
-                max_extra_delay_ms,
-            } => {
-                let template = (loss_probability, max_extra_delay_ms);
-                (collect_peers([self.chain]), all_nodes, [true; 2], template)
-            }
-            _ => return Vec::new(),
-        };
-        let links = [(inside.clone(), outside.clone()), (outside, inside)];
-        (links.into_iter().zip(directions))
-            .filter(|(_, is_affected)| *is_affected)
-            .map(|((senders, recipients), _)| LinkFault {
-                senders,
-                recipients,
-                loss_probability: template.0,
-                duplicate_probability: 0.2,
-                max_extra_delay_ms: template.1,
-            })
-            .collect()
     }
 }

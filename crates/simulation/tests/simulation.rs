@@ -8,7 +8,7 @@ static SETUP: LazyLock<Setup> = LazyLock::new(Setup::generate);
 
 const OPTIONS: SimulationOptions = SimulationOptions {
     first_seed: 0,
-    seed_count: 8,
+    seed_count: 12,
     seconds: 30,
     thread_count: 0,
     node_logs: false,
@@ -37,10 +37,48 @@ fn first_seeds_keep_every_promise_under_every_kind_of_fault() {
         "replayed_transaction",
         "replayed_mint",
         "replayed_batch",
+        "rolling_wipe",
+        "flipped_history_bit",
+        "destroyed_history_sector",
+        "damaged_state",
+        "damaged_log",
+        "committee_state_damage",
+        "committee_log_damage",
+        "committee_power_loss",
+        "state_rebuilt_from_history",
+        "failed_log_sync",
+        "failed_data_write",
+        "clock_step",
+        "wrong_boot_clock",
+        "high_latency",
+        "capped_links",
+        "slow_disk",
+        "shard_key_change",
+        "zone_key_change",
+        "root_key_change",
+        "key_change_with_past_view",
+        "padded_report",
+        "reordered_reports",
+        "truncated_report",
+        "old_key_report",
+        "false_announcement",
+        "false_cursor",
+        "false_key_announcement",
+        "false_status",
+        "slow_status",
+        "slow_blocks",
+        "wrong_blocks",
+        "padded_block",
+        "slow_snapshot",
+        "wrong_snapshot",
+        "failed_health_probes",
     ];
-    for name in expected_names {
-        assert!(result.counts.get(name) > Some(&0), "no run had name={name}");
-    }
+    let mut missing_names = Vec::from(expected_names);
+    missing_names.retain(|name| result.counts.get(*name) <= Some(&0));
+    assert!(
+        missing_names.is_empty(),
+        "no run had names={missing_names:?}"
+    );
 }
 
 #[test]

@@ -44,7 +44,7 @@ impl<E: Supervisor, L: Send + Sync + 'static> Supervisor for Layered<E, L> {
     }
 }
 
-impl<E: Spawner, L: Send + Sync + 'static> Spawner for Layered<E, L> {
+impl<E: Spawner, L: Layer> Spawner for Layered<E, L> {
     fn shared(self, is_blocking: bool) -> Self {
         Self::new(self.runtime.shared(is_blocking), self.layer)
     }
@@ -60,7 +60,7 @@ impl<E: Spawner, L: Send + Sync + 'static> Spawner for Layered<E, L> {
         T: Send + 'static,
     {
         let Self { runtime, layer } = self;
-        runtime.spawn(move |runtime| task(Self::new(runtime, layer)))
+        Arc::clone(&layer).spawn_task(runtime, move |runtime| task(Self::new(runtime, layer)))
     }
 
     async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {
@@ -105,8 +105,16 @@ impl<E: TryRng, L> TryRng for Layered<E, L> {
 
 impl<E: TryCryptoRng, L> TryCryptoRng for Layered<E, L> {}
 
-/// What a layer does to the clock. By default, nothing.
+/// What a layer does to the clock and to new tasks. By default, nothing.
 pub trait Layer: Send + Sync + 'static {
+    fn spawn_task<E: Spawner, F: Future<Output: Send> + Send + 'static>(
+        &self,
+        runtime: E,
+        task: impl FnOnce(E) -> F + Send + 'static,
+    ) -> Handle<F::Output> {
+        runtime.spawn(task)
+    }
+
     fn override_time(&self) -> Option<SystemTime> {
         None
     }

@@ -29,9 +29,9 @@ impl SimulatedClocks {
         self.error_ms.store(error_ms, Ordering::Relaxed);
     }
 
-    /// Makes the stopped node's next start take the system time, as after a reboot.
-    pub fn forget_boot_time(&self) {
-        *self.saved_boot_time_us.lock() = None;
+    /// Makes the stopped node trust the current system time, as a reboot does.
+    pub fn adopt_system_time(&self) {
+        self.save_boot_time_us(self.read_clocks().boot_time_us);
     }
 }
 

@@ -1,10 +1,11 @@
 //! The disks of a simulated node.
 
-use super::MemoryLogFiles;
+use super::{DiskLatency, MemoryLogFiles};
 use crate::{
     Membership,
     log::{Bounds, JournalFiles, Log, derive_checksum_key},
 };
+use commonware_runtime::deterministic::Context;
 use shardnote_history::MemoryFiles;
 use shardnote_store::MemoryStore;
 use std::sync::{Arc, atomic::AtomicBool};
@@ -23,11 +24,12 @@ pub struct Disk {
     /// Lives beside the key, outside the data directory.
     pub log: Arc<MemoryLogFiles>,
     pub has_free_space: Arc<AtomicBool>,
+    pub latency: Arc<DiskLatency>,
 }
 
 impl Disk {
     /// Returns the disk of a node that has been initialized.
-    pub(super) fn new(membership: &Membership) -> Self {
+    pub(super) fn new(clock: Context, membership: &Membership) -> Self {
         let files = Arc::<MemoryLogFiles>::default();
         let log = Log::open(files.clone(), derive_checksum_key(membership)).unwrap();
         log.replace_votes(Bounds::new(0).into(), JournalFiles::new())
@@ -36,6 +38,7 @@ impl Disk {
             store: Arc::default(),
             history: Arc::default(),
             log: files,
+            latency: Arc::new(DiskLatency::new(clock, membership.local_peer)),
             has_free_space: Arc::new(AtomicBool::new(true)),
         }
     }

@@ -20,6 +20,7 @@ struct State {
     /// The pages that are not on the disk, by file index and page index, and whether they are dirty.
     cache: BTreeMap<(usize, usize), (Page, bool)>,
     unreadable_pages: Vec<(usize, usize)>,
+    damaged_pages: Vec<(usize, usize)>,
     /// The file index and page index of the last write's last page.
     last_page: (usize, usize),
     sync_count: u64,
@@ -44,6 +45,7 @@ impl State {
         let pages = Vec::from_iter(self.cache.extract_if(range, |_, (_, is_dirty)| *is_dirty));
         for (position, (page, _)) in pages {
             self.unreadable_pages.retain(|other| *other != position);
+            self.damaged_pages.retain(|other| *other != position);
             *self.get_disk_page(position) = page;
         }
     }
@@ -71,6 +73,11 @@ impl MemoryLogFiles {
         state.failing_sync_number = state.sync_count + success_count + 1;
     }
 
+    /// Withdraws [`Self::fail_sync_after`].
+    pub fn cancel_sync_failure(&self) {
+        self.0.lock().failing_sync_number = 0;
+    }
+
     pub fn sync_count(&self) -> u64 {
         self.0.lock().sync_count
     }
@@ -90,6 +97,12 @@ impl MemoryLogFiles {
         let offset = rng.random_range(0..(PAGE_SIZE / SECTOR_SIZE) as u8) as usize * SECTOR_SIZE;
         let mut state = self.0.lock();
         rng.fill_bytes(&mut Arc::make_mut(state.get_disk_page(position))[offset..][..SECTOR_SIZE]);
+        state.damaged_pages.push(position);
+    }
+
+    /// Whether a result of [`Self::damage_sector`] is still in the file.
+    pub fn has_damaged_sector(&self, file_index: usize) -> bool {
+        (self.0.lock().damaged_pages.iter()).any(|position| position.0 == file_index)
     }
 
     /// Makes reads of the page at `position` fail until it is overwritten.

@@ -124,7 +124,7 @@ fn three_peers_that_finalize_alone_interrupt_the_votes_of_the_others_only_once()
 fn set_boot_clock(shard: &Shard, index: u8, error_ms: i64) {
     let clocks = &shard.cluster.clocks[&get_peer(index)];
     clocks.set_error_ms(error_ms);
-    clocks.forget_boot_time();
+    clocks.adopt_system_time();
 }
 
 /// Rule LOG-6. The chain is stalled in a view in which node 0 has voted. By the clock with which that

@@ -37,7 +37,7 @@ async fn restart_stepped_nodes(network: &mut Network) {
 async fn reboot_with_error(network: &mut Network, peers: &[PeerId], error_ms: i64) {
     step_clocks(network, peers, error_ms);
     for peer in peers {
-        network.cluster.clocks[peer].forget_boot_time();
+        network.cluster.clocks[peer].adopt_system_time();
     }
     restart_nodes(network, peers).await;
 }
