@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeSet,
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, OnceLock},
 };
 
 use rand::RngExt;
@@ -34,6 +34,8 @@ pub struct Account {
     pub till_key: Option<TillKey>,
     /// The other shards on which this process has seen a note of these keys.
     pub other_shards: Mutex<BTreeSet<ShardId>>,
+    /// Caches [`Self::derive_default_address`].
+    pub default_address: OnceLock<Address>,
 }
 
 impl Account {
@@ -69,7 +71,9 @@ impl Account {
     }
 
     pub fn derive_default_address(&self) -> Address {
-        self.derive_address(self.viewing_key.derive_diversifier(0))
+        self.default_address
+            .get_or_init(|| self.derive_address(self.viewing_key.derive_diversifier(0)))
+            .clone()
     }
 
     /// Rule REQ-1: returns the address that every copy of a scan wallet gives the request `id`.

@@ -4,7 +4,10 @@ use std::{
     fs::{self, File},
     io::ErrorKind,
     path::{Path, PathBuf},
-    sync::{Mutex, MutexGuard, PoisonError},
+    sync::{
+        Mutex, MutexGuard, PoisonError,
+        atomic::{AtomicU64, Ordering},
+    },
     time::Duration,
 };
 
@@ -36,6 +39,10 @@ const BUSY_TIMEOUT: Duration = Duration::from_secs(60);
 pub struct DirectoryStorage {
     directory: PathBuf,
     connection: Mutex<Connection>,
+    /// Only its holder competes with writers for `connection`, so commits share a checkpoint.
+    checkpoint_lock: Mutex<()>,
+    /// Each successful checkpoint increments it before releasing `connection`.
+    checkpoint_count: AtomicU64,
 }
 
 struct SqliteTransaction<'a>(MutexGuard<'a, Connection>);
@@ -142,6 +149,8 @@ impl DirectoryStorage {
         Ok(Self {
             directory: directory.into(),
             connection: Mutex::new(connect().map_err(convert_error)?),
+            checkpoint_lock: Mutex::default(),
+            checkpoint_count: AtomicU64::default(),
         })
     }
 }
@@ -165,13 +174,24 @@ impl Storage for DirectoryStorage {
     }
 
     fn checkpoint_log(&self) -> Result<()> {
+        let initial_count = self.checkpoint_count.load(Ordering::SeqCst);
+        let _guard = self
+            .checkpoint_lock
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner);
+        // A checkpoint that ended after this call began includes the caller's commits.
+        if self.checkpoint_count.load(Ordering::SeqCst) != initial_count {
+            return Ok(());
+        }
         let connection = self
             .connection
             .lock()
             .unwrap_or_else(PoisonError::into_inner);
         connection
             .execute_batch("PRAGMA wal_checkpoint(PASSIVE)")
-            .map_err(convert_error)
+            .map_err(convert_error)?;
+        self.checkpoint_count.fetch_add(1, Ordering::SeqCst);
+        Ok(())
     }
 
     fn try_acquire_lease(&self, name: LeaseName) -> Result<Option<Lease>> {

@@ -317,6 +317,12 @@ async fn live_backup_and_copied_file_have_every_request() {
             .await
             .unwrap();
     }
+    // Concurrent requests share checkpoints.
+    let concurrent_requests =
+        (0..50).map(|index| shop.create_request_while_polling(build_terms(&index.to_string())));
+    futures::future::try_join_all(concurrent_requests)
+        .await
+        .unwrap();
     assert_eq!(harness.gateway.take_requests(), [""; 0]);
     fs::create_dir(harness.get_path("copy")).unwrap();
     fs::copy(
@@ -332,7 +338,7 @@ async fn live_backup_and_copied_file_have_every_request() {
     );
     for name in ["copy", "backup"] {
         let copy = harness.open_wallet(name, &[]).await;
-        assert_eq!(copy.list_requests().await.unwrap().len(), 3);
+        assert_eq!(copy.list_requests().await.unwrap().len(), 53);
     }
 }
 
