@@ -44,8 +44,10 @@ impl HostResolver {
         }
     }
 
-    /// Starts a lookup unless one is running. Waits for it only if `host` has never resolved.
-    pub async fn resolve_host(&self, host: &str) -> Vec<IpAddr> {
+    /// Starts a lookup unless one is running. Returns the last answer, which is empty at first.
+    ///
+    /// It never waits, because a node refuses a peer's connections while it is dialing that peer.
+    pub fn resolve_host(&self, host: &str) -> Vec<IpAddr> {
         let state = self
             .hosts
             .lock()
@@ -62,10 +64,7 @@ impl HostResolver {
                 finish_lookup(&state, host, Err(error));
             }
         }
-        let select_addresses = |state: &HostState| {
-            (!state.is_looking_up || !state.addresses.is_empty()).then(|| state.addresses.clone())
-        };
-        state.wait_for(select_addresses).await
+        state.update(|state| state.addresses.clone())
     }
 }
 
@@ -86,20 +85,21 @@ fn finish_lookup(state: &Watch<HostState>, host: &str, result: io::Result<Vec<Ip
 #[cfg(test)]
 mod tests {
     use super::*;
-    use futures::FutureExt;
     use std::{sync::mpsc, time::Duration};
 
     const TIMEOUT: Duration = Duration::from_secs(60);
 
     #[tokio::test]
-    async fn a_silent_name_server_costs_one_thread_and_leaves_the_last_answer() {
+    async fn a_silent_name_server_costs_one_thread_and_delays_no_dial() {
         let (query_sender, queries) = mpsc::channel();
         let resolver = HostResolver::new(Arc::new(move |_| {
             let (reply, answer) = mpsc::channel();
             query_sender.send(reply).ok();
             answer.recv().map_err(io::Error::other)
         }));
-        let resolve_now = || resolver.resolve_host("peer.invalid").now_or_never();
+        let resolve_now = || {
+            Some(resolver.resolve_host("peer.invalid")).filter(|addresses| !addresses.is_empty())
+        };
         let [first, second] = [1, 2].map(|index| vec![IpAddr::from([127, 0, 0, index])]);
         // What dials get during a lookup, and that lookup's answer.
         let rows = [

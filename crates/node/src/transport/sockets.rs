@@ -39,7 +39,7 @@ impl Layer for PeerLayer {}
 
 impl Resolver for PeerContext {
     async fn resolve(&self, host: &str) -> Result<Vec<IpAddr>, Error> {
-        Ok(self.layer.resolver.resolve_host(host).await)
+        Ok(self.layer.resolver.resolve_host(host))
     }
 }
 
