@@ -306,6 +306,9 @@ fn check_isolated_nodes(devnet: &Devnet, proxy: &Proxy) {
     wait_until(devnet, || {
         fetch_status(devnet, "--nodes")["problems"] == json!([])
     });
+    wait_until(devnet, || {
+        read_log(devnet, nodes[0])[log_size..].contains("a problem has ended code=no_quorum")
+    });
 }
 
 /// The shard's nodes start again from the genesis, while the gateways keep their archives.
