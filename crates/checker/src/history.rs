@@ -90,6 +90,8 @@ pub struct History {
     pub transfers: Vec<TransferRecord>,
     pub seals: Vec<SealRecord>,
     pub end_ms: u64,
+    /// How far a block's timestamp was ahead of the time of its observation, at most.
+    pub max_timestamp_lead_ms: u64,
     pub genesis: Arc<Genesis>,
     pub(crate) receipts_in_flight: Vec<ReceiptInFlight>,
     pub(crate) progress: ProgressLog,

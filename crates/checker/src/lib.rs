@@ -111,6 +111,7 @@ pub struct Checker {
     shards: BTreeMap<ShardId, ShardModel>,
     root: RootModel,
     progress: ProgressLog,
+    max_timestamp_lead_ms: u64,
     settlement: Settlement,
     notes: NoteTable,
     requests: HashMap<TransactionId, OpenRequest>,
@@ -179,6 +180,7 @@ impl Checker {
                 .collect(),
             root,
             progress: ProgressLog::default(),
+            max_timestamp_lead_ms: 0,
             settlement: Settlement::new(&genesis),
             notes: NoteTable::default(),
             requests: HashMap::new(),
@@ -327,6 +329,7 @@ impl Checker {
             end_ms: now_ms,
             receipts_in_flight: self.settlement.list_receipts_in_flight(),
             progress: self.progress,
+            max_timestamp_lead_ms: self.max_timestamp_lead_ms,
             health_reports: Vec::new(),
             safety_violations: self.violations,
             genesis: self.genesis,
@@ -366,6 +369,8 @@ impl Checker {
     fn apply_block(&mut self, now_ms: u64, block: CheckedBlock) {
         let header = &block.header;
         (self.progress).record_height(header.chain, header.height, now_ms);
+        let lead_ms = header.context.timestamp_ms.saturating_sub(now_ms);
+        self.max_timestamp_lead_ms = self.max_timestamp_lead_ms.max(lead_ms);
         match block.contents {
             Contents::Transactions(batch) => self.apply_shard_block(now_ms, header, batch),
             Contents::Decisions(decisions) => self.apply_root_block(now_ms, header, decisions),

@@ -19,6 +19,7 @@ mod wallets;
 use std::{
     collections::BTreeMap,
     fs,
+    num::NonZeroU32,
     path::{Path, PathBuf},
 };
 
@@ -29,9 +30,13 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use shardnote_checker::HealthReport;
 use shardnote_command::{
-    block_on, cancel_on_signal, files::write_toml, get_core_count, output::print_progress,
+    block_on, cancel_on_signal,
+    files::{edit_toml, write_toml},
+    get_core_count,
+    output::print_progress,
 };
 use shardnote_devnet::{Devnet, Process};
+use shardnote_gateway::GatewayConfig;
 use shardnote_load::{
     LoadOptions, LoadResult, LoadRun, Measurement,
     network::{
@@ -40,6 +45,7 @@ use shardnote_load::{
     },
     workload::{SyntheticTraffic, Traffic},
 };
+use shardnote_node::NodeConfig;
 
 use self::{
     actions::Testbed,
@@ -67,6 +73,8 @@ const DEFAULT_SECONDS: u64 = 60;
 const TRAILING_EPOCH_COUNT: f64 = 15.0;
 /// A fault without a duration outlasts the traffic by this long, so the last transfers meet it.
 const SETTLEMENT_EPOCH_COUNT: u64 = 3;
+/// Small, so that ranges of the history are completed and rewritten during the faults.
+const RANGE_HEIGHT_COUNT: Option<NonZeroU32> = NonZeroU32::new(128);
 const DRAIN_TIMEOUT_EPOCH_COUNT: u64 = 40;
 
 /// The arguments of `shardnote-bench faults`.
@@ -146,6 +154,7 @@ impl FaultsCommand {
         generate_benchmark_network(directory, &settings, None)?;
         let mut devnet = open_devnet(directory)?;
         devnet.reserve_ports()?;
+        shorten_history_ranges(&devnet)?;
         let epoch_seconds = devnet.epoch().as_secs_f64();
         let shim = Shim::compile();
         let default_seconds = schedule.as_ref().map_or(DEFAULT_SECONDS, |schedule| {
@@ -288,6 +297,12 @@ impl FaultRun {
             result.history.add_health_report(report);
         }
         violations.extend(list_violations(&result.history, &downtimes, gateway_count));
+        let is_followed_step =
+            |event: &FaultEvent| event.kind == FaultKind::SkewClock && !event.downtimes.is_empty();
+        let lead_ms = result.history.max_timestamp_lead_ms;
+        if lead_ms > genesis.timing.epoch_ms && !events.iter().any(is_followed_step) {
+            violations.push(format!("timestamp: a block was lead_ms={lead_ms} ahead, although every clock step was brief"));
+        }
         let mut counts_by_kind = BTreeMap::<_, u64>::new();
         for event in events {
             *counts_by_kind.entry(event.kind).or_default() += 1;
@@ -303,6 +318,7 @@ impl FaultRun {
         report["fault_count"] = events.len().into();
         report["fault_counts"] = json!(counts_by_kind);
         report["faults"] = json!(events);
+        report["max_timestamp_lead_ms"] = lead_ms.into();
         report["health"] = health_counts;
         report["start_ms"] = result.start_ms.into();
         report["outages"] = outages.collect();
@@ -318,6 +334,22 @@ struct AuditResult {
     transaction_count: u64,
     violations: Vec<String>,
     stale_chains: Vec<String>,
+}
+
+fn shorten_history_ranges(devnet: &Devnet) -> Result<()> {
+    for process in devnet.list_processes() {
+        let path = process.get_config_path(devnet.directory());
+        if process.is_gateway() {
+            edit_toml(&path, |config: &mut GatewayConfig| {
+                config.range_height_count = RANGE_HEIGHT_COUNT
+            })?;
+        } else {
+            edit_toml(&path, |config: &mut NodeConfig| {
+                config.range_height_count = RANGE_HEIGHT_COUNT
+            })?;
+        }
+    }
+    Ok(())
 }
 
 /// Returns a violation if the log of `process` shows a panic, or a restart by its supervisor.
