@@ -59,6 +59,34 @@ fn list_process_ids(replica: &Replica, now: SystemTime) -> [u64; COMMITTEE_SIZE]
     ids
 }
 
+/// For each seat, two conflicting process ids, and how many consecutive statuses of one peer have
+/// shown them. Restarts in a row cause conflicts of different seats or ids.
+#[derive(Default)]
+struct ConflictCounter([((u64, u64), u32); COMMITTEE_SIZE]);
+
+impl ConflictCounter {
+    /// Returns the seats whose conflict must be logged now.
+    fn record_status(
+        &mut self,
+        own_ids: [u64; COMMITTEE_SIZE],
+        peer_ids: [u64; COMMITTEE_SIZE],
+    ) -> Vec<usize> {
+        let is_due = |&index: &usize| {
+            let (own_id, peer_id) = (own_ids[index], peer_ids[index]);
+            let ids = (own_id.min(peer_id), own_id.max(peer_id));
+            let (previous_ids, previous_count) = self.0[index];
+            let count = if ids == previous_ids {
+                previous_count % CONFLICT_STATUS_COUNT + 1
+            } else {
+                1
+            };
+            self.0[index] = (ids, count);
+            ids.0 != 0 && ids.0 != ids.1 && count == CONFLICT_STATUS_COUNT
+        };
+        (0..COMMITTEE_SIZE).filter(is_due).collect()
+    }
+}
+
 /// Answers `requester`, which has verified a certificate of `known_height`.
 pub(super) fn answer_status(
     replica: &Replica,
@@ -91,16 +119,11 @@ impl<E: Runtime> Recovery<E> {
     /// Polls every peer once in each epoch, in every phase.
     pub(super) async fn poll_continuously(&self) -> Result<Infallible, NodeError> {
         let poll_peer = async |&peer: &PeerId| -> Result<Infallible, NodeError> {
-            let mut conflict_count = 0;
+            let mut conflicts = ConflictCounter::default();
             loop {
                 let status = self.poll_peer(peer).await?;
                 let own_ids = list_process_ids(&self.replica, self.context.current());
-                let seat_index = (own_ids.into_iter().zip(status.process_ids))
-                    .position(|(own_id, id)| own_id != 0 && id != 0 && own_id != id);
-                conflict_count = seat_index.map_or(0, |_| conflict_count + 1);
-                if let Some(index) =
-                    seat_index.filter(|_| conflict_count % CONFLICT_STATUS_COUNT == 0)
-                {
+                for index in conflicts.record_status(own_ids, status.process_ids) {
                     let node = PeerId {
                         index: index as u8,
                         ..peer
@@ -195,5 +218,38 @@ impl<E: Runtime> Recovery<E> {
             self.rejoin_bound.lock().add_own_vote(vote.view);
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_lasting_conflict_of_the_same_two_processes_is_logged() {
+        // From the number of the poll: the seat, and its process id here and at the peer.
+        type Conflict = fn(u64) -> (u64, u64, u64);
+        let rows: [(_, Conflict, &[usize]); _] = [
+            ("a key runs twice", |_| (3, 1, 2), &[3, 3]),
+            (
+                "the connections swap",
+                |poll| (3, 1 + poll % 2, 2 - poll % 2),
+                &[3, 3],
+            ),
+            ("a rolling restart", |poll| (poll, 1, 2), &[]),
+            ("a restart loop", |poll| (3, poll + 1, poll + 2), &[]),
+            ("a stopped node", |_| (3, 0, 2), &[]),
+        ];
+        for (name, get_conflict, expected) in rows {
+            let mut conflicts = ConflictCounter::default();
+            let seats = (0..10)
+                .map(get_conflict)
+                .flat_map(|(seat, own_id, peer_id)| {
+                    let (mut own_ids, mut peer_ids) = ([1; COMMITTEE_SIZE], [1; COMMITTEE_SIZE]);
+                    (own_ids[seat as usize], peer_ids[seat as usize]) = (own_id, peer_id);
+                    conflicts.record_status(own_ids, peer_ids)
+                });
+            assert_eq!(seats.collect::<Vec<_>>(), expected, "{name}");
+        }
     }
 }
