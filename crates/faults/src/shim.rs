@@ -141,7 +141,6 @@ mod tests {
         for (field, value, script, counter) in [
             (ClockOffsetMs, -year_ms, &*check_date, SkewedReadCount),
             (IsDiskFull, 1, check_writes, FullDiskCount),
-            (SyncDelayMs, 1, "sync .", SlowSyncCount),
             (LogSyncCountdown, 2, check_one_sync, FailedSyncCount),
             (StoreSyncCountdown, -1, check_all_syncs, FailedSyncCount),
         ] {
@@ -155,5 +154,15 @@ mod tests {
                 assert_eq!(shim.read_field("test", counter).unwrap() > 0, is_set);
             }
         }
+
+        let environment = shim.create_environment("test", &directory).unwrap();
+        shim.set_field("test", SyncDelayMs, 200).unwrap();
+        let start_time = std::time::Instant::now();
+        let status = Command::new("sync")
+            .arg(&directory)
+            .envs(environment)
+            .status();
+        assert!(status.unwrap().success() && start_time.elapsed().as_millis() >= 200);
+        assert_eq!(shim.read_field("test", SlowSyncCount).unwrap(), 1);
     }
 }
