@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use shardnote_command::get_unix_time_ms;
+use shardnote_command::{block_on, get_unix_time_ms};
 use shardnote_devnet::{Devnet, Process};
 use shardnote_faults::{Field, LinkEffect, Proxy, Shim};
 use shardnote_protocol::network::Network;
@@ -43,6 +43,9 @@ impl MockedDevnet {
             shim.set_field(&process.name, Field::IsDnsSilent, 1)
                 .unwrap();
             devnet.start_process(process).unwrap();
+        }
+        for process in &running {
+            block_on(devnet.wait_until_answering(process)).unwrap();
         }
         let payer_address = test.create_wallet("payer", 0);
         let payee_address = test.create_wallet("payee", 1);
