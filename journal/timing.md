@@ -54,9 +54,9 @@ the kernel's boot id, because a restart during the step would otherwise let it t
 | **Let the timestamp go back by 20 epochs or more** | Chosen |
 
 The price is that timestamps are no longer ordered by height. Wallets release the notes of an expired transaction, so an anchor must never
-become valid again: a correction deletes all of them. A Byzantine leader must not be able to cause that. The threshold is therefore above
-the largest lag (18 s) and lead that voters accept, which a test checks. Looking up the parent before the vote would allow a lower
-threshold, but would delay votes on a withheld parent.
+become valid again: a correction deletes all of them. A Byzantine leader must not be able to cause that. The threshold was first 20 s, above
+the largest lag (18 s) and lead that voters accept. The simulation then stalled a chain for 15 s. It is now 4 s, and the lag backs off
+only if the voter has executed the parent and sees that the block is no correction. So no vote waits on a withheld parent.
 
 ## Repeated proposals
 

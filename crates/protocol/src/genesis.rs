@@ -198,7 +198,7 @@ impl Timing {
 
     /// Rule BLOCK-2: returns the least distance by which a timestamp may go back.
     pub fn min_correction_ms(&self) -> u64 {
-        self.epoch_ms.saturating_mul(20)
+        self.epoch_ms.saturating_mul(4)
     }
 
     /// Rule ANCHOR-2: tells whether neither `block` nor any descendant accepts the anchor of `anchor`.

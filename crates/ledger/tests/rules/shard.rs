@@ -235,7 +235,7 @@ fn the_header_commits_to_every_entry() {
 /// BLOCK-2 and ANCHOR-2.
 #[test]
 fn a_correction_expires_every_anchor_for_good() {
-    for error_ms in [20_000, 60_000, 365 * 86_400_000] {
+    for error_ms in [4000, 60_000, 365 * 86_400_000] {
         let mut ledger = create_ledger();
         let correct_ms = ledger.now_ms + 1000;
         let mut transactions = vec![Arc::new(build_payment(&ledger, SHARD, 1))];
@@ -252,7 +252,7 @@ fn a_correction_expires_every_anchor_for_good() {
             };
             BlockBuilder::new(genesis, &chain.state, &chain.entries, context)?.finish()
         };
-        assert_breaks_rule(build_at(correct_ms + error_ms - 19_999), "BLOCK-2");
+        assert_breaks_rule(build_at(correct_ms + error_ms - 3999), "BLOCK-2");
         assert_breaks_rule(build_at(genesis.timestamp_ms), "BLOCK-2");
         let correction = build_at(correct_ms).unwrap();
         ledger.finalize_block(correction);

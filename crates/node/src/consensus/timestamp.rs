@@ -6,7 +6,7 @@
 //! however late they are. Checks against local knowledge therefore belong before the notarize vote. A
 //! notarized block has passed them on at least four honest nodes.
 
-use super::{Digest, MarshalMailbox, ViewContext};
+use super::{Digest, MarshalMailbox, ViewContext, pending::PendingBlocks};
 use crate::{
     replica::Replica,
     runtime::{Runtime, get_time_ms},
@@ -23,6 +23,7 @@ pub(super) struct TimestampCheck<E, A> {
     pub automaton: A,
     pub marshal: MarshalMailbox,
     pub replica: Arc<Replica>,
+    pub pending: Arc<PendingBlocks>,
 }
 
 impl<E, A: Clone> Clone for TimestampCheck<E, A> {
@@ -32,6 +33,7 @@ impl<E, A: Clone> Clone for TimestampCheck<E, A> {
             automaton: self.automaton.clone(),
             marshal: self.marshal.clone(),
             replica: self.replica.clone(),
+            pending: self.pending.clone(),
         }
     }
 }
@@ -52,6 +54,7 @@ impl<E: Runtime, A: Automaton<Context = ViewContext, Digest = Digest>> Automaton
         let verdict = self.automaton.verify(view, digest).await;
         let (mut sender, receiver) = oneshot::channel();
         let (replica, timeouts) = (self.replica.clone(), self.replica.timeouts());
+        let pending = self.pending.clone();
         let context = self.context.child("timestamp_check");
         context.spawn(move |context| async move {
             let results = select! {
@@ -64,7 +67,11 @@ impl<E: Runtime, A: Automaton<Context = ViewContext, Digest = Digest>> Automaton
             let block = &block.inner().block;
 let proposed = block.header.context;
             let now_ms = get_time_ms(&context);
-            let is_current = timeouts.is_timestamp_current(proposed.timestamp_ms, now_ms);
+            let parent = pending.find_branch(replica.chain.head(), block.header.parent);
+            let parent_ms = parent.map(|branch| branch.state().header.context.timestamp_ms);
+            let follows_parent = parent_ms.is_some_and(|time_ms| time_ms < proposed.timestamp_ms);
+            let is_current =
+                timeouts.is_timestamp_current(proposed.timestamp_ms, now_ms, follows_parent);
             if !is_current {
                 tracing::warn!(
                     proposed.timestamp_ms,

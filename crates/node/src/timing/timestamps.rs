@@ -5,11 +5,18 @@ use shardnote_protocol::genesis::Genesis;
 use std::time::Duration;
 
 impl Timeouts {
-    /// Tells whether a voter accepts `timestamp_ms`.
-    pub(crate) fn is_timestamp_current(&self, timestamp_ms: u64, now_ms: u64) -> bool {
+    /// Tells whether a voter accepts `timestamp_ms`. The allowed lag backs off only if `follows_parent`,
+    /// that is, if the timestamp is known to be no correction.
+    pub(crate) fn is_timestamp_current(
+        &self,
+        timestamp_ms: u64,
+        now_ms: u64,
+        follows_parent: bool,
+    ) -> bool {
         let bound = match timestamp_ms > now_ms {
             true => self.max_timestamp_lead,
-            false => self.max_timestamp_lag,
+            false if follows_parent => self.max_timestamp_lag,
+            false => self.max_correction_lag,
         };
         Duration::from_millis(timestamp_ms.abs_diff(now_ms)) <= bound
     }
@@ -25,7 +32,11 @@ impl Timeouts {
             .into_iter()
             .find(|&timestamp_ms| {
                 genesis.allows_timestamp(parent_timestamp_ms, timestamp_ms)
-                    && self.is_timestamp_current(timestamp_ms, now_ms)
+                    && self.is_timestamp_current(
+                        timestamp_ms,
+                        now_ms,
+                        timestamp_ms > parent_timestamp_ms,
+                    )
             })
     }
 
@@ -56,7 +67,7 @@ mod tests {
         for (backoff_ms, timestamp_ms, expected) in rows {
             let timeouts =
                 Timeouts::with_backoff(1000, Duration::from_millis(backoff_ms), Duration::ZERO);
-            let is_current = timeouts.is_timestamp_current(timestamp_ms, 10_000);
+            let is_current = timeouts.is_timestamp_current(timestamp_ms, 10_000, true);
             assert_eq!(is_current, expected, "timestamp_ms={timestamp_ms}");
         }
     }
@@ -82,9 +93,9 @@ mod tests {
             (900, 1000, Some(1000)),
             (1499, 1000, Some(1500)),
             (1500, 1000, None),
-            (20_999, 1000, None),
-            (21_000, 1000, Some(1000)),
-            (21_000, 0, None),
+            (4999, 1000, None),
+            (5000, 1000, Some(1000)),
+            (5000, 0, None),
         ];
         for (parent_ms, now_ms, expected_ms) in rows {
             let chosen = Timeouts::new(1000).choose_timestamp(
@@ -105,7 +116,12 @@ mod tests {
     fn voters_with_correct_clocks_accept_no_correction_at_any_backoff() {
         let timeouts =
             Timeouts::with_backoff(1000, Timeouts::new(1000).max_backoff, Duration::ZERO);
-        let correction = Duration::from_millis(Timing::from_epoch_ms(1000).min_correction_ms());
-        assert!(timeouts.max_timestamp_lag + 2 * timeouts.max_timestamp_lead < correction);
+        // The parent has the greatest lead, on clocks that are as far ahead again.
+        let (now_ms, parent_ms) = (
+            100_000,
+            100_000 + 2 * timeouts.max_timestamp_lead.as_millis() as u64,
+        );
+        let timestamp_ms = parent_ms - Timing::from_epoch_ms(1000).min_correction_ms();
+        assert!(!timeouts.is_timestamp_current(timestamp_ms, now_ms, false));
     }
 }
