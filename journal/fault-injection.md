@@ -5,7 +5,7 @@ The shipped binary may hold no fault hook, and the runs must work in CI, where t
 | Fault | Considered | Chosen |
 |---|---|---|
 | Partition | Network namespaces with a packet filter need root, and a one-way packet loss soon stops TCP in both directions | A loopback proxy with one listener for each pair of neighbors (1,830 for 70 nodes). It holds one direction's bytes while the other flows |
-| Clock skew | libfaketime is one more installation; time namespaces do not shift the wall clock | A preloaded library of about 100 lines, compiled at run time |
+| Clock skew | libfaketime is one more installation; time namespaces do not shift the wall clock | A preloaded library of about 170 lines, compiled at run time |
 | Full disk | A small tmpfs needs root and makes syncs free; `RLIMIT_FSIZE` gives EFBIG and leaves `statvfs` unchanged | The same library: `statvfs` reports no space and writes fail with ENOSPC |
 
 Only the chosen options were built. None drops unsynced writes; the simulation covers that.
@@ -45,4 +45,50 @@ violation. In the 240 s run below, all chains together had 9 outages.
 A second model reviewed a231a3d, which delays a fault whose targets are all held, by reading, and accepts it. It changes no
 assertion and injects faults that were dropped before; a poll that finds no target holds no process, and the wait ends with the
 traffic. It has two limits. A delayed fault can overlap later ones, so a committee may have fewer than 7 untouched nodes where the
-schedule left 7. A fault whose targets are held until the end is still dropped, which the test's count of kinds reports.
+schedule left 7. A fault whose targets are held until the end was still dropped; it is now an `injection` violation.
+
+## Faults of whole committees
+
+The runs above passed while scripts that damaged all 10 nodes lost history and halted chains. The runs never gave a whole committee
+a disk or clock fault, `durability` read only the last block, and nothing read a probe. So they gained 7 kinds and 2 properties.
+
+| Question | Options | Chosen |
+|---|---|---|
+| Capping a connection | `SO_MAX_PACING_RATE` from the library applies to every socket from its creation | The proxy, which knows both ends and can start and stop. It also replaced a test's second proxy |
+| Silent name servers | A mock server needs its own `resolv.conf`, and so privileges | The library answers `getaddrinfo` itself. It replaced three other preloaded libraries of the tests |
+| Proof of injection | Log lines tie the tool to the product's wording | Counters in the library and the proxy. A fault lasts until they move |
+| What excuses a chain | One set of outages for all properties would excuse a halt on slow links | Slowness and isolation excuse only the deadline, not `liveness` |
+
+Each run had 2 shards, 1 zone and 4 gateways on tmpfs. The load's proofs were simulated and the wallets' real. Other work kept the load
+average of the 32 cores between 120 and 490, hence the long epochs and low rates. A rolling wipe of 10 nodes counts as one fault.
+
+| Build | Run | Epoch | Rate | Faults | Transfers | Violations |
+|---|---|---|---|---|---|---|
+| Before 3c0801e | `every-kind.toml` | 2.5 s | 20/s | 18 | 1,300 | 0 |
+| The same | `committees.toml`, twice | 1.5 s | 150/s | 14 | 27,000 | Only those of mistakes 1 and 2 below |
+| The same | `--seed 1 --seconds 300` | 1.5 s | 100/s | 176 | 30,000 | 3 late transfers, at most 4,753 of 4,500 ms |
+| Before 924af20, with the fixes | `--seed 2 --seconds 600` | 2.5 s | 60/s | 199 | 36,000 | 0 |
+| The same | `committees.toml` | 1.5 s | 60/s | 14 | 10,800 | 0 |
+
+The 3 transfers were late at a load average above 400. Overload is a guess; that seed was not repeated. In the last two runs, members
+restored their wallets 56 times, and 602 of 16,437 health reports were alarms. After bit flips on all 40 nodes, the last one voted again
+5.7 s after the restart.
+
+No check found the three faults of the product. They came from reading the logs of these runs:
+
+1. **Silent lookups isolated a node that every peer could reach.** After its connections were reset, it had no peer for about 20 s. A dial
+   waited for the first lookup of its host, and Commonware refuses a peer's connection while it dials that peer. Now a dial never waits for
+   a lookup. In `committees.toml` the reset node reported `no_quorum` before the change, and not after it.
+2. **A rolling restart logged "one key runs twice".** Conflicts were counted for each witness, so brief conflicts of five different seats
+   added up. They are now counted for each seat and pair of processes.
+3. **The end of a health problem was never logged,** because the default filter dropped that line.
+
+One behavior remains. A node whose newest block is old follows a step back towards that block at once (rule TIME-3); it was seen with
+450 ms. The node cannot tell this from the correction of a clock that had stopped its chain.
+
+The tool's own mistakes:
+
+1. `fail_sync` waited until every target had failed a sync. Nine had, so the chain stopped and the tenth never synced. The fault now ends
+   for each target separately. The shard did recover 5 s after those 197 s of EIO.
+2. Newer blocks of a replica were dated to the end of the run, which looked like a stall with false health. They are now dropped.
+3. Three runs were discarded, because `cargo test --test faults` had rebuilt `shardnote-bench` but not `shardnote`.
