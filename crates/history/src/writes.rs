@@ -7,6 +7,8 @@ use std::ops::Range;
 use shardnote_protocol::block::Block;
 use shardnote_protocol::certificate::{Certificate, CertificateError, Certified, Segment};
 use shardnote_protocol::committee_tracker::CommitteeTracker;
+use shardnote_protocol::header::Header;
+use shardnote_protocol::pruning::compute_active_age_ms;
 use shardnote_store::StoreError;
 
 use crate::catalog::{Location, list_spans};
@@ -55,6 +57,8 @@ pub enum InsertError {
     },
     #[error("the block at height={height} is pruned, and keep_whole_blocks=true")]
     Pruned { height: u64 },
+    #[error("the block at height={height} is pruned, but a shard may still need its outputs")]
+    MissingOutputs { height: u64 },
     /// The only cause that is not the source's fault.
     #[error(transparent)]
     Store(#[from] StoreError),
@@ -129,9 +133,12 @@ impl History {
             return Err(InsertError::WrongHeights { heights, requested });
         }
         // Rule PRUNE-2: a clock that is ahead must not make a young block look old.
-        let head_ms = (lock(&self.catalog).head.as_ref()).map(|head| head.context.timestamp_ms);
-        let now_ms = now_ms.min(head_ms.unwrap_or(0));
+        let head = lock(&self.catalog).head.clone();
+        let now_ms = now_ms.min(head.as_ref().map_or(0, |head| head.context.timestamp_ms));
         let segments = self.verify_segments(segments, committees, heights.start, now_ms)?;
+        if let Some(head) = &head {
+            self.check_outputs(&segments, head)?;
+        }
         self.check_links(&segments)?;
         let segments = drop_repeated_headers(segments);
         let locations = self.write_frames(&mut lock(&self.logs), &segments)?;
@@ -164,6 +171,22 @@ impl History {
         };
         let result = sync_files().map_err(convert_error);
         result.inspect_err(|error| lock(&self.logs).sync_failure = Some(error.clone()))
+    }
+
+    /// Rule PRUNE-2: a zone block with batches may be pruned only if `head` shows that their shards
+    /// have minted for `min_active_epoch_count` epochs since.
+    fn check_outputs(&self, segments: &[Segment<Block>], head: &Header) -> Result<(), InsertError> {
+        let min_age_ms = self.options.min_active_epoch_count * self.genesis.timing.epoch_ms;
+        for Block { header, body } in list_blocks(segments) {
+            if body.is_pruned()
+                && (header.zone_summary()).is_some_and(|summary| !summary.batches.is_empty())
+                && compute_active_age_ms(header, header, head) < min_age_ms
+            {
+                let height = header.height;
+                return Err(InsertError::MissingOutputs { height });
+            }
+        }
+        Ok(())
     }
 
     /// Rule CERT-4: the stored block after `segments` must be the child of their last one. Whoever has

@@ -1,6 +1,8 @@
 //! The rewrite of old ranges (rules PRUNE-1 and PRUNE-2).
 
+use shardnote_history::InsertError;
 use shardnote_ledger::testing::TestLedger;
+use shardnote_protocol::block::Block;
 use shardnote_protocol::certificate::Linked;
 use shardnote_protocol::chain::{ChainId, ShardId};
 use shardnote_protocol::compact::CompactBlock;
@@ -91,6 +93,22 @@ fn a_zone_keeps_the_outputs_of_a_shard_that_is_cut_off() {
         let copy = TestHistory::from_ledger(&ledger, ZONE);
         copy.rewrite_ranges(ledger.now_ms).unwrap();
         assert_eq!(copy.list_extensions(), [expected, "log"]);
+
+        // A backfill source sends the first 10 blocks pruned, and then another sends them whole.
+        let copy = TestHistory::new(&ledger.network.genesis, ZONE);
+        let blocks = &ledger.chains[&ZONE].blocks;
+        copy.append_blocks(&ledger, 11..blocks.len());
+        let insert_blocks = |blocks: &[Block]| {
+            let frame = vec![ledger.network.certify_blocks(blocks[1..11].to_vec())];
+            (copy.history).insert_frame(1..11, frame, &copy.committees, ledger.now_ms)
+        };
+        let mut result = insert_blocks(&ledger.prune_chain(ZONE));
+        if cut_off_chain == SHARD {
+            let is_refused = matches!(result, Err(InsertError::MissingOutputs { .. }));
+            assert!(is_refused, "result={result:?}");
+            result = insert_blocks(blocks);
+        }
+        assert_eq!(result, Ok(10));
     }
 }
 
