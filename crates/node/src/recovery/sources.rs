@@ -3,35 +3,52 @@
 use crate::membership::PeerId;
 use commonware_utils::sync::Mutex;
 use shardnote_protocol::genesis::WEAK_QUORUM_SIZE;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// About 4 MB/s. A source that only just meets it sends 31 million entries in 5 minutes.
 const MIN_SNAPSHOT_ENTRIES_PER_SECOND: u64 = 100_000;
 
 /// The failed snapshot downloads since the last successful one.
 #[derive(Default)]
-pub(super) struct SnapshotSources(Mutex<BTreeMap<PeerId, u32>>);
+pub(super) struct SnapshotSources {
+    failure_counts: Mutex<BTreeMap<PeerId, u32>>,
+    /// The sources whose snapshot had too many changes to stage.
+    overflowed_sources: Mutex<BTreeSet<PeerId>>,
+}
 
 impl SnapshotSources {
     /// Returns the candidate with the fewest failures.
     pub fn select_source(&self, candidates: &[PeerId]) -> Option<PeerId> {
-        let failure_counts = self.0.lock();
+        let failure_counts = self.failure_counts.lock();
         (candidates.iter().copied()).min_by_key(|peer| failure_counts.get(peer).copied())
     }
 
     /// Returns the entries per second that a source must average. Of 4 failed sources one is honest,
     /// and the local link may be the cause, so every 4 failures halve the rate.
     pub fn min_rate(&self) -> u64 {
-        let failure_count: u32 = self.0.lock().values().sum();
+        let failure_count: u32 = self.failure_counts.lock().values().sum();
         let halving_count = failure_count / WEAK_QUORUM_SIZE as u32;
         let rate = MIN_SNAPSHOT_ENTRIES_PER_SECOND.checked_shr(halving_count);
         rate.unwrap_or(0).max(1)
     }
 
+    /// Returns false once the snapshots of 4 sources, or of all `candidates`, had too many changes to stage.
+    pub fn may_stage(&self, candidates: &[PeerId]) -> bool {
+        let sources = self.overflowed_sources.lock();
+        sources.len() < WEAK_QUORUM_SIZE && candidates.iter().any(|peer| !sources.contains(peer))
+    }
+
+    pub fn record_overflow(&self, peer: PeerId) {
+        self.overflowed_sources.lock().insert(peer);
+    }
+
     pub fn record_result(&self, peer: PeerId, is_installed: bool) {
-        let mut failure_counts = self.0.lock();
+        let mut failure_counts = self.failure_counts.lock();
         match is_installed {
-            true => failure_counts.clear(),
+            true => {
+                failure_counts.clear();
+                self.overflowed_sources.lock().clear();
+            }
             false => *failure_counts.entry(peer).or_default() += 1,
         }
     }
@@ -45,6 +62,23 @@ mod tests {
     fn list_peers() -> [PeerId; 4] {
         let chain = ChainId::Root;
         [0, 1, 2, 3].map(|index| PeerId { chain, index })
+    }
+
+    #[test]
+    fn staging_ends_only_after_overflows_of_four_sources_or_all_candidates() {
+        let (peers, sources) = (list_peers(), SnapshotSources::default());
+        for peer in peers {
+            assert!(sources.may_stage(&peers));
+            sources.record_overflow(peer);
+            sources.record_overflow(peer);
+            assert!(!sources.may_stage(&[peer]));
+        }
+        assert!(!sources.may_stage(&[PeerId {
+            index: 4,
+            ..peers[0]
+        }]));
+        sources.record_result(peers[0], true);
+        assert!(sources.may_stage(&peers));
     }
 
     #[test]

@@ -43,7 +43,7 @@ fn catches_up_after_short_and_long_partitions() {
     });
 }
 
-/// Rule BLOCK-4. Three peers alter one byte of everything large that they serve.
+/// Rules BLOCK-4 and STATE-3. Three peers alter one byte of everything large that they serve.
 #[test]
 fn installs_only_a_valid_snapshot_and_then_backfills_the_history() {
     run_shard(19, async |shard| {
@@ -74,7 +74,10 @@ fn installs_only_a_valid_snapshot_and_then_backfills_the_history() {
         shard.start_nodes([NODE]).await;
         let chain = shard.get_chain(NODE);
         let stale_height = shard.get_height(NODE);
-        let is_installed = |shard: &Shard| shard.get_height(NODE) > stale_height;
+        let is_installed = |shard: &Shard| {
+            assert_entries_match_head(shard, NODE);
+            shard.get_height(NODE) > stale_height
+        };
         shard.run_load_until("installed", is_installed).await;
         assert!(altered_count.load(Ordering::Relaxed) >= 3);
         assert!(shard.get_height(NODE) > stale_height + 256);
