@@ -1,8 +1,10 @@
 //! The status poll with lying peers and slow links.
 
 use crate::support::{Shard, get_peer, run_shard};
+use borsh::BorshDeserialize;
 use commonware_p2p::simulated::Link;
-use shardnote_node::{ChannelId, NodeInputs, testing::DEFAULT_LINK};
+use shardnote_node::{ChannelId, NodeInputs, Phase, testing::DEFAULT_LINK};
+use shardnote_protocol::certificate::HeaderProof;
 use std::{
     ops::Range,
     sync::{
@@ -66,6 +68,44 @@ fn false_heights_make_a_node_neither_ready_early_nor_wait() {
             assert!(lie_count.load(Ordering::Relaxed) > 0);
         });
     }
+}
+
+/// Rule LOG-6. Node 0 has lost its log, and three peers inflate their last views. While it reaches only
+/// 6 peers, it cannot distinguish their blocks from old ones that are dated in the future.
+#[test]
+fn a_recent_timestamp_ends_a_rejoin_only_after_seven_peers_have_reported() {
+    run_shard(75, async |shard| {
+        let peer = get_peer(0);
+        shard.run_load(500).await;
+        shard.crash_nodes(0..4).await;
+        let lie_count = start_liars(shard, 1..4, |response| {
+            if response[0] == STATUS_TAG {
+                // The tag and the height precede the head, and the optional last view follows it.
+                let mut suffix = &response[9..];
+                Option::<HeaderProof>::deserialize(&mut suffix).unwrap();
+                let offset = response.len() - suffix.len();
+                assert_eq!(response[offset], 1);
+                response[offset + 1..offset + 9].fill(u8::MAX);
+            }
+            true
+        })
+        .await;
+        shard.cluster.disks.get_mut(&peer).unwrap().log = Arc::default();
+        for other in (7..10).map(get_peer) {
+            shard.cluster.set_link(other, peer, None).await;
+        }
+        shard.start_nodes([0]).await;
+        shard.sleep_ms(5000).await;
+        let get_timestamp_ms = || shard.get_chain(0).head().state.header.context.timestamp_ms;
+        let first_timestamp_ms = get_timestamp_ms();
+        shard.sleep_ms(70_000).await;
+        assert!(get_timestamp_ms() > first_timestamp_ms + 65_000);
+        assert_eq!(shard.get_chain(0).phase(), Phase::Rejoining);
+
+        shard.cluster.set_all_links(peer, Some(DEFAULT_LINK)).await;
+        shard.assert_node_votes(0).await;
+        assert!(lie_count.load(Ordering::Relaxed) > 0);
+    });
 }
 
 /// Nodes 0 to 2 keep their unsynced blocks in a power loss, show the certificate and serve nothing.
