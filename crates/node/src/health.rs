@@ -60,7 +60,7 @@ impl HealthMonitor {
         let coverage = self.chain.history().coverage();
         assess_node(NodeObservation {
             time: ObservationTime { now_ms, epoch_ms },
-            phase: match self.chain.phase() {
+            phase: match self.chain.reported_phase() {
                 Phase::Voting => NodePhase::Voting,
                 Phase::CatchingUp => NodePhase::CatchingUp,
                 Phase::Rejoining => NodePhase::Rejoining,

@@ -99,6 +99,7 @@ pub fn start_node<E: Runtime, S, F: Display>(
         inputs.store.clone(),
         inputs.history,
         is_new_node,
+        log.read_votes(|votes| votes.last_finalize_view()),
     )?;
     compare_log_with_store(&log, &*inputs.store, &membership)?;
     restore_history(&log, &chain)?;

@@ -138,6 +138,7 @@ pub fn load_checkpoint(config: &NodeConfig) -> Result<(), NodeError> {
             store,
             open_history(config, &membership)?,
             true,
+            0,
         )?;
     }
     Ok(())

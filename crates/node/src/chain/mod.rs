@@ -66,6 +66,8 @@ struct Shared {
     doubts: Watch<Doubts>,
     phase: Watch<Phase>,
     view: AtomicU64,
+    /// The node answers clients only from a head of at least this view.
+    min_served_view: u64,
     failure: Arc<Failure>,
 }
 
@@ -80,6 +82,7 @@ impl FinalizedChain {
         store: Arc<dyn Store>,
         history: Arc<History>,
         is_new_node: bool,
+        min_served_view: u64,
     ) -> Result<Self, NodeError> {
         let owner = (*genesis.id(), chain);
         let ExecutedBlock {
@@ -135,6 +138,7 @@ impl FinalizedChain {
             }),
             phase: Watch::new(Phase::CatchingUp),
             view: AtomicU64::new(0),
+            min_served_view,
             store,
             failure,
         })))
@@ -165,9 +169,19 @@ impl FinalizedChain {
         self.0.view.fetch_max(view, Ordering::Relaxed);
     }
 
+    /// Rule LOG-5: the phase that clients see. A restarted node votes at once, but counts as catching up
+    /// until its head has reached the view of its last finalize vote.
+    pub(crate) fn reported_phase(&self) -> Phase {
+        let head_view = self.0.head.read(|head| head.state.header.context.view);
+        match self.phase() {
+            Phase::Voting if head_view < self.0.min_served_view => Phase::CatchingUp,
+            phase => phase,
+        }
+    }
+
     /// Whether the node may answer clients.
     pub fn is_caught_up(&self) -> bool {
-        self.phase() == Phase::Voting
+        self.reported_phase() == Phase::Voting
     }
 
     pub(crate) fn genesis_block(&self) -> Arc<Block> {
@@ -178,6 +192,11 @@ impl FinalizedChain {
         let height = self.head().height();
         tracing::info!(?phase, height, "entered a phase");
         self.0.phase.update(|current| *current = phase);
+    }
+
+    /// For reads only. Writes go through [`Self::write_chain`].
+    pub(crate) fn store(&self) -> &dyn Store {
+        &*self.0.store
     }
 
     pub(crate) fn has_state(&self) -> bool {

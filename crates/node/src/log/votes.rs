@@ -91,6 +91,12 @@ impl Votes {
         }
     }
 
+    /// The view of the last finalize vote above the floor, or 0.
+    pub fn last_finalize_view(&self) -> u64 {
+        let vote = (self.ids.iter()).rfind(|vote| vote.kind == VoteKind::Finalize);
+        vote.map_or(0, |vote| vote.view)
+    }
+
     /// The lowest view from the floor on with no vote above it and no finalize vote in it.
     pub fn open_view(&self) -> u64 {
         let get_view = |vote: &VoteId| vote.view + u64::from(vote.kind == VoteKind::Finalize);

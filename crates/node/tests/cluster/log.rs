@@ -55,6 +55,36 @@ fn a_power_loss_of_1_to_10_nodes_loses_no_saved_block() {
     });
 }
 
+/// Rule LOG-5.
+#[test]
+fn no_signer_of_a_saved_block_answers_from_an_older_head_after_a_power_loss() {
+    run_shard(24, async |shard| {
+        let mut stale_sample_count = 0;
+        for _ in 0..4 {
+            shard.run_load(700).await;
+            let saved = shard.get_chain(NODE).head();
+            let (saved_height, certificate) = (saved.height(), saved.certificate.clone().unwrap());
+            drop(saved);
+            let peers = Vec::from_iter((0..10).map(get_peer));
+            shard.cluster.crash_nodes(&peers).await;
+            shard.start_nodes(0..10).await;
+            for _ in 0..1000 {
+                for (index, _) in &certificate.signatures {
+                    let chain = shard.get_chain(*index);
+                    if chain.head().height() < saved_height {
+                        assert!(!chain.is_caught_up(), "index={index}");
+                        stale_sample_count += u32::from(chain.phase() == Phase::Voting);
+                    }
+                }
+                shard.sleep_ms(1).await;
+            }
+            let is_serving = |shard: &Shard| (0..10).all(|i| shard.get_chain(i).is_caught_up());
+            shard.run_load_until("all nodes answer", is_serving).await;
+        }
+        assert!(stale_sample_count > 0, "no node voted with an older head");
+    });
+}
+
 /// Rule LOG-1. The distances from the end cover the last record, its block and the snapshot.
 #[test]
 fn a_damaged_sector_in_every_log_loses_no_vote_and_no_block() {

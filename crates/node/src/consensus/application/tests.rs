@@ -99,6 +99,7 @@ impl Fixture {
                 )
                 .unwrap(),
                 true,
+                0,
             )
             .unwrap(),
             source: Arc::new(AcceptingSource::default()),
