@@ -196,6 +196,13 @@ impl<'a> ChainAudit<'a> {
                     }));
                 }
             };
+            if let Some(cited) = find_unreported_batch(&executed.state, &citations) {
+                return Ok(Some(Violation::Fork {
+                    chain: cited.chain,
+                    height: cited.height,
+                    citing_chain: self.chain,
+                }));
+            }
             workspace.save_block(&executed, &citations)?;
             // Rules REPORT-1 and MINT-1: the cited heights of each chain increase.
             (self.cited_heights).extend(citations.iter().map(|cited| (cited.chain, cited.height)));
@@ -205,6 +212,20 @@ impl<'a> ChainAudit<'a> {
         }
         Ok(None)
     }
+}
+
+/// Rule PRUNE-3: returns a citation above its shard's reported height in `state`. The audit might never
+/// reach that height, and would then not compare it.
+fn find_unreported_batch<'a>(
+    state: &ChainState,
+    citations: &'a [Citation],
+) -> Option<&'a Citation> {
+    citations.iter().find(|cited| {
+        let mut statuses = state.shard_statuses().iter();
+        statuses.any(|status| {
+            cited.chain == ChainId::Shard(status.shard) && cited.height > status.height
+        })
+    })
 }
 
 /// Rule GEN-3: loads the opening entries of a benchmark shard and checks their pinned hash.

@@ -615,7 +615,7 @@ fn finds_a_false_mask_or_batch_in_a_pruned_block() {
     }
     type Tamper = fn(&mut Block);
     // Without a rule, the block is valid alone, but the shard has another batch.
-    let rows: [(ChainId, Option<&str>, Tamper); 7] = [
+    let rows: [(ChainId, Option<&str>, Tamper); 8] = [
         (ChainId::Root, Some("BLOCK-1"), |block| {
             get_decision(block).accept_mask.0 = 1
         }),
@@ -633,6 +633,10 @@ fn finds_a_false_mask_or_batch_in_a_pruned_block() {
             get_batch(block).contents.root = 1u64.into()
         }),
         (ZONE, None, |block| get_batch(block).height -= 1),
+        (ZONE, None, |block| {
+            get_batch(block).contents.root = 1u64.into();
+            get_batch(block).height += 1000
+        }),
     ];
     let mut valid_ledger = create_ledger();
     let shield = build_shield(&valid_ledger, 0);
