@@ -248,6 +248,15 @@ impl Checker {
             .track_expiry(request.id, self.genesis.timing.anchor_window_ms);
     }
 
+    /// Records the anchor of a request, which may have expired while its transaction was being proved.
+    pub fn record_anchor(&mut self, id: TransactionId, shard: ShardId, anchor_height: u64) {
+        let model = self
+            .shards
+            .get_mut(&shard)
+            .expect("requests go to owned shards");
+        model.track_anchor(id, anchor_height);
+    }
+
     /// Records a transfer that was due, but for which no transaction was submitted.
     pub fn record_unsent_transfer(
         &mut self,

@@ -43,6 +43,8 @@ pub(crate) struct ShardModel {
     pub first_batch_index: u64,
     /// Requests, each with a block timestamp beyond which its anchor has expired.
     expiries: VecDeque<(u64, TransactionId)>,
+    /// The height of the last block whose timestamp is before its parent's, or 0.
+    correction_height: u64,
 }
 
 impl ShardModel {
@@ -62,6 +64,7 @@ impl ShardModel {
             opening_net_shielded: 0,
             first_batch_index: 0,
             expiries: VecDeque::new(),
+            correction_height: 0,
         };
         if let Some(checkpoint) = origin.get_checkpoint(shard)
             && let Some((_, summary)) = checkpoint.proof.header.shard_summary()
@@ -80,6 +83,13 @@ impl ShardModel {
         if let Some(head) = &self.head {
             self.expiries
                 .push_back((head.context.timestamp_ms + anchor_window_ms, id));
+        }
+    }
+
+    /// Rule ANCHOR-2: a request with an anchor from before the last correction has already expired.
+    pub fn track_anchor(&mut self, id: TransactionId, anchor_height: u64) {
+        if anchor_height < self.correction_height {
+            self.expiries.push_front((0, id));
         }
     }
 
@@ -179,7 +189,11 @@ impl Checker {
         }
 
         let model = self.shards.get_mut(&shard).expect("the shard is owned");
-        model.head = Some(header.clone());
+        let parent = model.head.replace(header.clone());
+        if parent.is_some_and(|parent| parent.context.timestamp_ms > header.context.timestamp_ms) {
+            model.correction_height = header.height;
+            (model.expiries.iter_mut()).for_each(|(timestamp_ms, _)| *timestamp_ms = 0);
+        }
         let local_leaf = contents.batch_tree.as_ref().map(|batch_tree| {
             let leaf = Leaf {
                 batch_root: batch_tree.root(),

@@ -206,6 +206,8 @@ impl Workload {
                 }
             } else {
                 self.checker.record_request(now_ms, submission.to_request());
+                let effects = &submission.built.transaction.effects;
+                (self.checker).record_anchor(id, effects.shard, effects.anchor_height);
                 self.counters.probe_count += u64::from(submission.built.job.purpose.is_probe());
             }
             transactions.push((id, Arc::clone(&submission.built.transaction)));
