@@ -29,6 +29,7 @@ The path of a proving key was defined twice and is now only `proof::get_key_path
 
 `shardnote-bench` enables `test-support` in a workspace build of `shardnote` too. That feature only adds four `testing`
 modules: no other code is conditional on it, and `nm` finds no symbol of them or of the simulator in that binary.
+Since then the feature has gained a cache of verdicts; see the third review.
 
 ## Assumptions about libraries
 
@@ -86,7 +87,7 @@ within each client's limits, but about 64 addresses can hold the server's unsent
 ## Second review: the log, key changes, corrections, block version 2 and history
 
 A language model that wrote none of these rules read them against their code. **This is not an outside audit either.** Each finding
-below was reproduced by a test that failed before its fix. The same model wrote the fixes, and nobody else has reviewed them.
+below was reproduced by a test that failed before its fix. The same model wrote the fixes, and the third review read them.
 
 It read the ledger, the certificates and key changes, the node's log, consensus adapter, recovery, clock and migration, and most of
 `history`. It did not read the changes to `store`, the frame files of `history`, the transport, the mempool or the audit's use of citations.
@@ -113,7 +114,7 @@ passed, because the nodes had by then copied the state from a peer that was not 
 | Can the journal lose a vote above the floor? | It is pruned only after a later finalization is in the same or an earlier record |
 | Does a logged block skip verification after a restart? | No. `certify` executes and verifies it again, and marshal keeps several blocks of one view |
 | RESUME-1 with heights that fell in a power loss | A voting peer's open view comes from its log, not its store. A peer with an intact log that does not vote blocks the resume |
-| Can faulty leaders cause a correction? | Two quorums share a correct voter, which accepts timestamps within at most 18.5 epochs at the greatest backoff. A correction needs 20 |
+| Can faulty leaders cause a correction? | Two quorums share a correct voter, which accepts a parent at most 0.5 epochs ahead and a correction at most 2 behind, at any backoff. A correction needs 4. The third review read these values |
 | Can an expired transaction become valid again? | The block that expires an anchor deletes it, and a correction deletes all others |
 | MASK-2, SEAL-1 and SEAL-2 across a correction | The differences saturate at 0. A batch is still decided once, so clocks choose only between mint and refund |
 | Can a clock cause early pruning? | Pruning also needs active time, to which a seal adds at most 2 epochs |
@@ -141,13 +142,62 @@ faulty members can certify a block that the committee abandons. Replaced keys al
 | SEAT-5 | They test both limits of the new rule exactly. The deleted test of a parent's votes is back, for SEAT-4 and SEAT-6 |
 | Circuit equations and Jacobian | Only additions, with a control that removes constraints. Since release 0.1.0 the circuit's source has changed only in two getter names |
 
+## Third review: the open findings and the unread parts
+
+Another language model fixed four findings that the second review had left open, and one of its own. **This is not an outside audit,
+and nobody else has read these fixes.** Each fails its first listed test when it is disabled.
+They were tested in memory and on the deterministic runtime, not with the real binaries.
+
+### Fixes
+
+| Problem | Fix | Test |
+|---|---|---|
+| PRUNE-2: backfill checked a pruned block's age only by timestamps, so a faulty source could make a zone drop the outputs of a shard that is cut off | A pruned zone block with batches needs the active time that the archive's own pruning needs | `a_zone_keeps_the_outputs_of_a_shard_that_is_cut_off` |
+| LOG-5: after a power loss of the whole committee, a node answered and could report ready from an older head | It votes at once, but is `catching_up` to clients until its head has reached the view of its last finalize vote | `no_signer_of_a_saved_block_answers_from_an_older_head_after_a_power_loss` |
+| STATE-3: with 4 peers ahead, a faulty one could overwrite an intact state with an invalid snapshot | Up to 2^20 changes are staged in memory, and written once the hash matches | `installs_only_a_valid_snapshot_and_then_backfills_the_history`, `staging_ends_only_after_overflows_of_four_sources_or_all_candidates` |
+| LOG-6: 3 faulty and 3 partitioned peers could present an old block that is dated in the future as a new one | The block must be above the certified heads of 7 peers | `a_recent_timestamp_ends_a_rejoin_only_after_seven_peers_have_reported` (the rule only; it builds no future-dated chain) |
+| PRUNE-3: the audit compares a citation only with a block that it has executed. A captured zone could give a forged batch a height far above its shard's, and once that block was pruned the audit did not compare the batch | A batch above its shard's reported height is a violation | The last row of `finds_a_false_mask_or_batch_in_a_pruned_block` |
+
+Options not taken: waiting for the newest logged block in LOG-5 would make a node refuse reads in most stalls, because the last proposal
+is then not final. Downloading a snapshot twice, first for its hashes, doubles the time and needs a source that can repeat one height.
+
+The LOG-6 fix has a cost: a node without its log does not vote while only 6 peers report their last view.
+
+### Read without a fix
+
+| Part | Result |
+|---|---|
+| The second review's fixes | They do what they claim. A signer index out of range in an unverified certificate causes no panic. See item 6 below |
+| The pause after a failed dial | It lasts at most 2 s, affects only outbound dials, and expired entries are removed. Its unit test covers the pauses, not two peers that dial each other |
+| `store`: links between batches, `clear_table`, iterators, cache eviction | A link shares its batch's write. A missing or undecodable link leads to a verification of the state, not to trust |
+| History's cells, frames and frame files | Checksums depend on the file and the offset, sizes and decompression are limited to 64 MiB, and a scan always advances |
+| Gateway checkpoints | The head is verified as a tip, and the frontier against its header. See items 7 and 8 |
+| The audit's citations | One finding, above. A cited block of a chain that is stale, invalid or not selected is not compared, by design |
+| SEAT-3 with a first view in the past | The committee stops accepting the old key before verifiers do. Single votes still need the new key. See item 9 |
+| The simulation's cache of verdicts | A workspace build compiles it into signature and proof verification. Only `run_with_cache` enables it, for one thread |
+
 ### Still open
 
-- After a power loss of the whole committee, a node enters `voting` before marshal has restored the logged blocks. Until then it
-  answers with an older certified head, and can report ready if that head is under 5 epochs old. A newer anchor gets `UnknownAnchor`.
-- If 7 logs are lost in a power loss, the stores may lack about 32 saved blocks. The resume procedure compares heights first.
-- With 4 or more peers ahead, a faulty one can still overwrite a lagging node's state. The correct one then replaces it.
-- The 60 epochs of LOG-6 can be met by a block that is dated in the future and precedes a correction. That needs 3 faulty peers and
-  3 correct ones that have been cut off since before that block.
-- If operators abandon an approved key change, its holder can make a parent record it, and that cannot be undone.
-- Backfill checks a pruned block's age only by timestamps. A faulty source can so make a zone node drop the outputs of a shard that is cut off.
+All of these come from reading. The first review's open items are unchanged.
+
+1. **If operators abandon an approved key change, its holder can make a parent record it, and that cannot be undone.** The holder adds its
+   signature to a real certificate, because no vote names the keys in use. `docs/operations.md` therefore forbids abandoning a change.
+   Proposed design: a chain's header names its own last change, and a node votes for it only if it has applied that change. The new key
+   counts only after such a block is final, and verifiers and parents learn the change from that header. This needs a new block version.
+2. A snapshot is still written before it is verified if the certified entry counts differ by more than 2^20, or if 4 sources or all
+   sources have exceeded 2^20 changes. Proposed design: stage the changes in a file. No test downloads a snapshot that exceeds the limit.
+3. After a power loss, a node that had no finalize vote for the last blocks can still answer from before them until they are replayed.
+   Signers of their certificates cannot. `NodeHandle::get_head` returns the certified local head in every phase.
+4. LOG-6 still trusts a future-dated block if no correct peer among the 7 has finalized it. Proposed design: the node sends a random
+   value, and waits for a final header that contains it. That needs no clock, but a new block version.
+5. If 7 logs are lost in a power loss, the stores may lack about 32 saved blocks. The resume procedure compares heights first.
+6. A block now enters the log before its notarize vote, and leaves it only when the synced head passes its view. While views advance
+   without a finalization, the log's memory and files grow by each such proposal. Proposed design: drop old blocks without a notarization.
+7. A gateway's follower, unlike its backfill, checks a pruned block only by its clock. It follows at most about 256 blocks behind a
+   known tip, so this needs a chain that stopped for two days, a wrong clock, or a stream that arrives before the first tip.
+8. Before a checkpoint, a gateway compares its last block with the first node that proves one at that height. If none does, it continues.
+9. SEAT-3: a replaced key now counts in its committee's certificates for 786,432 blocks after the new key has signed, even after all nodes
+   have restarted. Until the new key signs, only 3 further changes end that. A stolen old key and 3 faulty members can fork the chain meanwhile.
+10. REQ-2: after a correction on the root, seals accept older batches again. A wallet resets its final timestamp only if its own shard's
+    time falls below it, which a correction of under 10 epochs, or of the root alone, does not cause. A delayed payment can then arrive
+    after the wallet has ruled that out. Proposed design: the root's refund cutoff does not fall for batches saved before a correction.
