@@ -187,3 +187,9 @@ In the failed run, a wallet with one note had to repeat 14 refused ids one after
 settled completely, and no promise was evaluated. The limit is unchanged. The next run had a longer epoch, and its clients stopped with
 the root instead of with shard 1, which leaves fewer refused ids. That record also showed a wrong expectation: without the root, a light
 wallet of 0.1.0 reports its payment as `pending`. The script no longer requires `saved` from it.
+
+## With the default epoch and load
+
+`scripts/check-promises --seed 1` passed on the binaries of 57c85d9, which have tills, the new scan download and the fixes of both
+reviews. It took 260 s at a load average of 140 to 200, with 1 s epochs, 200 background transfers/s and 151 payments. `own_view` had
+2,154 cases, and the slowest timed settlement took 2.01 epochs. The upgrade was not repeated on these binaries.

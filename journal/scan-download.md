@@ -24,3 +24,8 @@ the wallet moves to the next gateway after a slow segment. It also keeps the epo
 
 The download stops at the tip that came with the shards' statuses. Otherwise, after a long download, the last block is newer than the
 statuses, and the root seems to be behind.
+
+## Through the real binaries
+
+At 57c85d9, `wallet balance` read a backlog of 1,600 transfers from 4 gateways through one proxy of 384 kbit/s. It took 99 s, received
+4.0 MB, and showed the right balance (one run).
