@@ -69,8 +69,9 @@ average of the 32 cores between 120 and 490, hence the long epochs and low rates
 | The same | `--seed 1 --seconds 300` | 1.5 s | 100/s | 176 | 30,000 | 3 late transfers, at most 4,753 of 4,500 ms |
 | Before 924af20, with the fixes | `--seed 2 --seconds 600` | 2.5 s | 60/s | 199 | 36,000 | 0 |
 | The same | `committees.toml` | 1.5 s | 60/s | 14 | 10,800 | 0 |
+| The same | `clock-steps.toml` | 1.5 s | 20/s | 3 | 4,440 | 0 |
 
-The 3 transfers were late at a load average above 400. Overload is a guess; that seed was not repeated. In the last two runs, members
+The 3 transfers were late at a load average above 400. Overload is a guess; that seed was not repeated. In the two runs at 60/s, members
 restored their wallets 56 times, and 602 of 16,437 health reports were alarms. After bit flips on all 40 nodes, the last one voted again
 5.7 s after the restart.
 
