@@ -38,6 +38,29 @@ A wiped node stayed out for 60 s (first in 1 of 220 seeds). It waited for the ch
 to answer had reserved, and one Byzantine peer reported 189,115,999,977,675. Any six reports give a safe bound, so the node now asks
 all peers and uses the six lowest.
 
+With damage, maintenance, slowness, clocks and lying peers added, 13 of the first 24 seeds failed. The seeds are those of that day's builds.
+
+| Seeds | Fault | Cause | Fix |
+|---|---|---|---|
+| 10 of 24; seed 5 halted | Correct nodes blocked each other during a key change | Restarted nodes refused certificates with a vote of the old key from the first view on, and approvals take so long that this view is usually past | They accept that key inside certificates during the transition (rule SEAT-3) |
+| 1, 15, 20 | A restarted node stayed out for over 15 s; another reported `no_quorum` for 10 s | With 6 poll samples the sixth shortest is the longest, so one false sync time set the backoff to 8 s. Recovery's sleeps kept that value | The fourth longest sample counts, and those sleeps follow the backoff |
+| 44 | A brief step back of all clocks stalled a shard for 3 s | After a power loss the stored head is old, and so it confirmed the step | An old head confirms only a step of over 10 minutes |
+| 89 | The root stalled for 15 s, and its nodes reported health after 10 s | Its head was 15 s ahead, and a correction needed 20 s | The threshold is 4 s |
+| 8 | Payers waited for transactions that a correction had expired | The checker's model knew only the anchor window | It models corrections |
+
+Each fix has a price. A stolen key counts as a faulty member in consensus until its transition ends, as it already did for verifiers.
+Guarding the first view in `propose` could not help, because the chain moves on afterwards. A quorum that needs one slow node now adapts
+through expired views: with 3 dead nodes and one at a 500 ms round trip in every committee, three batches settled in 5.5, 3.4 and 2.8 s.
+A node that boots less than 10 minutes ahead follows its time daemon only after 30 s plus the error. A committee that boots 4 to 20 s
+behind makes a correction, which fails its unsaved payments, where it used to wait.
+
+Seeds 893 and 990 are open. Health compares the head's timestamp with the node's own clock, so a clock that is as far behind as the head
+is old hides a stall. It should also require that the head has advanced recently by the node's uptime.
+
+Two faults were in the simulation itself. A Byzantine node saw the adversary's votes in its peers' statuses, took its log for lost and
+stopped proposing for a while, so those statuses now omit them. And a disk could be rolled back only at its second crash, which became
+rare among more kinds of faults, so each disk now has a backup. The quick test grew from 8 seeds to 12, and from 16 required counts to 51.
+
 ## Can it fail?
 
 Each bug was planted in a scratch build and run on seeds 0 to 7.
@@ -60,10 +83,12 @@ reader confirmed that it is at least as strict: no assertion changed, all 16 req
 those run, and the replay test sets its own duration. The test passes. Its coverage still depends on what these seeds draw, so a
 change to the scenario generator can fail it again; the remedy is more seeds, not a shorter list.
 
-`.ci/run` checks that every patch in `crates/bench/planted-bugs/` still applies. It does not build or run them.
+`.ci/run` checks that every patch in `crates/simulation/planted-bugs/` still applies. It does not build or run them.
 
 ## Cost
 
 15 CPU-seconds a seed on a machine at a load average of 60 to 100; the aim was 10. The profile is flat: Ed25519 about 25%, scalar field
-arithmetic and pairings about 20%, copying and allocation about 15%. Sharing verified signatures between nodes would save the most,
-but the nodes would no longer run their own checks.
+arithmetic and pairings about 20%, copying and allocation about 15%. The new faults raised that to 23. The nodes of
+a run now share the verdicts of valid signatures and proofs, keyed by all their inputs, which gives 14.7 (seeds 0 to 23, at load averages
+of 110 to 180 before and 60 to 115 after, so part of the gain is the load). Each node still decides what to verify, and verifies every
+invalid input itself. What remains is flat: allocation and copying 18%, the runtime 9%, Curve25519 9%, Poseidon 6% and BLAKE3 6%.
