@@ -18,8 +18,17 @@ const OPTIONS: SimulationOptions = SimulationOptions {
 
 #[test]
 fn first_seeds_keep_every_promise_under_every_kind_of_fault() {
-    let result = SETUP.simulate_seeds(&OPTIONS).unwrap();
-    assert_eq!(result.violations, Vec::<String>::new());
+    // Few seeds make a node download a snapshot from a Byzantine peer. This one does.
+    let snapshot_options = SimulationOptions {
+        first_seed: 387,
+        seed_count: 1,
+        ..OPTIONS
+    };
+    let results =
+        [OPTIONS, snapshot_options].map(|options| SETUP.simulate_seeds(&options).unwrap());
+    for result in &results {
+        assert_eq!(result.violations, Vec::<String>::new());
+    }
     let expected_names = [
         "deadline_checked_cross_shard_transfers",
         "crash",
@@ -74,7 +83,11 @@ fn first_seeds_keep_every_promise_under_every_kind_of_fault() {
         "failed_health_probes",
     ];
     let mut missing_names = Vec::from(expected_names);
-    missing_names.retain(|name| result.counts.get(*name) <= Some(&0));
+    missing_names.retain(|name| {
+        results
+            .iter()
+            .all(|result| result.counts.get(*name) <= Some(&0))
+    });
     assert!(
         missing_names.is_empty(),
         "no run had names={missing_names:?}"
