@@ -93,3 +93,9 @@ The tool's own mistakes:
    for each target separately. The shard did recover 5 s after those 197 s of EIO.
 2. Newer blocks of a replica were dated to the end of the run, which looked like a stall with false health. They are now dropped.
 3. Three runs were discarded, because `cargo test --test faults` had rebuilt `shardnote-bench` but not `shardnote`.
+
+## With 1 s epochs
+
+At de92afd, `shardnote-bench faults --shards 2 --zones 1 --seed 1 --seconds 270 --epoch-ms 1000 --rate 200` injected 241 faults and
+found no violation. Of 54,000 transfers, 52,657 settled, 536 were refunded, 672 were refused as overloaded and 135 were not sent. The
+data was on tmpfs, and the load average was 90 to 180.
