@@ -1,5 +1,7 @@
 # Certificates without key-change history
 
+[votes-name-keys.md](votes-name-keys.md) replaced the transition of an old key and the rules for first views below.
+
 ## Problem
 
 A certificate carried every key change since genesis, and each verification checked all their approvals again. The 33rd change was

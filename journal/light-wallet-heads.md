@@ -33,7 +33,7 @@ follows. None of these changes adds anything to the ledger.
 | # | Change | Reason |
 |---|---|---|
 | 1 | A request's diversifier is a 48-bit nonce and a 32-bit MAC of its key index, instead of 80 random bits (TAG-5) | A restored device must also see that a hit used another request's tag key |
-| 2 | A restored device starts issuing in the middle of each gap | It repeated the tag keys of unpaid requests. Now the first 8 standing requests and 16 invoices differ from those of the original. Two restores still collide |
+| 2 | A restored device starts issuing in the middle of each gap | It repeated the tag keys of unpaid requests. Now the first 8 standing requests and 16 invoices differ from those of the original. Two restores still collided; see [wallet-dates.md](wallet-dates.md) |
 | 3 | `address` keeps its index until that is used, and then takes the next by TAG-4. Its nonce is zero | The lowest unused index may already belong to a named request |
 | 4 | Head counters are kept for each day, and every day is searched from its own counter | A clock correction (BLOCK-2) can make a later head's day earlier. The wallet could not have paid until the wrong date |
 | 5 | Every round fills its free capacity, in proportion to each sequence's length so far. A match beyond the limits is ignored | A wage at standing index 9 needs 11 further lookups, more than the second round's 8 |

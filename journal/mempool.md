@@ -117,7 +117,8 @@ accepted one within 2.9 s, and the other zone's shard refuses none.
 
 ## Not solved
 
-Backpressure needs 5 blocks of the parent, so after a jump to several times its capacity, accepted transfers can miss the 3 epochs.
+Backpressure needed 5 blocks of the parent, so after a jump to several times its capacity, accepted transfers missed the 3 epochs.
+`admission.md` describes the controller that replaced it.
 
 A retail transaction is acknowledged after one acceptance. If the correct nodes refuse it as overloaded, that may be a Byzantine one.
 

@@ -58,7 +58,12 @@ tests compared only methods and request sizes, with an honest gateway. Reading t
 
 The longer uniform wait costs a same-shard `send` 5 more epochs while its zone or the root is down. One deadline of 5 epochs for the
 whole stream would instead blame honest gateways on slow links; we did not build it. Note rows are not padded, because each costs
-Poseidon hashes and key recoveries, and 1 or 2 rows almost never overflow. Scan wallets were not tested against a delaying gateway.
+Poseidon hashes and key recoveries, and 1 or 2 rows almost never overflow.
+
+One of a scan wallet's two gateways could learn that a payment was cross-shard. It answered a probe at once, and then delayed two
+segments for 7.8 epochs, within their timeouts. A same-shard payer then ended its wait by the local clock, and a cross-shard payer
+polled again. That clock is now read at the start of a poll. 24 random schedules of delays had missed this; the test uses the
+constructed one at 16 offsets.
 
 A review of the cryptography, by reading, changed nothing:
 

@@ -121,3 +121,40 @@ only every 64th of the former would save 28%. Much more needs fewer blocks when 
 The argument counts every peer that does not vote as one that has lost its votes. That was wrong for a node that distrusts its consensus
 files: it is `Rejoining` for 20 epochs and then votes with its journal, so V could be below its finalize votes. It now reports no
 progress until it votes.
+
+## Findings of the safety reviews
+
+A language model fixed these findings of `safety-review.md`, and nobody else has read the fixes. The tests use the deterministic runtime
+or mock nodes, without real proofs. Each failed on the earlier code, or fails when its fix is disabled.
+
+| Problem | Fix | Test |
+|---|---|---|
+| STATE-3: a snapshot with over 2^20 changes, or over a damaged state, was written before it was verified | The differences of every snapshot wait in an unnamed file, with checksums in memory. Both earlier paths are gone | `a_large_invalid_snapshot_changes_no_entry_even_of_a_damaged_state` |
+| LOG-5: after a power loss, a node without a finalize vote for the last blocks answered from before them | Statuses carry the last finalize vote. A node answers from the highest among itself and the 6 lowest peers | `no_node_answers_from_an_older_head_after_a_power_loss` |
+| A node with a slow clock reported health on a stalled chain | The head must be above that same bound, taken over the statuses of the last 9 epochs | `nodes_with_slow_clocks_do_not_report_serving_on_a_stalled_chain` |
+| The log grew with every proposal while nothing finalized | Rule LOG-7 | `the_log_stops_growing_quickly_while_nothing_finalizes`. Its leaders are correct, so it does not cover the voters' refusal |
+| Voters did not enforce the delay after 32 unfinalized blocks | They do from 64, because a voter may be 32 blocks behind the leader | `a_voter_enforces_the_delay_on_a_long_unfinalized_branch` |
+| PRUNE-2: a gateway's follower checked a pruned block only by its clock | It shares the backfill's check, against its certified tip | `follows_no_pruned_block_by_its_clock_alone` |
+| A gateway took a checkpoint although no node had proved its last block | Four nodes must prove it | The last row of `a_replaced_history_is_reported_and_leaves_the_archive_unchanged` |
+
+| Option not taken | Reason |
+|---|---|
+| Health requires that the local head has advanced recently | A restarted node advances by replaying old blocks. Gateways do use this, so a gateway with a slow clock can miss a stall for 5 epochs after it starts or catches up |
+| The log drops old blocks without a notarization | Faulty nodes can assemble a notarization later, and marshal's cache and simplex's journal would still grow. Refusing a block needs no argument about durability |
+| Staging the whole snapshot | A node that lacks a few entries would need free space for a second state |
+
+The fixes have costs. A wiped node now loads its entries after the download instead of during it, and writes them twice; the longer
+rejoin has not been measured. A restarted node is ready only after the next block, which takes up to 4 epochs on an idle zone. If 3 faulty
+peers inflate their views while a fourth is down, nodes report `stalled` although the chain advances, and a restarted one answers no client.
+LOG-7 slows the growth and does not bound it, because simplex needs a nullification of every view since the parent. A first
+version also stopped nodes from ending views early. Its test passed with that disabled: simplex's skip budget already does so after 64 views.
+
+`serves_the_same_epochs_from_pruned_blocks` had passed only when the follower took the pruned zone blocks before the backfill refused them.
+Its zone's head now shows the active time that PRUNE-2 needs, and its assertions are unchanged.
+
+| Finding without a change | Reason |
+|---|---|
+| If 7 logs are lost in a power loss, the stores may lack about 32 saved blocks | That is 7 lost disks, where the promise covers 3. With up to 6, one signer's log holds each saved block |
+| fjall reported a torn last batch as corrupt | The store's sync markers now distinguish the two: `a_power_loss_drops_only_unsynced_batches` |
+| A node votes while the scrub counts its entries | A rolled-back table or a lost journal now breaks a link at the start, a missing file fails the start, and a damaged block fails the lookup. An entry that vanishes with valid checksums and links needs a defect of fjall or an edit, and such a node is one of the 3 faulty ones |
+| `get_head` answers in every phase | The head carries its certificate, and a gateway uses it only as a lower bound |

@@ -77,13 +77,6 @@ No mismatch was found in blst.
 Not fixed: only response frames of 16 KiB or more have a send timeout, and an idle connection that answers pings stays open. Both are
 within each client's limits, but about 64 addresses can hold the server's unsent bytes, and 128 its connections.
 
-## Open
-
-- fjall reports a torn last batch as corrupt if its end marker reached the disk before its middle. Such a power loss costs the
-  node a download of the state. If it hit all 10 nodes, an operator would have to truncate one journal in `store.corrupt`.
-- A node votes while the scan for lost nullifiers is still running, so until it ends such a node counts as Byzantine.
-- Voters do not enforce the delay after 32 unfinalized blocks, so Byzantine leaders can ignore it.
-
 ## Second review: the log, key changes, corrections, block version 2 and history
 
 A language model that wrote none of these rules read them against their code. **This is not an outside audit either.** Each finding
@@ -176,28 +169,55 @@ The LOG-6 fix has a cost: a node without its log does not vote while only 6 peer
 | SEAT-3 with a first view in the past | The committee stops accepting the old key before verifiers do. Single votes still need the new key. See item 9 |
 | The simulation's cache of verdicts | A workspace build compiles it into signature and proof verification. Only `run_with_cache` enables it, for one thread |
 
-### Still open
+### Findings that it left open
 
-All of these come from reading. The first review's open items are unchanged.
+All of these came from reading. [recovery.md](recovery.md#findings-of-the-safety-reviews) decides those without another link, and the first review's.
 
-1. **If operators abandon an approved key change, its holder can make a parent record it, and that cannot be undone.** The holder adds its
-   signature to a real certificate, because no vote names the keys in use. `docs/operations.md` therefore forbids abandoning a change.
-   Proposed design: a chain's header names its own last change, and a node votes for it only if it has applied that change. The new key
-   counts only after such a block is final, and verifiers and parents learn the change from that header. This needs a new block version.
-2. A snapshot is still written before it is verified if the certified entry counts differ by more than 2^20, or if 4 sources or all
-   sources have exceeded 2^20 changes. Proposed design: stage the changes in a file. No test downloads a snapshot that exceeds the limit.
-3. After a power loss, a node that had no finalize vote for the last blocks can still answer from before them until they are replayed.
-   Signers of their certificates cannot. `NodeHandle::get_head` returns the certified local head in every phase.
-4. LOG-6 still trusts a future-dated block if no correct peer among the 7 has finalized it. Proposed design: the node sends a random
-   value, and waits for a final header that contains it. That needs no clock, but a new block version.
-5. If 7 logs are lost in a power loss, the stores may lack about 32 saved blocks. The resume procedure compares heights first.
-6. A block now enters the log before its notarize vote, and leaves it only when the synced head passes its view. While views advance
-   without a finalization, the log's memory and files grow by each such proposal. Proposed design: drop old blocks without a notarization.
-7. A gateway's follower, unlike its backfill, checks a pruned block only by its clock. It follows at most about 256 blocks behind a
-   known tip, so this needs a chain that stopped for two days, a wrong clock, or a stream that arrives before the first tip.
-8. Before a checkpoint, a gateway compares its last block with the first node that proves one at that height. If none does, it continues.
-9. SEAT-3: a replaced key now counts in its committee's certificates for 786,432 blocks after the new key has signed, even after all nodes
-   have restarted. Until the new key signs, only 3 further changes end that. A stolen old key and 3 faulty members can fork the chain meanwhile.
-10. REQ-2: after a correction on the root, seals accept older batches again. A wallet resets its final timestamp only if its own shard's
-    time falls below it, which a correction of under 10 epochs, or of the root alone, does not cause. A delayed payment can then arrive
-    after the wallet has ruled that out. Proposed design: the root's refund cutoff does not fall for batches saved before a correction.
+1. Fixed: the holder of an abandoned key change could make a parent record it. See [votes-name-keys.md](votes-name-keys.md).
+2. Fixed: a large snapshot was written before it was verified.
+3. Fixed: after a power loss, a node without a finalize vote for the last blocks could answer from before them.
+4. Fixed: LOG-6 trusted a future-dated block. See [rules-without-clocks.md](rules-without-clocks.md).
+5. Beyond the fault model: if 7 logs are lost in a power loss, the stores may lack about 32 saved blocks.
+6. Slowed, but not bounded: the log grows while views advance without a finalization.
+7. Fixed: a gateway's follower checked a pruned block only by its clock.
+8. Fixed: a gateway took a checkpoint although no node had proved its last block.
+9. Fixed: a replaced key counted for 786,432 more blocks. See [votes-name-keys.md](votes-name-keys.md).
+10. Fixed for saved payments: after a correction, seals accepted batches that REQ-2 had ruled out.
+    [rules-without-clocks.md](rules-without-clocks.md) has the case that still depends on the wallet's clock.
+
+## Fourth review: named keys, rules without clocks, abbreviated blocks and admission
+
+A language model that wrote none of this code read it, and wrote the fixes. **This is not an outside audit, and nobody else has read
+these fixes.** It found no way for 3 faulty members to create or lose money, fork a chain or lose a saved transfer.
+
+| Problem | Fix | Test |
+|---|---|---|
+| SEAT-6: four proposals could be made from one network file and approved in turn. Verifiers would then permanently refuse real blocks after their first views. This needed no edited proposal | A proposal holds the number of changes before it, which `approve` and `apply` check | `replaced_keys_on_each_tier_settle_a_payment_that_everyone_accepts` checks the refusal. The consequence was found by reading |
+| Correct operators could approve two changes for one position. With faulty members' announcements, that splits a committee | `approve` stores its last proposal beside the key, and refuses a conflicting one | The same test, which failed before |
+| A faulty leader's proposal can wait with 2,048 false references. All were looked up again before every block message and after all gossip: about 300,000 map lookups for 15 such views, on the task that receives honest proposals | The search resumes at the first missing part | `a_waiting_block_costs_one_lookup_and_one_for_each_new_part`. The attack was counted from the code, and not run |
+| After a parent's outage, admission took the small blocks of its first leaders as its rate, and refused payments | The parent has no limit for one more second | `parent_leaders_that_take_one_batch_cause_no_refusal`, which failed before. It is a queueing model |
+
+| Read without a fix | Result |
+|---|---|
+| CERT-3, SEAT-1 to SEAT-8 | 3 replaced keys and 3 faulty members are 6. With a correct node's old finalize vote they can certify an abandoned block, but only at a height from before the changes |
+| LOG-6 | A leader's proposal is its notarize vote, so it is above its report only if it is later. 7 and 6 of the 9 peers share a correct one |
+| MASK-4 | A shard leaves the pending set only after the seal that decides its earlier batches. A second correction keeps the greater timestamp |
+| LOG-5 and the health bound | The local view is part of every sample, and a peer can displace only its own samples |
+| LOG-7 | It cannot halt a chain: leaders use the voters' limit, an empty block finalizes its ancestors, and only the notarize vote is withheld |
+| STATE-3, PRUNE-2, the proof before a checkpoint | They do what they claim. These replaced four of the third review's five fixes. The fifth, of PRUNE-3, holds too |
+| Abbreviated blocks, parallel catch-up | A restored block must match its header, and then takes the unchanged path of verification and logging. Each downloaded range has its own certificate |
+| Admission, the seal policy, rounds | They decide only refusals and due times. Neither a peer's gossip nor one client's unverified work counts without a bound |
+
+| Changed test | Verdict |
+|---|---|
+| `--every-fault` in place of seed 387 | As strict: the first seeds still run, and every attack must still be counted |
+| The checker beside other clients | `faults` and `simulate` tolerate none. `load` no longer reports an unknown transaction, but still finds a wrong total, a repeated nullifier and, with all shards, an overdrawn pool. The promise check became stricter |
+| Tests of key transitions, first views and staging overflows | Their rules are gone. Tests of one replaced key now use four, and new tests cover one |
+| Byzantine leaders against admission | The port was weaker, because its slow leaders passed the whole load. The restored workload found the last problem above. On a shard, which the old test lacked, it caused 68 refusals of 35,994, which is not fixed |
+| Other ported limits of admission | Bulk's share beside 40% retail had fallen to 25%, and is 55% again. A zone's permitted delay rose from 1,400 to 1,600 ms, but now includes two more blocks of 100 ms |
+| The promise check's upgrade | Unchanged. It has transfers in flight at three stages, but neither a key change nor generated load during the restart |
+
+Still open:
+
+- A faulty proposer can edit `first_view`, and only the approvers' own check finds that. Four such changes make SEAT-6 refuse real blocks.
+- No test has a faulty leader for LOG-7's refusal of entries, or an upgrade during a key change, which the changelog forbids.

@@ -54,8 +54,19 @@ through expired views: with 3 dead nodes and one at a 500 ms round trip in every
 A node that boots less than 10 minutes ahead follows its time daemon only after 30 s plus the error. A committee that boots 4 to 20 s
 behind makes a correction, which fails its unsaved payments, where it used to wait.
 
-Seeds 893 and 990 are open. Health compares the head's timestamp with the node's own clock, so a clock that is as far behind as the head
-is old hides a stall. It should also require that the head has advanced recently by the node's uptime.
+At 2678d7b, 987 of the seeds 0 to 999 ran, and only 893 and 990 had a violation. Health compared the head's timestamp with the node's own
+clock, so a clock that was as far behind as the head was old hid a stall. `recovery.md` has the fix. Seeds 0 to 799 held 70,843 settled
+and 907 refunded transfers, 733 key changes and 545 rolling wipes, but only 2 wrong snapshots. The slowest of the 48,041 transfers under
+the deadline took 2,317 ms.
+
+At 008e14e, seed 1012 stalled a shard for 12.2 s. About 19 views failed under 30% loss with 3 nodes down, and then 6 nodes restarted with
+healthy timeouts. They voted early to nullify views 113 and 114, but each seventh vote took 6 to 8 s. The logs do not show timeouts; the
+likely cause is that rule TIME-2 had raised those of the other 4 nodes. This is not fixed. A node could end a view once 4 members have voted
+to nullify it, because the other 6 cannot finalize it. A first attempt failed its directed test, and is not merged.
+
+At 30dcb44, seeds 0 to 1,999 had one failure. In seed 1580 a zone halted until the end of the run, after power losses with damaged
+states, rolled-back disks and damaged history, beside Byzantine members. Several nodes stayed in `catching_up` at height 0, others
+stayed at height 14 of 21, and at least five lacked block 1. The cause is unknown, and this is not fixed.
 
 Two faults were in the simulation itself. A Byzantine node saw the adversary's votes in its peers' statuses, took its log for lost and
 stopped proposing for a while, so those statuses now omit them. And a disk could be rolled back only at its second crash, which became
@@ -80,8 +91,10 @@ Each bug was planted in a scratch build and run on seeds 0 to 7.
 
 Commit a368710 raised the quick test from 6 seeds of 20 s to 8 of 30 s, because no run had a rolled-back disk any more. A second
 reader confirmed that it is at least as strict: no assertion changed, all 16 required counts remain, seeds 0 to 5 are still among
-those run, and the replay test sets its own duration. The test passes. Its coverage still depends on what these seeds draw, so a
-change to the scenario generator can fail it again; the remedy is more seeds, not a shorter list.
+those run, and the replay test sets its own duration. The test passes.
+
+That coverage depended on what the seeds drew, and later on seed 387 for a forged snapshot. Three fixed schedules (`--every-fault`) now
+supply the same counts, and the first 12 random seeds still run. A first version with 6 snapshot downloads had no delayed one, so it has 40.
 
 `.ci/run` checks that every patch in `crates/simulation/planted-bugs/` still applies. It does not build or run them.
 
@@ -92,3 +105,12 @@ arithmetic and pairings about 20%, copying and allocation about 15%. The new fau
 a run now share the verdicts of valid signatures and proofs, keyed by all their inputs, which gives 14.7 (seeds 0 to 23, at load averages
 of 110 to 180 before and 60 to 115 after, so part of the gain is the load). Each node still decides what to verify, and verifies every
 invalid input itself. What remains is flat: allocation and copying 18%, the runtime 9%, Curve25519 9%, Poseidon 6% and BLAKE3 6%.
+
+A third profile found no large item either. Simplex's voter and batcher take 15% with their callees, glibc's allocator 10%, copying and
+comparing 7%, Poseidon 5%, BLAKE3 5%, certificates 4% and the correction of damaged history cells 3%. The rest is spread over the runtime
+and the nodes' tasks, so a much cheaper seed needs fewer views or less production code. Seeds 1 and 2 with the setup took 33.1 to 36.2
+CPU-seconds in 3 runs (opt-level 2, load average near 100), and 31.2 to 31.5 with mimalloc 2.0 and large pages preloaded. That 9% does
+not justify giving `shardnote-bench` another allocator than the product that it measures. A cache of Poseidon hashes was not tried.
+
+`planted-bugs/run` now starts from the libraries of the last release build, and compiles no dependency. `skipped-nullifier-check` took
+23 CPU-minutes, almost all for the crates above `ledger`, and seed 0 caught it.

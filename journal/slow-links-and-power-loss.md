@@ -39,3 +39,16 @@ transfers, 133 were refused just after the restarts.
 
 The same schedule with `vote-before-sync.patch` failed at the first loss of all ten. The gateways held a certificate for height 3,614
 of shard 0, no node had more than 3,608, and no chain resumed. The generator never finished, and the audit failed.
+
+## Why a restart took 20 s
+
+The first guess was TCP's slow start: catch-up asked a peer that it had not measured for each megabyte, so each response used a cold
+connection. It now asks all at once (`packet-loss.md`). But five nodes that were restarted at a 500 ms round trip, under 1,200
+transfers/s on 8 shards, still needed 16 s to more than 22 s. Their logs showed the first peer after 2 to 5 s, and the sixth after 11 to
+20 s.
+
+A connection succeeds only if the other side does not dial for the 1.25 s of the handshake. With two random pauses of at most 2 s, that
+has a chance of 14% (derived). Commonware's interval between connections made it worse, because each suppressed dial started it again.
+Now the node with the later seat pauses for three times the failed dial, and that interval applies only to dials.
+
+In one more run, under CUBIC instead of BBR, the five nodes had a quorum after 4 to 7 s and voted after 6 to 13 s.

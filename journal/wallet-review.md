@@ -50,10 +50,30 @@ We wrongly guessed that finding 3 would fail a sync. The balance stayed right, b
 | Future-dated days close at once | Sound for income. For heads it is another cause of finding 1 |
 | Changes 1 to 17 of [light-wallet-heads.md](light-wallet-heads.md) | Change 4 needed finding 1, and change 7 had finding 3. No sequence was found against the others |
 
-## Open, from reading only
+The findings that the review made only by reading are in [wallet-dates.md](wallet-dates.md).
 
-- A light wallet's invoice that is issued while its shard is dated more than a day ahead can lie in an interval that no device looks up
-  after the correction. A payer's shard that is dated a day behind can likewise use an index beyond that day's gap. `recover` finds both.
-- A restore that scans finds its first day by binary search. A stretch of blocks that is wrongly dated before that day can make it start
-  too late.
-- A refunded wage whose address is corrected stays listed as unpaid until `mark-paid`.
+## Second review: dates, waits, standing queries and the operator list
+
+Another model read these, and wrote the one fix. This is no outside audit either.
+
+One gateway could make a scan wallet mark all honest ones as failed for 10 epochs. It claimed 5 future blocks and served them slowly,
+so the others' earlier tips looked stale. As the only source of statuses, it could then see which payers keep waiting, and thus pay
+across shards. A round's duration no longer counts as lag. `claim_of_future_blocks_does_not_exclude_honest_gateway` failed before.
+
+| Accepted by reading | Reason |
+|---|---|
+| TAG-3 and TAG-4 | An index is issued only within the limit of its request's day, and tables close in the order of days |
+| KEY-3 and TILL-1 | The start is below the active time at creation, which never decreases. No release wrote a first day by the former rule |
+| REQ-2's device clock | It only lowers the final time, so a slow device delays `unpaid` |
+| One commit for concurrent requests | Replies follow the commit and the checkpoint. A failed or cancelled commit makes the others repeat their idempotent requests |
+| TICK-2 and TICK-3 | An honest operator masks only its own table's header. The salt depends on the seal's digest, so a payer cannot prepare a collision. No error depends on a record |
+| TICK-4 | An attested amount reaches neither `received`, the outcome, the balance nor the history |
+| LIST-1 and LIST-2 | Only a higher number is stored. `a_replaced_root_key_approves_no_operator_list` is new, and passed at once |
+
+Still open, all by reading:
+
+- A scan wallet drops gateways that answer a quarter of an epoch after the first. One that is that much faster than all honest ones
+  can still withhold the statuses. Waiting for all whenever statuses are old would slow every poll while the root and a gateway are down.
+- A removed operator that is a wallet's entry gateway can withhold the new list for as long as it serves that wallet.
+- 7 replaced root keys can give a list with the greatest number to a wallet that has seen none of their changes. It must then be restored.
+- `operators approve` keeps no record, so only its operator prevents two lists with one number.

@@ -279,14 +279,10 @@ def check_exit_statuses(scenario: Scenario) -> Cases:
 
 
 def check_load(scenario: Scenario) -> Cases:
-    """The generator ran to its end, and its own checker found nothing.
-
-    That checker assumes that the generator is the only client, so its property `supply` rejects
-    the wallets' transactions. `check_conservation` and `check_audit` cover the supply.
-    """
+    """The generator ran to its end, and its own checker found nothing."""
     for reply in (call.reply for call in scenario.load_calls):
         yield None if reply.get("outcomes", {}).get("settled") else f"no load: {reply}"
-        yield from (row for row in reply.get("violations", []) if not row.startswith("supply:"))
+        yield from reply.get("violations", [])
 
 
 def summarize_outcomes(scenario: Scenario) -> Json:

@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use futures::StreamExt;
 use prost::Message;
 use shardnote_pir::Call;
+use shardnote_pir::messages::{StandingReply, StandingRequest};
 use shardnote_protocol::block::Block;
 use shardnote_protocol::certificate::{Linked, Segment};
 use shardnote_protocol::chain::{ChainId, NetworkId, ShardId};
@@ -389,6 +390,15 @@ impl GatewayClient {
             .call(call.method.path(), request, Duration::ZERO)
             .await?;
         Ok(reply.data.into())
+    }
+
+    /// Starts a standing query at this entry gateway. Its `StandingQuery` checks the replies.
+    pub async fn open_standing_query(
+        &self,
+        request: &StandingRequest,
+    ) -> Result<ResponseStream<StandingReply>, ApiError> {
+        self.stream_with_payload("/shardnote.v1.Tables/StandingQuery", request)
+            .await
     }
 
     async fn get_segment<T: BorshDeserialize + Linked + Send + 'static>(

@@ -26,7 +26,7 @@ pub trait CertifiedResponse: MaybeSend + 'static {
 /// Adds the key changes that responses need to a tracker, from the server that sent the responses.
 #[derive(Clone)]
 pub(crate) struct KeyChangeFetcher {
-    transport: Arc<dyn Transport>,
+    pub transport: Arc<dyn Transport>,
     /// With `None`, nothing is fetched.
     pub committees: Option<CommitteeTracker>,
 }

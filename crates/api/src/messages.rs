@@ -1,5 +1,7 @@
 //! The payloads that the API defines beside those of the protocol.
 
+use std::fmt::Display;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use shardnote_protocol::chain::ChainId;
@@ -10,8 +12,8 @@ use shardnote_protocol::version::Release;
 
 use crate::proto::Payload;
 
-/// Part of the API: gateways compare a node's refusal with this text.
-const EXHAUSTED_BUDGET_DETAIL: &str = "the sender has exhausted its budget of invalid proofs";
+/// Part of the API: the detail of `Overloaded` starts with this text and the name of a limit.
+const LIMIT_PREFIX: &str = "the limit ";
 
 /// `Ok` means that a mempool holds the transaction, not that it is saved. Resubmission is safe.
 pub type SubmitResult = Result<(), SubmitError>;
@@ -48,6 +50,9 @@ pub enum SubmitErrorCode {
 }
 
 impl SubmitError {
+    /// The name of a node's limit on the invalid proofs of one sender.
+    pub const BUDGET_LIMIT_NAME: &str = "invalid_proof_budget";
+
     /// Creates an error whose `detail` is the text of `cause`.
     pub fn new(code: SubmitErrorCode, cause: impl ToString) -> Self {
         Self {
@@ -56,15 +61,22 @@ impl SubmitError {
         }
     }
 
-    /// Returns a node's refusal of a sender that has exhausted its budget of invalid proofs.
-    pub fn from_exhausted_budget() -> Self {
-        Self::new(SubmitErrorCode::Overloaded, EXHAUSTED_BUDGET_DETAIL)
+    /// Returns the refusal of the limit called `limit_name`.
+    pub fn from_limit(limit_name: &str, cause: impl Display) -> Self {
+        let detail = format!("{LIMIT_PREFIX}{limit_name} is reached: {cause}");
+        Self::new(SubmitErrorCode::Overloaded, detail)
     }
 
-    /// Whether this is [`Self::from_exhausted_budget`]. An operator's screened submissions have
-    /// another budget, so its gateway can verify the transaction and submit it again.
+    /// Returns the name of the limit that has caused `Overloaded`.
+    pub fn limit_name(&self) -> Option<&str> {
+        let text = self.detail.strip_prefix(LIMIT_PREFIX)?;
+        (text.split([' ', '=']).next()).filter(|_| self.code == SubmitErrorCode::Overloaded)
+    }
+
+    /// Whether the sender has exhausted its budget of invalid proofs. An operator's screened submissions
+    /// have another budget, so its gateway can verify the transaction and submit it again.
     pub fn is_exhausted_budget(&self) -> bool {
-        self.code == SubmitErrorCode::Overloaded && self.detail == EXHAUSTED_BUDGET_DETAIL
+        self.limit_name() == Some(Self::BUDGET_LIMIT_NAME)
     }
 
     /// Whether the server could not take the transaction, through no fault of its sender.
@@ -122,6 +134,8 @@ pub struct NodeStatus {
     pub mode: NodeMode,
     /// The release that the node runs.
     pub version: Release,
+    /// The number of key changes that the certificate of the newest finalized block names.
+    pub key_change_count: u32,
 }
 
 /// The newest block of a chain that a gateway holds.

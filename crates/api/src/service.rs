@@ -9,15 +9,18 @@ use futures::{FutureExt, StreamExt};
 use shardnote_protocol::certificate::Segment;
 use shardnote_protocol::chain::NetworkId;
 use shardnote_protocol::encoding::{decode, get_encoded_size};
-use shardnote_protocol::transaction::{MAX_TRANSACTION_SIZE, Transaction};
+use shardnote_protocol::transaction::{MAX_TRANSACTION_SIZE, TrafficClass, Transaction};
 use tonic::service::Interceptor;
 use tonic::{Request, Response, Status};
 
 use crate::proto::Payload;
-use crate::server::ClientQuota;
+use crate::server::{ClientQuota, Priority};
 use crate::{
     ApiError, MAX_SUBMIT_COUNT, NETWORK_ID_HEADER, SubmitError, SubmitErrorCode, SubmitResult,
 };
+
+/// A client that is at most this many blocks behind follows its chain, and does not catch up.
+const MAX_FOLLOWER_LAG: u64 = 32;
 
 /// The response of a streaming method.
 pub type PayloadStream = BoxStream<'static, Result<Payload, Status>>;
@@ -103,10 +106,8 @@ where
         let mut results = task
             .await
             .map_err(|_| Status::internal("the submission failed"))?;
-        let refusal = SubmitError::new(
-            SubmitErrorCode::Overloaded,
-            "the limit client_transactions_per_second is reached",
-        );
+        let refusal =
+            SubmitError::from_limit("client_transactions_per_second", "retry after a delay");
         results.resize(transaction_count, Err(refusal));
         Ok(results)
     }))
@@ -115,7 +116,8 @@ where
 /// Whether a refusal of `transaction` counts against a server's health. Payouts, sweeps and debits
 /// are refused on a healthy shard too, so that their sender holds the queue.
 pub fn is_retail_payment(transaction: &Transaction) -> bool {
-    !transaction.effects.is_bulk() && transaction.effects.debit.is_none()
+    transaction.effects.traffic_class() == TrafficClass::Retail
+        && transaction.effects.debit.is_none()
 }
 
 /// Returns the number of `results` with [`SubmitErrorCode::Invalid`].
@@ -153,6 +155,14 @@ fn check_transaction_sizes(transactions: &[Transaction]) -> Result<(), ApiError>
         });
     }
     Ok(())
+}
+
+/// Returns the priority of a read from `start_height` of a chain that has reached `tip_height`.
+pub fn get_segment_priority(start_height: u64, tip_height: u64) -> Priority {
+    match tip_height.saturating_sub(start_height) {
+        ..MAX_FOLLOWER_LAG => Priority::Wait,
+        _ => Priority::CatchUp,
+    }
 }
 
 /// Streams consecutive segments. `read_segment` waits for the block at the height that it is given.

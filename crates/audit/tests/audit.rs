@@ -431,7 +431,7 @@ fn checks_the_pinned_hash_of_a_checkpoint() {
     }
 }
 
-/// Rule SEAT-5: the new key signs height 4, and the replaced one the blocks before and after it.
+/// Rule SEAT-6: 4 new keys sign height 4, and the replaced ones the blocks before and after it.
 #[test]
 fn refuses_the_blocks_of_a_replaced_key_after_its_change() {
     let mut ledger = create_ledger();
@@ -444,7 +444,7 @@ fn refuses_the_blocks_of_a_replaced_key_after_its_change() {
     let messages: Vec<_> = report.stale_chains.iter().map(|c| c.to_string()).collect();
     assert_eq!(messages.len(), 1);
     assert!(
-        messages[0].contains("SEAT-5: signer_index=0 signed height=6"),
+        messages[0].contains("SEAT-6: replaced_count=4"),
         "{messages:?}"
     );
 }

@@ -78,6 +78,7 @@ impl ReplayedLedger {
             ));
         }
         Ok(Network {
+            operator_approval: Default::default(),
             format_version: NETWORK_FILE_VERSION,
             operators: Vec::new(),
             key_changes: Vec::new(),
@@ -125,6 +126,7 @@ impl NodeHandler for ChainReplay {
             view: header.context.view,
             leader_index: 0,
             mode: NodeMode::Voting,
+            key_change_count: 0,
             version: Release::current(),
         }
     }

@@ -9,6 +9,7 @@
 
 mod health;
 mod history;
+mod invoices;
 mod notes;
 mod progress;
 mod replicas;
@@ -21,11 +22,12 @@ mod violations;
 mod votes;
 mod wallets;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
 pub use health::{HealthReport, HealthSubject};
 pub use history::{History, NEVER, Outcome, SealRecord, TransferRecord, UnhealthyInterval};
+pub use invoices::PayeeView;
 pub use replicas::{MIN_REPLICA_COUNT, Replica};
 pub use segment::CheckedSegment;
 pub use settlement::{NoteLocation, SpendableNote};
@@ -45,6 +47,7 @@ pub use votes::{Vote, VoteKind};
 pub use wallets::WalletReport;
 
 use self::{
+    invoices::InvoiceModel,
     notes::NoteTable,
     progress::ProgressLog,
     root::RootModel,
@@ -115,9 +118,14 @@ pub struct Checker {
     settlement: Settlement,
     notes: NoteTable,
     requests: HashMap<TransactionId, OpenRequest>,
+    expired_ids: HashSet<TransactionId>,
+    /// What the transactions of other clients have shielded, minus their clear credits and fees.
+    /// `None` makes each such transaction a violation.
+    other_net_shielded: Option<i128>,
     transfers: Vec<TransferRecord>,
     votes: VoteLog,
     wallets: WalletModel,
+    invoices: InvoiceModel,
     events: Vec<Event>,
 }
 
@@ -127,8 +135,8 @@ impl Origin {
         Self::from_checkpoints(Vec::new())
     }
 
-    /// Starts after `checkpoints`, one verified checkpoint for each shard in order. Notes that
-    /// exist by then must stay unspent, and only the total of the clear balances is checked.
+    /// Starts after `checkpoints`, one verified checkpoint for each shard in order. Only other
+    /// clients may spend the notes that exist by then, and only the total of the clear balances is checked.
     pub fn from_checkpoints(checkpoints: Vec<Checkpoint>) -> Self {
         Self { checkpoints }
     }
@@ -184,12 +192,21 @@ impl Checker {
             settlement: Settlement::new(&genesis),
             notes: NoteTable::default(),
             requests: HashMap::new(),
+            expired_ids: HashSet::new(),
+            other_net_shielded: None,
             transfers: Vec::new(),
             votes: VoteLog::default(),
             wallets: WalletModel::default(),
+            invoices: InvoiceModel::default(),
             events: Vec::new(),
             genesis,
         }
+    }
+
+    /// Accepts transactions that neither a request nor a wallet opens, unless they pay such a wallet.
+    /// Their public effects are checked, and together they cannot unshield more than their senders hold.
+    pub fn tolerate_other_clients(&mut self) {
+        self.other_net_shielded.get_or_insert(0);
     }
 
     /// Returns the genesis.
@@ -330,6 +347,7 @@ impl Checker {
         }
         self.wallets
             .check_reports(&self.notes, &mut self.violations);
+        self.invoices.check_views(&mut self.violations);
         self.check_decided_batches();
         self.check_supply();
         History {
@@ -409,10 +427,20 @@ impl Checker {
     /// Clear balances, unspent notes and receipts in flight sum to the owned shards' supply.
     fn check_supply(&mut self) {
         let private_total = self.notes.compute_total();
-        let (mut total, mut supply) = (private_total, 0);
+        let other_net_shielded = self.other_net_shielded.unwrap_or(0);
+        let (mut total, mut supply) = (private_total + other_net_shielded, 0);
+        let mut other_value = other_net_shielded + self.wallets.compute_value_paid_to_others();
         for (shard, model) in &self.shards {
             total += model.value_outside_notes();
+            other_value += model.opening_net_shielded;
             supply += i128::from(self.genesis.shards[usize::from(shard.0)].opening_total());
+        }
+        // Other clients can bring unknown amounts from a shard that is not owned.
+        if other_value < 0 && self.shards.len() == self.genesis.shards.len() {
+            self.violations.add(
+                Property::Supply,
+                format!("other clients have spent more than they held: their notes sum to value={other_value}"),
+            );
         }
         if total != supply {
             self.violations.add(

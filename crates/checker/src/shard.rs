@@ -38,7 +38,7 @@ pub(crate) struct ShardModel {
     accounts: Option<HashMap<PublicKey, Account>>,
     clear_total: i128,
     /// The value that the shard had shielded when the history started.
-    opening_net_shielded: i128,
+    pub opening_net_shielded: i128,
     /// The batches below this index precede the history.
     pub first_batch_index: u64,
     /// Requests, each with a block timestamp beyond which its anchor has expired.
@@ -280,10 +280,13 @@ impl Checker {
             false => self.wallets.open_outputs(now_ms, effects),
         };
         let Some(notes) = notes else {
-            self.violations.add(
-                Property::Supply,
-                format!("shard-{shard} saved transaction {id}, which no client sent, or which was saved or had expired before"),
-            );
+            match &mut self.other_net_shielded {
+                Some(value) if !self.expired_ids.contains(id) => *value -= clear_gain,
+                _ => self.violations.add(
+                    Property::Supply,
+                    format!("shard-{shard} saved transaction {id}, which no client sent, or which was saved or had expired before"),
+                ),
+            }
             return Vec::new();
         };
         let outputs: Vec<_> = notes.into_iter().map(|note| (note, None)).collect();
@@ -298,6 +301,7 @@ impl Checker {
         {
             self.set_outcome(&id, Outcome::Expired);
             if self.requests.remove(&id).is_some() {
+                self.expired_ids.insert(id);
                 self.events.push(Event::Expired(id));
             }
         }

@@ -146,6 +146,12 @@ impl WalletModel {
         spends.collect()
     }
 
+    /// Returns the value of the notes that wallets have sent to addresses of no known wallet.
+    pub fn compute_value_paid_to_others(&self) -> i128 {
+        let notes = self.notes.values().filter(|note| note.payee.is_none());
+        notes.map(|note| i128::from(note.value)).sum()
+    }
+
     pub fn check_reports(&self, note_table: &NoteTable, violations: &mut Violations) {
         for report in &self.reports {
             for finding in self.list_findings(report, note_table) {

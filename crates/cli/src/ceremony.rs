@@ -316,6 +316,7 @@ mod tests {
             api_url: format!("http://127.0.0.1:{}", 100 + port),
         });
         let network = Network {
+            operator_approval: Default::default(),
             format_version: NETWORK_FILE_VERSION,
             operators: Vec::new(),
             key_changes: Vec::new(),

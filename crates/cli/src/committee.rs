@@ -1,12 +1,13 @@
 //! `shardnote committee`: replaces the key of one node with the approval of 7 of its committee.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
+use shardnote_api::NodeMode;
 use shardnote_command::probe::fetch_node_status;
 use shardnote_command::{
     block_on,
@@ -16,15 +17,13 @@ use shardnote_command::{
 use shardnote_protocol::{
     chain::ChainId,
     genesis::{MAX_FAULTY_COUNT, QUORUM_SIZE},
-    key_change::KeyChange,
+    key_change::{KeyChange, count_changes},
     network::{Network, NodeEndpoint},
     peer_address::PeerAddress,
     signature::{PublicKey, SigningKey},
 };
 
-const FORMAT_VERSION: u32 = 1;
-/// The most views by which `first_view` may be ahead: under 2 hours at the peak rate, and a day when idle.
-const MAX_FIRST_VIEW_LEAD: u64 = 100_000;
+const FORMAT_VERSION: u32 = 2;
 
 /// The steps of a key replacement, in order.
 #[derive(Subcommand)]
@@ -38,8 +37,6 @@ pub enum CommitteeCommand {
         /// The key file of the approving node
         #[arg(long, value_name = "FILE")]
         key_file: PathBuf,
-        #[command(flatten)]
-        view: ViewSource,
     },
     /// Add a proposal with 7 approvals to a network file
     Apply(Files),
@@ -73,25 +70,15 @@ pub struct Propose {
     /// The URL of the new node for gateways [default: that of the old node]
     #[arg(long)]
     api_url: Option<String>,
-    /// The consensus view from which the new key votes [default: the current view, which requires that the old node is stopped]
-    #[arg(long)]
-    first_view: Option<u64>,
-    #[command(flatten)]
-    view: ViewSource,
-}
-
-/// Where a step gets the view against which it checks `first_view`.
-#[derive(Args)]
-pub struct ViewSource {
-    /// The chain's current view, for a machine that cannot reach its nodes [default: ask the nodes]
-    #[arg(long, value_name = "VIEW")]
-    current_view: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Proposal {
     format_version: u32,
+    /// The changes that were in effect at `change.first_view`. Format 1 lacks it.
+    #[serde(default)]
+    previous_change_count: usize,
     peer_address: String,
     api_url: String,
     change: KeyChange,
@@ -106,14 +93,7 @@ impl CommitteeCommand {
     pub fn run(self) -> Result<Report> {
         match self {
             Self::Propose(command) => command.run(),
-            Self::Approve {
-                files,
-                key_file,
-                view,
-            } => {
-                let seed = shardnote_node::read_key_file(&key_file)?;
-                files.approve_proposal(&SigningKey::from_seed(&seed), &view)
-            }
+            Self::Approve { files, key_file } => files.approve_proposal(&key_file),
             Self::Apply(files) => files.apply_proposal(),
         }
     }
@@ -130,107 +110,60 @@ impl Propose {
         let (chain, member_index, endpoint) =
             (network.genesis.list_chains().find_map(find_seat))
                 .with_context(|| format!("old_key={old_key:?} has no seat in the network"))?;
-        let first_view = match self.first_view {
-            Some(view) => block_on(self.view.check_unreached_view(&network, chain, view))?,
-            None => block_on(fetch_first_view(&network, chain, member_index))?,
-        };
         let change = KeyChange {
             chain,
             member_index: member_index as u8,
             public_key: self.new_key,
-            first_view,
+            first_view: block_on(fetch_next_view(&network, chain, member_index))?,
             approvals: Vec::new(),
         };
         let proposal = Proposal {
             format_version: FORMAT_VERSION,
+            previous_change_count: count_changes(network.get_seats(chain)?.last_change()),
             peer_address: (self.peer_address).unwrap_or_else(|| endpoint.peer_address.clone()),
             api_url: self.api_url.unwrap_or_else(|| endpoint.api_url.clone()),
             change,
         };
         proposal.check_terms(&network)?;
-        self.view.check_first_view(&network, &proposal.change)?;
         write_toml(&self.files.proposal_file, &proposal)?;
         Ok(describe_change(&proposal.change, "Proposed"))
     }
 }
 
-/// Returns the view of each node of `chain` that answers, by signer index.
-async fn fetch_views(network: &Network, chain: ChainId) -> Vec<Option<u64>> {
-    let endpoints = network.list_endpoints(chain).into_iter();
-    let statuses = join_all(endpoints.map(|e| fetch_node_status(network, &e.api_url))).await;
-    statuses
-        .into_iter()
-        .map(|status| Some(status.ok()?.view))
-        .collect()
-}
-
-/// Returns a view that a correct node has reached, if enough nodes have answered.
-fn select_reached_view(views: &[Option<u64>]) -> Option<u64> {
-    let mut views = views.to_vec();
-    views.sort_unstable_by(|a, b| b.cmp(a));
-    *views.get(MAX_FAULTY_COUNT)?
-}
-
-/// Returns the first view in which the old node cannot have voted. It must be stopped.
-async fn fetch_first_view(network: &Network, chain: ChainId, member_index: usize) -> Result<u64> {
-    let views = fetch_views(network, chain).await;
-    let response_count = views.iter().flatten().count();
-    let view = select_reached_view(&views).filter(|_| response_count >= QUORUM_SIZE);
-    let view = view.with_context(|| {
-        format!(
-            "only response_count={response_count} nodes of chain={chain} answer; pass --first-view"
-        )
-    })?;
-    ensure!(
-        views[member_index].is_none(),
-        "the old node is still running: stop it, or pass a --first-view that chain={chain}, now at view={view}, reaches only after all of its nodes have the change"
+/// Returns the view after one that a correct node of `chain` has reached. Fails unless the chain keeps
+/// a quorum without the seat of `member_index`, and exactly the changes of `network` are in effect.
+async fn fetch_next_view(network: &Network, chain: ChainId, member_index: usize) -> Result<u64> {
+    let change_count = count_changes(network.get_seats(chain)?.last_change());
+    let mut endpoints = network.list_endpoints(chain);
+    endpoints.remove(member_index);
+    let statuses = join_all(
+        endpoints
+            .iter()
+            .map(|e| fetch_node_status(network, &e.api_url)),
+    )
+    .await;
+    let voters = Vec::from_iter(
+        statuses
+            .iter()
+            .flatten()
+            .filter(|status| status.mode == NodeMode::Voting),
     );
-    // The stopped node may have voted in the next view.
-    Ok(view + 2)
-}
-
-impl ViewSource {
-    /// Returns `first_view` unless the chain is known to have reached it. Rule SEAT-6 would make
-    /// verifiers refuse the chain's real history after 4 changes with first views in the far past.
-    async fn check_unreached_view(
-        &self,
-        network: &Network,
-        chain: ChainId,
-        first_view: u64,
-    ) -> Result<u64> {
-        let current_view = match self.current_view {
-            Some(view) => view,
-            None => select_reached_view(&fetch_views(network, chain).await).unwrap_or(0),
-        };
-        ensure!(
-            first_view > current_view,
-            "first_view={first_view} is not above current_view={current_view} of chain={chain}, so the old key may have voted in it"
-        );
-        Ok(first_view)
-    }
-
-    /// A seat cannot vote before its `first_view`, so a mistyped one costs the committee a member.
-    fn check_first_view(&self, network: &Network, change: &KeyChange) -> Result<()> {
-        let KeyChange {
-            chain, first_view, ..
-        } = *change;
-        if first_view <= MAX_FIRST_VIEW_LEAD {
-            return Ok(());
-        }
-        let current_view = match self.current_view {
-            Some(view) => view,
-            None => block_on(async {
-                select_reached_view(&fetch_views(network, chain).await).with_context(|| {
-                    format!("too few nodes of chain={chain} answer to check first_view={first_view}; pass --current-view")
-                })
-            })?,
-        };
-        ensure!(
-            first_view.saturating_sub(current_view) <= MAX_FIRST_VIEW_LEAD,
-            "first_view={first_view} is more than {MAX_FIRST_VIEW_LEAD} views after current_view={current_view} of chain={chain}; the seat could not vote until then"
-        );
-        Ok(())
-    }
+    let voter_count = voters.len();
+    ensure!(
+        voter_count >= QUORUM_SIZE,
+        "only voter_count={voter_count} other nodes of chain={chain} answer at their api_url and vote; a key change needs {QUORUM_SIZE}"
+    );
+    let current_voters = voters
+        .iter()
+        .filter(|status| status.key_change_count as usize == change_count);
+    let mut views = Vec::from_iter(current_voters.map(|status| status.view));
+    ensure!(
+        views.len() >= QUORUM_SIZE,
+        "the network file has change_count={change_count} key changes of chain={chain}, but its nodes vote under {:?}; complete the previous change, or use the current network file",
+        Vec::from_iter(voters.iter().map(|status| status.key_change_count))
+    );
+    views.sort_unstable_by(|a, b| b.cmp(a));
+    Ok(views[MAX_FAULTY_COUNT].saturating_add(1))
 }
 
 impl Proposal {
@@ -239,7 +172,17 @@ impl Proposal {
     fn check_terms(&self, network: &Network) -> Result<()> {
         self.peer_address.parse::<PeerAddress>()?;
         let change = &self.change;
-        network.get_seats(change.chain)?.check_change(change)?;
+        let seats = network.get_seats(change.chain)?;
+        seats.check_change(change)?;
+        // Rule SEAT-6 would refuse the real blocks since the first views of 4 changes that had waited.
+        let (change_count, previous_change_count) = (
+            count_changes(seats.last_change()),
+            self.previous_change_count,
+        );
+        ensure!(
+            change_count == previous_change_count,
+            "the proposal follows previous_change_count={previous_change_count} key changes, but the network file has change_count={change_count}; use the current network file, or propose the change again"
+        );
         for chain in network
             .genesis
             .list_chains()
@@ -255,10 +198,25 @@ impl Proposal {
             );
         }
         let mut network = network.clone();
-        let old_key = network.get_seats(change.chain)?.members[usize::from(change.member_index)];
+        let old_key = seats.members[usize::from(change.member_index)];
         self.replace_endpoint(&mut network, old_key, old_key);
         Network::from_toml(&network.to_toml())?;
         Ok(())
+    }
+
+    /// Stores the proposal beside `key_file`, unless that key has approved a conflicting one. Two sets of
+    /// 7 approvals share a correct operator, so no two changes can split a committee.
+    fn record_approval(&self, key_file: &Path) -> Result<()> {
+        let path = key_file.with_added_extension("approval");
+        if path.exists() {
+            let last: Self = read_toml(&path)?;
+            ensure!(
+                last.previous_change_count < self.previous_change_count
+                    || last.change.is_same_replacement(&self.change),
+                "this key has already approved another change, which the network file lacks; see {path:?}. Complete that change first. Delete that file only if the change is abandoned and no node has started with it"
+            );
+        }
+        write_toml(&path, self)
     }
 
     fn replace_endpoint(&self, network: &mut Network, old_key: PublicKey, public_key: PublicKey) {
@@ -275,23 +233,31 @@ impl Proposal {
 
 impl Files {
     fn read_files(&self) -> Result<(Network, Proposal)> {
-        let proposal: Proposal = read_toml(&self.proposal_file)?;
+        let mut proposal: Proposal = read_toml(&self.proposal_file)?;
         let format_version = proposal.format_version;
         ensure!(
-            format_version == FORMAT_VERSION,
+            (1..=FORMAT_VERSION).contains(&format_version),
             "the proposal's format_version={format_version} is not supported; expected {FORMAT_VERSION}"
         );
-        Ok((read_network(&self.network_file)?, proposal))
+        let network = read_network(&self.network_file)?;
+        if format_version == 1 {
+            // A proposal of release 0.1.0 follows the last change of the network file that it is used with.
+            let seats = network.get_seats(proposal.change.chain)?;
+            proposal.previous_change_count = count_changes(seats.last_change());
+            proposal.format_version = FORMAT_VERSION;
+        }
+        Ok((network, proposal))
     }
 
-    fn approve_proposal(&self, key: &SigningKey, view: &ViewSource) -> Result<Report> {
+    fn approve_proposal(&self, key_file: &Path) -> Result<Report> {
+        let key = &SigningKey::from_seed(&*shardnote_node::read_key_file(key_file)?);
         let (network, mut proposal) = self.read_files()?;
         let chain = proposal.change.chain;
         let seats = network.get_seats(chain)?;
         proposal.check_terms(&network)?;
-        view.check_first_view(&network, &proposal.change)?;
         (seats.approve_change(&network.genesis, &mut proposal.change, key))
             .with_context(|| format!("this key has no seat in the committee of chain={chain}"))?;
+        proposal.record_approval(key_file)?;
         write_toml(&self.proposal_file, &proposal)?;
         Ok(describe_change(&proposal.change, "Approved"))
     }
@@ -322,7 +288,7 @@ fn describe_change(change: &KeyChange, verb: &str) -> Report {
     } = change;
     let approval_count = approvals.len();
     let text = format!(
-        "{verb}: seat {member_index} of {chain} goes to {public_key:?} from view {first_view}.\nApprovals: {approval_count} of the {QUORUM_SIZE} needed."
+        "{verb}: seat {member_index} of {chain} goes to {public_key:?}, proposed at view {first_view}.\nApprovals: {approval_count} of the {QUORUM_SIZE} needed."
     );
     let json = json!({
         "chain": chain,

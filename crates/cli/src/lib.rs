@@ -7,6 +7,7 @@ mod connection;
 mod demo;
 mod devnet;
 mod genesis;
+mod operators;
 mod servers;
 mod status;
 mod wallet;
@@ -48,6 +49,8 @@ pub enum Command {
     /// Replace the key of a node
     #[command(subcommand)]
     Committee(committee::CommitteeCommand),
+    /// Add and remove gateway operators and their machines
+    Operators(operators::OperatorsCommand),
     /// Print the completion script of a shell
     Completions { shell: clap_complete::Shell },
 }
@@ -68,6 +71,7 @@ impl Command {
             Self::Ceremony(command) => command.run(),
             Self::Genesis(command) => command.run(),
             Self::Committee(command) => command.run(),
+            Self::Operators(command) => command.run(),
             Self::Completions { shell } => generate_completions(shell),
         }
     }

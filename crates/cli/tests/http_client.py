@@ -63,11 +63,11 @@ class Client:
         # A loaded machine can delay a chain, which is not what this test is about.
         return self.call("POST", template, body, key, "?allow_delay=true", expected_status)
 
-    def open_stream(self, headers=None):
+    def open_stream(self, headers=None, path="/v1/incoming"):
         """Returns an iterator of the cursor and payment of each event."""
-        response = self.open_response("GET", "/v1/incoming", headers=headers)
+        response = self.open_response("GET", path, headers=headers)
         assert response.status == 200 and response.headers["Content-Type"] == "text/event-stream"
-        self.used_operations.add(("/v1/incoming", "get"))
+        self.used_operations.add((path, "get"))
         return self.read_events(response)
 
     def read_events(self, response):
@@ -121,6 +121,7 @@ def check_invoice(customer, shop):
     assert invoice["status"] == "open" and shop.call("POST", "/v1/requests", terms, "order-1") == invoice
     shop.call("POST", "/v1/requests", {"amount": "1"}, "order-1", expected_status=409)
     events = shop.open_stream()
+    shop.open_stream(path="/v1/attested")
     with ThreadPoolExecutor() as pool:
         outcomes = list(pool.map(lambda key: customer.pay("/v1/payments", key, {"to": invoice["uri"]}), ["tea", "tea", '"tea"']))
     assert outcomes == [{"id": "tea", "amount": "12.50", "status": "settled"}] * 3

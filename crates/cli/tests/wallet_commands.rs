@@ -4,7 +4,11 @@ use std::{
     fs,
     io::{BufRead, BufReader, Write},
     net::TcpListener,
-    path::PathBuf,
+    os::unix::{
+        fs::{MetadataExt, PermissionsExt},
+        process::CommandExt,
+    },
+    path::{Path, PathBuf},
     process::{Child, Command, Stdio},
     sync::LazyLock,
 };
@@ -386,4 +390,60 @@ fn memo_cannot_reorder_lines_of_history() {
         text.contains(r"\u{202e}00.0001") && text.is_ascii(),
         "{text}"
     );
+}
+
+#[test]
+fn flipped_bit_in_stored_network_file_is_reported_as_corruption() {
+    let wallet = TestWallet::set_up("flipped-bit", "0", None);
+    let (path, key) = (wallet.directory.join("wallet.sqlite"), b"timestamp_ms = ");
+    let mut bytes = fs::read(&path).unwrap();
+    // A free page can hold another copy.
+    for offset in 0..bytes.len() {
+        if bytes[offset..].starts_with(key) {
+            bytes[offset + key.len() + 12] ^= 1;
+        }
+    }
+    fs::write(&path, bytes).unwrap();
+    for action in ["address", "balance"] {
+        wallet.run_command(&[action]).expect_refusal("is corrupt");
+    }
+}
+
+#[test]
+fn read_only_wallet_prints_its_address_and_names_the_cause_of_a_failed_write() {
+    const UNPRIVILEGED_USER_ID: u32 = 65534;
+    let wallet = TestWallet::set_up("read-only", "0", None);
+    // Root ignores file modes, and another user may be unable to reach the build directory.
+    let directory = tempfile::Builder::new().prefix("50% ?").tempdir().unwrap();
+    let [executable, database] =
+        ["shardnote", "wallet.sqlite"].map(|name| directory.path().join(name));
+    let copy = Command::new("cp")
+        .arg(EXECUTABLE)
+        .arg(wallet.directory.join("wallet.sqlite"))
+        .arg(directory.path())
+        .status();
+    assert!(copy.unwrap().success());
+    let set_mode =
+        |path: &Path, mode| fs::set_permissions(path, fs::Permissions::from_mode(mode)).unwrap();
+    for path in [&database, directory.path()] {
+        set_mode(path, 0o555);
+    }
+    let [address, balance] = ["address", "balance"].map(|action| {
+        let mut command = Command::new(&executable);
+        if database.metadata().unwrap().uid() == 0 {
+            command.uid(UNPRIVILEGED_USER_ID);
+        }
+        command
+            .args(["--json", "wallet", "--dir"])
+            .arg(directory.path())
+            .arg(action);
+        command
+            .env("SHARDNOTE_PASSPHRASE", "correct horse")
+            .stdout(Stdio::piped())
+            .stderr(Stdio::piped());
+        Outcome::wait_for(command.spawn().unwrap())
+    });
+    set_mode(directory.path(), 0o700);
+    assert_eq!(address.expect_success()["address"], wallet.address);
+    balance.expect_refusal("is read-only");
 }

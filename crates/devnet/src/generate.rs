@@ -204,6 +204,7 @@ pub fn generate_network(
     let genesis = build_genesis(plan, &keys, &treasury_mnemonic, proving_keys)?;
     let manifest = place_processes(plan, &keys)?;
     let mut network = Network {
+        operator_approval: Default::default(),
         format_version: NETWORK_FILE_VERSION,
         operators: Vec::new(),
         key_changes: Vec::new(),

@@ -4,13 +4,13 @@ use std::path::Path;
 
 use anyhow::Result;
 use shardnote_api::key_file::read_key_file;
-use shardnote_command::files::{create_missing_key_file, read_toml, write_toml};
+use shardnote_command::files::{create_missing_key_file, edit_toml, read_toml, write_toml};
 use shardnote_gateway::GatewayConfig;
 use shardnote_protocol::{network::Network, operator::OperatorKey};
 
 use crate::{
     Devnet,
-    layout::{Manifest, NETWORK_FILE_NAME, OPERATOR_KEY_FILE_NAME},
+    layout::{Manifest, NETWORK_FILE_NAME, OPERATOR_KEY_FILE_NAME, Process},
 };
 
 impl Devnet {
@@ -23,6 +23,33 @@ impl Devnet {
         }
         Ok(())
     }
+}
+
+/// Makes `gateways`, which have not started yet, the machines of the first one's operator.
+pub fn merge_operators(directory: &Path, gateways: &[Process]) -> Result<()> {
+    let [first, others @ ..] = gateways else {
+        return Ok(());
+    };
+    let get_key_path = |gateway: &Process| {
+        gateway
+            .get_directory(directory)
+            .join(OPERATOR_KEY_FILE_NAME)
+    };
+    for other in others {
+        std::fs::copy(get_key_path(first), get_key_path(other))?;
+        edit_toml(
+            &directory.join(NETWORK_FILE_NAME),
+            |network: &mut Network| {
+                network.operators.retain_mut(|operator| {
+                    if operator.name == first.name {
+                        operator.urls.push(other.api_url());
+                    }
+                    operator.name != other.name
+                });
+            },
+        )?;
+    }
+    Ok(())
 }
 
 /// Creates each missing gateway key, lists the operators in `network` and writes the network file.

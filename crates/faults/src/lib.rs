@@ -213,6 +213,7 @@ impl FaultRun {
             seed,
             drain_timeout_epoch_count: DRAIN_TIMEOUT_EPOCH_COUNT,
             follows_zones: true,
+            is_only_client: true,
             external_wallets: wallets.list_wallets().cloned().collect(),
             ..LoadOptions::new(traffic)
         };

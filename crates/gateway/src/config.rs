@@ -6,8 +6,8 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 use shardnote_api::key_file::read_key_file;
-use shardnote_api::server::{OperatorAuthenticator, ServerOptions};
-use shardnote_api::{Limits, ServerId, TlsFiles};
+use shardnote_api::server::ServerOptions;
+use shardnote_api::{Limits, TlsFiles};
 use shardnote_protocol::chain::{ChainId, ShardId};
 use shardnote_protocol::genesis::{COMMITTEE_SIZE, Genesis, QUORUM_SIZE};
 use shardnote_protocol::network::Network;
@@ -21,7 +21,7 @@ use crate::GatewayError;
 pub struct GatewayConfig {
     /// The network file. The proving keys are in `parameters/` beside it.
     pub network_file: PathBuf,
-    /// The operator's key file, with mode 600; the network file must list its keys. A gateway
+    /// The operator's key file, with mode 600; the operator list must have its keys. A gateway
     /// without one shares the nodes' quota for unauthenticated clients and serves no light wallet.
     pub key_file: Option<PathBuf>,
     /// Holds the archive, which the gateway rebuilds from the nodes if it is lost.
@@ -41,10 +41,13 @@ pub struct GatewayConfig {
     /// Follows only these shards, their zones and the root, so that several gateways can share the
     /// traffic of a load generator or an audit. Scan wallets cannot use such a gateway. The default is every chain.
     pub followed_shards: Option<Vec<ShardId>>,
-    /// The memory for the light wallets' tables, which are otherwise read from disk; a normal day
-    /// has 2.4 GB. With 0, with `followed_shards` or without `key_file`, the gateway builds none.
-    #[serde(default = "get_default_table_cache_bytes")]
-    pub table_cache_bytes: u64,
+    /// The memory of the whole process. The default is 8 GiB more than `table_cache_bytes`, or
+    /// 16 GiB without that, and at most 3/4 of the machine's memory.
+    pub memory_bytes: Option<u64>,
+    /// The most memory for the light wallets' tables, which are otherwise read from disk; a normal day
+    /// has 2.4 GB. The default is half of `memory_bytes`. With 0, with `followed_shards` or without
+    /// `key_file`, the gateway builds none.
+    pub table_cache_bytes: Option<u64>,
     /// Prunes no block and accepts no pruned one, so that a later audit can verify the certificates
     /// inside old blocks too. It is off because the history then takes several times the disk,
     /// and the gateway cannot catch up on heights that all nodes have pruned. Turn it on for an
@@ -67,25 +70,12 @@ fn get_default_forward_node_count() -> usize {
     DEFAULT_FORWARD_NODE_COUNT
 }
 
-fn get_default_table_cache_bytes() -> u64 {
-    8 << 30
-}
-
 /// The file descriptors of the archive and the tables.
 const STORE_DESCRIPTOR_COUNT: u64 = 256;
 
-/// Makes `options` authenticate other operators, and reserve a descriptor for each server of `network`.
-pub(crate) fn add_network_options(
-    options: &mut ServerOptions,
-    network: &Network,
-    operator_key: Option<&OperatorKey>,
-) {
-    let server_count = network.nodes.len() + network.gateways.len();
-    options.reserved_descriptor_count = STORE_DESCRIPTOR_COUNT + server_count as u64;
-    options.authenticator = operator_key.map(|key| {
-        let server = ServerId::Gateway(key.public_key());
-        OperatorAuthenticator::new(*network.genesis.id(), server, &network.operators).into()
-    });
+/// Returns the file descriptors of the stores and of the connections to the servers of `network`.
+pub(crate) fn count_reserved_descriptors(network: &Network) -> u64 {
+    STORE_DESCRIPTOR_COUNT + (network.nodes.len() + network.gateways.len()) as u64
 }
 
 impl GatewayConfig {
@@ -100,7 +90,8 @@ impl GatewayConfig {
             behind_tls_proxy: false,
             forward_node_count: get_default_forward_node_count(),
             followed_shards: None,
-            table_cache_bytes: get_default_table_cache_bytes(),
+            memory_bytes: None,
+            table_cache_bytes: None,
             keep_whole_blocks: false,
             range_height_count: None,
             tls: None,
@@ -152,20 +143,10 @@ impl GatewayConfig {
         Ok(genesis.list_chains().filter(is_followed).collect())
     }
 
-    /// Reads `key_file`, if it is set, and checks that `network` lists both of its public keys.
-    pub(crate) fn load_operator_key(
-        &self,
-        network: &Network,
-    ) -> Result<Option<OperatorKey>, GatewayError> {
-        let Some(path) = &self.key_file else {
-            return Ok(None);
-        };
-        let key = OperatorKey::from_seed(&*read_key_file(path)?);
-        let public_key = key.public_key();
-        match network.find_operator(public_key) {
-            Some(operator) if operator.encryption_key == key.encryption_key() => Ok(Some(key)),
-            _ => Err(GatewayError::UnlistedOperator { public_key }),
-        }
+    /// Reads `key_file`, if it is set.
+    pub(crate) fn load_operator_key(&self) -> Result<Option<OperatorKey>, GatewayError> {
+        let seed = self.key_file.as_deref().map(read_key_file).transpose()?;
+        Ok(seed.map(|seed| OperatorKey::from_seed(&seed)))
     }
 
     pub(crate) fn load_network(&self) -> Result<Network, GatewayError> {

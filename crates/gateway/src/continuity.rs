@@ -4,13 +4,14 @@
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use shardnote_history::verify_segments;
 use shardnote_protocol::compact::ChainHead;
+use shardnote_protocol::genesis::WEAK_QUORUM_SIZE;
 use shardnote_protocol::header::Header;
 use tokio::task::spawn_blocking;
 
 use crate::archive::Archive;
 use crate::committee::Committee;
-use crate::monitoring::get_age_ms;
 
 const FRAME_TIMEOUT_EPOCHS: u32 = 5;
 
@@ -42,29 +43,48 @@ pub async fn has_conflicting_head(
         && head.verify(&archive.committees, chain).is_ok()
 }
 
-/// Whether the first node that proves a block at the archive's height has another one there. A
-/// checkpoint skips the blocks that would show this.
-pub async fn has_conflicting_history(archive: &Archive, committee: &Committee) -> bool {
+/// How the archive's newest block relates to the history that the committee holds.
+pub enum Continuity {
+    /// Four nodes, of which one is correct, prove the same block. Or the archive has no block.
+    Confirmed,
+    /// A node proves another block at its height.
+    Contradicted,
+    Unknown,
+}
+
+/// Asks every node for the block at the archive's height. A checkpoint skips the blocks that would
+/// show a conflict.
+pub async fn check_continuity(archive: &Archive, committee: &Committee) -> Continuity {
     let chain = committee.chain;
     let Some(archived) = archive.get_state(chain).header.clone() else {
-        return false;
+        return Continuity::Confirmed;
     };
     let (height, timeout) = (archived.height, committee.epoch * FRAME_TIMEOUT_EPOCHS);
     let mut frames: FuturesUnordered<_> = (committee.clients.iter())
         .map(|client| client.get_frame(chain, height..height + 1, timeout))
         .collect();
+    let mut confirmation_count = 0;
     while let Some(frame) = frames.next().await {
-        // The age of the Unix epoch is the current time.
-        let (segments, now_ms) = (frame.unwrap_or_default(), get_age_ms(0));
-        let history = archive.get_history(chain);
-        let verified = history.verify_segments(segments, &archive.committees, height, now_ms);
+        // Only the header is compared, so the block may be pruned at any age.
+        let verified = verify_segments(
+            frame.unwrap_or_default(),
+            &archive.committees,
+            chain,
+            height,
+            u64::MAX,
+        );
         let mut blocks = verified
             .iter()
             .flatten()
             .flat_map(|segment| &segment.blocks);
-        if let Some(block) = blocks.next() {
-            return contradicts_header(&block.header, &archived);
+        let Some(block) = blocks.next() else { continue };
+        if contradicts_header(&block.header, &archived) {
+            return Continuity::Contradicted;
+        }
+        confirmation_count += 1;
+        if confirmation_count == WEAK_QUORUM_SIZE {
+            return Continuity::Confirmed;
         }
     }
-    false
+    Continuity::Unknown
 }

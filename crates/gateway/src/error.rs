@@ -13,6 +13,8 @@ use shardnote_protocol::network::NetworkError;
 use shardnote_protocol::signature::PublicKey;
 use shardnote_store::StoreError;
 
+use crate::memory::MIN_MEMORY_BYTES;
+
 /// Why a gateway cannot start or continue.
 #[derive(Debug, thiserror::Error)]
 pub enum GatewayError {
@@ -23,7 +25,7 @@ pub enum GatewayError {
     #[error(transparent)]
     KeyFile(#[from] KeyFileError),
     #[error(
-        "no operator of the network file has the keys of key_file, whose public_key={public_key:?}"
+        "no listed operator has the keys of key_file, whose public_key={public_key:?}; `shardnote operators fetch` updates the network file"
     )]
     UnlistedOperator { public_key: PublicKey },
     #[error("a node endpoint of the network file is unusable")]
@@ -34,6 +36,8 @@ pub enum GatewayError {
     PlaintextOffLoopback { address: SocketAddr },
     #[error("forward_node_count={forward_node_count} is not between 1 and {COMMITTEE_SIZE}")]
     ForwardNodeCount { forward_node_count: usize },
+    #[error("memory_bytes={memory_bytes} is less than {MIN_MEMORY_BYTES}")]
+    TooLittleMemory { memory_bytes: u64 },
     #[error("followed_shards names shard={shard}, which does not exist")]
     UnknownShard { shard: ShardId },
     #[error(transparent)]
@@ -50,8 +54,6 @@ pub enum GatewayError {
     },
     #[error("the archive in data_directory failed")]
     Store(#[from] StoreError),
-    #[error("the URL of an operator in the network file is unusable")]
-    OperatorUrl(#[source] ApiError),
     #[error("cannot set up the runtime")]
     Runtime(#[source] io::Error),
     #[error("a task of the gateway failed")]

@@ -97,7 +97,7 @@ impl ProofScreen {
             .await
         else {
             let detail = "the gateway's proof verification is saturated";
-            let refusal = SubmitError::new(SubmitErrorCode::Overloaded, detail);
+            let refusal = SubmitError::from_limit("screening_workers", detail);
             return vec![Err(refusal); transactions.len()];
         };
         self.record_invalid_answers(count_invalid_results(&results));

@@ -11,6 +11,8 @@ pub struct FollowedChain {
     pub chain: ChainId,
     /// The newest block of the archive.
     pub head: Tip,
+    /// The uptime since `head` last changed. No error of the gateway's clock affects it.
+    pub idle_ms: u64,
     /// The newest header from a node whose certificate the gateway has verified.
     pub certified_tip: Tip,
     /// The committee has certified a block that contradicts the archive.
@@ -19,6 +21,12 @@ pub struct FollowedChain {
     pub missing_height_count: u64,
     pub damaged_height_count: u64,
     pub submissions: SubmissionCounts,
+}
+
+impl FollowedChain {
+    fn is_stalled(&self, time: ObservationTime) -> bool {
+        time.is_old(self.head) || self.idle_ms > time.max_age_ms()
+    }
 }
 
 /// What a gateway knows about itself.
@@ -43,7 +51,7 @@ pub fn assess_gateway(observation: &GatewayObservation) -> Health {
     // A gateway that is cut off sees most chains as stalled.
     let stale_count = chains
         .iter()
-        .filter(|chain| !time.is_recent(chain.head))
+        .filter(|chain| chain.is_stalled(time) || time.is_future(chain.head))
         .count();
     let stale_severity = if 2 * stale_count > chains.len() {
         Critical
@@ -74,7 +82,7 @@ pub fn assess_gateway(observation: &GatewayObservation) -> Health {
             stale_severity,
             "stalled",
             "the archive has no recent block of",
-            |time, chain| chain.head.height > 0 && time.is_old(chain.head),
+            |time, chain| chain.head.height > 0 && chain.is_stalled(time),
         ),
         (
             stale_severity,

@@ -28,6 +28,8 @@ pub struct NodeObservation {
     pub phase: NodePhase,
     /// The newest block that the node has executed.
     pub head: Tip,
+    /// Whether polls of a quorum show that `head` became final recently. No timestamp affects this.
+    pub has_advanced: bool,
     /// The newest header from a peer whose certificate the node has verified.
     pub certified_tip: Tip,
     /// The signer indexes of the other members that have answered recently.
@@ -66,6 +68,7 @@ pub fn assess_node(observation: NodeObservation) -> NodeHealth {
         time,
         phase,
         head,
+        has_advanced,
         certified_tip,
         connected_peers,
         missing_height_count,
@@ -104,6 +107,9 @@ pub fn assess_node(observation: NodeObservation) -> NodeHealth {
         health.add_problem(Critical, "behind", detail);
     } else if time.is_old(head) {
         let detail = format!("no block has followed height={height} for age_ms={age_ms}");
+        health.add_problem(Critical, "stalled", detail);
+    } else if !has_advanced && !time.is_future(head) {
+        let detail = format!("no recent poll of a quorum precedes the block at height={height}");
         health.add_problem(Critical, "stalled", detail);
     } else if lead_ms > time.epoch_ms {
         let severity = if time.is_future(head) {

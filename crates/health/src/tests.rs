@@ -46,6 +46,7 @@ fn observe_node(signer_index: u8) -> NodeObservation {
         time: TIME,
         phase: NodePhase::Voting,
         head: CURRENT,
+        has_advanced: true,
         certified_tip: CURRENT,
         connected_peers: (0..10).filter(|&index| index != signer_index).collect(),
         missing_height_count: 0,
@@ -80,6 +81,7 @@ fn assesses_a_node() {
         (|node| node.head = create_tip(95, -5000), ""),
         (|node| node.head = create_tip(95, -5001), "critical:stalled"),
         (|node| node.head = create_tip(0, 0), "critical:stalled"),
+        (|node| node.has_advanced = false, "critical:stalled"),
         (|node| node.head = OLD, "critical:behind"),
         (
             |node| node.head = create_tip(101, 1001),
@@ -208,6 +210,15 @@ fn assesses_a_gateway() {
         (|gateway| set_tips(gateway, 2, OLD), "warning:stalled"),
         (|gateway| set_tips(gateway, 3, OLD), "critical:stalled"),
         (
+            |gateway| {
+                gateway
+                    .chains
+                    .iter_mut()
+                    .for_each(|chain| chain.idle_ms = 5001)
+            },
+            "critical:stalled",
+        ),
+        (
             |gateway| set_tips(gateway, 1, FUTURE),
             "warning:future_timestamp",
         ),
@@ -252,6 +263,7 @@ fn assesses_a_gateway() {
         chain: ChainId::Shard(ShardId(index)),
         head: CURRENT,
         certified_tip: CURRENT,
+        idle_ms: 0,
         has_conflict: false,
         missing_height_count: 0,
         damaged_height_count: 0,

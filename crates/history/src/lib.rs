@@ -23,6 +23,7 @@ mod ranking;
 mod reads;
 mod rewrite;
 mod scrub;
+mod search;
 mod segments;
 mod writes;
 
@@ -37,5 +38,6 @@ pub use maintenance::run_maintenance;
 pub use memory_files::MemoryFiles;
 pub use migration::{copy_archive, decode_pack, migrate_archive};
 pub use ranking::SourceRanking;
+pub use search::{SearchStart, find_first_height};
 pub use segments::{SEGMENT_LIMIT, verify_segments};
 pub use writes::InsertError;

@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime};
 
 use crate::history::lock;
 
 /// After this many epochs a source is measured again, so that one failure does not exclude it for good.
 const MEASUREMENT_LIFETIME_EPOCH_COUNT: u32 = 30;
+/// A parallel download waits for its slowest source, so it leaves out those this much slower than the best.
+const MAX_SLOWNESS_FACTOR: u32 = 4;
 
 /// Ranks sources by the time for each verified block in their last response.
 pub struct SourceRanking<K> {
@@ -30,11 +32,26 @@ impl<K: Copy + Ord> SourceRanking<K> {
         candidates: impl IntoIterator<Item = K>,
         now: SystemTime,
     ) -> Option<K> {
+        self.select_sources(&Vec::from_iter(candidates), now)
+            .first()
+            .copied()
+    }
+
+    /// Returns the fast candidates and those without a recent measurement, for a parallel download.
+    pub fn select_sources(&self, candidates: &[K], now: SystemTime) -> Vec<K> {
         let mut measurements = lock(&self.measurements);
         measurements.retain(|_, (_, time)| (*time..*time + self.lifetime).contains(&now));
-        let unmeasured = (Duration::ZERO, UNIX_EPOCH);
-        let get_rank = |source: &K| measurements.get(source).copied().unwrap_or(unmeasured);
-        candidates.into_iter().min_by_key(get_rank)
+        let get_time = |source: &K| {
+            measurements
+                .get(source)
+                .map(|(time_per_block, _)| *time_per_block)
+        };
+        let best_time = candidates.iter().filter_map(get_time).min();
+        let max_time = best_time.map(|time| time.saturating_mul(MAX_SLOWNESS_FACTOR));
+        let mut sources = candidates.to_vec();
+        sources.retain(|source| get_time(source) <= max_time);
+        sources.sort_by_key(|source| measurements.get(source));
+        sources
     }
 
     /// `block_count` is 0 for a failure, which ranks last.
@@ -47,6 +64,8 @@ impl<K: Copy + Ord> SourceRanking<K> {
 
 #[cfg(test)]
 mod tests {
+    use std::time::UNIX_EPOCH;
+
     use super::*;
 
     #[test]

@@ -99,7 +99,8 @@ impl History {
         Ok(())
     }
 
-    /// Checks `segments` like [`verify_segments`], and against [`keep_whole_blocks`].
+    /// Checks `segments` like [`verify_segments`], and against [`keep_whole_blocks`]. Rule PRUNE-2: the
+    /// verified `tip` of the chain, or else the history's head, must confirm the age of a pruned block.
     ///
     /// [`keep_whole_blocks`]: crate::HistoryOptions::keep_whole_blocks
     pub fn verify_segments(
@@ -108,6 +109,7 @@ impl History {
         committees: &CommitteeTracker,
         first_height: u64,
         now_ms: u64,
+        tip: Option<&Header>,
     ) -> Result<Vec<Segment<Block>>, InsertError> {
         if self.options.keep_whole_blocks
             && let Some(block) = list_blocks(&segments).find(|block| block.body.is_pruned())
@@ -115,8 +117,15 @@ impl History {
             let height = block.header.height;
             return Err(InsertError::Pruned { height });
         }
+        let head = tip.cloned().or_else(|| lock(&self.catalog).head.clone());
+        // A clock that is ahead must not make a young block look old.
+        let now_ms = now_ms.min(head.as_ref().map_or(0, |head| head.context.timestamp_ms));
         let segments = verify_segments(segments, committees, self.chain, first_height, now_ms)?;
-        Ok(segments.into_iter().map(Certified::into_inner).collect())
+        let segments = Vec::from_iter(segments.into_iter().map(Certified::into_inner));
+        if let Some(head) = &head {
+            self.check_outputs(&segments, head)?;
+        }
+        Ok(segments)
     }
 
     /// Verifies and durably stores what an untrusted source returned from [`Self::read_frame`] for
@@ -132,13 +141,7 @@ impl History {
         if !requested.contains(&heights.start) || heights.end != requested.end {
             return Err(InsertError::WrongHeights { heights, requested });
         }
-        // Rule PRUNE-2: a clock that is ahead must not make a young block look old.
-        let head = lock(&self.catalog).head.clone();
-        let now_ms = now_ms.min(head.as_ref().map_or(0, |head| head.context.timestamp_ms));
-        let segments = self.verify_segments(segments, committees, heights.start, now_ms)?;
-        if let Some(head) = &head {
-            self.check_outputs(&segments, head)?;
-        }
+        let segments = self.verify_segments(segments, committees, heights.start, now_ms, None)?;
         self.check_links(&segments)?;
         let segments = drop_repeated_headers(segments);
         let locations = self.write_frames(&mut lock(&self.logs), &segments)?;

@@ -59,6 +59,7 @@ enum TierBuilder<'a> {
 /// [`LedgerError::Read`] the builder must be dropped.
 pub struct BlockBuilder<'a> {
     chain: ChainId,
+    timestamp_ms: u64,
     tier: TierBuilder<'a>,
     cited: CitedCommitteesBuilder<'a>,
     entries_size: usize,
@@ -84,6 +85,7 @@ impl Slot<'_> {
             state_digest: data.compute_digest(),
             summary,
             cited_committees: None,
+            correction: None,
         };
         ExecutedBlock {
             block: Block {
@@ -150,7 +152,6 @@ impl<'a> BlockBuilder<'a> {
             parent: header.compute_digest(),
             context,
         };
-        let elapsed_ms = timestamp_ms.saturating_sub(parent_timestamp_ms);
         let data = data.clone();
         let tier = match (chain, &header.summary) {
             (ChainId::Shard(shard), Summary::Shard(summary)) => TierBuilder::Shard(Box::new(
@@ -159,18 +160,28 @@ impl<'a> BlockBuilder<'a> {
             (ChainId::Zone(_), Summary::Zone(_)) => {
                 TierBuilder::Zone(Box::new(ZoneBuilder::new(slot, data)))
             }
-            (ChainId::Root, Summary::Root(seal)) => {
-                TierBuilder::Root(Box::new(RootBuilder::new(slot, *seal, elapsed_ms, data)))
-            }
+            (ChainId::Root, Summary::Root(seal)) => TierBuilder::Root(Box::new(RootBuilder::new(
+                slot,
+                *seal,
+                parent_timestamp_ms,
+                header.correction.clone(),
+                data,
+            ))),
             _ => return Err(LedgerError::WrongTier { chain }),
         };
         Ok(Self {
             chain,
+            timestamp_ms,
             tier,
             cited: CitedCommitteesBuilder::new(slot, cited.clone()),
             entries_size: 0,
             max_entries_size: MAX_ENTRIES_SIZE,
         })
+    }
+
+    /// Returns the timestamp of the block.
+    pub fn timestamp_ms(&self) -> u64 {
+        self.timestamp_ms
     }
 
     /// Lets the builder attach the key changes that reports and mints need. A leader passes the

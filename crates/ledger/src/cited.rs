@@ -1,7 +1,7 @@
 //! The keys with which a chain verifies the certificates inside its blocks (rule SEAT-8).
 //!
 //! They are replicated state, so every node gives a report or a mint the same verdict. A key change
-//! enters this state with the first cited certificate that needs it.
+//! enters this state with the first cited certificate that names it.
 
 use std::{borrow::Cow, collections::BTreeMap, sync::Arc};
 
@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use shardnote_protocol::{
     certificate::{Certificate, CertificateError, CertificateVerifier, HeaderProof, Position},
     chain::ChainId,
-    committee_tracker::{CommitteeTracker, TRANSITION_BLOCK_COUNT},
+    committee_tracker::CommitteeTracker,
     digest::Digest,
     genesis::MAX_FAULTY_COUNT,
     header::{BlockVersion, CitedCommitteesDigest},
@@ -32,8 +32,8 @@ pub(crate) struct CitedCommittees {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct CitedCommittee {
     seats: Seats,
-    /// The last replaced keys, newest first, each with the last height that it may sign.
-    replaced_seats: Vec<(ReplacedSeat, u64)>,
+    /// The last replaced keys, newest first.
+    replaced_seats: Vec<ReplacedSeat>,
 }
 
 /// The cited committees while a block is built.
@@ -50,10 +50,10 @@ pub(crate) struct CitedProof<'a> {
     slot: Slot<'a>,
     /// The proof as the block holds it, if that differs from the given one.
     pub rewritten: Option<HeaderProof>,
-    /// The committee after the attached changes. `None` in a block of version 1.
+    /// The committee after the attached changes. `None` if the genesis verifies the proof.
     committee: Option<CitedCommittee>,
     attached_change_count: usize,
-    has_descendants: bool,
+    is_recordable: bool,
 }
 
 impl CitedCommittees {
@@ -82,12 +82,20 @@ impl<'a> CitedCommitteesBuilder<'a> {
             rewritten: None,
             committee: None,
             attached_change_count: 0,
-            has_descendants: !proof.descendants.is_empty(),
+            is_recordable: proof.descendants.is_empty() && proof.header.version != BlockVersion::V1,
         };
-        if self.slot.version == BlockVersion::V1 {
+        let (genesis, chain) = (self.slot.genesis, proof.header.chain);
+        if self.slot.version == BlockVersion::V1
+            || proof.certificate.has_unsigned_changes()
+                && !self.state.committees.contains_key(&chain)
+        {
+            let change_count = proof.certificate.key_changes.len();
+            if self.slot.version != BlockVersion::V1 {
+                self.check_change_count(change_count)?;
+            }
+            cited.attached_change_count = change_count;
             return Ok(cited);
         }
-        let (genesis, chain) = (self.slot.genesis, proof.header.chain);
         let mut committee = match self.state.committees.get(&chain) {
             Some(committee) => committee.clone(),
             None => CitedCommittee {
@@ -97,11 +105,15 @@ impl<'a> CitedCommitteesBuilder<'a> {
         };
         let recorded_count = count_changes(committee.seats.last_change());
         let certificate = self.attach_changes(chain, &proof.certificate, recorded_count)?;
-        let last_height = proof.header.height.saturating_add(TRANSITION_BLOCK_COUNT);
         for change in &certificate.key_changes {
             let seat = committee.seats.apply_change(genesis, change)?;
-            committee.replaced_seats.insert(0, (seat, last_height));
+            committee.replaced_seats.insert(0, seat);
             committee.replaced_seats.truncate(MAX_FAULTY_COUNT);
+        }
+        if !certificate.key_changes.is_empty()
+            && committee.seats.last_change() != certificate.last_change
+        {
+            return Err(CertificateError::WrongKeyChanges.into());
         }
         cited.attached_change_count = certificate.key_changes.len();
         cited.committee = Some(committee);
@@ -114,18 +126,24 @@ impl<'a> CitedCommitteesBuilder<'a> {
         Ok(cited)
     }
 
-    /// Records the key changes of a proof that has entered the block. A certificate of a descendant
-    /// says nothing about the keys of the blocks before it, which the chain may still have to cite.
+    /// Records the key changes of a proof that has entered the block. After a certificate of a
+    /// descendant, or of a block of version 1, the chain may still have to cite older certificates.
     pub fn record_proof(&mut self, cited: CitedProof) {
         self.attached_change_count += cited.attached_change_count;
         if let Some(committee) = cited.committee
             && cited.attached_change_count > 0
-            && !cited.has_descendants
+            && cited.is_recordable
         {
             let state = Arc::make_mut(&mut self.state);
             state.height = self.slot.height;
             state.committees.insert(committee.seats.chain(), committee);
         }
+    }
+
+    /// Rule BLOCK-3.
+    fn check_change_count(&self, added_count: usize) -> Result<(), LedgerError> {
+        let count = self.attached_change_count + added_count;
+        check_limit(count, MAX_KEY_CHANGE_PAGE_SIZE, "key changes")
     }
 
     fn attach_changes<'c>(
@@ -135,24 +153,13 @@ impl<'a> CitedCommitteesBuilder<'a> {
         recorded_count: usize,
     ) -> Result<Cow<'c, Certificate>, LedgerError> {
         let mut certificate = Cow::Borrowed(original);
-        if original.last_change.is_none() && !original.key_changes.is_empty() {
-            let (certificate, changes) = (certificate.to_mut(), original.list_applied_changes());
-            certificate.last_change = changes
-                .iter()
-                .fold(None, |id, change| Some(change.compute_id(id)));
-            certificate.key_changes = changes.get(recorded_count..).unwrap_or_default().to_vec();
-        }
         let change_count = count_changes(certificate.last_change);
         let missing_count = change_count.saturating_sub(recorded_count);
         if missing_count > MAX_KEY_CHANGE_PAGE_SIZE {
             let cause = "more than 64 changes follow the last one that this chain has recorded";
             return Err(CertificateError::InvalidKeyChange { cause }.into());
         }
-        check_limit(
-            self.attached_change_count + missing_count,
-            MAX_KEY_CHANGE_PAGE_SIZE,
-            "key changes",
-        )?;
+        self.check_change_count(missing_count)?;
         if missing_count > 0 && certificate.key_changes.is_empty() {
             let page = self
                 .tracker
@@ -173,29 +180,27 @@ impl<'a> CitedCommitteesBuilder<'a> {
 }
 
 impl CitedCommittee {
-    /// Rule SEAT-5: returns the seats without the changes after the one that `certificate` names, as
-    /// far as their old keys may still sign at `height`.
+    /// Rule SEAT-8: returns the seats without the changes after the one that `certificate` names.
     fn find_signing_seats(
         &self,
         certificate: &Certificate,
-        height: u64,
     ) -> Result<Cow<'_, Seats>, CertificateError> {
+        let count_replaced_signers = |seats: &Seats| {
+            let change_count = count_changes(certificate.last_change);
+            let indexes = certificate.signer_indexes();
+            indexes
+                .filter(|&index| seats.is_replaced_after(index, change_count))
+                .count()
+        };
         let mut seats = Cow::Borrowed(&self.seats);
         let mut replaced_seats = self.replaced_seats.iter();
-        let is_replaced = |seats: &Seats, signer_index| {
-            count_changes(seats.find_needed_change([signer_index].into_iter()))
-                > count_changes(certificate.last_change)
-        };
-        while let Some(signer_index) = certificate
-            .signer_indexes()
-            .find(|&index| is_replaced(&seats, index))
-        {
-            let (seat, _) = (replaced_seats.next())
-                .filter(|(_, last_height)| height <= *last_height)
-                .ok_or(CertificateError::ReplacedKey {
-                    signer_index,
-                    height,
-                })?;
+        while count_replaced_signers(&seats) > 0 {
+            let seat =
+                replaced_seats
+                    .next()
+                    .ok_or_else(|| CertificateError::ReplacedCommittee {
+                        replaced_count: count_replaced_signers(&self.seats),
+                    })?;
             seats.to_mut().restore_seat(seat);
         }
         Ok(seats)
@@ -213,7 +218,7 @@ impl CertificateVerifier for CitedProof<'_> {
         let Some(committee) = &self.committee else {
             return genesis.verify_certificate(certificate, block_digest, position);
         };
-        let seats = committee.find_signing_seats(certificate, position.height)?;
+        let seats = committee.find_signing_seats(certificate)?;
         certificate.verify_votes(genesis, &seats, block_digest)
     }
 }

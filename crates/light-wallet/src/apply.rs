@@ -2,7 +2,7 @@
 //! checks and payments of several processes may overlap.
 
 use shardnote_protocol::{
-    encryption::{OpenedNote, OutputScanner},
+    encryption::{CompactOutput, OpenedNote, OutputScanner},
     field::FieldElement,
     note::Nullifier,
     settlement::Spender,
@@ -78,6 +78,23 @@ pub(crate) fn is_note_known(store: &Store, nullifier: Nullifier) -> Result<bool>
          UNION ALL SELECT 1 FROM light_unknown_inputs WHERE prefix = ?1",
         &[&Blob(get_nullifier_prefix(nullifier))],
     )
+}
+
+/// Tells whether one of `outputs` is income that the wallet has not applied.
+pub(crate) fn has_new_income(
+    store: &Store,
+    outputs: &[(CompactOutput, BatchLocation)],
+) -> Result<bool> {
+    let key = &store.account.viewing_key;
+    for (output, batch) in outputs {
+        if let Some(opened) = OutputScanner::new(key).open_as_payee(output)
+            && is_income(store.account, &opened, batch)
+            && !is_note_known(store, opened.note.derive_nullifier(key.nullifier_key))?
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 fn apply_income(store: &Store, hit: &Hit, opened: &OpenedNote) -> Result<()> {

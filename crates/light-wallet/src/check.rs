@@ -13,9 +13,10 @@ use shardnote_wallet_core::{
 };
 
 use crate::{
-    apply::apply_hits,
+    apply::{apply_hits, has_new_income},
     blocks::BatchSearcher,
     checkpoint::VerifiedCheckpoint,
+    issue::read_next_key,
     keys::{KeyId, MAX_INVOICE_DAY_COUNT, Series, TagId},
     operators::{DECODING_TICKS_PER_EPOCH, OperatorPool},
     rounds::TagLookup,
@@ -26,13 +27,15 @@ use crate::{
 
 /// The most requests of each kind that a check prefers to the wallet's other tags.
 const MAX_PREFERRED_REQUEST_COUNT: usize = 32;
+/// A payment that a check finds after this time had almost left the window of 30 epochs.
+const BACKLOG_EPOCH_COUNT: u64 = 22;
 
 /// What a check waits for.
 #[derive(Clone)]
 pub(crate) enum CheckTarget {
-    /// Any payment, with 8 lookups and 2 rows.
+    /// Any payment.
     Wallet,
-    /// The request with this address, with 1 lookup and 1 row.
+    /// The request with this address.
     Request(Address),
 }
 
@@ -44,6 +47,9 @@ pub(crate) struct Checker {
     fetch_times: BTreeMap<TagId, Vec<Option<usize>>>,
     /// While the tail is long, the last block of it that is searched.
     tail_block: Option<SyncedBlock>,
+    /// The checkpoint of the last check that found a payment late, so that others may have left the
+    /// window unread. Only the user is told, because an early sync would reveal them.
+    pub backlog_height: u64,
 }
 
 /// The tags of one day that a check may look up.
@@ -53,13 +59,67 @@ struct Candidates {
     others: Vec<TagId>,
 }
 
+/// The sizes and intervals of a wait. Lookups and slots are for each day.
+pub(crate) struct Schedule {
+    pub lookup_count: usize,
+    pub row_count: usize,
+    pub check_epoch_count: u32,
+    pub outage_check_epoch_count: u32,
+    pub slot_count: usize,
+    /// The time until a standing query is replaced.
+    pub query_epoch_count: u32,
+}
+
 impl CheckTarget {
-    /// Returns the number of lookups for each day, and the number of rows.
-    fn get_slot_counts(&self) -> (usize, usize) {
+    /// `journal/standing-query.md` has the measurements behind these values.
+    pub fn schedule(&self) -> Schedule {
         match self {
-            Self::Wallet => (8, 2),
-            Self::Request(_) => (1, 1),
+            Self::Wallet => Schedule {
+                lookup_count: 16,
+                row_count: 4,
+                check_epoch_count: 5,
+                outage_check_epoch_count: 1,
+                slot_count: 4,
+                query_epoch_count: 5,
+            },
+            Self::Request(_) => Schedule {
+                lookup_count: 1,
+                row_count: 1,
+                check_epoch_count: 30,
+                outage_check_epoch_count: 5,
+                slot_count: 1,
+                query_epoch_count: 60,
+            },
         }
+    }
+
+    /// Returns the slots of `day` for a standing query. They include the device's next invoice, so
+    /// that issuing it needs no request.
+    pub fn select_standing_tags(
+        &self,
+        store: &Store,
+        day: u64,
+        now_ms: u64,
+        query_count: usize,
+    ) -> Result<Vec<Option<TagId>>> {
+        let Candidates { preferred, others } = self.read_candidates(store, day, now_ms)?;
+        let (mut selection, slot_count) = (Vec::new(), self.schedule().slot_count);
+        if matches!(self, Self::Wallet) {
+            let key = predict_invoice_key(store, day)?;
+            selection.push(TagId {
+                day,
+                key,
+                counter: 0,
+            });
+            select_in_rotation(&mut selection, &preferred, 1, 0);
+        }
+        for tags in [preferred, others] {
+            let free_count = slot_count - selection.len();
+            select_in_rotation(&mut selection, &tags, free_count, query_count);
+        }
+        Ok((0..slot_count)
+            .map(|index| selection.get(index).copied())
+            .collect())
     }
 
     fn read_candidates(&self, store: &Store, day: u64, now_ms: u64) -> Result<Candidates> {
@@ -91,6 +151,19 @@ impl CheckTarget {
         others.retain(|tag| !preferred.contains(tag));
         Ok(Candidates { preferred, others })
     }
+}
+
+/// Returns the key of the device's next invoice, if it expires in the interval of the last one.
+fn predict_invoice_key(store: &Store, day: u64) -> Result<KeyId> {
+    let last_key = store.sql.query_first_row(
+        "SELECT key_id FROM light_request_keys WHERE expires_at_ms IS NOT NULL ORDER BY sequence DESC LIMIT 1",
+        &[],
+        |row| row.get_blob::<KeyId>(0),
+    )?;
+    let series = (last_key.map(|key| key.series))
+        .filter(|&series| series >= Series::from_expiry_day(day))
+        .unwrap_or(Series::from_expiry_day(day + MAX_INVOICE_DAY_COUNT));
+    read_next_key(store, series)
 }
 
 /// Returns the open invoices, newest first, the next invoice of any device, and the standing requests.
@@ -138,14 +211,33 @@ fn select_in_rotation(
 }
 
 impl Checker {
-    /// Runs one check, and stores the payments that it finds.
+    /// Tells whether the last check has found the tail long.
+    pub fn is_reading_tail(&self) -> bool {
+        self.tail_block.is_some()
+    }
+
+    /// Runs one check, and stores the payments that it finds. If the tail has become long, a second
+    /// check reads it.
     pub async fn run_check(&mut self, pool: &OperatorPool, target: &CheckTarget) -> Result<()> {
+        let was_reading_tail = self.is_reading_tail();
+        self.read_window(pool, target).await?;
+        if self.is_reading_tail() && !was_reading_tail {
+            self.read_window(pool, target).await?;
+        }
+        Ok(())
+    }
+
+    async fn read_window(&mut self, pool: &OperatorPool, target: &CheckTarget) -> Result<()> {
         let context = &pool.context;
         let (mut checkpoint, manifest) =
             pool.fetch_manifest(Scope::Window, self.tail_block).await?;
         self.check_count += 1;
-        let (now_ms, (lookup_count, row_count)) =
-            (checkpoint.cursor.timestamp_ms(), target.get_slot_counts());
+        let now_ms = checkpoint.cursor.timestamp_ms();
+        let Schedule {
+            lookup_count,
+            row_count,
+            ..
+        } = target.schedule();
         let (mut tags, mut slot_count) = (Vec::new(), 0);
         for day in list_tag_days(&context.genesis().timing, now_ms) {
             let target = target.clone();
@@ -177,6 +269,18 @@ impl Checker {
                 reader
                     .slices
                     .find_hits(&context.account, tags.into_iter(), &mut checkpoint.groups);
+            let late_ms =
+                now_ms.saturating_sub(BACKLOG_EPOCH_COUNT * context.genesis().timing.epoch_ms);
+            let late_hits = hits.iter().filter(|hit| hit.batch.timestamp_ms < late_ms);
+            let late_outputs: Vec<_> = late_hits
+                .map(|hit| (hit.output.clone(), hit.batch))
+                .collect();
+            if context
+                .read_store(move |store| has_new_income(store, &late_outputs))
+                .await?
+            {
+                self.backlog_height = checkpoint.cursor.height();
+            }
             pool.wait_for_tick(DECODING_TICKS_PER_EPOCH).await;
         }
         hits.extend(

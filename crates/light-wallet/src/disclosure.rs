@@ -46,5 +46,10 @@ pub fn verify_request_tag(
             "the request had expired, so the payee may find it only by a recovery",
         ));
     }
+    if day < request.first_tag_day.into() {
+        return Err(reject(
+            "its tag is dated before the request, so the payee may find it only by a recovery",
+        ));
+    }
     Ok(Some(counter))
 }

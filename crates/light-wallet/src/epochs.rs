@@ -3,8 +3,8 @@
 use std::{ops::RangeInclusive, sync::Arc};
 
 use shardnote_protocol::{
-    chain::ChainId, encryption::OutputScanner, request::TAG_PERIOD_MS, spend_context::LeafCounts,
-    tree::Frontier, witness::TreeKind,
+    chain::ChainId, encryption::OutputScanner, header::Header, request::get_tag_period,
+    spend_context::LeafCounts, tree::Frontier, witness::TreeKind,
 };
 use shardnote_wallet_core::{
     error::{GatewayFault, Result, WalletError},
@@ -31,16 +31,21 @@ struct EpochRange {
 }
 
 impl OperatorPool {
-    /// Returns the first epoch of `day` or a later day, or the one after those that `checkpoint` has minted.
-    pub async fn find_first_epoch(&self, checkpoint: &VerifiedCheckpoint, day: u64) -> Result<u64> {
-        let (context, timestamp_ms) = (&self.context, day.saturating_mul(TAG_PERIOD_MS));
+    /// Returns the first epoch that does not satisfy `is_before`, or the one after those that
+    /// `checkpoint` has minted.
+    pub async fn find_first_epoch(
+        &self,
+        checkpoint: &VerifiedCheckpoint,
+        is_before: impl Fn(&Header) -> bool,
+    ) -> Result<u64> {
+        let context = &self.context;
         let last_epoch = checkpoint.cursor.minted_epoch();
         let header = find_last_header_before(
             &context.gateways,
             context.committees(),
             ChainId::Root,
             last_epoch,
-            timestamp_ms,
+            is_before,
         );
         Ok(header.await?.map_or(0, |header| header.height) + 1)
     }
@@ -85,9 +90,12 @@ impl OperatorPool {
         report_epoch: impl Fn(u64, RangeInclusive<u64>),
     ) -> Result<()> {
         let newest = self.fetch_checkpoint(None).await?;
-        let first_epoch = self.find_first_epoch(&newest, *days.start()).await?;
+        let get_day = |header: &Header| get_tag_period(header.context.timestamp_ms);
+        let first_epoch = self
+            .find_first_epoch(&newest, |header| get_day(header) < *days.start())
+            .await?;
         let end_epoch = self
-            .find_first_epoch(&newest, days.end().saturating_add(1))
+            .find_first_epoch(&newest, |header| get_day(header) <= *days.end())
             .await?;
         let scanner = Arc::new(OutputScanner::new(&self.context.account.viewing_key));
         let mut epoch = first_epoch;

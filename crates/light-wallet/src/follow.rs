@@ -75,6 +75,7 @@ pub(crate) struct Follower {
     /// A gateway's refusal is not authenticated, so it only brings this time forward.
     next_sync_at: Duration,
     next_submission_at: Duration,
+    has_subscribed: bool,
 }
 
 impl FollowerRegistry {
@@ -116,6 +117,7 @@ impl Follower {
             next_sync_at: context.clock.monotonic_time()
                 + context.get_epoch_duration(SYNC_DELAY_EPOCH_COUNT),
             next_submission_at: Duration::ZERO,
+            has_subscribed: false,
         }))
     }
 
@@ -195,7 +197,13 @@ impl Follower {
             transaction: self.transaction.clone(),
             old_counts,
         };
-        pool.run_on_gateway(|gateway| async move {
+        // Later gateways get the whole timeout, because then the shard is more likely to be slow.
+        let timeout_divisor = if std::mem::replace(&mut self.has_subscribed, true) {
+            1
+        } else {
+            2
+        };
+        pool.race_gateways(|gateway| async move {
             let call = gateway.retry_while_overloaded(|| gateway.client.submit_and_follow(request));
             Ok(Subscription {
                 events: gateway.await_with_timeout(pool.timeout(), call).await?,
@@ -205,7 +213,7 @@ impl Follower {
                 is_decided: false,
                 has_verdict: false,
                 is_refused: false,
-                deadline: pool.context.clock.monotonic_time() + pool.timeout(),
+                deadline: pool.context.clock.monotonic_time() + pool.timeout() / timeout_divisor,
             })
         })
         .await

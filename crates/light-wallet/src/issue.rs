@@ -1,5 +1,7 @@
 //! Rule TAG-4: gives each new request a tag key that every device of the wallet looks up.
 
+use std::ops::Range;
+
 use rand::RngExt;
 use shardnote_protocol::request::{PaymentUri, RequestKind, TAG_PERIOD_MS, get_tag_period};
 use shardnote_wallet_core::{
@@ -31,20 +33,16 @@ pub(crate) fn issue_request(store: &Store, request: &mut PaymentUri) -> Result<(
             Series::from_expiry_day(get_tag_period(expiry_ms))
         }
     };
-    assign_key(
-        store,
-        request,
-        take_next_key(store, series)?,
-        rand::rng().random(),
-    )
+    let key = take_next_key(store, series)?;
+    request.first_tag_day = read_issue_day(store)?;
+    assign_key(store, request, key, rand::rng().random())
 }
 
 /// Tells whether the next request of `kind` may repeat a tag key, unless a sync finds new payments.
 pub(crate) fn is_gap_exhausted(store: &Store, kind: RequestKind) -> Result<bool> {
     for series in Series::list_payable(get_tag_period(store.read_cursor()?.timestamp_ms())) {
         if (series == Series::Standing) == (kind == RequestKind::Standing)
-            && read_next_index(store, series)?
-                >= read_first_index(store, series)? + series.gap_limit()
+            && find_free_index(store, series)?.is_none()
         {
             return Ok(true);
         }
@@ -56,56 +54,73 @@ pub(crate) fn is_gap_exhausted(store: &Store, kind: RequestKind) -> Result<bool>
 /// issues the next one, so that two payers do not share a tag key.
 pub fn issue_default_request(store: &Store) -> Result<PaymentUri> {
     store.check_restored()?;
-    let mut state = LightState::read(store)?;
-    let mut key = KeyId {
-        series: Series::Standing,
-        index: state.address_index,
-    };
-    if is_index_used(store, key)? {
-        key = take_next_key(store, Series::Standing)?;
-        state.address_index = key.index;
+    let (mut state, issue_day) = (LightState::read(store)?, read_issue_day(store)?);
+    if is_index_used(store, state.address_key())? || state.address_day > issue_day {
+        state.address_index = take_next_key(store, Series::Standing)?.index;
+        state.address_day = issue_day;
         state.write(store)?;
     }
-    let nonce = AddressNonce::default();
-    let mut request = PaymentUri::from_address(key.derive_address(store.account, nonce));
+    let (key, nonce) = (state.address_key(), AddressNonce::default());
+    let mut request = PaymentUri {
+        first_tag_day: state.address_day,
+        ..key.derive_address(store.account, nonce).into()
+    };
     assign_key(store, &mut request, key, nonce)?;
     Ok(request)
 }
 
-/// A restore cannot know the unpaid requests, which have the lowest unused indexes. It leaves them
-/// the lower half of each gap, so that its first requests do not repeat their tag keys.
-pub(crate) fn skip_unpaid_indexes(store: &Store) -> Result<()> {
-    for series in Series::list_payable(get_tag_period(store.read_cursor()?.timestamp_ms())) {
-        write_next_index(
-            store,
-            series,
-            read_first_index(store, series)? + series.gap_limit() / 2,
-        )?;
-    }
-    Ok(())
-}
-
-/// Returns the index after the highest one that is used under every day that a payer may still use.
-fn read_first_index(store: &Store, series: Series) -> Result<u64> {
+/// Returns the earliest day whose tags a payer with a correct clock may still use.
+fn read_issue_day(store: &Store) -> Result<u16> {
     let timing = &store.account.genesis.timing;
     let overlap_ms = (DAY_OVERLAP_EPOCH_COUNT * timing.epoch_ms).max(2 * timing.anchor_window_ms);
-    let last_day = get_tag_period(
-        store
-            .read_cursor()?
-            .timestamp_ms()
-            .saturating_sub(overlap_ms),
-    );
-    read_unused_index(store, series, last_day)
+    let timestamp_ms = store.read_cursor()?.timestamp_ms();
+    let day = get_tag_period(timestamp_ms.saturating_sub(overlap_ms));
+    Ok(u16::try_from(day).unwrap_or(u16::MAX))
+}
+
+/// Returns the indexes above the highest used one that every device looks up from the issue day on.
+fn read_gap(store: &Store, series: Series) -> Result<Range<u64>> {
+    let first_index = read_unused_index(store, series, read_issue_day(store)?.into())?;
+    Ok(first_index..first_index + series.gap_limit())
+}
+
+/// Returns the next index that this device has neither issued nor seen used.
+///
+/// Devices learn of each other's requests only when those are paid. So each keeps its own sequence,
+/// and a restored device starts at a random index in the third quarter of the gap.
+fn find_free_index(store: &Store, series: Series) -> Result<Option<u64>> {
+    let (state, gap) = (LightState::read(store)?, read_gap(store, series)?);
+    let quarter = series.gap_limit() / 4;
+    let next_index = match read_next_index(store, series)? {
+        Some(index) => index,
+        None if state.is_restored => gap.start + rand::rng().random_range(2 * quarter..3 * quarter),
+        None => 0,
+    };
+    for index in (next_index..gap.end).chain(gap.rev()) {
+        let key = KeyId { series, index };
+        let sql = "SELECT 1 FROM light_request_keys WHERE key_id = ?1";
+        if key != state.address_key()
+            && !store.sql.has_row(sql, &[&Blob(key)])?
+            && !is_index_used(store, key)?
+        {
+            return Ok(Some(index));
+        }
+    }
+    Ok(None)
 }
 
 fn take_next_key(store: &Store, series: Series) -> Result<KeyId> {
     store.check_restored()?;
-    let first_index = read_first_index(store, series)?;
-    let mut index = read_next_index(store, series)?;
-    if !(first_index..first_index + series.gap_limit()).contains(&index) {
-        index = first_index;
-    }
-    write_next_index(store, series, index + 1)?;
+    let key = read_next_key(store, series)?;
+    write_next_index(store, series, key.index + 1)?;
+    Ok(key)
+}
+
+/// Returns the key that the next request of `series` gets.
+pub(crate) fn read_next_key(store: &Store, series: Series) -> Result<KeyId> {
+    let gap = read_gap(store, series)?;
+    let repeated_index = read_next_index(store, series)?.filter(|index| gap.contains(index));
+    let index = (find_free_index(store, series)?.or(repeated_index)).unwrap_or(gap.start);
     Ok(KeyId { series, index })
 }
 
@@ -117,11 +132,19 @@ fn assign_key(
 ) -> Result<()> {
     request.address = key.derive_address(store.account, nonce);
     request.tag_key = Some(key.derive_tag_key(store.account));
+    let address = Blob(&request.address);
+    // A read-only database refuses even an insertion that changes nothing.
+    if store.sql.has_row(
+        "SELECT 1 FROM light_request_keys WHERE address = ?1",
+        &[&address],
+    )? {
+        return Ok(());
+    }
     let expires_at_ms = request
         .expires_at_ms
         .and_then(|expiry_ms| i64::try_from(expiry_ms).ok());
     store.sql.execute_statement(
-        "INSERT OR IGNORE INTO light_request_keys VALUES (NULL, ?1, ?2, ?3)",
-        &[&Blob(&request.address), &Blob(key), &expires_at_ms],
+        "INSERT INTO light_request_keys VALUES (NULL, ?1, ?2, ?3)",
+        &[&address, &Blob(key), &expires_at_ms],
     )
 }

@@ -7,7 +7,7 @@
 //! | `state`, `apply`, `issue`, `plan` | The rules over the store, within one transaction |
 //! | `operators`, `checkpoint` | Failover, timers and verified checkpoints |
 //! | `tables`, `blocks`, `epochs` | The sources of hits: queries, the tail and a scan |
-//! | `sync`, `check`, `follow` | A complete sync, a wait for income, and an own payment |
+//! | `sync`, `check`, `standing`, `follow` | A complete sync, both parts of a wait for income, and an own payment |
 
 mod apply;
 mod backend;
@@ -26,6 +26,7 @@ mod operators;
 mod plan;
 mod rounds;
 mod search;
+mod standing;
 mod state;
 mod sync;
 mod tables;

@@ -15,7 +15,7 @@ use shardnote_protocol::{
 use shardnote_wallet_core::{
     context::Context,
     error::{GatewayFault, Result, WalletError},
-    gateways::{AttemptError, Gateway, fail_over},
+    gateways::{AttemptError, Gateway, fail_over, race_gateways},
 };
 
 const PEER_COUNT: usize = QUERY_OPERATOR_COUNT - 1;
@@ -38,6 +38,8 @@ pub(crate) struct OperatorPool {
 }
 
 struct PoolState {
+    /// The sequence number of the list that `operators` come from.
+    list_sequence: Option<u32>,
     /// In order of preference as peers. A suspected operator moves to the end.
     operators: Vec<Arc<Operator>>,
     timeout: Duration,
@@ -70,11 +72,14 @@ fn sort_operators(network: &Network, viewing_key: &ViewingKey) -> Vec<Operator> 
     operators
 }
 
-/// Returns the gateway URLs of a light wallet in order of preference. URLs may repeat.
-pub(crate) fn list_gateway_urls(network: &Network, viewing_key: &ViewingKey) -> Vec<String> {
-    let urls = sort_operators(network, viewing_key)
-        .into_iter()
-        .flat_map(|operator| operator.urls);
+/// Returns the gateway URLs of a light wallet in order of preference. URLs may repeat. The machines
+/// of one operator tend to fail together, so each operator's first one precedes all second ones.
+fn list_gateway_urls(network: &Network, viewing_key: &ViewingKey) -> Vec<String> {
+    let operators = sort_operators(network, viewing_key).into_iter();
+    let mut urls =
+        Vec::from_iter(operators.flat_map(|operator| operator.urls.into_iter().enumerate()));
+    urls.sort_by_key(|&(machine_index, _)| machine_index);
+    let urls = urls.into_iter().map(|(_, url)| url);
     urls.chain(network.gateways.iter().cloned()).collect()
 }
 
@@ -107,10 +112,15 @@ fn have_most_timed_out(error: &WalletError) -> bool {
 }
 
 impl OperatorPool {
-    pub fn new(context: Context, network: &Network) -> Self {
-        let operators = sort_operators(network, &context.account.viewing_key);
+    /// Also puts the gateways of `context` in the wallet's own order.
+    pub fn new(context: Context) -> Self {
+        let viewing_key = context.account.viewing_key.clone();
+        (context.gateways).set_order(Box::new(move |network| {
+            list_gateway_urls(network, &viewing_key)
+        }));
         let state = PoolState {
-            operators: operators.into_iter().map(Arc::new).collect(),
+            list_sequence: None,
+            operators: Vec::new(),
             timeout: context.get_epoch_duration(TIMEOUT_EPOCH_COUNT),
             last_reply_at: Duration::ZERO,
         };
@@ -135,8 +145,34 @@ impl OperatorPool {
     where
         F: Future<Output = Result<T, AttemptError>>,
     {
+        let gateways = &self.context.gateways;
+        self.adapt_timeout(|| fail_over(gateways.list_by_preference(), &attempt))
+            .await
+    }
+
+    /// Like [`Self::run_on_gateway`], for the steps of a payment: a gateway that is silent for one
+    /// epoch is raced against the next one.
+    pub async fn race_gateways<T, F>(&self, attempt: impl Fn(Arc<Gateway>) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T, AttemptError>>,
+    {
+        let gateways = &self.context.gateways;
+        self.adapt_timeout(|| {
+            race_gateways(
+                gateways.list_by_preference(),
+                self.timeout() / TIMEOUT_EPOCH_COUNT,
+                &attempt,
+            )
+        })
+        .await
+    }
+
+    /// Repeats `run_attempts` with the timeout of a slow link if most gateways time out.
+    async fn adapt_timeout<T, F>(&self, run_attempts: impl Fn() -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
         let fast_timeout = self.context.get_epoch_duration(TIMEOUT_EPOCH_COUNT);
-        let run_attempts = || fail_over(self.context.gateways.list_by_preference(), &attempt);
         let mut result = run_attempts().await;
         if self.timeout() == fast_timeout && result.as_ref().is_err_and(have_most_timed_out) {
             self.lock_state().timeout = fast_timeout * SLOW_LINK_TIMEOUT_FACTOR;
@@ -154,7 +190,7 @@ impl OperatorPool {
     where
         F: Future<Output = Result<T, AttemptError>>,
     {
-        let operator_count = self.lock_state().operators.len();
+        let operator_count = self.list_operators().len();
         require_operators(operator_count)?;
         let max_attempt_count = if operator_count == QUERY_OPERATOR_COUNT {
             1
@@ -216,10 +252,7 @@ impl OperatorPool {
         exchange: &mut impl Exchange,
         timeout: Duration,
     ) -> Result<(), GatewayFault> {
-        let operators = shardnote_pir::Operators {
-            network_id: *self.context.genesis().id(),
-            peer_keys: group.peers.each_ref().map(|peer| peer.encryption_key.0),
-        };
+        let operators = group.list_peer_keys(&self.context);
         let mut overload_delay = self.context.get_epoch_duration(1) / 16;
         loop {
             let call = exchange.create_call(&operators, &mut rand::rng());
@@ -255,11 +288,18 @@ impl OperatorPool {
     /// Rule LIGHT-4: waits until a whole number of ticks has passed since the last reply. Work that
     /// takes less than a tick then has no effect on the time of the next request.
     pub async fn wait_for_tick(&self, ticks_per_epoch: u32) {
+        let last_reply_at = self.lock_state().last_reply_at;
+        self.wait_for_tick_since(last_reply_at, ticks_per_epoch)
+            .await;
+    }
+
+    /// Like [`Self::wait_for_tick`], for a timer that has started at `start`.
+    pub async fn wait_for_tick_since(&self, start: Duration, ticks_per_epoch: u32) {
         let (clock, tick) = (
             &self.context.clock,
             self.context.get_epoch_duration(1) / ticks_per_epoch,
         );
-        let elapsed = clock.measure_since(self.lock_state().last_reply_at);
+        let elapsed = clock.measure_since(start);
         let phase_ns = elapsed.as_nanos() % tick.as_nanos().max(1);
         clock
             .sleep(tick - Duration::from_nanos(phase_ns as u64))
@@ -270,8 +310,10 @@ impl OperatorPool {
     fn select_operators(
         &self,
         entry: &Gateway,
-    ) -> Result<(Arc<Operator>, [Arc<Operator>; PEER_COUNT]), GatewayFault> {
-        let mut operators = self.lock_state().operators.clone();
+    ) -> Result<(Arc<Operator>, [Arc<Operator>; PEER_COUNT]), AttemptError> {
+        let mut operators = self.list_operators();
+        // A new list may have arrived since the caller counted them.
+        require_operators(operators.len())?;
         let is_entry =
             |operator: &Arc<Operator>| operator.urls.iter().any(|url| entry.has_url(url));
         let entry_operator = operators.remove(
@@ -284,6 +326,19 @@ impl OperatorPool {
             entry_operator,
             std::array::from_fn(|index| Arc::clone(&operators[index])),
         ))
+    }
+
+    /// Returns the operators of the newest list, in order of preference as peers.
+    fn list_operators(&self) -> Vec<Arc<Operator>> {
+        let mut state = self.lock_state();
+        self.context.gateways.read_network(|network| {
+            let sequence = network.operator_approval.sequence;
+            if state.list_sequence.replace(sequence) != Some(sequence) {
+                let operators = sort_operators(network, &self.context.account.viewing_key);
+                state.operators = operators.into_iter().map(Arc::new).collect();
+            }
+        });
+        state.operators.clone()
     }
 
     fn demote_operator(&self, operator: &Arc<Operator>) {
@@ -305,6 +360,13 @@ pub(crate) fn blame_all_operators(entry: &Gateway) -> WalletError {
 }
 
 impl QueryGroup {
+    pub fn list_peer_keys(&self, context: &Context) -> shardnote_pir::Operators {
+        shardnote_pir::Operators {
+            network_id: *context.genesis().id(),
+            peer_keys: self.peers.each_ref().map(|peer| peer.encryption_key.0),
+        }
+    }
+
     /// Returns the fault that names the peer with `peer_index`.
     pub fn blame_peer(&self, peer_index: usize, cause: &'static str) -> GatewayFault {
         self.peers

@@ -44,15 +44,17 @@ pub(crate) struct LightState {
     pub head: Head,
     /// The index of the standing request that the wallet shows as its address.
     pub address_index: u64,
+    /// The `first_tag_day` of that request.
+    pub address_day: u16,
+    /// Whether another device created the wallet.
+    pub is_restored: bool,
 }
 
 /// Makes the new database of `store` that of a light wallet. If its cursor is at genesis, the first
 /// sync is a restore; otherwise the keys must be newer than the cursor.
 pub fn initialize_store(store: &Store, method: ReadMethod) -> Result<()> {
-    let day = store
-        .account
-        .profile
-        .map_or(0, |profile| profile.first_day.into());
+    let first_day = store.account.profile.map_or(0, |profile| profile.first_day);
+    let (day, cursor) = (first_day.into(), store.read_cursor()?);
     let state = LightState {
         position: match method {
             ReadMethod::Query => ReadPosition::Tables(shardnote_pir::Cursor::from_first_day(day)),
@@ -60,12 +62,13 @@ pub fn initialize_store(store: &Store, method: ReadMethod) -> Result<()> {
         },
         head: Head::derive_first(store.account),
         address_index: 0,
+        address_day: first_day,
+        is_restored: cursor.height() == 0,
     };
     store
         .sql
         .execute_statement("INSERT INTO light_state VALUES (?1)", &[&Blob(state)])?;
-    write_next_index(store, Series::Standing, state.address_index + 1)?;
-    store.write_synced_block(SyncedBlock::from_cursor(&store.read_cursor()?))
+    store.write_synced_block(SyncedBlock::from_cursor(&cursor))
 }
 
 impl LightState {
@@ -76,6 +79,13 @@ impl LightState {
         state.ok_or(WalletError::Corrupt {
             detail: "the state of the light wallet is missing",
         })
+    }
+
+    pub fn address_key(&self) -> KeyId {
+        KeyId {
+            series: Series::Standing,
+            index: self.address_index,
+        }
     }
 
     /// Every batch before `position` must be applied. Moving back is harmless.
@@ -188,13 +198,12 @@ pub(crate) fn record_hit(store: &Store, tag: TagId, is_minted: bool) -> Result<(
     Ok(())
 }
 
-pub(crate) fn read_next_index(store: &Store, series: Series) -> Result<u64> {
-    let index = store.sql.query_first_row(
+pub(crate) fn read_next_index(store: &Store, series: Series) -> Result<Option<u64>> {
+    store.sql.query_first_row(
         "SELECT request_index FROM light_next_indexes WHERE series = ?1",
         &[&Blob(series)],
         |row| row.get(0),
-    )?;
-    Ok(index.unwrap_or(0))
+    )
 }
 
 pub(crate) fn write_next_index(store: &Store, series: Series, index: u64) -> Result<()> {

@@ -8,17 +8,17 @@ use shardnote_protocol::genesis::BlockTime;
 use shardnote_wallet_core::{
     backend::SyncProgress,
     error::{GatewayFault, Result, WalletError},
+    headers::{get_active_time_ms, get_start_active_time_ms},
     platform::Callback,
     store::{Store, SyncedBlock},
 };
 
 use crate::{
-    apply::apply_hits,
+    apply::{apply_hits, is_note_known},
     blocks::BatchSearcher,
     checkpoint::VerifiedCheckpoint,
     head::Head,
     hit::Hit,
-    issue::skip_unpaid_indexes,
     operators::{DECODING_TICKS_PER_EPOCH, OperatorPool},
     search::TagSearch,
     state::{LightState, ReadPosition, ScanStart, are_heads_applied, read_search},
@@ -158,7 +158,14 @@ impl Synchronizer {
         let mut checkpoint = self.pool.fetch_checkpoint(Some(read_block)).await?;
         let first_epoch = match start {
             ScanStart::Epoch(epoch) => epoch,
-            ScanStart::Day(day) => self.pool.find_first_epoch(&checkpoint, day).await?,
+            ScanStart::Day(day) => match get_start_active_time_ms(self.pool.context.genesis(), day)
+            {
+                0 => 1,
+                start_ms => {
+                    let is_before = |header: &_| get_active_time_ms(header) < start_ms;
+                    self.pool.find_first_epoch(&checkpoint, is_before).await?
+                }
+            },
         };
         let (mut epoch, mut segment_count) = (first_epoch, 0);
         while epoch <= checkpoint.cursor.minted_epoch() {
@@ -250,8 +257,14 @@ impl Synchronizer {
             }
             synced_block.map_or(Ok(()), |block| record_complete_sync(store, block))
         };
+        let synced_epoch = synced_block.map_or(0, |_| checkpoint.cursor.minted_epoch());
         self.pool.commit_findings(checkpoint, apply).await?;
-        let result = self.pool.context.read_store(are_heads_linked).await;
+        let finish = move |store: &Store| {
+            (store.account.attested)
+                .resolve_payments(synced_epoch, |nullifier| is_note_known(store, nullifier))?;
+            are_heads_linked(store)
+        };
+        let result = self.pool.context.read_store(finish).await;
         self.pool.wait_for_tick(DECODING_TICKS_PER_EPOCH).await;
         result
     }
@@ -263,11 +276,7 @@ fn record_complete_sync(store: &Store, block: SyncedBlock) -> Result<()> {
         height: block.height,
         timestamp_ms: block.timestamp_ms,
     })?;
-    let previous_height = store.read_synced_block()?.height;
-    if previous_height == 0 {
-        skip_unpaid_indexes(store)?;
-    }
-    if block.height > previous_height {
+    if block.height > store.read_synced_block()?.height {
         store.write_synced_block(block)?;
     }
     Ok(())

@@ -9,7 +9,9 @@ mod cpu;
 mod gateways;
 mod histogram;
 mod measurement;
+mod member_path;
 pub mod network;
+mod node_metrics;
 mod replicas;
 pub mod simulator;
 mod wallets;
@@ -17,6 +19,7 @@ pub mod workload;
 
 use std::{
     collections::BTreeMap,
+    ops::Range,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -26,8 +29,9 @@ pub use command::{LoadCommand, MergeCommand};
 use futures::{FutureExt, future::try_join_all};
 pub use histogram::{Histogram, LatencySummary};
 pub use measurement::{Measurement, split_into_windows};
-use shardnote_api::{MAX_SUBMIT_COUNT, SubmitErrorCode};
-use shardnote_checker::{CheckedSegment, Checker, History, Origin, Property};
+pub use member_path::{MemberMeasurement, fetch_gateway_metric};
+use shardnote_api::{MAX_SUBMIT_COUNT, SubmitResult};
+use shardnote_checker::{CheckedSegment, Checker, History, Origin, Property, TransferRecord};
 use shardnote_command::{
     get_unix_time_ms,
     output::{describe_error, print_progress},
@@ -46,8 +50,12 @@ use tokio::{
 pub use wallets::create_wallet_report;
 
 use self::{
-    calibration::measure_proving_delay_ms, cpu::CpuSample, gateways::Gateways,
-    replicas::check_replicas, wallets::RealWallets,
+    calibration::measure_proving_delay_ms,
+    cpu::CpuSample,
+    gateways::Gateways,
+    member_path::{MemberPayments, Recorder, WalletPairs, join_tasks, sample_gateway_cpu},
+    replicas::check_replicas,
+    wallets::RealWallets,
 };
 use crate::{
     network::{BenchmarkNetwork, list_interleaved_shards},
@@ -82,20 +90,29 @@ pub struct LoadOptions {
     pub proving_delay_ms: Option<u64>,
     /// The number of wallets that pay each other with real proofs.
     pub wallet_count: usize,
+    /// The pairs of `shardnote wallet` processes of the whole network that pay invoices.
+    pub wallet_pair_count: usize,
     /// The number of wages that one employer pays when a quarter of the run has passed.
     pub payroll_row_count: usize,
     /// After the traffic, the run ends once no note has become spendable for this many epochs.
     pub drain_timeout_epoch_count: u64,
     /// Whether the blocks of the zones are checked too, from height 1.
     pub follows_zones: bool,
+    /// Whether the run ends by reading every block from every node.
+    pub checks_replicas: bool,
     /// The caller's own wallets, whose transactions the checker opens with their viewing keys.
     pub external_wallets: Vec<shardnote_wallet::Wallet>,
+    /// Whether a transaction of any other client is a violation.
+    pub is_only_client: bool,
 }
 
 /// What a [`LoadRun`] observed. Times are milliseconds since the Unix epoch.
 pub struct LoadResult {
     pub history: History,
-    /// When the first transfer was due.
+    /// The due times of the measured transfers. It leaves out the lead-in and the lead-out.
+    pub measured_period_ms: Range<u64>,
+    pub member_path: MemberMeasurement,
+    /// When the first measured transfer was due.
     pub start_ms: u64,
     pub duration_ms: u64,
     pub proving_delay_ms: u64,
@@ -118,7 +135,9 @@ enum Message {
     /// With the time of its arrival.
     Segment(u64, CheckedSegment),
     Built(Vec<BuiltTransaction>),
-    Replies(Vec<(TransactionId, Result<(), SubmitErrorCode>)>),
+    /// An observation of a light wallet.
+    Update(Box<dyn FnOnce(&mut Checker) + Send>),
+    Replies(Vec<(TransactionId, SubmitResult)>),
 }
 
 /// A run whose opening notes exist. It outlasts the failure of any gateway or chain.
@@ -132,6 +151,12 @@ pub struct LoadRun {
     gateways: Arc<Gateways>,
     /// Until the run starts.
     wallets: Option<RealWallets>,
+    member_payments: Option<Arc<MemberPayments>>,
+    wallet_pairs: Option<Arc<WalletPairs>>,
+    recorder: Arc<Recorder>,
+    /// The traffic before `start_ms`, and after `duration_ms`.
+    lead_in_ms: u64,
+    lead_out_ms: u64,
     tasks: JoinSet<()>,
     sender: Sender<Message>,
     receiver: Receiver<Message>,
@@ -141,6 +166,7 @@ pub struct LoadRun {
     payroll_row_count: usize,
     has_hot_shard: bool,
     drain_timeout_ms: u64,
+    checks_replicas: bool,
     /// The released note count, and when it last changed.
     progress: (u64, u64),
 }
@@ -157,10 +183,13 @@ impl LoadOptions {
             start_ms: None,
             proving_delay_ms: None,
             wallet_count: 2,
+            wallet_pair_count: 0,
             payroll_row_count: 0,
             drain_timeout_epoch_count: 15,
             follows_zones: false,
+            checks_replicas: true,
             external_wallets: Vec::new(),
+            is_only_client: false,
         }
     }
 
@@ -196,7 +225,22 @@ impl LoadOptions {
     }
 }
 
+impl LoadResult {
+    fn list_measured_transfers(&self) -> impl Iterator<Item = &TransferRecord> + Clone {
+        (self.history.transfers.iter())
+            .filter(|record| self.measured_period_ms.contains(&record.scheduled_ms))
+    }
+}
+
 impl Clock {
+    /// Returns at once if `time_ms` has passed. Even an empty sleep waits for the runtime's timer,
+    /// which would limit a schedule to one event for each turn of a busy runtime.
+    async fn sleep_until(self, time_ms: u64) {
+        if let delay_ms @ 1.. = time_ms.saturating_sub(self.time_ms()) {
+            sleep(Duration::from_millis(delay_ms)).await;
+        }
+    }
+
     fn time_ms(&self) -> u64 {
         self.1 + self.0.elapsed().as_millis() as u64
     }
@@ -256,14 +300,30 @@ impl LoadRun {
         let owned_shards = list_interleaved_shards(shard_count, part_index, part_count);
         let gateways = Arc::new(Gateways::new(&network, owned_shards[0])?);
         let proving_delays_ms = options.calibrate_delays(&network)?;
-        let mut origin = Origin::genesis();
-        if !options.is_network_new {
+        let synthetic_traffic = match options.traffic {
+            Traffic::Synthetic(traffic) => Some(traffic),
+            Traffic::Trace(_) => None,
+        };
+        let member_traffic =
+            synthetic_traffic.filter(|traffic| traffic.member_transfers_per_second > 0.0);
+        if member_traffic.is_some() {
+            shardnote_light_wallet::check_operator_count(&network.network)?;
+        }
+        let mut checkpoints = Vec::new();
+        if !options.is_network_new || member_traffic.is_some() {
             print_progress("Waiting until every shard mints");
             let waits = (genesis.list_shards())
                 .map(|shard| wait_for_checkpoint(&gateways, shard, epoch_ms));
-            origin = Origin::from_checkpoints(try_join_all(waits).await?);
+            checkpoints = try_join_all(waits).await?;
         }
+        let origin = match options.is_network_new {
+            true => Origin::genesis(),
+            false => Origin::from_checkpoints(checkpoints.clone()),
+        };
         let mut checker = Checker::new(Arc::clone(&genesis), origin, owned_shards.clone());
+        if !options.is_only_client {
+            checker.tolerate_other_clients();
+        }
         for (index, wallet) in options.external_wallets.iter().enumerate() {
             let name = format!("external-{index}");
             checker.add_wallet(&name, wallet.viewing_key(), &wallet.address());
@@ -274,6 +334,33 @@ impl LoadRun {
 
         let clock = Clock(Instant::now(), get_unix_time_ms());
         let (sender, receiver) = channel(CHANNEL_CAPACITY);
+        let recorder = Arc::new(Recorder::new(clock, sender.clone()));
+        let mut external_payments = wallets.list_opening_payments();
+        let (mut member_payments, mut wallet_pairs) = (None, None);
+        if let Some(traffic) = member_traffic {
+            let payments = MemberPayments::new(
+                &network,
+                traffic,
+                &owned_shards,
+                checkpoints,
+                proving_delays_ms[Shape::Pay as usize],
+                Arc::clone(&recorder),
+            );
+            external_payments.extend(payments.create_payers().await?);
+            member_payments = Some(Arc::new(payments));
+        }
+        if options.wallet_pair_count > 0 {
+            let pairs = WalletPairs::create(
+                &network,
+                options.wallet_pair_count,
+                &owned_shards,
+                &mut checker,
+                Arc::clone(&recorder),
+            )
+            .await?;
+            external_payments.extend(pairs.list_opening_payments());
+            wallet_pairs = Some(Arc::new(pairs));
+        }
         let mut tasks = JoinSet::new();
         let is_followed =
             |chain: &ChainId| options.follows_zones || !matches!(chain, ChainId::Zone(_));
@@ -289,7 +376,8 @@ impl LoadRun {
             ));
         }
         let (duration_ms, rate) = options.describe_traffic(shard_count);
-        let has_hot_shard = matches!(&options.traffic, Traffic::Synthetic(traffic) if traffic.hot_shard_transfers_per_second.is_some());
+        let has_hot_shard = synthetic_traffic
+            .is_some_and(|traffic| traffic.hot_shard_transfers_per_second.is_some());
         let workload_options = WorkloadOptions {
             members: network.members.clone(),
             seed: options.seed,
@@ -297,7 +385,7 @@ impl LoadRun {
             circuit_check_period: (rate / part_count as f64 / CIRCUIT_CHECKS_PER_SECOND)
                 .ceil()
                 .max(1.0) as u64,
-            external_payments: wallets.list_opening_payments(),
+            external_payments,
         };
         let simulator = Arc::clone(&network.simulator);
         let mut run = Self {
@@ -315,6 +403,11 @@ impl LoadRun {
             clock,
             gateways,
             wallets: Some(wallets),
+            member_payments,
+            wallet_pairs,
+            recorder,
+            lead_in_ms: synthetic_traffic.map_or(0, |traffic| traffic.lead_in_ms),
+            lead_out_ms: synthetic_traffic.map_or(0, |traffic| traffic.lead_out_ms),
             tasks,
             sender,
             receiver,
@@ -324,17 +417,26 @@ impl LoadRun {
             payroll_row_count: options.payroll_row_count,
             has_hot_shard,
             drain_timeout_ms: options.drain_timeout_epoch_count * epoch_ms,
+            checks_replicas: options.checks_replicas,
             progress: (0, clock.time_ms()),
         };
         run.create_opening_notes(SETUP_TIMEOUT_EPOCH_COUNT * epoch_ms)
             .await?;
-        let earliest_start_ms = clock.time_ms() + run.proving_delay_ms + epoch_ms / 2;
+        run.sync_light_wallets().await?;
+        let earliest_start_ms =
+            clock.time_ms() + run.lead_in_ms + run.proving_delay_ms + epoch_ms / 2;
         run.start_ms = options.start_ms.unwrap_or(earliest_start_ms);
         ensure!(
             run.start_ms >= earliest_start_ms,
             "the opening notes were ready {} ms too late for the start time; choose a later one",
             earliest_start_ms.saturating_sub(run.start_ms)
         );
+        if options.start_ms.is_some() {
+            print_progress(&format!(
+                "The opening notes are ready, {} s early",
+                (run.start_ms - earliest_start_ms) / 1000
+            ));
+        }
         Ok(run)
     }
 
@@ -361,7 +463,9 @@ impl LoadRun {
     ) -> Result<LoadResult> {
         let (start_ms, end_ms) = (self.start_ms, self.start_ms + self.duration_ms);
         let proving_delay_ms = self.proving_delay_ms;
-        self.workload.start_traffic(start_ms - proving_delay_ms);
+        self.workload
+            .start_traffic(start_ms - self.lead_in_ms - proving_delay_ms);
+        let member_task = tokio::spawn(join_tasks(self.start_member_path()));
         let wallets = self.wallets.take().expect("a run starts once");
         let wallet_task = tokio::spawn(wallets.run(self.clock, start_ms, end_ms));
         self.run_until(start_ms).await;
@@ -373,10 +477,14 @@ impl LoadRun {
             .await;
         let cpu_cores = CpuSample::take(devnet).compute_core_counts(&first_sample);
         self.run_until(end_ms).await;
-        while !wallet_task.is_finished() || (&mut completion).now_or_never().is_none() {
+        while !wallet_task.is_finished()
+            || !member_task.is_finished()
+            || (&mut completion).now_or_never().is_none()
+        {
             self.run_tick().await;
         }
         let wallet_results = wallet_task.await?;
+        member_task.await?;
         // The checker must see every block that a wallet has seen.
         let min_finish_ms = self.clock.time_ms() + self.network.network.genesis.timing.epoch_ms;
         self.run_until(min_finish_ms).await;
@@ -388,7 +496,14 @@ impl LoadRun {
         let finish_ms = self.clock.time_ms();
         self.tasks.abort_all();
         let checker = self.workload.checker_mut();
-        check_replicas(&self.network.network, checker, finish_ms).await;
+        if self.checks_replicas {
+            print_progress("Reading every block from the nodes");
+            check_replicas(&self.network.network, checker, finish_ms).await;
+            print_progress(&format!(
+                "That took {} ms",
+                self.clock.time_ms() - finish_ms
+            ));
+        }
         for report in wallet_results.reports {
             match report {
                 Ok(report) => checker.record_wallet_report(report),
@@ -397,7 +512,14 @@ impl LoadRun {
                 }
             }
         }
+        let member_path = self.recorder.lock_measurement().clone();
         Ok(LoadResult {
+            member_path,
+            // A payroll or a trace may end after `end_ms`.
+            measured_period_ms: match self.lead_out_ms {
+                0 => 0..u64::MAX,
+                _ => start_ms..end_ms,
+            },
             start_ms,
             duration_ms: self.duration_ms,
             proving_delay_ms,
@@ -409,6 +531,61 @@ impl LoadRun {
             cpu_cores,
             history: self.workload.finish(finish_ms),
         })
+    }
+
+    /// Lets the light wallets find their opening notes, while it observes the chains.
+    async fn sync_light_wallets(&mut self) -> Result<()> {
+        let payments = self
+            .member_payments
+            .clone()
+            .map(|payments| tokio::spawn(payments.sync_payers()));
+        let pairs = self
+            .wallet_pairs
+            .clone()
+            .map(|pairs| tokio::spawn(pairs.sync_payers()));
+        for task in payments.into_iter().chain(pairs) {
+            while !task.is_finished() {
+                self.run_tick().await;
+            }
+            task.await??;
+        }
+        Ok(())
+    }
+
+    fn start_member_path(&self) -> JoinSet<()> {
+        let (period_ms, mut tasks) = (
+            self.start_ms..self.start_ms + self.duration_ms,
+            JoinSet::new(),
+        );
+        if let Some(pairs) = self.wallet_pairs.clone() {
+            tasks.spawn(pairs.run(period_ms.clone()));
+        }
+        if let Some(payments) = self.member_payments.clone() {
+            tasks.spawn(payments.run(self.start_ms - self.proving_delay_ms));
+        }
+        if self.member_payments.is_some()
+            && self
+                .workload
+                .checker()
+                .list_owned_shards()
+                .contains(&ShardId(0))
+        {
+            let (urls, clock, recorder) = (
+                self.network.network.gateways.clone(),
+                self.clock,
+                Arc::clone(&self.recorder),
+            );
+            tasks.spawn(async move {
+                let seconds = sample_gateway_cpu(
+                    &urls,
+                    clock,
+                    &MemberMeasurement::list_sample_times_ms(&period_ms),
+                )
+                .await;
+                recorder.lock_measurement().gateway_cpu_seconds = seconds;
+            });
+        }
+        tasks
     }
 
     async fn create_opening_notes(&mut self, timeout_ms: u64) -> Result<()> {
@@ -473,10 +650,11 @@ impl LoadRun {
                     self.workload.add_transaction(transaction);
                 }
             }
+            Message::Update(update) => update(self.workload.checker_mut()),
             Message::Replies(replies) => {
                 let now_ms = self.clock.time_ms();
                 for (id, reply) in replies {
-                    self.workload.record_reply(now_ms, id, reply);
+                    self.workload.record_result(now_ms, id, reply);
                 }
             }
         }
@@ -509,7 +687,7 @@ impl LoadRun {
     fn submit_transactions(&mut self, now_ms: u64) {
         let mut entries_by_shard = BTreeMap::<_, Vec<_>>::new();
         for entry in self.workload.take_due_transactions(now_ms) {
-            let key = (entry.1.effects.shard, entry.1.effects.is_bulk());
+            let key = (entry.1.effects.shard, entry.1.effects.traffic_class());
             entries_by_shard.entry(key).or_default().push(entry);
         }
         for ((shard, _), entries) in entries_by_shard {
@@ -521,5 +699,17 @@ impl LoadRun {
                 });
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_late_schedule_does_not_wait_for_the_timer() {
+        let clock = Clock(Instant::now(), 1000);
+        assert!(clock.sleep_until(1000).now_or_never().is_some());
+        assert!(clock.sleep_until(1_000_000).now_or_never().is_none());
     }
 }

@@ -5,7 +5,11 @@ use std::{sync::Mutex, time::Duration};
 use futures::{StreamExt, future::join_all};
 use shardnote_api::{ClientOptions, NodeClient};
 use shardnote_checker::{CheckedSegment, Checker, Replica};
-use shardnote_protocol::{chain::ChainId, committee_tracker::CommitteeTracker, network::Network};
+use shardnote_protocol::{
+    chain::{ChainId, ShardId},
+    committee_tracker::CommitteeTracker,
+    network::Network,
+};
 use tokio::time::{Instant, sleep, timeout};
 
 /// A node must serve a further block within this time, so it may first repair a damaged one.
@@ -78,14 +82,18 @@ impl ReplicaReader<'_> {
     }
 }
 
-/// Reads every observed block of the root, the zones and the owned shards from all their nodes.
+/// Reads every observed block of the owned shards from all their nodes. The owner of shard 0 also
+/// reads the root and the zones, whose nodes would otherwise send each block to every generator.
 pub(crate) async fn check_replicas(network: &Network, checker: &mut Checker, now_ms: u64) {
     let genesis = &network.genesis;
     let committees = CommitteeTracker::new(genesis.clone(), &network.key_changes);
     let owned_shards = checker.list_owned_shards();
     for chain in genesis.list_chains() {
         let heights = checker.get_first_height(chain)..checker.get_next_height(chain);
-        let is_foreign = matches!(chain, ChainId::Shard(shard) if !owned_shards.contains(&shard));
+        let is_foreign = !owned_shards.contains(&match chain {
+            ChainId::Shard(shard) => shard,
+            _ => ShardId(0),
+        });
         if is_foreign || heights.is_empty() {
             continue;
         }

@@ -7,7 +7,9 @@ use futures::future::join_all;
 use shardnote_checker::{Checker, NEVER, WalletReport};
 use shardnote_command::output::{describe_error, print_progress};
 use shardnote_devnet::{NETWORK_FILE_NAME, WALLET_PASSPHRASE, trace_payment};
-use shardnote_protocol::{address::Address, chain::ShardId, text::Memo};
+use shardnote_protocol::{
+    builder::PlannedOutput, chain::ShardId, encryption::OutputRole, text::Memo,
+};
 use shardnote_wallet::{
     Direction, KeyDerivation, PaymentKind, PaymentStatus, Wallet, WalletError, WalletOptions,
     WalletSetup,
@@ -105,10 +107,12 @@ impl RealWallets {
         })
     }
 
-    pub fn list_opening_payments(&self) -> Vec<(Address, u64)> {
+    pub fn list_opening_payments(&self) -> Vec<PlannedOutput> {
         let wallets = self.wallets.iter();
         wallets
-            .map(|wallet| (wallet.address(), OPENING_BALANCE))
+            .map(|wallet| {
+                PlannedOutput::new(wallet.address(), OPENING_BALANCE, OutputRole::Payment)
+            })
             .collect()
     }
 

@@ -13,6 +13,10 @@ use shardnote_health::{
 };
 use std::{sync::Arc, time::SystemTime};
 
+/// The head must have become final within this many epochs. That covers the 4 epochs between the blocks
+/// of an idle zone, and a slow poll.
+const MAX_STALL_EPOCH_COUNT: u32 = 9;
+
 pub(crate) struct HealthMonitor {
     chain: FinalizedChain,
     peers: Arc<PeerTable>,
@@ -58,6 +62,9 @@ impl HealthMonitor {
         let connected_peers = self.peers.list_peers().into_iter().filter(is_connected);
         let certified_tip = self.peers.verified_tip();
         let coverage = self.chain.history().coverage();
+        let header = &self.chain.head().state.header;
+        let old_view =
+            (self.peers).find_max_final_view(now - timeouts.epoch * MAX_STALL_EPOCH_COUNT);
         assess_node(NodeObservation {
             time: ObservationTime { now_ms, epoch_ms },
             phase: match self.chain.reported_phase() {
@@ -67,7 +74,8 @@ impl HealthMonitor {
                 Phase::DiskFull => NodePhase::DiskFull,
                 Phase::Diverged => NodePhase::Diverged,
             },
-            head: Tip::from(&self.chain.head().state.header),
+            head: Tip::from(header),
+            has_advanced: old_view.is_some_and(|view| header.context.view > view),
             certified_tip: Tip {
                 height: certified_tip.height,
                 timestamp_ms: certified_tip.timestamp_ms,

@@ -11,6 +11,7 @@ use shardnote_protocol::{
     chain::ChainId,
     committee_tracker::KnownChange,
     genesis::{COMMITTEE_SIZE, Genesis},
+    header::{BlockVersion, Header},
     key_change::{KeyChange, Seats},
     network::NetworkError,
     signature::{self, SigningKey},
@@ -34,6 +35,14 @@ impl fmt::Display for PeerId {
 /// Converts a key of a validated genesis or key change.
 pub(crate) fn convert_key(key: &signature::PublicKey) -> PublicKey {
     PublicKey::decode(Copying(&key.0)).expect("GEN-1, SEAT-2: every committee key is valid")
+}
+
+/// Rule SEAT-5: returns how many of `changes` release 0.1.0 had put into effect at `head`.
+pub(crate) fn count_legacy_changes(changes: &[KeyChange], head: &Header) -> usize {
+    let is_in_effect = |change: &&KeyChange| {
+        head.version == BlockVersion::V1 && change.first_view <= head.context.view
+    };
+    changes.iter().take_while(is_in_effect).count()
 }
 
 /// A set of remote peers with their current keys.
@@ -108,8 +117,6 @@ pub struct Membership {
     pub(crate) committee_version: u64,
     /// The changes of all chains in the network file.
     pub(crate) network_key_changes: Vec<KeyChange>,
-    /// The changes of the own committee.
-    pub(crate) key_changes: Vec<KeyChange>,
     /// The other members of the own committee.
     pub(crate) committee: Arc<PeerDirectory>,
     /// `committee` with the parent and child committees.
@@ -139,25 +146,26 @@ impl Membership {
             .chain([chain]);
         let committee = genesis.get_committee(chain).expect("the chain is listed");
         let committee_keys = committee.members.iter().map(convert_key);
-        let own_changes = key_changes.iter().filter(|change| change.chain == chain);
         Ok(Self {
             local_peer,
             private_key: PrivateKey::decode(Copying(seed)).expect("every 32-byte seed is a key"),
             committee_keys: Arc::new(Set::from_iter_dedup(committee_keys)),
             committee_version: committee.version,
             network_key_changes: key_changes.to_vec(),
-            key_changes: own_changes.cloned().collect(),
             committee: Arc::new(PeerDirectory::new(&seats, [chain], local_peer)),
             neighbors: Arc::new(PeerDirectory::new(&seats, neighbor_chains, local_peer)),
             genesis,
         })
     }
 
-    /// Returns the first view in which the node's key may vote.
-    pub(crate) fn first_view(&self) -> u64 {
-        let mut changes = self.key_changes.iter();
-        let own_change = changes.rfind(|change| change.member_index == self.local_peer.index);
-        own_change.map_or(0, |change| change.first_view)
+    /// Tells whether the node's key holds its seat after `changes` of its committee.
+    pub(crate) fn holds_seat(&self, changes: &[KeyChange]) -> bool {
+        let index = self.local_peer.index;
+        let key = match changes.iter().rfind(|change| change.member_index == index) {
+            Some(change) => convert_key(&change.public_key),
+            None => self.committee_keys[usize::from(index)].clone(),
+        };
+        key == self.private_key.public_key()
     }
 
     /// Returns the current key of the peer whose seat has `genesis_key`.
@@ -167,8 +175,7 @@ impl Membership {
         self.committee.get_key(PeerId { chain, index })
     }
 
-    /// Rule SEAT-7: gives each seat of the parent and child committees its last key in `changes`.
-    /// Consensus fixes the keys of the own committee, so those come only from the network file.
+    /// Rule SEAT-7: gives the seat of each neighbor its last key in `changes`.
     pub(crate) fn replace_neighbor_keys(&self, changes: &[KnownChange]) {
         let newest_keys: BTreeMap<_, _> = (changes.iter())
             .map(|KnownChange { change, .. }| {
@@ -178,7 +185,8 @@ impl Membership {
             .collect();
         let own_key = self.private_key.public_key();
         for (peer, key) in newest_keys {
-            if peer.chain != self.local_peer.chain && key != own_key {
+            if key != own_key {
+                self.committee.replace_key(peer, key.clone());
                 self.neighbors.replace_key(peer, key);
             }
         }

@@ -5,12 +5,14 @@ use crate::{
     consensus::{ConsensusNetwork, VoteTap},
     log::{Log, LogFiles, derive_checksum_key},
     membership::{Membership, PeerId},
+    metrics::StepMetrics,
     peers::PeerTable,
     recovery::run_replica,
     replica::{Replica, compare_log_with_store, restore_history},
     runtime::Runtime,
     timing::Timing,
     transport::{Channel, ChannelId, CommitteeChannel, Transport},
+    watch::Watch,
 };
 use commonware_runtime::Handle;
 use shardnote_api::GatewayClient;
@@ -20,6 +22,7 @@ use shardnote_store::Store;
 use std::{
     convert::Infallible,
     fmt::Display,
+    path::PathBuf,
     sync::{Arc, atomic::AtomicBool},
 };
 
@@ -31,6 +34,8 @@ pub struct NodeInputs {
     /// Asked for the blocks that no peer has.
     pub gateways: Vec<GatewayClient>,
     pub log_files: Arc<dyn LogFiles>,
+    /// Holds the unnamed file of a snapshot until it is verified.
+    pub staging_directory: PathBuf,
     pub transport: Transport,
     /// How many verification jobs may run in parallel.
     pub worker_count: usize,
@@ -99,7 +104,6 @@ pub fn start_node<E: Runtime, S, F: Display>(
         inputs.store.clone(),
         inputs.history,
         is_new_node,
-        log.read_votes(|votes| votes.last_finalize_view()),
     )?;
     compare_log_with_store(&log, &*inputs.store, &membership)?;
     restore_history(&log, &chain)?;
@@ -112,6 +116,9 @@ pub fn start_node<E: Runtime, S, F: Display>(
     let committees = CommitteeTracker::new(genesis.clone(), &membership.network_key_changes);
     let committees = Arc::new(committees);
     committees.restore_changes(&chain.read_key_changes()?);
+    // A corrected network file may have overruled the stored change.
+    let active_change =
+        (chain.read_active_change()?).filter(|id| committees.has_change(local_peer.chain, *id));
     membership.replace_neighbor_keys(&committees.list_changes());
 
     let committee = &membership.committee;
@@ -147,15 +154,17 @@ pub fn start_node<E: Runtime, S, F: Display>(
             NodeError::Services { cause }
         })?;
     let replica = Arc::new(Replica {
+        metrics: StepMetrics::register(&context),
         timing: timing.clone(),
         chain: chain.clone(),
         gateways: inputs.gateways,
+        staging_directory: inputs.staging_directory,
         source,
         log,
         peers: peers.clone(),
         has_free_space: inputs.has_free_space,
         may_resume: inputs.may_resume,
-        completed_change_count: Arc::default(),
+        active_change: Watch::new(active_change),
         membership,
         committees,
     });

@@ -1,11 +1,17 @@
 //! What the status poll has learned about the other members of the committee.
 
 use crate::{membership::PeerId, watch::Watch};
-use shardnote_protocol::{genesis::COMMITTEE_SIZE, header::Header};
+use shardnote_protocol::{
+    genesis::{COMMITTEE_SIZE, QUORUM_SIZE},
+    header::Header,
+};
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     time::{Duration, SystemTime},
 };
+
+/// The entries that are kept of each peer in [`Contents::finalize_views`]. Each epoch adds about one.
+const MAX_VIEW_SAMPLE_COUNT: usize = 32;
 
 /// The newest header of the chain whose certificate this node has verified.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,6 +46,8 @@ struct Contents {
     /// Still encoded and unverified.
     latest_votes: BTreeMap<PeerId, Vec<u8>>,
     process_ids: [u64; COMMITTEE_SIZE],
+    /// The arguments of [`PeerTable::record_finalize_view`], newest first.
+    finalize_views: BTreeMap<PeerId, VecDeque<(SystemTime, u64)>>,
 }
 
 impl PeerTable {
@@ -56,6 +64,7 @@ impl PeerTable {
         Self(Watch::new(Contents {
             tip: Tip::default(),
             latest_votes: BTreeMap::new(),
+            finalize_views: BTreeMap::new(),
             process_ids: [0; COMMITTEE_SIZE],
             local_sync_time: Duration::ZERO,
             reports: (peers.into_iter().map(|peer| (peer, create_report(peer)))).collect(),
@@ -89,6 +98,33 @@ impl PeerTable {
             timestamp_ms: header.context.timestamp_ms,
         };
         (self.0).update(|contents| contents.tip = contents.tip.max(tip));
+    }
+
+    /// Records that at `time`, neither `peer` nor the local node had voted to finalize above `view`.
+    pub(crate) fn record_finalize_view(&self, peer: PeerId, time: SystemTime, view: u64) {
+        self.0.update(|contents| {
+            let samples = contents.finalize_views.entry(peer).or_default();
+            samples.push_front((time, view));
+            samples.truncate(MAX_VIEW_SAMPLE_COUNT);
+        });
+    }
+
+    /// Returns a view above which no block was final at `time`, once 6 peers have reported since.
+    ///
+    /// With the local node they share a correct member with the signers of any certificate. The 6
+    /// lowest reports leave out the peers that inflate theirs.
+    pub(crate) fn find_max_final_view(&self, time: SystemTime) -> Option<u64> {
+        let mut views: Vec<_> = self.0.read(|contents| {
+            let lowest_views = contents.finalize_views.values().filter_map(|samples| {
+                let recent = samples
+                    .iter()
+                    .filter(|(sample_time, _)| *sample_time >= time);
+                recent.map(|(_, view)| *view).min()
+            });
+            lowest_views.collect()
+        });
+        views.sort_unstable();
+        views.get(QUORUM_SIZE - 2).copied()
     }
 
     /// Returns the last vote that the vote channel has received from `peer`.

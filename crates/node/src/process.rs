@@ -138,7 +138,6 @@ pub fn load_checkpoint(config: &NodeConfig) -> Result<(), NodeError> {
             store,
             open_history(config, &membership)?,
             true,
-            0,
         )?;
     }
     Ok(())
@@ -223,6 +222,7 @@ fn run_until_failure(
             history,
             gateways: GatewayClient::list_for_network(network),
             log_files,
+            staging_directory: directory.clone(),
             transport,
             worker_count: config.worker_thread_count.max(1),
             has_free_space: {
@@ -239,6 +239,7 @@ fn run_until_failure(
         let api = serve_api(
             api_listener,
             network,
+            &config.data_directory,
             membership.local_peer,
             Arc::new(node.services),
         );

@@ -5,33 +5,43 @@ use crate::{
     branch::Branch,
     chain::StoredBlock,
     log::{Log, VoteId},
-    membership::Membership,
+    membership::{Membership, count_legacy_changes},
+    metrics::StepMetrics,
     peers::PeerTable,
     timing::{Timeouts, Timing},
+    watch::Watch,
 };
 use commonware_cryptography::Signer;
 use shardnote_api::GatewayClient;
 use shardnote_ledger::ExecutedBlock;
-use shardnote_protocol::{committee_tracker::CommitteeTracker, digest::Digest, encoding::encode};
-use shardnote_store::{Store, StoreError, Table, WriteBatch, read_metadata};
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, AtomicUsize, Ordering},
+use shardnote_protocol::{
+    committee_tracker::CommitteeTracker,
+    digest::Digest,
+    encoding::encode,
+    key_change::{ChangeId, KeyChange},
 };
+use shardnote_store::{Store, StoreError, Table, WriteBatch, read_metadata};
+use std::path::PathBuf;
+use std::sync::{Arc, atomic::AtomicBool};
+
+/// The number of views after the head whose blocks may have entries.
+const MAX_ENTRY_VIEW_COUNT: u64 = 64;
 
 pub(crate) struct Replica {
     pub membership: Arc<Membership>,
     pub committees: Arc<CommitteeTracker>,
     pub timing: Timing,
+    pub metrics: StepMetrics,
     pub chain: FinalizedChain,
     pub gateways: Vec<GatewayClient>,
     pub source: Arc<dyn EntrySource>,
     pub log: Arc<Log>,
+    pub staging_directory: PathBuf,
     pub peers: Arc<PeerTable>,
     pub has_free_space: Arc<dyn Fn() -> bool + Send + Sync>,
     pub may_resume: Arc<AtomicBool>,
-    /// The result of [`Self::update_completed_changes`].
-    pub completed_change_count: Arc<AtomicUsize>,
+    /// Rule SEAT-3: the last key change of the own committee that is in effect.
+    pub active_change: Watch<Option<ChangeId>>,
 }
 
 /// A data directory may be a copy of another node's, so the key names the signer.
@@ -80,13 +90,35 @@ impl Replica {
         self.timing.timeouts()
     }
 
-    /// Rule SEAT-3: finds the own committee's changes whose transition has ended at the head.
-    pub fn update_completed_changes(&self) {
-        let (chain, head) = (self.membership.local_peer.chain, self.chain.head());
-        let last_change =
-            (head.certificate.as_ref()).and_then(|certificate| certificate.last_change);
-        let count = (self.committees).count_completed_changes(chain, last_change, head.height());
-        self.completed_change_count.store(count, Ordering::Relaxed);
+    /// Rule SEAT-3: puts the changes up to `last_change` into effect.
+    pub fn activate_change(&self, last_change: Option<ChangeId>) {
+        self.active_change
+            .update(|active| *active = last_change.max(*active));
+    }
+
+    /// Activates the changes that the head proves, and returns all that are in effect. Returns `None`
+    /// while the node does not know them, or if its key has no seat after them.
+    pub fn find_voting_changes(&self) -> Option<Vec<KeyChange>> {
+        let (committees, chain, head) = (
+            &self.committees,
+            self.membership.local_peer.chain,
+            self.chain.head(),
+        );
+        let known = committees.list_changes_up_to(chain, committees.get_last_change(chain))?;
+        let legacy_changes = known[..count_legacy_changes(&known, &head.state.header)].iter();
+        self.activate_change(legacy_changes.fold(None, |id, change| Some(change.compute_id(id))));
+        self.activate_change(
+            head.certificate
+                .as_ref()
+                .and_then(|certificate| certificate.last_change),
+        );
+        let changes = committees.list_changes_up_to(chain, self.active_change.read(|id| *id))?;
+        self.membership.holds_seat(&changes).then_some(changes)
+    }
+
+    /// Rule LOG-7: whether a block of `view` may have entries. The log keeps every proposal above the head.
+    pub fn allows_entries(&self, view: u64) -> bool {
+        view <= self.chain.head().state.header.context.view + MAX_ENTRY_VIEW_COUNT
     }
 
     /// Rule LOG-3: every batch of blocks records the last vote that the log has synced.
@@ -139,7 +171,6 @@ impl Replica {
             let certificates = blocks.iter().map(|(_, certificate)| certificate.as_ref());
             let blocks = branch.blocks.iter().map(Arc::as_ref).zip(certificates);
             writer.append_blocks(blocks, self.create_vote_batch())?;
-            self.update_completed_changes();
             for executed in &branch.blocks {
                 (self.source).observe_finalized(&executed.block, &executed.state);
             }

@@ -8,10 +8,10 @@ use shardnote_api::{
         HealthSource, METRICS_CONTENT_TYPE, add_health_routes, encode_health_metrics,
         log_health_changes,
     },
-    server::{OperatorAuthenticator, ServerOptions},
+    server::{OperatorRegistry, ServerOptions},
 };
 use shardnote_protocol::network::Network;
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, path::Path, sync::Arc, time::Duration};
 use tokio::net::TcpListener;
 
 /// For the connections to peers and the files of the store.
@@ -21,31 +21,38 @@ const RESERVED_DESCRIPTOR_COUNT: u64 = 512;
 pub(crate) async fn serve_api(
     listener: TcpListener,
     network: &Network,
+    data_directory: &Path,
     local_peer: PeerId,
     handle: Arc<NodeHandle>,
 ) -> Infallible {
     let routes = Router::new()
         .route("/metrics", get(get_metrics))
         .with_state(handle.clone());
-    let (network_id, operators) = (*network.genesis.id(), &network.operators);
+    let network_id = *network.genesis.id();
     let server = ServerId::Node {
         chain: local_peer.chain,
         signer_index: local_peer.index,
     };
-    let authenticator = OperatorAuthenticator::new(network_id, server, operators);
+    let registry = OperatorRegistry::open(
+        network,
+        handle.committees.clone(),
+        data_directory,
+        Some(server),
+    );
     let options = ServerOptions {
-        authenticator: Some(Arc::new(authenticator)),
+        authenticator: registry.authenticator(),
         reserved_descriptor_count: RESERVED_DESCRIPTOR_COUNT,
         counters: handle.server_counters.clone(),
         ..ServerOptions::default()
     };
-    if let Some(mempool) = &handle.mempool {
+    if let Some((mempool, authenticator)) = handle.mempool.as_ref().zip(registry.authenticator()) {
         mempool.report_refusals(RefusalReporter {
             counters: options.counters.clone(),
-            operator_names: operators.iter().map(|entry| entry.name.clone()).collect(),
+            authenticator,
         });
     }
     let routes = add_health_routes(routes, &network_id, handle.clone());
+    let routes = registry.add_service(routes.into()).into_axum_router();
     let epoch = Duration::from_millis(network.genesis.timing.epoch_ms);
     tokio::select! {
         never = log_health_changes(handle.clone(), epoch) => never,

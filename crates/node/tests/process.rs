@@ -45,6 +45,7 @@ impl Fixture {
                 api_url: format!("http://{address}"),
             });
         let network_file = Network {
+            operator_approval: Default::default(),
             format_version: NETWORK_FILE_VERSION,
             operators: Vec::new(),
             key_changes: Vec::new(),

@@ -6,8 +6,9 @@
 //! shard. A *tag table* maps the lookup keys of some pages to note rows. Every table is a function
 //! of the ledger, so honest operators agree on its root, and every row carries a path to that root.
 //!
-//! A wallet reads through an [`Exchange`], starting with [`ManifestExchange`]. That part performs no
-//! I/O and builds for wasm32. The feature `operator` adds the gateway's side.
+//! A wallet reads through an [`Exchange`], starting with [`ManifestExchange`], and waits for new
+//! outputs with a [`StandingQuery`]. That part performs no I/O and builds for wasm32.
+//! The feature `operator` adds the gateway's side.
 
 mod client;
 mod geometry;
@@ -23,10 +24,11 @@ mod table;
 mod tag_row;
 #[cfg(feature = "test-support")]
 pub mod testing;
+mod tick;
 
 pub use client::{
     BatchSlice, Call, Capacity, Exchange, Manifest, ManifestExchange, Matches, Operators,
-    PayerRecordId, QueryError,
+    PayerRecordId, QueryError, StandingQuery, Tick,
 };
 pub use geometry::Geometry;
 pub use manifest::{Cursor, Scope, TagTable};
@@ -34,3 +36,4 @@ pub use messages::{Method, PEER_COUNT};
 pub use note_row::BatchInfo;
 pub use table::PayerCiphertext;
 pub use tag_row::{GROUP_OCCURRENCE_COUNT, Lookup, list_tag_days};
+pub use tick::{MAX_STANDING_SLOT_COUNT, SELECTION_SIZE, TickRecord};

@@ -28,7 +28,7 @@ pub enum Scope {
     Sync(Cursor),
     /// The closed tag tables after the cursor whose leaves are all minted, and their pages.
     ClosedDays(Cursor),
-    /// The pages of the last 30 epochs and the open page, with one tag table.
+    /// The pages of the last 36 epochs and the open page, with one tag table.
     Window,
 }
 

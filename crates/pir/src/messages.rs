@@ -7,6 +7,7 @@ use crate::manifest::{ManifestContents, Scope};
 pub use crate::{
     manifest::{ManifestId, TableId},
     shape::{BatchSize, Shape},
+    tick::TickHeader,
 };
 
 /// Rule LIGHT-1: a query is shared among the entry gateway and this many other operators.
@@ -14,7 +15,7 @@ pub const PEER_COUNT: usize = QUERY_OPERATOR_COUNT - 1;
 
 /// An X25519 public key: that of an operator, or the encapsulated key of HPKE.
 pub type PublicKeyBytes = [u8; 32];
-/// The response to both methods. A query's value is a `Vec<u8>` of rows.
+/// The response of an entry gateway. A query's value is a `Vec<u8>` of rows.
 pub type Reply<T> = Result<T, PeerFailure>;
 
 /// A unary method of the entry gateway.
@@ -115,6 +116,44 @@ pub enum PeerTask {
 pub struct PeerRequest {
     pub key: SealedKey,
     pub task: PeerTask,
+}
+
+/// The request of `StandingQuery`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StandingRequest {
+    /// The query starts with the tick that holds the next epoch, but at most 6 epochs back.
+    pub after_epoch: u64,
+    /// The entry gateway's selection of each slot. Row `i` is bit `i % 8` of byte `i / 8`.
+    pub explicit_share: Vec<u8>,
+    pub peers: [SealedKey; PEER_COUNT],
+}
+
+/// A message of `StandingQuery`. `Ok(None)` is a heartbeat.
+pub type StandingReply = Reply<Option<TickAnswer>>;
+
+/// The answers of one or more standing queries from one tick table.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TickAnswer {
+    pub header: TickHeader,
+    /// For each query, a MAC and one record for each slot.
+    pub bytes: Vec<u8>,
+}
+
+/// Selects the tick of `phase` that holds the epoch after `after_epoch`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TickCursor {
+    pub phase: u8,
+    pub after_epoch: u64,
+}
+
+/// The request of `AnswerStanding`. Each message of its response is a `Vec<TickAnswer>` with the
+/// tables of one tick, or an empty heartbeat.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PeerStandingRequest {
+    pub cursor: TickCursor,
+    pub slot_count: u8,
+    /// One for each query.
+    pub keys: Vec<SealedKey>,
 }
 
 impl Method {

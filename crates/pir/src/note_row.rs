@@ -44,28 +44,25 @@ pub(crate) struct NoteRow {
     pub siblings: Vec<FieldElement>,
 }
 
-impl BatchInfo {
-    pub(crate) fn tree_shape(&self) -> TreeShape {
-        TreeShape {
-            domain: Domain::BatchNode,
-            levels: 0..BATCH_TREE_DEPTH,
-            node_count: self.output_count.into(),
-        }
+pub(crate) fn get_batch_tree_shape(output_count: u16) -> TreeShape {
+    TreeShape {
+        domain: Domain::BatchNode,
+        levels: 0..BATCH_TREE_DEPTH,
+        node_count: output_count.into(),
     }
+}
 
-    /// Hashes `outputs`, which start at `first_output_index`, up to the batch root.
-    pub(crate) fn build_tree(
-        &self,
-        first_output_index: u16,
-        outputs: &[CompactOutput],
-        siblings: &[FieldElement],
-    ) -> Option<RangeTree> {
-        let commitments = outputs.iter().map(|output| output.commitment).collect();
-        RangeTree::from_range(
-            self.tree_shape(),
-            first_output_index.into(),
-            commitments,
-            siblings,
-        )
-    }
+/// Hashes `outputs`, which start at `first_output_index`, up to the root of a batch of `output_count`.
+pub(crate) fn build_batch_tree(
+    output_count: u16,
+    first_output_index: u16,
+    outputs: &[CompactOutput],
+    siblings: &[FieldElement],
+) -> Option<RangeTree> {
+    RangeTree::from_range(
+        get_batch_tree_shape(output_count),
+        first_output_index.into(),
+        outputs.iter().map(|output| output.commitment).collect(),
+        siblings,
+    )
 }

@@ -18,6 +18,7 @@ use crate::{
     messages::{Attestation, PublicKeyBytes, SealedKey, Span},
     shape::{Layout, Shape, read_words},
     table::xor_into,
+    tick::{SELECTION_SIZE, TickHeader},
 };
 
 const EXPORTER_CONTEXT: &[u8] = b"shardnote 2 query key";
@@ -35,6 +36,13 @@ enum Purpose {
         manifest: ManifestId,
         shard: ShardId,
         height: u64,
+    },
+    TickSelections {
+        slot_count: usize,
+    },
+    TickMask {
+        slot_count: usize,
+        header: TickHeader,
     },
 }
 
@@ -81,7 +89,8 @@ impl QueryKey {
     }
 
     /// Every stream depends on `manifest_digest`. Otherwise an entry gateway could replay a query
-    /// under two manifests, cancel the masks and learn the peer's selections.
+    /// under two manifests, cancel the masks and learn the peer's selections. A standing query has no
+    /// manifest.
     fn open_stream(&self, manifest_digest: Digest, purpose: Purpose) -> blake3::OutputReader {
         let input = encode(&(manifest_digest, purpose));
         blake3::Hasher::new_keyed(&self.0)
@@ -99,6 +108,22 @@ impl QueryKey {
     pub fn apply_mask(&self, manifest_digest: Digest, span: Span, shape: Shape, answer: &mut [u8]) {
         let mut mask = vec![0; answer.len()];
         (self.open_stream(manifest_digest, Purpose::Mask(span, shape))).fill(&mut mask);
+        xor_into(answer, &mask);
+    }
+
+    /// Returns the peer's selections of a standing query, which are the same for every table.
+    pub fn expand_tick_selections(&self, slot_count: usize) -> Vec<u8> {
+        let mut selections = vec![0; slot_count * SELECTION_SIZE];
+        let purpose = Purpose::TickSelections { slot_count };
+        (self.open_stream(Digest::default(), purpose)).fill(&mut selections);
+        selections
+    }
+
+    /// Rule TICK-3: the mask depends on all of `header`, so no two tables share one.
+    pub fn apply_tick_mask(&self, slot_count: usize, &header: &TickHeader, answer: &mut [u8]) {
+        let mut mask = vec![0; answer.len()];
+        let purpose = Purpose::TickMask { slot_count, header };
+        self.open_stream(Digest::default(), purpose).fill(&mut mask);
         xor_into(answer, &mask);
     }
 

@@ -24,7 +24,7 @@ pub struct Lookup {
 impl_redacted_debug!(Lookup);
 
 /// The payload of a row is a `Vec<Entry>`.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Entry {
     pub fingerprint: u32,
     /// Counts back from the last note row of the table's pages, so that a wallet need not know the

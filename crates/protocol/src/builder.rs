@@ -35,6 +35,8 @@ pub struct PlannedOutput {
     pub tag: Option<TagSigningKey>,
     /// That of the payee's request. The wallet derives `tag` from it (rule TAG-2).
     pub tag_key: Option<TagKey>,
+    /// That of the payee's request. The wallet refuses an anchor of an earlier day (rule TAG-3).
+    pub first_tag_day: u16,
     /// That of the payee's request. The wallet refuses a later anchor (rule TAG-3).
     pub expires_at_ms: Option<u64>,
     /// Whether the payee's request is an invoice, which the wallet pays once.
@@ -133,6 +135,7 @@ impl PlannedOutput {
             memo: Memo::default(),
             tag: None,
             tag_key: None,
+            first_tag_day: 0,
             expires_at_ms: None,
             is_invoice: false,
             part_index: 0,

@@ -9,7 +9,7 @@ use crate::{
     chain::ChainId,
     digest::Digest,
     genesis::{Genesis, QUORUM_SIZE},
-    header::Header,
+    header::{BlockVersion, Header},
     key_change::{ChangeId, KeyChange, Seats},
     signature::{PublicKey, Signature, verify_all},
 };
@@ -33,7 +33,7 @@ pub struct Certificate {
     pub parent_view: u64,
     /// Signer indexes, strictly increasing, with their signatures.
     pub signatures: Vec<(u8, Signature)>,
-    /// The last key change whose key has signed. With `None`, the certificate has format 1.
+    /// The last key change in effect, which every vote signs. With `None`, the certificate has format 1.
     pub last_change: Option<ChangeId>,
     /// In format 1, all changes from genesis that the signatures need. Otherwise it is empty, except
     /// inside a block: there it holds the changes up to `last_change` that the chain has not recorded.
@@ -75,6 +75,8 @@ pub struct Position {
     pub height: u64,
     /// Whether the block is presented as the current state of its chain.
     pub is_tip: bool,
+    /// The greatest block version that the certificate covers.
+    pub version: BlockVersion,
 }
 
 /// What certificates are verified against.
@@ -150,7 +152,7 @@ pub enum CertificateError {
     WrongKeyChanges,
     #[error("SEAT-2: a key change is invalid: {cause}")]
     InvalidKeyChange { cause: &'static str },
-    #[error("SEAT-3: view={view} is below the first_view={first_view} of a key change")]
+    #[error("SEAT-5: view={view} is below the first_view={first_view} of a key change")]
     EarlyKeyChange { view: u64, first_view: u64 },
     #[error(
         "SEAT-4: the key change at change_index={change_index} of chain={chain} differs from the known one"
@@ -220,9 +222,17 @@ impl Certificate {
         self.signatures.iter().map(|(index, _)| *index)
     }
 
-    /// Rule SEAT-4: returns the carried changes up to the last one whose key has signed. The signatures
-    /// do not cover the list, so anyone can append a change that was approved but never applied.
+    /// Tells whether the certificate has format 1 and carries changes, which its votes do not name.
+    pub fn has_unsigned_changes(&self) -> bool {
+        self.last_change.is_none() && !self.key_changes.is_empty()
+    }
+
+    /// Rule SEAT-4: returns the carried changes. In format 1 they end at the last one whose key has
+    /// signed, because anyone can append a change that was approved but never applied.
     pub fn list_applied_changes(&self) -> &[KeyChange] {
+        if !self.has_unsigned_changes() {
+            return &self.key_changes;
+        }
         let has_signed = |change: &KeyChange| {
             self.signer_indexes()
                 .any(|index| index == change.member_index)
@@ -231,10 +241,12 @@ impl Certificate {
         &self.key_changes[..last_index.map_or(0, |index| index + 1)]
     }
 
-    /// Returns the namespace under which the committee of `chain` signs finalize votes.
-    pub fn get_finalize_namespace(genesis: &Genesis, chain: ChainId) -> Vec<u8> {
+    /// Returns the namespace under which the committee of `chain` has signed the votes.
+    pub fn get_finalize_namespace(&self, genesis: &Genesis, chain: ChainId) -> Vec<u8> {
         [
-            genesis.get_signing_namespace(chain).as_slice(),
+            genesis
+                .get_signing_namespace(chain, self.last_change)
+                .as_slice(),
             b"_FINALIZE",
         ]
         .concat()
@@ -260,7 +272,7 @@ impl Certificate {
         self.verify_votes(genesis, &self.derive_seats(genesis, chain)?, block_digest)
     }
 
-    /// Rules SEAT-1 and SEAT-2: returns the seats after the changes of a certificate of format 1.
+    /// Rules SEAT-1, SEAT-2 and SEAT-5: returns the seats after the changes of a certificate of format 1.
     pub fn derive_seats(
         &self,
         genesis: &Genesis,
@@ -278,18 +290,22 @@ impl Certificate {
         let mut seats = Seats::new(genesis, chain, &[])?;
         for change in &self.key_changes {
             seats.apply_change(genesis, change)?;
+            let (view, first_view) = (self.view, change.first_view);
+            if view < first_view {
+                return Err(CertificateError::EarlyKeyChange { view, first_view });
+            }
         }
         Ok(seats)
     }
 
-    /// Rules CERT-1 to CERT-3, SEAT-1 and SEAT-3: 7 distinct `seats` voted to finalize the block.
+    /// Rules CERT-1 to CERT-3: 7 distinct `seats` voted to finalize the block.
     pub fn verify_votes(
         &self,
         genesis: &Genesis,
         seats: &Seats,
         block_digest: &Digest,
     ) -> Result<(), CertificateError> {
-        let (chain, committee_version, view) = (seats.chain(), self.committee_version, self.view);
+        let (chain, committee_version) = (seats.chain(), self.committee_version);
         if genesis
             .get_committee(chain)
             .map(|committee| committee.version)
@@ -300,19 +316,7 @@ impl Certificate {
                 committee_version,
             });
         }
-        let is_self_contained = self.last_change.is_none() && !self.key_changes.is_empty();
-        let origin = match is_self_contained {
-            true => seats.find_last_origin(0..seats.members.len() as u8),
-            false => seats.find_last_origin(self.signer_indexes()),
-        };
-        if !is_self_contained && origin.map(|origin| origin.id) != self.last_change {
-            return Err(CertificateError::WrongKeyChanges);
-        }
-        let first_view = origin.map_or(0, |origin| origin.first_view);
-        if view < first_view {
-            return Err(CertificateError::EarlyKeyChange { view, first_view });
-        }
-        let namespace = Self::get_finalize_namespace(genesis, chain);
+        let namespace = self.get_finalize_namespace(genesis, chain);
         let message = self.encode_message(block_digest);
         verify_quorum(&seats.members, &namespace, &message, &self.signatures)
     }
@@ -341,15 +345,20 @@ impl Certificate {
             }
             digest = header.compute_digest();
         }
+        if self.has_unsigned_changes() && position.version != BlockVersion::V1 {
+            return Err(CertificateError::WrongKeyChanges);
+        }
         verifier.verify_certificate(self, &digest, position)
     }
 }
 
 impl Position {
     /// A forger need not increase the heights along a hash chain, so the greatest one counts.
-    fn from_headers<'a>(chain: ChainId, headers: impl Iterator<Item = &'a Header>) -> Self {
+    fn from_headers<'a>(chain: ChainId, headers: impl Iterator<Item = &'a Header> + Clone) -> Self {
         Self {
             chain,
+            version: (headers.clone().map(|header| header.version))
+                .fold(BlockVersion::V1, Ord::max),
             height: headers.map(|header| header.height).max().unwrap_or(0),
             is_tip: false,
         }

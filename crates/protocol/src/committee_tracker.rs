@@ -2,9 +2,8 @@
 //! replaced ones (rules SEAT-4 to SEAT-6).
 //!
 //! A change that a peer has supplied is a *candidate*: its approvals are valid, but the operators may
-//! have abandoned it. It becomes *known* once its key has signed a certificate. Whoever holds 7 replaced
-//! keys chooses a certificate's view freely, so the tracker records the height at which each new key has
-//! signed.
+//! have abandoned it. It becomes *known* once the votes of a certificate name it. Whoever holds 7 replaced
+//! keys chooses a certificate's view freely, so the tracker records the lowest height of such a certificate.
 
 use std::{
     collections::BTreeMap,
@@ -18,23 +17,17 @@ use crate::{
     chain::ChainId,
     digest::Digest,
     genesis::{COMMITTEE_SIZE, Genesis, MAX_FAULTY_COUNT},
+    header::BlockVersion,
     key_change::{
         ChangeId, KeyChange, MAX_KEY_CHANGE_COUNT, MAX_KEY_CHANGE_PAGE_SIZE, Seats, count_changes,
     },
 };
 
-/// Rule SEAT-5: for this many blocks after a new key has signed, the old key may still sign. Nodes that
-/// have not restarted with the change count its votes, and a parent cannot skip their blocks.
-pub const TRANSITION_BLOCK_COUNT: u64 = 1 << 20;
-/// Rule SEAT-3: a committee ends the transition before its verifiers do, so that they accept all its
-/// certificates although each has first seen the new key at another height.
-pub const COMMITTEE_TRANSITION_BLOCK_COUNT: u64 = TRANSITION_BLOCK_COUNT / 4 * 3;
-
 /// The stored form of one entry of a [`CommitteeTracker`].
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct KnownChange {
     pub change: KeyChange,
-    /// The lowest height whose verified certificate was signed by its key or that of a later change.
+    /// The lowest height whose verified certificate has named this change or a later one.
     pub height: Option<u64>,
 }
 
@@ -122,6 +115,11 @@ impl CommitteeTracker {
         self.lock_history(chain).ok()?.seats.last()?.last_change()
     }
 
+    /// Returns the seats of `chain` after its last known change.
+    pub fn get_current_seats(&self, chain: ChainId) -> Option<Arc<Seats>> {
+        self.lock_history(chain).ok()?.seats.last().cloned()
+    }
+
     /// Tells whether the change `id` of `chain` is known or a candidate.
     pub fn has_change(&self, chain: ChainId, id: ChangeId) -> bool {
         self.find_seats(chain, Some(id)).is_ok()
@@ -174,7 +172,7 @@ impl CommitteeTracker {
         Ok(previous)
     }
 
-    /// Rule SEAT-7: makes the candidates up to `id` known. A correct member must have applied them.
+    /// Rule SEAT-7: makes the candidates up to `id` known. They can no longer be abandoned.
     pub fn confirm_change(&self, chain: ChainId, id: ChangeId) -> Result<(), CertificateError> {
         let mut history = self.lock_history(chain)?;
         let (first_index, changes) = history.list_candidates(chain, Some(id))?;
@@ -183,23 +181,30 @@ impl CommitteeTracker {
         Ok(())
     }
 
-    /// Rule SEAT-3: returns the number of changes whose replaced keys a member of `chain` refuses in
-    /// certificates. Records that its head at `height` has a verified certificate with `last_change`.
-    pub fn count_completed_changes(
+    /// Returns the changes of `chain` up to `last_change`, if that is known.
+    pub fn list_changes_up_to(
         &self,
         chain: ChainId,
         last_change: Option<ChangeId>,
-        height: u64,
-    ) -> usize {
-        let Ok(mut history) = self.lock_history(chain) else {
-            return 0;
+    ) -> Option<Vec<KeyChange>> {
+        let history = self.lock_history(chain).ok()?;
+        last_change.is_none_or(|id| history.is_known(id)).then(|| {
+            let changes = history.known[..count_changes(last_change)].iter();
+            changes.map(|known| known.change.clone()).collect()
+        })
+    }
+
+    /// Tells whether `id` is `ancestor`, or a known change or candidate that follows it.
+    pub fn includes_change(&self, chain: ChainId, mut id: ChangeId, ancestor: ChangeId) -> bool {
+        let Ok(history) = self.lock_history(chain) else {
+            return false;
         };
-        let signed_count = count_changes(last_change.filter(|id| history.is_known(*id)));
-        history.record_height(signed_count, height);
-        let expired_count = history.known.partition_point(|known| {
-            (known.height).is_some_and(|first| first + COMMITTEE_TRANSITION_BLOCK_COUNT <= height)
-        });
-        expired_count.max(history.known.len().saturating_sub(MAX_FAULTY_COUNT))
+        while id != ancestor
+            && let Some(previous) = history.candidates.get(&id).and_then(|entry| entry.previous)
+        {
+            id = previous;
+        }
+        id == ancestor || id > ancestor && history.is_known(id) && history.is_known(ancestor)
     }
 
     /// Returns the seats that `certificate` of `chain` claims as its signers.
@@ -262,7 +267,9 @@ impl CertificateVerifier for CommitteeTracker {
         changes.extend_from_slice(certificate.list_applied_changes());
         history.check_conflict(chain, first_index, &changes)?;
         let change_count = first_index + changes.len();
-        history.check_transitions(certificate, change_count, height)?;
+        if position.version == BlockVersion::V1 && certificate.last_change.is_none() {
+            history.check_replaced_keys(certificate, change_count, height)?;
+        }
         history.check_replaced_count(certificate, change_count, position)?;
         history.merge_changes(first_index, changes.iter().map(|change| (change, None)));
         history.record_height(change_count, height);
@@ -319,10 +326,7 @@ impl History {
     /// `known` of each change that has replaced the key of a signer.
     fn list_replacements(&self, certificate: &Certificate, change_count: usize) -> Vec<usize> {
         let newest_seats = &self.seats[self.known.len()];
-        let is_replaced = |&signer_index: &u8| {
-            count_changes(newest_seats.find_needed_change([signer_index].into_iter()))
-                > change_count
-        };
+        let is_replaced = |&index: &u8| newest_seats.is_replaced_after(index, change_count);
         let find_change = |signer_index| {
             (change_count..self.known.len())
                 .find(|&index| self.known[index].change.member_index == signer_index)
@@ -336,19 +340,18 @@ impl History {
             .collect()
     }
 
-    /// Rule SEAT-5.
-    fn check_transitions(
+    /// Rule SEAT-5: the votes of release 0.1.0 name no change, so only the height excludes a key.
+    fn check_replaced_keys(
         &self,
         certificate: &Certificate,
         change_count: usize,
         height: u64,
     ) -> Result<(), CertificateError> {
         for index in self.list_replacements(certificate, change_count) {
-            let (known, later_count) = (&self.known[index], self.known.len() - index - 1);
-            let change_height = known.height.filter(|change_height| *change_height < height);
-            if let Some(change_height) = change_height
-                && (later_count >= MAX_FAULTY_COUNT
-                    || height - change_height > TRANSITION_BLOCK_COUNT)
+            let known = &self.known[index];
+            if known
+                .height
+                .is_some_and(|change_height| change_height < height)
             {
                 return Err(CertificateError::ReplacedKey {
                     signer_index: known.change.member_index,

@@ -10,6 +10,7 @@ use crate::{
     chain::{ChainId, MAX_SHARD_COUNT, NetworkId, ShardId, ZoneId},
     digest::Digest,
     encoding::encode,
+    key_change::ChangeId,
     signature::PublicKey,
     transaction::Shape,
 };
@@ -359,9 +360,13 @@ impl Genesis {
             .filter(move |child| self.get_parent(*child) == Some(chain))
     }
 
-    /// Rule CERT-3: votes are signed under a namespace that names the network and the chain.
-    pub fn get_signing_namespace(&self, chain: ChainId) -> Vec<u8> {
-        encode(&("shardnote consensus", self.id, chain))
+    /// Rule CERT-3: votes are signed under a namespace that names the network, the chain and the
+    /// committee's `last_change`. Votes under different keys thus never form one certificate.
+    pub fn get_signing_namespace(&self, chain: ChainId, last_change: Option<ChangeId>) -> Vec<u8> {
+        match last_change {
+            None => encode(&("shardnote consensus", self.id, chain)),
+            Some(id) => encode(&("shardnote 2 consensus", self.id, chain, id)),
+        }
     }
 
     fn check_keys(&self) -> Result<(), GenesisError> {

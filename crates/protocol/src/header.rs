@@ -51,6 +51,18 @@ pub struct Header {
     pub summary: Summary,
     /// `None` in version 1, and until the chain has recorded a key change of a chain that it cites.
     pub cited_committees: Option<CitedCommitteesDigest>,
+    /// Only on the root from version 2, until every shard has reported the mint of its last correction.
+    pub correction: Option<Box<PendingCorrection>>,
+}
+
+/// A correction of the root's time that some shards may not have minted yet (rule MASK-4).
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PendingCorrection {
+    pub epoch: u64,
+    /// The greatest timestamp before this correction, or before an earlier one that was still pending.
+    pub max_timestamp_ms: u64,
+    /// The shards whose reported `minted_epoch` is below `epoch`.
+    pub shards: Vec<ShardId>,
 }
 
 /// Commits to the keys with which a chain verifies reports or mints (rule SEAT-8).
@@ -197,7 +209,7 @@ impl BorshSerialize for Header {
         }?;
         match self.version {
             BlockVersion::V1 => Ok(()),
-            BlockVersion::V2 => self.cited_committees.serialize(writer),
+            BlockVersion::V2 => (self.cited_committees, &self.correction).serialize(writer),
         }
     }
 }
@@ -225,6 +237,10 @@ impl BorshDeserialize for Header {
             1 => Summary::Zone(BorshDeserialize::deserialize_reader(reader)?),
             _ => Summary::Root(BorshDeserialize::deserialize_reader(reader)?),
         };
+        let (cited_committees, correction) = match version {
+            BlockVersion::V1 => (None, None),
+            BlockVersion::V2 => BorshDeserialize::deserialize_reader(reader)?,
+        };
         Ok(Self {
             version,
             chain,
@@ -234,10 +250,8 @@ impl BorshDeserialize for Header {
             body_digest,
             state_digest,
             summary,
-            cited_committees: match version {
-                BlockVersion::V1 => None,
-                BlockVersion::V2 => BorshDeserialize::deserialize_reader(reader)?,
-            },
+            cited_committees,
+            correction,
         })
     }
 }

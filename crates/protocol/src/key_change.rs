@@ -1,8 +1,7 @@
 //! The replacement of one node's key, approved by a quorum of its committee.
 //!
-//! A committee keeps its ten seats and their indexes. A change gives one seat a new key from a view
-//! on. The changes of a committee form a hash chain, and a certificate names the last one that its
-//! signatures need.
+//! A committee keeps its ten seats and their indexes, and a change gives one seat a new key. The
+//! changes of a committee form a hash chain, and every vote signs the id of the last one in effect.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -30,7 +29,8 @@ pub struct KeyChange {
     /// The seat's signer index.
     pub member_index: u8,
     pub public_key: PublicKey,
-    /// The seat's votes are signed with `public_key` from this view on.
+    /// The chain's view when the change was proposed (rule SEAT-6). Under release 0.1.0 the change
+    /// took effect in this view.
     pub first_view: u64,
     /// Signer indexes, strictly increasing, with signatures by the keys before the change.
     pub approvals: Vec<(u8, Signature)>,
@@ -44,19 +44,12 @@ pub struct ChangeId {
     pub digest: Digest,
 }
 
-/// The change that gave a seat its key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub(crate) struct KeyOrigin {
-    pub id: ChangeId,
-    pub first_view: u64,
-}
-
 /// A seat as it was before a change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReplacedSeat {
     member_index: u8,
     public_key: PublicKey,
-    origin: Option<KeyOrigin>,
+    origin: Option<ChangeId>,
 }
 
 /// The keys of a committee's seats after some changes. The size does not depend on their number.
@@ -64,8 +57,8 @@ pub struct ReplacedSeat {
 pub struct Seats {
     /// By signer index.
     pub members: Vec<PublicKey>,
-    /// By signer index; `None` for a genesis key.
-    origins: Vec<Option<KeyOrigin>>,
+    /// By signer index, the change that gave the seat its key; `None` for a genesis key.
+    origins: Vec<Option<ChangeId>>,
     /// The greatest `first_view` of any change; 0 at genesis.
     max_first_view: u64,
     chain: ChainId,
@@ -131,17 +124,13 @@ impl Seats {
 
     /// Returns the id of the last change, or `None` at genesis.
     pub fn last_change(&self) -> Option<ChangeId> {
-        self.origins.iter().flatten().map(|origin| origin.id).max()
+        self.origins.iter().flatten().copied().max()
     }
 
-    /// Rule SEAT-1: returns the change that a certificate of `signer_indexes` names.
-    pub fn find_needed_change(&self, signer_indexes: impl Iterator<Item = u8>) -> Option<ChangeId> {
-        self.find_last_origin(signer_indexes)
-            .map(|origin| origin.id)
-    }
-
-    pub(crate) fn find_last_origin(&self, indexes: impl Iterator<Item = u8>) -> Option<KeyOrigin> {
-        (indexes.filter_map(|index| *self.origins.get(usize::from(index))?)).max()
+    /// Tells whether a change after the first `change_count` has replaced the key of `member_index`.
+    pub fn is_replaced_after(&self, member_index: u8, change_count: usize) -> bool {
+        let origin = self.origins.get(usize::from(member_index));
+        origin.is_some_and(|id| count_changes(*id) > change_count)
     }
 
     /// Rule SEAT-1: 7 of the current keys have signed `change`, these keys and the network id.
@@ -167,7 +156,7 @@ impl Seats {
         ReplacedSeat {
             member_index: change.member_index,
             public_key: std::mem::replace(&mut self.members[index], change.public_key),
-            origin: self.origins[index].replace(KeyOrigin { id, first_view }),
+            origin: self.origins[index].replace(id),
         }
     }
 
@@ -177,29 +166,14 @@ impl Seats {
         (self.members[index], self.origins[index]) = (seat.public_key, seat.origin);
     }
 
-    /// Rule SEAT-2: checks everything but the approvals. The `first_view` of the seat's own last
-    /// change is no lower bound, so a further change of that seat corrects one that is too great.
+    /// Rule SEAT-2: checks everything but the approvals.
     pub fn check_change(&self, change: &KeyChange) -> Result<(), CertificateError> {
-        let KeyChange {
-            member_index,
-            public_key,
-            first_view,
-            ..
-        } = *change;
-        let get_first_view =
-            |origin: Option<KeyOrigin>| origin.map_or(0, |origin| origin.first_view);
-        let other_indexes = (0..self.members.len() as u8).filter(|index| *index != member_index);
-        let own_key = self.members.get(usize::from(member_index));
-        let corrects_view = own_key == Some(&public_key)
-            && first_view < get_first_view(self.origins[usize::from(member_index)]);
         let cause = if change.chain != self.chain {
             "it belongs to another chain"
-        } else if own_key.is_none() {
+        } else if usize::from(change.member_index) >= self.members.len() {
             "member_index is outside the committee"
-        } else if !public_key.is_valid() || (self.members.contains(&public_key) && !corrects_view) {
+        } else if !change.public_key.is_valid() || self.members.contains(&change.public_key) {
             "public_key is invalid or already has a seat"
-        } else if first_view <= get_first_view(self.find_last_origin(other_indexes)) {
-            "first_view is not above that of the last change of another seat"
         } else if count_changes(self.last_change()) == MAX_KEY_CHANGE_COUNT {
             "the committee has reached its limit of 16,384 changes"
         } else {

@@ -10,6 +10,7 @@ use crate::{
     genesis::{Genesis, NetworkKind},
     key_change::{KeyChange, Seats},
     operator::{Operator, OperatorError, validate_operators},
+    operator_list::{ListApproval, OperatorList},
     signature::PublicKey,
 };
 
@@ -27,6 +28,9 @@ pub struct Network {
     /// The gateway operators. Servers identify one by its `public_key`, never by its index.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub operators: Vec<Operator>,
+    /// The approval of `operators`, which gateways pass on. The file itself is trusted without it.
+    #[serde(default, skip_serializing_if = "is_first_list")]
+    pub operator_approval: ListApproval,
     pub nodes: Vec<NodeEndpoint>,
     /// The approved key changes of all chains, oldest first. Only nodes need the newest list.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -74,6 +78,10 @@ pub enum NetworkError {
         "GEN-2: this is a benchmark network, whose load generator can create money; pass --allow-benchmark-network or set allow_benchmark_network to use it"
     )]
     BenchmarkNetwork,
+}
+
+fn is_first_list(approval: &ListApproval) -> bool {
+    approval.sequence == 0
 }
 
 impl Network {
@@ -124,6 +132,30 @@ impl Network {
     /// Replaces the operators, and their URLs in `gateways`. It raises `format_version` if needed.
     pub fn set_operators(&mut self, operators: Vec<Operator>) -> Result<(), OperatorError> {
         validate_operators(&operators)?;
+        self.replace_operators(operators);
+        Ok(())
+    }
+
+    /// Returns the operators with their approval.
+    pub fn to_operator_list(&self) -> OperatorList {
+        OperatorList {
+            approval: self.operator_approval.clone(),
+            operators: self.operators.clone(),
+        }
+    }
+
+    /// Rule LIST-2: takes the operators of a verified `list` if its sequence number is higher, and
+    /// tells whether it did.
+    pub fn adopt_operator_list(&mut self, list: OperatorList) -> bool {
+        let is_newer = list.sequence() > self.operator_approval.sequence;
+        if is_newer {
+            self.operator_approval = list.approval;
+            self.replace_operators(list.operators);
+        }
+        is_newer
+    }
+
+    fn replace_operators(&mut self, operators: Vec<Operator>) {
         let has_url = |operators: &[Operator], url: &String| {
             operators.iter().any(|operator| operator.urls.contains(url))
         };
@@ -131,7 +163,6 @@ impl Network {
         self.format_version = NETWORK_FILE_VERSION;
         self.operators = operators;
         self.append_operator_urls();
-        Ok(())
     }
 
     fn append_operator_urls(&mut self) {

@@ -47,6 +47,8 @@ pub struct PaymentUri {
     pub expires_at_ms: Option<u64>,
     /// Present if the payee is a light wallet, which finds only tagged payments.
     pub tag_key: Option<TagKey>,
+    /// Rule TAG-3: the payee may not find tags of an earlier day. It is 0 without `tag_key`.
+    pub first_tag_day: u16,
     /// The tag key of a request of release 0.1.0, whose payee now scans. It is kept only so that
     /// the request keeps its encoding, and is ignored if `tag_key` is present.
     pub unsigned_tag_key: Option<TagKey>,
@@ -58,7 +60,7 @@ pub struct PaymentUri {
 enum Tagging {
     None,
     Unsigned(TagKey),
-    Signed(TagKey),
+    Signed(TagKey, u16),
 }
 
 crate::impl_redacted_debug!(TagKey, PaymentUri);
@@ -91,7 +93,7 @@ impl TagKey {
 impl BorshSerialize for PaymentUri {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let tagging = match (self.tag_key, self.unsigned_tag_key) {
-            (Some(key), _) => Tagging::Signed(key),
+            (Some(key), _) => Tagging::Signed(key, self.first_tag_day),
             (None, Some(key)) => Tagging::Unsigned(key),
             (None, None) => Tagging::None,
         };
@@ -104,10 +106,10 @@ impl BorshDeserialize for PaymentUri {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (kind, address, amount, memo, expires_at_ms, tagging) =
             BorshDeserialize::deserialize_reader(reader)?;
-        let (tag_key, unsigned_tag_key) = match tagging {
-            Tagging::None => (None, None),
-            Tagging::Unsigned(key) => (None, Some(key)),
-            Tagging::Signed(key) => (Some(key), None),
+        let (tag_key, first_tag_day, unsigned_tag_key) = match tagging {
+            Tagging::None => (None, 0, None),
+            Tagging::Unsigned(key) => (None, 0, Some(key)),
+            Tagging::Signed(key, day) => (Some(key), day, None),
         };
         Ok(Self {
             kind,
@@ -116,6 +118,7 @@ impl BorshDeserialize for PaymentUri {
             memo,
             expires_at_ms,
             tag_key,
+            first_tag_day,
             unsigned_tag_key,
         })
     }
@@ -162,6 +165,7 @@ impl PaymentUri {
             memo: None,
             expires_at_ms: None,
             tag_key: None,
+            first_tag_day: 0,
             unsigned_tag_key: None,
         }
     }
@@ -203,6 +207,7 @@ impl PaymentUri {
         PlannedOutput {
             memo: self.memo.clone().unwrap_or_default(),
             tag_key: self.tag_key,
+            first_tag_day: self.first_tag_day,
             expires_at_ms: self.expires_at_ms,
             is_invoice: self.kind == RequestKind::Invoice,
             ..PlannedOutput::new(self.address.clone(), value, OutputRole::Payment)

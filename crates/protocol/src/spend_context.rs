@@ -149,8 +149,7 @@ impl Checkpoint {
         path: &MerklePath,
         groups: &mut CompleteGroups,
     ) -> Result<(), SpendContextError> {
-        let frontier = self.get_frontier(tree);
-        let leaf_count = frontier.leaf_count();
+        let leaf_count = self.get_frontier(tree).leaf_count();
         let is_in_tree = path.position < leaf_count && path.siblings.len() == LEDGER_TREE_DEPTH;
         require_match(is_in_tree, "path")?;
         let mut node = leaf_hash;
@@ -162,7 +161,15 @@ impl Checkpoint {
             }
             node = FieldElement::hash_elements(Domain::TreeNode, group);
         }
-        require_match(node == frontier.compute_root(), "path")
+        let root = self
+            .proof
+            .header
+            .shard_summary()
+            .map(|(_, summary)| match tree {
+                TreeKind::Local => summary.local_root,
+                TreeKind::Receipt => summary.minted_seal.receipt_root,
+            });
+        require_match(Some(node) == root, "path")
     }
 
     /// Like [`Self::collect_groups`], for a path that is present exactly if `position` is in `tree`.

@@ -129,35 +129,22 @@ impl TestNetwork {
         header: &Header,
         signer_indexes: impl IntoIterator<Item = u8>,
     ) -> Certificate {
+        let changes = (self.key_changes.iter()).filter(|change| change.chain == header.chain);
         let mut certificate = Certificate {
             committee_version: header.context.committee_version,
             view: header.context.view,
             parent_view: header.context.parent_view,
             signatures: Vec::new(),
-            last_change: None,
+            last_change: changes.fold(None, |id, change| Some(change.compute_id(id))),
             key_changes: Vec::new(),
         };
-        let namespace = Certificate::get_finalize_namespace(&self.genesis, header.chain);
+        let namespace = certificate.get_finalize_namespace(&self.genesis, header.chain);
         let message = certificate.encode_message(&header.compute_digest());
         for index in signer_indexes {
             let key = SigningKey::from_seed(&self.node_seeds[&header.chain][usize::from(index)]);
             certificate
                 .signatures
                 .push((index, key.sign(&namespace, &message)));
-        }
-        let mut id = None;
-        for change in self
-            .key_changes
-            .iter()
-            .filter(|change| change.chain == header.chain)
-        {
-            id = Some(change.compute_id(id));
-            if certificate
-                .signer_indexes()
-                .any(|index| index == change.member_index)
-            {
-                certificate.last_change = id;
-            }
         }
         certificate
     }
@@ -202,6 +189,16 @@ impl TestNetwork {
             descendants: Vec::new(),
             certificate: self.sign_header(header, 0..QUORUM_SIZE as u8),
         }
+    }
+
+    /// Finalizes `header` like release 0.1.0, whose votes name no key change.
+    pub fn certify_in_format_1(&self, header: &Header) -> HeaderProof {
+        let mut signers = self.clone();
+        let mut changes = std::mem::take(&mut signers.key_changes);
+        changes.retain(|change| change.chain == header.chain);
+        let mut proof = signers.certify_header(header);
+        proof.certificate.key_changes = changes;
+        proof
     }
 
     /// Finalizes the last of `blocks` with a quorum.

@@ -26,8 +26,8 @@ pub struct TillSecret {
 pub struct TillKey {
     pub shard: ShardId,
     pub secret: TillSecret,
-    /// No earlier block concerns the till.
-    pub start_timestamp_ms: u64,
+    /// No block whose minted seal has a lower active time concerns the till.
+    pub start_active_time_ms: u64,
     /// The shop publishes it to retire the till.
     pub retirement_nullifier: Nullifier,
 }

@@ -221,7 +221,7 @@ impl Frontier {
 
     /// Returns the root.
     pub fn compute_root(&self) -> FieldElement {
-        self.compute_edge().1
+        self.compute_edge().root
     }
 
     /// Returns the path of the leaf at `position`, reading complete groups from `get_group`.
@@ -229,29 +229,9 @@ impl Frontier {
     pub fn compute_path(
         &self,
         position: u64,
-        mut get_group: impl FnMut(GroupId) -> Option<Group>,
+        get_group: impl FnMut(GroupId) -> Option<Group>,
     ) -> Option<MerklePath> {
-        let leaf_count = self.leaf_count();
-        if position >= leaf_count {
-            return None;
-        }
-        let groups = self
-            .compute_edge()
-            .0
-            .into_iter()
-            .enumerate()
-            .map(|(level, edge_group)| {
-                let id = GroupId::from_position(position, level);
-                if id == GroupId::from_position(leaf_count, level) {
-                    Some(edge_group)
-                } else {
-                    get_group(id)
-                }
-            });
-        Some(MerklePath::from_groups(
-            position,
-            groups.collect::<Option<Vec<_>>>()?,
-        ))
+        self.compute_edge().compute_path(position, get_group)
     }
 
     /// Returns the frontier that the tree had at `leaf_count`, reading complete groups from
@@ -273,8 +253,8 @@ impl Frontier {
         Some(frontier)
     }
 
-    /// Returns the incomplete group of each level, and the root.
-    fn compute_edge(&self) -> (Vec<Group>, FieldElement) {
+    /// Hashes the incomplete group of each level.
+    pub fn compute_edge(&self) -> TreeEdge {
         let mut node = FieldElement::ZERO;
         let groups =
             self.levels
@@ -286,6 +266,44 @@ impl Frontier {
                     node = FieldElement::hash_elements(Domain::TreeNode, group);
                     group
                 });
-        (groups.collect(), node)
+        let groups = groups.collect();
+        TreeEdge {
+            leaf_count: self.leaf_count(),
+            groups,
+            root: node,
+        }
+    }
+}
+
+/// The incomplete groups of a ledger tree. With them, a path takes no hash.
+#[derive(Clone, Debug)]
+pub struct TreeEdge {
+    leaf_count: u64,
+    groups: Vec<Group>,
+    root: FieldElement,
+}
+
+impl TreeEdge {
+    /// See [`Frontier::compute_path`].
+    pub fn compute_path(
+        &self,
+        position: u64,
+        mut get_group: impl FnMut(GroupId) -> Option<Group>,
+    ) -> Option<MerklePath> {
+        if position >= self.leaf_count {
+            return None;
+        }
+        let groups = self.groups.iter().enumerate().map(|(level, &edge_group)| {
+            let id = GroupId::from_position(position, level);
+            if id == GroupId::from_position(self.leaf_count, level) {
+                Some(edge_group)
+            } else {
+                get_group(id)
+            }
+        });
+        Some(MerklePath::from_groups(
+            position,
+            groups.collect::<Option<Vec<_>>>()?,
+        ))
     }
 }

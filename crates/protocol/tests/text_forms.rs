@@ -36,6 +36,7 @@ fn create_network_file(network: &TestNetwork) -> Network {
         api_url: "http://127.0.0.1:2".into(),
     });
     Network {
+        operator_approval: Default::default(),
         format_version: NETWORK_FILE_VERSION,
         operators: Vec::new(),
         key_changes: Vec::new(),

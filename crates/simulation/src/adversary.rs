@@ -7,7 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use commonware_codec::{Decode, DecodeExt, Encode};
+use commonware_codec::{DecodeExt, Encode};
 use commonware_consensus::{
     Viewable,
     simplex::types::{Finalize, Notarize, Proposal},
@@ -22,16 +22,20 @@ use rand::{
 use rand_chacha::ChaCha20Rng;
 use shardnote_node::{
     ChannelId, FinalizedChain, PeerId,
+    testing::{add_key_prefix, split_key_prefix},
     testing::{
-        forged_messages::{MessageForger, StolenKey, get_delay_attack_name, remove_held_vote},
+        forged_messages::{
+            MessageForger, StolenKey, decode_block_message, encode_block_message,
+            get_delay_attack_name, remove_held_vote,
+        },
         list_peers,
     },
 };
 use shardnote_protocol::{
     block::Block,
     chain::ChainId,
-    encoding::{decode, encode},
     genesis::{COMMITTEE_SIZE, Genesis},
+    key_change::ChangeId,
     testing::TestNetwork,
 };
 
@@ -77,7 +81,9 @@ pub struct Adversary {
     /// The keys at genesis.
     keys: TestNetwork,
     monitor: Arc<VoteMonitor>,
-    nodes: BTreeMap<PeerId, (Scheme, Tampering)>,
+    nodes: BTreeMap<PeerId, Tampering>,
+    /// The key change that the last vote of each node has named, and the scheme for that change.
+    schemes: Mutex<BTreeMap<PeerId, (Option<ChangeId>, Scheme)>>,
     pub(crate) state: Mutex<State>,
 }
 
@@ -110,9 +116,12 @@ impl Adversary {
             network,
             keys: keys.clone(),
             monitor,
-            nodes: (nodes.iter())
-                .map(|(peer, tampering)| (*peer, (create_scheme(keys, *peer), *tampering)))
-                .collect(),
+            nodes: nodes.clone(),
+            schemes: Mutex::new(
+                (nodes.keys())
+                    .map(|peer| (*peer, (None, create_scheme(keys, *peer, None))))
+                    .collect(),
+            ),
             state: Mutex::new(State {
                 rng,
                 chains: BTreeMap::new(),
@@ -166,7 +175,7 @@ impl Adversary {
     /// Handles one message of a Byzantine node.
     pub fn rewrite_packets(self: &Arc<Self>, packets: Vec<Packet>) {
         let Some(first) = packets.first() else { return };
-        let (sender, strategy) = (first.sender, self.nodes[&first.sender].1.strategy);
+        let (sender, strategy) = (first.sender, self.nodes[&first.sender].strategy);
         let block = decode_block(first);
         if strategy == Strategy::Censoring {
             return self.censor_packets(packets, block);
@@ -174,7 +183,13 @@ impl Adversary {
         let state = &mut *self.state.lock();
         // In an attack the adversary alone decides which block each node votes for.
         if first.channel == ChannelId::Votes {
-            let vote = WireVote::decode(first.message.clone()).expect("the node sends valid votes");
+            let (last_change, message) = split_key_prefix(&first.message);
+            if let Some(entry) = self.schemes.lock().get_mut(&sender)
+                && entry.0 != last_change
+            {
+                *entry = (last_change, create_scheme(&self.keys, sender, last_change));
+            }
+            let vote = WireVote::decode(message).expect("the node sends valid votes");
             if (!matches!(vote, WireVote::Nullify(_)) || strategy == Strategy::Stalling)
                 && self.is_attacked(state, sender.chain, vote.view().get())
             {
@@ -196,7 +211,7 @@ impl Adversary {
 
     fn is_attacked(&self, state: &mut State, chain: ChainId, view: u64) -> bool {
         let index = (view % COMMITTEE_SIZE as u64) as u8;
-        let Some((_, tampering)) = self.nodes.get(&PeerId { chain, index }) else {
+        let Some(tampering) = self.nodes.get(&PeerId { chain, index }) else {
             return false;
         };
         *(state.attack_plans.entry((chain, view)))
@@ -205,7 +220,7 @@ impl Adversary {
 
     /// Replaces a message of delivery or recovery, or returns by how many milliseconds to delay it.
     fn forge_message(&self, state: &mut State, packet: &mut Packet) -> Option<u64> {
-        let (tampering, rng) = (self.nodes[&packet.sender].1, &mut state.rng);
+        let (tampering, rng) = (self.nodes[&packet.sender], &mut state.rng);
         if tampering.strategy != Strategy::Forging || !rng.random_bool(tampering.attack_probability)
         {
             return None;
@@ -235,7 +250,7 @@ impl Adversary {
 
     fn tamper_with_packet(&self, state: &mut State, mut packet: Packet) {
         let delay_ms = self.forge_message(state, &mut packet).unwrap_or(0);
-        let (tampering, rng) = (self.nodes[&packet.sender].1, &mut state.rng);
+        let (tampering, rng) = (self.nodes[&packet.sender], &mut state.rng);
         let history = state.histories.entry(packet.sender).or_default();
         if rng.random_bool(tampering.corrupt_probability) {
             self.network.send_packets(history.choose(rng).cloned());
@@ -268,7 +283,7 @@ impl Adversary {
         let attack = *Attack::list_applicable(block)
             .choose(rng)
             .expect("it has some");
-        let is_stalling = self.nodes[&leader].1.strategy == Strategy::Stalling;
+        let is_stalling = self.nodes[&leader].strategy == Strategy::Stalling;
         let forged = forger.forge_block(attack, rng).filter(|_| !is_stalling);
         let attack = forged.as_ref().map_or(Attack::WithheldBlock, |_| attack);
         *state.attack_counts.entry(attack.name()).or_default() += 1;
@@ -304,7 +319,7 @@ impl Adversary {
     }
 
     pub(crate) fn send_block(&self, leader: PeerId, block: &Block, recipients: &[PeerId]) {
-        let message = Bytes::from(encode(block)).encode();
+        let message = encode_block_message(block).into();
         self.send_message(leader, ChannelId::Blocks, message, recipients);
     }
 
@@ -326,11 +341,14 @@ impl Adversary {
             blake3::Hash::from_bytes(block.header.compute_digest().0).into(),
         );
         for signer in signers {
-            let scheme = &self.nodes[signer].0;
+            let (last_change, scheme) = &self.schemes.lock()[signer].clone();
             let notarize = Notarize::sign(scheme, proposal.clone()).map(WireVote::Notarize);
             let finalize = Finalize::sign(scheme, proposal.clone()).map(WireVote::Finalize);
             for vote in [notarize].into_iter().chain(finalizes.then_some(finalize)) {
-                let message = vote.expect("the scheme has a private key").encode();
+                let message = add_key_prefix(
+                    *last_change,
+                    vote.expect("the scheme has a private key").encode(),
+                );
                 self.send_message(*signer, ChannelId::Votes, message, recipients);
             }
         }
@@ -348,7 +366,5 @@ impl Adversary {
 
 /// Returns the block in `packet`. The channel of blocks also carries requests.
 fn decode_block(packet: &Packet) -> Option<Block> {
-    let message = (packet.channel == ChannelId::Blocks).then(|| packet.message.clone())?;
-    let encoding = Bytes::decode_cfg(message, &(..).into()).ok()?;
-    Some(decode(&encoding).expect("the node sends valid blocks"))
+    (packet.channel == ChannelId::Blocks).then(|| decode_block_message(&packet.message))?
 }

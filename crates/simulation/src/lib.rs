@@ -5,8 +5,10 @@
 
 mod adversary;
 mod censor;
+mod directed;
 mod fault;
 mod forgery;
+mod gateway;
 mod health;
 pub mod network;
 mod nodes;
@@ -55,6 +57,10 @@ pub struct SimulationOptions {
     /// that propose late, empty or partly withheld blocks.
     #[arg(long, conflicts_with = "stalling_leaders")]
     pub censoring_leaders: bool,
+    /// Replace the random faults with fixed schedules. Any 3 consecutive seeds then have every kind of
+    /// fault and attack.
+    #[arg(long, conflicts_with_all = ["stalling_leaders", "censoring_leaders"])]
+    pub every_fault: bool,
 }
 
 /// The circuit keys and their trapdoor, which all runs share.

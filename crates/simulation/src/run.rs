@@ -2,25 +2,27 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, mpsc},
+    sync::{Arc, Mutex, mpsc},
     time::Duration,
 };
 
 use commonware_runtime::{Clock, Runner, Spawner, Supervisor, deterministic::Context};
 use commonware_utils::SystemTimeExt;
-use futures::future::join_all;
-use rand::{RngExt, SeedableRng, seq::SliceRandom};
+use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
-use shardnote_api::{NodeHandler, SubmitErrorCode, SubmitOrigin};
+use shardnote_api::{SubmitErrorCode, SubmitResult};
 use shardnote_checker::{CheckedSegment, Checker, Origin, Outcome, Property};
-use shardnote_gateway::DEFAULT_FORWARD_NODE_COUNT;
+use shardnote_gateway::{
+    DEFAULT_FORWARD_NODE_COUNT,
+    forwarding::{NodeSelector, forward_batch},
+};
 use shardnote_history::SEGMENT_LIMIT;
 use shardnote_load::workload::{
     Members, SyntheticTraffic, Traffic, TransactionFactory, Workload, WorkloadOptions,
 };
 use shardnote_node::{
-    NodeHandle, start_services,
-    testing::{Cluster, create_runner, list_peers},
+    start_services,
+    testing::{Cluster, create_runner},
 };
 use shardnote_protocol::{
     chain::ChainId,
@@ -33,6 +35,8 @@ use shardnote_protocol::{
 use super::{
     SeedResult, Setup, SimulationOptions,
     adversary::{Adversary, Strategy},
+    directed::create_directed_scenario,
+    gateway::SimulatedIo,
     health::HealthLog,
     network::{Network, collect_peers},
     nodes::Nodes,
@@ -48,18 +52,18 @@ const PROBES_PER_SECOND: f64 = 0.3;
 const PROVING_DELAY_MS: u64 = 300;
 /// How long funding may take, and how long the network may take to settle after the last fault.
 const PHASE_TIMEOUT_MS: u64 = 30_000;
-const REPLY_TIMEOUT: Duration = Duration::from_millis(250);
 
 type Reply = (TransactionId, Result<(), SubmitErrorCode>);
 
 struct Run {
     context: Context,
     genesis: Arc<Genesis>,
-    rng: ChaCha20Rng,
     nodes: Nodes,
     workload: Workload,
     factory: TransactionFactory,
     health: HealthLog,
+    /// The gateway's state for each shard.
+    selectors: Vec<Arc<Mutex<NodeSelector>>>,
     replies: (mpsc::Sender<Reply>, mpsc::Receiver<Reply>),
     /// The digests of each chain's observed blocks, from height 1.
     digests: BTreeMap<ChainId, Vec<Digest>>,
@@ -83,6 +87,8 @@ pub fn run_seed(setup: &Setup, seed: u64, options: &SimulationOptions) -> SeedRe
     } else if options.censoring_leaders {
         let get_first_index = || rng.random_range(0..COMMITTEE_SIZE);
         Scenario::with_hostile_leaders(genesis, Strategy::Censoring, get_first_index)
+    } else if options.every_fault {
+        create_directed_scenario(seed, traffic_ms)
     } else {
         Scenario::generate(genesis, traffic_ms, &mut rng)
     };
@@ -94,12 +100,15 @@ pub fn run_seed(setup: &Setup, seed: u64, options: &SimulationOptions) -> SeedRe
             workload: create_workload(&genesis, &members, &scenario, seed, traffic_ms),
             factory: TransactionFactory::new(genesis.clone(), members, setup.simulator.clone()),
             health: HealthLog::default(),
+            selectors: (genesis.list_shards())
+                .map(|_| NodeSelector::new(genesis.timing.epoch_ms, DEFAULT_FORWARD_NODE_COUNT))
+                .map(|selector| Arc::new(selector.into()))
+                .collect(),
             replies: mpsc::channel(),
             digests: genesis.list_chains().map(|chain| (chain, vec![])).collect(),
             vote_count: 0,
             context,
             genesis,
-            rng,
             nodes,
         };
         (run.advance_until("funding", |run| run.workload.is_funded())).await;
@@ -170,30 +179,6 @@ fn create_workload(
         external_payments: Vec::new(),
     };
     Workload::new(checker, Traffic::Synthetic(traffic), options)
-}
-
-/// Submits to a primary node and its backups, and returns the most favorable answer.
-async fn submit_transaction(
-    context: &Context,
-    handles: Vec<Arc<NodeHandle>>,
-    transaction: Arc<Transaction>,
-) -> Result<(), SubmitErrorCode> {
-    let requests = handles.into_iter().enumerate().map(|(index, handle)| {
-        let origin = SubmitOrigin {
-            is_backup: index > 0,
-            ..SubmitOrigin::from_operator(0)
-        };
-        let transactions = vec![(*transaction).clone()];
-        let request = async move { handle.submit_transactions(origin, transactions).await };
-        context.timeout(REPLY_TIMEOUT, request)
-    });
-    let answers = join_all(requests).await.into_iter().map(|answer| {
-        answer.map_or(Err(SubmitErrorCode::Unavailable), |mut results| {
-            results.remove(0).map_err(|error| error.code)
-        })
-    });
-    // `Ok` sorts first, then the retryable codes.
-    answers.min().unwrap_or(Err(SubmitErrorCode::Unavailable))
 }
 
 impl Run {
@@ -337,26 +322,17 @@ impl Run {
         }
     }
 
-    /// Like a gateway, the client passes over nodes that it cannot reach or that are not ready.
-    fn spawn_submission(&mut self, id: TransactionId, transaction: Arc<Transaction>) {
-        let mut peers: Vec<_> = list_peers(ChainId::Shard(transaction.effects.shard)).collect();
-        peers.shuffle(&mut self.rng);
-        peers.sort_by_key(|peer| self.nodes.is_victim(*peer));
-        let handles = (peers
-            .iter()
-            .filter_map(|peer| self.nodes.cluster.nodes.get(peer)))
-        .filter(|node| node.chain.is_caught_up())
-        .take(DEFAULT_FORWARD_NODE_COUNT)
-        .map(|node| node.services.clone())
-        .collect();
-        let replies = self.replies.0.clone();
-        self.context
-            .child("client")
-            .spawn(move |context| async move {
-                let reply = submit_transaction(&context, handles, transaction).await;
+    fn spawn_submission(&self, id: TransactionId, transaction: Arc<Transaction>) {
+        let selector = self.selectors[usize::from(transaction.effects.shard.0)].clone();
+        let (class, replies) = (transaction.effects.traffic_class(), self.replies.0.clone());
+        let io = SimulatedIo::new(self.context.child("gateway"), &self.nodes, transaction);
+        self.context.child("client").spawn(move |_| async move {
+            let send_result = |_, result: SubmitResult| {
                 // The run may have ended.
-                let _ = replies.send((id, reply));
-            });
+                let _ = replies.send((id, result.map_err(|error| error.code)));
+            };
+            forward_batch(&io, &selector, class, 1, send_result).await;
+        });
     }
 
     fn finish(self) -> SeedResult {

@@ -129,3 +129,35 @@ impl Scenario {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use rand::SeedableRng;
+    use shardnote_protocol::testing::TestNetwork;
+
+    use super::*;
+    use crate::directed::create_directed_scenario;
+
+    fn list_kinds(scenarios: impl Iterator<Item = Scenario>) -> BTreeSet<String> {
+        let describe_kind = |fault: Fault| match fault.kind {
+            FaultKind::Crash(outcome) => format!("{outcome:?}"),
+            kind => kind.name().to_owned(),
+        };
+        scenarios
+            .flat_map(|scenario| scenario.faults)
+            .map(describe_kind)
+            .collect()
+    }
+
+    #[test]
+    fn random_and_directed_scenarios_have_the_same_kinds_of_faults() {
+        let genesis = TestNetwork::new(0, 2, 1).genesis;
+        let mut rng = rand_chacha::ChaCha20Rng::seed_from_u64(0);
+        assert_eq!(
+            list_kinds((0..100).map(|_| Scenario::generate(&genesis, 30_000, &mut rng))),
+            list_kinds((0..3).map(|seed| create_directed_scenario(seed, 30_000)))
+        );
+    }
+}

@@ -14,23 +14,27 @@ const OPTIONS: SimulationOptions = SimulationOptions {
     node_logs: false,
     stalling_leaders: false,
     censoring_leaders: false,
+    every_fault: false,
 };
 
 #[test]
-fn first_seeds_keep_every_promise_under_every_kind_of_fault() {
-    // Few seeds make a node download a snapshot from a Byzantine peer. This one does.
-    let snapshot_options = SimulationOptions {
-        first_seed: 387,
-        seed_count: 1,
+fn first_seeds_keep_every_promise() {
+    let result = SETUP.simulate_seeds(&OPTIONS).unwrap();
+    assert_eq!(result.violations, Vec::<String>::new());
+    assert!(result.counts["deadline_checked_cross_shard_transfers"] > 0);
+}
+
+#[test]
+fn every_promise_holds_under_every_kind_of_fault_and_attack() {
+    let options = SimulationOptions {
+        seed_count: 3,
+        every_fault: true,
         ..OPTIONS
     };
-    let results =
-        [OPTIONS, snapshot_options].map(|options| SETUP.simulate_seeds(&options).unwrap());
-    for result in &results {
-        assert_eq!(result.violations, Vec::<String>::new());
-    }
+    let result = SETUP.simulate_seeds(&options).unwrap();
+    assert_eq!(result.violations, Vec::<String>::new());
+    println!("counts={:?}", result.counts);
     let expected_names = [
-        "deadline_checked_cross_shard_transfers",
         "crash",
         "leader_crash",
         "wiped_disk",
@@ -83,11 +87,7 @@ fn first_seeds_keep_every_promise_under_every_kind_of_fault() {
         "failed_health_probes",
     ];
     let mut missing_names = Vec::from(expected_names);
-    missing_names.retain(|name| {
-        results
-            .iter()
-            .all(|result| result.counts.get(*name) <= Some(&0))
-    });
+    missing_names.retain(|name| result.counts.get(*name) <= Some(&0));
     assert!(
         missing_names.is_empty(),
         "no run had names={missing_names:?}"

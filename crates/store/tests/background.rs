@@ -1,4 +1,6 @@
 //! Compaction and the scrub, which run on the store's own threads.
+//!
+//! These tests also pin the behavior of fjall's hidden `tree`, through which both work.
 
 use std::time::Duration;
 

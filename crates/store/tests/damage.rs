@@ -1,4 +1,6 @@
 //! Damaged files give an error or the right answer, and a torn journal is not damage.
+//!
+//! These tests also pin the format of fjall's journal and manifests, which `file_checks.rs` parses.
 
 use std::fs::{self, File};
 use std::ops::Bound::Unbounded;

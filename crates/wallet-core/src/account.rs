@@ -18,7 +18,10 @@ use shardnote_protocol::{
     till::TillKey,
 };
 
-use crate::error::{Result, WalletError};
+use crate::{
+    attested::AttestedPayments,
+    error::{Result, WalletError},
+};
 
 /// What scanning and the store know of the wallet. It cannot spend.
 pub struct Account {
@@ -34,6 +37,7 @@ pub struct Account {
     pub till_key: Option<TillKey>,
     /// The other shards on which this process has seen a note of these keys.
     pub other_shards: Mutex<BTreeSet<ShardId>>,
+    pub attested: AttestedPayments,
     /// Caches [`Self::derive_default_address`].
     pub default_address: OnceLock<Address>,
 }

@@ -3,8 +3,10 @@
 //! A backend decides how the store learns of the ledger, and which inputs a transaction spends.
 //! Everything else is shared: idempotency, proving, waiting, payroll matching and the history.
 
-use std::ops::RangeInclusive;
+use std::{ops::RangeInclusive, time::Duration};
 
+use futures::{StreamExt, TryStreamExt, stream};
+use shardnote_api::portable::BoxStream;
 use shardnote_protocol::{
     address::Address,
     builder::PlannedOutput,
@@ -37,6 +39,9 @@ pub trait Backend: MaybeSendSync {
     /// Reads everything that concerns the wallet, and resubmits its pending transactions.
     fn sync(&self) -> BoxFuture<'_, Result<SyncState>>;
 
+    /// Reads what [`Self::poll_chain`] does not. A failure of the gateways makes the result stale.
+    fn sync_while_polling(&self) -> BoxFuture<'_, Result<SyncState>>;
+
     /// Reads the days that have ended, or more. It is a light wallet's daily background sync.
     fn sync_closed_days(&self) -> BoxFuture<'_, Result<SyncState>> {
         self.sync()
@@ -47,9 +52,10 @@ pub trait Backend: MaybeSendSync {
         self.prepare_spend()
     }
 
-    /// Like [`Self::poll_chain`], for a caller that waits only for the request with `address`.
-    fn poll_request(&self, _address: Address) -> BoxFuture<'_, Result<SyncState>> {
-        self.poll_chain()
+    /// Like repeated calls of [`Self::poll_chain`], for a caller that waits only for the request with
+    /// `address`, and that stops at the first item after the monotonic time `deadline`.
+    fn watch_request(&self, _address: Address, _deadline: Duration) -> BoxStream<'_, Result<()>> {
+        Box::pin(stream::repeat(()).then(|()| self.poll_chain()).map_ok(drop))
     }
 
     /// Stores the unspent notes of `days` that a sync does not find, and returns them with their values.
@@ -63,7 +69,8 @@ pub trait Backend: MaybeSendSync {
     /// Moves the cursor to the newest anchor, under which every stored note has a path.
     fn prepare_spend(&self) -> BoxFuture<'_, Result<()>>;
 
-    /// Waits for about one epoch at most for incoming payments, and stores them.
+    /// Waits for about one epoch at most for incoming payments, and stores them. A light wallet
+    /// waits until its next check, and reports attested payments meanwhile.
     fn poll_chain(&self) -> BoxFuture<'_, Result<SyncState>>;
 
     /// Waits for about one epoch at most for progress of the wallet's own transactions, stores it,

@@ -123,6 +123,10 @@ pub enum WalletError {
     Io { path: PathBuf, cause: io::Error },
     #[error("the disk of the wallet database is full")]
     DiskFull,
+    #[error(
+        "the wallet's directory or database is read-only, and the call must write to it; make it writable, or copy it to a writable directory"
+    )]
+    ReadOnly,
     #[error("the wallet database failed: {0}")]
     Database(HostError),
     #[error("the wallet database has schema_version={schema_version}; expected {expected_version}")]
@@ -185,6 +189,10 @@ pub enum WalletError {
     ShardNotUpgraded,
     #[error("the payment request has expired; ask for a new one")]
     RequestExpired { part_index: u32 },
+    #[error(
+        "the payment request was issued on a later day than that of the shard's newest block, so the clock of one of the two shards is or was wrong; retry later, or ask for a new request"
+    )]
+    RequestPostdated { part_index: u32 },
     #[error("the amount is zero; it must be at least {}", Amount(1))]
     ZeroAmount,
     #[error("output_count={output_count} is not between 1 and {max_output_count}")]
@@ -391,6 +399,7 @@ impl WalletError {
             Self::WrongPassphrase => (InvalidInput, "wrong_passphrase"),
             Self::Io { .. } => (Internal, "io"),
             Self::DiskFull => (Internal, "disk_full"),
+            Self::ReadOnly => (Internal, "read_only"),
             Self::Database(_) => (Internal, "database"),
             Self::UnsupportedSchema { .. } => (Internal, "unsupported_schema"),
             Self::Corrupt { .. } => (Internal, "corrupt"),
@@ -414,6 +423,7 @@ impl WalletError {
             Self::ChainBehind { .. } => (Unavailable, "chain_behind"),
             Self::ShardNotUpgraded => (Unavailable, "shard_not_upgraded"),
             Self::RequestExpired { .. } => (InvalidInput, "request_expired"),
+            Self::RequestPostdated { .. } => (InvalidInput, "request_postdated"),
             Self::ZeroAmount => (InvalidInput, "zero_amount"),
             Self::OutputCount { .. } => (InvalidInput, "output_count"),
             Self::RepeatedPart { .. } => (InvalidInput, "repeated_part"),

@@ -11,10 +11,11 @@
 //! | `scan` | The scan wallet: fills the store from certified blocks and epochs |
 //! | `spend` | Proves, stores, submits and waits |
 //! | `payroll` | Pays many wages, each exactly once |
-//! | `requests`, `tills` | Invoices, and the keys of a shop's tills |
+//! | `requests`, `attested`, `tills` | Invoices, their uncertified payments, and the keys of a shop's tills |
 //! | `history`, `feed`, `disclosure` | Exports, cursors and proofs of payment |
 
 pub mod account;
+mod attested;
 pub mod backend;
 pub mod context;
 mod disclosure;
@@ -24,10 +25,12 @@ pub mod gateways;
 pub mod headers;
 mod history;
 pub mod keystore;
+mod operator_list;
 pub mod payment;
 mod payroll;
 pub mod plan;
 pub mod platform;
+mod request_queue;
 mod requests;
 pub mod scan;
 pub mod setup;
@@ -44,6 +47,7 @@ pub use self::{types::*, wallet::Wallet};
 /// The arguments, results and errors of [`Wallet`]'s methods.
 pub mod types {
     pub use crate::{
+        attested::AttestedEntry,
         backend::SyncProgress,
         disclosure::{DisclosedPayment, Disclosure},
         error::{ErrorKind, GatewayFailure, GatewayFault, WalletError},
@@ -59,7 +63,10 @@ pub mod types {
             ActivePayment, PaymentEvent, PaymentOptions, PaymentOutcome, ProvenTransaction, Quote,
             Recovery, Sweeper, Transfer, TransferAmount, WaitTarget,
         },
-        status::{Direction, Outcome, PaymentKind, PaymentState, PaymentStatus, RequestStatus},
+        status::{
+            AttestationStatus, Direction, Outcome, PaymentKind, PaymentState, PaymentStatus,
+            RequestStatus,
+        },
         store::{ChainLag, HistoryQuery, Lifetime, PartSelector, SyncState},
         tills::{TillEntry, Tills},
     };

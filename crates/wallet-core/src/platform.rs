@@ -75,6 +75,9 @@ pub trait Prover: MaybeSendSync {
         download_key: BoxFuture<'a, Result<Vec<u8>>>,
     ) -> BoxFuture<'a, Result<()>>;
 
+    /// Starts to load the key of `shape` in the background, if that needs no download.
+    fn preload_key(&self, _shape: Shape) {}
+
     /// Proves `unproven`, alone or as one of `batch_size` transactions that share the cores.
     /// The key of its shape is loaded.
     fn prove_transaction(

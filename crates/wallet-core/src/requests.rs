@@ -1,8 +1,14 @@
 //! Issues payment requests, and tells what each has received. A request has its own address, so
 //! a payment identifies it whatever memo the payer writes.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, time::Duration};
 
+use futures::{
+    StreamExt,
+    channel::mpsc,
+    future::{Either, select},
+    stream,
+};
 use serde::Serialize;
 use shardnote_protocol::{
     amount::Amount,
@@ -55,6 +61,8 @@ pub struct RequestEntry {
     /// The sum of the settled payments.
     pub received: Amount,
     pub payment_count: usize,
+    /// The sum of the payments that this process has seen attested, and not yet settled.
+    pub attested: Amount,
     /// Whether an earlier request has the same tag key, so that their holders can link the two.
     pub linkable: bool,
 }
@@ -66,7 +74,14 @@ fn build_entry(store: &Store, id: &PaymentId, uri: &PaymentUri) -> Result<Reques
     let received =
         (payments.iter()).fold(0u64, |total, payment| total.saturating_add(payment.amount));
     let is_standing = uri.kind == RequestKind::Standing;
-    let status = if is_standing || payments.is_empty() {
+    let attested = store
+        .account
+        .attested
+        .compute_total(&uri.address, &payments);
+    let missing_amount = uri.amount.unwrap_or(1).saturating_sub(received);
+    let status = if !is_standing && (1..=attested).contains(&missing_amount) {
+        RequestStatus::Attested
+    } else if is_standing || payments.is_empty() {
         match uri.expires_at_ms {
             Some(expiry_ms) if store.read_synced_block()?.timestamp_ms > expiry_ms => {
                 RequestStatus::Expired
@@ -105,30 +120,14 @@ fn build_entry(store: &Store, id: &PaymentId, uri: &PaymentUri) -> Result<Reques
         expires_at_ms: uri.expires_at_ms,
         status,
         received: Amount(received),
+        attested: Amount(attested),
         payment_count: payments.len(),
         linkable: store.has_shared_tag_key(&uri.address)?,
     })
 }
 
 /// Stores the request of `terms` at the time of the stored cursor, unless its id has one.
-pub(crate) async fn create_request(
-    context: &Context,
-    backend: Arc<dyn Backend>,
-    terms: RequestTerms,
-) -> Result<RequestEntry> {
-    let entry = context
-        .write_store(move |store| write_request(store, &*backend, terms))
-        .await?;
-    // The ledger does not hold the terms, so a copy of the database file must.
-    let storage = Arc::clone(&context.storage);
-    context
-        .executor
-        .run_blocking(move || storage.checkpoint_log())
-        .await?;
-    Ok(entry)
-}
-
-fn write_request(
+pub(crate) fn write_request(
     store: &Store,
     backend: &dyn Backend,
     terms: RequestTerms,
@@ -224,21 +223,46 @@ pub(crate) async fn wait_for_request(
             Ok((build_entry(store, &id, &uri)?, uri.address))
         })
     };
-    let (started_at, (mut entry, address)) = (context.clock.monotonic_time(), read_entry().await?);
-    loop {
-        let result = backend.poll_request(address.clone()).await;
-        // The time that `on_change` takes must not decide whether another check follows.
-        let is_over = context.clock.measure_since(started_at) >= duration;
-        let earlier_entry = std::mem::replace(&mut entry, read_entry().await?.0);
-        if entry != earlier_entry {
+    let deadline = context.clock.monotonic_time().saturating_add(duration);
+    let (mut poll_sender, polls) = mpsc::channel(0);
+    let mut changes = stream::select(context.account.attested.subscribe().map(drop), polls);
+    let (mut entry, address) = read_entry().await?;
+    let mut update_entry = |new_entry| {
+        if entry != new_entry {
+            entry = new_entry;
             on_change(&entry);
         }
-        match result {
-            Err(error) if !error.is_gateway_failure() || (is_over && entry.payment_count == 0) => {
-                return Err(error);
+    };
+    // The polls never wait for the display, whose duration depends on the payments.
+    let run_polls = async {
+        let mut results = backend.watch_request(address, deadline);
+        loop {
+            let result = results.next().await.expect("the stream has no end");
+            let is_fatal = result
+                .as_ref()
+                .is_err_and(|error| !error.is_gateway_failure());
+            if is_fatal || context.clock.monotonic_time() >= deadline {
+                return result;
             }
-            _ if is_over => return Ok(entry),
-            _ => {}
+            poll_sender.try_send(()).ok();
         }
+    };
+    let show_changes = async {
+        while changes.next().await.is_some() {
+            update_entry(read_entry().await?.0);
+        }
+        Ok(())
+    };
+    let result = match select(pin!(run_polls), pin!(show_changes)).await {
+        Either::Left((result, _)) | Either::Right((result, _)) => result,
+    };
+    update_entry(read_entry().await?.0);
+    match result {
+        Err(error)
+            if !error.is_gateway_failure() || (entry.payment_count, entry.attested.0) == (0, 0) =>
+        {
+            Err(error)
+        }
+        _ => Ok(entry),
     }
 }

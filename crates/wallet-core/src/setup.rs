@@ -8,7 +8,7 @@ use shardnote_protocol::{
     compact::Checkpoint,
     keys::{Mnemonic, SpendingKey, WalletKind, WalletProfile},
     network::Network,
-    request::{TAG_PERIOD_MS, get_tag_period},
+    request::get_tag_period,
     spend_context::{LeafCounts, SpendContextError, SpendContextRequest},
     till::TillKey,
     witness::TreeKind,
@@ -20,11 +20,11 @@ use crate::{
     context::Context,
     error::{Result, WalletError},
     gateways::{Gateways, fail_over},
-    headers::find_last_header_before,
+    headers::{find_last_header_before, get_active_time_ms, get_start_active_time_ms},
     keystore::{EncryptedSecret, KeyDerivation, Secret, ViewOnlyKey},
     platform::Platform,
-    storage::Storage,
-    store::{Cursor, Identity, Store, create_database, open_database},
+    storage::{Access, Storage},
+    store::{Cursor, Identity, Store, create_database, open_database, read_operator_list},
 };
 
 /// Where the keys of a wallet come from.
@@ -67,8 +67,6 @@ pub struct NewWallet {
 pub struct UnlockedWallet {
     pub context: Context,
     pub network: Network,
-    /// Whether the platform, and not the network file, lists the gateways.
-    pub has_chosen_gateways: bool,
     pub identity: Identity,
     /// `None` in a view-only wallet.
     pub spending_key: Option<SpendingKey>,
@@ -120,8 +118,14 @@ impl WalletDefinition {
         let (secret, mnemonic, mut cursor) = match self.keys {
             KeySource::New { kind, .. } => {
                 let cursor = Cursor::from_checkpoint(finder.fetch_checkpoint().await?);
-                // A first day that is too late would hide payments, and either clock can be ahead.
-                let day = get_tag_period(cursor.timestamp_ms().min(platform.clock.unix_time_ms()));
+                // Rule KEY-3: a first day that is too late would hide payments. Either clock can be
+                // ahead, and a scan locates the day by active time.
+                let active_time_ms = cursor.header.as_ref().map_or(0, get_active_time_ms);
+                let day = get_tag_period(
+                    (network.genesis.timestamp_ms + active_time_ms)
+                        .min(cursor.timestamp_ms())
+                        .min(platform.clock.unix_time_ms()),
+                );
                 let first_day = u16::try_from(day.saturating_sub(1)).unwrap_or(u16::MAX);
                 let mnemonic = Mnemonic::generate_with_profile(
                     WalletProfile {
@@ -140,7 +144,7 @@ impl WalletDefinition {
             KeySource::Mnemonic { mnemonic, .. } => (Secret::from_mnemonic(&mnemonic), None, None),
             KeySource::ViewOnly(key) => (Secret::ViewOnly(key), None, None),
             KeySource::Till(key) => {
-                let cursor = finder.fetch_cursor_before(key.start_timestamp_ms).await?;
+                let cursor = finder.fetch_cursor_before(key.start_active_time_ms).await?;
                 (Secret::Till(key), None, cursor)
             }
         };
@@ -149,9 +153,8 @@ impl WalletDefinition {
             .profile
             .filter(|profile| profile.kind == WalletKind::Scan && cursor.is_none())
         {
-            cursor = finder
-                .fetch_cursor_before(u64::from(profile.first_day) * TAG_PERIOD_MS)
-                .await?;
+            let start_ms = get_start_active_time_ms(&network.genesis, profile.first_day.into());
+            cursor = finder.fetch_cursor_before(start_ms).await?;
         }
         let account = create_account(key, &secret, finder.committees);
         let passphrase = Zeroizing::new(passphrase.to_owned());
@@ -186,10 +189,10 @@ impl StartFinder {
         .await
     }
 
-    /// Returns the cursor of a block before `timestamp_ms`, or `None` if the shard has none.
-    async fn fetch_cursor_before(&self, timestamp_ms: u64) -> Result<Option<Cursor>> {
+    /// Returns the cursor of a block before `active_time_ms`, or `None` if the shard has none.
+    async fn fetch_cursor_before(&self, active_time_ms: u64) -> Result<Option<Cursor>> {
         let chain = ChainId::Shard(self.shard);
-        if timestamp_ms <= self.committees.genesis().timestamp_ms {
+        if active_time_ms == 0 {
             return Ok(None);
         }
         let last_height = self.fetch_checkpoint().await?.proof.header.height;
@@ -198,7 +201,7 @@ impl StartFinder {
             &self.committees,
             chain,
             last_height,
-            timestamp_ms,
+            |header| get_active_time_ms(header) < active_time_ms,
         )
         .await?;
         let Some((shard, summary)) = header.as_ref().and_then(|header| header.shard_summary())
@@ -236,7 +239,8 @@ impl StartFinder {
     }
 }
 
-fn create_account(key: ViewOnlyKey, secret: &Secret, committees: CommitteeTracker) -> Account {
+/// Returns the account of `secret`, whose keys are `key`.
+pub fn create_account(key: ViewOnlyKey, secret: &Secret, committees: CommitteeTracker) -> Account {
     Account {
         genesis: Arc::clone(committees.genesis()),
         committees,
@@ -245,6 +249,7 @@ fn create_account(key: ViewOnlyKey, secret: &Secret, committees: CommitteeTracke
         clear_account: key.clear_account,
         profile: key.profile,
         till_key: secret.till_key().cloned(),
+        attested: Default::default(),
         other_shards: Default::default(),
         default_address: Default::default(),
     }
@@ -279,19 +284,36 @@ impl UnlockedWallet {
         platform: Platform,
         read_network: impl FnOnce(&[u8]) -> Option<String>,
     ) -> Result<Self> {
+        Self::open_concurrently(storage, platform, read_network, |secret| {
+            move |_: &Gateways| secret.decrypt(passphrase)
+        })
+    }
+
+    /// Like [`Self::open`], for a host with threads. The network file is parsed between the call of
+    /// `start_decryption` and the call of its result, which can already use the gateways.
+    pub fn open_concurrently<F: FnOnce(&Gateways) -> Result<Secret>>(
+        storage: Arc<dyn Storage>,
+        platform: Platform,
+        read_network: impl FnOnce(&[u8]) -> Option<String>,
+        start_decryption: impl FnOnce(EncryptedSecret) -> F,
+    ) -> Result<Self> {
         let (identity, key_changes) = open_database(&*storage)?;
-        let secret = identity.encrypted_secret.decrypt(passphrase)?;
+        let finish_decryption = start_decryption(identity.encrypted_secret.clone());
         let stored_network =
             Network::from_toml(&identity.network_text).map_err(|_| WalletError::Corrupt {
                 detail: "its copy of the network file is invalid",
             })?;
-        let network = read_network(&identity.network_location)
+        let mut network = read_network(&identity.network_location)
             .filter(|text| *text != identity.network_text)
             .and_then(|text| Network::from_toml(&text).ok())
             .filter(|network| network.genesis == stored_network.genesis)
             .unwrap_or(stored_network);
+        if let Some(list) = read_operator_list(&*storage.begin_transaction(Access::Read)?)? {
+            network.adopt_operator_list(list);
+        }
         let committees = CommitteeTracker::new(network.genesis.clone(), &network.key_changes);
         let gateways = Gateways::new(&network, &committees, &platform)?;
+        let secret = finish_decryption(&gateways)?;
         let (key, spending_key) = secret.derive_keys(identity.shard);
         committees.restore_changes(&key_changes);
         let account = Arc::new(create_account(key, &secret, committees));
@@ -305,7 +327,6 @@ impl UnlockedWallet {
         Ok(Self {
             context,
             network,
-            has_chosen_gateways: !platform.gateway_urls.is_empty(),
             identity,
             spending_key,
         })

@@ -75,6 +75,18 @@ define_named_enum! {
         Overpaid = "overpaid",
         /// It was open, and payers' wallets now refuse it. A payment in flight can still arrive.
         Expired = "expired",
+        /// A light wallet's invoice that has its amount only with the attested payments.
+        Attested = "attested",
+    }
+}
+
+define_named_enum! {
+    /// What a light wallet knows of a payment without a certificate (rule TICK-4).
+    AttestationStatus {
+        /// All 4 operators of a query state that the root has accepted it for the home shard.
+        Attested = "attested",
+        /// A complete sync has shown that statement to be false.
+        Failed = "failed",
     }
 }
 

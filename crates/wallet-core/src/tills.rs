@@ -81,7 +81,8 @@ impl Tills<'_> {
         let key = TillKey {
             shard: account.shard,
             secret: TillSecret::derive(&account.viewing_key, till.index),
-            start_timestamp_ms: till.added_at_ms - till.added_at_ms % START_PRECISION_MS,
+            start_active_time_ms: till.added_active_time_ms / START_PRECISION_MS
+                * START_PRECISION_MS,
             retirement_nullifier: till.retirement_nullifier,
         };
         Ok(((&till).into(), key))

@@ -3,17 +3,17 @@
 //! [`Wallet`] is the entry point; `docs/wallet.md` describes its behaviour. Its methods must be
 //! called inside a Tokio runtime. Any number of tasks and processes may share one directory.
 
+mod entry_gateway;
 mod files;
-mod memory_storage;
 mod platform;
 mod prover;
 mod storage;
 mod wallet;
 
-pub use memory_storage::MemoryStorage;
 pub use platform::TokioRuntime;
 pub use prover::ProvingKeyCache;
 pub use shardnote_light_wallet::{ReadMethod, verify_request_tag};
 pub use shardnote_wallet_core::types::*;
+pub use shardnote_wallet_sqlite::MemoryStorage;
 pub use storage::DirectoryStorage;
 pub use wallet::{Wallet, WalletOptions, WalletSetup};

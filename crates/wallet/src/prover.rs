@@ -27,6 +27,7 @@ use crate::{files::create_private_directory, platform::EXECUTOR};
 #[derive(Clone, Default)]
 pub struct ProvingKeyCache(Arc<Mutex<HashMap<Digest, Arc<ProvingKey>>>>);
 
+#[derive(Clone)]
 pub(crate) struct NativeProver {
     pub genesis: Arc<Genesis>,
     pub cache: ProvingKeyCache,
@@ -76,6 +77,12 @@ impl Prover for NativeProver {
         download_key: BoxFuture<'a, Result<Vec<u8>>>,
     ) -> BoxFuture<'a, Result<()>> {
         Box::pin(self.fill_cache(shape, download_key))
+    }
+
+    fn preload_key(&self, shape: Shape) {
+        let prover = self.clone();
+        let refuse_download = Box::pin(async { Err(WalletError::NoGateways) });
+        tokio::spawn(async move { prover.fill_cache(shape, refuse_download).await });
     }
 
     fn prove_transaction(

@@ -4,31 +4,28 @@ use std::{
     fs::{self, File},
     io::ErrorKind,
     path::{Path, PathBuf},
-    sync::{
-        Mutex, MutexGuard, PoisonError,
-        atomic::{AtomicU64, Ordering},
-    },
+    sync::{Mutex, PoisonError},
     time::Duration,
 };
 
 use nix::{
     errno::Errno,
     fcntl::{Flock, FlockArg},
+    unistd::{AccessFlags, access},
 };
-use rusqlite::{
-    Connection, ErrorCode, OpenFlags,
-    types::{Null, ValueRef},
-};
+use rusqlite::{Connection, OpenFlags};
 use shardnote_wallet_core::{
     error::{Result, WalletError},
-    storage::{Access, Lease, LeaseName, SqlTransaction, SqlValue, Storage},
+    storage::{Access, Lease, LeaseName, SqlTransaction, Storage},
     store::has_wallet,
 };
+use shardnote_wallet_sqlite::{begin_transaction, convert_error};
 use tempfile::NamedTempFile;
 
 use crate::files::{create_private_directory, open_private_file};
 
 const DATABASE_FILE_NAME: &str = "wallet.sqlite";
+const LOG_FILE_NAME: &str = "wallet.sqlite-wal";
 const LOCK_DIRECTORY_NAME: &str = "locks";
 const PAYROLL_LOCK_FILE_NAME: &str = "payroll.lock";
 const WAL_PRAGMA: &str = "PRAGMA journal_mode = WAL;";
@@ -39,13 +36,7 @@ const BUSY_TIMEOUT: Duration = Duration::from_secs(60);
 pub struct DirectoryStorage {
     directory: PathBuf,
     connection: Mutex<Connection>,
-    /// Only its holder competes with writers for `connection`, so commits share a checkpoint.
-    checkpoint_lock: Mutex<()>,
-    /// Each successful checkpoint increments it before releasing `connection`.
-    checkpoint_count: AtomicU64,
 }
-
-struct SqliteTransaction<'a>(MutexGuard<'a, Connection>);
 
 /// A lock whose file is deleted with it.
 struct TemporaryLock {
@@ -53,14 +44,24 @@ struct TemporaryLock {
     _lock: Flock<File>,
 }
 
-pub(crate) fn convert_error(error: rusqlite::Error) -> WalletError {
-    match error.sqlite_error_code() {
-        Some(ErrorCode::DiskFull) => WalletError::DiskFull,
-        Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase) => WalletError::Corrupt {
-            detail: "SQLite cannot read wallet.sqlite",
-        },
-        _ => WalletError::Database(error.into()),
+fn open_connection(directory: &Path) -> rusqlite::Result<Connection> {
+    let (path, flags) = (
+        directory.join(DATABASE_FILE_NAME),
+        OpenFlags::SQLITE_OPEN_NO_MUTEX,
+    );
+    let is_writable = [directory, &path]
+        .iter()
+        .all(|path| access(*path, AccessFlags::W_OK).is_ok());
+    if is_writable || directory.join(LOG_FILE_NAME).exists() {
+        return Connection::open_with_flags(path, flags | OpenFlags::SQLITE_OPEN_READ_WRITE);
     }
+    // SQLite creates a missing write-ahead log even to read, unless the database is immutable.
+    let path_bytes = path.as_os_str().as_encoded_bytes().iter();
+    let escaped_path: String = path_bytes.map(|byte| format!("%{byte:02x}")).collect();
+    Connection::open_with_flags(
+        format!("file:{escaped_path}?immutable=1"),
+        flags | OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_URI,
+    )
 }
 
 /// Returns `None` if `path` is locked. `File::try_lock` is not supported on Android.
@@ -137,9 +138,7 @@ impl DirectoryStorage {
 
     fn connect(directory: &Path, extra_pragmas: &str) -> Result<Self> {
         let connect = || {
-            let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
-            let connection =
-                Connection::open_with_flags(directory.join(DATABASE_FILE_NAME), flags)?;
+            let connection = open_connection(directory)?;
             connection.busy_timeout(BUSY_TIMEOUT)?;
             connection.set_prepared_statement_cache_capacity(128);
             connection.execute_batch("PRAGMA synchronous = FULL; PRAGMA foreign_keys = ON;")?;
@@ -149,23 +148,8 @@ impl DirectoryStorage {
         Ok(Self {
             directory: directory.into(),
             connection: Mutex::new(connect().map_err(convert_error)?),
-            checkpoint_lock: Mutex::default(),
-            checkpoint_count: AtomicU64::default(),
         })
     }
-}
-
-pub(crate) fn begin_transaction(
-    connection: &Mutex<Connection>,
-    access: Access,
-) -> Result<Box<dyn SqlTransaction + '_>> {
-    // A panic rolls its transaction back, which leaves the connection usable.
-    let transaction = SqliteTransaction(connection.lock().unwrap_or_else(PoisonError::into_inner));
-    transaction.run_script(match access {
-        Access::Read => "BEGIN DEFERRED",
-        Access::Write => "BEGIN IMMEDIATE",
-    })?;
-    Ok(Box::new(transaction))
 }
 
 impl Storage for DirectoryStorage {
@@ -174,24 +158,13 @@ impl Storage for DirectoryStorage {
     }
 
     fn checkpoint_log(&self) -> Result<()> {
-        let initial_count = self.checkpoint_count.load(Ordering::SeqCst);
-        let _guard = self
-            .checkpoint_lock
-            .lock()
-            .unwrap_or_else(PoisonError::into_inner);
-        // A checkpoint that ended after this call began includes the caller's commits.
-        if self.checkpoint_count.load(Ordering::SeqCst) != initial_count {
-            return Ok(());
-        }
         let connection = self
             .connection
             .lock()
             .unwrap_or_else(PoisonError::into_inner);
         connection
             .execute_batch("PRAGMA wal_checkpoint(PASSIVE)")
-            .map_err(convert_error)?;
-        self.checkpoint_count.fetch_add(1, Ordering::SeqCst);
-        Ok(())
+            .map_err(convert_error)
     }
 
     fn try_acquire_lease(&self, name: LeaseName) -> Result<Option<Lease>> {
@@ -207,62 +180,6 @@ impl Storage for DirectoryStorage {
                 let lock = try_lock_file(&path)?;
                 Ok(lock.map(|lock| Box::new(TemporaryLock { path, _lock: lock }) as Lease))
             }
-        }
-    }
-}
-
-impl SqlTransaction for SqliteTransaction<'_> {
-    fn run_statement(
-        &self,
-        sql: &str,
-        parameters: &[SqlValue],
-        max_row_count: usize,
-    ) -> Result<Vec<Vec<SqlValue>>> {
-        let run = || {
-            let mut statement = self.0.prepare_cached(sql)?;
-            assert_eq!(statement.parameter_count(), parameters.len(), "{sql}");
-            for (parameter, index) in parameters.iter().zip(1usize..) {
-                match parameter {
-                    SqlValue::Null => statement.raw_bind_parameter(index, Null),
-                    SqlValue::Integer(integer) => statement.raw_bind_parameter(index, integer),
-                    SqlValue::Text(text) => statement.raw_bind_parameter(index, text),
-                    SqlValue::Blob(bytes) => statement.raw_bind_parameter(index, bytes),
-                }?;
-            }
-            let column_count = statement.column_count();
-            let rows = statement.raw_query().mapped(|row| {
-                (0..column_count)
-                    .map(|index| read_column(row, index))
-                    .collect()
-            });
-            rows.take(max_row_count).collect::<rusqlite::Result<_>>()
-        };
-        run().map_err(convert_error)
-    }
-
-    fn run_script(&self, sql: &str) -> Result<()> {
-        self.0.execute_batch(sql).map_err(convert_error)
-    }
-
-    fn commit(self: Box<Self>) -> Result<()> {
-        self.run_script("COMMIT")
-    }
-}
-
-fn read_column(row: &rusqlite::Row, index: usize) -> rusqlite::Result<SqlValue> {
-    Ok(match row.get_ref(index)? {
-        ValueRef::Null => SqlValue::Null,
-        ValueRef::Integer(_) | ValueRef::Real(_) => SqlValue::Integer(row.get(index)?),
-        ValueRef::Text(_) => SqlValue::Text(row.get(index)?),
-        ValueRef::Blob(bytes) => SqlValue::Blob(bytes.into()),
-    })
-}
-
-impl Drop for SqliteTransaction<'_> {
-    fn drop(&mut self) {
-        // If the rollback fails, the next transaction reports it.
-        if !self.0.is_autocommit() {
-            let _ = self.run_script("ROLLBACK");
         }
     }
 }

@@ -7,6 +7,7 @@ use std::{
     os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
     sync::{Arc, mpsc},
+    thread,
 };
 
 use shardnote_api::ClientOptions;
@@ -18,12 +19,14 @@ use shardnote_protocol::{
     chain::ShardId,
     keys::{Mnemonic, WalletKind},
     till::TillKey,
+    tree::Frontier,
 };
 use shardnote_wallet_core::{
     Callback, KeyDerivation, SyncProgress, ViewOnlyKey,
     backend::Backend,
     error::{Result, WalletError},
-    platform::Platform,
+    gateways::Gateways,
+    platform::{Clock, Platform},
     scan::ScanBackend,
     setup::{KeySource, UnlockedWallet, WalletDefinition},
     store::Store,
@@ -31,6 +34,7 @@ use shardnote_wallet_core::{
 use zeroize::Zeroizing;
 
 use crate::{
+    entry_gateway::{connect_to_entry_gateway, record_entry_gateway},
     platform::{EXECUTOR, GrpcConnector, TokioRuntime},
     prover::{NativeProver, ProvingKeyCache},
     storage::DirectoryStorage,
@@ -59,6 +63,12 @@ pub struct WalletOptions {
     pub gateways: Vec<String>,
     pub client: ClientOptions,
     pub proving_keys: ProvingKeyCache,
+    /// Makes a light wallet connect while it derives the passphrase's key, which saves up to 2 round
+    /// trips. It is off so that opening stays offline; set it if a call follows at once. See
+    /// `journal/wallet-speed.md`.
+    pub connects_early: bool,
+    /// Replaces the system's clocks.
+    pub clock: Option<Arc<dyn Clock>>,
     /// Called after each commit of scanned blocks.
     pub on_sync_progress: Option<Callback<SyncProgress>>,
 }
@@ -83,7 +93,10 @@ impl From<&WalletOptions> for Platform {
         Self {
             gateway_urls: options.gateways.clone(),
             connector: Arc::new(GrpcConnector(options.client.clone())),
-            clock: Arc::new(TokioRuntime),
+            clock: options
+                .clock
+                .clone()
+                .unwrap_or_else(|| Arc::new(TokioRuntime)),
             executor: Arc::new(TokioRuntime),
         }
     }
@@ -202,7 +215,7 @@ impl Wallet {
         .await
     }
 
-    /// Opens the wallet in `directory`, without contacting a gateway.
+    /// Opens the wallet in `directory`. By default it contacts no gateway.
     ///
     /// It takes the gateway list from the network file that it was created with, as long as that
     /// file has the same genesis, and otherwise from its own copy.
@@ -215,10 +228,22 @@ impl Wallet {
         EXECUTOR
             .run_blocking(move || {
                 let storage = Arc::new(DirectoryStorage::open(&directory)?);
-                let mut unlocked =
-                    UnlockedWallet::open(storage, &passphrase, (&options).into(), |path| {
-                        fs::read_to_string(OsStr::from_bytes(path)).ok()
-                    })?;
+                let mut unlocked = UnlockedWallet::open_concurrently(
+                    storage,
+                    (&options).into(),
+                    |path| fs::read_to_string(OsStr::from_bytes(path)).ok(),
+                    |secret| {
+                        // The first hash of a process derives the constants of Poseidon.
+                        thread::spawn(|| Frontier::default().compute_root());
+                        let decryption = thread::spawn(move || secret.decrypt(&passphrase));
+                        |gateways: &Gateways| {
+                            if options.connects_early {
+                                connect_to_entry_gateway(&directory, gateways);
+                            }
+                            decryption.join().expect("decryption does not panic")
+                        }
+                    },
+                )?;
                 let UnlockedWallet {
                     context, identity, ..
                 } = &unlocked;
@@ -232,7 +257,9 @@ impl Wallet {
                     ],
                 };
                 let backend: Arc<dyn Backend> = if context.account.is_light() {
-                    Arc::new(LightBackend::new(&mut unlocked, options.on_sync_progress))
+                    let backend = LightBackend::new(&mut unlocked, options.on_sync_progress);
+                    record_entry_gateway(&directory, &unlocked.context.gateways);
+                    Arc::new(backend)
                 } else {
                     Arc::new(ScanBackend::new(context.clone(), options.on_sync_progress))
                 };

@@ -20,7 +20,7 @@ use tower::ServiceExt;
 use super::ServerOptions;
 use super::clients::ClientTable;
 use super::connections::{ConnectionHandle, ConnectionTable};
-use super::quota::ClientQuota;
+use super::quota::{ByteReservation, ClientQuota, ClientState};
 use super::web::{answer_preflight, build_cors_headers};
 use crate::session::{CHALLENGE_PATH, SESSION_HEADER};
 use crate::{ApiError, MAX_REQUEST_BYTES};
@@ -29,6 +29,9 @@ const REQUEST_BODY_TIMEOUT: Duration = Duration::from_secs(20);
 /// A connection is closed when a large response frame stays unsent for this long.
 const SEND_TIMEOUT: Duration = Duration::from_secs(120);
 const LARGE_FRAME_BYTES: usize = 16 << 10;
+/// This many requests of each connection are exempt from `max_requests`. They suffice for a wallet,
+/// so no number of other clients can lock it out.
+const EXEMPT_REQUEST_COUNT: usize = 4;
 
 /// Requests for these paths have a quota that no other request can exhaust.
 const PROBE_PATHS: [&str; 7] = [
@@ -57,7 +60,7 @@ pub(super) struct ConnectionContext {
     pub(super) activity: Notify,
     peer_address: IpAddr,
     /// The quota against whose `client_max_connections` this connection counts.
-    owner: Mutex<Option<(Arc<ClientQuota>, OwnedSemaphorePermit)>>,
+    owner: Mutex<Option<(Arc<ClientState>, OwnedSemaphorePermit)>>,
 }
 
 impl ConnectionContext {
@@ -105,7 +108,7 @@ impl ConnectionContext {
     }
 
     /// Returns the quota of the request's owner, or `None` if it claims an operator without proof.
-    fn find_quota(&self, request: &Request<Incoming>) -> Option<Arc<ClientQuota>> {
+    fn find_quota(&self, request: &Request<Incoming>) -> Option<Arc<ClientState>> {
         let ServerContext {
             options, clients, ..
         } = &*self.server;
@@ -117,7 +120,7 @@ impl ConnectionContext {
             let admit_verification = || {
                 clients
                     .probes
-                    .get_quota(address)
+                    .get_client(address)
                     .request_rate
                     .take_tokens(1)
                     == 1
@@ -125,10 +128,10 @@ impl ConnectionContext {
             let authenticator = options.authenticator.as_ref()?;
             let operator_index =
                 authenticator.authenticate_request(path, headers, admit_verification)?;
-            return Some(clients.operators[operator_index].clone());
+            return Some(clients.get_operator(options, authenticator, operator_index));
         }
         if PROBE_PATHS.contains(&path) {
-            return Some(clients.probes.get_quota(address));
+            return Some(clients.probes.get_client(address));
         }
         if options.is_behind_proxy && forwarded_address.is_none() {
             let counter = &options.counters.unattributed_requests;
@@ -140,19 +143,19 @@ impl ConnectionContext {
                 );
             }
         }
-        Some(clients.unauthenticated.get_quota(address))
+        Some(clients.unauthenticated.get_client(address))
     }
 
     /// Counts this connection against the `client_max_connections` of `quota`.
     ///
     /// Within that limit an operator's connection is exempt from eviction, and beyond it the
     /// connection still works. A proxy's connections belong to none of its unauthenticated clients.
-    fn assign_owner(&self, quota: &Arc<ClientQuota>) -> Result<(), ApiError> {
+    fn assign_owner(&self, quota: &Arc<ClientState>) -> Result<(), ApiError> {
         let mut owner = self.owner.lock().expect("no update panics");
-        if quota.operator().is_some() {
+        if quota.pool.operator.is_some() {
             if owner
                 .as_ref()
-                .is_none_or(|(owner, _)| owner.operator().is_none())
+                .is_none_or(|(owner, _)| owner.pool.operator.is_none())
                 && let Ok(permit) = quota.connections.clone().try_acquire_owned()
             {
                 self.server.connections.remove_connection(&self.handle);
@@ -160,8 +163,12 @@ impl ConnectionContext {
             }
         } else if owner.is_none() && !self.server.options.is_behind_proxy {
             let limit = quota.pool.limits.client_max_connections;
-            let permit =
-                quota.acquire_permits(&quota.connections, 1, "client_max_connections", limit)?;
+            let permit = quota.pool.acquire_permits(
+                &quota.connections,
+                1,
+                "client_max_connections",
+                limit,
+            )?;
             *owner = Some((quota.clone(), permit));
         }
         Ok(())
@@ -170,25 +177,32 @@ impl ConnectionContext {
     async fn admit_request(
         &self,
         request: Request<Incoming>,
-        quota: Arc<ClientQuota>,
+        quota: Arc<ClientState>,
     ) -> Result<Response<Body>, ApiError> {
         let limits = &quota.pool.limits;
-        if !PROBE_PATHS.contains(&request.uri().path()) || quota.operator().is_some() {
+        if !PROBE_PATHS.contains(&request.uri().path()) || quota.pool.operator.is_some() {
             self.assign_owner(&quota)?;
         }
         if quota.request_rate.take_tokens(1) == 0 {
-            return Err(quota.refuse_request(
+            return Err(quota.pool.refuse_request(
                 "client_requests_per_second",
                 limits.client_requests_per_second,
             ));
         }
-        let request_permit = quota.acquire_permits(
+        let request_permit = quota.pool.acquire_permits(
             &quota.requests,
             1,
             "client_max_requests",
             limits.client_max_requests,
         )?;
         let (handle, request_reference) = (self.handle.clone(), self.handle.requests.clone());
+        let is_exempt = Arc::strong_count(&request_reference) <= 1 + EXEMPT_REQUEST_COUNT;
+        let pool_permit = quota.pool.acquire_permits(
+            &quota.pool.requests,
+            u32::from(!is_exempt),
+            "max_requests",
+            limits.max_requests,
+        )?;
         let max_request_bytes = self
             .server
             .options
@@ -203,6 +217,7 @@ impl ConnectionContext {
         .map_err(|_| ApiError::Unreachable {
             detail: format!("the request body took longer than timeout={REQUEST_BODY_TIMEOUT:?}"),
         })??;
+        let quota = ClientQuota::new(quota);
         parts.extensions.insert(quota.clone());
         let Ok(response) = self
             .server
@@ -213,10 +228,8 @@ impl ConnectionContext {
         Ok(response.map(|body| {
             Body::new(body.map_frame(move |frame| {
                 // The request counts against `client_max_requests` until its response body is dropped.
-                let _ = (&request_permit, &request_reference);
-                frame.map_data(|data| {
-                    Bytes::from_owner(UnsentFrame::new(data, quota.clone(), &handle))
-                })
+                let _ = (&request_permit, &pool_permit, &request_reference);
+                frame.map_data(|data| Bytes::from_owner(UnsentFrame::new(data, &quota, &handle)))
             }))
         }))
     }
@@ -251,19 +264,19 @@ fn parse_forwarded_address(headers: &HeaderMap) -> Option<IpAddr> {
 /// Reads a whole request body, and reserves each byte from both budgets as it arrives.
 async fn read_body(
     mut body: Incoming,
-    quota: &ClientQuota,
+    quota: &ClientState,
     max_request_bytes: usize,
 ) -> Result<(Bytes, [OwnedSemaphorePermit; 2]), ApiError> {
     let limits = &quota.pool.limits;
     let reserve_bytes = |count| {
         Ok::<_, ApiError>([
-            quota.acquire_permits(
+            quota.pool.acquire_permits(
                 &quota.request_bytes,
                 count,
                 "client_max_buffered_bytes",
                 limits.client_max_buffered_bytes,
             )?,
-            quota.acquire_permits(
+            quota.pool.acquire_permits(
                 &quota.pool.request_bytes,
                 count,
                 "max_buffered_bytes",
@@ -286,9 +299,9 @@ async fn read_body(
             });
         }
         if quota.request_byte_rate.take_tokens(data.len()) < data.len() {
-            return Err(
-                quota.refuse_request("client_bytes_per_second", limits.client_bytes_per_second)
-            );
+            return Err(quota
+                .pool
+                .refuse_request("client_bytes_per_second", limits.client_bytes_per_second));
         }
         for (permit, addition) in permits.iter_mut().zip(reserve_bytes(data.len() as u32)?) {
             permit.merge(addition);
@@ -301,13 +314,12 @@ async fn read_body(
 /// Response bytes that count against their client until the connection has written and dropped them.
 struct UnsentFrame {
     data: Bytes,
-    quota: Arc<ClientQuota>,
+    _reservation: ByteReservation,
     timer: Option<AbortHandle>,
 }
 
 impl UnsentFrame {
-    fn new(data: Bytes, quota: Arc<ClientQuota>, connection: &Arc<ConnectionHandle>) -> Self {
-        quota.add_unsent_bytes(data.len());
+    fn new(data: Bytes, quota: &ClientQuota, connection: &Arc<ConnectionHandle>) -> Self {
         let timer = (data.len() >= LARGE_FRAME_BYTES).then(|| {
             let connection = connection.clone();
             let close_connection = async move {
@@ -316,7 +328,11 @@ impl UnsentFrame {
             };
             tokio::spawn(close_connection).abort_handle()
         });
-        Self { data, quota, timer }
+        Self {
+            _reservation: quota.charge_response(data.len()),
+            data,
+            timer,
+        }
     }
 }
 
@@ -328,7 +344,6 @@ impl AsRef<[u8]> for UnsentFrame {
 
 impl Drop for UnsentFrame {
     fn drop(&mut self) {
-        self.quota.remove_unsent_bytes(self.data.len());
         if let Some(timer) = &self.timer {
             timer.abort();
         }

@@ -16,6 +16,8 @@ use super::clients::mask_address;
 
 /// One site usually has a whole /48, and so up to 65,536 of the /64 prefixes that count as clients.
 const NETWORK_PREFIX_LENGTH: u32 = 48;
+/// Connections leave this many descriptors unused, or half of them under a low limit.
+const SPARE_DESCRIPTOR_COUNT: u64 = 2048;
 const MIN_CONNECTION_CAPACITY: u64 = 16;
 
 /// Raises the process's soft limit of file descriptors to its hard limit, and returns the result.
@@ -25,11 +27,12 @@ pub fn raise_descriptor_limit() -> u64 {
     setrlimit(Resource::RLIMIT_NOFILE, hard_limit, hard_limit).map_or(soft_limit, |()| hard_limit)
 }
 
-/// Returns `max_connections`, or less if that would take more than half of the descriptors that
+/// Returns `max_connections`, or less if that would leave too few of the descriptors that
 /// remain beside `reserved_descriptor_count`.
 pub(super) fn choose_capacity(max_connections: u32, reserved_descriptor_count: u64) -> u32 {
     let descriptor_limit = raise_descriptor_limit();
-    let capacity = (descriptor_limit.saturating_sub(reserved_descriptor_count) / 2)
+    let remaining_count = descriptor_limit.saturating_sub(reserved_descriptor_count);
+    let capacity = (remaining_count - (remaining_count / 2).min(SPARE_DESCRIPTOR_COUNT))
         .max(MIN_CONNECTION_CAPACITY)
         .min(max_connections.max(1).into()) as u32;
     if capacity < max_connections {

@@ -8,6 +8,8 @@ use tokio::time::Instant;
 
 /// A client may use this many seconds' worth of each rate at once.
 const BURST_SECONDS: f64 = 5.0;
+/// A TLS handshake or a page of metrics costs as much as many requests, so its rate is lower.
+const REQUESTS_PER_PROBE: u32 = 20;
 
 /// The limits of a server for unauthenticated clients. A client is one IPv4 address or one IPv6 /64
 /// prefix. Operators and probes have quotas of their own.
@@ -16,7 +18,10 @@ const BURST_SECONDS: f64 = 5.0;
 pub struct Limits {
     /// Open connections of all clients.
     pub max_connections: u32,
-    /// Bytes of the requests in progress of all clients, and separately of their unsent responses.
+    /// Requests in progress of all clients, besides the first 4 of each connection.
+    pub max_requests: u32,
+    /// Bytes of the requests in progress of all clients, and separately of their unsent responses
+    /// of each priority.
     pub max_buffered_bytes: u32,
     /// One client's share of `max_buffered_bytes`.
     pub client_max_buffered_bytes: u32,
@@ -33,16 +38,18 @@ pub struct Limits {
 }
 
 impl Default for Limits {
+    /// Returns limits under which 1,000 active wallets can share an address.
     fn default() -> Self {
         Self {
-            max_connections: 8192,
+            max_connections: 32_768,
+            max_requests: 32_768,
             max_buffered_bytes: 256 << 20,
             client_max_buffered_bytes: 8 << 20,
-            client_max_connections: 64,
-            client_max_requests: 256,
-            client_requests_per_second: 200,
-            client_transactions_per_second: 200,
-            client_bytes_per_second: 32 << 20,
+            client_max_connections: 2048,
+            client_max_requests: 4096,
+            client_requests_per_second: 10_000,
+            client_transactions_per_second: 250,
+            client_bytes_per_second: 64 << 20,
         }
     }
 }
@@ -53,8 +60,10 @@ impl Limits {
     pub fn for_bulk_clients() -> Self {
         Self {
             client_max_buffered_bytes: 64 << 20,
-            client_max_connections: 1024,
-            client_max_requests: 16_384,
+            max_connections: 65_536,
+            max_requests: 65_536,
+            client_max_connections: 65_536,
+            client_max_requests: 65_536,
             client_requests_per_second: 100_000,
             client_transactions_per_second: 200_000,
             client_bytes_per_second: 1 << 30,
@@ -81,7 +90,9 @@ impl Limits {
     pub(super) fn for_probes(&self) -> Self {
         Self {
             client_requests_per_second: (self.client_requests_per_second)
-                .max(Self::default().client_requests_per_second),
+                .max(Self::default().client_requests_per_second)
+                / REQUESTS_PER_PROBE,
+            client_max_requests: 256,
             max_buffered_bytes: u32::MAX,
             client_max_buffered_bytes: 16 << 10,
             ..Self::default()

@@ -1,8 +1,8 @@
 //! The server's side of sessions. It stores nothing for a client that has not authenticated.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, RwLock, RwLockReadGuard};
 
 use axum::http::HeaderMap;
 use shardnote_protocol::chain::NetworkId;
@@ -48,36 +48,77 @@ struct SessionTable {
     session_ids: ReplayWindow,
 }
 
+struct OperatorEntry {
+    operator: Operator,
+    is_listed: bool,
+    sessions: Arc<Mutex<SessionTable>>,
+}
+
 /// Issues challenges, and tells which operator has sent a request.
 pub struct OperatorAuthenticator {
     network_id: NetworkId,
     server: ServerId,
-    operators: Vec<Operator>,
     key: EphemeralKey,
     next_session_id: AtomicU64,
-    /// By operator index.
-    tables: Vec<Mutex<SessionTable>>,
+    /// By operator index. A removed operator keeps its entry, so that no index changes its owner.
+    entries: RwLock<Vec<OperatorEntry>>,
 }
 
 impl OperatorAuthenticator {
     /// Creates the authenticator of `server`, which accepts the keys of `operators`.
     pub fn new(network_id: NetworkId, server: ServerId, operators: &[Operator]) -> Self {
-        Self {
+        let authenticator = Self {
             network_id,
             server,
-            operators: operators.to_vec(),
             key: EphemeralKey::generate(),
             next_session_id: AtomicU64::new(0),
-            tables: operators.iter().map(|_| Mutex::default()).collect(),
+            entries: RwLock::default(),
+        };
+        authenticator.set_operators(operators);
+        authenticator
+    }
+
+    /// Accepts only the keys of `operators` from now on, also in open sessions.
+    pub fn set_operators(&self, operators: &[Operator]) {
+        let mut entries = self.entries.write().expect("no update panics");
+        entries.iter_mut().for_each(|entry| entry.is_listed = false);
+        for operator in operators.iter().cloned() {
+            match entries
+                .iter_mut()
+                .find(|entry| entry.operator.public_key == operator.public_key)
+            {
+                Some(entry) => (entry.operator, entry.is_listed) = (operator, true),
+                None => entries.push(OperatorEntry {
+                    operator,
+                    is_listed: true,
+                    sessions: Arc::default(),
+                }),
+            }
         }
     }
 
-    pub(crate) fn operators(&self) -> &[Operator] {
-        &self.operators
+    /// Returns the operator with an `index` that this authenticator has assigned.
+    pub fn get_operator(&self, index: usize) -> Operator {
+        self.read_entries()[index].operator.clone()
     }
 
-    fn find_operator_index(&self, key: PublicKey) -> Option<usize> {
-        (self.operators.iter()).position(|operator| operator.public_key == key)
+    pub(crate) fn listed_count(&self) -> usize {
+        self.read_entries()
+            .iter()
+            .filter(|entry| entry.is_listed)
+            .count()
+    }
+
+    fn read_entries(&self) -> RwLockReadGuard<'_, Vec<OperatorEntry>> {
+        self.entries.read().expect("no update panics")
+    }
+
+    /// Returns the index and the sessions of the listed operator with `key`.
+    fn find_operator(&self, key: PublicKey) -> Option<(usize, Arc<Mutex<SessionTable>>)> {
+        let entries = self.read_entries();
+        let index = (entries.iter())
+            .position(|entry| entry.is_listed && entry.operator.public_key == key)?;
+        Some((index, entries[index].sessions.clone()))
     }
 
     fn build_parties(&self, operator: PublicKey) -> Parties {
@@ -95,9 +136,9 @@ impl OperatorAuthenticator {
                 self.server, self.network_id
             )));
         }
-        if self.find_operator_index(parties.operator).is_none() {
+        if self.find_operator(parties.operator).is_none() {
             return Err(Status::permission_denied(format!(
-                "the server's network file has no operator with public_key={:?}",
+                "the server lists no operator with public_key={:?}",
                 parties.operator
             )));
         }
@@ -117,12 +158,8 @@ impl OperatorAuthenticator {
     ) -> Option<usize> {
         let claim: SessionClaim = decode_header(headers.get(SESSION_HEADER))?;
         let tag: RequestTag = decode_header(headers.get(TAG_HEADER))?;
-        let operator_index = self.find_operator_index(claim.operator)?;
-        let lock_table = || {
-            self.tables[operator_index]
-                .lock()
-                .expect("no update panics")
-        };
+        let (operator_index, sessions) = self.find_operator(claim.operator)?;
+        let lock_table = || sessions.lock().expect("no update panics");
         let is_claimed = |session: &Session| session.id == claim.session_id;
         let mut table = lock_table();
         if !table.sessions.iter().any(is_claimed) {

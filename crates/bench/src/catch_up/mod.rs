@@ -6,30 +6,21 @@
 
 mod history;
 mod operators;
-mod proxy;
 
-use std::{
-    fs,
-    io::Write,
-    path::Path,
-    process::{Command, Stdio},
-    time::Instant,
-};
+use std::{path::Path, time::Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use serde::Serialize;
 use serde_json::Value;
 use shardnote_command::output::print_progress;
-use shardnote_devnet::WALLET_PASSPHRASE;
-use shardnote_load::network::find_shardnote_executable;
 use shardnote_protocol::{address::TextForm, amount::Amount, request::PaymentUri, tag::Tag};
 
 use self::{
     history::{HOME_SHARD, History},
     operators::{OPERATOR_COUNT, Operators, WALLET_NETWORK_FILE_NAME, damage_table_files},
-    proxy::Fault,
 };
+use crate::{proxy::Fault, wallet_process::run_wallet};
 
 /// With this many unrelated outputs, the tables are too large to be sent whole.
 const UNRELATED_BATCH_COUNT: u64 = 400;
@@ -129,30 +120,8 @@ impl CatchUpCommand {
 }
 
 impl Run<'_> {
-    /// Runs `shardnote wallet --dir` with `arguments`, and returns its JSON object.
     fn run_wallet(&self, arguments: &str, input: &str) -> Result<Value> {
-        let mut child = Command::new(find_shardnote_executable()?)
-            .args(["--json", "wallet", "--dir"])
-            .args(arguments.split(' '))
-            .current_dir(self.directory)
-            .env("SHARDNOTE_PASSPHRASE", WALLET_PASSPHRASE)
-            .stdin(Stdio::piped())
-            .stdout(Stdio::piped())
-            .stderr(fs::File::create(self.directory.join("wallet.log"))?)
-            .spawn()?;
-        child
-            .stdin
-            .take()
-            .context("stdin is piped")?
-            .write_all(input.as_bytes())?;
-        let output = child.wait_with_output()?;
-        let text = String::from_utf8_lossy(&output.stdout);
-        ensure!(
-            output.status.success(),
-            "wallet --dir {arguments} failed: {text}{}",
-            fs::read_to_string(self.directory.join("wallet.log"))?
-        );
-        Ok(serde_json::from_str(&text)?)
+        run_wallet(self.directory, arguments, input)
     }
 
     fn create_request(&self, id: &str) -> Result<PaymentUri> {

@@ -18,18 +18,16 @@ use shardnote_api::{ClientOptions, GatewayClient};
 use shardnote_command::files::{write_secret, write_toml};
 use shardnote_devnet::{NETWORK_FILE_NAME, PortReservation, reserve_free_ports};
 use shardnote_gateway::GatewayConfig;
-use shardnote_load::network::find_shardnote_executable;
+use shardnote_load::{fetch_gateway_metric, network::find_shardnote_executable};
 use shardnote_protocol::{header::Header, network::Network, operator::OperatorKey};
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    net::TcpStream,
     process::{Child, Command},
     runtime::Handle,
     sync::watch,
     time::{sleep, timeout},
 };
 
-use super::proxy::{Fault, Proxy};
+use crate::proxy::{Fault, Proxy};
 
 pub const OPERATOR_COUNT: usize = 5;
 /// The wallet's network file lists proxies that count its bytes.
@@ -184,17 +182,6 @@ impl GatewayProcess {
     }
 
     async fn fetch_metric(&self, name: &str) -> Option<u64> {
-        let (mut stream, mut metrics) =
-            (TcpStream::connect(self.address).await.ok()?, String::new());
-        stream
-            .write_all(b"GET /metrics HTTP/1.0\r\n\r\n")
-            .await
-            .ok()?;
-        stream.read_to_string(&mut metrics).await.ok()?;
-        let prefix = format!("shardnote_gateway_{name} ");
-        let value = metrics
-            .lines()
-            .find_map(|line| line.strip_prefix(&prefix))?;
-        Some(value.parse::<f64>().ok()? as u64)
+        Some(fetch_gateway_metric(&format!("http://{}", self.address), name).await? as u64)
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use shardnote_ledger::{BlockBuilder, LedgerError, get_batch_due_ms, testing::TestLedger};
+use shardnote_ledger::{BlockBuilder, LedgerError, SealCondition, testing::TestLedger};
 use shardnote_protocol::block::{Block, Body, ShardReport};
 use shardnote_protocol::certificate::HeaderProof;
 use shardnote_protocol::chain::{ChainId, ShardId};
@@ -149,10 +149,12 @@ impl NetworkModel {
         let summaries = blocks
             .iter()
             .filter_map(|block| block.header.zone_summary());
-        let due_ms = get_batch_due_ms(epoch_ms, summaries.flat_map(|summary| &summary.batches));
-        if due_ms.is_none_or(|due_ms| self.ledger.now_ms < due_ms)
-            && self.get_head_age_ms(ChainId::Root) < epoch_ms
-        {
+        let batches = summaries.flat_map(|summary| &summary.batches);
+        let is_due = match SealCondition::from_batches(epoch_ms, batches) {
+            Some(SealCondition::Aged { from_ms }) => self.ledger.now_ms >= from_ms,
+            condition => condition.is_some(),
+        };
+        if !is_due && self.get_head_age_ms(ChainId::Root) < epoch_ms {
             return Ok(());
         }
         let proofs = Vec::from_iter(blocks.into_iter().map(|block| self.get_proof(block)));

@@ -1,4 +1,4 @@
-//! Generates the tables of one closed day. The outputs have random ciphertexts and no proofs.
+//! Generates the tables of closed days. Other members' outputs have random ciphertexts.
 
 use std::{collections::HashMap, sync::Arc};
 
@@ -10,43 +10,37 @@ use rand::{
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use shardnote_pir::{
-    Cursor, Geometry, ManifestExchange, Scope,
-    testing::{SyntheticBatch, SyntheticLedger, create_output},
+    Cursor, ManifestExchange, Scope,
+    testing::{SyntheticBatch, create_output},
 };
 use shardnote_protocol::{
-    chain::{NetworkId, ShardId},
+    chain::ShardId,
+    encryption::CompactOutput,
     genesis::Genesis,
-    request::{TAG_PERIOD_MS, TagKey, get_tag_period},
-    tag::TagSigningKey,
+    request::{TAG_PERIOD_MS, get_tag_period},
+    testing::TestNetwork,
 };
 
-use super::NORMAL_OUTPUT_COUNT;
+use super::{NORMAL_OUTPUT_COUNT, gateway::TableGateway};
 
 /// The sizes of ordinary batches with their percentages: a shard has 0.5 transactions a second.
 const BATCH_SIZES: [(usize, u32); 3] = [(2, 85), (4, 13), (16, 2)];
 const MEAN_BATCH_SIZE: f64 = 2.54;
 /// The batches that carry the outputs beyond a normal day's: 11 payout transactions.
 const PAYROLL_BATCH_SIZE: usize = 176;
-/// 4 used and 16 further standing requests, 32 invoices in each of 2 intervals, and the head.
-const TAG_KEY_COUNT: usize = 85;
-pub(super) const PAYMENT_COUNT: usize = 2;
 const SEAL_BATCH_COUNT: u64 = 4096;
 
-pub(super) struct Day {
-    pub ledger: SyntheticLedger,
-    pub network_id: NetworkId,
-    pub day: u64,
-    pub cursor: Cursor,
-    /// For each wallet. The first [`PAYMENT_COUNT`] are paid once.
-    pub tag_keys: Vec<Vec<TagKey>>,
-    pub output_count: u64,
+/// A ledger of 64 shards that grows by whole days.
+pub(super) struct DayLedger {
+    pub genesis: Arc<Genesis>,
+    pub gateway: Arc<TableGateway>,
 }
 
 fn generate_batch(
     position: u64,
     timestamp_ms: u64,
     payroll_share: f64,
-    key: Option<&TagSigningKey>,
+    payment: Option<&CompactOutput>,
 ) -> SyntheticBatch {
     let rng = &mut ChaCha8Rng::seed_from_u64(position);
     let ordinary_size = BATCH_SIZES
@@ -57,88 +51,85 @@ fn generate_batch(
         true => PAYROLL_BATCH_SIZE,
         false => ordinary_size,
     };
-    let outputs = (0..size)
-        .map(|index| create_output(key.filter(|_| index == 0), rng))
+    let others = std::iter::repeat_with(|| create_output(None, rng));
+    let outputs = payment
+        .cloned()
+        .into_iter()
+        .chain(others)
+        .take(size)
         .collect();
     SyntheticBatch::new(ShardId(rng.random_range(0..64)), timestamp_ms, outputs)
 }
 
-impl Day {
-    /// Seals about `output_count` outputs from midnight to midnight, and continues at that rate
-    /// until the day is closed.
-    pub fn generate(
-        genesis: &Arc<Genesis>,
-        output_count: u64,
-        wallet_count: usize,
-    ) -> Result<Self> {
+impl DayLedger {
+    /// Starts so late after midnight that no output is listed under the previous day.
+    pub fn new() -> Self {
+        let network = TestNetwork::new(1, 64, 8);
+        let (genesis, gateway) = (Arc::clone(&network.genesis), TableGateway::new(network));
+        let midnight_ms = (get_tag_period(genesis.timestamp_ms) + 1) * TAG_PERIOD_MS;
+        gateway.seal_batches(midnight_ms + genesis.timing.anchor_window_ms, Vec::new());
+        Self { genesis, gateway }
+    }
+
+    /// Returns the day that [`Self::close_day`] fills next.
+    pub fn get_open_day(&self) -> u64 {
+        get_tag_period(self.gateway.read_ledger().timestamp_ms)
+    }
+
+    /// Seals about `output_count` outputs until midnight, with `payments` among them in order, and
+    /// continues at that rate until the day is closed. Returns the exact output count.
+    pub fn close_day(&self, output_count: u64, payments: Vec<CompactOutput>) -> Result<u64> {
         let rng = &mut ChaCha8Rng::seed_from_u64(output_count);
         let batch_count = (output_count.min(NORMAL_OUTPUT_COUNT) as f64 / MEAN_BATCH_SIZE) as u64;
         let payroll_share = (output_count as f64 / batch_count as f64 - MEAN_BATCH_SIZE)
             / (PAYROLL_BATCH_SIZE as f64 - MEAN_BATCH_SIZE);
-        let day = get_tag_period(genesis.timestamp_ms) + 1;
+        let (day, first_position) = (
+            self.get_open_day(),
+            self.gateway.read_ledger().frontier.leaf_count(),
+        );
+        let start_ms = self.gateway.read_ledger().timestamp_ms;
         let get_timestamp_ms =
-            |position: u64| day * TAG_PERIOD_MS + position * TAG_PERIOD_MS / batch_count;
-        let generate_keys = |_| (0..TAG_KEY_COUNT).map(|_| TagKey(rng.random())).collect();
-        let tag_keys: Vec<Vec<_>> = (0..wallet_count).map(generate_keys).collect();
-        let paid_keys = tag_keys.iter().flat_map(|keys| &keys[..PAYMENT_COUNT]);
-        let positions = sample(rng, batch_count as usize, wallet_count * PAYMENT_COUNT);
-        let keys_by_position: HashMap<_, _> = (positions.iter().zip(paid_keys))
-            .map(|(position, key)| {
-                (
-                    position as u64,
-                    key.derive_signing_key(genesis.id(), day, 0),
-                )
-            })
-            .collect();
-
-        let mut generated = Self {
-            ledger: SyntheticLedger::new(genesis, Geometry::STANDARD),
-            network_id: *genesis.id(),
-            day,
-            cursor: Cursor::from_first_day(day),
-            tag_keys,
-            output_count: 0,
-        };
-        while generated.ledger.frontier.leaf_count() < batch_count || !generated.is_closed()? {
-            let start = generated.ledger.frontier.leaf_count();
+            |index: u64| start_ms + index * ((day + 1) * TAG_PERIOD_MS - start_ms) / batch_count;
+        let mut indexes = sample(rng, batch_count as usize, payments.len()).into_vec();
+        indexes.sort_unstable();
+        let payments: HashMap<_, _> = indexes.into_iter().zip(payments).collect();
+        let (mut start, mut sealed_output_count) = (0, 0);
+        while start < batch_count || !self.is_closed(day)? {
             let batches = (start..start + SEAL_BATCH_COUNT)
                 .into_par_iter()
-                .map(|position| {
+                .map(|index| {
                     generate_batch(
-                        position,
-                        get_timestamp_ms(position),
+                        first_position + index,
+                        get_timestamp_ms(index),
                         payroll_share,
-                        keys_by_position.get(&position),
+                        payments.get(&(index as usize)),
                     )
                 });
             let batches: Vec<_> = batches.collect();
             let day_batches = (start..batch_count).zip(&batches);
-            generated.output_count += day_batches
+            sealed_output_count += day_batches
                 .map(|(_, batch)| batch.outputs.len() as u64)
                 .sum::<u64>();
-            generated
-                .ledger
-                .seal_batches(get_timestamp_ms(start + SEAL_BATCH_COUNT), batches);
-            // The cache holds every table, so a second copy of the outputs would only take memory.
-            generated.ledger.operators.source.clear();
+            start += SEAL_BATCH_COUNT;
+            self.gateway.seal_batches(get_timestamp_ms(start), batches);
         }
-        Ok(generated)
+        Ok(sealed_output_count)
     }
 
     /// Reading the manifest also builds its tag tables.
-    fn is_closed(&self) -> Result<bool> {
+    fn is_closed(&self, day: u64) -> Result<bool> {
+        let ledger = self.gateway.read_ledger();
         let exchange = ManifestExchange::new(
-            Scope::ClosedDays(self.cursor),
+            Scope::ClosedDays(Cursor::from_first_day(day)),
             ShardId(0),
-            &self.ledger.frontier,
+            &ledger.frontier,
         );
-        let manifest =
-            self.ledger
-                .operators
-                .run_exchange(0, exchange, &mut rand::rng(), |_, _| {})?;
+        let manifest = ledger
+            .operators
+            .run_exchange(0, exchange, &mut rand::rng(), |_, _| {})?;
         Ok(manifest
             .tag_tables()
             .iter()
-            .any(|table| table.days == [self.day]))
+            .any(|table| table.days == [day]))
     }
 }

@@ -9,27 +9,25 @@ use anyhow::{Context, Result, ensure};
 use nix::time::ClockId;
 use serde::Serialize;
 use shardnote_command::output::print_progress;
-use shardnote_ledger::testing::TestLedger;
 use shardnote_pir::{
-    Call, Capacity, Exchange, Lookup, Manifest, ManifestExchange, Method, Scope,
+    Call, Capacity, Cursor, Exchange, Lookup, Manifest, ManifestExchange, Method, Scope,
     messages::{PeerRequest, PeerTask, QueryRequest},
     operator::{MAX_BATCH_JOB_COUNT, combine_answers},
-    testing::MemoryOperators,
+    testing::{MemoryOperators, SyntheticLedger, create_output},
 };
 use shardnote_protocol::{
-    block::Body,
-    chain::{ChainId, ShardId},
-    compact::{Checkpoint, NetworkStatus},
-    encoding::{decode, encode, get_encoded_size},
+    chain::{NetworkId, ShardId},
+    encoding::{decode, encode},
     encryption::PAYEE_CIPHERTEXT_SIZE,
     request::{TAG_PERIOD_MS, TagKey},
     tag::SIGNED_TAG_SIZE,
-    testing::TestNetwork,
-    tree::Frontier,
 };
 
-use super::day::{Day, PAYMENT_COUNT};
+use super::{day::DayLedger, member::Member};
 
+/// 4 used and 16 further standing requests, 32 invoices in each of 2 intervals, and the head.
+const TAG_KEY_COUNT: usize = 85;
+const PAYMENT_COUNT: usize = 2;
 const MEMBER_COUNT: f64 = 40e6;
 /// A commitment, an ephemeral key, a tag and a ciphertext.
 const COMPACT_OUTPUT_SIZE: usize = 32 + 32 + SIGNED_TAG_SIZE + PAYEE_CIPHERTEXT_SIZE;
@@ -38,7 +36,7 @@ const COMPACT_OUTPUT_SIZE: usize = 32 + 32 + SIGNED_TAG_SIZE + PAYEE_CIPHERTEXT_
 #[derive(Serialize)]
 pub(super) struct DayReport {
     output_count: u64,
-    /// Requests and responses, without TLS and HTTP/2 framing.
+    /// The TCP payload of `wallet sync --background` in both directions, without TLS.
     light_bytes_per_day: u64,
     /// The compact outputs alone.
     scan_bytes_per_day: u64,
@@ -52,10 +50,19 @@ pub(super) struct DayReport {
     table_build_cpu_seconds: f64,
 }
 
+/// A closed day, and the wallets that share the passes over its tables.
+struct Day<'a> {
+    ledger: &'a SyntheticLedger,
+    network_id: NetworkId,
+    day: u64,
+    /// For each wallet. The first [`PAYMENT_COUNT`] are paid once.
+    tag_keys: Vec<Vec<TagKey>>,
+}
+
 /// Runs the exchanges of several wallets in lockstep, and adds up their costs.
 struct Session<'a> {
     operators: &'a MemoryOperators,
-    byte_count: usize,
+
     gateway_seconds: f64,
 }
 
@@ -87,8 +94,7 @@ impl Session<'_> {
             let replies = self.answer_calls(&calls)?;
             self.gateway_seconds +=
                 read_cpu_seconds(ClockId::CLOCK_THREAD_CPUTIME_ID) - start_seconds;
-            for ((exchange, call), reply) in callers.into_iter().zip(calls).zip(replies) {
-                self.byte_count += call.request.len() + reply.len();
+            for (exchange, reply) in callers.into_iter().zip(replies) {
                 exchange.accept_reply(&reply)?;
             }
         }
@@ -179,15 +185,15 @@ impl Session<'_> {
 }
 
 /// Syncs the first `wallet_count` wallets in lockstep, and checks that each finds its payments.
-fn sync_wallets(day: &Day, wallet_count: usize) -> Result<Session<'_>> {
+fn sync_wallets<'a>(day: &Day<'a>, wallet_count: usize) -> Result<Session<'a>> {
     let mut session = Session {
         operators: &day.ledger.operators,
-        byte_count: 0,
+
         gateway_seconds: 0.0,
     };
     let create_exchange = |_| {
         ManifestExchange::new(
-            Scope::ClosedDays(day.cursor),
+            Scope::ClosedDays(Cursor::from_first_day(day.day)),
             ShardId(0),
             &day.ledger.frontier,
         )
@@ -212,46 +218,46 @@ fn sync_wallets(day: &Day, wallet_count: usize) -> Result<Session<'_>> {
     Ok(session)
 }
 
-/// Returns the size of a spend context: a checkpoint, and two statuses of all shards.
-fn measure_certified_bytes(network: TestNetwork, frontier: &Frontier) -> Result<usize> {
-    let mut ledger = TestLedger::new(network);
-    ledger.advance_epoch(&[]);
-    let get_block = |chain| &ledger.chains[&chain].blocks[1];
-    let certify_block = |chain| ledger.network.certify_header(&get_block(chain).header);
-    let root_body = match &get_block(ChainId::Root).body {
-        Body::Root(body) => Some(body),
-        _ => None,
-    };
-    let status = NetworkStatus::new(
-        certify_block(ChainId::Root),
-        root_body.context("not a root block")?,
-    );
-    let checkpoint = Checkpoint {
-        proof: certify_block(ChainId::Shard(ShardId(0))),
-        local_frontier: frontier.clone(),
-        receipt_frontier: frontier.clone(),
-    };
-    Ok(2 * get_encoded_size(&status) + get_encoded_size(&checkpoint))
-}
-
-pub(super) fn measure_day(output_count: u64) -> Result<DayReport> {
+/// Adds a day of `output_count` outputs to `ledger`, and syncs `member` and the measured wallets.
+pub(super) fn measure_day(
+    ledger: &DayLedger,
+    member: &mut Member,
+    output_count: u64,
+) -> Result<DayReport> {
     print_progress(&format!("Building the tables of {output_count} outputs"));
-    let network = TestNetwork::new(1, 64, 8);
+    let (network_id, day, rng) = (
+        *ledger.genesis.id(),
+        ledger.get_open_day(),
+        &mut rand::rng(),
+    );
+    let generate_keys = |_| (0..TAG_KEY_COUNT).map(|_| TagKey(rand::random())).collect();
+    let tag_keys: Vec<Vec<_>> = (0..MAX_BATCH_JOB_COUNT).map(generate_keys).collect();
+    let mut payments: Vec<_> = (tag_keys.iter().flat_map(|keys| &keys[..PAYMENT_COUNT]))
+        .map(|key| create_output(Some(&key.derive_signing_key(&network_id, day, 0)), rng))
+        .collect();
+    for counter in 0..PAYMENT_COUNT as u64 {
+        payments.push(member.create_payment(day, counter)?);
+    }
     let start_seconds = read_cpu_seconds(ClockId::CLOCK_PROCESS_CPUTIME_ID);
-    let day = Day::generate(&network.genesis, output_count, MAX_BATCH_JOB_COUNT)?;
+    let output_count = ledger.close_day(output_count, payments)?;
     let table_build_cpu_seconds =
         read_cpu_seconds(ClockId::CLOCK_PROCESS_CPUTIME_ID) - start_seconds;
     print_progress("Syncing light wallets");
+    let light_bytes_per_day = member.sync_closed_days()?;
+    let day = Day {
+        ledger: &ledger.gateway.read_ledger(),
+        network_id,
+        day,
+        tag_keys,
+    };
     let (single, batched) = (
         sync_wallets(&day, 1)?,
         sync_wallets(&day, MAX_BATCH_JOB_COUNT)?,
     );
-    let certified_bytes = measure_certified_bytes(network, &day.ledger.frontier)?;
-    let light_bytes_per_day = (batched.byte_count / MAX_BATCH_JOB_COUNT + certified_bytes) as u64;
-    let scan_bytes_per_day = day.output_count * COMPACT_OUTPUT_SIZE as u64;
+    let scan_bytes_per_day = output_count * COMPACT_OUTPUT_SIZE as u64;
     let gateway_seconds = batched.gateway_seconds / MAX_BATCH_JOB_COUNT as f64;
     Ok(DayReport {
-        output_count: day.output_count,
+        output_count,
         light_bytes_per_day,
         scan_bytes_per_day,
         scan_to_light_ratio: scan_bytes_per_day / light_bytes_per_day,

@@ -97,7 +97,7 @@ async fn start_gateway(ledger: TestLedger, network_file: &Path) -> Result<()> {
     let mut network = ReplayedLedger::new(ledger).serve_chains().await?;
     fs::write(network_file, network.to_toml())?;
     let gateway = Gateway::open(GatewayConfig {
-        table_cache_bytes: 0,
+        table_cache_bytes: Some(0),
         limits: Limits::for_bulk_clients(),
         ..GatewayConfig::new(
             network_file.into(),

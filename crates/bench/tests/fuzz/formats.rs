@@ -244,6 +244,7 @@ impl Fixture {
                 api_url: "http://127.0.0.1:1".into(),
             });
         Network {
+            operator_approval: Default::default(),
             format_version: NETWORK_FILE_VERSION,
             operators: Vec::new(),
             gateways: vec!["http://127.0.0.1:1".into()],

@@ -1,14 +1,18 @@
 //! What light wallets and operators send each other, and the files in which gateways store tables.
 
-use std::{fs, sync::Arc};
+use std::{fs, sync::Arc, time::Duration};
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use shardnote_pir::{
     Call, Capacity, Cursor, Exchange, Geometry, Manifest, ManifestExchange, Method, Scope,
-    messages::{ManifestRequest, PeerTask, QueryRequest},
+    StandingQuery,
+    messages::{ManifestRequest, PeerStandingRequest, PeerTask, QueryRequest},
     operator::{EpochSource, TableDirectory, Tables},
-    testing::{MemoryOperators, SyntheticBatch, SyntheticLedger, check_note_row, create_output},
+    testing::{
+        MemoryOperators, MemoryStandingCall, SyntheticBatch, SyntheticLedger, check_note_row,
+        create_output,
+    },
 };
 use shardnote_protocol::{
     chain::ShardId,
@@ -173,7 +177,50 @@ pub fn list_targets() -> Vec<Target> {
         .flat_map(|query| query.clone().split().1)
         .collect();
     peer_requests[0].task = PeerTask::Attest(queries[0].span.manifest);
+    let start_standing_query = || {
+        StandingQuery::new(
+            &operators.select_peers(0),
+            vec![Some([1; 16]), None],
+            0,
+            &mut create_rng(),
+        )
+        .unwrap()
+    };
+    let standing_requests = vec![start_standing_query().1];
+    let standing_replies = MemoryStandingCall::new(
+        operators,
+        0,
+        standing_requests.clone(),
+        Duration::from_secs(1),
+    )
+    .unwrap()
+    .take_replies(operators, Duration::ZERO);
+    let peer_standing_request = PeerStandingRequest {
+        cursor: operators.tables.select_tick_cursor(0, 0),
+        slot_count: 2,
+        keys: vec![standing_requests[0].peers[0]],
+    };
     vec![
+        Target::from_values("standing_request", standing_requests, |request| {
+            operators.tables.select_tick_cursor(request.after_epoch, 0);
+            request.count_slots().is_ok()
+        }),
+        Target::from_values(
+            "standing_reply",
+            vec![standing_replies[0].1.clone().unwrap()],
+            move |reply| start_standing_query().0.accept_reply(reply).is_ok(),
+        )
+        .with_cost(2),
+        Target::from_values(
+            "peer_standing_request",
+            vec![peer_standing_request],
+            |request| {
+                operators.tables.find_tick(request.cursor).is_ok()
+                    && operators.identities()[1]
+                        .open_standing_job(&request)
+                        .is_ok()
+            },
+        ),
         Target::from_values("manifest_request", manifest_requests, |request| {
             operators
                 .handle_call(0, Method::GetManifest, &encode(&request))

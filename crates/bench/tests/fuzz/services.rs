@@ -41,6 +41,7 @@ pub fn list_targets(fixture: &'static Fixture) -> Vec<Target> {
         view: 3,
         leader_index: 4,
         mode: NodeMode::Voting,
+        key_change_count: 0,
     };
     let problem = Problem {
         code: "a".into(),
@@ -128,7 +129,7 @@ pub fn list_targets(fixture: &'static Fixture) -> Vec<Target> {
         Target::from_texts(
             "host_list",
             &["a node\nb\nc\nd\ne\nf\ng\nh\ni\nj\nk gateway # comment\n"],
-            |text| Hosts::parse(text, 7000).is_ok(),
+            |text| Hosts::parse(text).is_ok(),
         ),
     ];
     targets.extend(list_node_targets(fixture));
@@ -264,7 +265,7 @@ fn list_node_targets(fixture: &'static Fixture) -> Vec<Target> {
             0u8,
             (5u64, Some(ledger.certify_block(block))),
             (Some(7u64), Some(vec![1u8; 70])),
-            ([true; 3], [9u64; 11]),
+            ([true; 3], [9u64; 12]),
         )),
         encode(&(response, 1u8, vec![&segment])),
         encode(&(
@@ -283,13 +284,11 @@ fn list_node_targets(fixture: &'static Fixture) -> Vec<Target> {
         .blocks
         .iter()
         .map(|block| commonware_codec::Encode::encode(&encode(block)).to_vec());
-    let (header, transactions) = (&fixture.blocks[2].header, &fixture.transactions);
-    let entries = ((0u8, header.parent), (1u8, &transactions[0]));
-    let extensions = [
-        encode(&(0u8, 7u64, header.parent)),
-        encode(&(1u8, header, None::<u8>, 2u32, entries)),
-    ];
-    let blocks = blocks.chain(extensions.map(|extension| [vec![0], extension].concat()));
+    let digest = fixture.blocks[2].header.parent;
+    let blocks = blocks.chain([
+        encode(&(0u8, &fixture.blocks[2], vec![(0u16, digest)])),
+        encode(&(1u8, 7u64, digest, Some(vec![digest]))),
+    ]);
     let (bounds, files) = (
         (0u8, 4u64, 3u64, Some(4u64)),
         vec![(vec![2u8], Some(vec![3u8; 40]))],

@@ -204,6 +204,7 @@ impl Assemble {
         };
         let (network_id, supply) = (*genesis.id(), Amount(genesis.supply()));
         let mut network = Network {
+            operator_approval: Default::default(),
             format_version: NETWORK_FILE_VERSION,
             operators: Vec::new(),
             key_changes: Vec::new(),

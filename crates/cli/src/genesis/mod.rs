@@ -11,6 +11,7 @@ use serde_json::json;
 use shardnote_command::output::Report;
 use shardnote_protocol::keys::{Mnemonic, SpendingKey};
 
+pub(crate) use self::operator::validate_url;
 pub use self::{descriptor::Descriptor, operator::read_operator};
 
 /// The steps that create a network of independent operators.
@@ -26,10 +27,6 @@ pub enum GenesisCommand {
     InitAccount,
     /// Write the network file from a topology, the nodes' descriptors and a ceremony
     Assemble(assemble::Assemble),
-    /// Add gateway operators to an existing network file, or update their URLs
-    AddOperator(operator::AddOperator),
-    /// Remove a gateway operator and its URLs from a network file
-    RemoveOperator(operator::RemoveOperator),
 }
 
 impl GenesisCommand {
@@ -39,8 +36,6 @@ impl GenesisCommand {
             Self::InitNode(command) => command.run(),
             Self::InitGateway(command) => command.run(),
             Self::InitOperator(command) => command.run(),
-            Self::AddOperator(command) => command.run(),
-            Self::RemoveOperator(command) => command.run(),
             Self::InitAccount => Ok(generate_account()),
             Self::Assemble(command) => command.run(),
         }

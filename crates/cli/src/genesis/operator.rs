@@ -1,4 +1,4 @@
-//! Creates gateway operators, and adds them to or removes them from a network file.
+//! Creates gateway operators and reads their descriptors.
 
 use std::path::{Path, PathBuf};
 
@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use shardnote_api::key_file::read_key_file;
 use shardnote_command::{
-    files::{create_missing_key_file, read_network, read_toml, write_toml},
+    files::{create_missing_key_file, read_toml, write_toml},
     output::Report,
 };
 use shardnote_protocol::{
@@ -45,27 +45,6 @@ pub struct InitOperator {
     urls: Vec<String>,
 }
 
-/// The arguments of `shardnote genesis add-operator`.
-#[derive(Args)]
-pub struct AddOperator {
-    /// The network file to edit
-    #[arg(long = "network")]
-    network_file: PathBuf,
-    /// Files that `init-operator` wrote. Each replaces an entry with the same key
-    #[arg(value_name = "DESCRIPTOR", required = true)]
-    descriptor_paths: Vec<PathBuf>,
-}
-
-/// The arguments of `shardnote genesis remove-operator`.
-#[derive(Args)]
-pub struct RemoveOperator {
-    /// The network file to edit
-    #[arg(long = "network")]
-    network_file: PathBuf,
-    /// The operator's name
-    name: String,
-}
-
 impl InitOperator {
     pub(super) fn run(self) -> Result<Report> {
         let create_operator = |key: &OperatorKey| key.to_operator(&self.name, self.urls.clone());
@@ -97,57 +76,6 @@ impl InitOperator {
     }
 }
 
-impl AddOperator {
-    pub(super) fn run(self) -> Result<Report> {
-        edit_operators(&self.network_file, |operators| {
-            for path in &self.descriptor_paths {
-                let operator = read_operator(path)?;
-                match operators
-                    .iter_mut()
-                    .find(|entry| entry.public_key == operator.public_key)
-                {
-                    Some(entry) => *entry = operator,
-                    None => operators.push(operator),
-                }
-            }
-            Ok(())
-        })
-    }
-}
-
-impl RemoveOperator {
-    pub(super) fn run(self) -> Result<Report> {
-        edit_operators(&self.network_file, |operators| {
-            let index = (operators.iter().position(|entry| entry.name == self.name))
-                .with_context(|| format!("no operator has name={:?}", self.name))?;
-            operators.remove(index);
-            Ok(())
-        })
-    }
-}
-
-fn edit_operators(
-    path: &Path,
-    edit: impl FnOnce(&mut Vec<Operator>) -> Result<()>,
-) -> Result<Report> {
-    let mut network = read_network(path)?;
-    let mut operators = network.operators.clone();
-    edit(&mut operators)?;
-    network.set_operators(operators)?;
-    write_toml(path, &network)?;
-    let names: Vec<_> = network
-        .operators
-        .iter()
-        .map(|entry| entry.name.as_str())
-        .collect();
-    Ok(Report::new(
-        json!({ "network_id": network.genesis.id(), "operators": names }),
-        format!(
-            "{path:?} lists the operators {names:?}.\nNodes and gateways read it when they start."
-        ),
-    ))
-}
-
 /// Reads an operator's descriptor, and checks its fields and its signature.
 pub fn read_operator(path: &Path) -> Result<Operator> {
     let OperatorDescriptor {
@@ -177,10 +105,10 @@ fn validate_operator(operator: &Operator) -> Result<()> {
     Ok(validate_operators(std::slice::from_ref(operator))?)
 }
 
-pub(super) fn validate_url(url: &str) -> Result<()> {
+pub(crate) fn validate_url(url: &str) -> Result<()> {
     ensure!(
         url.starts_with("https://") || url.starts_with("http://"),
         "gateway={url:?} does not start with https://"
     );
-    Ok(())
+    Ok(shardnote_api::check_url(url)?)
 }

@@ -115,7 +115,8 @@ impl WalletCommand {
     pub fn run(self) -> Result<Report> {
         let location = &self.location;
         block_on(async {
-            let open_wallet_or_till = || location.open_wallet();
+            let connects_early = matches!(self.action, Action::Send(_) | Action::Request(_));
+            let open_wallet_or_till = || location.open_wallet(connects_early);
             let open_wallet = async || {
                 let wallet = open_wallet_or_till().await?;
                 ensure!(!wallet.is_till(), WalletError::TillRestricted);
@@ -178,13 +179,16 @@ impl WalletCommand {
 }
 
 impl WalletLocation {
-    async fn open_wallet(&self) -> Result<Wallet> {
+    async fn open_wallet(&self, connects_early: bool) -> Result<Wallet> {
         if !Wallet::exists(&self.directory) {
             let directory = self.directory.clone();
             return Err(WalletError::NotFound { directory }.into());
         }
         let passphrase = secrets::read_passphrase()?;
-        let options = self.connection.build_options()?;
+        let options = WalletOptions {
+            connects_early,
+            ..self.connection.build_options()?
+        };
         let wallet = Wallet::open(&self.directory, &passphrase, options).await?;
         if wallet.was_light() {
             print_progress(messages::FORMER_LIGHT_WALLET_NOTICE);

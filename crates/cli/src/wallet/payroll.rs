@@ -178,7 +178,7 @@ fn describe_result(result: &PayrollResult, result_file: &Path) -> String {
     if in_transit_count > 0 {
         text += "A wage on its way can still be refunded. Repeat the command to complete the payroll.\n";
     }
-    text
+    text + &describe_unpaid_wages(&result.unpaid_wages)
 }
 
 fn describe_plan(plan: &PayrollResult, reading: &Reading) -> String {

@@ -8,6 +8,7 @@ enum Condition {
     #[default]
     Current,
     Stale,
+    Backlog,
     Disconnected,
 }
 
@@ -25,6 +26,10 @@ impl ChainPoller {
                     "warning: the newest block is {} s old, so newer payments may be missing; check the gateways, the shard and this machine's clock",
                     state.age_ms / 1000
                 ),
+            ),
+            Ok(state) if state.has_backlog => (
+                Condition::Backlog,
+                "warning: payments arrive faster than a light wallet's checks read them, so some may appear only with the next complete sync, within 300 epochs".into(),
             ),
             Ok(_) => (Condition::Current, "The wallet is up to date again.".into()),
             Err(error) if error.is_gateway_failure() => {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::Args;
+use futures::StreamExt;
 use qrcode::{EcLevel, QrCode, render::unicode::Dense1x2};
 use serde_json::json;
 use shardnote_command::{
@@ -17,7 +18,8 @@ use shardnote_protocol::{
     text::{Memo, PaymentId},
 };
 use shardnote_wallet::{
-    HistoryQuery, Lifetime, Outcome, RequestEntry, RequestTerms, Wallet, generate_payment_id,
+    AttestationStatus, AttestedEntry, HistoryQuery, Lifetime, Outcome, RequestEntry, RequestTerms,
+    Wallet, generate_payment_id,
 };
 
 use super::{
@@ -147,8 +149,12 @@ impl RequestArguments {
         print_partial_result(&entry.uri);
         check_stdout()?;
         let format_status = |entry: &RequestEntry| {
+            let attested = match entry.attested {
+                Amount(0) => String::new(),
+                amount => format!("; {amount} is not yet settled"),
+            };
             format!(
-                "Request {}: {}, received {}",
+                "Request {}: {}, received {}{attested}",
                 entry.id, entry.status, entry.received
             )
         };
@@ -190,6 +196,21 @@ impl ListArguments {
     }
 }
 
+/// Writes to stderr, because each line of stdout is a settled payment.
+fn print_attested(entry: AttestedEntry) {
+    let AttestedEntry { amount, memo, .. } = &entry;
+    let request =
+        (entry.request_id.as_ref()).map_or_else(String::new, |id| format!(" for request {id}"));
+    print_progress(&match entry.status {
+        AttestationStatus::Attested => {
+            format!("attested {amount}{request}, not yet settled  memo {memo:?}")
+        }
+        AttestationStatus::Failed => format!(
+            "warning: TICK-4: the ledger lacks the attested payment of {amount}{request}; report this to the cooperative"
+        ),
+    });
+}
+
 /// Runs until a signal, because polling that ended with a payment would reveal it (rule PRIV-3).
 pub(super) async fn watch_payments(wallet: &Wallet) -> Result<Report> {
     let mut query = HistoryQuery {
@@ -219,7 +240,9 @@ pub(super) async fn watch_payments(wallet: &Wallet) -> Result<Report> {
             }
         }
     };
+    let attested = wallet.subscribe_to_attested();
     tokio::select! {
+        () = attested.for_each(async |entry| print_attested(entry)) => unreachable!("the wallet is open"),
         result = print_payments => return result,
         result = wait_for_signal() => result?,
     };

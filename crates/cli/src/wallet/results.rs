@@ -76,7 +76,6 @@ pub(super) struct PayrollResult {
     pub due_count: usize,
     pub due_total: Amount,
     pub recurring_count: usize,
-    /// The refunded wages of other payrolls.
     pub unpaid_wages: Vec<UnpaidWage>,
     #[serde(flatten)]
     pub quote: Quote,
@@ -150,7 +149,8 @@ pub(super) fn describe_unpaid_wages(wages: &[UnpaidWage]) -> String {
         return String::new();
     }
     let mut text = format!(
-        "Unpaid:  {} refunded wage(s); repeat their payroll, or record another payment with `mark-paid`\n",
+        "Unpaid:  {} refunded wage(s). Repeating a payroll pays those whose address is still in its file.\n         \
+         If one was paid to a corrected address or in another way, do not pay it again: run the command beside it.\n",
         wages.len()
     );
     for UnpaidWage {
@@ -161,7 +161,8 @@ pub(super) fn describe_unpaid_wages(wages: &[UnpaidWage]) -> String {
         ..
     } in wages.iter().take(MAX_LINE_COUNT)
     {
-        text += &format!("         {amount} to {to} (--id \"{id}\" --part {part_index})\n");
+        text +=
+            &format!("         {amount} to {to}: `mark-paid --id \"{id}\" --part {part_index}`\n");
     }
     if wages.len() > MAX_LINE_COUNT {
         text += "         --json lists all of them\n";
@@ -238,16 +239,14 @@ impl LookupResult {
 
 impl PayrollResult {
     pub async fn read(wallet: &Wallet, plan: &PayrollPlan) -> Result<Self, WalletError> {
-        let (id, mut unpaid_wages) = (plan.id.to_string(), wallet.list_unpaid_wages().await?);
-        unpaid_wages.retain(|wage| wage.id != id);
         Ok(Self {
-            id,
+            id: plan.id.to_string(),
             payments: wallet.list_wage_results(plan).await?,
             total: plan.total,
             due_count: plan.due_count,
             due_total: plan.due_total,
             recurring_count: plan.recurring_count,
-            unpaid_wages,
+            unpaid_wages: plan.unpaid_wages.clone(),
             quote: plan.quote,
             failure: None,
         })

@@ -58,34 +58,39 @@ fn read_node_config(devnet: &TestDevnet, name: &str) -> NodeConfig {
     NodeConfig::load(&directory.join("config.toml")).unwrap()
 }
 
-/// Gives seat 9 of `chain` a new key with a mistyped first view, corrects that with a second change, and
-/// restarts the committee. Afterwards every quorum includes the new key.
-fn replace_key_with_correction(devnet: &TestDevnet, chain: &str, seed: [u8; 32]) {
+/// Gives seat 9 of `chain` a new key, and restarts only 4 other nodes. Afterwards every quorum includes
+/// the new key.
+fn replace_key_with_four_restarts(devnet: &TestDevnet, chain: &str, seed: [u8; 32]) {
     let (root, name) = (devnet.root.path(), format!("{chain}-9"));
     let member = devnet.open().find_process(&name).unwrap().member;
-    let new_key = SigningKey::from_seed(&seed).public_key();
+    let (old_key, new_key) = (
+        member.unwrap().public_key,
+        SigningKey::from_seed(&seed).public_key(),
+    );
+    let files = "--network net/network.toml change.toml";
+    let propose = |old_key: PublicKey, new_key: PublicKey| {
+        format!("committee propose {files} --old-key {old_key:?} --new-key {new_key:?}")
+    };
     kill_nodes(devnet, chain, &[9]);
-    for (old_key, option) in [
-        (member.unwrap().public_key, "--first-view 99999"),
-        (new_key, ""),
-    ] {
-        let files = "--network net/network.toml change.toml";
-        devnet.run(&format!(
-            "committee propose {files} --old-key {old_key:?} --new-key {new_key:?} {option}"
-        ));
-        for index in 0..7 {
-            let key_file = format!("net/processes/{chain}-{index}/node.key");
-            devnet.run(&format!("committee approve {files} --key-file {key_file}"));
-        }
-        devnet.run(&format!("committee apply {files}"));
+    devnet.run(&propose(old_key, new_key));
+    for index in 0..7 {
+        let key_file = format!("net/processes/{chain}-{index}/node.key");
+        devnet.run(&format!("committee approve {files} --key-file {key_file}"));
     }
+    devnet.run(&format!("committee apply {files}"));
+    assert_error(
+        root,
+        &propose(new_key, old_key),
+        "complete the previous change",
+    );
     install_key(&root.join("net/processes").join(&name), seed);
-    kill_nodes(devnet, chain, &[0, 1, 2, 3, 4, 5, 6, 7, 8]);
-    for index in 0..9 {
-        devnet.run(&format!("devnet start-node --dir net {chain}-{index}"));
+    for index in 0..4 {
+        kill_nodes(devnet, chain, &[index]);
+        start_voting_node(devnet, &format!("{chain}-{index}"));
     }
     start_voting_node(devnet, &name);
     kill_nodes(devnet, chain, &[0, 3, 6]);
+    assert_error(root, &propose(new_key, old_key), "a key change needs 7");
 }
 
 fn install_key(node_directory: &Path, seed: [u8; 32]) {
@@ -106,18 +111,6 @@ fn replaced_keys_on_each_tier_settle_a_payment_that_everyone_accepts() {
     let new_key = SigningKey::from_seed(&NEW_SEED).public_key();
     let files = "--network net/network.toml change.toml";
     let propose = format!("committee propose {files} --old-key {old_key:?} --new-key {new_key:?}");
-    assert_error(root, &propose, "the old node is still running");
-    kill_root_nodes(&devnet, &[9]);
-    assert_error(
-        root,
-        &format!("{propose} --first-view 9000000"),
-        "views after current_view",
-    );
-    assert_error(
-        root,
-        &format!("{propose} --first-view 1"),
-        "is not above current_view",
-    );
     let zone_key = devnet.open().network().genesis.zones[0].members[0];
     let reuse_key = |text: &str| text.replace(&format!("{new_key:?}"), &format!("{zone_key:?}"));
     assert_error(
@@ -131,6 +124,12 @@ fn replaced_keys_on_each_tier_settle_a_payment_that_everyone_accepts() {
         "is not host:port",
     );
     devnet.run(&propose);
+    let other_key = SigningKey::from_seed(&[6; 32]).public_key();
+    let use_other_proposal = |text: &str| {
+        (text.replace("change.toml", "other.toml"))
+            .replace(&format!("{new_key:?}"), &format!("{other_key:?}"))
+    };
+    devnet.run(&use_other_proposal(&propose));
 
     let approve =
         |name: &str| format!("committee approve {files} --key-file net/processes/{name}/node.key");
@@ -142,10 +141,6 @@ fn replaced_keys_on_each_tier_settle_a_payment_that_everyone_accepts() {
             "is not a host name",
         ),
         (reuse_key(&proposal), "already has a seat on chain=zone-0"),
-        (
-            proposal.replace("first_view = ", "first_view = 900000"),
-            "views after current_view",
-        ),
     ] {
         fs::write(root.join("change.toml"), edited).unwrap();
         assert_error(root, &approve("root-0"), expected);
@@ -156,14 +151,19 @@ fn replaced_keys_on_each_tier_settle_a_payment_that_everyone_accepts() {
     }
     let apply = format!("committee apply {files}");
     assert_error(root, &apply, "signer_count=6");
+    let approve_other = use_other_proposal(&approve("root-0"));
+    assert_error(root, &approve_other, "has already approved another change");
     devnet.run(&approve("root-6"));
     devnet.run(&apply);
+    assert_error(root, &approve_other, "propose the change again");
     assert_error(root, &apply, "already has a seat");
 
     for index in 0..9 {
         kill_root_nodes(&devnet, &[index]);
         start_root_node(&devnet, index);
     }
+    // The old key has kept running, as a stolen one would.
+    kill_root_nodes(&devnet, &[9]);
     let node_directory = root.join("net/processes/root-9");
     install_key(&node_directory, NEW_SEED);
     // No network file has the new address, so every connection of this node is one that it dials.
@@ -184,8 +184,8 @@ fn replaced_keys_on_each_tier_settle_a_payment_that_everyone_accepts() {
 
     // Every quorum now includes the new key.
     kill_root_nodes(&devnet, &[0, 1, 2]);
-    replace_key_with_correction(&devnet, "zone-0", [8; 32]);
-    replace_key_with_correction(&devnet, "shard-1", [9; 32]);
+    replace_key_with_four_restarts(&devnet, "zone-0", [8; 32]);
+    replace_key_with_four_restarts(&devnet, "shard-1", [9; 32]);
     devnet.run(&format!("devnet fund --dir net --to {address} --amount 5"));
     assert_eq!(devnet.fetch_balance("worker"), "5.00");
     let shop = devnet.create_wallet("shop", 0);

@@ -136,8 +136,23 @@ impl Scenario {
         }
     }
 
-    /// Rule STATE-1. The 7 nodes are a quorum, and the 3 others hold the only intact states.
+    /// Rule STATE-1. The 7 nodes are a quorum, and the 3 others hold the only intact states. An old copy of
+    /// a light wallet, which pays without a sync, then spends a note whose nullifier the 7 have lost.
     fn roll_back_seven_state_tables(&mut self) {
+        let test = &self.test;
+        let payer =
+            test.run("wallet --dir payer create --light --network net/network.toml --shard 0");
+        test.run(&format!(
+            "devnet fund --dir net --to {} --amount 50",
+            payer["address"].as_str().unwrap()
+        ));
+        self.wait_until("the payer's note", || {
+            test.fetch_balance("payer") == "50.00"
+        });
+        test.run("wallet --dir payer backup --to payer-copy");
+        let payment = format!("send --to {} --amount 49", test.create_wallet("shop", 0));
+        test.run(&format!("wallet --dir payer {payment}"));
+
         let victims = self.nodes[..7].to_vec();
         self.kill_nodes(&victims);
         let mut old_files = Vec::new();
@@ -170,7 +185,18 @@ impl Scenario {
         assert!((1..expected.len()).contains(&list_nullifiers(&victims[0]).len()));
 
         self.start_stopped_nodes();
+        let arguments = format!("wallet --dir payer-copy {payment} --allow-delay");
+        let result = run_command(self.test.root.path(), &arguments, false);
+        let has_conflict = |process: &Process| {
+            let metric = "gateway_submissions_total{result=\"conflict\"}";
+            (process.fetch_page("/metrics")).is_ok_and(|(_, text)| text.contains(metric))
+        };
+        assert!(
+            self.devnet.list_processes().any(has_conflict),
+            "no node refused the note: result={result}"
+        );
         self.wait_for_log_line(&self.nodes, "phase=Voting");
+        assert_eq!(self.test.fetch_balance("shop"), "49.00");
         for node in &self.nodes {
             let log = self.read_log(node);
             let (before_voting, _) = log.split_once("phase=Voting").unwrap();
@@ -266,7 +292,7 @@ fn committees_survive_failed_and_damaged_disks() {
     );
     run_command(
         root.path(),
-        "devnet up --dir net --shards 1 --gateways 1",
+        "devnet up --dir net --shards 1 --gateways 4",
         true,
     );
     let test = TestDevnet::adopt(root, machine);

@@ -149,20 +149,38 @@ fn check_operator_commands(directory: &Path) {
         first_network.gateways,
         ["https://gateway.example", "https://east.example"]
     );
-    let (init, add) = (
-        "genesis init-operator",
-        "genesis add-operator --network net/network.toml",
+    // `propose` asks the given gateway for a newer list, and goes on without an answer.
+    let port = &shardnote_devnet::reserve_free_ports(1).unwrap()[0];
+    let propose = format!(
+        "operators propose list.toml --network net/network.toml --gateway http://127.0.0.1:{}",
+        port.port
     );
+    let (init, add) = ("genesis init-operator", format!("{propose} --add"));
     // The second round keeps the key, and so replaces the URL.
-    for url in ["https://old.example", "https://west.example"] {
+    for (url, earlier_options) in [
+        ("https://old.example", ""),
+        ("https://west.example", "--add old.toml"),
+    ] {
         run_command(
             directory,
             &format!("{init} --key-file west.key --name west --url {url}"),
             true,
         );
-        let result = run_command(directory, &format!("{add} west.operator.toml"), true);
-        assert_eq!(result["operators"], serde_json::json!(["east", "west"]));
-        assert_eq!(read_file().gateways[2..], [url]);
+        let result = run_command(
+            directory,
+            &format!("{propose} {earlier_options} --add west.operator.toml"),
+            true,
+        );
+        let operators = result["operators"].as_array().unwrap().iter();
+        assert_eq!(
+            Vec::from_iter(operators.map(|entry| entry["urls"].clone())),
+            ["https://east.example", url].map(|url| serde_json::json!([url]))
+        );
+        fs::copy(
+            directory.join("west.operator.toml"),
+            directory.join("old.toml"),
+        )
+        .unwrap();
     }
     edit_file(
         &directory.join("west.operator.toml"),
@@ -181,7 +199,7 @@ fn check_operator_commands(directory: &Path) {
     );
     assert_error(
         directory,
-        &format!("{add} west.operator.toml"),
+        &format!("{add} old.toml --add west.operator.toml"),
         "repeats name=west",
     );
     assert_error(
@@ -190,9 +208,16 @@ fn check_operator_commands(directory: &Path) {
         "ASCII letters",
     );
     assert!(!directory.join("new.key").exists());
-    let remove = "genesis remove-operator --network net/network.toml west";
-    run_command(directory, remove, true);
-    assert_error(directory, remove, "no operator has");
+    assert_error(
+        directory,
+        &format!("{propose} --remove west"),
+        "no operator has name",
+    );
+    assert_error(
+        directory,
+        &format!("{propose} --remove east"),
+        "no operator of the list has a URL",
+    );
     assert_eq!(read_file(), first_network);
 }
 

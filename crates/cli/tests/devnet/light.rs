@@ -160,22 +160,53 @@ impl Member<'_> {
         self.verify_balances(&["phone", "till"]);
     }
 
-    fn watch_payment(&self) {
-        let request = get_text(&self.run("phone", "request --standing --id gifts"), "uri");
-        let mut watcher = build_command(self.devnet.root.path(), "wallet --dir phone watch")
-            .stderr(Stdio::piped())
-            .spawn()
-            .unwrap();
+    /// Starts a command of `phone`, and returns the lines of its stderr that contain `text`.
+    fn start_command(
+        &self,
+        arguments: &str,
+        text: &'static str,
+    ) -> (std::process::Child, mpsc::Receiver<String>) {
+        let mut child = build_command(
+            self.devnet.root.path(),
+            &format!("wallet --dir phone {arguments}"),
+        )
+        .stderr(Stdio::piped())
+        .spawn()
+        .unwrap();
         let (lines, (sender, receiver)) = (
-            BufReader::new(watcher.stderr.take().unwrap()).lines(),
+            BufReader::new(child.stderr.take().unwrap()).lines(),
             mpsc::channel(),
         );
         thread::spawn(move || {
             lines
                 .map_while(Result::ok)
-                .filter(|line| line.contains("received"))
+                .filter(|line| line.contains(text))
                 .try_for_each(|line| sender.send(line))
         });
+        (child, receiver)
+    }
+
+    /// A check that falls just after the seal shows the payment first, so this has several attempts.
+    fn wait_until_attested(&self) {
+        let is_attested = |index| {
+            let request = format!("request --amount 2 --id quick-{index}");
+            let (mut waiter, lines) =
+                self.start_command(&format!("{request} --wait 600"), "Request quick-");
+            lines.recv_timeout(WAIT_TIMEOUT).unwrap();
+            self.receive_payment(&get_text(&self.run("phone", &request), "uri"));
+            let line = std::iter::from_fn(|| lines.recv_timeout(WAIT_TIMEOUT).ok())
+                .find(|line| !line.contains(": open"));
+            waiter.kill().unwrap();
+            waiter.wait().unwrap();
+            line.unwrap()
+                .ends_with("attested, received 0.00; 2.00 is not yet settled")
+        };
+        assert!((0..3).any(is_attested));
+    }
+
+    fn watch_payment(&self) {
+        let request = get_text(&self.run("phone", "request --standing --id gifts"), "uri");
+        let (mut watcher, receiver) = self.start_command("watch", "received");
         let results = [(); 2].map(|()| {
             self.receive_payment(&request);
             receiver.recv_timeout(WAIT_TIMEOUT)
@@ -424,11 +455,17 @@ fn light_wallet_is_exact_on_every_device() {
         });
         member.verify_balances(&["phone"]);
         member.pay_from_copies();
+        member.wait_until_attested();
         member.wait_for_invoice_of_view_only_copy();
         member.watch_payment();
         member.serve_invoice_and_payment();
         member.recover_payment_with_wrong_tag();
         member.pay_while_operator_is_paused();
+        crate::operators::replace_operators(&devnet, || {
+            member.pay_shop(&[("phone", "new-operators")]);
+            member.add_to_balance(-(100 + FEE as i64));
+            member.verify_balances(&["phone"]);
+        });
         member.pay_while_chain_is_down("zone-0");
         member.pay_while_chain_is_down("root");
         member.restore_mnemonic();

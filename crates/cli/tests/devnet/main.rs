@@ -9,6 +9,7 @@ mod guides;
 mod lifecycle;
 mod light;
 mod operations;
+mod operators;
 mod payments;
 mod setup;
 mod support;

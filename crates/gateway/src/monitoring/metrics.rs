@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use nix::sys::resource::{UsageWho, getrusage};
+use nix::sys::time::TimeValLike;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
@@ -21,11 +23,22 @@ const PREFIX: &str = "shardnote_gateway";
 
 type Label = [(&'static str, String); 1];
 
+/// The outcome of a standing query without a key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ProbeResult {
+    Unanswered,
+    /// No table had an output.
+    Empty,
+    Correct,
+    Corrupt,
+}
+
 /// The counters that no report contains.
 pub struct Counters {
     server: Arc<ServerCounters>,
     submissions: Family<[(&'static str, &'static str); 1], Counter>,
     invalid_responses: Family<Label, Counter>,
+    probes: Family<[(&'static str, String); 2], Counter>,
 }
 
 impl Counters {
@@ -34,6 +47,7 @@ impl Counters {
             server,
             submissions: Family::default(),
             invalid_responses: Family::default(),
+            probes: Family::default(),
         }
     }
 
@@ -41,6 +55,14 @@ impl Counters {
         self.invalid_responses
             .get_or_create(&build_chain_label(chain))
             .inc();
+    }
+
+    pub fn count_probe(&self, operator: &str, result: ProbeResult) {
+        let labels = [
+            ("operator", operator.into()),
+            ("result", format!("{result:?}").to_lowercase()),
+        ];
+        self.probes.get_or_create(&labels).inc();
     }
 
     pub fn count_submissions(&self, results: &[SubmitResult]) {
@@ -77,6 +99,11 @@ impl Counters {
             "invalid_responses",
             "Node responses that failed verification",
             self.invalid_responses.clone(),
+        );
+        registry.register(
+            "standing_probes",
+            "Probes in which an operator took part",
+            self.probes.clone(),
         );
         let load_counter = |counter: &AtomicU64| counter.load(Ordering::Relaxed);
         for (name, help, value) in [
@@ -135,6 +162,14 @@ impl Counters {
             "Response bytes that wait for their client",
             ConstGauge::new(unsent_bytes),
         );
+        if let Ok(usage) = getrusage(UsageWho::RUSAGE_SELF) {
+            let seconds = (usage.user_time() + usage.system_time()).num_microseconds() as f64 / 1e6;
+            registry.register(
+                "cpu_seconds",
+                "CPU time of the process",
+                ConstCounter::new(seconds),
+            );
+        }
         register_report_gauges(&mut registry, report);
         if let Some(tables) = tables {
             register_table_metrics(&mut registry, tables);
@@ -268,6 +303,11 @@ fn register_table_metrics(registry: &mut Registry, tables: TableMetrics) {
             "table_cache_bytes",
             "Memory of the cached tables",
             tables.cache_bytes,
+        ),
+        (
+            "resident_bytes",
+            "Memory of the whole process",
+            crate::memory::read_resident_bytes(),
         ),
         (
             "unrepaired_table_files",

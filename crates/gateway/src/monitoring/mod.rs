@@ -31,6 +31,7 @@ use tokio::time::Instant;
 
 use self::activity::RecentActivity;
 use self::metrics::Counters;
+pub use self::metrics::ProbeResult;
 use self::node_probe::NodeProbe;
 use self::report::StatusReport;
 use crate::archive::Archive;
@@ -61,6 +62,8 @@ struct ChainMonitor {
 #[derive(Clone, Copy)]
 struct ChainRecord {
     certified_tip: Tip,
+    /// When the archive last got a new block, or else when the gateway started.
+    advance_time: Instant,
     has_conflict: bool,
     submissions: SubmissionWindow,
 }
@@ -88,6 +91,7 @@ impl Monitor {
                     .collect(),
                 record: Mutex::new(ChainRecord {
                     certified_tip: Tip::default(),
+                    advance_time: Instant::now(),
                     has_conflict: false,
                     submissions: SubmissionWindow::new(archive.genesis.timing.epoch_ms),
                 }),
@@ -118,12 +122,19 @@ impl Monitor {
     }
 
     pub fn record_blocks(&self, blocks: &[Block]) {
+        if let Some(block) = blocks.last() {
+            self.lock_record(block.header.chain).advance_time = Instant::now();
+        }
         let mut activity = self.activity.lock().expect("no update panics");
         blocks.iter().for_each(|block| activity.add_block(block));
     }
 
     pub fn record_invalid_response(&self, chain: ChainId) {
         self.counters.count_invalid_response(chain);
+    }
+
+    pub fn record_probe(&self, operator: &str, result: ProbeResult) {
+        self.counters.count_probe(operator, result);
     }
 
     pub fn record_submissions(&self, results: &[SubmitResult]) {
@@ -181,6 +192,7 @@ impl Monitor {
                 height: head.height,
                 timestamp_ms: head.timestamp_ms,
             },
+            idle_ms: record.advance_time.elapsed().as_millis() as u64,
             certified_tip: record.certified_tip,
             has_conflict: record.has_conflict,
             missing_height_count: coverage.missing_height_count,

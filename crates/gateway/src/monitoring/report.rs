@@ -97,7 +97,9 @@ impl StatusReport {
         let compute = move || {
             let has_root_block = archive.get_state(ChainId::Root).height() > 0;
             let status = has_root_block
-                .then(|| read_network_status(&archive).ok())
+                .then(|| {
+                    read_network_status(&archive, archive.get_state(ChainId::Root).height()).ok()
+                })
                 .flatten();
             (
                 status.and_then(|status| LedgerObservation::new(&archive.genesis, &status)),

@@ -54,6 +54,23 @@ impl TransactionIndex {
         }
     }
 
+    /// The history caches only 4 blocks, which the anchors of all open streams would displace.
+    fn read_timestamp_ms(
+        &self,
+        archive: &Archive,
+        chain: ChainId,
+        height: u64,
+    ) -> Result<u64, ApiError> {
+        if height == 0 {
+            return Ok(archive.genesis.timestamp_ms);
+        }
+        if let Some(entry) = self.entries.lock().expect("no lookup panics").get(&height) {
+            return Ok(entry.timestamp_ms);
+        }
+        let block = require_record(archive.get_history(chain).read_block(height))?;
+        Ok(block.header.context.timestamp_ms)
+    }
+
     /// Searches the blocks after `searched_height`. It may block.
     pub fn find_transaction(
         &self,
@@ -68,15 +85,7 @@ impl TransactionIndex {
                 height: searched_height,
             });
         }
-        let anchor_ms = match effects.anchor_height {
-            0 => archive.genesis.timestamp_ms,
-            height => {
-                require_record(archive.get_history(chain).read_block(height))?
-                    .header
-                    .context
-                    .timestamp_ms
-            }
-        };
+        let anchor_ms = self.read_timestamp_ms(archive, chain, effects.anchor_height)?;
         let window_ms = archive.genesis.timing.anchor_window_ms;
         let oldest_ms = tip
             .timestamp_ms

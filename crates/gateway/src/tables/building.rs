@@ -6,14 +6,18 @@ use std::time::Duration;
 
 use shardnote_pir::PayerCiphertext;
 use shardnote_pir::operator::{EpochSource, SealedEpoch, TableError, Tables};
+use shardnote_protocol::block::Body;
 use shardnote_protocol::chain::{ChainId, ShardId};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
 use super::Task;
+use crate::archive::Archive;
 use crate::reads::SegmentReader;
 
+/// The seals of older shard blocks have already arrived.
+const MAX_PREPARED_BLOCK_COUNT: u64 = 4;
 /// After each page, the scrub sleeps for this many times as long as the page took.
 const SCRUB_IDLE_FACTOR: u32 = 20;
 /// The least time between the starts of two passes over all files.
@@ -48,11 +52,34 @@ impl EpochSource for ArchiveSource {
     }
 }
 
-pub async fn extend_tables(
+/// Recovers the lookup keys of each new block of `shard`, while its zone and the root certify it.
+pub async fn prepare_batches(tables: Arc<Tables>, archive: Arc<Archive>, shard: ShardId) -> Task {
+    let chain = ChainId::Shard(shard);
+    let mut next_height = archive.get_state(chain).height() + 1;
+    loop {
+        archive.wait_for_height(chain, next_height).await;
+        let end_height = archive.get_state(chain).height() + 1;
+        let heights =
+            next_height.max(end_height.saturating_sub(MAX_PREPARED_BLOCK_COUNT))..end_height;
+        next_height = end_height;
+        let (tables, history) = (tables.clone(), archive.get_history(chain).clone());
+        let prepare_blocks = move || {
+            for block in heights.filter_map(|height| history.read_block(height)) {
+                if let (Body::Shard(body), Some(_)) = (block.body, block.header.batch_header()) {
+                    tables.prepare_batch(&body.collect_outputs());
+                }
+            }
+        };
+        spawn_blocking(prepare_blocks).await?;
+    }
+}
+
+/// Appends each new epoch, and notifies `new_leaves`. It waits for pages only while it catches up.
+pub async fn append_leaves(
     tables: Arc<Tables>,
     reader: Arc<SegmentReader>,
-    leaf_count: watch::Sender<u64>,
-    epoch: Duration,
+    new_leaves: watch::Sender<()>,
+    mut leaf_count: watch::Receiver<u64>,
 ) -> Task {
     let mut next_epoch = 0;
     loop {
@@ -60,10 +87,27 @@ pub async fn extend_tables(
         next_epoch = tables.resume_epoch().max(next_epoch);
         let epochs = reader.clone().wait_for_epochs(next_epoch).await;
         next_epoch += epochs.len() as u64;
-        let mut epochs: Vec<_> = epochs.into_iter().map(SealedEpoch::from).collect();
+        let (epochs, writer) = (epochs.into_iter().map(SealedEpoch::from), tables.clone());
+        spawn_blocking(move || writer.append_leaves(epochs.collect())).await?;
+        new_leaves.send_replace(());
+        drop(
+            leaf_count
+                .wait_for(|_| tables.pending_page_count() <= 1)
+                .await,
+        );
+    }
+}
+
+pub async fn complete_pages(
+    tables: Arc<Tables>,
+    mut new_leaves: watch::Receiver<()>,
+    leaf_count: watch::Sender<u64>,
+    epoch: Duration,
+) -> Task {
+    while new_leaves.changed().await.is_ok() {
         for attempt_count in 1u64.. {
-            let (tables, epochs) = (tables.clone(), std::mem::take(&mut epochs));
-            let Err(error) = spawn_blocking(move || tables.append_epochs(epochs)).await? else {
+            let tables = tables.clone();
+            let Err(error) = spawn_blocking(move || tables.complete_pages()).await? else {
                 break;
             };
             if attempt_count.is_power_of_two() {
@@ -73,6 +117,7 @@ pub async fn extend_tables(
         }
         leaf_count.send_replace(tables.leaf_count());
     }
+    std::future::pending().await
 }
 
 /// Writes the payer tables and closed tag tables of new pages, repairs the files that a read found

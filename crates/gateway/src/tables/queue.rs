@@ -1,68 +1,173 @@
-//! The workers that pass over the tables, and the bounded queue in front of them.
+//! Lets the queries that wait for the same rows share one pass, so that batches grow with the load.
 
-use std::num::NonZero;
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use shardnote_api::ApiError;
-use shardnote_pir::operator::{Job, MAX_BATCH_JOB_COUNT, TableError, Tables};
-use tokio::sync::{Mutex, mpsc, oneshot};
-use tokio::task::{JoinSet, spawn_blocking};
+use shardnote_api::server::{ByteReservation, ClientQuota, Priority, TaskPermit};
+use shardnote_pir::Scope;
+use shardnote_pir::messages::{ManifestId, Shape};
+use shardnote_pir::operator::{Job, JobSize, TableError, Tables};
+use shardnote_protocol::digest::Digest;
+use tokio::sync::oneshot;
 
-use super::{Task, convert_error};
+use super::convert_error;
 
-/// The jobs that wait for a worker; one more is refused.
-const MAX_QUEUED_JOB_COUNT: usize = 256;
+const MAX_PASS_JOB_COUNT: usize = 512;
+/// A job waits for others to share its pass: one epoch for this many bytes of its span, and at most
+/// one epoch. That is about 5 times the duration of the pass for a sync, and twice for a check.
+const CATCH_UP_BYTES_PER_EPOCH: f64 = 2e9;
+const WAIT_BYTES_PER_EPOCH: f64 = 5e9;
 
-type QueuedJob = (Job, oneshot::Sender<Result<Vec<u8>, TableError>>);
+/// The priority, the rows, and the order of arrival.
+type JobKey = (Priority, Digest, u64);
 
-pub struct JobQueue(mpsc::Sender<QueuedJob>);
+struct WaitingJob {
+    job: Job,
+    working_bytes: usize,
+    answer: oneshot::Sender<Result<Vec<u8>, TableError>>,
+}
+
+pub struct JobQueue {
+    tables: Arc<Tables>,
+    /// A pass takes no further job once it needs this much working memory.
+    max_pass_bytes: usize,
+    epoch: Duration,
+    jobs: Mutex<BTreeMap<JobKey, WaitingJob>>,
+    next_sequence: AtomicU64,
+}
+
+/// A job whose answers have memory. Dropping it cancels the job, unless its pass has started.
+pub struct QueuedJob<'a> {
+    queue: &'a JobQueue,
+    quota: &'a ClientQuota,
+    key: JobKey,
+    delay: Duration,
+    answer: oneshot::Receiver<Result<Vec<u8>, TableError>>,
+    _reservation: ByteReservation,
+}
+
+/// Returns the priority of reading the tables of `id`.
+pub fn get_manifest_priority(id: ManifestId) -> Priority {
+    match (id.scope, id.payer_shard) {
+        (Scope::Window, None) => Priority::Wait,
+        _ => Priority::CatchUp,
+    }
+}
 
 impl JobQueue {
-    pub fn start(tables: &Arc<Tables>, tasks: &mut JoinSet<Task>) -> Self {
-        let (sender, receiver) = mpsc::channel(MAX_QUEUED_JOB_COUNT);
-        let receiver = Arc::new(Mutex::new(receiver));
-        let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
-        // The other half of the cores follows the chains and forwards transactions.
-        for _ in 0..core_count.div_ceil(2) {
-            tasks.spawn(run_worker(tables.clone(), receiver.clone()));
+    pub fn new(tables: Arc<Tables>, max_pass_bytes: usize, epoch: Duration) -> Self {
+        Self {
+            tables,
+            max_pass_bytes,
+            epoch,
+            jobs: Mutex::default(),
+            next_sequence: AtomicU64::new(0),
         }
-        Self(sender)
     }
 
-    pub async fn answer_job(&self, job: Job) -> Result<Vec<u8>, ApiError> {
-        let (reply, answer) = oneshot::channel();
-        self.0
-            .try_send((job, reply))
-            .map_err(|_| ApiError::Overloaded {
-                detail: format!("{MAX_QUEUED_JOB_COUNT} queries are already waiting"),
-            })?;
-        let answer = answer.await.map_err(|_| ApiError::Unreachable {
+    /// Queues `job` in the turn of its client, once that has memory for `answer_count` answers.
+    pub async fn queue_job<'a>(
+        &'a self,
+        quota: &'a ClientQuota,
+        job: Job,
+        answer_count: usize,
+    ) -> Result<QueuedJob<'a>, ApiError> {
+        let priority = match job.shape() {
+            Some(Shape::Batch(_)) => Priority::CatchUp,
+            _ => get_manifest_priority(job.span().manifest),
+        };
+        let (tables, span, shape) = (self.tables.clone(), job.span(), job.shape());
+        let measure = move || tables.measure_job(span, shape).map_err(convert_error);
+        let JobSize {
+            rows_digest,
+            span_bytes,
+            answer_bytes,
+            working_bytes,
+        } = quota.run_read(priority, measure).await?;
+        let reservation = quota
+            .reserve_response(priority, answer_count * answer_bytes)
+            .await?;
+        let (answer_sender, answer) = oneshot::channel();
+        let sequence = self.next_sequence.fetch_add(1, Ordering::Relaxed);
+        let key = (priority, rows_digest, sequence);
+        let job = WaitingJob {
+            job,
+            working_bytes,
+            answer: answer_sender,
+        };
+        self.lock_jobs().insert(key, job);
+        let bytes_per_epoch = match priority {
+            Priority::CatchUp => CATCH_UP_BYTES_PER_EPOCH,
+            _ => WAIT_BYTES_PER_EPOCH,
+        };
+        Ok(QueuedJob {
+            queue: self,
+            quota,
+            key,
+            delay: self
+                .epoch
+                .mul_f64((span_bytes as f64 / bytes_per_epoch).min(1.0)),
+            answer,
+            _reservation: reservation,
+        })
+    }
+
+    /// Answers the job with `key`, unless another pass has taken it, and the oldest jobs of its rows.
+    fn start_pass(&self, key @ (priority, digest, _): JobKey, permit: TaskPermit) {
+        let (mut jobs, mut senders, mut byte_count) = (Vec::new(), Vec::new(), 0);
+        let mut waiting_jobs = self.lock_jobs();
+        let Some(own_job) = waiting_jobs.remove(&key) else {
+            return;
+        };
+        let same_rows = (priority, digest, 0)..=(priority, digest, u64::MAX);
+        let other_jobs = waiting_jobs.extract_if(same_rows, |_, _| true);
+        for waiting in std::iter::once(own_job).chain(other_jobs.map(|(_, job)| job)) {
+            jobs.push(waiting.job);
+            senders.push(waiting.answer);
+            byte_count += waiting.working_bytes;
+            if jobs.len() == MAX_PASS_JOB_COUNT || byte_count >= self.max_pass_bytes {
+                break;
+            }
+        }
+        drop(waiting_jobs);
+        let tables = self.tables.clone();
+        // A task of its own, because the other jobs need the pass even if this one is cancelled.
+        tokio::spawn(permit.run_task(move || {
+            for (sender, answer) in senders.into_iter().zip(tables.answer_jobs(jobs)) {
+                drop(sender.send(answer));
+            }
+        }));
+    }
+
+    fn lock_jobs(&self) -> MutexGuard<'_, BTreeMap<JobKey, WaitingJob>> {
+        self.jobs.lock().expect("no update panics")
+    }
+}
+
+impl QueuedJob<'_> {
+    /// Starts a pass in the turn of the job's client, unless that of another job answers it first.
+    pub async fn wait_for_answer(&mut self) -> Result<Vec<u8>, ApiError> {
+        let start_own_pass = async {
+            tokio::time::sleep(self.delay).await;
+            let permit = self.quota.acquire_task_permit(self.key.0).await;
+            self.queue.start_pass(self.key, permit);
+        };
+        let answer = tokio::select! {
+            answer = &mut self.answer => answer,
+            () = start_own_pass => (&mut self.answer).await,
+        };
+        let answer = answer.map_err(|_| ApiError::Unreachable {
             detail: "the gateway is stopping".into(),
         })?;
         answer.map_err(convert_error)
     }
 }
 
-/// Takes all waiting jobs at once, so that batches grow with the load.
-async fn run_worker(tables: Arc<Tables>, queue: Arc<Mutex<mpsc::Receiver<QueuedJob>>>) -> Task {
-    loop {
-        let mut batch = Vec::new();
-        if queue
-            .lock()
-            .await
-            .recv_many(&mut batch, MAX_BATCH_JOB_COUNT)
-            .await
-            == 0
-        {
-            return std::future::pending().await;
-        }
-        batch.retain(|(_, reply)| !reply.is_closed());
-        let (jobs, replies): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
-        let tables = tables.clone();
-        let answers = spawn_blocking(move || tables.answer_jobs(jobs)).await?;
-        for (reply, answer) in replies.into_iter().zip(answers) {
-            // The client may have cancelled its request.
-            drop(reply.send(answer));
-        }
+impl Drop for QueuedJob<'_> {
+    fn drop(&mut self) {
+        self.queue.lock_jobs().remove(&self.key);
     }
 }

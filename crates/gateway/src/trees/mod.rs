@@ -13,15 +13,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use quick_cache::sync::Cache;
 use shardnote_api::ApiError;
-use shardnote_history::SEGMENT_LIMIT;
+use shardnote_history::{SEGMENT_LIMIT, SearchStart, find_first_height};
 use shardnote_protocol::chain::ChainId;
 use shardnote_protocol::field::FieldElement;
 use shardnote_protocol::header::Header;
 use shardnote_protocol::poseidon::Domain;
 use shardnote_protocol::settlement::{Decision, Leaf};
 use shardnote_protocol::spend_context::LeafPath;
-use shardnote_protocol::tree::{ARITY, Frontier, Group, GroupId, LEDGER_TREE_DEPTH};
+use shardnote_protocol::tree::{ARITY, Frontier, Group, GroupId, LEDGER_TREE_DEPTH, TreeEdge};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
@@ -33,6 +34,7 @@ use crate::archive::Archive;
 const MAX_REBUILT_GROUP_COUNT: usize = 4096;
 /// The number of leaves whose groups one step of [`maintain_trees`] checks.
 const CHECKED_LEAF_COUNT: u64 = 1 << 14;
+const CACHED_EDGE_COUNT: usize = 2048;
 /// The pause between two passes over a whole file.
 const SCRUB_INTERVAL: Duration = Duration::from_secs(7 * 24 * 3600);
 
@@ -40,6 +42,8 @@ const SCRUB_INTERVAL: Duration = Duration::from_secs(7 * 24 * 3600);
 pub struct Trees {
     archive: Arc<Archive>,
     files: BTreeMap<ChainId, GroupFile>,
+    /// By tree and leaf count. All paths under one checkpoint share their 16 hashes.
+    edges: Cache<(ChainId, u64), Arc<TreeEdge>>,
 }
 
 /// Reads one tree. Its methods may block.
@@ -62,7 +66,11 @@ impl Trees {
             .map(|chain| Ok((chain, GroupFile::open(&path, *archive.genesis.id(), chain)?)))
             .collect::<Result<_, _>>()
             .map_err(|source| GatewayError::File { path, source })?;
-        Ok(Self { archive, files })
+        Ok(Self {
+            archive,
+            files,
+            edges: Cache::new(CACHED_EDGE_COUNT),
+        })
     }
 
     /// `chain` is the root or a followed shard.
@@ -124,7 +132,10 @@ impl TreeReader<'_> {
         } else {
             Some(frontier.levels()[0][child_index])
         };
-        let path = frontier.compute_path(position, |id| self.read_group(id));
+        let key = (self.chain, frontier.leaf_count());
+        let compute_edge = || Ok::<_, Infallible>(Arc::new(frontier.compute_edge()));
+        let Ok(edge) = self.trees.edges.get_or_insert_with(&key, compute_edge);
+        let path = edge.compute_path(position, |id| self.read_group(id));
         let (leaf_hash, path) = leaf_hash.zip(path).ok_or_else(|| self.build_error())?;
         Ok(Some(LeafPath { leaf_hash, path }))
     }
@@ -169,7 +180,7 @@ impl TreeReader<'_> {
                 let header = history.read_block(height).map(|block| block.header);
                 Ok::<_, Infallible>(header.is_some_and(|header| count_leaves(&header) > position))
             };
-            let Ok(height) = find_first_height(heights, has_leaf);
+            let Ok(height) = find_first_height(heights, SearchStart::Newest, has_leaf);
             let blocks = history.read_segment(height, SEGMENT_LIMIT)?.blocks;
             self.leaves.clear();
             for block in &blocks {
@@ -192,28 +203,6 @@ fn count_leaves(header: &Header) -> u64 {
         Some((_, summary)) => summary.batch_count,
         None => header.seal().map_or(0, |seal| seal.leaf_count),
     }
-}
-
-/// Returns the first of `heights` from which `is_reached` holds, or their end. The search starts
-/// at the end, so a recent height takes few reads.
-pub fn find_first_height<E>(
-    mut heights: Range<u64>,
-    mut is_reached: impl FnMut(u64) -> Result<bool, E>,
-) -> Result<u64, E> {
-    let mut step = 1u64;
-    while !heights.is_empty() {
-        let height = heights
-            .end
-            .saturating_sub(step)
-            .max(heights.start.midpoint(heights.end));
-        if is_reached(height)? {
-            heights.end = height;
-        } else {
-            heights.start = height + 1;
-        }
-        step = step.saturating_mul(2);
-    }
-    Ok(heights.end)
 }
 
 /// Checks every file from its start and extends it as the archive grows, and repeats that weekly.

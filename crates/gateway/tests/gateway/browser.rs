@@ -194,6 +194,9 @@ async fn a_browser_queries_submits_and_streams() {
     operators
         .assert_finds(&client, DEFAULT_PEERS, &[3, 40])
         .await;
+    let waiter = operators.start_waiter(&client, DEFAULT_PEERS, 1).await;
+    operators.network.run_epochs(1);
+    assert_eq!(waiter.wait_for_output().await, Ok(()));
 
     let network = &mut operators.network;
     let payment = network.generate_payment(SHARD);

@@ -75,6 +75,25 @@ async fn leaves_a_source_that_delivers_old_blocks_steadily() {
     );
 }
 
+/// Each stream brings 10 blocks per second, and `read_count` omits striped ones.
+#[tokio::test]
+async fn stripes_late_and_large_blocks_over_several_connections() {
+    let mut network = MockNetwork::start_with(2, 1, |parameters| {
+        parameters.timing = Timing::from_epoch_ms(2_000);
+        parameters.timestamp_ms -= 3_600_000;
+    });
+    network.set_chain_behavior(SHARD_CHAIN, Behavior::Slow);
+    (0..60).for_each(|_| network.save_payments(SHARD, 16));
+    network.publish_blocks();
+    let gateway = network.start_gateway().await;
+    network.assert_follows(&gateway, SHARD_CHAIN).await;
+    let nodes = network.nodes[&SHARD_CHAIN].iter();
+    let read_count: u64 = nodes
+        .map(|node| node.read_count.load(Ordering::Relaxed))
+        .sum();
+    assert!(read_count < 60, "read_count={read_count}");
+}
+
 /// Rules CERT-2 and BLOCK-1.
 #[tokio::test]
 async fn archives_no_forged_block() {

@@ -105,6 +105,7 @@ impl MockNetwork {
         }
         let directory = tempfile::tempdir().unwrap();
         let network = Network {
+            operator_approval: Default::default(),
             format_version: NETWORK_FILE_VERSION,
             operators: Vec::new(),
             key_changes: Vec::new(),

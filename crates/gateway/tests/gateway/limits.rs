@@ -117,6 +117,21 @@ async fn counts_open_streams_and_connections() {
 }
 
 #[tokio::test]
+async fn a_connection_keeps_4_requests_when_all_others_are_taken() {
+    let network = MockNetwork::start();
+    let gateway = start_limited_gateway(&network, |limits| limits.max_requests = 3).await;
+    let mut streams = Vec::new();
+    for stream_count in [7, 4] {
+        let client =
+            network.create_client(&format!("http://{}", gateway.address), &Default::default());
+        for _ in 0..stream_count {
+            streams.push(client.stream_blocks(SHARD_CHAIN, 1).await.unwrap());
+        }
+        assert_overloaded(client.list_chain_tips().await, " max_requests=3");
+    }
+}
+
+#[tokio::test]
 async fn trusts_only_the_address_that_the_proxy_appended() {
     let network = MockNetwork::start();
     let gateway = network

@@ -19,15 +19,15 @@ use tokio::time::{Instant, sleep_until};
 use crate::harness::*;
 use crate::mock_node::{Behavior, reserve_port};
 
-const STEP: Duration = Duration::from_millis(100);
-const STEP_COUNT: usize = 200;
+pub const STEP: Duration = Duration::from_millis(100);
+pub const STEP_COUNT: usize = 200;
 const PAYMENTS_PER_BLOCK: usize = 32;
 
 const CONFIG_VARIABLE: &str = "SHARDNOTE_TEST_GATEWAY_CONFIG";
 
 /// A gateway in a process of its own, so that its memory and CPU time can be told apart.
-struct GatewayProcess {
-    url: String,
+pub struct GatewayProcess {
+    pub url: String,
     client: GatewayClient,
     child: Child,
 }
@@ -42,10 +42,31 @@ fn run_gateway_process() {
 
 impl GatewayProcess {
     async fn start(network: &MockNetwork, name: &str, limits: Limits) -> Self {
+        Self::start_with(network, |config| {
+            config.data_directory.set_file_name(name);
+            config.limits = limits;
+            // An operator also builds the tables.
+            crate::operators::register_operator(config);
+        })
+        .await
+    }
+
+    pub async fn start_with(
+        network: &MockNetwork,
+        customize: impl FnOnce(&mut shardnote_gateway::GatewayConfig),
+    ) -> Self {
         let mut config = network.build_config();
-        config.data_directory.set_file_name(name);
         config.listen_address = reserve_port().local_addr().unwrap();
-        config.limits = limits;
+        customize(&mut config);
+        // This waits until an earlier process has released the data directory.
+        drop(open_gateway(config.clone()).await.unwrap());
+        Self::from_config(network, config).await
+    }
+
+    pub async fn from_config(
+        network: &MockNetwork,
+        config: shardnote_gateway::GatewayConfig,
+    ) -> Self {
         let child = Command::new(std::env::current_exe().unwrap())
             .args(["run_gateway_process", "--ignored"])
             .env(CONFIG_VARIABLE, toml::to_string(&config).unwrap())
@@ -59,24 +80,27 @@ impl GatewayProcess {
         Self { url, client, child }
     }
 
-    fn describe_usage(&self) -> String {
-        let read_file = |name| {
-            std::fs::read_to_string(format!("/proc/{}/{name}", self.child.id().unwrap())).unwrap()
-        };
-        let (stat, status) = (read_file("stat"), read_file("status"));
-        let ticks: f64 = stat
-            .split(' ')
-            .skip(13)
-            .take(2)
-            .map(|field| field.parse::<f64>().unwrap())
-            .sum();
+    fn read_process_file(&self, name: &str) -> String {
+        std::fs::read_to_string(format!("/proc/{}/{name}", self.child.id().unwrap())).unwrap()
+    }
+
+    pub fn read_cpu_seconds(&self) -> f64 {
+        let stat = self.read_process_file("stat");
+        let ticks = stat.split(' ').skip(13).take(2);
+        ticks
+            .map(|field| field.parse::<f64>().unwrap() / 100.0)
+            .sum()
+    }
+
+    pub fn describe_usage(&self) -> String {
+        let status = self.read_process_file("status");
         let peak_memory = status
             .lines()
             .find_map(|line| line.strip_prefix("VmHWM:"))
             .unwrap();
         format!(
             "cpu_seconds={:.1} peak_memory={}",
-            ticks / 100.0,
+            self.read_cpu_seconds(),
             peak_memory.trim()
         )
     }
@@ -97,7 +121,7 @@ async fn record_arrivals(
     arrivals
 }
 
-fn print_delays(label: &str, mut delays: Vec<Duration>) {
+pub fn print_delays(label: &str, mut delays: Vec<Duration>) {
     delays.sort();
     let get_percentile = |percent: usize| delays[(delays.len() - 1) * percent / 100];
     println!(
@@ -108,9 +132,8 @@ fn print_delays(label: &str, mut delays: Vec<Duration>) {
     );
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 8)]
-#[ignore = "a measurement that needs 4 GB of memory and 4,000 file descriptors"]
-async fn measure_ingest_rate() {
+/// Returns a network whose nodes have no block yet, and the height of every chain after each step.
+pub fn generate_peak_ledger() -> (MockNetwork, Vec<BTreeMap<ChainId, u64>>) {
     let mut network = MockNetwork::start_with(64, 8, |parameters| {
         parameters.timing = Timing::from_epoch_ms(1000);
         parameters.timestamp_ms += 3_600_000;
@@ -122,6 +145,8 @@ async fn measure_ingest_rate() {
             .genesis
             .list_shards()
             .for_each(|shard| network.save_payments(shard, PAYMENTS_PER_BLOCK));
+        // `advance_epoch` adds a whole epoch.
+        network.ledger.now_ms -= 1000 - STEP.as_millis() as u64;
         network.ledger.advance_epoch(&[]);
         steps.push(
             network
@@ -131,6 +156,13 @@ async fn measure_ingest_rate() {
                 .collect(),
         );
     }
+    (network, steps)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 8)]
+#[ignore = "a measurement that needs 4 GB of memory and 4,000 file descriptors"]
+async fn measure_ingest_rate() {
+    let (mut network, steps) = generate_peak_ledger();
     let last_heights = steps[STEP_COUNT - 1].clone();
     let transfer_count = (STEP_COUNT * 64 * PAYMENTS_PER_BLOCK) as f64;
     let gateway = GatewayProcess::start(&network, "live", Limits::for_bulk_clients()).await;

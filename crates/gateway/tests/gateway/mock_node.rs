@@ -50,6 +50,10 @@ pub enum Behavior {
     AlteredBody,
     /// Sends no frame, and streams nothing from height 1.
     WithoutHistory,
+    /// Shows its head, and sends no block.
+    OnlyHead,
+    /// Shows no head.
+    WithoutHead,
     /// Sends each segment after 150 ms.
     Distant,
 }
@@ -208,9 +212,10 @@ impl NodeHandler for MockNode {
         let behavior = self.wait_while_silent().await;
         let get_result = |index| match behavior {
             Behavior::Refusing(code) => Err(SubmitError::new(code, "mock refusal")),
-            Behavior::BudgetExhausted if !origin.is_screened => {
-                Err(SubmitError::from_exhausted_budget())
-            }
+            Behavior::BudgetExhausted if !origin.is_screened => Err(SubmitError::from_limit(
+                SubmitError::BUDGET_LIMIT_NAME,
+                "mock limit",
+            )),
             Behavior::Limited(limit) if index >= limit => {
                 Err(SubmitError::new(SubmitErrorCode::Overloaded, "mock limit"))
             }
@@ -236,6 +241,7 @@ impl NodeHandler for MockNode {
             view: height,
             leader_index: 0,
             mode: NodeMode::Voting,
+            key_change_count: 0,
         }
     }
 
@@ -261,7 +267,10 @@ impl NodeHandler for MockNode {
             limit.max_count = 1;
         }
         let segment = self.blocks.history.read_segment(start_height, limit);
-        let has_block = start_height > 1 || *self.behavior.borrow() != Behavior::WithoutHistory;
+        let has_block = match *self.behavior.borrow() {
+            Behavior::WithoutHistory => start_height > 1,
+            behavior => behavior != Behavior::OnlyHead,
+        };
         let mut segment = segment.filter(|_| has_block).ok_or(ApiError::NotFound {
             detail: "the mock node lacks the block".into(),
         })?;
@@ -270,7 +279,7 @@ impl NodeHandler for MockNode {
     }
 
     fn read_frame(&self, heights: Range<u64>) -> Vec<Segment<Block>> {
-        if *self.behavior.borrow() == Behavior::WithoutHistory {
+        if let Behavior::WithoutHistory | Behavior::OnlyHead = *self.behavior.borrow() {
             return Vec::new();
         }
         let mut segments = self.blocks.history.read_frame(heights);
@@ -283,7 +292,7 @@ impl NodeHandler for MockNode {
     fn get_head(&self) -> Option<ChainHead> {
         let mut head = self.blocks.head.borrow().clone()?;
         match *self.behavior.borrow() {
-            Behavior::Silent | Behavior::Slow => return None,
+            Behavior::Silent | Behavior::Slow | Behavior::WithoutHead => return None,
             Behavior::ShortCertificate => drop(head.proof.certificate.signatures.pop()),
             Behavior::AlteredBody => head.frontier = Default::default(),
             _ => {}

@@ -144,15 +144,23 @@ async fn a_replaced_history_is_reported_and_leaves_the_archive_unchanged() {
         network
     };
     // The new chain is shorter than the archive, longer, or so long that the gateway takes a checkpoint.
-    for block_count in [2, 5, 300] {
+    // In the last row, no node serves an old block when the gateway sees that checkpoint.
+    for (block_count, has_history) in [(2, true), (5, true), (300, true), (300, false)] {
         let old_network = start_network(3, 1);
         let gateway = old_network.start_gateway().await;
         old_network.assert_follows(&gateway, SHARD_CHAIN).await;
         drop(gateway);
-        let new_network = start_network(block_count, 2);
+        let mut new_network = start_network(block_count, 2);
+        if !has_history {
+            new_network.set_chain_behavior(SHARD_CHAIN, Behavior::OnlyHead);
+        }
         let data_directory = old_network.build_config().data_directory;
         let gateway =
             (new_network.start_gateway_with(|config| config.data_directory = data_directory)).await;
+        if !has_history {
+            tokio::time::sleep(std::time::Duration::from_millis(3 * EPOCH_MS)).await;
+            new_network.set_chain_behavior(SHARD_CHAIN, Behavior::Correct);
+        }
         wait_until(async || {
             let (code, text) = gateway.get_page("/ready").await;
             (code == 503 && text.contains("archive_conflict")).then_some(())

@@ -38,7 +38,7 @@ pub struct OperatorNetwork {
     _proxies: JoinSet<()>,
 }
 
-fn derive_operator_key(index: usize) -> OperatorKey {
+pub fn derive_operator_key(index: usize) -> OperatorKey {
     OperatorKey::from_seed(&[index as u8; 32])
 }
 
@@ -144,16 +144,20 @@ impl OperatorNetwork {
         )
     }
 
+    pub fn select_peers(&self, peer_indexes: [usize; 3]) -> Operators {
+        Operators {
+            network_id: *self.network.genesis.id(),
+            peer_keys: peer_indexes.map(|index| derive_operator_key(index).encryption_key().0),
+        }
+    }
+
     pub async fn run_exchange<E: Exchange>(
         &self,
         client: &GatewayClient,
         peer_indexes: [usize; 3],
         mut exchange: E,
     ) -> Result<E::Output, ReadError> {
-        let operators = Operators {
-            network_id: *self.network.genesis.id(),
-            peer_keys: peer_indexes.map(|index| derive_operator_key(index).encryption_key().0),
-        };
+        let operators = self.select_peers(peer_indexes);
         while let Some(call) = exchange
             .create_call(&operators, &mut rand::rng())
             .map_err(ReadError::Query)?

@@ -4,17 +4,20 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
 use futures::StreamExt;
-use shardnote_api::{ApiError, ClientOptions, Credentials, NodeClient, ServerId};
+use shardnote_api::{ApiError, ClientOptions, Credentials, ListMessage, NodeClient, ServerId};
 use shardnote_gateway::{GatewayConfig, GatewayError};
+use shardnote_protocol::chain::ChainId;
 use shardnote_protocol::network::Network;
-use shardnote_protocol::operator::OperatorKey;
+use shardnote_protocol::operator::{Operator, OperatorKey};
+use shardnote_protocol::operator_list::{ListApproval, OperatorList};
+use shardnote_protocol::signature::SigningKey;
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 
 use crate::harness::*;
 use crate::mock_node::{Behavior, KNOWN_OPERATOR_SEED, create_known_operator};
 
-fn build_options(seed: [u8; 32], server: ServerId) -> ClientOptions {
+pub fn build_options(seed: [u8; 32], server: ServerId) -> ClientOptions {
     let key = OperatorKey::from_seed(&seed);
     ClientOptions {
         credentials: Some(Credentials { key, server }),
@@ -29,7 +32,7 @@ fn write_key_file(config: &mut GatewayConfig) {
     config.key_file = Some(path);
 }
 
-fn register_operator(config: &mut GatewayConfig) {
+pub fn register_operator(config: &mut GatewayConfig) {
     write_key_file(config);
     let mut network =
         Network::from_toml(&fs::read_to_string(&config.network_file).unwrap()).unwrap();
@@ -87,6 +90,86 @@ async fn a_gateway_submits_as_its_operator_and_refuses_an_unlisted_key() {
     let submissions = &network.nodes[&SHARD_CHAIN][1].submissions;
     let (origin, _) = wait_until(async || submissions.lock().unwrap().pop()).await;
     assert_eq!(origin.operator_index, Some(0));
+}
+
+/// Rules LIST-1 and LIST-2.
+#[tokio::test]
+async fn adopts_only_a_newer_list_with_7_approvals_and_keeps_it_after_a_restart() {
+    let network = MockNetwork::start();
+    let start_gateway = || {
+        network.start_gateway_with(|config| {
+            register_operator(config);
+            config.limits.client_requests_per_second = 1;
+        })
+    };
+    let (committees, keys) = (&network.ledger.committees, &network.ledger.network);
+    let guest = OperatorKey::from_seed(&[1; 32])
+        .to_operator("guest", vec![network.nodes[&ZONE_CHAIN][0].url()]);
+    let host = Operator {
+        urls: vec![network.nodes[&ZONE_CHAIN][1].url()],
+        ..create_known_operator()
+    };
+    let sign_list = |sequence, operators: &[&Operator]| {
+        let mut list = OperatorList {
+            approval: ListApproval {
+                sequence,
+                signatures: Vec::new(),
+            },
+            operators: operators.iter().copied().cloned().collect(),
+        };
+        for index in 0..7 {
+            list.add_approval(
+                committees,
+                &SigningKey::from_seed(&keys.node_seeds[&ChainId::Root][index]),
+            )
+            .unwrap();
+        }
+        list
+    };
+    let send_list = async |gateway: &RunningGateway, list: &OperatorList| {
+        let message = ListMessage {
+            sequence: 0,
+            list: Some(list.clone()),
+        };
+        let exchange = async || match message.exchange_with(gateway.client.transport()).await {
+            Err(ApiError::Overloaded { .. }) => None,
+            result => Some(result.map(|reply| reply.list)),
+        };
+        wait_until(exchange).await
+    };
+    let gateway = start_gateway().await;
+    let (first_list, second_list) = (sign_list(1, &[&host, &guest]), sign_list(2, &[&host]));
+    let edits: [fn(&mut OperatorList); 4] = [
+        |list| list.approval.signatures.truncate(6),
+        |list| list.approval.signatures[6] = list.approval.signatures[0],
+        |list| list.approval.sequence += 1,
+        |list| list.operators[1].urls.clear(),
+    ];
+    for edit in edits {
+        let mut list = first_list.clone();
+        edit(&mut list);
+        let error = send_list(&gateway, &list).await.unwrap_err();
+        assert!(error.to_string().contains("LIST-1"), "{error}");
+    }
+    assert_eq!(
+        send_list(&gateway, &first_list).await,
+        Ok(Some(first_list.clone()))
+    );
+    let options = build_options([1; 32], ServerId::Gateway(host.public_key));
+    let guest_client = network.create_client(&format!("http://{}", gateway.address), &options);
+    let send_burst =
+        || futures::future::try_join_all((0..200).map(|_| guest_client.list_chain_tips()));
+    send_burst().await.unwrap();
+    send_list(&gateway, &second_list).await.unwrap();
+    assert!(matches!(
+        send_burst().await,
+        Err(ApiError::Overloaded { .. })
+    ));
+    drop(gateway);
+    assert_eq!(
+        send_list(&start_gateway().await, &first_list).await,
+        Ok(Some(second_list))
+    );
 }
 
 #[tokio::test]

@@ -1,12 +1,14 @@
 //! Old blocks (rules PRUNE-1 and PRUNE-2).
 
 use std::num::NonZeroU32;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use shardnote_protocol::block::Block;
 use shardnote_protocol::chain::ChainId;
 use shardnote_protocol::committee_tracker::CommitteeTracker;
 use shardnote_protocol::compact::CompactEpoch;
+use shardnote_protocol::header::Summary;
 use shardnote_protocol::pruning::PRUNING_AGE_EPOCHS;
 
 use crate::harness::*;
@@ -89,7 +91,15 @@ async fn read_epochs(network: &MockNetwork, gateway: &RunningGateway) -> Vec<Com
 
 #[tokio::test]
 async fn serves_the_same_epochs_from_pruned_blocks() {
-    let network = create_network(PRUNING_AGE_MS);
+    let mut network = create_network(PRUNING_AGE_MS);
+    // The zone's head claims that its shard has minted for two days, which the test cannot wait for.
+    network.ledger.advance_epoch(&[]);
+    let blocks = &mut network.ledger.chains.get_mut(&ZONE_CHAIN).unwrap().blocks;
+    let Summary::Zone(summary) = &mut blocks.last_mut().unwrap().header.summary else {
+        unreachable!("it is a zone block")
+    };
+    summary.shards[0].minted_active_time_ms += PRUNING_AGE_MS;
+    network.publish_blocks();
     let expected_epochs = read_epochs(&network, &network.start_gateway().await).await;
     prune_nodes(&network, &ALL_CHAINS);
     let gateway = network.start_gateway_with(|config| config.data_directory.set_file_name("new"));
@@ -164,4 +174,21 @@ async fn archives_no_pruned_block_near_the_end_of_the_retention_period() {
 #[tokio::test]
 async fn archives_no_pruned_block_of_any_age_with_keep_whole_blocks() {
     assert_refuses_pruned_blocks(PRUNING_AGE_MS, true).await;
+}
+
+/// The blocks are old by the gateway's clock, but no certified tip confirms that.
+#[tokio::test]
+async fn follows_no_pruned_block_by_its_clock_alone() {
+    let mut network = create_network(PRUNING_AGE_MS);
+    prune_nodes(&network, &ALL_CHAINS);
+    network.set_chain_behavior(ZONE_CHAIN, Behavior::WithoutHead);
+    let gateway = network.start_gateway().await;
+    wait_until(async || {
+        assert_eq!(gateway.client.list_chain_tips().await.unwrap()[1].height, 0);
+        let mut nodes = network.nodes[&ZONE_CHAIN].iter();
+        (nodes.all(|node| node.read_count.load(Ordering::Relaxed) > 0)).then_some(())
+    })
+    .await;
+    let metric = "invalid_responses_total{chain=\"zone-0\"}";
+    assert_eq!(gateway.get_metric(metric).await.unwrap_or(0.0), 0.0);
 }

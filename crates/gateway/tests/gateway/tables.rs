@@ -2,9 +2,10 @@
 
 use std::fs;
 
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use shardnote_api::{ApiError, ClientOptions, Limits};
-use shardnote_pir::{Capacity, Geometry, QueryError};
+use shardnote_pir::{Capacity, Geometry, ManifestExchange, QueryError, Scope};
 
 use crate::harness::*;
 use crate::operator_network::{DEFAULT_PEERS, OperatorNetwork, ReadError, wait_for_metric};
@@ -129,6 +130,87 @@ async fn reaches_a_peer_at_its_second_url() {
     operators
         .assert_finds(&operators.entry_gateway().client, DEFAULT_PEERS, &[7])
         .await;
+}
+
+#[tokio::test]
+async fn spreads_calls_over_the_machines_of_a_peer_and_avoids_a_silent_one() {
+    let mut operators = OperatorNetwork::start().await;
+    let machine = operators.network.start_gateway_with(|config| {
+        config.key_file = Some(operators.get_data_directory(1).with_extension("key"));
+        config.data_directory = operators.get_data_directory(4);
+    });
+    operators.gateways[4] = Some(machine.await);
+    operators.wait_for_tables().await;
+    let client = &operators.entry_gateway().client;
+    // The second machine's proxy is still silent, and one of the first two calls goes to it.
+    operators.assert_finds(client, DEFAULT_PEERS, &[7]).await;
+
+    let machines = [1, 4].map(|index| operators.gateways[index].as_ref().unwrap());
+    operators.proxy_targets[4].send_replace(Some(machines[1].address));
+    let count_requests =
+        || join_all(machines.map(|machine| machine.get_metric("admitted_requests_total")));
+    wait_until(async || {
+        let old_counts = count_requests().await;
+        for _ in 0..20 {
+            let exchange =
+                operators.run_exchange(client, DEFAULT_PEERS, operators.request_manifest());
+            exchange.await.unwrap();
+        }
+        let mut counts = count_requests().await.into_iter().zip(old_counts);
+        counts
+            .all(|(count, old_count)| count.unwrap() - old_count.unwrap() >= 10.0)
+            .then_some(())
+    })
+    .await;
+}
+
+/// Each wallet has a connection of its own with an open stream, checks the window, and pays.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn default_limits_serve_1000_wallets_at_one_address() {
+    let mut operators = OperatorNetwork::start().await;
+    let payments = operators.network.generate_payments(SHARD, 1000);
+    let url = format!("http://{}", operators.entry_gateway().address);
+    let next_height = operators.network.get_height(SHARD_CHAIN) + 1;
+    let start_wallet = async |payment| {
+        let client = operators
+            .network
+            .create_client(&url, &ClientOptions::default());
+        let headers = client
+            .stream_headers(SHARD_CHAIN, next_height)
+            .await
+            .unwrap();
+        let exchange = ManifestExchange::new(Scope::Window, SHARD, operators.frontier());
+        let manifest = operators
+            .run_exchange(&client, DEFAULT_PEERS, exchange)
+            .await
+            .unwrap();
+        let exchange = manifest.fetch_note_rows(&[0], Capacity::Plain(2));
+        operators
+            .run_exchange(&client, DEFAULT_PEERS, exchange)
+            .await
+            .unwrap();
+        assert_eq!(
+            client.submit_transactions(&[payment]).await,
+            Ok(vec![Ok(())])
+        );
+        headers
+    };
+    let wallets = stream::iter(payments)
+        .map(start_wallet)
+        .buffer_unordered(32);
+    let streams: Vec<_> = wallets.collect().await;
+    operators.network.run_epochs(1);
+    for mut headers in streams {
+        let segment = tokio::time::timeout(TIMEOUT, headers.next()).await.unwrap();
+        assert!(matches!(segment, Some(Ok(_))));
+    }
+    for name in ["refused_requests_total", "refused_connections_total"] {
+        assert_eq!(
+            operators.entry_gateway().get_metric(name).await,
+            Some(0.0),
+            "{name}"
+        );
+    }
 }
 
 #[tokio::test]

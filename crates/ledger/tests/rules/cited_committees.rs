@@ -4,7 +4,6 @@ use shardnote_ledger::{ChainState, LedgerError, execute_block, execute_pruned_bl
 use shardnote_protocol::{
     block::{Body, ShardReport},
     certificate::HeaderProof,
-    committee_tracker::TRANSITION_BLOCK_COUNT,
     encoding::{decode, encode},
     header::BlockVersion,
     pruning::PrunedBody,
@@ -18,6 +17,7 @@ fn certify_height(signers: &TestNetwork, height: u64) -> HeaderProof {
         .block
         .header;
     (header.height, header.context.view) = (height, height);
+    header.version = BlockVersion::V2;
     signers.certify_header(&header)
 }
 
@@ -62,9 +62,8 @@ fn holds_each_change_in_one_block_and_later_blocks_do_not_grow() {
     assert_eq!(sizes, [sizes[0]; 3]);
 }
 
-/// Rule SEAT-5.
 #[test]
-fn accepts_only_the_last_three_replaced_keys_and_only_during_their_transition() {
+fn accepts_only_the_last_three_replaced_keys() {
     let mut ledger = create_ledger();
     let mut signers = Vec::new();
     for _ in 0..4 {
@@ -72,23 +71,14 @@ fn accepts_only_the_last_three_replaced_keys_and_only_during_their_transition() 
         ledger.replace_keys(SHARD_CHAIN, 1);
     }
     report_height(&mut ledger, 50).unwrap();
-    let last_height = 50 + TRANSITION_BLOCK_COUNT;
     let mut report = |change_count: usize, height| {
         report_proofs(
             &mut ledger,
             &[certify_height(&signers[change_count], height)],
         )
     };
-    assert_breaks_rule(report(0, 51), "SEAT-5");
-    report(1, last_height).unwrap();
-    assert_breaks_rule(report(3, last_height + 1), "SEAT-5");
-
-    // Seat 3 does not sign, so the certificate names the third change.
-    let mut proof = certify_height(&ledger.network, last_height + 1);
-    proof.certificate = ledger
-        .network
-        .sign_header(&proof.header, [0, 1, 2, 4, 5, 6, 7]);
-    report_proofs(&mut ledger, &[proof]).unwrap();
+    assert_breaks_rule(report(0, 51), "SEAT-6");
+    report(1, 51).unwrap();
 }
 
 /// A faulty sender must not make the blocks between a report and its certificate invalid.
@@ -108,26 +98,31 @@ fn records_no_change_from_the_certificate_of_a_descendant() {
 }
 
 #[test]
-fn converts_a_certificate_of_format_1_only_in_a_block_of_version_2() {
+fn accepts_a_certificate_of_format_1_until_a_change_is_recorded() {
     let mut ledger = create_ledger();
     ledger.replace_keys(SHARD_CHAIN, 2);
     ledger.block_version = BlockVersion::V1;
     assert_breaks_rule(report_height(&mut ledger, 10), "SEAT-1");
-    for (height, version, expected_count) in [
-        (10, BlockVersion::V1, 2),
-        (11, BlockVersion::V2, 2),
-        (12, BlockVersion::V2, 0),
+    let report_format_1 = |ledger: &mut TestLedger, height| {
+        let mut header = certify_height(&ledger.network, height).header;
+        header.version = BlockVersion::V1;
+        report_proofs(ledger, &[ledger.network.certify_in_format_1(&header)])
+    };
+    for (height, version) in [
+        (10, BlockVersion::V1),
+        (11, BlockVersion::V2),
+        (12, BlockVersion::V2),
     ] {
-        let mut proof = certify_height(&ledger.network, height);
-        proof.certificate.last_change = None;
-        proof.certificate.key_changes = ledger.network.key_changes.clone();
         ledger.block_version = version;
-        report_proofs(&mut ledger, &[proof]).unwrap();
-        let block = ledger.chains[&ZONE_CHAIN].blocks.last().unwrap();
-        let certificate = &block.body.list_cited_proofs()[0].certificate;
-        assert_eq!(certificate.key_changes.len(), expected_count);
-        assert_eq!(block.header.records_key_change(), height == 11);
+        report_format_1(&mut ledger, height).unwrap();
+        assert_eq!(
+            ledger.chains[&ZONE_CHAIN].state.header.cited_committees,
+            None
+        );
     }
+    report_height(&mut ledger, 13).unwrap();
+    assert!(ledger.chains[&ZONE_CHAIN].state.header.records_key_change());
+    assert_breaks_rule(report_format_1(&mut ledger, 14), "SEAT-1");
 }
 
 /// Rules SEAT-1 and BLOCK-3.
@@ -139,13 +134,17 @@ fn rejects_attached_changes_that_are_unapproved_unneeded_or_too_many() {
         certify_height(&ledger.network, 100),
         ledger.network.key_changes.clone(),
     );
-    let [mut unapproved, mut surplus] = [proof.clone(), proof.clone()];
-    unapproved.certificate.key_changes = changes[..7].to_vec();
+    let [mut unapproved, mut surplus, mut unsigned] = [(); 3].map(|()| proof.clone());
+    unapproved.certificate.key_changes = changes;
     unapproved.certificate.key_changes[6].approvals.pop();
-    // Seat 7 has not signed.
-    surplus.certificate.key_changes = changes;
-    let mut unsigned = surplus.clone();
-    unsigned.certificate.last_change = ledger.committees.get_last_change(SHARD_CHAIN);
+    let mut other = ledger.network.clone();
+    other.replace_key(SHARD_CHAIN, 8, [1; 32], 9);
+    surplus.certificate.key_changes = other.key_changes;
+    // The votes name another change of seat 7, which has not signed.
+    let mut other = create_ledger();
+    other.replace_keys(SHARD_CHAIN, 7);
+    other.network.replace_key(SHARD_CHAIN, 7, [1; 32], 8);
+    unsigned.certificate.key_changes = other.network.key_changes;
     for proof in [unapproved, surplus, unsigned] {
         assert_breaks_rule(report_proofs(&mut ledger, &[proof]), "SEAT-1");
     }
@@ -192,4 +191,50 @@ fn keeps_the_block_that_records_a_change_and_prunes_the_next() {
     let header = &ledger.chains[&ZONE_CHAIN].blocks[2].header;
     let body_digest = header.body_digest;
     assert!(!PrunedBody::Zone { body_digest }.matches_header(header));
+}
+
+/// Rule CERT-3. Seat 0 has a new key. Its old key and 3 faulty members add their signatures to the
+/// votes of 3 correct members for a block that the committee abandons.
+#[test]
+fn a_replaced_key_completes_no_certificate_with_the_votes_of_the_new_committee() {
+    let mut ledger = create_ledger();
+    let old = ledger.network.clone();
+    ledger.replace_keys(SHARD_CHAIN, 1);
+    report_height(&mut ledger, 50).unwrap();
+    let mut proof = certify_height(&ledger.network, 51);
+    let faulty_votes = old.sign_header(&proof.header, 0..4).signatures;
+    proof.certificate.signatures.splice(..4, faulty_votes);
+    for last_change in [proof.certificate.last_change, None] {
+        proof.certificate.last_change = last_change;
+        assert_breaks_rule(proof.verify(&ledger.committees, SHARD_CHAIN), "CERT-3");
+        assert_breaks_rule(report_proofs(&mut ledger, &[proof.clone()]), "CERT-3");
+    }
+}
+
+/// Rules CERT-3 and SEAT-1. The holder of the new key adds its signature to a real certificate.
+#[test]
+fn the_holder_of_an_abandoned_change_cannot_make_a_verifier_record_it() {
+    let mut ledger = create_ledger();
+    let mut holder = ledger.network.clone();
+    let changes = vec![holder.replace_key(SHARD_CHAIN, 0, [1; 32], 1)];
+    let id = (ledger
+        .committees
+        .add_candidates(SHARD_CHAIN, None, &changes))
+    .unwrap();
+    for (last_change, expected_rule) in [(id, "CERT-3"), (None, "SEAT-1")] {
+        holder.key_changes.retain(|_| last_change.is_some());
+        let mut proof = certify_height(&ledger.network, 50);
+        proof.certificate.signatures[0] = holder.sign_header(&proof.header, [0]).signatures[0];
+        proof.certificate.last_change = last_change;
+        proof.certificate.key_changes = changes.clone();
+        assert_breaks_rule(report_proofs(&mut ledger, &[proof.clone()]), expected_rule);
+        proof
+            .certificate
+            .key_changes
+            .retain(|_| last_change.is_none());
+        assert_breaks_rule(proof.verify(&ledger.committees, SHARD_CHAIN), expected_rule);
+    }
+    assert_eq!(ledger.committees.list_changes(), []);
+    ledger.replace_keys(SHARD_CHAIN, 1);
+    report_height(&mut ledger, 51).unwrap();
 }

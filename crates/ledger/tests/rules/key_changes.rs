@@ -1,7 +1,9 @@
 use shardnote_protocol::{
     certificate::{Certificate, HeaderProof},
-    committee_tracker::{CommitteeTracker, TRANSITION_BLOCK_COUNT},
+    committee_tracker::CommitteeTracker,
     key_change::{KeyChange, Seats},
+    operator::OperatorKey,
+    operator_list::{ListApproval, ListError, OperatorList},
     signature::SigningKey,
     testing::TestNetwork,
 };
@@ -24,9 +26,9 @@ fn rejects_a_certificate_of_format_1_whose_key_changes_are_missing_or_altered() 
     let ledger = create_changed_ledger();
     let block = ledger.chains[&ChainId::Root].blocks.last().unwrap();
     let verify_edited = |edit: fn(&mut Certificate)| {
-        let mut proof = (*ledger.certify_block(block)).clone();
-        proof.certificate.last_change = None;
-        proof.certificate.key_changes = ledger.network.key_changes.clone();
+        let mut header = block.header.clone();
+        header.version = shardnote_protocol::header::BlockVersion::V1;
+        let mut proof = ledger.network.certify_in_format_1(&header);
         edit(&mut proof.certificate);
         let result = proof.verify(&ledger.network.genesis, ChainId::Root);
         result.map(drop).map_err(|error| error.to_string())
@@ -42,7 +44,7 @@ fn rejects_a_certificate_of_format_1_whose_key_changes_are_missing_or_altered() 
         (|c| c.key_changes[1].first_view = 3, "SEAT-1"),
         (|c| c.key_changes[1].chain = SHARD_CHAIN, "SEAT-2"),
         (|c| c.key_changes.extend_from_within(1..), "SEAT-2"),
-        (|c| c.view = 1, "SEAT-3"),
+        (|c| c.view = 1, "SEAT-5"),
     ];
     for (row_index, (edit, expected_rule)) in rows.into_iter().enumerate() {
         let message = verify_edited(edit).unwrap_err();
@@ -66,27 +68,21 @@ fn rejects_a_change_that_breaks_the_committee() {
     let mut invalid = [change.clone(), change.clone(), change.clone()];
     invalid[0].member_index = 10;
     invalid[1].public_key = seats.members[3];
-    invalid[2].first_view = 2;
+    invalid[2].public_key = seats.members[9];
     assert!(invalid.iter().all(|c| seats.check_change(c).is_err()));
 }
 
 /// Rules SEAT-2 and SEAT-3.
 #[test]
-fn a_further_change_of_the_seat_corrects_its_first_view() {
-    for seed in [[1; 32], [2; 32]] {
-        let mut network = create_ledger().network;
-        network.replace_key(ChainId::Root, 0, [1; 32], 1_000_000);
-        let verify_view = |network: &TestNetwork, view| {
-            (certify_position(network, 50, view).verify(&network.create_tracker(), ChainId::Root))
-                .map(drop)
-        };
-        assert_breaks_rule(verify_view(&network, 100), "SEAT-3");
-        network.replace_key(ChainId::Root, 0, seed, 100);
-        assert_breaks_rule(verify_view(&network, 99), "SEAT-3");
-        verify_view(&network, 100).unwrap();
-        network.replace_key(ChainId::Root, 1, [3; 32], 101);
+fn a_first_view_that_is_too_great_delays_neither_its_change_nor_the_next() {
+    let mut network = create_ledger().network;
+    for (index, first_view) in [(0, u64::MAX), (1, 100)] {
+        network.replace_key(ChainId::Root, index, [index; 32], first_view);
         Seats::new(&network.genesis, ChainId::Root, &network.key_changes).unwrap();
-        verify_view(&network, 101).unwrap();
+        let proof = certify_position(&network, 50, 100);
+        proof
+            .verify(&network.create_tracker(), ChainId::Root)
+            .unwrap();
     }
 }
 
@@ -121,7 +117,7 @@ fn certify_position(signers: &TestNetwork, height: u64, view: u64) -> HeaderProo
     signers.certify_header(&header)
 }
 
-/// Rules SEAT-4 and SEAT-5. The tracker has seen all changes at height 50, and has been restored.
+/// Rules SEAT-4 to SEAT-6. The tracker has seen all changes at height 50, and has been restored.
 #[test]
 fn a_tracker_refuses_replaced_keys_above_the_height_of_their_change() {
     let versions = list_root_versions();
@@ -145,13 +141,13 @@ fn a_tracker_refuses_replaced_keys_above_the_height_of_their_change() {
     verify(certify_position(&versions[0], 50, 99)).unwrap();
     verify(certify_position(&versions[6], 50, 199)).unwrap();
     assert_breaks_rule(verify(certify_position(&versions[0], 51, 99)), "SEAT-5");
-    assert_breaks_rule(verify(certify_position(&versions[3], 51, 201)), "SEAT-5");
-    let last_height = 50 + TRANSITION_BLOCK_COUNT;
-    verify(certify_position(&versions[4], last_height, 201)).unwrap();
+    assert_breaks_rule(verify(certify_position(&versions[3], 51, 99)), "SEAT-6");
+    let proof = certify_position(&versions[4], 51, 201);
     assert_breaks_rule(
-        verify(certify_position(&versions[6], last_height + 1, 201)),
+        verify(versions[6].certify_in_format_1(&proof.header)),
         "SEAT-5",
     );
+    verify(proof).unwrap();
 
     let header = certify_position(&versions[0], 51, 99).header;
     let mut descendant = certify_position(&versions[0], 1, 99).header;
@@ -168,7 +164,7 @@ fn a_tracker_refuses_replaced_keys_above_the_height_of_their_change() {
     assert_breaks_rule(verify(certify_position(&fork, 51, 201)), "SEAT-4");
 
     // A certificate may omit the changes of seats that did not sign.
-    let mut proof = certify_position(&versions[6], last_height + 1, 201);
+    let mut proof = certify_position(&versions[6], 51, 201);
     proof.certificate = versions[6].sign_header(&proof.header, [0, 1, 2, 3, 7, 8, 9]);
     verify(proof).unwrap();
 }
@@ -188,11 +184,13 @@ fn a_tracker_learns_no_change_after_the_last_one_whose_key_has_signed() {
         let active = &versions[applied_count];
         let tracker = CommitteeTracker::new(genesis.clone(), &[]);
         let mut proof = certify_position(active, 50, 200);
-        proof.certificate = active.sign_header(&proof.header, signer_indexes);
+        let mut signers = active.clone();
+        signers.key_changes.clear();
+        proof.certificate = signers.sign_header(&proof.header, signer_indexes);
         proof.certificate.last_change = tracker
             .add_candidates(ChainId::Root, None, &versions[3].key_changes)
             .unwrap();
-        assert_breaks_rule(proof.verify(&tracker, ChainId::Root), "SEAT-1");
+        assert_breaks_rule(proof.verify(&tracker, ChainId::Root), "CERT-3");
         proof.certificate.last_change = None;
         proof.certificate.key_changes = versions[3].key_changes.clone();
         proof.verify(&tracker, ChainId::Root).unwrap();
@@ -231,4 +229,40 @@ fn a_network_file_refuses_four_replaced_signers_from_their_views_and_at_a_tip() 
         };
         assert_eq!(result.is_ok(), expected, "row={row:?}");
     }
+}
+
+/// Rule LIST-1. The tracker learns the change only from a certificate.
+#[test]
+fn a_replaced_root_key_approves_no_operator_list() {
+    let mut network = create_ledger().network;
+    let tracker = network.create_tracker();
+    let urls = vec!["https://east.example".into()];
+    let mut list = OperatorList {
+        approval: ListApproval {
+            sequence: 1,
+            signatures: Vec::new(),
+        },
+        operators: vec![OperatorKey::from_seed(&[0; 32]).to_operator("east", urls)],
+    };
+    for seed in &network.node_seeds[&ChainId::Root][..7] {
+        list.add_approval(&tracker, &SigningKey::from_seed(seed))
+            .unwrap();
+    }
+    network.replace_key(ChainId::Root, 0, [1; 32], 1);
+    tracker
+        .add_candidates(ChainId::Root, None, &network.key_changes)
+        .unwrap();
+    let new_key = SigningKey::from_seed(&[1; 32]);
+    assert_eq!(list.add_approval(&tracker, &new_key), None);
+    assert_eq!(list.verify(&tracker), Ok(()));
+
+    certify_position(&network, 50, 100)
+        .verify(&tracker, ChainId::Root)
+        .unwrap();
+    assert_eq!(
+        list.verify(&tracker),
+        Err(ListError::Unapproved { approval_count: 6 })
+    );
+    assert_eq!(list.add_approval(&tracker, &new_key), Some(0));
+    assert_eq!(list.verify(&tracker), Ok(()));
 }

@@ -3,6 +3,7 @@
 mod captured_shard;
 mod certificates;
 mod cited_committees;
+mod corrections;
 mod key_changes;
 mod settlement;
 mod shard;

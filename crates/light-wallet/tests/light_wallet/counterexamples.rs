@@ -158,6 +158,87 @@ async fn payment_just_after_midnight_does_not_raise_limit_of_previous_day() {
     phone.verify_restore(12).await;
 }
 
+/// Rule TAG-3: under the earlier day, the standing index is beyond the gap, and no device looks up
+/// the invoice's interval.
+#[tokio::test(start_paused = true)]
+async fn payer_refuses_request_that_payee_would_not_look_up() {
+    let world = World::start().await;
+    let (phone, payer) = (
+        world.create_wallet().await,
+        world.create_funded_wallet(100).await,
+    );
+    let pay = async |request: &PaymentUri| {
+        let payment = PaymentRequest::new(Operation::Private(vec![request.plan_output(7)]));
+        let outcome = payer.pay(&payment, &PaymentOptions::default()).await;
+        outcome
+            .map(|outcome| outcome.status)
+            .map_err(|error| error.code())
+    };
+    world.shift_clock(30);
+    world
+        .pay_request(&phone.read_default_request().await.unwrap(), 1)
+        .await;
+    world
+        .pay_request(&issue_highest_request(&phone).await, 4)
+        .await;
+    assert_eq!(phone.sync_and_verify().await, 5);
+    let requests = [
+        phone.read_default_request().await.unwrap(),
+        phone.issue_request(Invoice).await,
+    ];
+    world.shift_clock(-30);
+    for request in &requests {
+        assert_eq!(pay(request).await, Err("request_postdated"));
+    }
+    for request in [
+        phone.issue_request(Invoice).await,
+        phone.read_default_request().await.unwrap(),
+    ] {
+        assert_eq!(pay(&request).await, Ok(Settled));
+    }
+    phone.verify_restore(19).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn postdated_table_is_not_read_before_the_hit_that_raises_its_limit() {
+    let world = World::start().await;
+    let phone = world.create_wallet().await;
+    let tablet = phone.copy_database();
+    world
+        .pay_request(&issue_highest_request(&phone).await, 5)
+        .await;
+    assert_eq!(phone.sync_and_verify().await, 5);
+    let request = phone.issue_request(Standing).await;
+    {
+        // Only the payer's shard is ahead.
+        let chains = &mut world.lock_ledger().chains;
+        chains.now_ms += 3 * TAG_PERIOD_MS;
+        chains.save_transactions(REMOTE_SHARD, &[]).unwrap();
+    }
+    world.save_income(REMOTE_SHARD, &request, 7);
+    world.shift_clock(-3);
+    // Both payments leave the window.
+    for _ in 0..2 {
+        world.save_traffic(8);
+        world.wait_for_epochs(40).await;
+    }
+    tablet.sync_closed_days().await.unwrap();
+    assert_eq!(tablet.sync_and_verify().await, 12);
+}
+
+#[tokio::test(start_paused = true)]
+async fn backdated_blocks_do_not_move_start_of_restore() {
+    let world = World::start().await;
+    world.skip_active_days(5);
+    let phone = world.create_funded_wallet(100).await;
+    for (day_count, epoch_count) in [(0, 2), (-1, 2), (-2, 80), (3, 40)] {
+        world.shift_clock(day_count);
+        world.save_traffic(8);
+        world.wait_for_epochs(epoch_count).await;
+    }
+    phone.verify_restore(100).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn untagged_payment_counts_on_no_device() {
     let world = World::start().await;

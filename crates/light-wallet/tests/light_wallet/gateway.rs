@@ -10,7 +10,7 @@ use shardnote_api::{
     ApiError, FollowEvent, ResponseStream, SubmitError, SubmitErrorCode, Transport,
     proto::{CheckpointRequest, Payload, SegmentKind, SegmentRequest},
 };
-use shardnote_pir::Method;
+use shardnote_pir::{Method, testing::MemoryStandingCall};
 use shardnote_protocol::{
     chain::{ChainId, ShardId},
     compact::CompactBlock,
@@ -74,6 +74,31 @@ fn decode_request<T: BorshDeserialize>(request: Bytes) -> T {
 }
 
 impl MemoryGateway {
+    fn serve_standing_query(&self, request: Bytes) -> ResponseStream<Bytes> {
+        let (world, index, started_at) = (
+            Arc::clone(&self.world),
+            self.operator_index,
+            tokio::time::Instant::now(),
+        );
+        let requests = vec![decode_request(request)];
+        let mut call =
+            MemoryStandingCall::new(world.lock_ledger().tick_operators(), index, requests, EPOCH)
+                .unwrap();
+        let timer = stream::repeat(5 * ROUND_TRIP_TIME).then(tokio::time::sleep);
+        let replies = timer.flat_map(move |()| {
+            stream::iter(match world.get_fault(index) {
+                Some(Fault::Silent) => Vec::new(),
+                _ => call.take_replies(world.lock_ledger().tick_operators(), started_at.elapsed()),
+            })
+        });
+        Box::pin(replies.map(|(_, reply)| match reply {
+            Ok(reply) => Ok(encode_reply(&reply)),
+            Err(failure) => Err(ApiError::Unreachable {
+                detail: failure.to_string(),
+            }),
+        }))
+    }
+
     async fn accept_call(
         &self,
         method: &'static str,
@@ -141,6 +166,12 @@ impl Transport for MemoryGateway {
                         get_height(request.shard),
                     ))
                 }
+                "/shardnote.v1.Operators/ExchangeList" => {
+                    encode_reply(&shardnote_api::ListMessage {
+                        sequence: 0,
+                        list: self.world.operator_list.lock().unwrap().clone(),
+                    })
+                }
                 "GetSegment" => build_segment(&ledger, &SegmentRequest::decode(request).unwrap()),
                 _ => panic!("a light wallet called method={method}"),
             })
@@ -154,6 +185,9 @@ impl Transport for MemoryGateway {
     ) -> BoxFuture<'_, Result<ResponseStream<Bytes>, ApiError>> {
         Box::pin(async move {
             let fault = self.accept_call(method, &request).await?;
+            if method.ends_with("/StandingQuery") {
+                return Ok(self.serve_standing_query(request));
+            }
             if method.ends_with("/StreamSegments") {
                 let segment = build_segment(
                     &self.world.lock_ledger(),

@@ -18,6 +18,7 @@ use shardnote_protocol::{
     builder::{ClearLeg, PlannedOutput, TransactionPlan, UnprovenTransaction, derive_dummy_input},
     chain::{ChainId, NetworkId, ShardId},
     field::FieldElement,
+    header::Summary,
     keys::{Diversifier, Mnemonic, WalletKind},
     network::{NETWORK_FILE_VERSION, Network, NodeEndpoint},
     operator::OperatorKey,
@@ -61,6 +62,8 @@ pub struct World {
     pub hidden_commitments: Mutex<HashSet<FieldElement>>,
     /// How far the devices' clocks are ahead of the ledger.
     pub clock_offset_ms: AtomicI64,
+    /// What every gateway serves as its signed list.
+    pub operator_list: Mutex<Option<shardnote_protocol::operator_list::OperatorList>>,
     ledger: Mutex<Ledger>,
     faults: Mutex<[Option<Fault>; OPERATOR_COUNT]>,
     calls: Mutex<Vec<Call>>,
@@ -100,6 +103,7 @@ impl World {
             )
         });
         let network = Network {
+            operator_approval: Default::default(),
             format_version: NETWORK_FILE_VERSION,
             gateways: Vec::new(),
             operators: operators.collect(),
@@ -112,6 +116,7 @@ impl World {
             hidden_commitments: Mutex::default(),
             clock_offset_ms: AtomicI64::default(),
             ledger: Mutex::new(Ledger::new(test_network)),
+            operator_list: Mutex::default(),
             faults: Mutex::default(),
             calls: Mutex::default(),
             payer_counters: Mutex::default(),
@@ -170,6 +175,29 @@ impl World {
         ledger.advance_epoch();
     }
 
+    /// Moves the clock of all chains by `day_count` days, and seals an epoch.
+    pub fn shift_clock(&self, day_count: i64) {
+        let mut ledger = self.lock_ledger();
+        ledger.chains.now_ms =
+            (ledger.chains.now_ms).saturating_add_signed(day_count * TAG_PERIOD_MS as i64);
+        ledger.advance_epoch();
+    }
+
+    /// Lets `day_count` days pass as if the root had been sealing throughout.
+    pub fn skip_active_days(&self, day_count: u64) {
+        self.cut_off_chains(&[HOME_SHARD, REMOTE_SHARD].map(ChainId::Shard));
+        self.shift_clock(day_count as i64);
+        self.cut_off_chains(&[]);
+        let mut ledger = self.lock_ledger();
+        let root = ledger.chains.chains.get_mut(&ChainId::Root).unwrap();
+        let Summary::Root(seal) = &mut root.state.header.summary else {
+            panic!("the root has no seal");
+        };
+        seal.active_time_ms += day_count * TAG_PERIOD_MS;
+        root.blocks.last_mut().unwrap().header = root.state.header.clone();
+        (0..2).for_each(|_| ledger.advance_epoch());
+    }
+
     pub fn cut_off_chains(&self, chains: &[ChainId]) {
         self.lock_ledger().cut_off_chains = chains.to_vec();
     }
@@ -213,6 +241,10 @@ impl World {
             method,
             byte_count,
         });
+        self.get_fault(operator_index)
+    }
+
+    pub fn get_fault(&self, operator_index: usize) -> Option<Fault> {
         self.faults.lock().unwrap()[operator_index]
     }
 

@@ -1,11 +1,19 @@
 //! Clock corrections, and what changes on the ledger between two steps of one call.
 
+use std::sync::atomic::Ordering;
+
 use shardnote_pir::testing::Fault::FalseHeight;
-use shardnote_protocol::{request::RequestKind::Standing, text::Memo};
-use shardnote_wallet_core::{PartSelector, PaymentStatus::Settled, Wage, WaitTarget};
+use shardnote_protocol::{
+    request::{
+        RequestKind::{Invoice, Standing},
+        TAG_PERIOD_MS,
+    },
+    text::Memo,
+};
+use shardnote_wallet_core::{Outcome, PartSelector, PaymentStatus::Settled, Wage, WaitTarget};
 
 use crate::{
-    harness::{FEE, HOME_SHARD, REMOTE_SHARD, World, build_options},
+    harness::{EPOCH, FEE, HOME_SHARD, REMOTE_SHARD, World, build_options},
     ledger::OPERATOR_COUNT,
 };
 
@@ -87,4 +95,26 @@ async fn payout_after_sweep_skips_wage_that_another_device_marked_as_paid() {
     tablet.run_payroll(&plan, &options).await.unwrap();
     assert_eq!(tablet.sync_and_verify().await, 70 - FEE);
     assert!(tablet.list_wage_results(&plan).await.unwrap()[0].paid_otherwise);
+}
+
+/// Rule REQ-2: every chain is dated ahead, and the device's clock is right.
+#[tokio::test(start_paused = true)]
+async fn invoice_is_not_unpaid_before_its_time_by_the_device_clock() {
+    let world = World::start().await;
+    let phone = world.create_wallet().await;
+    let (_, invoice) = phone.issue_entry(Invoice, Some(60 * EPOCH)).await.unwrap();
+    let fetch_outcome = async || {
+        phone.sync().await.unwrap();
+        phone.list_requests().await.unwrap()[0].outcome
+    };
+    for (day_count, clock_offset_ms) in [(1, -(TAG_PERIOD_MS as i64)), (-1, 0)] {
+        world
+            .clock_offset_ms
+            .store(clock_offset_ms, Ordering::Relaxed);
+        world.shift_clock(day_count);
+        world.wait_for_epochs(4).await;
+        assert_eq!(fetch_outcome().await, Some(Outcome::Wait));
+    }
+    world.pay_request(&invoice, 5).await;
+    assert_eq!(fetch_outcome().await, Some(Outcome::Paid));
 }

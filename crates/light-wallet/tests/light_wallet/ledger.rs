@@ -36,6 +36,8 @@ pub struct Receipt {
 pub struct Ledger {
     pub chains: TestLedger,
     pub operators: MemoryOperators,
+    /// If set, all operators answer standing queries from these tables.
+    pub forged_ticks: Option<MemoryOperators>,
     pub mempool: Vec<Transaction>,
     /// These chains neither report nor mint.
     pub cut_off_chains: Vec<ChainId>,
@@ -91,10 +93,15 @@ impl Ledger {
                 .map(|chain| (chain, Tree::default()))
                 .collect(),
             chains: TestLedger::new(network),
+            forged_ticks: None,
             mempool: Vec::new(),
             cut_off_chains: Vec::new(),
             receipts: BTreeMap::new(),
         }
+    }
+
+    pub fn tick_operators(&self) -> &MemoryOperators {
+        self.forged_ticks.as_ref().unwrap_or(&self.operators)
     }
 
     pub fn get_blocks(&self, chain: ChainId) -> &[Block] {

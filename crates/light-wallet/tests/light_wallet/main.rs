@@ -13,3 +13,4 @@ mod oracle;
 mod privacy;
 mod properties;
 mod receiving;
+mod waiting;

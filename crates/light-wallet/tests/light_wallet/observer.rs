@@ -6,11 +6,18 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{StreamExt, future::BoxFuture};
-use shardnote_api::{ApiError, ResponseStream, Transport};
-use shardnote_protocol::chain::NetworkId;
+use futures::{
+    FutureExt, StreamExt,
+    future::BoxFuture,
+    stream::{self, BoxStream},
+};
+use prost::Message;
+use shardnote_api::{ApiError, ResponseStream, Transport, proto::Payload};
+use shardnote_pir::messages::{StandingReply, StandingRequest};
+use shardnote_protocol::{chain::NetworkId, encoding::decode};
 use shardnote_wallet::MemoryStorage;
 use shardnote_wallet_core::{
+    AttestedEntry,
     platform::{BlockingTask, Connector, Executor},
     storage::{Access, SqlValue, Storage},
 };
@@ -18,7 +25,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::harness::{Device, EPOCH};
 
-/// How much longer a database transaction takes if it stores a payment.
+/// How much longer a database transaction takes if it stores or attests a payment.
 const PAYMENT_WRITE_TIME: Duration = Duration::from_millis(30);
 /// Just below the wallet's timeout of 3 epochs.
 const MAX_DELAY: Duration = Duration::from_millis(2750);
@@ -44,6 +51,17 @@ pub enum Behavior {
     EndStream {
         event_count: usize,
     },
+    /// It changes each answer to a standing query from a table that has outputs.
+    EditAnswer(Edit),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Edit {
+    FlipMac,
+    FlipRecord,
+    Truncate,
+    /// The answer is followed at once by a copy, which makes the wallet replace a peer.
+    Repeat,
 }
 
 /// A call without its contents. Times count from the start of the process.
@@ -63,6 +81,7 @@ pub struct Trace {
     pub calls: Vec<Observation>,
     /// The method, the request and the reply of each unary call that a gateway has answered.
     pub messages: Vec<(&'static str, Bytes, Bytes)>,
+    pub standing_requests: Vec<StandingRequest>,
     pub exited_at: Duration,
 }
 
@@ -92,7 +111,10 @@ struct ObservedGateway {
     behavior: Option<Behavior>,
 }
 
-struct SlowExecutor(Arc<MemoryStorage>);
+struct SlowExecutor {
+    storage: Arc<MemoryStorage>,
+    attested: Arc<Mutex<BoxStream<'static, AttestedEntry>>>,
+}
 
 /// Runs `command` in a new process of `device`.
 pub async fn observe_process(
@@ -104,10 +126,14 @@ pub async fn observe_process(
         trace: Arc::default(),
         started_at: Instant::now(),
     };
+    let attested = Arc::new(Mutex::new(stream::pending().boxed()));
     let process = device.open_with_platform(|platform, storage| {
         let operators = device.world.network.operators.iter();
         platform.gateway_urls = operators.map(|operator| operator.urls[0].clone()).collect();
-        platform.executor = Arc::new(SlowExecutor(storage));
+        platform.executor = Arc::new(SlowExecutor {
+            storage,
+            attested: Arc::clone(&attested),
+        });
         platform.connector = Arc::new(ObservedConnector {
             inner: Arc::clone(&platform.connector),
             recorder: recorder.clone(),
@@ -115,6 +141,7 @@ pub async fn observe_process(
             behavior,
         });
     });
+    *attested.lock().unwrap() = process.subscribe_to_attested().boxed();
     command(&process).await;
     drop(process);
     let trace = std::mem::take(&mut *recorder.trace.lock().unwrap());
@@ -216,6 +243,15 @@ impl Transport for ObservedGateway {
     ) -> BoxFuture<'_, Result<ResponseStream<Bytes>, ApiError>> {
         Box::pin(async move {
             let call = self.record_request(method, &request);
+            if method.ends_with("/StandingQuery") {
+                let request = decode(&Payload::decode(request.clone()).unwrap().data).unwrap();
+                self.recorder
+                    .trace
+                    .lock()
+                    .unwrap()
+                    .standing_requests
+                    .push(request);
+            }
             let (delay, event_count) = match self.behavior {
                 Some(Behavior::DelayEvents) => (MAX_DELAY, usize::MAX),
                 Some(Behavior::EndStream { event_count }) => (Duration::ZERO, event_count),
@@ -225,6 +261,12 @@ impl Transport for ObservedGateway {
                 _ => (Duration::ZERO, usize::MAX),
             };
             let events = self.inner.open_stream(method, request).await?;
+            let events = match self.behavior {
+                Some(Behavior::EditAnswer(edit)) => events
+                    .flat_map(move |event| stream::iter(edit_answer(event.unwrap(), edit)))
+                    .boxed(),
+                _ => events,
+            };
             let events =
                 events
                     .take(event_count)
@@ -243,6 +285,23 @@ impl Transport for ObservedGateway {
     }
 }
 
+fn edit_answer(message: Bytes, edit: Edit) -> Vec<Result<Bytes, ApiError>> {
+    let mut reply: StandingReply = decode(&Payload::decode(message).unwrap().data).unwrap();
+    let mut copy_count = 1;
+    if let Ok(Some(answer)) = &mut reply
+        && answer.bytes.len() > 8
+    {
+        match edit {
+            Edit::FlipMac => answer.bytes[0] ^= 1,
+            Edit::FlipRecord => answer.bytes[8..].iter_mut().for_each(|byte| *byte ^= 1),
+            Edit::Truncate => answer.bytes.truncate(100),
+            Edit::Repeat => copy_count = 2,
+        }
+    }
+    let message = Payload::from_value(&reply).encode_to_vec().into();
+    vec![Ok(message); copy_count]
+}
+
 impl SlowExecutor {
     fn count_payments(storage: &MemoryStorage) -> Vec<Vec<SqlValue>> {
         let transaction = storage.begin_transaction(Access::Read).unwrap();
@@ -254,11 +313,12 @@ impl SlowExecutor {
 
 impl Executor for SlowExecutor {
     fn run_task(&self, task: Box<dyn BlockingTask>) -> BoxFuture<'static, ()> {
-        let storage = Arc::clone(&self.0);
+        let (storage, attested) = (Arc::clone(&self.storage), Arc::clone(&self.attested));
         Box::pin(async move {
             let earlier_count = Self::count_payments(&storage);
             task();
-            if Self::count_payments(&storage) != earlier_count {
+            let is_attested = attested.lock().unwrap().next().now_or_never().is_some();
+            if is_attested || Self::count_payments(&storage) != earlier_count {
                 sleep(PAYMENT_WRITE_TIME).await;
             }
         })

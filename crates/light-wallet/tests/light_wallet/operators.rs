@@ -1,11 +1,14 @@
 //! Operators that are down, slow or lying.
 
-use shardnote_protocol::request::RequestKind::Standing;
+use shardnote_protocol::{
+    chain::ChainId, committee_tracker::CommitteeTracker, request::RequestKind::Standing,
+    signature::SigningKey,
+};
 use shardnote_wallet_core::PaymentStatus::Settled;
 
 use crate::{
     gateway::Fault,
-    harness::{EPOCH, FEE, HOME_SHARD, REMOTE_SHARD, World},
+    harness::{Call, EPOCH, FEE, HOME_SHARD, REMOTE_SHARD, World},
     ledger::OPERATOR_COUNT,
 };
 
@@ -54,6 +57,75 @@ async fn payment_needs_only_one_operator() {
     (1..OPERATOR_COUNT).for_each(|index| world.set_fault(index, Some(Fault::Unreachable)));
     assert!(phone.sync().await.unwrap_err().is_gateway_failure());
     assert_eq!(phone.pay_member("rent", REMOTE_SHARD, 10).await, Settled);
+}
+
+/// The times are simulated. The mock ledger saves a transaction within a fraction of an epoch.
+#[tokio::test(start_paused = true)]
+async fn payer_leaves_silent_entry_gateway_within_2_epochs() {
+    let world = World::start().await;
+    let phone = world.create_funded_wallet(100).await;
+    let entry_index = world.take_calls().last().unwrap().operator_index;
+    for fault in [Fault::Silent, Fault::DropSubmissions] {
+        world.set_fault(entry_index, Some(fault));
+        world.take_calls();
+        let wait_for_submission = async {
+            let is_elsewhere = |call: &Call| {
+                call.method == "SubmitAndFollow" && call.operator_index != entry_index
+            };
+            while !world.take_calls().iter().any(is_elsewhere) {
+                tokio::time::sleep(EPOCH / 100).await;
+            }
+        };
+        let (process, id) = (phone.open_again(), format!("{fault:?}"));
+        let results = tokio::join!(
+            process.pay_member(&id, REMOTE_SHARD, 10),
+            tokio::time::timeout(2 * EPOCH, wait_for_submission)
+        );
+        assert_eq!(results, (Settled, Ok(())), "{fault:?}");
+    }
+}
+
+/// Rules LIST-1 and LIST-2.
+#[tokio::test(start_paused = true)]
+async fn leaves_removed_entry_gateway_only_for_a_newer_signed_list() {
+    let world = World::start().await;
+    let phone = world.create_funded_wallet(100).await;
+    let entry_index = world.take_calls().last().unwrap().operator_index;
+    let committees = CommitteeTracker::new(world.network.genesis.clone(), &[]);
+    // The sequence number, the approval count, whether the list has the entry gateway, and whether it is then used.
+    let rows = [
+        (2, 6, false, true),
+        (2, 7, false, false),
+        (1, 7, true, false),
+        (2, 7, true, false),
+        (3, 7, true, true),
+    ];
+    for row @ (sequence, approval_count, is_listed, is_used) in rows {
+        let mut list = world.network.to_operator_list();
+        list.approval.sequence = sequence;
+        if !is_listed {
+            list.operators.remove(entry_index);
+        }
+        for index in 0..approval_count {
+            let seed = world.lock_ledger().chains.network.node_seeds[&ChainId::Root][index];
+            list.add_approval(&committees, &SigningKey::from_seed(&seed))
+                .unwrap();
+        }
+        *world.operator_list.lock().unwrap() = Some(list);
+        let running_process = phone.open_again();
+        running_process.sync().await.unwrap();
+        for process in [running_process, phone.open_again()] {
+            world.wait_for_epochs(1).await;
+            world.take_calls();
+            assert_eq!(process.sync_and_verify().await, 100);
+            let calls = world.take_calls();
+            assert_eq!(
+                calls.iter().any(|call| call.operator_index == entry_index),
+                is_used,
+                "{row:?}"
+            );
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]

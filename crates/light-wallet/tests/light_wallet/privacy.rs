@@ -17,7 +17,7 @@ use crate::{
     harness::{Device, EPOCH, HOME_SHARD, REMOTE_SHARD, World},
     observer::{
         Behavior::{self, *},
-        Observation, Trace, observe_process,
+        Edit, Observation, Trace, observe_process,
     },
 };
 
@@ -51,7 +51,13 @@ async fn run_read(device: &Device, read: Read, invoice: &RequestEntry) {
                 .unwrap();
         }
         Read::Watch | Read::WatchDuringOutage | Read::WatchUntilPaid => {
-            for _ in 0..CHECK_COUNT {
+            // Without an outage, the polls are 5 epochs apart.
+            let poll_count = if read == Read::WatchDuringOutage {
+                CHECK_COUNT
+            } else {
+                3
+            };
+            for _ in 0..poll_count {
                 device.poll_chain().await.unwrap();
                 if read == Read::WatchUntilPaid && is_paid(device).await {
                     return;
@@ -133,6 +139,20 @@ fn verify_queries(trace: &Trace) -> usize {
             words.extend(shares.explicit_share);
         }
     }
+    for request in &trace.standing_requests {
+        assert!(
+            request
+                .peers
+                .iter()
+                .all(|key| keys.insert(key.encapsulated_key))
+        );
+        assert!(
+            !request
+                .explicit_share
+                .windows(16)
+                .any(|bytes| bytes == [0; 16])
+        );
+    }
     // A word of a selection in the clear has at most one bit set.
     let sparse_count = words.iter().filter(|word| word.count_ones() <= 1).count();
     assert!(sparse_count <= 1 && words.len() > 1);
@@ -142,6 +162,19 @@ fn verify_queries(trace: &Trace) -> usize {
 async fn compare_reads(read: Read) {
     let faults =
         (1..6).flat_map(|call_index| [DropCall { call_index }, ReplayReplies { call_index }]);
+    let edits = [
+        Edit::FlipMac,
+        Edit::FlipRecord,
+        Edit::Truncate,
+        Edit::Repeat,
+    ]
+    .map(EditAnswer);
+    let stream_faults = (0..8)
+        .map(|event_count| EndStream { event_count })
+        .chain(edits)
+        .chain([DelayEvents]);
+    let faults =
+        faults.chain(stream_faults.filter(|_| matches!(read, Read::InvoiceWait | Read::Watch)));
     let mut failover_count = 0;
     for behavior in [Honest, ReplayQueries, DelayReplies]
         .into_iter()

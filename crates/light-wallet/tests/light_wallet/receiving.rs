@@ -1,5 +1,7 @@
 //! What a wallet finds, and what its queries reveal.
 
+use std::collections::BTreeSet;
+
 use shardnote_light_wallet::ReadMethod;
 use shardnote_protocol::{
     builder::PlannedOutput,
@@ -18,6 +20,7 @@ use shardnote_wallet_core::{
 };
 
 use crate::{
+    gateway::Fault,
     harness::{Device, EPOCH, FEE, HOME_SHARD, REMOTE_SHARD, World},
     ledger::list_effects,
 };
@@ -114,12 +117,75 @@ async fn restore_does_not_repeat_tag_keys_of_recent_unpaid_requests() {
     let world = World::start().await;
     let phone = world.create_funded_wallet(5).await;
     let restored = phone.restore_mnemonic(ReadMethod::Query).await;
-    let mut tag_keys = std::collections::BTreeSet::new();
+    let mut tag_keys = BTreeSet::new();
     for kind in [Standing, Invoice].repeat(8) {
         for device in [&phone, &restored] {
             assert!(tag_keys.insert(device.issue_request(kind).await.tag_key));
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_devices_that_sell_in_turn_use_distinct_tag_keys_in_every_interval() {
+    let world = World::start().await;
+    let phone = world.create_wallet().await;
+    let tablet = phone.restore_mnemonic(ReadMethod::Query).await;
+    let mut tag_keys = BTreeSet::new();
+    for _ in 0..3 {
+        for _ in 0..3 {
+            let invoices = [
+                phone.issue_request(Invoice).await,
+                tablet.issue_request(Invoice).await,
+            ];
+            for invoice in invoices {
+                assert!(tag_keys.insert(invoice.tag_key));
+                world.pay_request(&invoice, 1).await;
+            }
+            for device in [&phone, &tablet] {
+                assert_eq!(device.sync_and_verify().await, tag_keys.len() as u64);
+            }
+        }
+        world.skip_to_midnight(8, 400);
+    }
+}
+
+/// All 12 draws are equal with a probability of 2^-33.
+#[tokio::test(start_paused = true)]
+async fn restores_start_at_random_indexes() {
+    let world = World::start().await;
+    let (phone, mut tag_keys) = (world.create_wallet().await, BTreeSet::new());
+    for _ in 0..12 {
+        let restored = phone.restore_mnemonic(ReadMethod::Query).await;
+        tag_keys.insert(restored.issue_request(Invoice).await.tag_key);
+    }
+    assert!(tag_keys.len() > 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn polling_wallet_reports_backlog_and_syncs_for_its_balance() {
+    let world = World::start().await;
+    let phone = world.create_funded_wallet(100).await;
+    let request = phone.issue_request(Standing).await;
+    for (payment_count, expects_backlog) in [(3, false), (60, true)] {
+        let mut state = phone.poll_chain().await.unwrap();
+        (0..payment_count).for_each(|_| world.save_income(REMOTE_SHARD, &request, 1));
+        for _ in 0..7 {
+            world.save_traffic(5);
+            state = phone.poll_chain().await.unwrap();
+        }
+        assert_eq!(state.has_backlog, expects_backlog);
+    }
+    assert!(phone.get_balance().await.unwrap().private.0 < 163);
+    let tablet = phone.copy_database();
+    assert_eq!(
+        tablet.pay_member("rent", HOME_SHARD, 63 - FEE).await,
+        Settled
+    );
+    assert!(!phone.sync_while_polling().await.unwrap().is_stale);
+    assert_eq!(phone.get_balance().await.unwrap().private.0, 100);
+    assert!(!phone.poll_chain().await.unwrap().has_backlog);
+    world.set_all_faults(Some(Fault::Unreachable));
+    assert!(phone.sync_while_polling().await.unwrap().is_stale);
 }
 
 #[tokio::test(start_paused = true)]
@@ -324,20 +390,25 @@ async fn restore_of_scan_wallet_or_till_starts_before_its_first_day() {
     let world = World::start().await;
     world.save_traffic(21);
     world.wait_for_epochs(3).await;
-    let expected_height = world.home_height();
-    world.skip_to_midnight(10, 400);
+    // The first block of the skipped days has not minted their seal yet.
+    let expected_height = world.home_height() + 1;
+    world.skip_active_days(10);
     world.save_traffic(30);
-    world.skip_to_midnight(1, 400);
+    world.skip_active_days(1);
     let created = world
         .prepare_wallet(KeySource::New {
             kind: WalletKind::Scan,
             shard: HOME_SHARD,
         })
         .await;
+    // Most blocks are now dated before the first day, although they follow the creation.
+    world.shift_clock(-5);
+    world.wait_for_epochs(80).await;
+    world.shift_clock(5);
     let till_key = TillKey {
         shard: HOME_SHARD,
         secret: TillSecret::derive(&created.account.viewing_key, 0),
-        start_timestamp_ms: (world.day() - 1) * TAG_PERIOD_MS,
+        start_active_time_ms: 10 * TAG_PERIOD_MS,
         retirement_nullifier: Nullifier(1u64.into()),
     };
     let mnemonic = KeySource::Mnemonic {

@@ -3,6 +3,7 @@
 use std::{
     fs::{self, File},
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -17,6 +18,7 @@ use shardnote_proof::{KEY_DIRECTORY_NAME, get_key_path};
 use shardnote_protocol::{chain::ChainId, genesis::Genesis, transaction::Shape};
 
 use super::{Hosts, NetworkSettings, generate_benchmark_network, open_devnet};
+use crate::node_metrics::MetricsSnapshot;
 
 /// The subcommands of `shardnote-bench network`. None of them contacts another host's shell.
 #[derive(Subcommand)]
@@ -29,9 +31,7 @@ pub enum NetworkCommand {
         /// Lines of "HOST [node|gateway|shard-gateway]" [default: this machine]
         #[arg(long = "hosts", value_name = "FILE", conflicts_with = "gateway_count")]
         hosts_path: Option<PathBuf>,
-        /// The first of the consecutive ports on the hosts, 2 for each process
-        #[arg(long, default_value_t = 7000, requires = "hosts_path")]
-        base_port: u16,
+
         #[command(flatten)]
         settings: NetworkSettings,
     },
@@ -53,6 +53,15 @@ pub enum NetworkCommand {
         #[arg(long, conflicts_with = "rejoin")]
         aged: bool,
     },
+    /// Show how long each stage of a transfer and of a consensus step takes, from the nodes' metrics
+    Stages {
+        /// The generated directory of a running network
+        #[arg(long = "dir")]
+        directory: PathBuf,
+        /// Observe the next SECONDS [default: the time since each node's start]
+        #[arg(long)]
+        seconds: Option<u32>,
+    },
 }
 
 impl NetworkCommand {
@@ -62,11 +71,10 @@ impl NetworkCommand {
             Self::Generate {
                 directory,
                 hosts_path,
-                base_port,
                 settings,
             } => {
                 let hosts = hosts_path.map(|path| {
-                    let read_hosts = || Hosts::parse(&fs::read_to_string(&path)?, base_port);
+                    let read_hosts = || Hosts::parse(&fs::read_to_string(&path)?);
                     read_hosts().with_context(|| format!("cannot use the host list {path:?}"))
                 });
                 generate_benchmark_network(&directory, &settings, hosts.transpose()?.as_ref())?;
@@ -97,6 +105,19 @@ impl NetworkCommand {
                 let started = block_on(devnet.start_stopped_processes())?;
                 let names: Vec<_> = started.iter().map(|process| &process.name).collect();
                 Ok(json!({ "started": names }))
+            }
+            Self::Stages { directory, seconds } => {
+                let (devnet, mut earlier) = (Devnet::open(&directory)?, MetricsSnapshot::default());
+                if let Some(seconds) = seconds {
+                    earlier = MetricsSnapshot::fetch(&devnet);
+                    std::thread::sleep(Duration::from_secs(seconds.into()));
+                }
+                let tiers = MetricsSnapshot::fetch(&devnet).describe_since(&earlier);
+                ensure!(
+                    tiers != json!({}),
+                    "no node of directory={directory:?} answers"
+                );
+                Ok(tiers)
             }
         }
     }

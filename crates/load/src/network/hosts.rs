@@ -6,6 +6,8 @@ use anyhow::{Result, bail, ensure};
 use shardnote_devnet::Placement;
 use shardnote_protocol::genesis::COMMITTEE_SIZE;
 
+const DEFAULT_BASE_PORT: u16 = 7000;
+
 /// The machines of a network, by role. One machine may have several roles.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Hosts {
@@ -15,16 +17,12 @@ pub struct Hosts {
     pub gateways: Vec<String>,
     /// One entry for each gateway that follows the root and its share of the shards.
     pub shard_gateways: Vec<String>,
-    pub base_port: u16,
 }
 
 impl Hosts {
     /// Parses lines of the form `HOST [node|gateway|shard-gateway]`. `#` starts a comment.
-    pub fn parse(text: &str, base_port: u16) -> Result<Self> {
-        let mut hosts = Self {
-            base_port,
-            ..Self::default()
-        };
+    pub fn parse(text: &str) -> Result<Self> {
+        let mut hosts = Self::default();
         for (line, line_number) in text.lines().zip(1..) {
             let content = line.split('#').next().unwrap_or_default();
             let (list, host) = match content.split_whitespace().collect::<Vec<_>>()[..] {
@@ -63,11 +61,11 @@ impl Hosts {
     }
 
     /// The shard gateways are the last processes.
-    pub(super) fn to_placement(&self) -> Placement {
+    pub(super) fn to_placement(&self, base_port: Option<u16>) -> Placement {
         Placement::Hosts {
             node_hosts: self.nodes.clone(),
             gateway_hosts: [&self.gateways[..], &self.shard_gateways].concat(),
-            base_port: self.base_port,
+            base_port: base_port.unwrap_or(DEFAULT_BASE_PORT),
         }
     }
 }
@@ -85,7 +83,7 @@ mod tests {
     #[test]
     fn parses_roles_and_comments() {
         let text = list_node_lines(10) + "\nhost0 gateway # shared\n10.0.0.1 shard-gateway\n";
-        let hosts = Hosts::parse(&text, 7000).unwrap();
+        let hosts = Hosts::parse(&text).unwrap();
         assert_eq!(hosts.nodes.len(), 10);
         assert_eq!(hosts.gateways, ["host0"]);
         assert_eq!(hosts.shard_gateways, ["10.0.0.1"]);
@@ -101,7 +99,7 @@ mod tests {
             (10, "edge:80 gateway", "line 11: host="),
         ];
         for (host_count, lines, expected) in rows {
-            let error = Hosts::parse(&(list_node_lines(host_count) + lines), 7000).unwrap_err();
+            let error = Hosts::parse(&(list_node_lines(host_count) + lines)).unwrap_err();
             assert!(error.to_string().contains(expected), "{error}");
         }
     }

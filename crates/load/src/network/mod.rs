@@ -22,7 +22,9 @@ use shardnote_command::{
     files::{edit_toml, read_network, read_toml, write_toml},
     output::print_progress,
 };
-use shardnote_devnet::{Devnet, NETWORK_FILE_NAME, NetworkPlan, Placement, generate_network};
+use shardnote_devnet::{
+    Devnet, NETWORK_FILE_NAME, NetworkPlan, Placement, generate_network, merge_operators,
+};
 use shardnote_gateway::GatewayConfig;
 use shardnote_ledger::create_checkpoint;
 use shardnote_protocol::{
@@ -51,9 +53,15 @@ pub struct NetworkSettings {
     /// The number of zones [default: one for every 8 shards]
     #[arg(long = "zones", value_name = "N")]
     pub zone_count: Option<usize>,
-    /// The number of gateways on one machine [default: 1]
+    /// The number of gateways on one machine [default: 1, or those of 5 operators for a load with light wallets]
     #[arg(long = "gateways", value_name = "N")]
     pub gateway_count: Option<usize>,
+    /// This many consecutive gateways that follow every chain share one operator's key [default: 1]
+    #[arg(long = "machines-per-operator", value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
+    pub machines_per_operator: Option<u8>,
+    /// The first of the consecutive ports, 2 for each process [default: 7000 on listed hosts, or else free ports]
+    #[arg(long, value_name = "PORT")]
+    pub base_port: Option<u16>,
     /// The epoch, with which all timeouts scale [default: 1000, or more with few cores]
     #[arg(long)]
     pub epoch_ms: Option<u64>,
@@ -114,6 +122,10 @@ pub fn open_devnet(directory: &Path) -> Result<Devnet> {
 }
 
 impl NetworkSettings {
+    pub(crate) fn machines_per_operator(&self) -> usize {
+        self.machines_per_operator.map_or(1, usize::from)
+    }
+
     fn add_checkpoints(&self, parameters: &mut GenesisParameters) {
         let nullifier_count = self.checkpoint_nullifier_count.unwrap_or(0);
         let account_count = self.checkpoint_account_count.unwrap_or(0);
@@ -141,13 +153,16 @@ pub fn generate_benchmark_network(
     let shard_count = settings.shard_count.unwrap_or(1);
     let zone_count = (settings.zone_count).unwrap_or(shard_count.div_ceil(SHARDS_PER_ZONE));
     let member_secret = Digest(rand::random());
+    let base_port = settings.base_port;
     let defaults = NetworkPlan::new(shard_count, zone_count);
     let plan = NetworkPlan {
         kind: NetworkKind::Benchmark,
         gateway_count: hosts.map_or(settings.gateway_count.unwrap_or(1), Hosts::count_gateways),
         fee: settings.fee.unwrap_or(defaults.fee),
         epoch_ms: settings.epoch_ms,
-        placement: hosts.map_or(Placement::Loopback { base_port: None }, Hosts::to_placement),
+        placement: hosts.map_or(Placement::Loopback { base_port }, |hosts| {
+            hosts.to_placement(base_port)
+        }),
         customize_genesis: &|parameters| {
             parameters.name = "benchmark".into();
             Members::new(member_secret.0, shard_count).add_funders(parameters);
@@ -168,6 +183,14 @@ pub fn generate_benchmark_network(
         shard_gateway_count <= shard_count,
         "shard_gateway_count={shard_gateway_count} is more than shard_count={shard_count}"
     );
+    let (public_gateway_count, machines_per_operator) = (
+        plan.gateway_count - shard_gateway_count,
+        settings.machines_per_operator(),
+    );
+    ensure!(
+        public_gateway_count.is_multiple_of(machines_per_operator),
+        "gateway_count={public_gateway_count} is not a multiple of machines_per_operator={machines_per_operator}"
+    );
     print_progress("Generating the circuit keys and the genesis");
     let (simulator, proving_keys) = Simulator::generate(&mut rand::rng());
     let manifest = generate_network(directory, &plan, &proving_keys)?;
@@ -183,6 +206,10 @@ pub fn generate_benchmark_network(
             },
         )?;
         shard_gateways.push(process.api_url());
+    }
+    let public_gateways = &manifest.processes[first_index - public_gateway_count..first_index];
+    for gateways in public_gateways.chunks(machines_per_operator) {
+        merge_operators(directory, gateways)?;
     }
     edit_toml(
         &directory.join(NETWORK_FILE_NAME),

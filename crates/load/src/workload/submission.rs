@@ -10,7 +10,7 @@ use std::{
 };
 
 use rand::RngExt;
-use shardnote_api::SubmitErrorCode;
+use shardnote_api::{SubmitErrorCode, SubmitResult};
 use shardnote_checker::{OutputOpening, Property, Request};
 use shardnote_protocol::{
     builder::ClearLeg,
@@ -215,6 +215,17 @@ impl Workload {
             self.queue.set_timer(id, Some(timer_ms));
         }
         transactions
+    }
+
+    /// Like [`Self::record_reply`], and counts a refusal by the name of its limit.
+    pub fn record_result(&mut self, now_ms: u64, id: TransactionId, result: SubmitResult) {
+        if let Some(name) = result.as_ref().err().and_then(|error| error.limit_name())
+            && let Some(submission) = self.queue.submissions.get(&id)
+            && submission.built.job.purpose.is_measured()
+        {
+            *self.counters.limit_counts.entry(name.into()).or_default() += 1;
+        }
+        self.record_reply(now_ms, id, result.map_err(|error| error.code));
     }
 
     /// Records a reply. Report a request that failed as a whole as `Unavailable`.

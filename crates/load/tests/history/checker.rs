@@ -1,7 +1,9 @@
 //! Correct histories pass, and each check fires on a history that breaks it.
 
 use shardnote_api::SubmitErrorCode;
-use shardnote_checker::{CheckedSegment, Outcome, UnhealthyInterval, Vote, VoteKind, WalletReport};
+use shardnote_checker::{
+    CheckedSegment, Outcome, PayeeView, UnhealthyInterval, Vote, VoteKind, WalletReport,
+};
 use shardnote_protocol::{
     block::Block,
     certificate::Segment,
@@ -152,6 +154,58 @@ fn finds_a_changed_clear_total_and_an_unknown_transaction() {
     let transaction = scenario.build_payment(&stranger, SOURCE, &scenario.opening_note.clone(), 1);
     scenario.save_transaction(add_proof(transaction));
     scenario.assert_violation("supply", "which no client sent");
+}
+
+/// Returns a scenario in which another client has shielded one fee and paid it.
+fn share_network() -> Scenario {
+    let mut scenario = Scenario::new();
+    scenario.checker.tolerate_other_clients();
+    scenario.save_other_transaction(Some(2));
+    scenario.save_other_transaction(None);
+    scenario
+}
+
+#[test]
+fn accepts_the_transactions_of_other_clients() {
+    let mut scenario = share_network();
+    scenario.save_other_transaction(Some(500));
+    scenario.save_transfer();
+    scenario.run_epochs(1, &[]);
+    scenario.assert_no_violation(&[]);
+}
+
+#[test]
+fn finds_created_and_lost_money_beside_other_clients() {
+    let mut scenario = share_network();
+    scenario.save_other_transaction(None);
+    scenario.assert_violation("supply", "their notes sum to value=-1");
+
+    let mut scenario = share_network();
+    scenario.corrupt_shard_block(SOURCE, |summary, _| summary.clear_total -= 1);
+    scenario.assert_violation("supply", "has clear_total=");
+
+    let mut scenario = share_network();
+    let mut note = scenario.opening_note.clone();
+    note.value = 2000;
+    scenario.spend_note(&scenario.payer.clone(), SOURCE, &note);
+    scenario.assert_violation("supply", "total=2000000002000");
+
+    let mut scenario = share_network();
+    let payment = scenario.save_other_transaction(None);
+    scenario.corrupt_shard_block(SOURCE, |_, body| body.transactions.push(payment));
+    scenario.assert_violation("double_spend", "repeats a nullifier");
+}
+
+#[test]
+fn does_not_take_an_expired_request_for_a_transaction_of_another_client() {
+    let mut scenario = share_network();
+    let member = scenario.ledger.network.derive_member_key(1);
+    let transaction = scenario.build_payment(&member, SOURCE, &scenario.opening_note.clone(), 1);
+    let transaction = scenario.submit_transaction(transaction);
+    scenario.run_epochs(122, &[]);
+    scenario.ledger.advance_epoch(&[]);
+    scenario.corrupt_shard_block(SOURCE, |_, body| body.transactions.push(transaction));
+    scenario.assert_violation("supply", "had expired before");
 }
 
 #[test]
@@ -375,6 +429,42 @@ fn counts_the_signatures_of_a_certificate_as_votes() {
         "conflicting_votes",
         "both nullified and finalized in view=1",
     );
+}
+
+#[test]
+fn compares_payee_views_with_the_ledger() {
+    let rows = [
+        (1, true, AMOUNT, AMOUNT, None),
+        (0, false, 0, 0, None),
+        (1, true, 0, 0, Some("omits a settled payment")),
+        (0, true, 0, 0, Some("the ledger has not settled")),
+        (
+            1,
+            true,
+            2 * AMOUNT,
+            2 * AMOUNT,
+            Some("the ledger has not settled"),
+        ),
+        (1, true, AMOUNT, 0, Some("shows a balance")),
+    ];
+    for (epoch_count, has_shown_payment, received, balance, expected_text) in rows {
+        let mut scenario = Scenario::new();
+        let owner = scenario.save_transfer().owner;
+        scenario.checker.add_invoice(owner);
+        scenario.run_epochs(epoch_count, &[]);
+        let started_ms = scenario.ledger.now_ms + 1;
+        scenario.checker.record_payee_view(PayeeView {
+            owner,
+            started_ms,
+            has_shown_payment,
+            received,
+            balance,
+        });
+        match expected_text {
+            None => drop(scenario.assert_no_violation(&[])),
+            Some(text) => scenario.assert_violation("wallet_view", text),
+        }
+    }
 }
 
 #[test]

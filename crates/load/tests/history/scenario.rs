@@ -175,6 +175,17 @@ impl Scenario {
             .unwrap();
     }
 
+    /// Saves a transaction that the checker cannot open: a shield of `debit_amount`, or else a payment.
+    pub fn save_other_transaction(&mut self, debit_amount: Option<u64>) -> Arc<Transaction> {
+        let transaction = Arc::new(self.ledger.generate_transaction(
+            SOURCE,
+            debit_amount,
+            &mut self.rng,
+        ));
+        self.save_transaction(transaction.clone());
+        transaction
+    }
+
     /// Builds a payment of `AMOUNT` from the opening note.
     pub fn build_transfer(&mut self) -> UnprovenTransaction {
         self.build_payment(

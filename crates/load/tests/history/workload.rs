@@ -154,6 +154,8 @@ impl Driver {
     fn finish(mut self) -> LoadResult {
         self.run_until(Workload::is_drained);
         LoadResult {
+            measured_period_ms: 0..u64::MAX,
+            member_path: Default::default(),
             start_ms: self.ledger.network.genesis.timestamp_ms,
             duration_ms: 5000,
             proving_delay_ms: STEP_MS,

@@ -67,7 +67,7 @@ struct Shared {
     phase: Watch<Phase>,
     view: AtomicU64,
     /// The node answers clients only from a head of at least this view.
-    min_served_view: u64,
+    min_served_view: AtomicU64,
     failure: Arc<Failure>,
 }
 
@@ -82,7 +82,6 @@ impl FinalizedChain {
         store: Arc<dyn Store>,
         history: Arc<History>,
         is_new_node: bool,
-        min_served_view: u64,
     ) -> Result<Self, NodeError> {
         let owner = (*genesis.id(), chain);
         let ExecutedBlock {
@@ -138,7 +137,7 @@ impl FinalizedChain {
             }),
             phase: Watch::new(Phase::CatchingUp),
             view: AtomicU64::new(0),
-            min_served_view,
+            min_served_view: AtomicU64::new(u64::MAX),
             store,
             failure,
         })))
@@ -169,12 +168,19 @@ impl FinalizedChain {
         self.0.view.fetch_max(view, Ordering::Relaxed);
     }
 
+    /// No block above `view` may have been final when the node started.
+    pub(crate) fn lower_min_served_view(&self, view: u64) {
+        self.0.min_served_view.fetch_min(view, Ordering::Relaxed);
+    }
+
     /// Rule LOG-5: the phase that clients see. A restarted node votes at once, but counts as catching up
-    /// until its head has reached the view of its last finalize vote.
+    /// until it has every block that was final at its start.
     pub(crate) fn reported_phase(&self) -> Phase {
         let head_view = self.0.head.read(|head| head.state.header.context.view);
         match self.phase() {
-            Phase::Voting if head_view < self.0.min_served_view => Phase::CatchingUp,
+            Phase::Voting if head_view < self.0.min_served_view.load(Ordering::Relaxed) => {
+                Phase::CatchingUp
+            }
             phase => phase,
         }
     }

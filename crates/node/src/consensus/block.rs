@@ -1,6 +1,6 @@
 //! Conversions between the protocol's blocks and certificates and Commonware's.
 
-use super::{Digest, Finalization, Scheme, ViewContext};
+use super::{Digest, Finalization, ViewContext};
 use bytes::{BufMut, Bytes};
 use commonware_codec::{
     Buf, Copying, DecodeExt, EncodeSize, Error, Read, Write, types::lazy::Lazy,
@@ -22,6 +22,7 @@ use shardnote_protocol::{
     digest,
     encoding::{decode, encode},
     genesis::COMMITTEE_SIZE,
+    key_change::{ChangeId, KeyChange},
     signature::Signature,
 };
 use std::sync::Arc;
@@ -40,6 +41,19 @@ impl ConsensusBlock {
     pub fn new(block: Arc<Block>, committee: &Set<PublicKey>) -> Self {
         let encoding = encode(&*block).into();
         Self::from_parts(block, encoding, committee).expect("a valid block names its leader")
+    }
+
+    /// Wraps a peer's block, of which `encoding` is the encoding.
+    pub fn from_untrusted(
+        block: Block,
+        encoding: Bytes,
+        committee: &Set<PublicKey>,
+    ) -> Result<Self, &'static str> {
+        if !block.matches_header() {
+            return Err("BLOCK-1: the body does not match the header");
+        }
+        Self::from_parts(Arc::new(block), encoding, committee)
+            .ok_or("leader_index is outside the committee")
     }
 
     fn from_parts(block: Arc<Block>, encoding: Bytes, committee: &Set<PublicKey>) -> Option<Self> {
@@ -77,11 +91,7 @@ impl Read for ConsensusBlock {
         let reject = |cause| Error::Invalid("ConsensusBlock", cause);
         let encoding = Bytes::read_cfg(buffer, &(..=MAX_BLOCK_SIZE).into())?;
         let block: Block = decode(&encoding).map_err(|_| reject("ENC-2: malformed encoding"))?;
-        if !block.matches_header() {
-            return Err(reject("BLOCK-1: the body does not match the header"));
-        }
-        Self::from_parts(Arc::new(block), encoding, committee)
-            .ok_or(reject("leader_index is outside the committee"))
+        Self::from_untrusted(block, encoding, committee).map_err(reject)
     }
 }
 
@@ -131,7 +141,11 @@ pub(super) fn convert_digest(digest: digest::Digest) -> Digest {
 }
 
 /// Converts a finalization that simplex or marshal has verified.
-pub(super) fn convert_to_certificate(finalization: &Finalization, scheme: &Scheme) -> Certificate {
+pub(super) fn convert_to_certificate(
+    finalization: &Finalization,
+    last_change: Option<ChangeId>,
+    key_changes: Vec<KeyChange>,
+) -> Certificate {
     let (proposal, votes) = (&finalization.proposal, &finalization.certificate);
     let signatures = (votes.signers.iter().zip(&votes.signatures)).map(|(signer, signature)| {
         let signature = signature.get().expect("a verified signature decodes");
@@ -143,8 +157,8 @@ pub(super) fn convert_to_certificate(finalization: &Finalization, scheme: &Schem
         view: proposal.round.view().get(),
         parent_view: proposal.parent.get(),
         signatures: signatures.collect(),
-        last_change: scheme.find_needed_change(finalization),
-        key_changes: Vec::new(),
+        last_change,
+        key_changes,
     }
 }
 

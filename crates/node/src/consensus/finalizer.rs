@@ -3,12 +3,14 @@
 use super::{archive::MarshalArchive, block::ConsensusBlock, pending::PendingBlocks};
 use crate::{
     NodeError,
+    metrics::StepMetrics,
     replica::Replica,
     runtime::{Runtime, run_blocking},
 };
 use commonware_actor::Feedback;
 use commonware_consensus::{Reporter, marshal::Update};
 use commonware_utils::{Acknowledgement, acknowledgement::Exact, sync::Mutex};
+use shardnote_protocol::block::Block;
 use std::{collections::VecDeque, convert::Infallible, sync::Arc};
 
 /// Rule LOG-3: the store is synced after this many blocks, or when the log holds this many bytes of
@@ -81,9 +83,10 @@ impl Finalizer {
             let run = self.archive.wait_for_run().await;
             let (replica, pending) = (self.replica.clone(), self.pending.clone());
             let height = run_blocking(context, move || {
-                run.iter()
-                    .for_each(|(block, _)| replica.log.add_block(block));
-                replica.append_blocks(run, |digest| pending.get_execution(digest))
+                let blocks = Vec::from_iter(run.iter().map(|(block, _)| block.clone()));
+                blocks.iter().for_each(|block| replica.log.add_block(block));
+                (replica.append_blocks(run, |digest| pending.get_execution(digest)))
+                    .inspect(|_| record_stages(&replica.metrics, &blocks))
             })
             .await?;
             self.archive.release_blocks(height);
@@ -100,6 +103,16 @@ impl Finalizer {
                 run_blocking(context, move || replica.sync_store()).await?;
                 synced_height = height;
             }
+        }
+    }
+}
+
+fn record_stages(metrics: &StepMetrics, stored_blocks: &[Arc<Block>]) {
+    for block in stored_blocks {
+        let timestamp_ms = block.header.context.timestamp_ms;
+        metrics.stored.observe_since(timestamp_ms);
+        for proof in block.body.list_cited_proofs() {
+            (metrics.citation).observe_interval(proof.header.context.timestamp_ms, timestamp_ms);
         }
     }
 }

@@ -1,12 +1,12 @@
-//! Commonware's Ed25519 certificate scheme, with keys that depend on the view (rule SEAT-3).
+//! Commonware's Ed25519 certificate scheme, for the keys after one key change (rule SEAT-3).
 //!
 //! Commonware knows each seat by its genesis key for good, so a replaced key changes neither the
 //! leader order nor the engine's epoch. Only signatures and connections use the seat's current key.
 
-use super::Finalization;
+use super::{Finalization, block::convert_to_certificate};
 use crate::{
     log::{Log, VoteId, VoteKind},
-    membership::{Membership, convert_key},
+    membership::{Membership, convert_key, count_legacy_changes},
 };
 use commonware_codec::Read;
 use commonware_consensus::{
@@ -28,92 +28,120 @@ use commonware_parallel::{Sequential, Strategy};
 use commonware_utils::{N3f1, Participant, iter::NonEmpty, ordered::Set};
 use rand::CryptoRng;
 use shardnote_protocol::{
+    certificate::Certificate as BlockCertificate,
     digest,
-    genesis::{COMMITTEE_SIZE, QUORUM_SIZE},
+    genesis::{COMMITTEE_SIZE, MAX_FAULTY_COUNT, QUORUM_SIZE},
+    header::Header,
     key_change::{ChangeId, KeyChange},
     verdict_cache::verify_claims,
 };
-use std::sync::{
-    Arc,
-    atomic::{AtomicUsize, Ordering},
-};
+use std::sync::Arc;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Scheme {
     /// Signs with the node's current key, and assembles certificates.
     signer: Arc<Generic<Namespace>>,
-    /// The keys by signer index: at genesis, and after each of `changes`.
-    key_sets: Arc<[Vec<PublicKey>]>,
-    changes: Arc<[KeyChange]>,
-    /// The id of each of `changes`.
-    change_ids: Arc<[ChangeId]>,
-    /// A certificate up to this view may have been stored before the node learned of a change.
+    /// Newest first. Votes use the first one. A certificate may have formed under any of them.
+    key_sets: Arc<[KeySet]>,
+    /// The node has stored the certificates up to this view, however many keys were replaced since.
     stored_view: u64,
-    /// Rule SEAT-3: the number of changes whose replaced keys no longer count in a certificate.
-    pub(super) completed_change_count: Arc<AtomicUsize>,
     /// Records each signature. A scheme without it only verifies.
     pub(super) log: Option<Arc<Log>>,
 }
 
+/// The keys of a committee after some changes, and the namespace of their votes.
+#[derive(Debug)]
+struct KeySet {
+    /// By signer index.
+    keys: Vec<PublicKey>,
+    namespace: Namespace,
+    last_change: Option<ChangeId>,
+    /// The changes that a certificate of release 0.1.0 carries, because its votes name none.
+    carried_changes: Vec<KeyChange>,
+}
+
 impl Scheme {
-    pub fn new(membership: &Membership, stored_view: u64) -> Self {
+    /// Returns the scheme that votes with the keys after `changes`, on a chain whose head is `head`.
+    pub fn new(membership: &Membership, changes: &[KeyChange], head: &Header) -> Self {
         let (chain, index) = (membership.local_peer.chain, membership.local_peer.index);
-        let mut key_sets = vec![
-            membership
-                .committee_keys
-                .iter()
-                .cloned()
-                .collect::<Vec<_>>(),
-        ];
-        let mut change_ids = Vec::new();
-        for change in &membership.key_changes {
-            change_ids.push(change.compute_id(change_ids.last().copied()));
-            let mut keys = key_sets[key_sets.len() - 1].clone();
+        let create_key_set = |keys: &[PublicKey], last_change, carried: &[KeyChange]| KeySet {
+            keys: keys.to_vec(),
+            namespace: Namespace::new(
+                &membership.genesis.get_signing_namespace(chain, last_change),
+            ),
+            last_change,
+            carried_changes: carried.to_vec(),
+        };
+        let mut keys = Vec::from_iter(membership.committee_keys.iter().cloned());
+        let (mut key_sets, mut last_change) = (vec![create_key_set(&keys, None, &[])], None);
+        let legacy_count = count_legacy_changes(changes, head);
+        for (change_index, change) in changes.iter().enumerate() {
             keys[usize::from(change.member_index)] = convert_key(&change.public_key);
-            key_sets.push(keys);
+            last_change = Some(change.compute_id(last_change));
+            if change_index < legacy_count {
+                key_sets.push(create_key_set(&keys, None, &changes[..=change_index]));
+            }
+            key_sets.push(create_key_set(&keys, last_change, &[]));
         }
+        key_sets.reverse();
         let signer = Generic {
             participants: (*membership.committee_keys).clone(),
             signer: Some((
                 Participant::new(index.into()),
                 membership.private_key.clone(),
             )),
-            namespace: Namespace::new(&membership.genesis.get_signing_namespace(chain)),
+            namespace: key_sets[0].namespace.clone(),
         };
         Self {
             signer: Arc::new(signer),
             key_sets: key_sets.into(),
-            change_ids: change_ids.into(),
-            changes: membership.key_changes.clone().into(),
-            stored_view,
-            completed_change_count: Arc::default(),
+            stored_view: head.context.view,
             log: None,
         }
     }
 
-    fn count_changes(&self, view: u64) -> usize {
-        let last_index = self
-            .changes
-            .iter()
-            .rposition(|change| change.first_view <= view);
-        last_index.map_or(0, |index| index + 1)
+    /// Returns the change that the node's votes name.
+    pub(super) fn last_change(&self) -> Option<ChangeId> {
+        self.key_sets[0].last_change
     }
 
-    /// Returns the last change whose key has signed a verified `finalization`.
-    pub(super) fn find_needed_change(&self, finalization: &Finalization) -> Option<ChangeId> {
+    /// Converts a verified `finalization`. Returns `None` if it comes from the journal of a run with
+    /// other keys; the certificate of a descendant then finalizes its block.
+    pub(super) fn convert_finalization(
+        &self,
+        finalization: &Finalization,
+    ) -> Option<BlockCertificate> {
         let (proposal, certificate) = (&finalization.proposal, &finalization.certificate);
-        let subject = Subject::Finalize { proposal };
-        let has_signed = |change: &KeyChange| {
-            let mut votes = certificate.signers.iter().zip(&certificate.signatures);
-            let vote = votes.find(|(signer, _)| signer.get() == u32::from(change.member_index));
-            let signature = vote.and_then(|(_, signature)| signature.get());
-            let namespace = subject.namespace(&self.signer.namespace);
-            signature.is_some_and(|signature| {
-                convert_key(&change.public_key).verify(namespace, &subject.message(), signature)
+        let genesis_keys = &self.signer.participants;
+        // The first vote identifies the namespace. If that names no change, the votes of the changed
+        // seats identify the keys.
+        let has_signed = |key_set: &&KeySet| {
+            let votes = certificate.signers.iter().zip(&certificate.signatures);
+            votes.enumerate().all(|(vote_index, (signer, signature))| {
+                let index = usize::from(signer);
+                let is_unchanged = self.key_sets[0].keys[index] == genesis_keys[index];
+                vote_index > 0 && (key_set.last_change.is_some() || is_unchanged)
+                    || key_set.verify_vote(Subject::Finalize { proposal }, signer, signature.get())
             })
         };
-        let changes = &self.changes[..self.count_changes(proposal.view().get())];
-        Some(self.change_ids[changes.iter().rposition(has_signed)?])
+        let key_set = self.key_sets.iter().find(has_signed)?;
+        let (last_change, changes) = (key_set.last_change, key_set.carried_changes.clone());
+        Some(convert_to_certificate(finalization, last_change, changes))
+    }
+}
+
+impl KeySet {
+    fn verify_vote<D: Digest>(
+        &self,
+        subject: Subject<'_, D>,
+        signer: Participant,
+        signature: Option<&Signature>,
+    ) -> bool {
+        let (namespace, message) = (subject.namespace(&self.namespace), subject.message());
+        (self.keys.get(usize::from(signer)).zip(signature)).is_some_and(|(key, signature)| {
+            let claim = (namespace, &message[..], &key[..], &signature[..]);
+            verify_claims([claim], || key.verify(namespace, &message, signature))
+        })
     }
 
     /// Rules CERT-2 and CERT-3. The bitmap of signers cannot repeat one.
@@ -122,7 +150,6 @@ impl Scheme {
         rng: &mut impl CryptoRng,
         subject: Subject<'_, D>,
         certificate: &Certificate,
-        keys: &[PublicKey],
     ) -> bool {
         let Certificate {
             signers,
@@ -135,9 +162,9 @@ impl Scheme {
             return false;
         }
         let entries: Option<Vec<_>> = (signers.iter().zip(signatures))
-            .map(|(signer, signature)| Some((&keys[usize::from(signer)], signature.get()?)))
+            .map(|(signer, signature)| Some((&self.keys[usize::from(signer)], signature.get()?)))
             .collect();
-        let (namespace, message) = (subject.namespace(&self.signer.namespace), subject.message());
+        let (namespace, message) = (subject.namespace(&self.namespace), subject.message());
         entries.is_some_and(|entries| {
             let claims = (entries.iter())
                 .map(|(key, signature)| (namespace, &message[..], &key[..], &signature[..]));
@@ -171,14 +198,20 @@ impl Verifier for Scheme {
         certificate: &Certificate,
         _: &impl Strategy,
     ) -> bool {
-        let view = subject.view().get();
-        let last = self.count_changes(view);
-        let first = match view <= self.stored_view {
-            true => 0,
-            false => last.min(self.completed_change_count.load(Ordering::Relaxed)),
+        // Rule SEAT-6: 3 replaced keys and 3 faulty members are no quorum.
+        let is_accepted = |key_set: &&KeySet| {
+            let is_replaced =
+                |&index: &usize| key_set.keys.get(index) != self.key_sets[0].keys.get(index);
+            let replaced_count = certificate
+                .signers
+                .iter()
+                .map(usize::from)
+                .filter(is_replaced)
+                .count();
+            replaced_count <= MAX_FAULTY_COUNT || subject.view().get() <= self.stored_view
         };
-        let mut key_sets = self.key_sets[first..=last].iter().rev();
-        key_sets.any(|keys| self.verify_signatures(rng, subject, certificate, keys))
+        let mut key_sets = self.key_sets.iter().filter(is_accepted);
+        key_sets.any(|key_set| key_set.verify_signatures(rng, subject, certificate))
     }
 
     fn is_batchable() -> bool {
@@ -232,13 +265,7 @@ impl certificate::Scheme for Scheme {
         attestation: &Attestation<Self>,
         _: &impl Strategy,
     ) -> bool {
-        let keys = &self.key_sets[self.count_changes(subject.view().get())];
-        let key = keys.get(usize::from(attestation.signer));
-        let (namespace, message) = (subject.namespace(&self.signer.namespace), subject.message());
-        (key.zip(attestation.signature.get())).is_some_and(|(key, signature)| {
-            let claim = (namespace, &message[..], &key[..], &signature[..]);
-            verify_claims([claim], || key.verify(namespace, &message, signature))
-        })
+        self.key_sets[0].verify_vote(subject, attestation.signer, attestation.signature.get())
     }
 
     fn optimistic_assemble<'a, R, D, I, J>(
@@ -277,40 +304,61 @@ mod tests {
     use crate::consensus::block::{convert_digest, convert_to_finalization};
     use rand::{SeedableRng, rngs::StdRng};
     use shardnote_ledger::create_genesis_block;
-    use shardnote_protocol::{chain::ChainId, key_change::count_changes, testing::TestNetwork};
+    use shardnote_protocol::{
+        chain::ChainId, header::BlockVersion, key_change::count_changes, testing::TestNetwork,
+    };
 
-    /// Rules CERT-2 and SEAT-3. Seat 0 has a new key from view 10.
+    /// Rules CERT-2, CERT-3, SEAT-5 and SEAT-6. Seats 0 to 3 have new keys.
     #[test]
-    fn accepts_each_key_only_in_its_views() {
-        let old = TestNetwork::new(0, 1, 1);
-        let mut new = old.clone();
-        new.replace_key(ChainId::Root, 0, [1; 32], 10);
-        let membership = Membership::new(new.genesis.clone(), &new.key_changes, &[1; 32]).unwrap();
-        // The signers, the view, the stored view and the number of completed changes. The expected
-        // value is the number of changes that a valid certificate needs.
+    fn accepts_only_certificates_whose_votes_name_the_same_keys() {
+        let mut versions = vec![TestNetwork::new(0, 1, 1)];
+        for index in 0..4 {
+            let mut network = versions[usize::from(index)].clone();
+            network.replace_key(ChainId::Root, index, [index; 32], u64::from(index) + 1);
+            versions.push(network);
+        }
+        let (genesis, changes) = (&versions[0].genesis, &versions[4].key_changes);
+        let membership = Membership::new(genesis.clone(), changes, &[0; 32]).unwrap();
+        let mut legacy = versions[4].clone();
+        legacy.key_changes.clear();
+        let [first, _, _, previous, last] = &versions[..] else {
+            unreachable!()
+        };
+        let (v1, v2) = (BlockVersion::V1, BlockVersion::V2);
+        // The signers of seats 0 to 3 and of the next seats, their end index, and the version and
+        // view of the head. The expected values are the numbers of named and of carried changes.
         let rows = [
-            (&old, 0..7, 9, 0, 1, Some(0)),
-            (&old, 0..7, 10, 0, 0, Some(0)),
-            (&old, 0..7, 10, 0, 1, None),
-            (&old, 0..7, 10, 10, 1, Some(0)),
-            (&old, 1..8, 10, 0, 1, Some(0)),
-            (&new, 0..7, 9, 0, 0, None),
-            (&new, 0..7, 10, 0, 0, Some(1)),
-            (&new, 0..6, 10, 0, 0, None),
+            (last, last, 7, v2, 9, Some((4, 0))),
+            (last, last, 6, v2, 9, None),
+            (previous, previous, 7, v2, 9, Some((3, 0))),
+            (previous, last, 7, v2, 9, None),
+            (last, previous, 7, v2, 9, None),
+            (first, first, 7, v2, 9, None),
+            (first, first, 7, v2, 10, Some((0, 0))),
+            (first, first, 7, v1, 10, Some((0, 0))),
+            (&legacy, &legacy, 7, v1, 9, Some((0, 4))),
+            (&legacy, &legacy, 7, v2, 9, None),
         ];
         for (row_index, row) in rows.into_iter().enumerate() {
-            let (signers, indexes, view, stored_view, completed_count, expected) = row;
-            let mut header = create_genesis_block(&old.genesis, ChainId::Root)
-                .block
-                .header;
-            header.context.view = view;
-            let digest = convert_digest(header.compute_digest());
-            let votes = convert_to_finalization(&signers.sign_header(&header, indexes), digest);
-            let scheme = Scheme::new(&membership, stored_view);
-            (scheme.completed_change_count).store(completed_count, Ordering::Relaxed);
+            let (first_signers, other_signers, end_index, version, view, expected) = row;
+            let mut header = create_genesis_block(genesis, ChainId::Root).block.header;
+            (header.version, header.context.view) = (version, view);
+            let scheme = Scheme::new(&membership, changes, &header);
+            header.context.view = 10;
+            let mut certificate = first_signers.sign_header(&header, 0..4);
+            (certificate.signatures)
+                .extend(other_signers.sign_header(&header, 4..end_index).signatures);
+            let votes =
+                convert_to_finalization(&certificate, convert_digest(header.compute_digest()));
             let is_valid = votes.verify(&mut StdRng::seed_from_u64(0), &scheme, &Sequential);
-            let change_count = is_valid.then(|| count_changes(scheme.find_needed_change(&votes)));
-            assert_eq!(change_count, expected, "row_index={row_index}");
+            let counts = is_valid.then(|| {
+                let certificate = scheme.convert_finalization(&votes).unwrap();
+                (
+                    count_changes(certificate.last_change),
+                    certificate.key_changes.len(),
+                )
+            });
+            assert_eq!(counts, expected, "row_index={row_index}");
         }
     }
 }

@@ -3,7 +3,7 @@
 
 use crate::{
     log::{JournalFiles, Log},
-    peers::PeerTable,
+    replica::Replica,
     runtime::{Runtime, run_blocking},
 };
 use bytes::BufMut;
@@ -49,15 +49,17 @@ struct Backing {
 }
 
 /// Never returns after a failure, which stops the node through [`Log::wait_for_failure`].
-async fn sync_log(context: impl Runtime, log: Arc<Log>, peers: Arc<PeerTable>) {
-    let start_time = context.current();
+async fn sync_log(context: impl Runtime, replica: Arc<Replica>) {
+    let (start_time, log) = (context.current(), replica.log.clone());
     if run_blocking(&context, move || log.sync_changes())
         .await
         .is_err()
     {
         return std::future::pending().await;
     }
-    peers.record_local_sync((context.current().duration_since(start_time)).unwrap_or_default());
+    let duration = (context.current().duration_since(start_time)).unwrap_or_default();
+    replica.peers.record_local_sync(duration);
+    replica.metrics.log_sync.observe_duration(duration);
 }
 
 impl MemoryStorage {
@@ -71,13 +73,11 @@ impl MemoryStorage {
     }
 
     /// Returns the storage of simplex, once that of the previous run has been dropped.
-    pub async fn open_journal(context: impl Runtime, log: Arc<Log>, peers: Arc<PeerTable>) -> Self {
+    pub async fn open_journal(context: impl Runtime, replica: Arc<Replica>) -> Self {
         let backing = Backing {
-            _guard: log.journal_lock.clone().lock_owned().await,
-            log: log.clone(),
-            sync_log: Box::new(move || {
-                Box::pin(sync_log(context.child("sync"), log.clone(), peers.clone()))
-            }),
+            _guard: replica.log.journal_lock.clone().lock_owned().await,
+            log: replica.log.clone(),
+            sync_log: Box::new(move || Box::pin(sync_log(context.child("sync"), replica.clone()))),
         };
         // Simplex repeats a replayed nullify vote without a sync, and the previous run may have been
         // stopped before its own.

@@ -1,20 +1,22 @@
 //! Observes the vote channel: keeps each peer's latest vote, and checks that the own ones are durable.
 
-use super::{Digest, Scheme, Vote};
+use super::Vote;
 use crate::{
     log::{Log, VoteId, VoteKind},
     membership::{Membership, PeerId},
     peers::PeerTable,
-    transport::Tap,
+    transport::{Tap, split_key_prefix},
 };
 use bytes::Bytes;
-use commonware_codec::{Copying, DecodeExt};
-use commonware_consensus::{Viewable, simplex::types::Attributable};
-use commonware_parallel::Sequential;
-use rand::CryptoRng;
+use commonware_codec::DecodeExt;
+use commonware_consensus::{
+    Viewable,
+    simplex::{scheme::Namespace, types::Subject},
+};
+use commonware_cryptography::{Signer, Verifier, certificate::Subject as _};
 use std::sync::Arc;
 
-/// An encoded vote has at most 132 bytes.
+/// An encoded vote has at most 132 bytes, and its key prefix 40.
 const MAX_VOTE_SIZE: usize = 256;
 
 impl From<&Vote> for VoteId {
@@ -56,21 +58,37 @@ impl Tap for VoteTap {
 
 /// Returns the vote in `bytes` if `log` does not cover it, although the node's key has signed it.
 pub(crate) fn find_uncovered_vote(
-    rng: &mut impl CryptoRng,
     membership: &Membership,
     log: &Log,
     bytes: &[u8],
 ) -> Option<VoteId> {
-    let vote = Vote::decode(Copying(bytes)).ok()?;
+    let (last_change, message) = split_key_prefix(&Bytes::copy_from_slice(bytes));
+    let vote = Vote::decode(message).ok()?;
     let id = VoteId::from(&vote);
     if log.read_votes(|votes| votes.covers_vote(id)) {
         return None;
     }
-    let scheme = Scheme::new(membership, 0);
-    let (signer, is_valid) = match &vote {
-        Vote::Notarize(v) => (v.signer(), v.verify(rng, &scheme, &Sequential)),
-        Vote::Nullify(v) => (v.signer(), v.verify::<_, Digest>(rng, &scheme, &Sequential)),
-        Vote::Finalize(v) => (v.signer(), v.verify(rng, &scheme, &Sequential)),
+    let (subject, attestation) = match &vote {
+        Vote::Notarize(v) => (
+            Subject::Notarize {
+                proposal: &v.proposal,
+            },
+            &v.attestation,
+        ),
+        Vote::Nullify(v) => (Subject::Nullify { round: v.round }, &v.attestation),
+        Vote::Finalize(v) => (
+            Subject::Finalize {
+                proposal: &v.proposal,
+            },
+            &v.attestation,
+        ),
     };
-    (is_valid && signer.get() == u32::from(membership.local_peer.index)).then_some(id)
+    let (chain, key) = (
+        membership.local_peer.chain,
+        membership.private_key.public_key(),
+    );
+    let namespace = Namespace::new(&membership.genesis.get_signing_namespace(chain, last_change));
+    let signature = attestation.signature.get()?;
+    key.verify(subject.namespace(&namespace), &subject.message(), signature)
+        .then_some(id)
 }

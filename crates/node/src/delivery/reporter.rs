@@ -11,6 +11,7 @@ use crate::{
     watch::Watch,
 };
 use commonware_macros::select;
+use shardnote_history::{SearchStart, find_first_height};
 use shardnote_protocol::{block::Body, encoding::get_encoded_size};
 use shardnote_store::StoreError;
 use std::{sync::Arc, time::Duration};
@@ -96,11 +97,15 @@ fn collect_reports(
         && reports.len() < MAX_MESSAGE_REPORT_COUNT
     {
         let height = if cursor.batch_count < head.batch_count {
-            find_first_height(cursor.height, head.height, |height| {
-                let proof = chain.read_header_proof(height);
-                let position = proof.map(|proof| Cursor::from_header(&proof.header));
-                Ok(position.is_some_and(|position| position.batch_count > cursor.batch_count))
-            })?
+            find_first_height::<StoreError>(
+                cursor.height + 1..head.height,
+                SearchStart::Oldest,
+                |height| {
+                    let proof = chain.read_header_proof(height);
+                    let position = proof.map(|proof| Cursor::from_header(&proof.header));
+                    Ok(position.is_some_and(|position| position.batch_count > cursor.batch_count))
+                },
+            )?
         } else {
             head.height
         };
@@ -130,23 +135,4 @@ fn read_report(chain: &FinalizedChain, height: u64) -> Result<Option<Report>, St
         outputs = body.collect_outputs();
     }
     Ok(Some(Report { proof, outputs }))
-}
-
-/// Returns the first height in `low + 1..=high` for which the monotonic `is_match` holds; it must
-/// hold for `high`. The number of probes is logarithmic in the result's distance from `low`.
-pub(super) fn find_first_height(
-    mut low: u64,
-    mut high: u64,
-    mut is_match: impl FnMut(u64) -> Result<bool, StoreError>,
-) -> Result<u64, StoreError> {
-    let mut step = 1u64;
-    while high - low > 1 {
-        let height = low + step.min((high - low) / 2);
-        if is_match(height)? {
-            high = height;
-        } else {
-            (low, step) = (height, step.saturating_mul(2));
-        }
-    }
-    Ok(high)
 }

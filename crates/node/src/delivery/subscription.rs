@@ -11,9 +11,14 @@ pub(super) enum Outcome {
     Announced,
     /// At least one report was new.
     Advanced,
-    /// Its reports were known, or followed a gap.
+    /// Its reports were known, or the buffer was full.
     Unused,
+    /// Its reports followed a gap, so it was a push and no answer to a pull.
+    AfterGap,
 }
+
+/// The timeout of a pull doubles at most this often.
+const MAX_DOUBLING_COUNT: u32 = 2;
 
 /// A sender that claims to be ahead. Each has its own timer, so a false claim delays no other.
 struct Pull {
@@ -23,6 +28,8 @@ struct Pull {
     /// The newest claim.
     head_height: u64,
     rank: u8,
+    /// The pulls since the last answer. Their answers may be in flight.
+    unanswered_count: u32,
 }
 
 /// The links to the senders of one child chain.
@@ -54,13 +61,13 @@ impl Subscription {
             (Outcome::Advanced, false) | (Outcome::Announced, true) => {
                 Some(Message::Subscription(true))
             }
-            (Outcome::Unused, false) => Some(Message::Subscription(false)),
+            (Outcome::Unused | Outcome::AfterGap, false) => Some(Message::Subscription(false)),
             _ => None,
         }
     }
 
     /// Starts the timer of a sender that has blocks up to `head_height`. The provider is asked at
-    /// once after a push that left a gap or was cut short.
+    /// once after a push that left a gap or was cut short, unless its answer is still in flight.
     pub fn record_claim(
         &mut self,
         (sender_index, rank): (u8, u8),
@@ -73,9 +80,16 @@ impl Subscription {
             awaited_height: head_height,
             head_height,
             rank,
+            unanswered_count: 0,
         });
         pull.head_height = head_height;
-        if sender_index == self.provider_index && outcome != Outcome::Announced {
+        if matches!(outcome, Outcome::Advanced | Outcome::Unused) {
+            pull.unanswered_count = 0;
+        }
+        if sender_index == self.provider_index
+            && outcome != Outcome::Announced
+            && pull.unanswered_count == 0
+        {
             (pull.deadline, pull.awaited_height) = (now, head_height);
         }
     }
@@ -97,8 +111,10 @@ impl Subscription {
                 let is_due = cursor.is_some_and(|cursor| cursor.height < pull.awaited_height);
                 sender_indexes.extend(is_due.then_some(*sender_index));
                 pull.awaited_height = pull.head_height;
+                let doubling_count = pull.unanswered_count.min(MAX_DOUBLING_COUNT);
+                pull.unanswered_count = if is_due { doubling_count + 1 } else { 0 };
                 pull.deadline = match is_due || cursor.is_none() {
-                    true => now + self.timing.timeouts().pull,
+                    true => now + self.timing.timeouts().pull * (1 << doubling_count),
                     false => now + self.timing.timeouts().get_pull_delay(pull.rank),
                 };
             }

@@ -2,7 +2,6 @@ use super::{
     ParentProgress,
     buffer::{MAX_CHILD_REPORT_COUNT, ReportBuffer},
     message::{Cursor, Message, Report},
-    reporter::find_first_height,
     router::{InvalidMessage, adopt_progress, append_reports},
     subscription::{Outcome, Subscription},
 };
@@ -151,8 +150,10 @@ fn the_root_is_due_by_the_age_of_its_reports() {
         summary.batch_count = batch_count;
         let (proof, outputs) = (ledger.network.certify_header(&header), Vec::new());
         assert!(buffer.append_report(Arc::new(Report { proof, outputs }), now_ms));
+        let mut state = ledger.chains[&ChainId::Root].state.clone();
+        state.header.context.timestamp_ms = header.context.timestamp_ms + 1000;
         let parent = Parent {
-            state: Arc::new(ledger.chains[&ChainId::Root].state.clone()),
+            state: Arc::new(state),
             unfinalized_blocks: Vec::new(),
             failed_rotation_count: 0,
         };
@@ -160,8 +161,8 @@ fn the_root_is_due_by_the_age_of_its_reports() {
     };
     let (first_ms, backlog) = append_report(None, 0);
     let due_ms = first_ms + 1000;
-    assert_eq!(backlog, Backlog::Seal { due_ms });
-    assert_eq!(append_report(None, 0).1, Backlog::Seal { due_ms });
+    assert_eq!(backlog, Backlog::Timed { due_ms });
+    assert_eq!(append_report(None, 0).1, Backlog::Timed { due_ms });
 
     let mut batch: BatchHeader = borsh::BorshDeserialize::deserialize(&mut &[0; 1024][..]).unwrap();
     batch.timestamp_ms = first_ms + 3000;
@@ -169,26 +170,26 @@ fn the_root_is_due_by_the_age_of_its_reports() {
     let arrival_ms = due_ms - 200;
     assert_eq!(
         append_report(Some(batch), arrival_ms).1,
-        Backlog::Seal { due_ms }
+        Backlog::Timed { due_ms }
     );
 
     // An overdue batch waits until the oldest report has been collected, unless the seal is full.
     batch.timestamp_ms = arrival_ms - 1000;
-    let due_ms = arrival_ms + 150;
+    let due_ms = arrival_ms + 185;
     assert_eq!(
         append_report(Some(batch), arrival_ms + 10).1,
-        Backlog::Seal { due_ms }
+        Backlog::Timed { due_ms }
     );
     batch.timestamp_ms = arrival_ms - 1400;
     let due_ms = arrival_ms + 100;
     assert_eq!(
         append_report(Some(batch), arrival_ms + 15).1,
-        Backlog::Seal { due_ms }
+        Backlog::Timed { due_ms }
     );
     batch.contents.transfer_count = 2048;
     assert_eq!(
         append_report(Some(batch), arrival_ms + 20).1,
-        Backlog::Seal { due_ms: 0 }
+        Backlog::Timed { due_ms: arrival_ms }
     );
 }
 
@@ -203,10 +204,10 @@ fn buffers_only_reports_that_skip_and_repeat_no_batch() {
         ((1, 0, false), 0, Backlog::Status),
         ((5, 2, true), 0, Backlog::Status),
         ((4, 1, false), 0, Backlog::Status),
-        ((3, 1, true), 1, Backlog::Entries),
-        ((3, 1, true), 0, Backlog::Entries),
-        ((5, 2, true), 1, Backlog::Entries),
-        ((9, 2, false), 1, Backlog::Entries),
+        ((3, 1, true), 1, Backlog::Timed { due_ms: 25 }),
+        ((3, 1, true), 0, Backlog::Timed { due_ms: 25 }),
+        ((5, 2, true), 1, Backlog::Timed { due_ms: 25 }),
+        ((9, 2, false), 1, Backlog::Timed { due_ms: 25 }),
     ];
     for ((height, batch_count, has_batch), expected_count, expected_backlog) in rows {
         let report = zone.create_report(SHARD, height, batch_count, has_batch);
@@ -313,6 +314,23 @@ fn announcement_during_a_satisfied_timer_is_not_lost() {
 }
 
 #[test]
+fn pushes_after_a_gap_repeat_no_pull_and_its_timeout_doubles() {
+    let mut subscription = Subscription::new(3, crate::Timing::new(1000));
+    let pull_times_ms = (0..=2200).step_by(50).filter(|time_ms| {
+        let now = get_time(*time_ms);
+        subscription.record_claim((3, 0), 2 + time_ms, Outcome::AfterGap, now);
+        subscription.take_due_senders(get_cursor(0), now) == [3]
+    });
+    assert_eq!(Vec::from_iter(pull_times_ms), [0, 200, 600, 1400, 2200]);
+    // An answer that was cut short.
+    subscription.record_claim((3, 0), 2202, Outcome::Advanced, get_time(2210));
+    assert_eq!(
+        subscription.take_due_senders(get_cursor(64), get_time(2210)),
+        [3]
+    );
+}
+
+#[test]
 fn subscribes_to_the_last_sender_that_delivered() {
     let mut subscription = Subscription::new(3, crate::Timing::new(1000));
     let rows = [
@@ -326,20 +344,6 @@ fn subscribes_to_the_last_sender_that_delivered() {
     for (sender_index, outcome, expected) in rows {
         let message = subscription.update_provider(sender_index, outcome);
         assert_eq!(message, expected.map(Message::Subscription));
-    }
-}
-
-#[test]
-fn finds_the_next_batch_with_few_reads() {
-    let high = 1_000_000;
-    for (expected_height, max_probe_count) in [(8, 1), (9, 3), (20, 8), (500_001, 40), (high, 40)] {
-        let mut probe_count = 0;
-        let height = find_first_height(7, high, |height| {
-            probe_count += 1;
-            Ok(height >= expected_height)
-        });
-        assert_eq!(height.unwrap(), expected_height);
-        assert!(probe_count <= max_probe_count, "probe_count={probe_count}");
     }
 }
 

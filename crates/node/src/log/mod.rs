@@ -1,5 +1,5 @@
 //! The write-ahead log beside the key: the node's votes, simplex's journal, and the blocks that the
-//! store has not synced. `docs/protocol.md` has its rules, LOG-1 to LOG-6.
+//! store has not synced. `docs/protocol.md` has its rules, LOG-1 to LOG-7.
 //!
 //! Changes collect in memory, and [`Log::sync_changes`] writes them as one record.
 

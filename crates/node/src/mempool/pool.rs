@@ -1,7 +1,11 @@
 //! The verified transactions that wait for a block. No two of them conflict.
 
 use super::{
-    class::ByClass, debits::DebitIndex, gossip::RelayState, overload::Waiting, queue::Source,
+    class::{ByClass, Work},
+    controller::{QueueLoad, Refusal},
+    debits::DebitIndex,
+    gossip::RelayState,
+    queue::Source,
     recent::RecentMap,
 };
 use shardnote_ledger::Account;
@@ -20,13 +24,10 @@ pub(super) const MAX_POOL_SIZE: usize = 16_384;
 const FINALIZED_ID_COUNT: usize = 65_536;
 
 /// Why a valid transaction does not enter the pool.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub(super) enum PoolRefusal {
-    #[error("the mempool has reached its limit={limit}")]
-    Full { limit: usize },
-    #[error("the debit cannot execute yet, and its sender has reached the limit of such debits")]
-    WaitingDebit,
-    #[error("another pending transaction uses the same nullifier or nonce")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum PoolError {
+    Limit(Refusal),
+    /// Another pooled transaction uses the same nullifier or nonce.
     Conflict,
 }
 
@@ -38,13 +39,6 @@ pub(super) struct Entry {
     pub relay: RelayState,
 }
 
-/// The entries of one class that have no debit. A debit may wait for its nonce on an idle shard.
-#[derive(Default)]
-struct ClassIndex {
-    sequences: BTreeSet<u64>,
-    output_count: usize,
-}
-
 /// The indexes map to an entry's sequence number, which is its order of arrival.
 pub(super) struct Pool {
     entries: BTreeMap<u64, Entry>,
@@ -52,7 +46,9 @@ pub(super) struct Pool {
     ids: HashMap<TransactionId, u64>,
     nullifiers: HashMap<Nullifier, u64>,
     debits: DebitIndex,
-    classes: ByClass<ClassIndex>,
+    /// The entries without a debit. A debit may wait for its nonce on an idle shard.
+    private_sequences: BTreeSet<u64>,
+    private_work: ByClass<Work>,
     anchor_heights: BTreeSet<(u64, u64)>,
     finalized_ids: RecentMap<()>,
 }
@@ -65,7 +61,8 @@ impl Pool {
             ids: HashMap::new(),
             nullifiers: HashMap::new(),
             debits: DebitIndex::default(),
-            classes: ByClass::default(),
+            private_sequences: BTreeSet::new(),
+            private_work: ByClass::default(),
             anchor_heights: BTreeSet::new(),
             finalized_ids: RecentMap::new(FINALIZED_ID_COUNT),
         }
@@ -80,19 +77,13 @@ impl Pool {
         self.entries.len() - self.debits.count_waiting()
     }
 
-    /// Describes the entries without a debit.
-    pub fn measure_waiting(&self, now_ms: u64) -> ByClass<Waiting> {
-        let measure = |class: &ClassIndex| Waiting {
-            count: class.sequences.len(),
-            output_count: class.output_count,
-            wait_ms: (class.sequences.first()).map_or(0, |first| {
-                now_ms.saturating_sub(self.entries[first].arrival_ms)
-            }),
-        };
-        ByClass {
-            retail: measure(&self.classes.retail),
-            bulk: measure(&self.classes.bulk),
-        }
+    /// Describes the executable entries. Debits add only their number.
+    pub fn measure_load(&self, now_ms: u64) -> QueueLoad {
+        let mut work = self.private_work;
+        work.retail.transaction_count += self.count_executable() - self.private_sequences.len();
+        let oldest = (self.private_sequences.first()).map(|sequence| &self.entries[sequence]);
+        let age_ms = oldest.map_or(0, |entry| now_ms.saturating_sub(entry.arrival_ms));
+        QueueLoad { work, age_ms }
     }
 
     /// Returns the entry whose anchor expires first.
@@ -102,6 +93,10 @@ impl Pool {
 
     pub fn is_finalized(&self, id: &TransactionId) -> bool {
         self.finalized_ids.get(id).is_some()
+    }
+
+    pub fn get_entry(&self, id: &TransactionId) -> Option<&Entry> {
+        self.entries.get(self.ids.get(id)?)
     }
 
     pub fn get_relay_state_mut(&mut self, id: &TransactionId) -> Option<&mut RelayState> {
@@ -124,19 +119,11 @@ impl Pool {
         self.entries.values_mut().filter_map(select_entry).collect()
     }
 
-    /// Checks that the pool holds fewer than `limit` executable entries and none that conflicts.
-    pub fn check_vacancy(
-        &self,
-        transaction: &Transaction,
-        limit: usize,
-    ) -> Result<(), PoolRefusal> {
-        if self.list_conflicts(transaction).next().is_some() {
-            return Err(PoolRefusal::Conflict);
+    pub fn check_conflicts(&self, transaction: &Transaction) -> Result<(), PoolError> {
+        match self.list_conflicts(transaction).next() {
+            Some(_) => Err(PoolError::Conflict),
+            None => Ok(()),
         }
-        if self.count_executable() >= limit {
-            return Err(PoolRefusal::Full { limit });
-        }
-        Ok(())
     }
 
     /// Inserts a new entry of `source`. `state` is the finalized one of its debited account, if any.
@@ -145,17 +132,20 @@ impl Pool {
         entry: Entry,
         source: Source,
         state: Account,
-    ) -> Result<(), PoolRefusal> {
-        self.check_vacancy(&entry.transaction, MAX_POOL_SIZE)?;
+    ) -> Result<(), PoolError> {
+        self.check_conflicts(&entry.transaction)?;
         let (effects, sequence) = (&entry.transaction.effects, self.next_sequence);
+        let (class, limit) = (effects.traffic_class(), MAX_POOL_SIZE);
+        if self.count_executable() >= limit {
+            return Err(PoolError::Limit(Refusal::PoolSize { class, limit }));
+        }
         if let Some(debit) = &effects.debit {
             if !self.debits.insert_debit(debit, sequence, source, state) {
-                return Err(PoolRefusal::WaitingDebit);
+                return Err(PoolError::Limit(Refusal::WaitingDebits));
             }
         } else {
-            let class = self.classes.get_mut(effects.is_bulk());
-            class.sequences.insert(sequence);
-            class.output_count += effects.outputs.len();
+            self.private_sequences.insert(sequence);
+            self.private_work[class] += effects.into();
         }
         let nullifiers = effects.nullifiers.iter();
         (self.nullifiers).extend(nullifiers.map(|nullifier| (*nullifier, sequence)));
@@ -242,9 +232,8 @@ impl Pool {
         for nullifier in &effects.nullifiers {
             self.nullifiers.remove(nullifier);
         }
-        let class = self.classes.get_mut(effects.is_bulk());
-        if class.sequences.remove(&sequence) {
-            class.output_count -= effects.outputs.len();
+        if self.private_sequences.remove(&sequence) {
+            self.private_work[effects.traffic_class()] -= effects.into();
         }
         if let Some(debit) = &effects.debit {
             self.debits.remove_debit(debit);

@@ -28,8 +28,9 @@ pub(crate) enum Request {
     Status {
         known_height: u64,
     },
+    /// Asks for the oldest blocks of `heights`.
     Blocks {
-        first_height: u64,
+        heights: Range<u64>,
     },
     /// Asks the peer to retain its current state for this node.
     SnapshotHead,

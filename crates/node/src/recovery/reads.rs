@@ -23,7 +23,7 @@ use tokio::sync::{Mutex, mpsc};
 
 /// A correct peer has at most 4 frames and one replay or snapshot request in flight.
 pub(super) const MAX_QUEUED_REQUEST_COUNT: usize = 5;
-const REPLAY_LIMIT: ScanLimit = ScanLimit {
+pub(super) const REPLAY_LIMIT: ScanLimit = ScanLimit {
     max_count: 64,
     ..SEGMENT_LIMIT
 };
@@ -113,9 +113,16 @@ fn read_response(
     max_deadline: SystemTime,
 ) -> Result<Option<Response>, StoreError> {
     Ok(match request {
-        Request::Blocks { first_height } => Some(Response::Blocks(
-            chain.history().read_segments(first_height, REPLAY_LIMIT),
-        )),
+        Request::Blocks { heights } => {
+            let max_count = heights.clone().take(REPLAY_LIMIT.max_count).count();
+            let limit = ScanLimit {
+                max_count,
+                ..REPLAY_LIMIT
+            };
+            Some(Response::Blocks(
+                chain.history().read_segments(heights.start, limit),
+            ))
+        }
         Request::Frame { heights } => Some(Response::Blocks(chain.history().read_frame(heights))),
         Request::SnapshotHead if chain.has_state() => {
             let head = chain.head();

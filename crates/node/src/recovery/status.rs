@@ -43,6 +43,14 @@ pub(crate) struct PeerStatus {
     pub sync_time_us: u64,
     /// By seat, the random id of the process that answers the peer's polls; 0 if none does.
     pub process_ids: [u64; COMMITTEE_SIZE],
+    /// The result of [`get_last_finalize_view`] on the peer.
+    pub last_finalize_view: u64,
+}
+
+/// Returns the view of the node's last finalize vote, or of its head if that is later.
+fn get_last_finalize_view(replica: &Replica) -> u64 {
+    let head_view = replica.chain.head().state.header.context.view;
+    head_view.max(replica.log.read_votes(|votes| votes.last_finalize_view()))
 }
 
 /// Returns [`PeerStatus::process_ids`] of the local node.
@@ -112,6 +120,7 @@ pub(super) fn answer_status(
         has_full_history: chain.has_full_history(),
         sync_time_us: replica.peers.local_sync_time().as_micros() as u64,
         process_ids: list_process_ids(replica, now),
+        last_finalize_view: get_last_finalize_view(replica),
     })
 }
 
@@ -186,6 +195,17 @@ impl<E: Runtime> Recovery<E> {
             round_trip,
             sync_time,
         };
+        let finalize_view = status
+            .last_finalize_view
+            .max(get_last_finalize_view(replica));
+        (replica.peers).record_finalize_view(
+            peer,
+            self.context.current() - round_trip,
+            finalize_view,
+        );
+        if let Some(view) = replica.peers.find_max_final_view(SystemTime::UNIX_EPOCH) {
+            replica.chain.lower_min_served_view(view);
+        }
         replica.timing.record_poll(sample, self.context.current());
         if let Some(view) = status.last_view {
             self.rejoin_bound
@@ -208,9 +228,8 @@ impl<E: Runtime> Recovery<E> {
 
     /// Rule LOG-6.
     fn check_held_vote(&self, peer: PeerId, bytes: &[u8]) -> Result<(), NodeError> {
-        let (replica, mut rng) = (&self.replica, self.context.child("verifier"));
-        if let Some(vote) = find_uncovered_vote(&mut rng, &replica.membership, &replica.log, bytes)
-        {
+        let replica = &self.replica;
+        if let Some(vote) = find_uncovered_vote(&replica.membership, &replica.log, bytes) {
             if replica.log.reject_unless_covered(vote)? {
                 tracing::error!(%peer, ?vote, "LOG-6: a peer holds a vote of this key that is not in the log. The log was restored, or the key runs twice");
                 *self.rejoin_bound.lock() = RejoinBound::new(self.context.current());

@@ -1,7 +1,8 @@
-//! The delivery and recovery messages that a Byzantine node sends instead of its correct ones.
+//! The block, delivery and recovery messages that a Byzantine node sends instead of its correct ones.
 
 use crate::{
     FinalizedChain,
+    consensus::exchange::message::{self as exchange, AbbreviatedBlock},
     delivery::message::{self as delivery, Cursor},
     recovery::{
         key_changes::KeyChangeMessage,
@@ -15,7 +16,7 @@ use rand::{
 use shardnote_history::SEGMENT_LIMIT;
 use shardnote_protocol::{
     block::{Block, ShardReport},
-    certificate::{Certificate, HeaderProof, Segment},
+    certificate::{HeaderProof, Segment},
     digest::Digest,
     encoding::{decode, encode},
     key_change::ChangeId,
@@ -50,18 +51,18 @@ fn choose_false_number(number: u64, rng: &mut impl Rng) -> u64 {
 }
 
 impl StolenKey<'_> {
-    /// Makes `proof` a valid one from before the change.
+    /// Adds the key's signature to `proof`, which stays valid only if its votes precede the change.
     fn sign_proof(&self, proof: &mut HeaderProof) {
         let header = proof.descendants.last().unwrap_or(&proof.header);
         let seed = &self.network.node_seeds[&header.chain][usize::from(self.signer_index)];
-        let namespace = Certificate::get_finalize_namespace(&self.network.genesis, header.chain);
         let certificate = &mut proof.certificate;
+        certificate.last_change = None;
+        let namespace = certificate.get_finalize_namespace(&self.network.genesis, header.chain);
         let message = certificate.encode_message(&header.compute_digest());
         let signature = SigningKey::from_seed(seed).sign(&namespace, &message);
         (certificate.signatures).retain(|(index, _)| *index != self.signer_index);
         certificate.signatures.push((self.signer_index, signature));
         certificate.signatures.sort_by_key(|(index, _)| *index);
-        certificate.last_change = None;
     }
 }
 
@@ -174,6 +175,7 @@ impl MessageForger {
                     proof.header.height = status.height;
                 }
                 status.last_view = status.last_view.map(|view| choose_false_number(view, rng));
+                status.last_finalize_view = choose_false_number(status.last_finalize_view, rng);
                 status.held_vote = None;
                 (status.is_voting, status.has_state, status.has_full_history) =
                     (rng.random(), rng.random_ratio(7, 8), rng.random());
@@ -248,5 +250,20 @@ pub fn get_delay_attack_name(bytes: &[u8]) -> Option<&'static str> {
         Response::Blocks(_) => Some("slow_blocks"),
         Response::SnapshotHead(..) | Response::SnapshotChunk(_) => Some("slow_snapshot"),
         Response::Unavailable | Response::Progress(_) => None,
+    }
+}
+
+/// Returns the message of the channel of blocks that holds all of `block`.
+pub fn encode_block_message(block: &Block) -> Vec<u8> {
+    encode(&exchange::Message::Block(
+        AbbreviatedBlock::new(block, |_| false).into(),
+    ))
+}
+
+/// Returns the block in a message of the channel of blocks, unless it is abbreviated.
+pub fn decode_block_message(bytes: &[u8]) -> Option<Block> {
+    match decode(bytes).ok()? {
+        exchange::Message::Block(message) if message.references.is_empty() => Some(message.block),
+        _ => None,
     }
 }

@@ -25,7 +25,7 @@ impl VoteLog {
     pub(super) fn wrap_sender(&self, signer: PeerId, send: SendFunction) -> SendFunction {
         let log = self.clone();
         Arc::new(move |recipients, message, is_priority| {
-            if let Ok(vote) = Vote::decode(message.clone()) {
+            if let Ok(vote) = Vote::decode(super::split_key_prefix(&message).1) {
                 log.record_vote(signer, &vote);
             }
             send(recipients, message, is_priority);

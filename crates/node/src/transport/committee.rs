@@ -15,7 +15,31 @@ use commonware_p2p::{
 use commonware_runtime::IoBufs;
 use commonware_utils::sync::Mutex;
 use futures::stream::{BoxStream, StreamExt};
+use shardnote_protocol::key_change::ChangeId;
 use std::{fmt, io, num::NonZeroUsize, sync::Arc, time::SystemTime};
+
+/// Starts a consensus message after a key change, and precedes the id of that change. Commonware's
+/// own messages start with a small tag or a big-endian counter.
+const KEY_PREFIX_MARKER: [u8; 4] = *b"\xffkey";
+
+/// Returns the key change that the sender of a consensus `message` votes under, and Commonware's message.
+pub fn split_key_prefix(message: &Bytes) -> (Option<ChangeId>, Bytes) {
+    let mut suffix = &message[..];
+    match borsh::BorshDeserialize::deserialize(&mut suffix) {
+        Ok((KEY_PREFIX_MARKER, id)) => (Some(id), message.slice_ref(suffix)),
+        _ => (None, message.clone()),
+    }
+}
+
+/// The inverse of [`split_key_prefix`].
+pub fn add_key_prefix(last_change: Option<ChangeId>, message: Bytes) -> Bytes {
+    let Some(id) = last_change else {
+        return message;
+    };
+    let mut bytes = borsh::to_vec(&(KEY_PREFIX_MARKER, id)).expect("a vector accepts every write");
+    bytes.extend_from_slice(&message);
+    bytes.into()
+}
 
 /// Observes the traffic of a [`CommitteeChannel`].
 pub(crate) trait Tap: Send + Sync {
@@ -32,6 +56,8 @@ pub(crate) struct CommitteeChannel {
     capacity: NonZeroUsize,
     membership: Arc<Membership>,
     tap: Option<Arc<dyn Tap>>,
+    /// The argument of [`Self::restrict_to_keys`].
+    last_change: Option<ChangeId>,
 }
 
 impl CommitteeChannel {
@@ -46,24 +72,22 @@ impl CommitteeChannel {
             capacity: channel.capacity,
             membership: membership.clone(),
             tap,
+            last_change: None,
+        }
+    }
+
+    /// Rule SEAT-3: returns a handle that exchanges messages only with peers that vote under
+    /// `last_change`. Commonware would ban the others for signatures that it cannot verify.
+    pub fn restrict_to_keys(&self, last_change: Option<ChangeId>) -> Self {
+        Self {
+            last_change,
+            ..self.clone()
         }
     }
 
     /// Returns a (sender, receiver) pair.
     pub fn split_channel(&self) -> (Self, Self) {
         (self.clone(), self.clone())
-    }
-
-    /// Returns a handle that applies `map` to each message for more than one recipient.
-    pub fn map_broadcasts(&self, map: impl Fn(Bytes) -> Bytes + Send + Sync + 'static) -> Self {
-        let send = self.send.clone();
-        Self {
-            send: Arc::new(move |keys, message, is_priority| match keys.len() > 1 {
-                true => send(keys, map(message), is_priority),
-                false => send(keys, message, is_priority),
-            }),
-            ..self.clone()
-        }
     }
 
     /// Drops inbound messages until the network stops, so that none pile up while no engine runs.
@@ -90,6 +114,10 @@ impl Receiver for CommitteeChannel {
             };
             if let Some(tap) = &self.tap {
                 tap.observe_inbound(sender, &message);
+            }
+            let (last_change, message) = split_key_prefix(&message);
+            if last_change != self.last_change {
+                continue;
             }
             let genesis_key = &self.membership.committee_keys[usize::from(sender.index)];
             return Ok((genesis_key.clone(), message.into()));
@@ -140,6 +168,7 @@ impl CheckedSender for AddressedSender<'_> {
         if let Some(tap) = &self.channel.tap {
             tap.observe_outbound(&message);
         }
+        let message = add_key_prefix(self.channel.last_change, message);
         let membership = &self.channel.membership;
         let keys = (self.recipients.iter()).filter_map(|key| membership.find_connection_key(key));
         (self.channel.send)(keys.collect(), message, is_priority);

@@ -6,17 +6,19 @@
 mod authenticated;
 mod budget;
 mod channel;
-mod committee;
+pub(crate) mod committee;
 mod dials;
 mod handshakes;
 mod resolver;
 mod sockets;
+mod tcp;
 #[cfg(test)]
 mod tests;
 mod version;
 
 pub(crate) use authenticated::start_network;
 pub use channel::{Channel, ChannelReceiver, ChannelSender};
+pub use committee::split_key_prefix;
 pub(crate) use committee::{CommitteeChannel, PeerBlocker, Tap};
 
 use bytes::Bytes;

@@ -1,4 +1,7 @@
 //! The byte budgets, on real connections over the loopback interface.
+//!
+//! These tests also pin an assumption about Commonware: a data frame starts with a zero byte and its
+//! channel number.
 
 use super::{
     ChannelId, RawChannel, Transport,
@@ -92,6 +95,7 @@ fn run_prepared_nodes<const N: usize>(
         }
     }
     let mut network = Network {
+        operator_approval: Default::default(),
         format_version: NETWORK_FILE_VERSION,
         operators: Vec::new(),
         gateways: Vec::new(),

@@ -124,6 +124,7 @@ fn an_idle_shard_saves_a_transaction_without_waiting_for_a_timeout() {
     });
 }
 
+/// It tests the assumption that simplex takes the end of a sleep as its timeout.
 #[test]
 fn three_consecutive_dead_leaders_cost_three_short_views_once() {
     run_shard(6, async |shard| {
@@ -169,7 +170,8 @@ fn voters_raise_the_view_timeout_on_slow_links() {
     });
 }
 
-/// Three leaders never send node 0 a block, and marshal's own requests get no answer.
+/// Three leaders never send node 0 a block, and marshal's own requests get no answer. It tests the
+/// assumption that marshal looks for a late block again when it is given the same finalization.
 #[test]
 fn a_node_gets_a_withheld_block_from_its_signers() {
     run_stopped_shard(27, 0, async |shard| {
@@ -409,7 +411,8 @@ fn timeouts_grow_while_only_votes_are_slow_and_then_return() {
     assert_timeouts_grow_and_return(ChannelId::Votes, 200, 500);
 }
 
-/// Node 0 gets blocks only through Commonware's resolver, whose first three answers are lost.
+/// Node 0 gets blocks only through Commonware's resolver, whose first three answers are lost. It tests
+/// the assumption that the resolver takes the end of a sleep as its timeout.
 #[test]
 fn the_resolver_repeats_a_request_when_its_placeholder_sleep_ends() {
     run_stopped_shard(29, 0, async |shard| {

@@ -1,20 +1,21 @@
 //! The replacement of keys during a rolling restart under load.
 
 use crate::support::{SHARD, Shard, get_peer, run_shard};
-use shardnote_node::{Membership, PeerId, testing::list_peers};
+use shardnote_node::{
+    Membership, PeerId,
+    testing::{DEFAULT_LINK, list_peers},
+};
 use shardnote_protocol::{
     chain::{ChainId, ZoneId},
-    committee_tracker::{COMMITTEE_TRANSITION_BLOCK_COUNT, TRANSITION_BLOCK_COUNT},
     key_change::count_changes,
-    testing::TestNetwork,
 };
 use std::sync::Arc;
 
 const ZONE: ChainId = ChainId::Zone(ZoneId(0));
 
 /// Replaces the key of a node, restarts the others one at a time, and then starts it.
-/// Returns the first view of the new key, and the number of views in which the old key has voted.
-async fn replace_key(shard: &mut Shard, index: u8, view_delay: u64) -> (u64, usize) {
+/// Returns the number of views in which the old key has voted.
+async fn replace_key(shard: &mut Shard, index: u8, view_delay: u64) -> usize {
     shard.crash_nodes([index]).await;
     let first_view = shard.get_chain(9).view().0 + view_delay;
     (shard
@@ -37,7 +38,7 @@ async fn replace_key(shard: &mut Shard, index: u8, view_delay: u64) -> (u64, usi
     let old_vote_count = shard.cluster.votes.list_views(get_peer(index)).len();
     shard.start_nodes([index]).await;
     shard.wait_until_voting().await;
-    (first_view, old_vote_count)
+    old_vote_count
 }
 
 /// Rules SEAT-1 to SEAT-3.
@@ -45,14 +46,10 @@ async fn replace_key(shard: &mut Shard, index: u8, view_delay: u64) -> (u64, usi
 fn replaced_keys_vote_and_their_certificates_name_their_changes() {
     run_shard(30, async |shard| {
         replace_key(shard, 4, 2).await;
-        let (first_view, old_vote_count) = replace_key(shard, 0, 200).await;
+        let old_vote_count = replace_key(shard, 0, 200).await;
         shard.assert_node_votes(0).await;
         let views = shard.cluster.votes.list_views(get_peer(0));
-        assert!(views[old_vote_count - 1] + 100 < first_view);
-        assert!(
-            views[old_vote_count] >= first_view,
-            "first_view={first_view} views={views:?}"
-        );
+        assert!(views.len() > old_vote_count);
 
         let (chain, committees) = (shard.get_chain(9), shard.cluster.network.create_tracker());
         let mut change_counts = Vec::new();
@@ -63,11 +60,12 @@ fn replaced_keys_vote_and_their_certificates_name_their_changes() {
             change_counts.push(count_changes(proof.certificate.last_change));
         }
         assert!(change_counts.contains(&0) && change_counts.contains(&1));
+        assert!(change_counts.is_sorted());
         assert_eq!(change_counts.last(), Some(&2));
     });
 }
 
-/// Rule SEAT-3: approvals take days, and the old key votes until its last peer has restarted.
+/// Rule SEAT-3: approvals take days, and the old key votes until the change takes effect.
 #[test]
 fn a_first_view_in_the_past_stops_neither_the_chain_nor_a_peer() {
     run_shard(33, async |shard| {
@@ -84,34 +82,6 @@ fn a_first_view_in_the_past_stops_neither_the_chain_nor_a_peer() {
         assert!(old_node.chain.view().0 > 20);
         assert_eq!(shard.cluster.list_blocked_peers().await, []);
     });
-}
-
-/// Rule SEAT-3.
-#[test]
-fn a_committee_completes_a_change_after_its_transition_or_three_further_changes() {
-    let mut network = TestNetwork::new(0, 1, 1);
-    let id = network.replace_key(SHARD, 0, [0; 32], 1).compute_id(None);
-    let (tracker, first_height) = (network.create_tracker(), 2 * TRANSITION_BLOCK_COUNT);
-    let end_height = first_height + COMMITTEE_TRANSITION_BLOCK_COUNT;
-    let rows = [
-        (None, first_height - 1, 0),
-        (Some(id), first_height, 0),
-        (Some(id), end_height - 1, 0),
-        (None, end_height, 1),
-    ];
-    for (last_change, height, expected_count) in rows {
-        let count = tracker.count_completed_changes(SHARD, last_change, height);
-        assert_eq!(count, expected_count, "height={height}");
-    }
-    for (index, expected_count) in (1..).zip([0, 0, 1, 2]) {
-        network.replace_key(SHARD, index, [index; 32], u64::from(index) + 1);
-        assert_eq!(
-            network
-                .create_tracker()
-                .count_completed_changes(SHARD, None, 10),
-            expected_count
-        );
-    }
 }
 
 /// Rule SEAT-3: the old key is still running, and it is one of only seven.
@@ -148,8 +118,8 @@ fn a_child_follows_the_key_change_of_its_parent_and_remembers_it() {
             [old_seed, new_seed].map(|seed| shard.cluster.nodes[&child].find_neighbor(&seed))
         };
         shard.cluster.install_key_change(seat, new_seed, 1);
-        let announcers: Vec<_> = list_peers(ZONE).take(4).collect();
-        for (peer, is_adopted) in announcers.iter().zip([false, false, false, true]) {
+        let announcers: Vec<_> = list_peers(ZONE).take(7).collect();
+        for (peer, is_adopted) in announcers.iter().zip((1..).map(|count| count == 7)) {
             shard.cluster.start_node(*peer).await;
             shard.run_load(1500).await;
             let expected = [!is_adopted, is_adopted].map(|is_known| is_known.then_some(seat));
@@ -164,5 +134,73 @@ fn a_child_follows_the_key_change_of_its_parent_and_remembers_it() {
             |inputs: &mut shardnote_node::NodeInputs| inputs.membership = Arc::new(membership);
         shard.cluster.start_modified_node(child, use_old_file).await;
         assert_eq!(find_seats(shard), [None, Some(seat)]);
+    });
+}
+
+/// Restarts the nodes with `indexes` one at a time, with the cluster's current network file.
+async fn restart_nodes(shard: &mut Shard, indexes: std::ops::Range<u8>) {
+    for index in indexes {
+        shard.crash_nodes([index]).await;
+        shard.start_nodes([index]).await;
+        shard.run_load(1500).await;
+        shard.wait_until_voting().await;
+    }
+}
+
+/// Rule SEAT-3. The first view is mistyped, only 4 nodes get the new network file, and node 9 is
+/// partitioned during the change.
+#[test]
+fn a_change_that_four_nodes_have_applied_takes_effect_on_all_at_any_first_view() {
+    run_shard(34, async |shard| {
+        shard.wait_for_progress().await;
+        shard.crash_nodes([0]).await;
+        (shard.cluster.replace_key(get_peer(0), [0; 32], 1 << 40)).await;
+        shard.cluster.set_all_links(get_peer(9), None).await;
+        for index in 1..5 {
+            shard.crash_nodes([index]).await;
+            shard.start_nodes([index]).await;
+            shard.run_load(2000).await;
+        }
+        shard.start_nodes([0]).await;
+        shard.run_load(3000).await;
+        (shard.cluster.set_all_links(get_peer(9), Some(DEFAULT_LINK))).await;
+        shard.run_load(3000).await;
+        shard.wait_until_voting().await;
+        // Every quorum now includes the new key and node 9.
+        shard.crash_nodes(1..4).await;
+        shard.wait_for_progress().await;
+        assert_eq!(shard.cluster.list_blocked_peers().await, []);
+    });
+}
+
+/// Rule SEAT-3. Nodes 1 to 3 keep an approved change that the other operators have abandoned.
+#[test]
+fn three_nodes_with_an_abandoned_change_stop_neither_the_chain_nor_another_change() {
+    run_shard(35, async |shard| {
+        let get_last_change = |shard: &Shard| {
+            shard
+                .get_chain(9)
+                .head()
+                .certificate
+                .as_ref()
+                .unwrap()
+                .last_change
+        };
+        let old_network = shard.cluster.network.clone();
+        shard.cluster.install_key_change(get_peer(0), [1; 32], 1);
+        restart_nodes(shard, 1..4).await;
+        shard.wait_for_progress().await;
+        assert_eq!(get_last_change(shard), None);
+
+        shard.cluster.network = old_network;
+        shard.crash_nodes([1]).await;
+        shard.cluster.install_key_change(get_peer(1), [2; 32], 2);
+        restart_nodes(shard, 4..7).await;
+        let _faulty_nodes = [2, 3].map(|index| shard.cluster.nodes.remove(&get_peer(index)));
+        restart_nodes(shard, 7..8).await;
+        shard.run_load(3000).await;
+        shard.wait_for_progress().await;
+        let id = shard.cluster.network.key_changes[0].compute_id(None);
+        assert_eq!(get_last_change(shard), Some(id));
     });
 }

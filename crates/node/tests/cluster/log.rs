@@ -42,9 +42,13 @@ fn a_power_loss_of_1_to_10_nodes_loses_no_saved_block() {
         let mut lost_suffix_count = 0;
         for crashed_count in (1..=10).chain([10; 4]) {
             let saved = cut_power(shard, 0..crashed_count).await;
-            shard.start_nodes(0..crashed_count).await;
-            lost_suffix_count +=
-                u32::from((0..10).all(|index| shard.get_height(index) < saved.height));
+            // The first seven nodes can recover the block before the last one has started.
+            let mut is_lost = crashed_count == 10;
+            for index in 0..crashed_count {
+                shard.start_nodes([index]).await;
+                is_lost &= shard.get_height(index) < saved.height;
+            }
+            lost_suffix_count += u32::from(is_lost);
             assert_chain_continues_from(shard, &saved).await;
         }
         assert!(
@@ -55,22 +59,21 @@ fn a_power_loss_of_1_to_10_nodes_loses_no_saved_block() {
     });
 }
 
-/// Rule LOG-5.
+/// Rule LOG-5. Node 9 is stopped early, so it has no vote for the last blocks.
 #[test]
-fn no_signer_of_a_saved_block_answers_from_an_older_head_after_a_power_loss() {
+fn no_node_answers_from_an_older_head_after_a_power_loss() {
     run_shard(24, async |shard| {
         let mut stale_sample_count = 0;
         for _ in 0..4 {
+            shard.crash_nodes([9]).await;
             shard.run_load(700).await;
-            let saved = shard.get_chain(NODE).head();
-            let (saved_height, certificate) = (saved.height(), saved.certificate.clone().unwrap());
-            drop(saved);
-            let peers = Vec::from_iter((0..10).map(get_peer));
+            let saved_height = shard.get_height(NODE);
+            let peers = Vec::from_iter((0..9).map(get_peer));
             shard.cluster.crash_nodes(&peers).await;
             shard.start_nodes(0..10).await;
             for _ in 0..1000 {
-                for (index, _) in &certificate.signatures {
-                    let chain = shard.get_chain(*index);
+                for index in 0..10 {
+                    let chain = shard.get_chain(index);
                     if chain.head().height() < saved_height {
                         assert!(!chain.is_caught_up(), "index={index}");
                         stale_sample_count += u32::from(chain.phase() == Phase::Voting);

@@ -108,3 +108,26 @@ fn a_snapshot_source_below_the_minimum_rate_is_abandoned() {
         assert_eq!(slow_chunk_count.load(Ordering::Relaxed), 3, "one from each");
     });
 }
+
+/// The chain grows by about 250 kB/s.
+#[test]
+fn catches_up_although_the_chain_grows_faster_than_one_connection_carries() {
+    run_shard(53, async |shard| {
+        shard.crash_nodes(0..10).await;
+        shard.cluster.connection_bytes_per_second = Some(200_000);
+        shard.start_nodes(1..10).await;
+        for step in 0..320 {
+            if step == 120 {
+                shard.start_nodes([NODE]).await;
+            }
+            for _ in 0..9 {
+                let transaction = shard.create_transaction();
+                shard.source.submit_transaction(transaction);
+            }
+            shard.run_load(50).await;
+        }
+        assert_eq!(shard.get_chain(NODE).phase(), Phase::Voting);
+        let heights = [NODE, 1].map(|index| shard.get_height(index));
+        assert!(heights[0] + 2 >= heights[1], "heights={heights:?}");
+    });
+}

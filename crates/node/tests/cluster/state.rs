@@ -58,6 +58,9 @@ fn a_quorum_with_a_lost_nullifier_votes_only_after_its_repair() {
 fn the_scrub_finds_a_lost_nullifier_that_the_store_has_not_noticed() {
     run_shard(24, async |shard| {
         lose_nullifier(shard, 0..1, false).await;
+        shard.wait_until_voting().await;
+        let has_history = |shard: &Shard| shard.get_chain(0).has_full_history();
+        shard.run_load_until("backfilled", has_history).await;
         shard.assert_node_votes(0).await;
         assert_entries_match_head(shard, 0);
     });

@@ -71,9 +71,9 @@ fn false_heights_make_a_node_neither_ready_early_nor_wait() {
 }
 
 /// Rule LOG-6. Node 0 has lost its log, and three peers inflate their last views. While it reaches only
-/// 6 peers, it cannot distinguish their blocks from old ones that are dated in the future.
+/// 3 others, it cannot tell that their blocks are new.
 #[test]
-fn a_recent_timestamp_ends_a_rejoin_only_after_seven_peers_have_reported() {
+fn new_blocks_of_four_leaders_end_a_rejoin_despite_inflated_views() {
     run_shard(75, async |shard| {
         let peer = get_peer(0);
         shard.run_load(500).await;

@@ -5,7 +5,7 @@ use crate::network::{
 };
 use commonware_runtime::Clock;
 use commonware_utils::SystemTimeExt;
-use shardnote_api::SubmitErrorCode;
+use shardnote_api::{SubmitErrorCode, health::HealthSource};
 use shardnote_node::{PeerId, testing::list_peers};
 use shardnote_protocol::{block::Body, chain::ChainId};
 
@@ -85,6 +85,40 @@ fn nodes_that_booted_with_wrong_clocks_follow_their_correction_at_once() {
             restart_stepped_nodes(network).await;
             (network.wait_until(3000, |n| has_error(n, &[SHARD], 0))).await;
         }
+    });
+}
+
+/// Four nodes stop the chain. After 10 s their clocks reach the time in which their head is recent, and
+/// each further power loss makes them execute the last blocks again.
+#[test]
+fn nodes_with_slow_clocks_do_not_report_serving_on_a_stalled_chain() {
+    run_standard_network(&[SHARD], async |network| {
+        let peers = [0, 1, 2, 3].map(get_shard_peer);
+        network.sleep(20_000).await;
+        reboot_with_error(network, &peers, -15_000).await;
+        network.sleep(9000).await;
+        let height = network.get_header(SHARD).height;
+        for sample_index in 1..=60 {
+            if sample_index % 20 == 0 {
+                restart_nodes(network, &peers[..2]).await;
+            }
+            network.sleep(250).await;
+            for (peer, node) in &network.cluster.nodes {
+                let health = node.services.assess_health().health;
+                assert!(
+                    !health.is_serving(),
+                    "peer={peer} sample_index={sample_index}"
+                );
+            }
+        }
+        assert_eq!(network.get_header(SHARD).height, height);
+
+        reboot_with_error(network, &peers, 0).await;
+        let is_serving = |network: &Network| {
+            let mut nodes = network.cluster.nodes.values();
+            nodes.all(|node| node.services.assess_health().health.is_serving())
+        };
+        network.wait_until(5000, is_serving).await;
     });
 }
 

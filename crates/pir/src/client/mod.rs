@@ -5,6 +5,7 @@ mod notes;
 mod payer_records;
 mod plan;
 mod rows;
+mod standing;
 mod tags;
 
 use borsh::BorshDeserialize;
@@ -16,10 +17,11 @@ pub use self::{
     notes::BatchSlice,
     payer_records::PayerRecordId,
     plan::Capacity,
+    standing::{StandingQuery, Tick},
     tags::Matches,
 };
 use crate::{
-    messages::{Method, PEER_COUNT, PublicKeyBytes, Reply, SealedKey},
+    messages::{Method, PEER_COUNT, PeerFailure, PublicKeyBytes, Reply, SealedKey},
     query_key::QueryKey,
 };
 
@@ -91,8 +93,14 @@ impl Operators {
 
 fn decode_reply<T: BorshDeserialize>(reply: &[u8]) -> Result<T, QueryError> {
     let reply: Reply<T> = decode(reply).map_err(|_| QueryError::InvalidReply)?;
-    reply.map_err(|failure| match failure.peer_index.into() {
-        peer_index @ ..PEER_COUNT => QueryError::PeerUnreachable { peer_index },
-        _ => QueryError::InvalidReply,
-    })
+    Ok(reply?)
+}
+
+impl From<PeerFailure> for QueryError {
+    fn from(failure: PeerFailure) -> Self {
+        match failure.peer_index.into() {
+            peer_index @ ..PEER_COUNT => Self::PeerUnreachable { peer_index },
+            _ => Self::InvalidReply,
+        }
+    }
 }

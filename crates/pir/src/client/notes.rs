@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     manifest::TableId,
-    note_row::{BatchInfo, NoteRow},
+    note_row::{BatchInfo, NoteRow, build_batch_tree},
     range_tree::RangeTree,
 };
 
@@ -150,8 +150,12 @@ impl Manifest {
         let mut batches = Vec::new();
         for slice in row.slices {
             let info = slice.info;
-            let tree =
-                info.build_tree(slice.first_output_index, &slice.outputs, &slice.siblings)?;
+            let tree = build_batch_tree(
+                info.output_count,
+                slice.first_output_index,
+                &slice.outputs,
+                &slice.siblings,
+            )?;
             let leaf = Leaf {
                 batch_root: tree.root,
                 source_shard: info.source_shard,

@@ -6,9 +6,11 @@ use std::{
     sync::Arc,
 };
 
+use shardnote_protocol::digest::Digest;
+
 use super::{
     Result, TableError,
-    kernel::{RowBlock, RowSum, accumulate_rows},
+    kernel::{BLOCK_ROW_COUNT, BlockSelection, RowSum, accumulate_rows},
     manifests::ResolvedManifest,
     rows::Table,
     tables::Tables,
@@ -32,6 +34,17 @@ pub struct Job {
     pub(super) span: Span,
     /// `None` returns the whole span.
     pub(super) share: Option<(Shape, Share)>,
+}
+
+/// What a scheduler needs to know of a job.
+pub struct JobSize {
+    /// Equal for jobs that read the same rows.
+    pub rows_digest: Digest,
+    /// What a pass reads, however many jobs share it.
+    pub span_bytes: usize,
+    pub answer_bytes: usize,
+    /// The memory of the job's selections and sums during its pass.
+    pub working_bytes: usize,
 }
 
 pub(super) enum Share {
@@ -76,9 +89,32 @@ impl Job {
     pub fn span(&self) -> Span {
         self.span
     }
+
+    /// Returns `None` if the job returns its whole span.
+    pub fn shape(&self) -> Option<Shape> {
+        self.share.as_ref().map(|&(shape, _)| shape)
+    }
 }
 
 impl Tables {
+    /// Returns the size of a job with `span` and `shape`. That of an invalid job is at most that of
+    /// a valid one, and [`Self::answer_jobs`] refuses it.
+    pub fn measure_job(&self, span: Span, shape: Option<Shape>) -> Result<JobSize> {
+        let rows = self.resolve_span(span)?;
+        let (row_count, row_size) = (rows.rows.clone().count(), rows.tables.row_size());
+        let location = (&rows.manifest.contents, rows.table, rows.rows.start);
+        let max_row_count = Shape::Batch(BatchSize::Rows512).answer_row_count();
+        Ok(JobSize {
+            rows_digest: Digest::from_value("shardnote 2 job rows", &location),
+            span_bytes: row_size * row_count,
+            answer_bytes: row_size
+                * shape.map_or(row_count.min(max_row_count), Shape::answer_row_count),
+            working_bytes: shape.map_or(0, |shape| {
+                shape.sum_count() * row_size + shape.selection_count() * row_count / 8
+            }),
+        })
+    }
+
     /// Returns the answer to each of `jobs`.
     pub fn answer_jobs(&self, jobs: Vec<Job>) -> Vec<Result<Vec<u8>>> {
         let mut answers = vec![Ok(Vec::new()); jobs.len()];
@@ -257,40 +293,29 @@ impl Tables {
         accumulators: &mut [Accumulator],
     ) -> Result<()> {
         let (stripe_count, row_size) = (layout.stripe_count, rows.tables.row_size());
-        self.visit_chunks(rows, WORD_RUN_COUNT * stripe_count, |chunk_index, chunk| {
-            let rotations: [_; WORD_RUN_COUNT] = std::array::from_fn(|run| {
-                layout.derive_rotation(chunk_index * WORD_RUN_COUNT + run)
-            });
+        // Each chunk reads and writes all sums, so it has about as many rows as there are sums.
+        let selection_count: usize = accumulators
+            .iter()
+            .map(|job| job.shape.selection_count())
+            .sum();
+        let run_count = match stripe_count {
+            1 => BLOCK_ROW_COUNT,
+            _ => BLOCK_ROW_COUNT.min(selection_count.next_multiple_of(WORD_RUN_COUNT)),
+        };
+        self.visit_chunks(rows, run_count * stripe_count, |chunk_index, chunk| {
+            let first_run = chunk_index * run_count;
+            let runs = chunk.chunks(stripe_count).zip(first_run..);
+            let runs =
+                Vec::from_iter(runs.map(|(run, index)| (run, layout.derive_rotation(index))));
             for stripe in 0..stripe_count {
-                let block: RowBlock = std::array::from_fn(|run| {
-                    let offset = (stripe + stripe_count - rotations[run]) % stripe_count;
-                    chunk
-                        .get(run * stripe_count + offset)
-                        .copied()
-                        .unwrap_or_default()
+                let block = runs.iter().map(|(run, rotation)| {
+                    let offset = (stripe + stripe_count - rotation) % stripe_count;
+                    run.get(offset).copied().unwrap_or_default()
                 });
-                let word_index = chunk_index * stripe_count + stripe;
-                let mut sums = Vec::new();
-                for Accumulator {
-                    shape,
-                    selections,
-                    sums: job_sums,
-                    ..
-                } in accumulators.iter_mut()
-                {
-                    let stripe_sums = job_sums
-                        .chunks_mut(row_size)
-                        .skip(stripe * shape.selection_count());
-                    let words = selections
-                        .chunks(layout.word_count())
-                        .map(|words| words[word_index]);
-                    sums.extend(
-                        words
-                            .zip(stripe_sums)
-                            .map(|(selection, sum)| RowSum { selection, sum }),
-                    );
-                }
-                accumulate_rows(&block, &mut sums);
+                let sums = accumulators
+                    .iter_mut()
+                    .flat_map(|job| job.list_sums(layout, row_size, first_run, stripe));
+                accumulate_rows(&Vec::from_iter(block), &mut Vec::from_iter(sums));
             }
         })
     }
@@ -310,6 +335,24 @@ fn start_accumulators(waiting: &mut VecDeque<Accumulator>, row_size: usize) -> V
 }
 
 impl Accumulator {
+    /// Returns the sums of `stripe`, each with its selection of the runs from `first_run`.
+    fn list_sums(
+        &mut self,
+        layout: &Layout,
+        row_size: usize,
+        first_run: usize,
+        stripe: usize,
+    ) -> impl Iterator<Item = RowSum<'_>> {
+        let first_word = first_run / WORD_RUN_COUNT * layout.stripe_count + stripe;
+        let sums = self
+            .sums
+            .chunks_mut(row_size)
+            .skip(stripe * self.shape.selection_count());
+        (self.selections.chunks(layout.word_count()).zip(sums)).map(move |(words, sum)| {
+            create_row_sum(words[first_word..].iter().step_by(layout.stripe_count), sum)
+        })
+    }
+
     fn finish(self, layout: &Layout) -> Vec<u8> {
         let mut answer = match self.shape {
             Shape::Plain { .. } => self.sums,
@@ -322,19 +365,27 @@ impl Accumulator {
     }
 }
 
+fn create_row_sum<'a>(words: impl IntoIterator<Item = &'a u32>, sum: &'a mut [u8]) -> RowSum<'a> {
+    let mut selection: BlockSelection = [0; _];
+    for (bytes, word) in selection.as_chunks_mut().0.iter_mut().zip(words) {
+        *bytes = word.to_le_bytes();
+    }
+    RowSum { selection, sum }
+}
+
 /// Returns the XOR combinations of `sums` that form the answer to a batch query.
 fn combine_sums(size: BatchSize, sums: &[u8]) -> Vec<u8> {
     let row_size = sums.len() / Shape::Batch(size).sum_count();
     let coefficients = size.derive_coefficients();
     let mut answer = vec![0; coefficients.len() * row_size];
-    for (word_index, rows) in sums.chunks(WORD_RUN_COUNT * row_size).enumerate() {
-        let block = std::array::from_fn(|index| &rows[index * row_size..][..row_size]);
+    for (block_index, rows) in sums.chunks(BLOCK_ROW_COUNT * row_size).enumerate() {
+        let first_word = block_index * BLOCK_ROW_COUNT / WORD_RUN_COUNT;
         let equations = coefficients.iter().zip(answer.chunks_mut(row_size));
-        let equations = equations.map(|(words, sum)| RowSum {
-            selection: words[word_index],
-            sum,
-        });
-        accumulate_rows(&block, &mut equations.collect::<Vec<_>>());
+        let equations = equations.map(|(words, sum)| create_row_sum(&words[first_word..], sum));
+        accumulate_rows(
+            &Vec::from_iter(rows.chunks(row_size)),
+            &mut Vec::from_iter(equations),
+        );
     }
     answer
 }

@@ -14,7 +14,7 @@ use shardnote_protocol::chain::ShardId;
 
 use super::{
     Result, catalog::TagRange, note_table::PageIndex, rows::Table, source::PreparedLeaf,
-    tag_table::TagHeader,
+    tag_table::TagHeader, tick_table::TickTable, ticks::TickRange,
 };
 
 /// The memory of an entry besides its value's heap data.
@@ -33,6 +33,7 @@ pub(super) enum CacheKey {
     PayerTable { end: u64, shard: ShardId },
     TagTable(TagRange),
     TagHeader(TagRange),
+    TickTables(TickRange),
 }
 
 pub(super) trait CacheValue: Any + Send + Sync {
@@ -79,6 +80,13 @@ impl CacheValue for Vec<PreparedLeaf> {
     }
 }
 
+impl CacheValue for Vec<TickTable> {
+    fn count_bytes(&self) -> usize {
+        let count_bytes = |table: &TickTable| table.rows.len() + size_of_val(&*table.stored_rows);
+        self.iter().map(count_bytes).sum()
+    }
+}
+
 fn downcast_value<T: CacheValue>(value: Arc<dyn CacheValue>) -> Arc<T> {
     let value: Arc<dyn Any + Send + Sync> = value;
     value
@@ -100,6 +108,12 @@ impl TableCache {
         Self {
             entries: Cache::with_options(options, ByteWeighter, hasher, lifecycle),
             temporary_keys: Mutex::default(),
+        }
+    }
+
+    pub fn set_capacity(&self, max_bytes: u64) {
+        if max_bytes != self.entries.capacity() {
+            self.entries.set_capacity(max_bytes);
         }
     }
 

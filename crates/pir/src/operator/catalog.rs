@@ -20,6 +20,9 @@ use crate::{geometry::Geometry, manifest::PageInfo};
 const CLOSING_DELAY_EPOCHS: u64 = 300;
 /// A tag table closes early with this many outputs, which bounds the memory that building it takes.
 const MAX_TAG_TABLE_OUTPUT_COUNT: u64 = 1 << 26;
+/// If no page ended on a day, a backdated page can still do so. The pages of this many following
+/// days then show where that day was.
+const MAX_PAGE_DAY_COUNT: u64 = 8;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct PageSummary {
@@ -131,14 +134,19 @@ impl Catalog {
         let end_ms = summary.end_timestamp_ms;
         let current_days = get_tag_period(end_ms.saturating_sub(self.closing_delay_ms))
             ..=get_tag_period(end_ms) + 1;
+        // Rule TAG-4: a wallet must read the hits of earlier days first, so those days close too.
+        let closing_days = open_days.iter().filter(|open_day| {
+            !current_days.contains(&open_day.day)
+                || open_day.output_count >= MAX_TAG_TABLE_OUTPUT_COUNT
+        });
+        let last_closed_day = closing_days.map(|open_day| open_day.day).max();
         open_days.retain_mut(|open_day| {
             let new_output_count = open_day.output_count - open_day.rebuilt_output_count;
             if new_output_count >= self.geometry.rebuild_output_count.into() {
                 open_day.rebuilt_page_count = page_index + 1;
                 open_day.rebuilt_output_count = open_day.output_count;
             }
-            let is_closed = !current_days.contains(&open_day.day)
-                || open_day.output_count >= MAX_TAG_TABLE_OUTPUT_COUNT;
+            let is_closed = Some(open_day.day) <= last_closed_day;
             self.closed_tables.extend(is_closed.then_some(TagRange {
                 day: Some(open_day.day),
                 first_page: open_day.first_page,
@@ -166,9 +174,13 @@ impl Catalog {
     pub fn find_first_page_of_day(&self, day: u64, page_count: u64) -> u64 {
         // One wrong timestamp raises `max_day` permanently, so that is only the fallback.
         let pages = &self.pages[..page_count as usize];
-        (self.first_pages_by_day.get(&day).copied())
-            .filter(|&page_index| page_index < page_count)
-            .unwrap_or_else(|| pages.partition_point(|page| page.max_day < day) as u64)
+        (self
+            .first_pages_by_day
+            .range(day..=day.saturating_add(MAX_PAGE_DAY_COUNT)))
+        .map(|(_, &page_index)| page_index)
+        .min()
+        .filter(|&page_index| page_index < page_count)
+        .unwrap_or_else(|| pages.partition_point(|page| page.max_day < day) as u64)
     }
 
     /// Returns the start of the run of pages before `end_page` that all end within `timestamps_ms`.

@@ -5,8 +5,10 @@
 //! one code path.
 
 mod answer;
+mod batch_hashes;
 mod cache;
 mod catalog;
+mod cohort;
 mod files;
 mod kernel;
 mod manifests;
@@ -15,17 +17,23 @@ mod protocol;
 mod rows;
 mod seals;
 mod source;
+mod standing;
 mod tables;
 mod tag_table;
+mod tick_table;
+mod ticks;
 
 use shardnote_protocol::encoding::DecodeError;
 
 pub use self::{
-    answer::{Job, MAX_BATCH_JOB_COUNT},
+    answer::{Job, JobSize, MAX_BATCH_JOB_COUNT},
+    cohort::{Cohort, EntryFailure, MemberReply},
     files::TableDirectory,
     protocol::{OperatorIdentity, PeerAnswers, combine_answers},
     source::{EpochSource, SealedEpoch},
+    standing::{MAX_JOB_SLOT_COUNT, StandingJob},
     tables::{TableMetrics, Tables},
+    ticks::TickRange,
 };
 
 /// Why an operator cannot answer a request.
@@ -46,6 +54,8 @@ pub enum TableError {
         "window_end={window_end} is not the leaf count of a recent seal; request a new manifest"
     )]
     UnknownWindow { window_end: u64 },
+    #[error("the gateway no longer has the tick after after_epoch={after_epoch}")]
+    UnknownTick { after_epoch: u64 },
     #[error("a table cannot be built from the archive: {0}")]
     Source(String),
 }

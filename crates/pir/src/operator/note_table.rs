@@ -13,7 +13,7 @@ use super::{
 use crate::{
     geometry::Geometry,
     manifest::PageInfo,
-    note_row::{NoteRow, RowSlice},
+    note_row::{NoteRow, RowSlice, get_batch_tree_shape},
     range_tree::RangeTree,
     table::{NOTE_ROW_SIZE, get_path_size},
     tag_row::list_tag_days,
@@ -55,8 +55,10 @@ impl PreparedBatch {
             preceding_output_count: 0,
             first_output_index: indexes.start as u16,
             outputs: self.outputs[indexes].to_vec(),
-            siblings: (self.info.tree_shape())
-                .list_siblings(range, |level, index| self.tree.get_node(level, index)),
+            siblings: get_batch_tree_shape(self.info.output_count)
+                .list_siblings(range, |level, index| {
+                    self.hashes.tree.get_node(level, index)
+                }),
         }
     }
 
@@ -177,7 +179,8 @@ pub(super) fn build_page(
                 days: list_tag_days(timing, batch.info.timestamp_ms).collect(),
                 keys: Vec::with_capacity(batch.outputs.len()),
             });
-            let keys = &batch.lookup_keys[slice.first_output_index.into()..][..slice.outputs.len()];
+            let keys =
+                &batch.hashes.lookup_keys[slice.first_output_index.into()..][..slice.outputs.len()];
             indexed_batch
                 .keys
                 .extend(keys.iter().flatten().map(|&key| (key, row_index)));

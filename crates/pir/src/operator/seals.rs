@@ -5,12 +5,14 @@ use std::collections::VecDeque;
 use super::source::SealedEpoch;
 
 /// A window covers the pages of this many epochs.
-pub(super) const WINDOW_EPOCHS: u64 = 30;
+pub(super) const WINDOW_EPOCHS: u64 = 36;
 /// A window stays available for this many epochs after the next seal, so that a slow sync can end.
 const RETENTION_EPOCHS: u64 = 900;
 /// With more outputs in [`WINDOW_EPOCHS`], entry gateways offer one window for each epoch's
 /// duration instead of one for each seal, because every window rebuilds the open page.
 const MAX_UNPACED_OUTPUT_COUNT: u64 = 1 << 14;
+/// Larger windows are 2 epochs apart, so that twice as many checks share each build and each pass.
+const LARGE_WINDOW_OUTPUT_COUNT: u64 = 1 << 19;
 
 #[derive(Clone, Copy)]
 pub(super) struct Seal {
@@ -50,19 +52,25 @@ impl Seals {
             seal.timestamp_ms.abs_diff(epoch.timestamp_ms) <= WINDOW_EPOCHS * self.epoch_ms
         };
         let recent_seals = self.seals.iter().rev().take_while(is_recent);
-        let is_paced =
-            recent_seals.map(|seal| seal.output_count).sum::<u64>() > MAX_UNPACED_OUTPUT_COUNT;
+        let recent_count: u64 = recent_seals.map(|seal| seal.output_count).sum();
+        let is_paced = recent_count > MAX_UNPACED_OUTPUT_COUNT;
+        let interval_ms = self.epoch_ms
+            * if recent_count > LARGE_WINDOW_OUTPUT_COUNT {
+                2
+            } else {
+                1
+            };
         let previous_interval = self
             .seals
             .back()
-            .map(|seal| seal.timestamp_ms / self.epoch_ms);
+            .map(|seal| seal.timestamp_ms / interval_ms);
         self.seals.push_back(Seal {
             epoch: epoch.epoch,
             timestamp_ms: epoch.timestamp_ms,
             first_position: epoch.first_position(),
             leaf_count: epoch.leaf_count,
             output_count,
-            is_offered: !is_paced || previous_interval != Some(epoch.timestamp_ms / self.epoch_ms),
+            is_offered: !is_paced || previous_interval != Some(epoch.timestamp_ms / interval_ms),
         });
     }
 

@@ -1,19 +1,26 @@
 //! What tables are built from.
 
+use std::sync::Arc;
+
 use rayon::prelude::*;
 use shardnote_protocol::{
-    chain::ShardId, compact::CompactEpoch, encryption::CompactOutput, field::FieldElement,
-    settlement::Decision, tag::LookupKey,
+    chain::ShardId, compact::CompactEpoch, digest::Digest, encryption::CompactOutput,
+    field::FieldElement, settlement::Decision, tag::LookupKey,
 };
 
-use super::Result;
-use crate::{note_row::BatchInfo, range_tree::RangeTree, table::PayerCiphertext};
+use super::{
+    Result,
+    batch_hashes::{BatchHashes, RecentBatches},
+};
+use crate::{note_row::BatchInfo, table::PayerCiphertext};
 
 /// A finalized root block with the outputs that it decided.
 #[derive(Clone, Debug)]
 pub struct SealedEpoch {
     /// The height of the root block.
     pub epoch: u64,
+    /// The digest of the root block.
+    pub digest: Digest,
     /// The timestamp of the root block.
     pub timestamp_ms: u64,
     /// The number of leaves of the receipt tree, `batches` included.
@@ -42,14 +49,14 @@ pub(super) struct PreparedLeaf {
 pub(super) struct PreparedBatch {
     pub info: BatchInfo,
     pub outputs: Vec<CompactOutput>,
-    pub lookup_keys: Vec<Option<LookupKey>>,
-    pub tree: RangeTree,
+    pub hashes: Arc<BatchHashes>,
 }
 
 impl From<CompactEpoch> for SealedEpoch {
     fn from(epoch: CompactEpoch) -> Self {
         Self {
             epoch: epoch.header.height,
+            digest: epoch.header.compute_digest(),
             timestamp_ms: epoch.header.context.timestamp_ms,
             leaf_count: epoch.header.seal().map_or(0, |seal| seal.leaf_count),
             batches: epoch.decisions.into_iter().zip(epoch.outputs).collect(),
@@ -63,24 +70,26 @@ impl SealedEpoch {
     }
 
     /// Hashes the batches and recovers their lookup keys.
-    pub(super) fn prepare_leaves(self) -> Vec<PreparedLeaf> {
-        let prepare_leaf = |(decision, outputs): (Decision, _)| PreparedLeaf {
+    pub(super) fn prepare_leaves(&self, recent: &RecentBatches) -> Vec<PreparedLeaf> {
+        let prepare_leaf = |(decision, outputs): &(Decision, Vec<_>)| PreparedLeaf {
             hash: decision.leaf().compute_hash(),
             epoch: self.epoch,
             seal_timestamp_ms: self.timestamp_ms,
-            batch: PreparedBatch::new(&decision, self.epoch, outputs),
+            batch: PreparedBatch::new(decision, self.epoch, outputs, recent),
         };
-        self.batches.into_par_iter().map(prepare_leaf).collect()
+        self.batches.par_iter().map(prepare_leaf).collect()
     }
 }
 
 impl PreparedBatch {
     /// Returns `None` for a batch with unsigned tags, and for one whose outputs do not hash to its
     /// root. Only a captured shard certifies the latter, and it would invalidate its whole row.
-    fn new(decision: &Decision, epoch: u64, outputs: Vec<CompactOutput>) -> Option<Self> {
-        if !outputs.iter().all(CompactOutput::has_signed_tag) {
-            return None;
-        }
+    fn new(
+        decision: &Decision,
+        epoch: u64,
+        outputs: &[CompactOutput],
+        recent: &RecentBatches,
+    ) -> Option<Self> {
         let info = BatchInfo {
             source_shard: decision.batch.source_shard,
             accept_mask: decision.accept_mask,
@@ -89,15 +98,11 @@ impl PreparedBatch {
             epoch,
             output_count: outputs.len().try_into().ok()?,
         };
-        let tree = info.build_tree(0, &outputs, &[])?;
-        (tree.root == decision.batch.contents.root).then(|| Self {
+        let hashes = recent.get_or_compute(outputs)?;
+        (hashes.tree.root == decision.batch.contents.root).then(|| Self {
             info,
-            lookup_keys: outputs
-                .par_iter()
-                .map(CompactOutput::recover_lookup_key)
-                .collect(),
-            outputs,
-            tree,
+            outputs: outputs.to_vec(),
+            hashes,
         })
     }
 }

@@ -67,13 +67,17 @@ impl TagTableBuilder {
     }
 
     pub fn finish(mut self) -> (Table, TagHeader) {
-        self.occurrences.sort_unstable();
+        // The order is that of the tuples, but integers compare faster than bytes.
+        self.occurrences
+            .sort_unstable_by_key(|&(day, key, distance)| {
+                (day, u128::from_be_bytes(key), distance)
+            });
         self.occurrences.dedup();
         let salt = self.salt_hasher.finalize().into();
         let entry_count = self.occurrences.len() as u64;
         let row_count = (entry_count * SQUARED_ROW_COUNT_PER_ENTRY).isqrt();
         let row_count = row_count.min(entry_count / MIN_BUCKET_ENTRY_COUNT).max(1) as u32;
-        let mut buckets = vec![Vec::new(); row_count as usize];
+        let mut entries = Vec::with_capacity(self.occurrences.len());
         for occurrences in self
             .occurrences
             .chunk_by(|left, right| (left.0, left.1) == (right.0, right.1))
@@ -82,16 +86,19 @@ impl TagTableBuilder {
                 let (day, key, _) = members[0];
                 let (bucket_index, fingerprint) =
                     Lookup { day, key, group }.locate_entry(&salt, row_count);
-                let entries = members.iter().map(|&(_, _, row_distance)| Entry {
-                    fingerprint,
-                    row_distance,
-                });
-                buckets[bucket_index as usize].extend(entries);
+                entries.extend(members.iter().map(|&(_, _, row_distance)| {
+                    (
+                        bucket_index as u32,
+                        Entry {
+                            fingerprint,
+                            row_distance,
+                        },
+                    )
+                }));
             }
         }
         drop(self.occurrences);
-        let encode_bucket = |bucket| borsh::to_vec(&bucket).expect("writing to a Vec cannot fail");
-        let payloads: Vec<_> = buckets.into_iter().map(encode_bucket).collect();
+        let payloads = encode_buckets(entries, row_count as usize);
         let table = Table::new(&payloads, 0);
         let header = TagHeader {
             days: self.days.into_iter().collect(),
@@ -100,4 +107,25 @@ impl TagTableBuilder {
         };
         (table, header)
     }
+}
+
+/// Returns the payload of each bucket. It sorts `entries` by counting, because appending to that many
+/// vectors would miss the cache twice for each entry.
+fn encode_buckets(entries: Vec<(u32, Entry)>, bucket_count: usize) -> Vec<Vec<u8>> {
+    let (mut buckets, mut start) = (vec![0..0; bucket_count], 0);
+    entries
+        .iter()
+        .for_each(|&(index, _)| buckets[index as usize].end += 1);
+    for bucket in &mut buckets {
+        (*bucket, start) = (start..start, start + bucket.end);
+    }
+    let mut sorted = vec![Entry::default(); entries.len()];
+    for (index, entry) in entries {
+        let bucket = &mut buckets[index as usize];
+        sorted[bucket.end] = entry;
+        bucket.end += 1;
+    }
+    let encode_bucket =
+        |bucket| borsh::to_vec::<[Entry]>(&sorted[bucket]).expect("writing to a Vec cannot fail");
+    buckets.into_iter().map(encode_bucket).collect()
 }

@@ -14,8 +14,9 @@ use shardnote_protocol::{
     genesis::Genesis,
     request::TagKey,
     settlement::{AcceptMask, BatchContents, BatchHeader, Decision},
+    spend_context::LeafPath,
     tag::{Tag, TagSigningKey},
-    tree::{BatchTree, Frontier},
+    tree::{BatchTree, Frontier, Group, GroupId},
 };
 
 use super::MemoryOperators;
@@ -41,7 +42,11 @@ pub struct SyntheticBatch {
 pub struct SyntheticLedger {
     pub operators: MemoryOperators,
     pub frontier: Frontier,
-    epoch: u64,
+    /// The height and the timestamp of the newest root block.
+    pub epoch: u64,
+    pub timestamp_ms: u64,
+    leaves: Vec<FieldElement>,
+    groups: BTreeMap<GroupId, Group>,
     heights: BTreeMap<ShardId, u64>,
 }
 
@@ -87,6 +92,9 @@ impl SyntheticLedger {
             operators: MemoryOperators::new(genesis, geometry, 5),
             frontier: Frontier::default(),
             epoch: 0,
+            timestamp_ms: genesis.timestamp_ms,
+            leaves: Vec::new(),
+            groups: BTreeMap::new(),
             heights: BTreeMap::new(),
         }
     }
@@ -98,12 +106,24 @@ impl SyntheticLedger {
             .map(|batch| self.append_batch(batch))
             .collect();
         self.epoch += 1;
+        self.timestamp_ms = timestamp_ms;
         self.operators.append_epoch(SealedEpoch {
             epoch: self.epoch,
+            digest: Digest::from_value("shardnote 2 synthetic seal", &self.epoch),
             timestamp_ms,
             leaf_count: self.frontier.leaf_count(),
             batches,
         });
+    }
+
+    /// Returns the path of the leaf at `position`, if the tree has it.
+    pub fn compute_leaf_path(&self, position: u64) -> Option<LeafPath> {
+        Some(LeafPath {
+            leaf_hash: *self.leaves.get(position as usize)?,
+            path: self
+                .frontier
+                .compute_path(position, |id| self.groups.get(&id).copied())?,
+        })
     }
 
     fn append_batch(&mut self, batch: SyntheticBatch) -> (Decision, Vec<CompactOutput>) {
@@ -127,10 +147,11 @@ impl SyntheticLedger {
             },
             accept_mask: AcceptMask::ALL,
         };
-        (self
-            .frontier
-            .append(decision.leaf().compute_hash(), |_, _| {}))
-        .expect("the tree has room");
+        let leaf_hash = decision.leaf().compute_hash();
+        self.leaves.push(leaf_hash);
+        self.frontier
+            .append(leaf_hash, |id, group| _ = self.groups.insert(id, group))
+            .expect("the tree has room");
         (decision, batch.outputs)
     }
 }

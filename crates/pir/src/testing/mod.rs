@@ -2,10 +2,12 @@
 
 mod ledger;
 mod operators;
+mod standing;
 
 pub use self::{
     ledger::{SyntheticBatch, SyntheticLedger, create_output, derive_payer_ciphertext},
     operators::{Fault, MemoryOperators, MemorySource},
+    standing::MemoryStandingCall,
 };
 use crate::Manifest;
 

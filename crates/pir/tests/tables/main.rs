@@ -3,5 +3,6 @@
 mod faults;
 mod fixture;
 mod queries;
+mod standing;
 mod storage;
 mod syncs;

@@ -163,7 +163,7 @@ fn an_open_day_has_two_tag_tables_and_the_window_follows_them() {
 }
 
 #[test]
-fn a_window_holds_the_pages_of_the_last_30_epochs() {
+fn a_window_holds_the_pages_of_the_last_36_epochs() {
     let mut fixture = Fixture::new(1, SMALL);
     (0..50).for_each(|_| drop(fixture.seal_payment(2)));
     let (manifest, frontier) = (
@@ -172,9 +172,9 @@ fn a_window_holds_the_pages_of_the_last_30_epochs() {
     );
     assert_eq!(
         (manifest.leaf_range(), manifest.next_cursor()),
-        (16..50, None)
+        (12..50, None)
     );
-    assert_eq!(fixture.find_payments(&manifest, &frontier).len(), 34);
+    assert_eq!(fixture.find_payments(&manifest, &frontier).len(), 38);
 }
 
 #[test]

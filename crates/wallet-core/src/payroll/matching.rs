@@ -27,6 +27,8 @@ pub(super) struct Matching {
     pub attempts: Vec<Option<Attempt>>,
     /// The wages that are paid or in progress, and that no row matches.
     unmatched: Vec<Payment>,
+    /// The part indexes of the unpaid wages that no row matches.
+    pub omitted_part_indexes: BTreeSet<u32>,
     next_part_index: u32,
 }
 
@@ -109,16 +111,18 @@ impl Matching {
                     .and_then(|indexes| candidates[indexes.pop()?].take());
             }
         }
-        let payments = candidates
-            .into_iter()
-            .flatten()
-            .map(|attempt| attempt.payment);
-        let unmatched = payments
-            .filter(|payment| payment.status.is_live() && !payment.is_paid_otherwise())
+        let (paid, unpaid): (Vec<_>, Vec<_>) =
+            candidates.into_iter().flatten().partition(Attempt::is_paid);
+        let unmatched = (paid.into_iter().map(|attempt| attempt.payment))
+            .filter(|payment| !payment.is_paid_otherwise())
             .collect();
         Ok(Self {
             attempts,
             unmatched,
+            omitted_part_indexes: unpaid
+                .iter()
+                .map(|attempt| attempt.payment.part_index)
+                .collect(),
             next_part_index,
         })
     }

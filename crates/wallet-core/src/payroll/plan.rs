@@ -10,7 +10,11 @@ use shardnote_protocol::{
     text::{Memo, PaymentId},
 };
 
-use super::matching::{Matching, Row};
+use super::{
+    UnpaidWage,
+    matching::{Matching, Row},
+    results::describe_unpaid_wages,
+};
 use crate::{
     error::{Result, RowError, WalletError},
     payment::{FIRST_WAGE_PART_INDEX, Payment},
@@ -18,7 +22,7 @@ use crate::{
     spend::{Payer, PaymentOptions, Quote, finish_pending_transactions},
     status::Direction,
     storage::Lease,
-    store::{Store, compute_wage_digest},
+    store::{Store, check_request_dates, compute_wage_digest},
 };
 
 /// One row of a payroll. An empty memo leaves that of the payee's request.
@@ -42,6 +46,9 @@ pub struct PayrollPlan {
     pub quote: Quote,
     /// How many due wages equal, in address and amount, a wage of a payroll with another id.
     pub recurring_count: usize,
+    /// The refunded wages that a run leaves unpaid: those of other payrolls, and those of `id` whose
+    /// address has no row.
+    pub unpaid_wages: Vec<UnpaidWage>,
     /// In the caller's order.
     pub(super) rows: Arc<[Row]>,
     _lease: Lease,
@@ -100,7 +107,12 @@ pub(crate) async fn plan_payroll(
         if !allow_delay && !due_outputs.is_empty() {
             check_lag(store, due_outputs.iter().map(|output| output.address.shard))?;
         }
+        let mut unpaid_wages = store.list_unpaid_wages()?;
+        unpaid_wages.retain(|wage| {
+            wage.id != id || matching.omitted_part_indexes.contains(&wage.part_index)
+        });
         Ok(PayrollPlan {
+            unpaid_wages: describe_unpaid_wages(store, unpaid_wages),
             id,
             total,
             due_count: due_outputs.len(),
@@ -150,14 +162,7 @@ fn check_due_rows<'a>(
             operation: Operation::Private(vec![output.clone()]),
         };
         request.validate(store.account)?;
-        if output
-            .expires_at_ms
-            .is_some_and(|expiry_ms| now_ms > expiry_ms)
-        {
-            return Err(WalletError::RequestExpired {
-                part_index: output.part_index,
-            });
-        }
+        check_request_dates(output, now_ms)?;
         check_invoice(store, output, id)
     };
     errors.extend(due_rows.filter_map(|(line_number, output)| {

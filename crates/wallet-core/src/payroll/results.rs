@@ -9,7 +9,7 @@ use super::{PayrollPlan, matching::Matching};
 use crate::{
     context::Context,
     error::Result,
-    payment::Payee,
+    payment::{Payee, Payment},
     spreadsheet::{escape_text, format_csv},
     status::PaymentStatus,
     store::Store,
@@ -134,18 +134,19 @@ pub(crate) async fn list_wage_results(
 }
 
 pub(crate) fn list_unpaid_wages(store: &Store) -> Result<Vec<UnpaidWage>> {
-    let wages = store
-        .list_unpaid_wages()?
-        .into_iter()
-        .map(|wage| UnpaidWage {
-            id: wage.id.to_string(),
-            part_index: wage.part_index,
-            to: wage
-                .payee
-                .map(|payee| payee.to_text(store.account.genesis.id(), true))
-                .unwrap_or_default(),
-            amount: Amount(wage.amount),
-            memo: wage.memo.to_string(),
-        });
-    Ok(wages.collect())
+    Ok(describe_unpaid_wages(store, store.list_unpaid_wages()?))
+}
+
+pub(super) fn describe_unpaid_wages(store: &Store, wages: Vec<Payment>) -> Vec<UnpaidWage> {
+    let wages = wages.into_iter().map(|wage| UnpaidWage {
+        id: wage.id.to_string(),
+        part_index: wage.part_index,
+        to: wage
+            .payee
+            .map(|payee| payee.to_text(store.account.genesis.id(), true))
+            .unwrap_or_default(),
+        amount: Amount(wage.amount),
+        memo: wage.memo.to_string(),
+    });
+    wages.collect()
 }

@@ -57,6 +57,10 @@ impl Backend for ScanBackend {
         Box::pin(self.scan_and_pause())
     }
 
+    fn sync_while_polling(&self) -> BoxFuture<'_, Result<SyncState>> {
+        Box::pin(self.context.read_sync_state())
+    }
+
     fn prepare_spend(&self) -> BoxFuture<'_, Result<()>> {
         Box::pin(async { self.scan_to_tip().await.0.map(drop) })
     }

@@ -222,6 +222,7 @@ async fn run_round(
     grace_period: Duration,
     has_next_round: bool,
 ) -> Result<()> {
+    let started_at = context.clock.monotonic_time();
     let (mut failures, mut claims, mut all_statuses) = (Vec::new(), Vec::new(), Vec::new());
     for (gateway, probe) in gateways
         .iter()
@@ -277,10 +278,10 @@ async fn run_round(
         }
         error
     })?;
+    // A source can claim future blocks and serve them slowly, so the round's duration is no lag.
+    let max_lag = get_max_lag(context) + context.clock.measure_since(started_at);
     for (gateway, tip) in &claims {
-        if Duration::from_millis(timestamp_ms.saturating_sub(tip.timestamp_ms))
-            > get_max_lag(context)
-        {
+        if Duration::from_millis(timestamp_ms.saturating_sub(tip.timestamp_ms)) > max_lag {
             gateway.mark_failed();
         }
     }

@@ -13,6 +13,7 @@ use shardnote_protocol::{
 use super::locks::{Lock, TillLock};
 use crate::{
     account::Account,
+    headers::get_active_time_ms,
     store::{Retirement, Till},
 };
 
@@ -58,6 +59,7 @@ impl TillTracker {
                     .nullifier,
                     added_height: block.header.height,
                     added_at_ms: timestamp_ms,
+                    added_active_time_ms: get_active_time_ms(&block.header),
                     retirement: None,
                 };
                 self.next_addition =

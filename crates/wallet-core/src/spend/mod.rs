@@ -33,6 +33,7 @@ use crate::{
     context::Context,
     error::{Result, WalletError},
     platform::Prover,
+    request_queue::RequestQueue,
     storage::{Lease, LeaseName},
 };
 
@@ -47,6 +48,7 @@ pub(crate) struct Payer {
     /// `None` in a view-only wallet.
     pub spending_key: Option<SpendingKey>,
     pub active_ids: ActiveIds,
+    pub request_queue: RequestQueue,
 }
 
 /// Counts the consecutive rounds in which no transaction was saved.

@@ -164,7 +164,7 @@ pub(crate) async fn wait_for_payment(
     let uniform_epoch_count = payer.backend.uniform_wait_epoch_count();
     let uniform_wait = payer.context.get_epoch_duration(uniform_epoch_count);
     let mut reported_events = HashSet::new();
-    let mut saved_at = None;
+    let (mut saved_at, mut poll_started_at) = (None, started_at);
     let mut sync_error = None;
     loop {
         let owned_id = id.clone();
@@ -180,10 +180,10 @@ pub(crate) async fn wait_for_payment(
         let status = progress.status;
         let is_timed_out = clock.measure_since(started_at) > timeout;
         if status != PaymentStatus::Pending {
-            // The local clock ends the uniform wait if the shard stalls.
+            // The local clock ends the uniform wait if the shard stalls. It is read at the start of a
+            // poll, because a gateway can delay the end of one that has read an early status.
             let may_return = progress.is_uniform_wait_over
-                || clock.measure_since(*saved_at.get_or_insert(clock.monotonic_time()))
-                    > uniform_wait
+                || poll_started_at > *saved_at.get_or_insert(clock.monotonic_time()) + uniform_wait
                 || is_timed_out;
             if options.wait_target == WaitTarget::Saved
                 || (may_return && status != PaymentStatus::Saved)
@@ -206,6 +206,7 @@ pub(crate) async fn wait_for_payment(
                     .or(submit_error.filter(|_| status == PaymentStatus::Pending)),
             });
         }
+        poll_started_at = clock.monotonic_time();
         sync_error = match payer.backend.poll_transactions().await {
             Ok(_) => None,
             Err(error) if error.is_gateway_failure() => Some(error.to_string()),

@@ -56,6 +56,8 @@ pub struct SyncState {
     /// Whether that is more than `refund_timeout`: the shard or all gateways are stalled, and
     /// the balance may lack newer payments.
     pub is_stale: bool,
+    /// Whether a light wallet's polls have fallen behind its payments, so that only a sync finds all.
+    pub has_backlog: bool,
 }
 
 /// The status of all shards in one certified root block.
@@ -169,6 +171,7 @@ impl Store<'_> {
             timestamp_ms: synced.timestamp_ms.max(genesis.timestamp_ms),
             age_ms,
             is_stale: age_ms > genesis.timing.refund_timeout_ms,
+            has_backlog: false,
         })
     }
 

@@ -32,10 +32,14 @@ impl Store<'_> {
         {
             return Ok(());
         }
-        let min_minted_timestamp_ms =
-            (statuses.timestamp_ms + minted_active_ms).saturating_sub(statuses.active_time_ms);
-        // Rule MASK-2: a later seal refunds every older batch.
+        // A correction may follow `statuses`, so the estimate never exceeds their timestamp.
+        let min_minted_timestamp_ms = statuses
+            .timestamp_ms
+            .saturating_sub(statuses.active_time_ms.saturating_sub(minted_active_ms));
+        // Rule MASK-2: a later seal refunds every older batch. If the root and the home shard are both
+        // dated ahead, only the device's clock shows that a request is payable after their correction.
         let final_ms = min_minted_timestamp_ms
+            .min(self.now_ms)
             .saturating_sub(timing.refund_timeout_ms)
             .min(cursor.timestamp_ms());
         self.sql.execute_statement(

@@ -6,6 +6,7 @@ mod key_changes;
 mod lag;
 mod lanes;
 mod notes;
+mod operator_list;
 mod payments;
 mod requests;
 mod rescan;
@@ -16,6 +17,7 @@ mod tags;
 mod tills;
 mod wages;
 
+pub(crate) use self::tags::check_request_dates;
 pub use self::{
     cursor::{Cursor, ShardStatuses, SyncState, SyncedBlock},
     lag::ChainLag,
@@ -32,6 +34,7 @@ use crate::{
     account::Account,
     storage::{SqlTransaction, Storage},
 };
+pub(crate) use operator_list::read_operator_list;
 
 /// The database within one transaction.
 pub struct Store<'a> {

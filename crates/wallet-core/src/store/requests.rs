@@ -61,6 +61,14 @@ impl Store<'_> {
         )
     }
 
+    pub fn find_request_id(&self, address: &Address) -> Result<Option<PaymentId>> {
+        self.sql.query_first_row(
+            "SELECT id FROM requests WHERE address = ?1",
+            &[&Blob(address)],
+            |row| row.get_blob(0),
+        )
+    }
+
     pub fn list_requests(&self) -> Result<Vec<(PaymentId, PaymentUri)>> {
         self.sql.query_rows(
             "SELECT id, uri FROM requests ORDER BY sequence",

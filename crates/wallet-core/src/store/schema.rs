@@ -1,7 +1,7 @@
 //! Creates, opens and migrates the database.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use shardnote_protocol::{chain::ShardId, committee_tracker::KnownChange};
+use shardnote_protocol::{chain::ShardId, committee_tracker::KnownChange, digest::Digest};
 
 use super::{
     Cursor, Store,
@@ -31,6 +31,10 @@ const MIGRATIONS: &[Migration] = &[
     |sql| {
         sql.run_script(include_str!("schema_received.sql"))?;
         fill_received_outputs(sql)
+    },
+    |sql| {
+        sql.run_script("ALTER TABLE wallet ADD COLUMN identity_digest BLOB")?;
+        write_identity_digest(sql)
     },
 ];
 const SCHEMA_VERSION: u32 = MIGRATIONS.len() as u32;
@@ -83,6 +87,29 @@ fn truncate_cursor(sql: &dyn SqlTransaction) -> Result<()> {
     Ok(())
 }
 
+fn write_identity_digest(sql: &dyn SqlTransaction) -> Result<()> {
+    let bytes: Option<Vec<u8>> =
+        sql.query_first_row("SELECT identity FROM wallet", &[], |row| row.get(0))?;
+    let digest = bytes.map(|bytes| Blob(Digest::from_file_contents(&bytes)));
+    sql.execute_statement("UPDATE wallet SET identity_digest = ?1", &[&digest])
+}
+
+/// Without the digest, damage would look like a wrong passphrase, or like gateways of another network.
+fn read_identity(sql: &dyn SqlTransaction) -> Result<Identity> {
+    let identity =
+        sql.query_first_row("SELECT identity, identity_digest FROM wallet", &[], |row| {
+            if Digest::from_file_contents(&row.get::<Vec<u8>>(0)?) != row.get_blob(1)? {
+                return Err(WalletError::Corrupt {
+                    detail: "its keys or its copy of the network file do not match their checksum",
+                });
+            }
+            row.get_blob(0)
+        })?;
+    identity.ok_or(WalletError::Corrupt {
+        detail: "its keys are missing",
+    })
+}
+
 /// Tells whether the creation of a wallet in `storage` has completed.
 pub fn has_wallet(storage: &dyn Storage) -> Result<bool> {
     Ok(read_schema_version(&*storage.begin_transaction(Access::Read)?)? != 0)
@@ -102,7 +129,11 @@ pub fn create_database(
         return Ok(false);
     }
     migrate_schema(&*sql)?;
-    sql.execute_statement("INSERT INTO wallet VALUES (?1)", &[&Blob(identity)])?;
+    sql.execute_statement(
+        "INSERT INTO wallet (identity) VALUES (?1)",
+        &[&Blob(identity)],
+    )?;
+    write_identity_digest(&*sql)?;
     sql.execute_statement(
         "INSERT INTO sync_state (cursor) VALUES (?1)",
         &[&Blob(cursor)],
@@ -127,10 +158,5 @@ pub fn open_database(storage: &dyn Storage) -> Result<(Identity, Vec<KnownChange
         sql.commit()?;
     }
     let sql = storage.begin_transaction(Access::Read)?;
-    let identity =
-        sql.query_first_row("SELECT identity FROM wallet", &[], |row| row.get_blob(0))?;
-    let identity = identity.ok_or(WalletError::Corrupt {
-        detail: "its keys are missing",
-    })?;
-    Ok((identity, read_key_changes(&*sql)?))
+    Ok((read_identity(&*sql)?, read_key_changes(&*sql)?))
 }

@@ -4,11 +4,29 @@
 use std::collections::BTreeMap;
 
 use shardnote_protocol::{
-    builder::PlannedOutput, header::Header, request::get_anchor_day, tag::LookupKey,
+    builder::PlannedOutput,
+    header::Header,
+    request::{get_anchor_day, get_tag_period},
+    tag::LookupKey,
 };
 
 use super::{Store, sql::Blob};
 use crate::error::{Result, WalletError};
+
+/// Rule TAG-3: fails unless the request of `output` is payable under an anchor with `timestamp_ms`.
+pub(crate) fn check_request_dates(output: &PlannedOutput, timestamp_ms: u64) -> Result<()> {
+    let part_index = output.part_index;
+    if output
+        .expires_at_ms
+        .is_some_and(|expiry_ms| timestamp_ms > expiry_ms)
+    {
+        return Err(WalletError::RequestExpired { part_index });
+    }
+    if get_tag_period(timestamp_ms) < output.first_tag_day.into() {
+        return Err(WalletError::RequestPostdated { part_index });
+    }
+    Ok(())
+}
 
 impl Store<'_> {
     pub(super) fn insert_own_lookup_key(&self, lookup_key: &LookupKey) -> Result<()> {
@@ -23,14 +41,7 @@ impl Store<'_> {
     pub fn assign_tags(&self, outputs: &mut [PlannedOutput], anchor: &Header) -> Result<()> {
         let mut next_counters = BTreeMap::new();
         for output in outputs {
-            if output
-                .expires_at_ms
-                .is_some_and(|expires_at_ms| anchor.context.timestamp_ms > expires_at_ms)
-            {
-                return Err(WalletError::RequestExpired {
-                    part_index: output.part_index,
-                });
-            }
+            check_request_dates(output, anchor.context.timestamp_ms)?;
             let Some(tag_key) = output.tag_key else {
                 continue;
             };

@@ -16,6 +16,7 @@ pub struct Till {
     pub retirement_nullifier: Nullifier,
     pub added_height: u64,
     pub added_at_ms: u64,
+    pub added_active_time_ms: u64,
     pub retirement: Option<Retirement>,
 }
 

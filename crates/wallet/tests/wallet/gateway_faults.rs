@@ -191,7 +191,7 @@ async fn hanging_gateway_is_replaced() {
     assert!(state.unwrap().unwrap().height >= 10);
 }
 
-/// Rule SEAT-5: the wallet fetches two pages of key changes, and another process refuses replaced keys.
+/// Rule SEAT-6: the wallet fetches two pages of key changes, and another process refuses replaced keys.
 #[tokio::test]
 async fn replaced_key_is_refused_after_reopening() {
     let harness = Harness::start().await;
@@ -214,7 +214,7 @@ async fn replaced_key_is_refused_after_reopening() {
     .unwrap();
     let wallet = harness.open_wallet("member", &[]).await;
     let error = wallet.sync().await.unwrap_err();
-    assert!(error.to_string().contains("SEAT-5"), "{error}");
+    assert!(error.to_string().contains("SEAT-6"), "{error}");
 }
 
 /// A captured shard certifies copies of outputs that other transactions have created.

@@ -5,6 +5,7 @@ use std::{
     os::unix::fs::symlink,
     path::PathBuf,
     sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
 };
 
 use rand::{SeedableRng, rngs::StdRng};
@@ -25,8 +26,9 @@ use shardnote_protocol::{
 };
 use shardnote_wallet::{
     KeyDerivation, Operation, PaymentEvent, PaymentOptions, PaymentRequest, PaymentStatus,
-    ProvingKeyCache, Wage, WaitTarget, Wallet, WalletOptions, WalletSetup,
+    ProvingKeyCache, TokioRuntime, Wage, WaitTarget, Wallet, WalletOptions, WalletSetup,
 };
+use shardnote_wallet_core::platform::{BoxFuture, Clock};
 use tempfile::TempDir;
 
 use crate::mock_gateway::{Chains, MockGateway};
@@ -48,6 +50,23 @@ pub struct Harness {
     pub founder_mnemonic: Mnemonic,
     chains: Arc<Mutex<Chains>>,
     proving_keys: ProvingKeyCache,
+}
+
+/// A device clock that shows the ledger's time.
+struct LedgerClock(Arc<Mutex<Chains>>);
+
+impl Clock for LedgerClock {
+    fn unix_time_ms(&self) -> u64 {
+        self.0.lock().unwrap().ledger.now_ms
+    }
+
+    fn monotonic_time(&self) -> Duration {
+        TokioRuntime.monotonic_time()
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        TokioRuntime.sleep(duration)
+    }
 }
 
 pub fn load_test_keys() -> &'static TestKeys {
@@ -96,6 +115,7 @@ impl Harness {
             api_url: String::new(),
         });
         let network = Network {
+            operator_approval: Default::default(),
             format_version: NETWORK_FILE_VERSION,
             operators: Vec::new(),
             key_changes: Vec::new(),
@@ -207,6 +227,16 @@ impl Harness {
         .unwrap()
     }
 
+    pub async fn open_with_ledger_clock(&self, name: &str) -> Wallet {
+        let options = WalletOptions {
+            clock: Some(Arc::new(LedgerClock(Arc::clone(&self.chains)))),
+            ..self.build_options(&[])
+        };
+        Wallet::open(self.get_path(name), PASSPHRASE, options)
+            .await
+            .unwrap()
+    }
+
     /// Returns the wallet "founder" on shard 0, with one note of `amount`.
     pub async fn create_founder(&self, amount: u64) -> Wallet {
         let founder = self
@@ -262,7 +292,7 @@ pub fn build_saved_options() -> PaymentOptions {
     }
 }
 
-pub async fn pay_and_settle(wallet: &Wallet, request: &PaymentRequest) {
+pub async fn pay_and_settle(wallet: &shardnote_wallet_core::Wallet, request: &PaymentRequest) {
     let outcome = wallet
         .pay(request, &PaymentOptions::default())
         .await

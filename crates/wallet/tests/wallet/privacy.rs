@@ -2,9 +2,12 @@
 
 use std::{pin::pin, time::Duration};
 
-use shardnote_wallet::PaymentOptions;
+use shardnote_wallet::{Operation, PaymentOptions, PaymentRequest};
 
-use crate::{harness::*, simulated_host::Device};
+use crate::{
+    harness::*,
+    simulated_host::{DELAYING_URL, Device},
+};
 
 #[tokio::test]
 async fn paid_and_unpaid_wallets_send_equal_requests() {
@@ -65,9 +68,11 @@ async fn same_shard_and_cross_shard_payments_send_equal_requests() {
 #[tokio::test]
 async fn request_times_do_not_depend_on_duration_of_scan() {
     let mut request_times = Vec::new();
-    for write_duration_ms in [0, 3] {
+    for (delay_step_ms, write_duration_ms) in [(0, 0), (0, 3), (7, 0), (7, 3)] {
         let harness = Harness::start().await;
-        let device = Device::restore(&harness, "member").await;
+        let device = restore_with_two_gateways(&harness).await;
+        let delays = (0..100).map(|index| Duration::from_millis(index * delay_step_ms % 40));
+        device.host.lock_state().reply_delays = delays.collect();
         device.host.lock_state().write_duration = Duration::from_millis(write_duration_ms);
         let mut polls = pin!(tokio::task::unconstrained(async {
             for _ in 0..3 {
@@ -87,4 +92,92 @@ async fn request_times_do_not_depend_on_duration_of_scan() {
         request_times.push((state.request_times.clone(), state.time));
     }
     assert_eq!(request_times[0], request_times[1]);
+    assert_eq!(request_times[2], request_times[3]);
+}
+
+/// Returns a device whose first gateway of two can delay its replies.
+async fn restore_with_two_gateways(harness: &Harness) -> Device {
+    let urls = [DELAYING_URL, "http://127.0.0.1:2"].map(String::from);
+    Device::restore_with_gateways(harness, "member", urls.into()).await
+}
+
+/// Runs `call` while the ledger seals every epoch and delays start at `reply_index`. Returns the
+/// times of the requests, followed by the time at which `call` ends.
+async fn record_request_times(
+    harness: &Harness,
+    device: &Device,
+    reply_index: usize,
+    call: impl Future<Output = ()>,
+) -> Vec<Duration> {
+    const STEPS_PER_EPOCH: u32 = 4000;
+    let epoch = device.context.get_epoch_duration(1);
+    // In tenths of an epoch: a poll, a probe's two requests, and two segments just within their timeouts.
+    let delays = [vec![0; reply_index], vec![10, 0, 0, 29, 49, 29, 49]].concat();
+    let delays = delays.into_iter().rev().map(|delay| epoch / 10 * delay);
+    let started_at = {
+        let mut state = device.host.lock_state();
+        (state.reply_delays, state.request_times) = (delays.collect(), Vec::new());
+        state.time += epoch;
+        state.time
+    };
+    let mut call = pin!(tokio::task::unconstrained(call));
+    for step_index in 1..100 * STEPS_PER_EPOCH {
+        device.update_gateway(harness);
+        let is_ready = futures::poll!(&mut call).is_ready();
+        let (mut state, mut chains) = (device.host.lock_state(), harness.lock_chains());
+        if is_ready {
+            let times = state.request_times.iter().chain([&state.time]);
+            return times.map(|&time| time - started_at).collect();
+        }
+        state.time += epoch / STEPS_PER_EPOCH;
+        chains.mempool.append(&mut state.submitted_transactions);
+        if !chains.mempool.is_empty() {
+            chains.save_mempool();
+        }
+        chains.advance_epochs((step_index % STEPS_PER_EPOCH == 0).into());
+    }
+    panic!("the call did not end within 100 epochs: reply_index={reply_index}");
+}
+
+#[tokio::test]
+async fn delaying_gateway_does_not_learn_destination() {
+    for reply_index in 0..16 {
+        let mut request_times = Vec::new();
+        for payee_shard in [0, 1] {
+            let harness = Harness::start().await;
+            let device = restore_with_two_gateways(&harness).await;
+            let (payee, _) = harness.create_wallet("payee", payee_shard).await;
+            let shield = PaymentRequest::new(Operation::Shield { amount: 100 });
+            device
+                .run_to_end(&harness, pay_and_settle(&device.wallet, &shield))
+                .await;
+            let request = build_request("wage", payee.address(), 10);
+            let payment = pay_and_settle(&device.wallet, &request);
+            request_times.push(record_request_times(&harness, &device, reply_index, payment).await);
+        }
+        assert_eq!(
+            request_times[0], request_times[1],
+            "reply_index={reply_index}"
+        );
+    }
+}
+
+/// A gateway that is the only healthy one can withhold the statuses, and see which payers keep waiting.
+#[tokio::test]
+async fn claim_of_future_blocks_does_not_exclude_honest_gateway() {
+    let harness = Harness::start().await;
+    let device = restore_with_two_gateways(&harness).await;
+    let sync_wallet = async || device.wallet.sync().await.unwrap().height;
+    let old_height = device.run_to_end(&harness, sync_wallet()).await;
+    let epoch = device.context.get_epoch_duration(1);
+    {
+        let mut state = device.host.lock_state();
+        (state.future_block_count, state.segment_delay) = (5, epoch / 10 * 29);
+        state.time += 20 * epoch;
+    }
+    let sync = async { assert_eq!(sync_wallet().await, old_height + 5) };
+    record_request_times(&harness, &device, 100, sync).await;
+    for gateway in device.context.gateways.list_by_preference() {
+        assert!(gateway.is_healthy() || gateway.has_url(DELAYING_URL));
+    }
 }

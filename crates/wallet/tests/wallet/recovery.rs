@@ -178,7 +178,7 @@ async fn unsubmitted_transaction_locks_nothing() {
         .await;
     assert_eq!(fetch_private_balance(&founder).await, 1000);
     drop(proven.unwrap().unwrap());
-    pay_and_settle(&harness.open_wallet("founder", &[]).await, &request).await;
+    pay_and_settle(&*harness.open_wallet("founder", &[]).await, &request).await;
 }
 
 #[tokio::test]

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::{future::poll_fn, poll};
 use prost::Message;
 use shardnote_api::{
-    ApiError, ResponseStream, SubmitResult, Transport,
+    ApiError, ChainTip, ResponseStream, SubmitResult, Transport,
     proto::{Empty, Payload, SegmentRequest, gateway_server::Gateway},
 };
 use shardnote_protocol::{
@@ -41,6 +41,9 @@ use crate::{
 /// The test ledger verifies no proof.
 pub const EMPTY_PROOF: ProofBytes = ProofBytes([0; 192]);
 
+/// The gateway that applies [`HostState::reply_delays`].
+pub const DELAYING_URL: &str = "http://127.0.0.1:1";
+
 /// One copy of the founder's wallet.
 pub struct Device {
     pub wallet: Wallet,
@@ -53,6 +56,8 @@ pub struct SimulatedHost {
     gateway: MockGateway,
     storage: Arc<DirectoryStorage>,
     state: Arc<Mutex<HostState>>,
+    /// As a transport: whether it is that of [`DELAYING_URL`].
+    is_delaying: bool,
 }
 
 #[derive(Default)]
@@ -67,12 +72,27 @@ pub struct HostState {
     /// How long a write transaction takes.
     pub write_duration: Duration,
     pub request_times: Vec<Duration>,
+    /// The delays of the next replies, last first.
+    pub reply_delays: Vec<Duration>,
+    /// The delaying gateway claims this many blocks that do not exist yet, and reads each segment
+    /// only after `segment_delay`.
+    pub future_block_count: u64,
+    pub segment_delay: Duration,
     /// The duration of the running task.
     task_duration: Duration,
 }
 
 impl Device {
     pub async fn restore(harness: &Harness, name: &str) -> Self {
+        Self::restore_with_gateways(harness, name, Vec::new()).await
+    }
+
+    /// All of `gateway_urls` serve the same snapshot, without a socket.
+    pub async fn restore_with_gateways(
+        harness: &Harness,
+        name: &str,
+        gateway_urls: Vec<String>,
+    ) -> Self {
         harness
             .restore_wallet(name, 0, &harness.founder_mnemonic)
             .await;
@@ -80,10 +100,11 @@ impl Device {
             gateway: harness.start_stale_gateway().await,
             storage: Arc::new(DirectoryStorage::open(&harness.get_path(name)).unwrap()),
             state: Arc::default(),
+            is_delaying: false,
         };
         let share_host = || Arc::new(host.clone());
         let platform = Platform {
-            gateway_urls: Vec::new(),
+            gateway_urls,
             connector: share_host(),
             clock: share_host(),
             executor: share_host(),
@@ -219,8 +240,11 @@ impl Storage for SimulatedHost {
 }
 
 impl Connector for SimulatedHost {
-    fn create_transport(&self, _: &str, _: &NetworkId) -> Result<Arc<dyn Transport>, ApiError> {
-        Ok(Arc::new(self.clone()))
+    fn create_transport(&self, url: &str, _: &NetworkId) -> Result<Arc<dyn Transport>, ApiError> {
+        Ok(Arc::new(Self {
+            is_delaying: url == DELAYING_URL,
+            ..self.clone()
+        }))
     }
 }
 
@@ -235,10 +259,23 @@ impl Transport for SimulatedHost {
             let time = self.monotonic_time();
             self.lock_state().request_times.push(time);
             let (gateway, empty) = (&self.gateway, Request::new(Empty {}));
+            let (future_block_count, segment_delay) = match &*self.lock_state() {
+                state if self.is_delaying => (state.future_block_count, state.segment_delay),
+                _ => Default::default(),
+            };
             let response = match method.rsplit('/').next().unwrap() {
-                "ListChainTips" => gateway.list_chain_tips(empty).await?,
+                "ListChainTips" => {
+                    let reply = gateway.list_chain_tips(empty).await?.into_inner();
+                    let mut tips: Vec<ChainTip> = decode(&reply.data).unwrap();
+                    for tip in &mut tips {
+                        tip.height += future_block_count;
+                    }
+                    Payload::from_value(&tips).into()
+                }
+                "ExchangeList" => Payload::from_value(&shardnote_api::ListMessage::from(0)).into(),
                 "GetNetworkStatus" => gateway.get_network_status(empty).await?,
                 "GetSegment" => {
+                    self.sleep(segment_delay).await;
                     let request = SegmentRequest {
                         wait_ms: 0,
                         ..SegmentRequest::decode(request).unwrap()
@@ -256,6 +293,10 @@ impl Transport for SimulatedHost {
                 }
                 _ => panic!("unexpected method={method}"),
             };
+            if self.is_delaying {
+                let delay = self.lock_state().reply_delays.pop();
+                self.sleep(delay.unwrap_or_default()).await;
+            }
             Ok(response.into_inner().encode_to_vec().into())
         })
     }

@@ -13,6 +13,7 @@ use shardnote_wallet::{
     DirectoryStorage, HistoryQuery, Lifetime, Operation, Outcome, PaymentOptions, PaymentRequest,
     RequestEntry, RequestStatus, RequestTerms, Wallet, WalletError,
 };
+use shardnote_wallet_core::storage::{Access, Storage};
 
 use crate::harness::*;
 
@@ -317,12 +318,33 @@ async fn live_backup_and_copied_file_have_every_request() {
             .await
             .unwrap();
     }
-    // Concurrent requests share checkpoints.
-    let concurrent_requests =
-        (0..50).map(|index| shop.create_request_while_polling(build_terms(&index.to_string())));
-    futures::future::try_join_all(concurrent_requests)
-        .await
-        .unwrap();
+    // Concurrent requests share a commit. The second is cancelled during the commit of all later
+    // ones, and the last reuses an id.
+    let mut all_terms: Vec<_> = (0..50)
+        .map(|index| build_terms(&index.to_string()))
+        .collect();
+    all_terms.push(RequestTerms {
+        amount: None,
+        ..build_terms("7")
+    });
+    let mut calls: Vec<_> = (all_terms.into_iter())
+        .map(|terms| Box::pin(shop.create_request_while_polling(terms)))
+        .collect();
+    let storage = DirectoryStorage::open(&harness.get_path("shop")).unwrap();
+    let other_writer = storage.begin_transaction(Access::Write).unwrap();
+    for call in &mut calls {
+        assert!(futures::poll!(call).is_pending());
+    }
+    drop(other_writer);
+    calls.remove(0).await.unwrap();
+    let _ = futures::poll!(calls.remove(0));
+    let mut results = futures::future::join_all(calls).await.into_iter();
+    assert_error_code(results.next_back().unwrap(), "request_id_reused");
+    assert!(
+        results
+            .map(|entry| entry.unwrap().id)
+            .eq((2..50).map(|index| index.to_string()))
+    );
     assert_eq!(harness.gateway.take_requests(), [""; 0]);
     fs::create_dir(harness.get_path("copy")).unwrap();
     fs::copy(
@@ -330,7 +352,6 @@ async fn live_backup_and_copied_file_have_every_request() {
         harness.get_path("copy/wallet.sqlite"),
     )
     .unwrap();
-    let storage = DirectoryStorage::open(&harness.get_path("shop")).unwrap();
     storage.write_backup(&harness.get_path("backup")).unwrap();
     assert_error_code(
         storage.write_backup(&harness.get_path("copy")),
@@ -348,7 +369,8 @@ async fn live_backup_and_copied_file_have_every_request() {
 async fn invoice_is_unpaid_only_once_no_payment_can_arrive() {
     let harness = Harness::start().await;
     let customer = harness.create_founder(1000).await;
-    let (shop, _) = harness.create_wallet("shop", 1).await;
+    harness.create_wallet("shop", 1).await;
+    let shop = harness.open_with_ledger_clock("shop").await;
     let (zone, shop_shard) = (ChainId::Zone(ZoneId(0)), ChainId::Shard(ShardId(1)));
     let last_delay = ANCHOR_WINDOW_EPOCH_COUNT - 1;
     for (id, delay_epoch_count, stopped_chain, outage_epoch_count, expected_outcome) in [
@@ -412,11 +434,7 @@ async fn sale_after_clock_correction_is_awaited_and_reaches_the_shop() {
     let (customer, _) = harness.create_wallet("customer", 0).await;
     pay_and_settle(&shop, &build_request("wage", customer.address(), 300)).await;
     skip_days(&harness, 30);
-    // The mock gateway does not serve the search for a later start.
-    let key = TillKey {
-        start_timestamp_ms: 0,
-        ..add_till(&shop, "front").await
-    };
+    let key = add_till(&shop, "front").await;
     let till = import_till(&harness, "front", &key).await;
     harness.lock_chains().advance_epochs(4);
     till.sync().await.unwrap();

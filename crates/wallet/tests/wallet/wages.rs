@@ -76,8 +76,16 @@ async fn refunded_wage_stays_listed_until_paid_or_marked() {
         .restore_wallet("restored", 0, &harness.founder_mnemonic)
         .await;
     assert_eq!(fetch_unpaid_amounts(&restored).await, [30]);
+    let mut readdressed = wages.clone();
+    readdressed[2].payee = workers.generate_address().into();
+    let plan = plan_wages(&restored, Some("may"), &readdressed)
+        .await
+        .unwrap();
+    assert!(plan.unpaid_wages.iter().map(|wage| wage.amount.0).eq([30]));
+    drop(plan);
     wages[2].amount = 35;
     let plan = plan_wages(&restored, Some("may"), &wages).await.unwrap();
+    assert!(plan.unpaid_wages.is_empty());
     restored.run_payroll(&plan, &options).await.unwrap();
     let results = restored.list_wage_results(&plan).await.unwrap();
     assert!(

@@ -16,7 +16,7 @@ use axum::{
     },
     routing::{get, post},
 };
-use futures::{TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -143,6 +143,7 @@ pub(super) fn build_router(
         )
         .route("/v1/requests", post(create_request))
         .route("/v1/requests/{id}", get(get_request))
+        .route("/v1/attested", get(stream_attested))
         .route("/v1/incoming", get(stream_incoming))
         .fallback(async || {
             HttpError::new(
@@ -259,7 +260,7 @@ impl WaitQuery {
 
 async fn get_balance(State(service): State<Service>) -> Reply {
     let wallet = &service.wallet;
-    let sync = SyncResult::read(wallet, wallet.read_sync_state().await?).await?;
+    let sync = SyncResult::read(wallet, wallet.sync_while_polling().await?).await?;
     let mut json = json!(BalanceResult::read(wallet, sync).await?);
     let request = wallet.read_default_request().await?;
     json["address"] = json!(request.to_payee_text(wallet.genesis().id()));
@@ -423,7 +424,24 @@ async fn stream_incoming(
             Ok::<_, WalletError>(Some((stream::iter(events), state)))
         },
     );
-    let events = Sse::new(pages.try_flatten()).keep_alive(KeepAlive::default());
+    Ok(build_event_response(pages.try_flatten()))
+}
+
+async fn stream_attested(State(service): State<Service>) -> Result<Response, HttpError> {
+    let permit = acquire_permit(&service.stream_permits)?;
+    let events = service.wallet.subscribe_to_attested().map(move |entry| {
+        let _ = &permit;
+        Ok(Event::default()
+            .event(entry.status.to_string())
+            .data(json!(entry).to_string()))
+    });
+    Ok(build_event_response(events))
+}
+
+fn build_event_response(
+    events: impl Stream<Item = Result<Event, WalletError>> + Send + 'static,
+) -> Response {
+    let events = Sse::new(events).keep_alive(KeepAlive::default());
     // Without this header, nginx holds the events until its buffer is full.
-    Ok(([("X-Accel-Buffering", "no")], events).into_response())
+    ([("X-Accel-Buffering", "no")], events).into_response()
 }

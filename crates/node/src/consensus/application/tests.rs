@@ -3,6 +3,7 @@
 use super::*;
 use crate::{
     Backlog, EntrySource, FinalizedChain, Membership, PeerTable,
+    consensus::timestamp::check_block,
     log::Log,
     testing::{MemoryLogFiles, create_runner},
     timing::Timing,
@@ -83,7 +84,9 @@ impl Fixture {
         let membership =
             Membership::new(network.genesis.clone(), &[], &network.node_seeds[&SHARD][1]);
         let replica = Replica {
+            staging_directory: std::env::temp_dir(),
             gateways: Vec::new(),
+            metrics: crate::metrics::StepMetrics::register(&self.context),
             membership: Arc::new(membership.unwrap()),
             committees: Arc::new(CommitteeTracker::new(network.genesis.clone(), &[])),
             timing: Timing::new(1000),
@@ -99,7 +102,6 @@ impl Fixture {
                 )
                 .unwrap(),
                 true,
-                0,
             )
             .unwrap(),
             source: Arc::new(AcceptingSource::default()),
@@ -107,7 +109,7 @@ impl Fixture {
             peers: Arc::new(PeerTable::new(Vec::new())),
             has_free_space: Arc::new(|| true),
             may_resume: Arc::default(),
-            completed_change_count: Arc::default(),
+            active_change: Default::default(),
         };
         let progress = Progress::new(0, replica.chain.head().digest, self.context.current());
         let pending = Arc::new(PendingBlocks::new(replica.log.clone()));
@@ -222,4 +224,31 @@ fn an_abandoned_block_does_not_spend_a_nullifier() {
         let fork = [&abandoned_child, &abandoned];
         assert_eq!(fixture.verify_blocks(&voter, &fork).await, None);
     });
+}
+
+/// Rule LOG-7.
+#[test]
+fn a_voter_enforces_the_delay_on_a_long_unfinalized_branch() {
+    for row @ (unfinalized_count, interval_ms, expected) in [
+        (64, 1, true),
+        (65, 62, false),
+        (65, 63, true),
+        (74, 629, false),
+        (74, 630, true),
+    ] {
+        run_test(async |mut fixture| {
+            let voter = fixture.start_voter();
+            let mut branch = Branch::new(voter.replica.chain.head());
+            for _ in 0..unfinalized_count {
+                let executed = voter.execute_once(&branch, &fixture.build_block(&[]));
+                branch.blocks.push(executed.unwrap());
+            }
+            let mut block = fixture.build_block(&[]);
+            block.header.context.timestamp_ms =
+                branch.state().header.context.timestamp_ms + interval_ms;
+            fixture.context.sleep(Duration::from_secs(1)).await;
+            let verdict = check_block(&fixture.context, &voter.replica, &voter.pending, &block);
+            assert_eq!(verdict.await, expected, "row={row:?}");
+        });
+    }
 }

@@ -15,6 +15,8 @@ use crate::{
         rows::Table,
         source::PreparedLeaf,
         tag_table::{TagHeader, TagTableBuilder},
+        tick_table::{TickTable, build_tick_tables},
+        ticks::TickRange,
     },
     table::{PAYER_ROW_RECORD_COUNT, PAYER_ROW_SIZE},
 };
@@ -157,6 +159,41 @@ impl Tables {
         })
     }
 
+    pub(in crate::operator) fn get_tick_tables(
+        &self,
+        range: TickRange,
+    ) -> Result<Arc<Vec<TickTable>>> {
+        self.cache.get_or_load(CacheKey::TickTables(range), || {
+            let seals = self.read_state().ticks.list_seals(range)?;
+            let epochs = seals.iter().filter(|seal| seal.has_batches);
+            let epochs: Vec<_> = epochs
+                .map(|seal| self.get_leaves(seal.epoch))
+                .collect::<Result<_>>()?;
+            let leaves = epochs.iter().flat_map(|leaves| leaves.iter());
+            let seal_digest = seals[seals.len() - 1].digest;
+            Ok(build_tick_tables(
+                range.after_epoch,
+                range.epoch,
+                seal_digest,
+                leaves,
+            ))
+        })
+    }
+
+    /// `epoch` must have batches.
+    fn get_leaves(&self, epoch: u64) -> Result<Arc<Vec<PreparedLeaf>>> {
+        if let Some(leaves) = self.cache.get(CacheKey::Leaves { epoch }) {
+            return Ok(leaves);
+        }
+        let epochs = self.source.read_epochs(epoch)?;
+        let leaves = epochs
+            .first()
+            .map(|epoch| epoch.prepare_leaves(&self.recent_batches));
+        leaves
+            .map(Arc::new)
+            .ok_or_else(|| TableError::Source(format!("it lacks epoch={epoch}")))
+    }
+
     fn read_or_build<T: borsh::BorshDeserialize>(
         &self,
         name: Option<FileName>,
@@ -257,7 +294,10 @@ impl Tables {
                         return Err(create_error(position));
                     }
                     position = epoch.leaf_count;
-                    epochs.push((epoch.first_position(), Arc::new(epoch.prepare_leaves())));
+                    epochs.push((
+                        epoch.first_position(),
+                        Arc::new(epoch.prepare_leaves(&self.recent_batches)),
+                    ));
                 }
             }
         }

@@ -2,20 +2,23 @@
 
 mod loading;
 
+use std::collections::VecDeque;
 use std::sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard, atomic::Ordering};
 
 use rayon::prelude::*;
-use shardnote_protocol::{digest::Digest, genesis::Genesis};
+use shardnote_protocol::{digest::Digest, encryption::CompactOutput, genesis::Genesis};
 
 use super::{
     Result, TableError,
+    batch_hashes::RecentBatches,
     cache::{CacheKey, TableCache},
     catalog::Catalog,
     files::{TableDirectory, TableFiles},
     seals::Seals,
     source::{EpochSource, SealedEpoch},
+    ticks::{TickRange, TickSeals},
 };
-use crate::geometry::Geometry;
+use crate::{geometry::Geometry, messages::TickCursor};
 
 /// Counters and gauges of [`Tables`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -33,17 +36,21 @@ pub struct TableMetrics {
 pub(super) struct State {
     pub catalog: Catalog,
     pub seals: Seals,
+    pub ticks: TickSeals,
+    /// The number and the leaf count of each epoch whose leaves are cached, oldest first.
+    cached_epochs: VecDeque<(u64, u64)>,
     /// The leaves that requests may refer to. All pages that they fill are in `catalog`.
     pub leaf_count: u64,
 }
 
-/// One thread appends while any number read. All methods may block.
+/// One thread appends leaves and one completes pages, while any number read. All methods may block.
 pub struct Tables {
     pub(super) genesis: Arc<Genesis>,
     pub(super) geometry: Geometry,
     source: Arc<dyn EpochSource>,
     files: TableFiles,
     cache: TableCache,
+    recent_batches: RecentBatches,
     state: RwLock<State>,
 }
 
@@ -63,11 +70,14 @@ impl Tables {
             state: RwLock::new(State {
                 catalog: Catalog::new(geometry, &genesis.timing),
                 seals: Seals::new(genesis.timing.epoch_ms),
+                ticks: TickSeals::new(genesis.timing.epoch_ms),
+                cached_epochs: VecDeque::new(),
                 leaf_count: 0,
             }),
             genesis,
             geometry,
             source,
+            recent_batches: RecentBatches::default(),
             files: TableFiles::new(directory, checksum_key),
             cache: TableCache::new(cache_bytes),
         };
@@ -96,6 +106,11 @@ impl Tables {
         }
     }
 
+    /// Changes the size of the cache, and evicts what no longer fits.
+    pub fn set_cache_capacity(&self, cache_bytes: u64) {
+        self.cache.set_capacity(cache_bytes);
+    }
+
     /// Returns the pages that have a damaged file, which [`Self::scrub_page`] repairs.
     pub fn list_unrepaired_pages(&self) -> Vec<u64> {
         self.files.list_unrepaired_pages()
@@ -111,32 +126,59 @@ impl Tables {
         last_page.map_or(1, |summary| summary.last_epoch)
     }
 
-    /// Appends the epochs after those already appended or from [`Self::resume_epoch`], and stores
-    /// the pages that they complete. After an error, the next call completes these pages.
-    pub fn append_epochs(&self, mut epochs: Vec<SealedEpoch>) -> Result<()> {
-        let mut state = self.write_state();
-        epochs.retain(|epoch| {
-            epoch.leaf_count > state.seals.leaf_count() && !epoch.batches.is_empty()
+    /// Hashes the outputs of a shard block and recovers their lookup keys, so that its seal need not.
+    pub fn prepare_batch(&self, outputs: &[CompactOutput]) {
+        self.recent_batches.get_or_compute(outputs);
+    }
+
+    /// Calls [`Self::append_leaves`] and [`Self::complete_pages`].
+    pub fn append_epochs(&self, epochs: Vec<SealedEpoch>) -> Result<()> {
+        self.append_leaves(epochs);
+        self.complete_pages()
+    }
+
+    /// Appends the epochs after those already appended or from [`Self::resume_epoch`]. Standing
+    /// queries can read them at once, and other queries after [`Self::complete_pages`].
+    pub fn append_leaves(&self, mut epochs: Vec<SealedEpoch>) {
+        let newest_epoch = self.read_state().ticks.newest().epoch;
+        epochs.retain(|epoch| epoch.epoch > newest_epoch);
+        let has_batches = |epoch: &&SealedEpoch| !epoch.batches.is_empty();
+        epochs.par_iter().filter(has_batches).for_each(|epoch| {
+            let leaves = epoch.prepare_leaves(&self.recent_batches);
+            self.cache
+                .insert(CacheKey::Leaves { epoch: epoch.epoch }, leaves);
         });
-        epochs
-            .iter()
-            .for_each(|epoch| state.seals.append_epoch(epoch));
-        let leaf_count = state.seals.leaf_count();
-        drop(state);
-        let prepare_epoch = |epoch: SealedEpoch| (epoch.epoch, epoch.prepare_leaves());
-        for (epoch, leaves) in epochs
-            .into_par_iter()
-            .map(prepare_epoch)
-            .collect::<Vec<_>>()
-        {
-            self.cache.insert(CacheKey::Leaves { epoch }, leaves);
+        let (mut state, mut expired_ticks) = (self.write_state(), Vec::new());
+        for epoch in &epochs {
+            expired_ticks.extend(state.ticks.append_epoch(epoch));
+            if has_batches(&epoch) {
+                state.seals.append_epoch(epoch);
+                state
+                    .cached_epochs
+                    .push_back((epoch.epoch, epoch.leaf_count));
+            }
         }
+        drop(state);
+        for range in expired_ticks {
+            self.cache.remove(CacheKey::TickTables(range));
+        }
+    }
+
+    /// Returns the number of pages that wait for [`Self::complete_pages`].
+    pub fn pending_page_count(&self) -> u64 {
+        let state = self.read_state();
+        (state.seals.leaf_count() / self.geometry.page_size())
+            .saturating_sub(state.catalog.page_count())
+    }
+
+    /// Stores the pages that the appended leaves fill. After an error, the next call stores them.
+    pub fn complete_pages(&self) -> Result<()> {
+        let leaf_count = self.read_state().seals.leaf_count();
         let page_size = self.geometry.page_size();
         while self.page_count() < leaf_count / page_size {
             let page_index = self.page_count();
             let summary = self.store_page(page_index)?;
             self.write_state().catalog.append_page(summary);
-            self.evict_leaves_before(page_index);
             // The page may have been a gap between intact files.
             self.load_stored_pages();
         }
@@ -145,7 +187,19 @@ impl Tables {
         state
             .seals
             .remove_expired(leaf_count - leaf_count % page_size);
+        drop(state);
+        self.evict_leaves();
         Ok(())
+    }
+
+    /// Returns where a standing query starts. `rotation` spreads queries over the phases.
+    pub fn select_tick_cursor(&self, after_epoch: u64, rotation: u8) -> TickCursor {
+        self.read_state().ticks.select_cursor(after_epoch, rotation)
+    }
+
+    /// Returns the tick that `cursor` selects, or `None` if it has not ended.
+    pub fn find_tick(&self, cursor: TickCursor) -> Result<Option<TickRange>> {
+        self.read_state().ticks.find_tick(cursor)
     }
 
     /// Returns the end of the window for a wallet whose shard has minted `min_leaf_count` leaves.
@@ -165,14 +219,16 @@ impl Tables {
         }
     }
 
-    /// Recent windows can end in the page at `page_index`, so its leaves stay until the next page.
-    fn evict_leaves_before(&self, page_index: u64) {
-        let (state, page_size) = (self.read_state(), self.geometry.page_size());
-        let seals = state
-            .seals
-            .list_seals_from(page_index.saturating_sub(1) * page_size);
-        for seal in seals.take_while(|seal| seal.leaf_count <= page_index * page_size) {
-            self.cache.remove(CacheKey::Leaves { epoch: seal.epoch });
+    /// Keeps the leaves of the recent ticks, and those of the last complete page, in which recent
+    /// windows can end.
+    fn evict_leaves(&self) {
+        let first_position = self.page_count().saturating_sub(1) * self.geometry.page_size();
+        let first_epoch = self.read_state().ticks.oldest_epoch();
+        let is_unused =
+            |&mut (epoch, leaf_count): &mut _| epoch < first_epoch && leaf_count <= first_position;
+        let take_epoch = || self.write_state().cached_epochs.pop_front_if(is_unused);
+        for (epoch, _) in std::iter::from_fn(take_epoch) {
+            self.cache.remove(CacheKey::Leaves { epoch });
         }
     }
 

@@ -1,0 +1,149 @@
+//! Combines the answers of several nodes about one transaction.
+
+use shardnote_api::{SubmitError, SubmitErrorCode, SubmitResult};
+
+use crate::committee::SAMPLE_SIZE;
+
+/// The answers so far. A refusal is final only once so many nodes have refused that one of them is
+/// correct, so faulty nodes cannot make a wallet abandon a payment.
+pub struct Verdict {
+    missing_acceptance_count: usize,
+    refusals: Vec<SubmitError>,
+}
+
+impl Verdict {
+    /// The transaction is accepted once `acceptance_count` nodes have accepted it.
+    pub fn new(acceptance_count: usize) -> Self {
+        Self {
+            missing_acceptance_count: acceptance_count,
+            refusals: Vec::new(),
+        }
+    }
+
+    /// Returns how many more nodes must accept the transaction.
+    pub fn count_missing_acceptances(&self) -> usize {
+        self.missing_acceptance_count
+    }
+
+    /// Whether enough nodes have accepted the transaction.
+    pub fn is_accepted(&self) -> bool {
+        self.missing_acceptance_count == 0
+    }
+
+    /// Adds one node's answer. `Unavailable` says nothing about the transaction and is ignored.
+    pub fn add_answer(&mut self, answer: SubmitResult) {
+        match answer {
+            Ok(()) => {
+                self.missing_acceptance_count = self.missing_acceptance_count.saturating_sub(1)
+            }
+            Err(error) if error.code == SubmitErrorCode::Unavailable => {}
+            Err(error) => self.refusals.push(error),
+        }
+    }
+
+    /// Returns how many more refusals make the verdict final; 0 if it is final.
+    pub fn count_missing_answers(&self) -> usize {
+        if self.is_accepted() {
+            0
+        } else {
+            SAMPLE_SIZE.saturating_sub(self.refusals.len())
+        }
+    }
+
+    /// Whether the refusals so far depend on the nodes' load, so that another node may still accept.
+    pub fn is_overloaded(&self) -> bool {
+        let mut codes = self.refusals.iter().map(|error| error.code);
+        !self.is_accepted() && codes.any(|code| code == SubmitErrorCode::Overloaded)
+    }
+
+    /// Returns the result for the client. It is retryable unless a correct node has rejected it.
+    pub fn into_result(self) -> SubmitResult {
+        if self.is_accepted() {
+            return Ok(());
+        }
+        let refusal_count = self.refusals.len();
+        let (retryable, rejections): (Vec<_>, Vec<_>) = self
+            .refusals
+            .into_iter()
+            .partition(SubmitError::is_retryable);
+        let refusals = if rejections.len() >= SAMPLE_SIZE {
+            rejections
+        } else {
+            retryable
+        };
+        let count_equal_codes = |error: &&SubmitError| {
+            refusals
+                .iter()
+                .filter(|other| other.code == error.code)
+                .count()
+        };
+        Err(refusals.iter().max_by_key(|error| (count_equal_codes(error), error.is_exhausted_budget())).cloned().unwrap_or_else(|| {
+            SubmitError::new(SubmitErrorCode::Unavailable, format!("too few nodes of the shard accepted the transaction, and only refusal_count={refusal_count} refused it"))
+        }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::SubmitErrorCode::*;
+    use super::*;
+
+    #[test]
+    fn rejection_needs_a_correct_node() {
+        type Answer = Option<SubmitErrorCode>;
+        let rows: [(&[Answer], Answer); 7] = [
+            (&[], Some(Unavailable)),
+            (&[Some(Invalid), Some(Invalid), Some(Invalid), None], None),
+            (&[Some(Invalid); 3], Some(Unavailable)),
+            (
+                &[
+                    Some(Invalid),
+                    Some(Invalid),
+                    Some(Invalid),
+                    Some(Unavailable),
+                ],
+                Some(Unavailable),
+            ),
+            (
+                &[
+                    Some(Invalid),
+                    Some(Invalid),
+                    Some(Invalid),
+                    Some(Overloaded),
+                ],
+                Some(Overloaded),
+            ),
+            (
+                &[
+                    Some(Conflict),
+                    Some(Conflict),
+                    Some(Conflict),
+                    Some(Invalid),
+                ],
+                Some(Conflict),
+            ),
+            (
+                &[
+                    Some(Overloaded),
+                    Some(Expired),
+                    Some(Expired),
+                    Some(Expired),
+                    Some(Expired),
+                ],
+                Some(Expired),
+            ),
+        ];
+        for (answers, expected) in rows {
+            let mut verdict = Verdict::new(1);
+            for answer in answers {
+                verdict
+                    .add_answer(answer.map_or(Ok(()), |code| Err(SubmitError::new(code, "cause"))));
+            }
+            assert_eq!(
+                verdict.into_result().err().map(|error| error.code),
+                expected,
+                "answers={answers:?}"
+            );
+        }
+    }
+}

@@ -1,0 +1,395 @@
+//! The light wallet behind the interface that it shares with the scan wallet.
+
+mod wait;
+
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
+
+use futures::{StreamExt, channel::mpsc, stream};
+use shardnote_api::portable::BoxStream;
+use shardnote_protocol::{
+    address::Address,
+    builder::PlannedOutput,
+    note::Nullifier,
+    request::{PaymentUri, RequestKind},
+    text::PaymentId,
+    transaction::Transaction,
+};
+use shardnote_wallet_core::{
+    backend::{Backend, SyncProgress},
+    context::Context,
+    error::Result,
+    plan::{DueRequest, Job, Operation, PaymentRequest, RoundOptions, Step, plan_request},
+    platform::{BoxFuture, Callback},
+    setup::UnlockedWallet,
+    store::{Store, SyncState},
+};
+use tokio::sync::Mutex;
+
+use self::wait::Wait;
+use crate::{
+    check::CheckTarget,
+    follow::{Follower, FollowerRegistry, UNIFORM_WAIT_EPOCH_COUNT},
+    issue,
+    operators::OperatorPool,
+    plan::{self, Holdings},
+    state::has_undecided_head,
+    sync::Synchronizer,
+};
+
+/// A wait that starts this soon after its request was issued needs no check at its start.
+const NEW_REQUEST_EPOCH_COUNT: u32 = 2;
+
+/// Yields an item for each event of a followed transaction.
+type ProgressStream = BoxStream<'static, Result<()>>;
+
+/// The [`Backend`] of a light wallet.
+pub struct LightBackend {
+    synchronizer: Synchronizer,
+    /// The start of the last complete sync. Tasks that called before it share its result.
+    last_sync_start: Mutex<Option<Duration>>,
+    registry: FollowerRegistry,
+    new_followers: mpsc::UnboundedSender<ProgressStream>,
+    progress: Mutex<Progress>,
+    watch: Mutex<Wait>,
+    /// The address of the last request that this process has issued, and the time of that.
+    newest_request: std::sync::Mutex<Option<(Address, Duration)>>,
+}
+
+/// All followers. They run only while a task polls `events`.
+struct Progress {
+    events: ProgressStream,
+    last_poll_end: Option<Duration>,
+}
+
+impl LightBackend {
+    /// Unless the user has chosen the gateways of `unlocked`, it puts them in the wallet's own order.
+    pub fn new(unlocked: &mut UnlockedWallet, on_progress: Option<Callback<SyncProgress>>) -> Self {
+        let context = &unlocked.context;
+        let (new_followers, followers) = mpsc::unbounded::<ProgressStream>();
+        Self {
+            synchronizer: Synchronizer {
+                pool: OperatorPool::new(context.clone()),
+                on_progress,
+            },
+            last_sync_start: Mutex::default(),
+            registry: FollowerRegistry::default(),
+            new_followers,
+            progress: Mutex::new(Progress {
+                events: Box::pin(followers.flatten_unordered(None)),
+                last_poll_end: None,
+            }),
+            watch: Mutex::new(Wait::new(CheckTarget::Wallet, None, Duration::MAX)),
+            newest_request: Default::default(),
+        }
+    }
+
+    fn pool(&self) -> &OperatorPool {
+        &self.synchronizer.pool
+    }
+
+    fn context(&self) -> &Context {
+        &self.pool().context
+    }
+
+    fn monotonic_time(&self) -> Duration {
+        self.context().clock.monotonic_time()
+    }
+
+    async fn read_stale_state(&self) -> Result<SyncState> {
+        Ok(SyncState {
+            is_stale: true,
+            ..self.context().read_sync_state().await?
+        })
+    }
+
+    /// Runs a complete sync, unless one has started after `min_start`.
+    async fn sync_since(&self, min_start: Duration) -> Result<()> {
+        let mut last_sync_start = self.last_sync_start.lock().await;
+        if last_sync_start.is_none_or(|start| start <= min_start) {
+            let start = self.monotonic_time();
+            self.synchronizer.sync_completely().await?;
+            *last_sync_start = Some(start);
+        }
+        Ok(())
+    }
+
+    async fn update_cursor(&self) -> Result<()> {
+        if self
+            .context()
+            .read_store(|store| store.is_restoring())
+            .await?
+        {
+            return self.sync_since(self.monotonic_time()).await;
+        }
+        self.pool().update_cursor().await
+    }
+
+    /// Submits `transaction`, and keeps following it, unless this process does so already.
+    async fn start_follower(&self, transaction: Transaction) -> Result<()> {
+        let Some(mut follower) =
+            Follower::register(&self.synchronizer, &self.registry, transaction)?
+        else {
+            return Ok(());
+        };
+        if follower.process_next_event().await? {
+            let events = stream::unfold(Some(follower), |follower| async {
+                let mut follower = follower?;
+                let result = follower.process_next_event().await;
+                let follower = matches!(result, Ok(true)).then_some(follower);
+                Some((result.map(drop), follower))
+            });
+            let sent = self.new_followers.unbounded_send(Box::pin(events));
+            sent.expect("the backend owns the receiver");
+        }
+        Ok(())
+    }
+
+    async fn follow_pending_transactions(&self) -> Result<()> {
+        for id in self
+            .context()
+            .read_store(|store| store.list_pending_transaction_ids())
+            .await?
+        {
+            if !self.registry.lock_state().transaction_ids.contains(&id)
+                && let Some(transaction) = self
+                    .context()
+                    .read_store(move |store| store.read_pending_transaction(&id))
+                    .await?
+            {
+                self.start_follower(transaction).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs the followers until one has an event, another task has seen one, or `deadline`.
+    async fn run_followers(&self, deadline: Duration) -> Result<()> {
+        let called_at = self.monotonic_time();
+        let next_event = async {
+            let mut progress = self.progress.lock().await;
+            if progress.last_poll_end.is_some_and(|end| end > called_at) {
+                return Ok(());
+            }
+            let result = progress.events.next().await;
+            progress.last_poll_end = Some(self.monotonic_time());
+            result.unwrap_or(Ok(()))
+        };
+        let timeout = deadline.saturating_sub(called_at);
+        self.context()
+            .clock
+            .run_with_timeout(timeout, next_event)
+            .await
+            .unwrap_or(Ok(()))
+    }
+
+    async fn wait_for_progress(&self) -> Result<()> {
+        let context = self.context();
+        self.follow_pending_transactions().await?;
+        let has_follower = !self.registry.lock_state().transaction_ids.is_empty();
+        self.run_followers(self.monotonic_time() + context.get_epoch_duration(1) / 2)
+            .await?;
+        if has_follower {
+            return Ok(());
+        }
+        // The transaction is that of an ended process or of another device, so only a sync finds its mask.
+        let minted_epoch = context.read_cursor().await?.minted_epoch();
+        self.update_cursor().await?;
+        let may_find_mask = move |store: &Store| {
+            Ok(store.read_cursor()?.minted_epoch() > minted_epoch
+                && has_undecided_head(store, None)?)
+        };
+        if context.read_store(may_find_mask).await? {
+            self.sync_since(self.monotonic_time()).await?;
+        }
+        Ok(())
+    }
+
+    async fn watch_wallet(&self) -> Result<SyncState> {
+        let called_at = self.monotonic_time();
+        let mut watch = self.watch.lock().await;
+        if watch.succeeded_at.is_none_or(|time| time <= called_at) {
+            self.run_next_check(&mut watch).await?;
+        }
+        let state = self.context().read_sync_state().await?;
+        Ok(SyncState {
+            has_backlog: watch.checker.backlog_height > state.height,
+            ..state
+        })
+    }
+}
+
+impl Backend for LightBackend {
+    fn sync(&self) -> BoxFuture<'_, Result<SyncState>> {
+        Box::pin(async {
+            let result = self.sync_since(self.monotonic_time()).await;
+            // A submission needs only one gateway, and its anchor expires meanwhile.
+            self.follow_pending_transactions().await?;
+            result?;
+            self.context().read_sync_state().await
+        })
+    }
+
+    fn sync_closed_days(&self) -> BoxFuture<'_, Result<SyncState>> {
+        Box::pin(async {
+            self.synchronizer.sync_closed_days().await?;
+            self.read_stale_state().await
+        })
+    }
+
+    fn sync_while_polling(&self) -> BoxFuture<'_, Result<SyncState>> {
+        Box::pin(async {
+            match self.sync().await {
+                Err(error) if error.is_gateway_failure() => self.read_stale_state().await,
+                result => result,
+            }
+        })
+    }
+
+    fn prepare_spend(&self) -> BoxFuture<'_, Result<()>> {
+        Box::pin(self.update_cursor())
+    }
+
+    fn prepare_request(&self, kind: RequestKind) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move {
+            self.update_cursor().await?;
+            if self
+                .context()
+                .read_store(move |store| issue::is_gap_exhausted(store, kind))
+                .await?
+            {
+                match self.sync_since(self.monotonic_time()).await {
+                    Err(error) if !error.is_gateway_failure() => return Err(error),
+                    _ => {}
+                }
+            }
+            Ok(())
+        })
+    }
+
+    fn poll_chain(&self) -> BoxFuture<'_, Result<SyncState>> {
+        Box::pin(self.watch_wallet())
+    }
+
+    fn watch_request(&self, address: Address, deadline: Duration) -> BoxStream<'_, Result<()>> {
+        let max_age = self.context().get_epoch_duration(NEW_REQUEST_EPOCH_COUNT);
+        let issued_at = (self
+            .newest_request
+            .lock()
+            .expect("no holder panics")
+            .as_ref())
+        .filter(|(newest, time)| {
+            *newest == address && self.context().clock.measure_since(*time) < max_age
+        })
+        .map(|&(_, time)| time);
+        let wait = Wait::new(CheckTarget::Request(address), issued_at, deadline);
+        Box::pin(stream::unfold(wait, move |mut wait| async move {
+            Some((self.run_next_check(&mut wait).await, wait))
+        }))
+    }
+
+    fn poll_transactions(&self) -> BoxFuture<'_, Result<()>> {
+        Box::pin(self.wait_for_progress())
+    }
+
+    fn submit_transaction<'a>(&'a self, transaction: &'a Transaction) -> BoxFuture<'a, Result<()>> {
+        Box::pin(self.start_follower(transaction.clone()))
+    }
+
+    fn last_submit_error(&self) -> Option<String> {
+        self.registry.lock_state().last_error.clone()
+    }
+
+    fn find_untagged_notes(
+        &self,
+        days: RangeInclusive<u64>,
+    ) -> BoxFuture<'_, Result<Vec<(Nullifier, u64)>>> {
+        Box::pin(async {
+            let report_epoch = |epoch, epochs| self.synchronizer.report_progress(epoch, epochs);
+            self.pool().find_untagged_notes(days, report_epoch).await?;
+            let sql =
+                "SELECT nullifier, value FROM light_untagged_notes JOIN notes USING (nullifier)";
+            let read = move |store: &Store| {
+                store
+                    .sql
+                    .query_rows(sql, &[], |row| Ok((row.get_blob(0)?, row.get(1)?)))
+            };
+            self.context().read_store(read).await
+        })
+    }
+
+    fn plan_transaction(&self, store: &Store, request: DueRequest) -> Result<Step> {
+        plan::plan_transaction(store, request)
+    }
+
+    fn plan_sweep(&self, store: &Store, inputs: &[Nullifier]) -> Result<Step> {
+        plan::plan_sweep(store, inputs)
+    }
+
+    fn list_expected_values(&self, store: &Store) -> Result<Vec<u64>> {
+        let holdings = Holdings::read(store, None)?;
+        Ok([vec![holdings.head_value], holdings.values].concat())
+    }
+
+    fn get_max_input_count(&self, output_count: usize) -> usize {
+        plan::get_max_input_count(output_count)
+    }
+
+    fn count_payroll_transactions(
+        &self,
+        store: &Store,
+        _id: &PaymentId,
+        due_outputs: &[PlannedOutput],
+    ) -> Result<Option<usize>> {
+        plan::count_transactions(store, plan::list_payouts(store, due_outputs))
+    }
+
+    fn plan_payroll_round(
+        &self,
+        store: &Store,
+        id: &PaymentId,
+        due_outputs: &[PlannedOutput],
+        options: RoundOptions,
+    ) -> Result<Vec<Job>> {
+        let outputs = plan::list_payouts(store, due_outputs)
+            .next()
+            .unwrap_or_default();
+        let request = PaymentRequest {
+            id: id.clone(),
+            operation: Operation::Private(outputs),
+        };
+        let attempts = store.list_attempts(id)?;
+        Ok(vec![Arc::new(move |store| {
+            // Rule LOCK-3: the wages are due only in the history from which they were selected.
+            if store.list_attempts(&request.id)? != attempts {
+                return Ok(Step::Skip);
+            }
+            plan_request(store, request.clone(), options.allow_delay, |due| {
+                plan::plan_transaction(store, due)
+            })
+        })])
+    }
+
+    fn issue_request(
+        &self,
+        store: &Store,
+        _id: &PaymentId,
+        request: &mut PaymentUri,
+    ) -> Result<()> {
+        issue::issue_request(store, request)?;
+        *self.newest_request.lock().expect("no holder panics") =
+            Some((request.address.clone(), self.monotonic_time()));
+        Ok(())
+    }
+
+    fn read_default_request(&self, store: &Store) -> Result<PaymentUri> {
+        issue::issue_default_request(store)
+    }
+
+    fn uniform_wait_epoch_count(&self) -> u32 {
+        UNIFORM_WAIT_EPOCH_COUNT
+    }
+
+    fn allows_background_sweeps(&self) -> bool {
+        false
+    }
+}
