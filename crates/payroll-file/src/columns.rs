@@ -4,8 +4,8 @@ use crate::{
     ReadOptions,
     error::PayrollFileError,
     headers::{HeaderKind, classify_header},
-    number::Number,
-    table::{CellKind, Row, Table, fold_label},
+    number::{Number, may_hold_money},
+    table::{Cell, CellKind, Row, Table, fold_label},
 };
 
 pub(crate) struct Columns<'a> {
@@ -39,18 +39,14 @@ impl Columns<'_> {
     /// Net pay may have other sums on its left, such as a salary and a tax. Any other header must
     /// be that of the only column that can hold money.
     fn select_amount(&self, column_count: usize, rows: &[&Row]) -> Result<usize, PayrollFileError> {
-        use HeaderKind::{Amount, Detail, Earning, Net, Person, Unknown};
-        let is_numeric = |index| {
-            rows.iter()
-                .any(|row| Number::from_cell(row.get_cell(index)).is_some())
-        };
+        use HeaderKind::{Amount, Detail, Earning, Net, Person, Quantity, Text, Unknown};
         let (indexes, kinds): (Vec<_>, Vec<_>) = (0..column_count)
             .filter(|&index| index != self.address_index && Some(index) != self.memo_index)
             .map(|index| (index, self.classify_column(index)))
             .filter(|&(index, kind)| match kind {
                 Net | Amount | Earning => true,
-                Person | Detail => false,
-                Unknown => is_numeric(index),
+                Person | Detail | Quantity | Text => false,
+                Unknown => rows.iter().any(|row| may_hold_money(row.get_cell(index))),
             })
             .unzip();
         match kinds.as_slice() {
@@ -104,12 +100,21 @@ pub(crate) fn find_columns<'a>(
         .map(|row| row.cells.len())
         .max()
         .unwrap_or(0);
+    let first_address_index = (first_row.cells.iter().position(Cell::contains_address))
+        .expect("the row contains an address");
+    // A row whose only address is in another column is refused as misplaced.
     let address_candidates: Vec<_> = column_indexes
         .clone()
-        .filter(|index| first_row.get_cell(*index).contains_address())
+        .filter(|&index| {
+            address_rows.iter().any(|row| {
+                [index, first_address_index]
+                    .iter()
+                    .all(|&index| row.get_cell(index).contains_address())
+            })
+        })
         .collect();
     let is_header = |row: &&Row| {
-        let label = row.get_cell(address_candidates[0]);
+        let label = row.get_cell(first_address_index);
         !label.text.is_empty()
             && label.kind == CellKind::Text
             && row
@@ -137,21 +142,17 @@ pub(crate) fn find_columns<'a>(
     };
     let find_named = |columns: &Columns, role, name: &String| {
         let label = fold_label(name);
-        let mut matches: Vec<_> = column_indexes
-            .clone()
-            .filter(|index| {
-                leading_rows
-                    .iter()
-                    .any(|row| !label.is_empty() && fold_label(&row.get_cell(*index).text) == label)
-            })
+        let letter_index = parse_column_letters(name);
+        let has_label = |index| {
+            (leading_rows.iter())
+                .any(|row| !label.is_empty() && fold_label(&row.get_cell(index).text) == label)
+        };
+        let matches: Vec<_> = (column_indexes.clone())
+            .filter(|&index| letter_index == Some(index) || has_label(index))
             .collect();
         if matches.is_empty() {
-            let by_letter =
-                parse_column_letters(name).filter(|index| column_indexes.contains(index));
-            matches.push(by_letter.ok_or_else(|| PayrollFileError::UnknownColumn {
-                role,
-                name: name.clone(),
-            })?);
+            let name = name.clone();
+            return Err(PayrollFileError::UnknownColumn { role, name });
         }
         columns.select_only(role, &matches)
     };

@@ -28,13 +28,15 @@ pub(crate) fn read_table(
     }
     let text = text.replace("\r\n", "\n").replace('\r', "\n");
 
+    let delimiter = find_delimiter(&text);
     let mut reader = csv::ReaderBuilder::new()
-        .delimiter(find_delimiter(&text) as u8)
+        .delimiter(delimiter as u8)
         .has_headers(false)
         .flexible(true)
         .from_reader(text.as_bytes());
     let mut table = Table {
         encoding: Some(encoding),
+        delimiter: Some(delimiter),
         ..Table::default()
     };
     for record in reader.records() {
@@ -52,8 +54,8 @@ pub(crate) fn read_table(
             .map(Cell::from_text)
             .collect();
         // An unclosed quote makes one cell of the following lines, whose wages would go unpaid.
-        if cells.iter().any(|cell| {
-            cell.text.contains('\n') && cell.text.contains(DELIMITERS) && cell.contains_address()
+        if record.iter().zip(&cells).any(|(field, cell)| {
+            field.contains('\n') && field.contains(DELIMITERS) && cell.contains_address()
         }) {
             return Err(RowError::MisplacedAddress.at_line(line_number));
         }

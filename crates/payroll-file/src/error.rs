@@ -74,7 +74,11 @@ pub enum RowError {
     )]
     TooManyCells,
     #[error(
-        "the row is below a second header, on line {0}, that names another amount column; pay each table from its own file"
+        "the row may have one cell {0:?} that lacks its quotes; quote it, or else write each amount with decimal places and each word in its own column"
+    )]
+    SplitCell(String),
+    #[error(
+        "the row is below a second header, on line {0}, that names another amount column; pay each table from its own file, or delete that line if it is no header"
     )]
     ConflictingHeader(u64),
     #[error("the row is hidden or filtered out; unhide it to pay it, or delete it")]
@@ -113,6 +117,10 @@ pub enum RowError {
     MixedCurrencies(String, String),
     #[error("the memo cannot be sent: {0}")]
     BadMemo(#[from] TextError),
+    #[error(
+        "the memo in cell {0} is a date, a formatted number, or a failed or uncomputed formula; enter it as text"
+    )]
+    UnreadableMemo(String),
     #[error("the row repeats line {0} in every column")]
     Repeated(u64),
     #[error(

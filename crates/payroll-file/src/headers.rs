@@ -12,13 +12,26 @@ pub(crate) enum HeaderKind {
     Earning,
     /// Tells one person from another.
     Person,
-    /// Neither money nor a person, such as a row number or a note.
+    /// An identifier or a date.
     Detail,
+    /// A number that is not money, such as hours.
+    Quantity,
+    /// Words, such as a note.
+    Text,
     Unknown,
 }
 
+impl HeaderKind {
+    pub fn is_numeric(self) -> bool {
+        matches!(
+            self,
+            Self::Net | Self::Amount | Self::Earning | Self::Quantity
+        )
+    }
+}
+
 /// Folded headers, separated by spaces.
-const HEADERS: [(HeaderKind, &str); 5] = [
+const HEADERS: [(HeaderKind, &str); 7] = [
     (
         HeaderKind::Net,
         "net netpay netamount netsalary netwage netwages netpayable payable amountpayable topay \
@@ -44,9 +57,14 @@ const HEADERS: [(HeaderKind, &str); 5] = [
     ),
     (
         HeaderKind::Detail,
-        "no nr sn id row line date paydate period month year hours days phone mobile department \
-         note notes memo comment comments remark remarks description type item reason reference \
-         datum text verwendungszweck 序号 序號 编号 編號 日期 月份 部门 部門 电话 手机号 备注 備註",
+        "no nr sn id row line date paydate period month year phone mobile reference datum 序号 序號 \
+         编号 編號 日期 月份 电话 手机号",
+    ),
+    (HeaderKind::Quantity, "hours days"),
+    (
+        HeaderKind::Text,
+        "department note notes memo comment comments remark remarks description type item reason \
+         text verwendungszweck 部门 部門 备注 備註",
     ),
 ];
 

@@ -10,6 +10,7 @@ mod headers;
 mod number;
 mod number_format;
 mod rows;
+mod shifts;
 mod table;
 mod workbook;
 

@@ -53,6 +53,13 @@ impl<'a> Number<'a> {
         ) {
             return None;
         }
+        // Normalization would turn the footnote of `1250¹` into a digit.
+        let is_other_numeral = |character: char| {
+            character.is_numeric() && !matches!(character, '0'..='9' | '０'..='９')
+        };
+        if cell.text.contains(is_other_numeral) {
+            return None;
+        }
         let text = remove_abbreviation_points(&cell.text.nfkc().collect::<String>())?;
         let text = expand_exponent(&text).unwrap_or(text);
         let is_magnitude_edge =
@@ -117,6 +124,27 @@ impl<'a> Number<'a> {
         }
         [('.', ','), (',', '.')]
             .map(|(decimal, grouping)| read_decimal(&self.magnitude, decimal, grouping))
+    }
+}
+
+/// Tells whether a cell may hold money, even if it cannot be read, such as `1170,-`.
+pub(crate) fn may_hold_money(cell: &Cell) -> bool {
+    match cell.kind {
+        CellKind::NonMonetaryNumber => false,
+        CellKind::Text => {
+            let text = cell.text.to_uppercase();
+            let mantissa = text
+                .split_once("E+")
+                .map_or(&*text, |(mantissa, _)| mantissa);
+            let is_mark = |character: char| {
+                !character.is_ascii_digit() && !character.is_alphabetic() && character != '%'
+            };
+            let unmarked = Cell::from_text(mantissa.trim_matches(is_mark));
+            [cell, &unmarked]
+                .into_iter()
+                .any(|cell| Number::from_cell(cell).is_some())
+        }
+        _ => true,
     }
 }
 

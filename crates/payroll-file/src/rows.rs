@@ -2,14 +2,18 @@
 
 use std::collections::HashMap;
 
-use shardnote_protocol::amount::{Amount, AmountError};
+use shardnote_protocol::{
+    amount::{Amount, AmountError},
+    text::Memo,
+};
 
 use crate::{
     MAX_ROW_COUNT, Payroll, PayrollRow, ReadOptions, Reading, SkippedRow,
     columns::{Columns, format_column_letters},
     error::{PayrollFileError, RowError},
-    headers::HeaderKind,
+    headers::{HeaderKind, classify_header},
     number::{DecimalSeparator, Number},
+    shifts::ShiftDetector,
     table::{Cell, CellKind, Row, Table, fold_label},
 };
 
@@ -32,6 +36,9 @@ const TOTALS_LABELS: [&str; 15] = [
     "小计",
 ];
 
+/// What clerks write in place of an amount, folded. A dash folds to the empty text.
+const AMOUNT_PLACEHOLDERS: [&str; 7] = ["", "na", "nil", "none", "tbd", "tbc", "pending"];
+
 /// The most characters that are listed of a skipped row.
 const MAX_SKIPPED_TEXT_LENGTH: usize = 80;
 
@@ -46,6 +53,7 @@ struct TotalsRow {
 
 struct RowReader<'a, P> {
     columns: &'a Columns<'a>,
+    shift_detector: Option<ShiftDetector<'a>>,
     separator: Option<DecimalSeparator>,
     currency: String,
     allows_shared_address: bool,
@@ -92,6 +100,7 @@ pub(crate) fn read_rows<P>(
         .map(|index| (index, columns.classify_column(index)));
     let mut reader = RowReader {
         columns,
+        shift_detector: ShiftDetector::new(table, columns, options.decimal_separator),
         separator: options.decimal_separator.or(implied_separator),
         allows_shared_address: options.allows_shared_address,
         other_columns: other_columns.collect(),
@@ -128,6 +137,19 @@ pub(crate) fn read_rows<P>(
         reading: reader.describe_reading(table),
         rows: reader.rows,
     })
+}
+
+/// Also accepts a label with a name, such as `Kitchen Total`. `Sum` is a surname too.
+fn is_totals_label(cell: &Cell) -> bool {
+    let words = cell.text.split_whitespace().map(fold_label);
+    (words
+        .filter(|word| word != "sum")
+        .chain([fold_label(&cell.text)]))
+    .any(|label| TOTALS_LABELS.contains(&label.as_str()))
+}
+
+fn format_cell_reference(row: &Row, column_index: usize) -> String {
+    format!("{}{}", format_column_letters(column_index), row.line_number)
 }
 
 impl<'a, P> RowReader<'a, P> {
@@ -224,10 +246,7 @@ impl<'a, P> RowReader<'a, P> {
     ) -> Result<(), RowError> {
         let address = row.get_cell(self.columns.address_index);
         let amount = row.get_cell(self.columns.amount_index);
-        let is_labelled = row
-            .cells
-            .iter()
-            .any(|cell| TOTALS_LABELS.contains(&fold_label(&cell.text).as_str()));
+        let is_labelled = row.cells.iter().any(is_totals_label);
         for cell in [address, amount] {
             match cell.kind {
                 CellKind::Error => return Err(RowError::ErrorCell(cell.text.clone())),
@@ -246,6 +265,10 @@ impl<'a, P> RowReader<'a, P> {
         }
         if Number::from_cell(amount).is_some() {
             let stated = self.parse_amount(amount)?;
+            if stated == 0 && !is_labelled {
+                self.skip_row(row);
+                return Ok(());
+            }
             self.totals_rows.push(TotalsRow {
                 line_number: row.line_number,
                 stated,
@@ -253,7 +276,7 @@ impl<'a, P> RowReader<'a, P> {
                 is_labelled,
             });
         } else {
-            if self.repeats_header(row, self.columns.address_index) {
+            if self.is_second_header(row) {
                 let is_conflicting = !self.repeats_header(row, self.columns.amount_index);
                 self.conflicting_header_line_number = is_conflicting.then_some(row.line_number);
             }
@@ -269,18 +292,28 @@ impl<'a, P> RowReader<'a, P> {
             .is_some_and(|header| read_label(header) == read_label(row))
     }
 
-    /// An unquoted `1,250.00` takes two cells, which may push only an empty cell beyond the header.
-    fn has_surplus_cell(&self, row: &Row, header: &Row) -> bool {
-        let [amount, next] =
-            [0, 1].map(|offset| &row.get_cell(self.columns.amount_index + offset).text);
-        let may_be_split =
-            Number::from_cell(&Cell::from_text(&format!("{amount},{next}"))).is_some();
-        let cells = if may_be_split {
-            &row.cells
-        } else {
-            row.get_filled_cells()
+    /// Tells whether a row without an address and an amount labels the rows below it.
+    fn is_second_header(&self, row: &Row) -> bool {
+        let [address_label, amount_label] = [self.columns.address_index, self.columns.amount_index]
+            .map(|index| fold_label(&row.get_cell(index).text));
+        let names_numbers =
+            || (row.cells.iter()).any(|cell| classify_header(&cell.text).is_numeric());
+        // Above the first wage, labels continue the first header.
+        self.repeats_header(row, self.columns.address_index)
+            || !self.address_rows.is_empty()
+                && !AMOUNT_PLACEHOLDERS.contains(&amount_label.as_str())
+                && (!address_label.is_empty() || names_numbers())
+    }
+
+    fn read_memo(&self, row: &Row) -> Result<Memo, RowError> {
+        let Some(index) = self.columns.memo_index else {
+            return Ok(Memo::default());
         };
-        cells.len() > header.cells.len()
+        let cell = row.get_cell(index);
+        match cell.kind {
+            CellKind::Text | CellKind::Number => Ok(cell.text.parse()?),
+            _ => Err(RowError::UnreadableMemo(format_cell_reference(row, index))),
+        }
     }
 
     fn read_wage(&mut self, row: &'a Row, payee: P) -> Result<(), RowError> {
@@ -290,34 +323,23 @@ impl<'a, P> RowReader<'a, P> {
         if let Some(line_number) = self.conflicting_header_line_number {
             return Err(RowError::ConflictingHeader(line_number));
         }
-        let cells = row.get_filled_cells();
-        let is_workbook = cells.iter().any(|cell| cell.kind == CellKind::Number);
-        if !is_workbook
-            && self
-                .columns
-                .header
-                .is_some_and(|header| self.has_surplus_cell(row, header))
-        {
-            return Err(RowError::TooManyCells);
+        if let Some(detector) = &self.shift_detector {
+            detector.check_row(row)?;
         }
         let cell = row.get_cell(self.columns.amount_index);
-        if cell.kind == CellKind::FormattedNumber {
-            let letters = format_column_letters(self.columns.amount_index);
-            return Err(RowError::FormattedAmount(format!(
-                "{letters}{}",
-                row.line_number
-            )));
+        if matches!(
+            cell.kind,
+            CellKind::FormattedNumber | CellKind::NonMonetaryNumber
+        ) {
+            let reference = format_cell_reference(row, self.columns.amount_index);
+            return Err(RowError::FormattedAmount(reference));
         }
         let amount = self.parse_amount(cell)?;
         if amount == 0 {
             return Err(RowError::ZeroAmount);
         }
         self.check_repetition(row, amount)?;
-        let memo = self
-            .columns
-            .memo_index
-            .map_or("", |index| &row.get_cell(index).text)
-            .parse()?;
+        let memo = self.read_memo(row)?;
         let total = self.running_totals[self.rows.len()]
             .checked_add(amount)
             .ok_or(RowError::TotalTooLarge)?;

@@ -27,7 +27,9 @@ pub(crate) enum CellKind {
     Number,
     /// A number that is displayed with fewer decimal places than it has.
     RoundedNumber,
-    /// A number that is displayed as something else, such as a date.
+    /// A number that is displayed as a date, a time or a percentage.
+    NonMonetaryNumber,
+    /// A number that may be money, but is displayed as another number or not at all.
     FormattedNumber,
     /// The result of a failed formula, such as `#N/A`.
     Error,
@@ -50,6 +52,8 @@ pub(crate) struct Table {
     pub sheet_name: Option<String>,
     /// Of a text file.
     pub encoding: Option<&'static Encoding>,
+    /// Of a text file.
+    pub delimiter: Option<char>,
 }
 
 impl Cell {
@@ -62,6 +66,7 @@ impl Cell {
         // Spreadsheets translate the names of errors, but keep their form.
         let is_error = text.starts_with("Err:")
             || text.starts_with('#')
+                && !text.contains(char::is_lowercase)
                 && (text.ends_with(['!', '?']) || matches!(text, "#N/A" | "#N/D" | "#NV"));
         Self {
             text: text.into(),

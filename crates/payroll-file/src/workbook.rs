@@ -36,6 +36,8 @@ struct SharedParts {
 struct Package<'a> {
     archive: ZipArchive<Cursor<&'a [u8]>>,
     remaining_size: usize,
+    /// Of the main part, with its final slash.
+    directory: String,
 }
 
 /// Returns the sheet named `sheet_name`, or else the only visible sheet that holds an address.
@@ -47,8 +49,10 @@ pub(crate) fn read_table(
     let mut package = Package {
         archive,
         remaining_size: MAX_FILE_SIZE,
+        directory: String::new(),
     };
-    let relationships = package.read_part("_rels/workbook.xml.rels")?;
+    let workbook_name = package.locate_workbook()?;
+    let relationships = package.read_part(&format!("_rels/{workbook_name}.rels"))?;
     let relationships = Document::parse(&relationships).map_err(describe_error)?;
     let find_target = |is_match: &dyn Fn(&Node) -> bool| {
         relationships
@@ -58,12 +62,9 @@ pub(crate) fn read_table(
     };
 
     let mut read_related_part = |suffix: &str| {
-        find_target(&|node| {
-            node.attribute("Type")
-                .is_some_and(|kind| kind.ends_with(suffix))
-        })
-        .map(|target| package.read_part(target))
-        .transpose()
+        find_target(&|node| has_relationship_type(node, suffix))
+            .map(|target| package.read_part(target))
+            .transpose()
     };
     let mut shared = SharedParts::default();
     if let Some(part) = read_related_part("/sharedStrings")? {
@@ -76,10 +77,13 @@ pub(crate) fn read_table(
         shared.formats = parse_formats(Document::parse(&part).map_err(describe_error)?.root());
     }
 
-    let workbook = package.read_part("workbook.xml")?;
+    let workbook = package.read_part(&workbook_name)?;
     let workbook = Document::parse(&workbook).map_err(describe_error)?;
     let (mut candidates, mut hidden_names) = (Vec::new(), Vec::new());
-    for sheet in list_elements(workbook.root(), "sheet") {
+    let mut sheets: Vec<_> = list_elements(workbook.root(), "sheet").collect();
+    // The named sheet comes first, so that no fault of another one refuses it.
+    sheets.sort_by_key(|sheet| sheet.attribute("name") != sheet_name);
+    for sheet in sheets {
         let name = sheet.attribute("name").unwrap_or_default();
         let id = sheet
             .attributes()
@@ -112,12 +116,31 @@ pub(crate) fn read_table(
     }
 }
 
+fn has_relationship_type(node: &Node, suffix: &str) -> bool {
+    node.attribute("Type")
+        .is_some_and(|kind| kind.ends_with(suffix))
+}
+
 impl Package<'_> {
+    /// Sets `directory`, and returns the name of the main part in it.
+    fn locate_workbook(&mut self) -> Result<String, PayrollFileError> {
+        let relationships = self.read_part("/_rels/.rels")?;
+        let relationships = Document::parse(&relationships).map_err(describe_error)?;
+        let path = (relationships.descendants())
+            .find(|node| has_relationship_type(node, "/officeDocument"))
+            .and_then(|node| node.attribute("Target"))
+            .ok_or_else(|| describe_error("the package names no main part"))?
+            .trim_start_matches('/');
+        let (directory, name) = path.split_at(path.rfind('/').map_or(0, |index| index + 1));
+        self.directory = directory.to_owned();
+        Ok(name.to_owned())
+    }
+
     /// `target` is absolute, or relative to the workbook's directory.
     fn read_part(&mut self, target: &str) -> Result<String, PayrollFileError> {
         let path = target
             .strip_prefix('/')
-            .map_or_else(|| format!("xl/{target}"), str::to_owned);
+            .map_or_else(|| format!("{}{target}", self.directory), str::to_owned);
         // The names of parts are not case-sensitive.
         let index = self
             .archive
@@ -230,7 +253,39 @@ fn parse_sheet(
             is_hidden: is_hidden(row, "ht"),
         })?;
     }
+    let merged_ranges = list_elements(document.root(), "mergeCell");
+    let merged_ranges = merged_ranges.filter_map(|node| node.attribute("ref")?.split_once(':'));
+    clear_covered_cells(&mut table, merged_ranges, remaining_size)?;
     Ok(table)
+}
+
+/// Returns the line number and the column index of a reference such as `B7`.
+fn parse_reference(reference: &str) -> Option<(u64, usize)> {
+    let (letters, digits) = reference.split_at(reference.find(|c: char| c.is_ascii_digit())?);
+    Some((digits.parse().ok()?, parse_column_letters(letters)?))
+}
+
+/// A merged range displays only its first cell, but the others may keep their values.
+fn clear_covered_cells<'a>(
+    table: &mut Table,
+    ranges: impl Iterator<Item = (&'a str, &'a str)>,
+    remaining_size: &mut usize,
+) -> Result<(), PayrollFileError> {
+    table.rows.sort_by_key(|row| row.line_number);
+    for (first, last) in ranges {
+        let (start, end) = (parse_reference(first).zip(parse_reference(last)))
+            .ok_or_else(|| describe_error(format!("merged range {first:?}:{last:?} is invalid")))?;
+        let row_index = table.rows.partition_point(|row| row.line_number < start.0);
+        for row in (table.rows[row_index..].iter_mut()).take_while(|row| row.line_number <= end.0) {
+            let first_index = start.1 + usize::from(row.line_number == start.0);
+            let cells = row.cells.iter_mut().take(end.1 + 1).skip(first_index);
+            // Overlapping ranges would multiply the time.
+            consume_size(remaining_size, 1 + cells.len())?;
+            cells.for_each(|cell| *cell = Cell::default());
+        }
+    }
+    table.rows.retain(|row| !row.get_filled_cells().is_empty());
+    Ok(())
 }
 
 fn parse_cell(node: Node, shared: &SharedParts) -> Result<Cell, PayrollFileError> {
@@ -292,6 +347,7 @@ fn parse_number(value: &str, format: NumberFormat) -> Cell {
             CellKind::RoundedNumber
         }
         NumberFormat::General | NumberFormat::Fixed(_) => CellKind::Number,
+        NumberFormat::NonMonetary => CellKind::NonMonetaryNumber,
         NumberFormat::Other => CellKind::FormattedNumber,
     };
     Cell {
@@ -326,8 +382,30 @@ fn collect_text(node: Node) -> String {
         !run.parent()
             .is_some_and(|parent| parent.has_tag_name("rPh"))
     });
-    runs.filter_map(|run| run.text().map(unescape_text))
+    runs.filter_map(|run| Some(apply_script(run, unescape_text(run.text()?))))
         .collect()
+}
+
+/// Gives the digits of a raised or lowered run their own characters, which are part of no amount.
+fn apply_script(run: Node, text: String) -> String {
+    let script = (run
+        .prev_sibling_element()
+        .filter(|node| node.has_tag_name("rPr")))
+    .and_then(|properties| {
+        list_elements(properties, "vertAlign")
+            .next()?
+            .attribute("val")
+    });
+    let digits = match script {
+        Some("superscript") => "⁰¹²³⁴⁵⁶⁷⁸⁹",
+        Some("subscript") => "₀₁₂₃₄₅₆₇₈₉",
+        _ => return text,
+    };
+    let convert_digit = |character: char| digits.chars().nth(character.to_digit(10)? as usize);
+    (text
+        .chars()
+        .map(|character| convert_digit(character).unwrap_or(character)))
+    .collect()
 }
 
 /// Skips a match within another one, which would multiply the time and memory of reading its text.

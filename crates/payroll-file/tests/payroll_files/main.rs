@@ -1,5 +1,7 @@
 //! Files as clerks save them. `@1`, `@2` and `@3` stand for addresses.
 
+mod ambiguity;
+
 use std::io::{Cursor, Read, Write};
 
 use rust_xlsxwriter::{Format, Formula, Workbook, Worksheet};
@@ -366,7 +368,7 @@ fn lists_skipped_rows_shared_addresses_the_encoding_and_a_memo() {
     );
 }
 
-/// Reads a sheet with the wages of `EXPECTED`, after `edit` and after replacing text in its XML.
+/// Reads a sheet with the wages of `EXPECTED`, after `edit` and after replacing text in its parts and their names.
 fn read_sheet(
     edit: impl Fn(&mut Worksheet),
     replacement: [&str; 2],
@@ -396,6 +398,7 @@ fn read_sheet(
             .name()
             .unwrap()
             .replace("sharedStrings", "SharedStrings");
+        let name = name.replace(replacement[0], replacement[1]);
         writer
             .start_file(name, zip::write::SimpleFileOptions::default())
             .unwrap();

@@ -1,0 +1,122 @@
+//! Finds the rows of a text file in which an unquoted delimiter may have moved the amount.
+
+use crate::{
+    columns::Columns,
+    error::RowError,
+    headers::HeaderKind,
+    number::{DecimalSeparator, Number},
+    table::{Cell, Row, Table},
+};
+
+pub(crate) struct ShiftDetector<'a> {
+    columns: &'a Columns<'a>,
+    delimiter: char,
+    separator: Option<DecimalSeparator>,
+    /// Whether a wage omits its last cells, so that a row's length proves nothing.
+    has_short_row: bool,
+    /// For each column up to the one after the amount.
+    contents: Vec<ColumnContent>,
+}
+
+/// What the header and the wages show of a column.
+struct ColumnContent {
+    kind: HeaderKind,
+    has_number: bool,
+    has_text: bool,
+}
+
+fn is_number(cell: &Cell) -> bool {
+    Number::from_cell(cell).is_some()
+}
+
+fn is_text(cell: &Cell) -> bool {
+    cell.text.contains(char::is_alphabetic) && !is_number(cell)
+}
+
+impl<'a> ShiftDetector<'a> {
+    /// Returns `None` for a workbook. `separator` is the one that the user has named.
+    pub fn new(
+        table: &Table,
+        columns: &'a Columns<'a>,
+        separator: Option<DecimalSeparator>,
+    ) -> Option<Self> {
+        let delimiter = table.delimiter?;
+        let wages: Vec<_> = (table.rows.iter().filter(|row| row.contains_address())).collect();
+        let read_content = |index| ColumnContent {
+            kind: columns.classify_column(index),
+            has_number: wages.iter().any(|row| is_number(row.get_cell(index))),
+            has_text: wages.iter().any(|row| is_text(row.get_cell(index))),
+        };
+        let header_length = columns.header.map_or(0, |header| header.cells.len());
+        Some(Self {
+            columns,
+            delimiter,
+            separator,
+            has_short_row: wages.iter().any(|row| row.cells.len() < header_length),
+            contents: (0..=columns.amount_index + 1).map(read_content).collect(),
+        })
+    }
+
+    /// A shift leaves a number, the true amount or its end, to the right of the amount column.
+    pub fn check_row(&self, row: &Row) -> Result<(), RowError> {
+        let next_index = self.columns.amount_index + 1;
+        if let Some(header) = self.columns.header {
+            let surplus_count = row.cells.len().saturating_sub(header.cells.len());
+            let mut next_cells = row.cells.iter().skip(next_index).take(surplus_count);
+            if row.get_filled_cells().len() > header.cells.len() || next_cells.any(is_number) {
+                return Err(RowError::TooManyCells);
+            }
+        }
+        let next = row.get_cell(next_index);
+        if !is_number(next) || self.fits_next_column(next) {
+            return Ok(());
+        }
+        // A split before an address would have moved it too.
+        let address_index = self.columns.address_index;
+        let is_address_in_place = address_index < next_index
+            && self.columns.classify_column(address_index) == HeaderKind::Unknown;
+        let first_index = if is_address_in_place {
+            address_index + 1
+        } else {
+            0
+        };
+        match (first_index + 1..=next_index).find(|&index| self.may_continue_cell(row, index)) {
+            Some(index) => Err(RowError::SplitCell(self.join_cells(row, index))),
+            None => Ok(()),
+        }
+    }
+
+    /// Tells whether the number `cell` belongs in the column after the amount.
+    fn fits_next_column(&self, cell: &Cell) -> bool {
+        let content = &self.contents[self.columns.amount_index + 1];
+        let fits_header = match content.kind {
+            HeaderKind::Text => false,
+            HeaderKind::Person | HeaderKind::Detail => {
+                cell.text.bytes().all(|byte| byte.is_ascii_digit())
+            }
+            _ => self.columns.header.is_some(),
+        };
+        fits_header && !content.has_text && !self.has_short_row
+    }
+
+    /// Tells whether the cell at `index` may be the end of the number or the text before it.
+    fn may_continue_cell(&self, row: &Row, index: usize) -> bool {
+        let (cell, content) = (row.get_cell(index), &self.contents[index]);
+        if is_text(cell) {
+            let expects_number = content.has_number || content.kind.is_numeric();
+            return expects_number && is_text(row.get_cell(index - 1));
+        }
+        let joined = Cell::from_text(&self.join_cells(row, index));
+        let separators = [DecimalSeparator::Point, DecimalSeparator::Comma];
+        !row.get_cell(index - 1).text.is_empty()
+            && Number::from_cell(&joined).is_some_and(|number| {
+                (separators.iter())
+                    .any(|&other| number.parse(self.separator.or(Some(other))).is_ok())
+            })
+    }
+
+    fn join_cells(&self, row: &Row, index: usize) -> String {
+        let [start, end] = [index - 1, index].map(|index| &row.get_cell(index).text);
+        format!("{start}{}{end}", self.delimiter)
+    }
+}

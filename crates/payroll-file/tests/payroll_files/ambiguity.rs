@@ -1,0 +1,272 @@
+//! A damaged or ambiguous file gives the displayed wages, or a refusal that names the cause.
+
+use rand::{RngExt, SeedableRng, seq::SliceRandom};
+use rand_chacha::ChaCha8Rng;
+use rust_xlsxwriter::FormatScript;
+
+use super::*;
+
+#[track_caller]
+fn assert_text_result(text: &str, amount_column: Option<&str>, expected_error: Option<&str>) {
+    let options = ReadOptions {
+        amount_column: amount_column.map(Into::into),
+        ..ReadOptions::default()
+    };
+    let result = read_bytes(expand_addresses(text).as_bytes(), &options);
+    println!("{text}");
+    assert_result(result.map_err(|error| error.to_string()), expected_error);
+}
+
+fn read_formatted_wage(value: f64, code: &str) -> Result<Vec<(u8, u64)>, String> {
+    let format = Format::new().set_num_format(code);
+    let edit = |sheet: &mut Worksheet| {
+        sheet.write_with_format(1, 1, value, &format).unwrap();
+    };
+    read_sheet(edit, ["", ""])
+}
+
+#[test]
+fn refuses_a_row_that_an_unquoted_delimiter_may_have_shifted() {
+    for text in [
+        "Name,Account,Gross,Tax,Net pay,Note\nx,@1,1,100.00,150.00,950.00,",
+        "Name,Account,Gross,Tax,Net pay,Note\nx,@1,1,100.00,150.00,950.00",
+        "Account,Name,Hours,Net pay,Note\n@1,Ruiz, Ana,160,1250.00,",
+        "Account,Name,Hours,Net pay,Note\n@1,Ruiz, Ana,160,1250.00",
+        "Account;Name;Hours;Net pay;Note\n@1;Ruiz; Ana;160;1250.00;",
+        "Name,Account,Net pay,Note\nx,@1,1,250.00\ny,@2,980.50",
+        "Name,Account,Net pay,Note\nx,@1,980,50",
+        "Name,Account,Net pay,Hours\nx,@1,1,250.00\ny,@2,980.50",
+        "Name,Account,Net pay,Reference\nx,@1,1,250.00",
+    ] {
+        assert_text_result(text, None, Some("line 2: the row"));
+    }
+    assert_text_result("@1,1,250.00\n@2,980.50", Some("B"), Some("line 1: the row"));
+}
+
+#[test]
+fn reads_rows_whose_cells_fit_their_columns() {
+    for text in [
+        "Account,Net pay,Hours\n@1,1234.50,160\n@2,987,160",
+        "Account,Net pay,Employee ID\n@1,1234.50,101\n@2,987,102",
+        "Account,Name,Position,Net pay,Note\n@1,x,Cook,1234.50,2027\n@2,y,Cook,987,2027",
+        "Account,Net pay,Note\n@1,1234.50,x,\n@2,987,y,",
+        "Account;Net pay;Note\n@1;1234,50;12\n@2;987;50",
+        "Account,Net pay,Note\n@1,1234.50\n@2,987,February",
+    ] {
+        assert_text_result(text, None, None);
+    }
+}
+
+#[test]
+fn an_unreadable_column_of_money_makes_the_amount_ambiguous() {
+    let ambiguous = Some("--amount-column; the candidates are");
+    for net in ["1170,-", "1170 eur", "1170*", "#REF!", "1.17E+03"] {
+        let text = format!("Konto;Lohn;Überweisung\n@1;1300;{net}");
+        assert_text_result(&text, None, ambiguous);
+    }
+    let read = |code: &str, replacement| {
+        let format = Format::new().set_num_format(code);
+        let edit = |sheet: &mut Worksheet| {
+            sheet.write(0, 2, "Other").unwrap();
+            sheet.write_with_format(1, 2, 600, &format).unwrap();
+        };
+        read_sheet(edit, replacement)
+    };
+    assert_result(read("0.00", ["<v>600</v>", "<f>X</f>"]), ambiguous);
+    assert_result(read("0.0,", ["", ""]), ambiguous);
+    assert_result(read("yyyy-mm-dd", ["", ""]), None);
+    assert_result(read("0%", ["", ""]), None);
+    let text = "to,Amount,Start,Grade,Street\n@1,1234.50,2027-01-09,E4,12 Mill Road\n@2,987,,3rd,";
+    assert_text_result(text, None, None);
+}
+
+#[test]
+fn refuses_a_quote_that_encloses_the_next_wage() {
+    for last_note in ["\"", "x"] {
+        let text = format!("to,amount,note\n@1,5,\"\n@2,6,{last_note}\n");
+        assert_text_result(&text, None, Some("line 2: the row has an address outside"));
+    }
+}
+
+#[test]
+fn refuses_a_second_table_whatever_its_address_label() {
+    let build_text =
+        |line| format!("Name;Account;Hours;Net pay\nx;@1;1;1234.50\n{line}\ny;@2;1;987");
+    for header in [
+        "Name;Wallet;Net pay;Hours",
+        "Borrower;Address;Months;Loan balance",
+        ";;Net pay;Hours",
+    ] {
+        let expected = Some("line 4: the row is below a second header, on line 3");
+        assert_text_result(&build_text(header), None, expected);
+    }
+    for line in [
+        "Name;Wallet;Hours;Net pay",
+        "z;;;on leave",
+        "z;none yet;;n/a",
+    ] {
+        assert_text_result(&build_text(line), None, None);
+    }
+}
+
+#[test]
+fn a_second_address_in_any_row_makes_the_column_ambiguous() {
+    let text = "Old account,New account,Net pay\n@1,,1234.50\n@3,@2,987";
+    assert_text_result(text, None, Some("name the address column"));
+}
+
+#[test]
+fn ignores_the_cells_that_a_merged_cell_covers() {
+    let edit = |sheet: &mut Worksheet| {
+        sheet
+            .merge_range(3, 0, 4, 1, "Left", &Format::new())
+            .unwrap();
+        sheet.write(4, 0, expand_addresses("@3")).unwrap();
+        sheet.write(4, 1, 980.5).unwrap();
+    };
+    assert_result(read_sheet(edit, ["", ""]), None);
+}
+
+#[test]
+fn refuses_a_column_name_that_is_a_letter_and_another_label() {
+    let text = "Account,Basic,To bank,Year\n,(A),(B),(C)\n@1,1,1234.50,9000\n@2,1,987,7000";
+    assert_text_result(text, Some("C"), Some("C (\"To bank\"), D (\"Year\")"));
+    assert_text_result(text, Some("To bank"), None);
+}
+
+#[test]
+fn refuses_a_format_or_a_footnote_that_changes_the_displayed_amount() {
+    for code in [
+        "0\\.00",
+        "0\".\"00",
+        "0\\,00",
+        "\\-#,##0.00",
+        "-0.00",
+        "(0.00)",
+        "0.00\"k\"",
+    ] {
+        assert_result(
+            read_formatted_wage(1250.0, code),
+            Some("cell B2 is formatted"),
+        );
+    }
+    assert_text_result(
+        "to;amount\n@1;1250¹",
+        None,
+        Some("line 2: amount=\"1250¹\""),
+    );
+    let edit = |sheet: &mut Worksheet| {
+        let superscript = Format::new().set_font_script(FormatScript::Superscript);
+        let runs = [(&Format::new(), "1250"), (&superscript, "1")];
+        sheet.write_rich_string(1, 1, &runs).unwrap();
+    };
+    assert_result(read_sheet(edit, ["", ""]), Some("line 2: amount=\"1250¹\""));
+}
+
+#[test]
+fn refuses_a_memo_whose_displayed_text_is_unknown() {
+    let options = ReadOptions {
+        memo_column: Some("C".into()),
+        ..ReadOptions::default()
+    };
+    let mut workbook = Workbook::new();
+    let sheet = workbook.add_worksheet();
+    sheet.write_row(0, 0, ["to", "amount", "period"]).unwrap();
+    for (row, memo) in [(1, ""), (2, "#N/A"), (3, "#thanks!")] {
+        let cells = [&format!("@{row}"), "5", memo].map(expand_addresses);
+        sheet.write_row(row, 0, cells).unwrap();
+    }
+    let format = Format::new().set_num_format("mmm yyyy");
+    sheet.write_with_format(1, 2, 46419, &format).unwrap();
+    let error = read_bytes(&workbook.save_to_buffer().unwrap(), &options).unwrap_err();
+    let lines: Vec<_> = (error.to_string().lines().map(|line| line[..24].to_owned())).collect();
+    assert_eq!(
+        lines,
+        ["line 2: the memo in cell", "line 3: the memo in cell"]
+    );
+}
+
+#[test]
+fn reads_template_rows_named_subtotals_and_grouping_formats() {
+    for text in [
+        "Name,Account,Net pay\nx,@1,1234.50\ny,@2,987\n,,0\nTotal,,2221.50",
+        "Name,Account,Net pay\nx,@1,1234.50\nKitchen Total,,1234.50\ny,@2,987\nTotal bar,,987",
+    ] {
+        assert_text_result(text, None, None);
+    }
+    for code in [
+        r"[>=10000000]##\,##\,##\,##0.00;[>=100000]##\,##\,##0.00;##,##0.00",
+        r"#\ ##0.00",
+        "\"Rs. \"#,##0.00",
+        r"_-* #,##0.00\ _€_-;\-* #,##0.00",
+    ] {
+        assert_result(read_formatted_wage(1234.5, code), None);
+    }
+}
+
+#[test]
+fn reads_a_workbook_whose_main_part_has_another_name() {
+    assert_result(read_sheet(|_| {}, ["workbook.xml", "book.xml"]), None);
+}
+
+/// Each seed writes a valid file with its columns in a random order, and then damages one row.
+#[test]
+fn a_damaged_file_gives_the_same_wages_or_a_refusal() {
+    let mut refusal_count = 0;
+    for seed in 0..3_000 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let mut header = vec!["Name", "Account", "Gross", "Hours", "Net pay"];
+        header.shuffle(&mut rng);
+        let [gross_index, net_index] = ["Gross", "Net pay"]
+            .map(|name| header.iter().position(|label| *label == name).unwrap());
+        header.swap(gross_index.min(net_index), gross_index);
+        header.push("Note");
+        let expected: Vec<(u8, u64)> = (1..=rng.random_range(2..5))
+            .map(|payee| (payee, rng.random_range(100_000..900_000)))
+            .collect();
+        let damaged_payee = rng.random_range(1..=expected.len() as u8);
+        let omits_note = rng.random();
+        let write_file = |damage: Option<u8>| {
+            let mut text = header.join(",");
+            for &(payee, cents) in &expected {
+                let damage = damage.filter(|_| payee == damaged_payee);
+                let format_cents = |cents: u64, is_grouped| {
+                    let separator = if is_grouped { "," } else { "" };
+                    let (thousands, units) = (cents / 100_000, cents / 100 % 1000);
+                    format!("{thousands}{separator}{units:03}.{:02}", cents % 100)
+                };
+                let format_cell = |label: &&str| match (*label, damage) {
+                    ("Name", Some(0)) => "Ruiz, Ana".into(),
+                    ("Name", _) => format!("Worker {payee}"),
+                    ("Account", _) => format!("@{payee}"),
+                    ("Gross", _) => format_cents(cents + 9_000, damage == Some(1)),
+                    ("Hours", _) => "160".into(),
+                    ("Net pay", Some(3)) => format!("{}¹", cents / 100),
+                    ("Net pay", _) => format_cents(cents, damage == Some(2)),
+                    (_, Some(4)) => "\"".into(),
+                    _ => String::new(),
+                };
+                let mut labels = header.clone();
+                if damage == Some(5) {
+                    labels.swap(gross_index, net_index);
+                    text += &format!("\n{}", labels.join(",").replace("Account", "Wallet"));
+                }
+                let line = labels.iter().map(format_cell).collect::<Vec<_>>().join(",");
+                let trimmed_line = line.strip_suffix(',').filter(|_| omits_note);
+                text += &format!("\n{}", trimmed_line.unwrap_or(&line));
+            }
+            text
+        };
+        assert_eq!(
+            read_text(&write_file(None)),
+            Ok(expected.clone()),
+            "seed={seed}"
+        );
+        let text = write_file(Some(rng.random_range(0..6)));
+        match read_text(&text) {
+            Ok(wages) => assert_eq!(wages, expected, "seed={seed}\n{text}"),
+            Err(_) => refusal_count += 1,
+        }
+    }
+    assert!(refusal_count > 1_000, "refusal_count={refusal_count}");
+}
