@@ -65,11 +65,10 @@ impl<'a> ChainAudit<'a> {
     /// the audit.
     pub fn extend_to(&mut self, min_height: u64) -> Result<(), AuditError> {
         let options = self.context.options;
-        let start_time = self.context.start_time;
         let is_last = |header: &Header| {
             // Rule BLOCK-2: an old block may be dated in the future, and the chain continues after it.
-            let now_ms = options.now_ms.max(options.start_timestamp_ms);
-            let margin_ms = (start_time.elapsed() + MAX_CLOCK_ERROR).as_millis() as u64;
+            let now_ms = (options.get_time_ms)().max(options.start_timestamp_ms);
+            let margin_ms = MAX_CLOCK_ERROR.as_millis() as u64;
             let timestamps = options.start_timestamp_ms..=now_ms.saturating_add(margin_ms);
             header.height >= min_height && timestamps.contains(&header.context.timestamp_ms)
         };

@@ -10,11 +10,7 @@ mod report;
 mod source;
 mod workspace;
 
-use std::{
-    collections::BTreeMap,
-    thread,
-    time::{Duration, Instant},
-};
+use std::{collections::BTreeMap, thread, time::Duration};
 
 use shardnote_ledger::LedgerError;
 use shardnote_proof::{KeyError, Verifier};
@@ -37,8 +33,8 @@ pub struct AuditOptions<'a> {
     pub shards: &'a [ShardId],
     /// Each chain must have a certified block from this time or later, normally the current time.
     pub start_timestamp_ms: u64,
-    /// The current Unix time in milliseconds, which decides how young a pruned block may be.
-    pub now_ms: u64,
+    /// Returns the current Unix time in milliseconds, which decides how young a pruned block may be.
+    pub get_time_ms: &'a (dyn Fn() -> u64 + Sync),
     /// How long to wait for the next block of a chain before it counts as stale.
     pub stall_timeout: Duration,
     /// Receives the block count and the transaction count of each verified run of blocks.
@@ -50,8 +46,15 @@ pub struct AuditOptions<'a> {
 pub enum AuditError {
     #[error("shard={shard} does not exist: the network has shard_count={shard_count}")]
     UnknownShard { shard: ShardId, shard_count: usize },
-    #[error("the network file lists no gateway")]
+    #[error("the network file lists no usable gateway")]
     NoSource,
+    #[error(
+        "until_ms={until_ms} is not after genesis_timestamp_ms={genesis_timestamp_ms}, so the audit would cover no block; both are Unix times in milliseconds"
+    )]
+    EmptyPeriod {
+        until_ms: u64,
+        genesis_timestamp_ms: u64,
+    },
     #[error("a verifying key of the genesis is invalid: {0}")]
     VerifyingKey(#[from] KeyError),
     #[error("the audit's store failed: {0}")]
@@ -64,7 +67,6 @@ pub enum AuditError {
 struct Context<'a> {
     genesis: &'a Genesis,
     options: &'a AuditOptions<'a>,
-    start_time: Instant,
     verifier: Verifier,
     workspace: Workspace<'a>,
 }
@@ -81,16 +83,21 @@ pub fn audit_network(
     }
     let genesis = committees.genesis();
     let chains = select_chains(genesis, options.shards)?;
+    if options.start_timestamp_ms <= genesis.timestamp_ms {
+        return Err(AuditError::EmptyPeriod {
+            until_ms: options.start_timestamp_ms,
+            genesis_timestamp_ms: genesis.timestamp_ms,
+        });
+    }
     let context = Context {
         genesis,
         options,
-        start_time: Instant::now(),
         verifier: Verifier::new(genesis)?,
         workspace: Workspace(store),
     };
     let mut audits = Vec::new();
     for (index, &chain) in chains.iter().enumerate() {
-        let downloader = Downloader::new(committees, chain, sources, index, options.now_ms);
+        let downloader = Downloader::new(committees, chain, sources, index, options.get_time_ms);
         audits.push(ChainAudit::new(&context, chain, downloader)?);
     }
     extend_to_consistent_cut(&mut audits)?;

@@ -71,7 +71,7 @@ pub(crate) struct Downloader<'a> {
     chain: ChainId,
     sources: &'a [&'a dyn BlockSource],
     source_index: usize,
-    now_ms: u64,
+    get_time_ms: &'a (dyn Fn() -> u64 + Sync),
 }
 
 impl<'a> Downloader<'a> {
@@ -81,14 +81,14 @@ impl<'a> Downloader<'a> {
         chain: ChainId,
         sources: &'a [&'a dyn BlockSource],
         chain_index: usize,
-        now_ms: u64,
+        get_time_ms: &'a (dyn Fn() -> u64 + Sync),
     ) -> Self {
         Self {
             committees,
             chain,
             sources,
             source_index: chain_index % sources.len(),
-            now_ms,
+            get_time_ms,
         }
     }
 
@@ -128,7 +128,9 @@ impl<'a> Downloader<'a> {
         let segment = (source.fetch_blocks(self.chain, start_height, wait))
             .map_err(|error| error.to_string())?
             .ok_or("no later block")?;
-        match segment.verify_history(self.committees, self.chain, start_height, self.now_ms) {
+        // Sources go on pruning during the audit.
+        let now_ms = (self.get_time_ms)();
+        match segment.verify_history(self.committees, self.chain, start_height, now_ms) {
             Ok(segment) => Ok(segment.into_inner().blocks),
             Err(error) => {
                 let (gateway, chain) = (source.name(), self.chain);

@@ -1,6 +1,12 @@
 //! The audit of chains whose committees certify whatever the test builds.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
@@ -156,7 +162,7 @@ fn audit_sources(
     let options = AuditOptions {
         shards,
         start_timestamp_ms,
-        now_ms: sources[0].ledger.now_ms,
+        get_time_ms: &|| sources[0].ledger.now_ms,
         stall_timeout: Duration::ZERO,
         report_progress: &|_, _| {},
     };
@@ -736,4 +742,64 @@ fn a_block_that_is_dated_in_the_future_does_not_end_the_audit() {
         (report.transaction_count, report.stale_chains.len()),
         (1, 5)
     );
+}
+
+#[test]
+fn refuses_a_period_that_ends_before_the_first_block_can_exist() {
+    let ledger = create_ledger();
+    let genesis_timestamp_ms = ledger.network.genesis.timestamp_ms;
+    for until_ms in [ledger.now_ms / 1000, genesis_timestamp_ms] {
+        let result = audit_sources(&[&create_source(&ledger)], until_ms, &[]);
+        assert!(
+            matches!(result, Err(AuditError::EmptyPeriod { .. })),
+            "{result:?}"
+        );
+    }
+    let report = audit_sources(&[&create_source(&ledger)], genesis_timestamp_ms + 1, &[]).unwrap();
+    assert!(report.is_ok() && report.chains.iter().all(|chain| chain.height > 0));
+}
+
+/// Advances the audit's clock by the retention period before its first response.
+struct SlowSource<'a> {
+    source: LedgerSource,
+    now_ms: &'a AtomicU64,
+}
+
+impl BlockSource for SlowSource<'_> {
+    fn name(&self) -> &str {
+        "slow"
+    }
+
+    fn fetch_blocks(
+        &self,
+        chain: ChainId,
+        start_height: u64,
+        wait: Duration,
+    ) -> Result<Option<Segment<Block>>, ApiError> {
+        let ledger = &self.source.ledger;
+        let retention_ms = PRUNING_AGE_EPOCHS * ledger.network.genesis.timing.epoch_ms;
+        (self.now_ms).store(ledger.now_ms + retention_ms, Ordering::Relaxed);
+        self.source.fetch_blocks(chain, start_height, wait)
+    }
+}
+
+/// Rule PRUNE-2.
+#[test]
+fn accepts_blocks_that_become_old_enough_during_the_audit() {
+    let ledger = create_idle_ledger();
+    let now_ms = AtomicU64::new(ledger.now_ms);
+    let source = SlowSource {
+        source: create_source(&prune_ledger(&ledger)),
+        now_ms: &now_ms,
+    };
+    let options = AuditOptions {
+        shards: &[],
+        start_timestamp_ms: ledger.now_ms,
+        get_time_ms: &|| now_ms.load(Ordering::Relaxed),
+        stall_timeout: Duration::ZERO,
+        report_progress: &|_, _| {},
+    };
+    let committees = CommitteeTracker::new(ledger.network.genesis.clone(), &[]);
+    let report = audit_network(&committees, &[&source], &MemoryStore::default(), &options).unwrap();
+    assert!(report.is_ok(), "{report:?}");
 }

@@ -98,9 +98,16 @@ fn audit_through_gateways(
     let genesis = &network.genesis;
     let committees = CommitteeTracker::new(genesis.clone(), &network.key_changes);
     let client_options = settings.connection.build_client_options()?;
-    let gateways = (settings.connection.list_gateways(network).iter())
-        .map(|url| GatewaySource::new(url, &committees, &client_options, runtime))
-        .collect::<Result<Vec<_>, _>>()?;
+    let mut gateways = Vec::new();
+    for url in settings.connection.list_gateways(network) {
+        match GatewaySource::new(url, &committees, &client_options, runtime) {
+            Ok(gateway) => gateways.push(gateway),
+            Err(error) if !settings.connection.gateways.is_empty() => return Err(error.into()),
+            Err(error) => print_progress(&format!(
+                "warning: skipping a gateway of the network file: {error}"
+            )),
+        }
+    }
     let sources: Vec<_> = gateways
         .iter()
         .map(|gateway| gateway as &dyn BlockSource)
@@ -110,7 +117,7 @@ fn audit_through_gateways(
     let options = AuditOptions {
         shards: &Vec::from_iter(settings.shard_indexes.iter().copied().map(ShardId)),
         start_timestamp_ms: settings.until_ms.unwrap_or_else(get_unix_time_ms),
-        now_ms: get_unix_time_ms(),
+        get_time_ms: &get_unix_time_ms,
         stall_timeout: Duration::from_millis(STALL_TIMEOUT_EPOCH_COUNT * genesis.timing.epoch_ms),
         report_progress: &|block_count, transaction_count| {
             let add = |total: &AtomicU64, count| total.fetch_add(count, Ordering::Relaxed) + count;
