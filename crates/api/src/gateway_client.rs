@@ -57,12 +57,24 @@ impl GatewayClient {
         Ok(Self::from_transport(Arc::new(transport), network_id))
     }
 
-    /// Creates a client with the default options for each gateway of `network` whose URL is usable.
+    /// Creates a server's clients of the gateways at `urls`, which log why a gateway is unreachable.
+    /// An unusable URL is logged and skipped.
     #[cfg(feature = "grpc")]
-    pub fn list_for_network(network: &Network) -> Vec<Self> {
-        let options = crate::ClientOptions::default();
-        let create_client = |url: &String| Self::new(url, network.genesis.id(), &options).ok();
-        network.gateways.iter().filter_map(create_client).collect()
+    pub fn list_for_urls(
+        urls: &[String],
+        network_id: &NetworkId,
+        options: &crate::ClientOptions,
+    ) -> Vec<Self> {
+        let create_client = |url: &String| {
+            let transport = crate::GrpcTransport::new(url, network_id, options)
+                .inspect_err(
+                    |error| tracing::warn!(%error, "skipping a gateway of the network file"),
+                )
+                .ok()?;
+            let transport = crate::logging_transport::LoggingTransport::new(transport, url);
+            Some(Self::from_transport(Arc::new(transport), network_id))
+        };
+        urls.iter().filter_map(create_client).collect()
     }
 
     /// Creates a client that makes its calls through `transport`.

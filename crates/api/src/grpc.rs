@@ -1,5 +1,6 @@
 //! Connections over gRPC and HTTP/2.
 
+use std::path::Path;
 use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
@@ -21,13 +22,14 @@ use tonic::codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
 use tonic::metadata::AsciiMetadataValue;
 use tonic::service::Interceptor;
 use tonic::service::interceptor::{InterceptedService, ResponseBody};
-use tonic::transport::{Certificate, ClientTlsConfig, Endpoint};
+use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
 use tonic::{Request, Response, Status, Streaming};
 use tower::util::{MapResponse, MapResult};
 
 use crate::error::describe_root_cause;
 use crate::portable::BoxFuture;
 use crate::resolver::Resolver;
+use crate::server::{TlsError, read_ca_certificates};
 use crate::session::{AuthenticatedChannel, Credentials};
 use crate::{
     ApiError, CONNECTION_WINDOW_BYTES, KEEPALIVE_INTERVAL, KEEPALIVE_TIMEOUT, MAX_RESPONSE_BYTES,
@@ -63,6 +65,16 @@ impl Default for ClientOptions {
     }
 }
 
+impl ClientOptions {
+    /// Returns the default options, which trust only the authorities in `ca_certificate_file` if it is set.
+    pub fn from_ca_certificate_file(ca_certificate_file: Option<&Path>) -> Result<Self, TlsError> {
+        Ok(Self {
+            ca_certificate_pem: ca_certificate_file.map(read_ca_certificates).transpose()?,
+            ..Self::default()
+        })
+    }
+}
+
 pub(crate) type Connection =
     InterceptedService<MapResult<AuthenticatedChannel, ResponseCheck>, NetworkIdInterceptor>;
 type HttpResult = Result<axum::http::Response<Body>, Status>;
@@ -83,7 +95,7 @@ impl Interceptor for NetworkIdInterceptor {
 }
 
 /// Refuses the parts of a URL that gRPC would ignore. The error omits them, as they may be secret.
-fn check_url(url: &str) -> Result<(), ApiError> {
+fn check_url_parts(url: &str) -> Result<(), ApiError> {
     let rest = url
         .split_once("://")
         .map_or(url, |(_, rest)| rest)
@@ -102,25 +114,49 @@ fn check_url(url: &str) -> Result<(), ApiError> {
     })
 }
 
+fn build_url_error(url: &str, cause: &str) -> ApiError {
+    ApiError::InvalidConfiguration {
+        detail: format!("url={url:?}: {cause}"),
+    }
+}
+
+fn parse_url(url: &str) -> Result<Endpoint, ApiError> {
+    check_url_parts(url)?;
+    let endpoint = Endpoint::from_shared(url.to_owned())
+        .map_err(|error| build_url_error(url, &describe_root_cause(&error)))?;
+    let uri = endpoint.uri();
+    let host = uri.host().unwrap_or_default();
+    let port_text = (uri.authority()).and_then(|authority| authority.as_str().strip_prefix(host));
+    let cause = if !matches!(uri.scheme_str(), Some("http" | "https")) {
+        "the scheme must be http or https"
+    } else if host.is_empty() {
+        "the host is empty"
+    } else if uri.port_u16().is_none() && !matches!(port_text, Some("" | ":")) {
+        "the port must be a number below 65536"
+    } else {
+        return Ok(endpoint);
+    };
+    Err(build_url_error(url, cause))
+}
+
+/// Fails unless a client can connect to `url`. Every command that writes a URL calls it.
+pub fn check_url(url: &str) -> Result<(), ApiError> {
+    parse_url(url).map(drop)
+}
+
 /// Returns a connection that opens on first use and again after each failure.
 pub(crate) fn create_connection(
     url: &str,
     network_id: &NetworkId,
     options: &ClientOptions,
 ) -> Result<Connection, ApiError> {
-    check_url(url)?;
-    let build_error = |cause: String| ApiError::InvalidConfiguration {
-        detail: format!("url={url:?}: {cause}"),
-    };
-    let mut endpoint = Endpoint::from_shared(url.to_owned())
-        .map_err(|error| build_error(describe_root_cause(&error)))?
+    let mut endpoint = parse_url(url)?
         .connect_timeout(options.connect_timeout)
         .initial_stream_window_size(CONNECTION_WINDOW_BYTES / 4)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES * 32)
         .http2_keep_alive_interval(KEEPALIVE_INTERVAL)
         .keep_alive_timeout(KEEPALIVE_TIMEOUT);
     let default_port = match endpoint.uri().scheme_str() {
-        Some("http") => 80,
         Some("https") => {
             let config = match &options.ca_certificate_pem {
                 Some(pem) => ClientTlsConfig::new().ca_certificate(Certificate::from_pem(pem)),
@@ -128,10 +164,10 @@ pub(crate) fn create_connection(
             };
             endpoint = endpoint
                 .tls_config(config.timeout(options.connect_timeout))
-                .map_err(|error| build_error(describe_root_cause(&error)))?;
+                .map_err(|error| build_url_error(url, &describe_root_cause(&error)))?;
             443
         }
-        _ => return Err(build_error("the scheme must be http or https".into())),
+        _ => 80,
     };
     let channel = match options.socks5_proxy.clone() {
         None => endpoint.connect_with_connector_lazy({
@@ -146,17 +182,39 @@ pub(crate) fn create_connection(
             connect_through_proxy(proxy.clone(), uri, default_port)
         })),
     };
+    Ok(wrap_channel(
+        channel,
+        network_id,
+        options.credentials.clone(),
+    ))
+}
+
+/// Returns a connection that opens no socket, and on which every call fails with `cause`.
+pub(crate) fn create_failing_connection(cause: &ApiError, network_id: &NetworkId) -> Connection {
+    let cause = cause.to_string();
+    let refuse_connection =
+        move |_: Uri| std::future::ready(Err::<TokioIo<tokio::net::TcpStream>, _>(cause.clone()));
+    let channel = Endpoint::from_static("http://unusable.invalid")
+        .connect_with_connector_lazy(tower::service_fn(refuse_connection));
+    wrap_channel(channel, network_id, None)
+}
+
+fn wrap_channel(
+    channel: Channel,
+    network_id: &NetworkId,
+    credentials: Option<Credentials>,
+) -> Connection {
     let header_value = network_id
         .to_string()
         .parse()
         .expect("hexadecimal digits are a valid header value");
-    Ok(InterceptedService::new(
+    InterceptedService::new(
         MapResult::new(
-            AuthenticatedChannel::new(channel, *network_id, options.credentials.clone()),
+            AuthenticatedChannel::new(channel, *network_id, credentials),
             crate::version::check_server,
         ),
         NetworkIdInterceptor(header_value),
-    ))
+    )
 }
 
 async fn connect_through_proxy(

@@ -238,6 +238,7 @@ impl Proposal {
     /// change cannot be revoked.
     fn check_terms(&self, network: &Network) -> Result<()> {
         self.peer_address.parse::<PeerAddress>()?;
+        shardnote_api::check_url(&self.api_url).context("api_url is unusable")?;
         let change = &self.change;
         network.get_seats(change.chain)?.check_change(change)?;
         for chain in network

@@ -15,6 +15,9 @@ struct ServerArguments {
     /// The configuration file; relative paths in it start at its directory
     #[arg(long = "config")]
     config_file: PathBuf,
+    /// Trust only the certificate authorities in this PEM file, unless the configuration has ca_certificate_file
+    #[arg(long, value_name = "FILE", env = "SHARDNOTE_CA_CERTIFICATE")]
+    ca_certificate: Option<PathBuf>,
     /// Leave the terminal's session, as the processes of a devnet do
     #[arg(long = "detach", hide = true)]
     detaches: bool,
@@ -53,7 +56,8 @@ impl NodeCommand {
     /// Runs the node until it is killed.
     pub fn run(self) -> Result<Report> {
         self.server.detach_if_requested()?;
-        let config = NodeConfig::load(&self.server.config_file)?;
+        let mut config = NodeConfig::load(&self.server.config_file)?;
+        config.ca_certificate_file = config.ca_certificate_file.or(self.server.ca_certificate);
         if self.initializes {
             shardnote_node::load_checkpoint(&config)?;
             shardnote_node::initialize(&config)?;
@@ -75,9 +79,11 @@ impl GatewayCommand {
         let tls_paths =
             (config.tls.iter_mut()).flat_map(|tls| [&mut tls.certificate_file, &mut tls.key_file]);
         let required_paths = [&mut config.network_file, &mut config.data_directory];
-        for path in tls_paths.chain(required_paths).chain(&mut config.key_file) {
+        let optional_paths = (config.key_file.iter_mut()).chain(&mut config.ca_certificate_file);
+        for path in tls_paths.chain(required_paths).chain(optional_paths) {
             *path = directory.join(&*path);
         }
+        config.ca_certificate_file = config.ca_certificate_file.or(self.server.ca_certificate);
         shardnote_gateway::run(config)?;
         Ok(Report::new(json!({}), ""))
     }

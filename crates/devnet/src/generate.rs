@@ -359,6 +359,7 @@ fn write_process_files(
     write_secret(&process_directory.join(KEY_FILE_NAME), &seed_text)?;
     let mut config = NodeConfig {
         range_height_count: None,
+        ca_certificate_file: None,
         network_file,
         key_file: KEY_FILE_NAME.into(),
         data_directory,

@@ -53,6 +53,9 @@ pub struct GatewayConfig {
     pub keep_whole_blocks: bool,
     /// The number of blocks in one range file of a new history; 16,384 if unset.
     pub range_height_count: Option<NonZeroU32>,
+    /// The only certificate authorities to trust for the `https` URLs of the network file, as PEM.
+    /// The default is the system's.
+    pub ca_certificate_file: Option<PathBuf>,
     /// Serves TLS with this identity.
     pub tls: Option<TlsFiles>,
     /// Rate and size limits.
@@ -103,6 +106,7 @@ impl GatewayConfig {
             table_cache_bytes: get_default_table_cache_bytes(),
             keep_whole_blocks: false,
             range_height_count: None,
+            ca_certificate_file: None,
             tls: None,
             limits: Limits::default(),
         }

@@ -4,7 +4,6 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use shardnote_api::ApiError;
 use shardnote_api::key_file::KeyFileError;
 use shardnote_api::server::TlsError;
 use shardnote_protocol::chain::{NetworkId, ShardId};
@@ -26,8 +25,6 @@ pub enum GatewayError {
         "no operator of the network file has the keys of key_file, whose public_key={public_key:?}"
     )]
     UnlistedOperator { public_key: PublicKey },
-    #[error("a node endpoint of the network file is unusable")]
-    NodeEndpoint(#[source] ApiError),
     #[error(
         "listen_address={address} is not a loopback address: set [tls], or set behind_tls_proxy if a proxy terminates TLS"
     )]
@@ -50,8 +47,6 @@ pub enum GatewayError {
     },
     #[error("the archive in data_directory failed")]
     Store(#[from] StoreError),
-    #[error("the URL of an operator in the network file is unusable")]
-    OperatorUrl(#[source] ApiError),
     #[error("cannot set up the runtime")]
     Runtime(#[source] io::Error),
     #[error("a task of the gateway failed")]

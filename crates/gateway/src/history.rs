@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use shardnote_api::GatewayClient;
+use shardnote_api::{ClientOptions, GatewayClient};
 use shardnote_history::{Environment, FrameSources, run_backfill, run_maintenance};
 use shardnote_protocol::block::Block;
 use shardnote_protocol::certificate::Segment;
@@ -39,10 +39,17 @@ struct ChainSources<'a> {
 }
 
 impl HistoryTasks {
-    pub fn new(archive: Arc<Archive>, monitor: Arc<Monitor>, network: &Network) -> Self {
+    pub fn new(
+        archive: Arc<Archive>,
+        monitor: Arc<Monitor>,
+        network: &Network,
+        client_options: &ClientOptions,
+    ) -> Self {
         let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
-        let gateways = GatewayClient::list_for_network(network).into_iter();
+        let gateways =
+            GatewayClient::list_for_urls(&network.gateways, network.genesis.id(), client_options);
         let gateways = gateways
+            .into_iter()
             .map(|client| client.with_committees(&archive.committees))
             .collect();
         Self {

@@ -34,6 +34,10 @@ pub struct NodeConfig {
     /// The number of blocks in one range file of a new history; 16,384 if unset.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub range_height_count: Option<NonZeroU32>,
+    /// The only certificate authorities to trust when the node fetches old blocks from `https`
+    /// gateways, as PEM. The default is the system's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ca_certificate_file: Option<PathBuf>,
 }
 
 fn get_default_worker_thread_count() -> usize {
@@ -49,7 +53,10 @@ impl NodeConfig {
             &mut config.network_file,
             &mut config.key_file,
             &mut config.data_directory,
-        ] {
+        ]
+        .into_iter()
+        .chain(&mut config.ca_certificate_file)
+        {
             *path = directory.join(&*path);
         }
         Ok(config)

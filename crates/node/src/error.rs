@@ -16,6 +16,8 @@ pub enum NodeError {
     Network(#[from] NetworkError),
     #[error(transparent)]
     KeyFile(#[from] shardnote_api::key_file::KeyFileError),
+    #[error(transparent)]
+    Tls(#[from] shardnote_api::server::TlsError),
     #[error("public_key={public_key:?} is in no committee of the network")]
     UnknownKey { public_key: PublicKey },
     #[error("cannot listen on address={address}: {cause}")]

@@ -19,7 +19,7 @@ use crate::{
 use commonware_macros::select;
 use commonware_runtime::{Runner, Supervisor, tokio as runtime};
 use damaged_store::{StoreVerifier, remove_when_replaceable};
-use shardnote_api::GatewayClient;
+use shardnote_api::{ClientOptions, GatewayClient};
 use shardnote_history::{History, HistoryOptions};
 use shardnote_ledger::list_checkpoint_entries;
 use shardnote_protocol::network::Network;
@@ -148,6 +148,8 @@ pub fn load_checkpoint(config: &NodeConfig) -> Result<(), NodeError> {
 pub fn run(config: NodeConfig) -> Result<(), NodeError> {
     let network = config.load_network()?;
     let membership = Arc::new(config.load_membership(&network)?);
+    let client_options =
+        ClientOptions::from_ca_certificate_file(config.ca_certificate_file.as_deref())?;
     let _lock = lock_key(&config.key_file)?;
     let descriptor_limit = shardnote_api::server::raise_descriptor_limit();
     tracing::info!(node = %membership.local_peer, descriptor_limit, "starting");
@@ -155,7 +157,8 @@ pub fn run(config: NodeConfig) -> Result<(), NodeError> {
     let mut store_verifier = StoreVerifier::default();
     let mut has_failed_while_full = false;
     loop {
-        let attempt = || run_until_failure(&config, &network, &membership, &may_resume);
+        let attempt =
+            || run_until_failure(&config, &network, &client_options, &membership, &may_resume);
         let Err(error) = catch_unwind(AssertUnwindSafe(attempt))
             .unwrap_or(Err(NodeError::TaskStopped { task: "runtime" }));
         if !error.is_recoverable() {
@@ -183,6 +186,7 @@ pub fn run(config: NodeConfig) -> Result<(), NodeError> {
 fn run_until_failure(
     config: &NodeConfig,
     network: &Network,
+    client_options: &ClientOptions,
     membership: &Arc<Membership>,
     may_resume: &Arc<AtomicBool>,
 ) -> Result<Infallible, NodeError> {
@@ -221,7 +225,11 @@ fn run_until_failure(
             membership: membership.clone(),
             store,
             history,
-            gateways: GatewayClient::list_for_network(network),
+            gateways: GatewayClient::list_for_urls(
+                &network.gateways,
+                network.genesis.id(),
+                client_options,
+            ),
             log_files,
             transport,
             worker_count: config.worker_thread_count.max(1),

@@ -138,9 +138,6 @@ impl Gateways {
         }
         let mut distinct_urls = HashSet::new();
         urls.retain(|url| distinct_urls.insert(normalize_url(url)));
-        if urls.is_empty() {
-            return Err(WalletError::NoGateways);
-        }
         let gateways = urls.into_iter().map(|url| {
             let transport = platform.connector.create_transport(&url, genesis.id());
             let transport = transport.map_err(WalletError::GatewayConfiguration)?;
@@ -153,7 +150,19 @@ impl Gateways {
                 failed_at: Mutex::default(),
             }))
         });
-        gateways.collect::<Result<_>>().map(Self)
+        let (mut usable_gateways, mut first_error) = (Vec::new(), None);
+        for gateway in gateways {
+            match gateway {
+                Ok(gateway) => usable_gateways.push(gateway),
+                Err(error) if !platform.gateway_urls.is_empty() => return Err(error),
+                // An unusable entry of the network file is its operator's fault, like an outage.
+                Err(error) => first_error = first_error.or(Some(error)),
+            }
+        }
+        if usable_gateways.is_empty() {
+            return Err(first_error.unwrap_or(WalletError::NoGateways));
+        }
+        Ok(Self(usable_gateways.into()))
     }
 
     /// Makes the order of `urls`, which lists every gateway, the order of preference.

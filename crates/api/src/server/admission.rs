@@ -20,7 +20,7 @@ use tower::ServiceExt;
 use super::ServerOptions;
 use super::clients::ClientTable;
 use super::connections::{ConnectionHandle, ConnectionTable};
-use super::quota::ClientQuota;
+use super::quota::{ClientQuota, ResponseReservation};
 use super::web::{answer_preflight, build_cors_headers};
 use crate::session::{CHALLENGE_PATH, SESSION_HEADER};
 use crate::{ApiError, MAX_REQUEST_BYTES};
@@ -204,19 +204,22 @@ impl ConnectionContext {
             detail: format!("the request body took longer than timeout={REQUEST_BODY_TIMEOUT:?}"),
         })??;
         parts.extensions.insert(quota.clone());
-        let Ok(response) = self
+        let Ok(mut response) = self
             .server
             .router
             .clone()
             .oneshot(Request::from_parts(parts, Body::from(body)))
             .await;
+        let mut reservation = (response.extensions_mut()).remove::<Arc<ResponseReservation>>();
         Ok(response.map(|body| {
             Body::new(body.map_frame(move |frame| {
                 // The request counts against `client_max_requests` until its response body is dropped.
                 let _ = (&request_permit, &request_reference);
-                frame.map_data(|data| {
+                let frame = frame.map_data(|data| {
                     Bytes::from_owner(UnsentFrame::new(data, quota.clone(), &handle))
-                })
+                });
+                drop(reservation.take());
+                frame
             }))
         }))
     }

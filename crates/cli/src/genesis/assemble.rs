@@ -242,9 +242,10 @@ impl Topology {
             *timestamp_ms <= get_unix_time_ms(),
             "timestamp_ms={timestamp_ms} is in the future, and no block could be made before it"
         );
-        self.gateways
-            .iter()
-            .try_for_each(|url| operator::validate_url(url))
+        for url in &self.gateways {
+            shardnote_api::check_url(url)?;
+        }
+        Ok(())
     }
 }
 

@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use serde_json::json;
-use shardnote_api::{TlsFiles, key_file::read_key_file};
+use shardnote_api::{ClientOptions, TlsFiles, key_file::read_key_file};
 use shardnote_command::{
     files::{create_empty_directory, write_bytes, write_secret, write_toml},
     get_core_count,
@@ -38,6 +38,9 @@ struct Installation {
     /// The system account in the systemd unit
     #[arg(long, default_value = "shardnote")]
     user: String,
+    /// The PEM file of the private certificate authority of the gateways, if they have one
+    #[arg(long, value_name = "FILE", env = "SHARDNOTE_CA_CERTIFICATE")]
+    ca_certificate: Option<PathBuf>,
 }
 
 /// The arguments of `shardnote genesis init-node`.
@@ -101,6 +104,7 @@ impl InitNode {
         )?;
         let config = NodeConfig {
             range_height_count: None,
+            ca_certificate_file: self.installation.resolve_ca_certificate_file()?,
             network_file: NETWORK_FILE_NAME.into(),
             key_file: KEY_FILE_NAME.into(),
             data_directory: DATA_DIRECTORY_NAME.into(),
@@ -144,6 +148,7 @@ impl InitGateway {
         let config = GatewayConfig {
             key_file,
             tls: Some(tls),
+            ca_certificate_file: self.installation.resolve_ca_certificate_file()?,
             ..GatewayConfig::new(
                 NETWORK_FILE_NAME.into(),
                 DATA_DIRECTORY_NAME.into(),
@@ -161,6 +166,12 @@ impl InitGateway {
 }
 
 impl Installation {
+    /// Returns the absolute path of `ca_certificate`, which must hold a certificate.
+    fn resolve_ca_certificate_file(&self) -> Result<Option<PathBuf>> {
+        ClientOptions::from_ca_certificate_file(self.ca_certificate.as_deref())?;
+        Ok((self.ca_certificate.as_ref().map(path::absolute)).transpose()?)
+    }
+
     /// Writes `<subcommand>.toml` and the unit, and returns the unit's path.
     fn write_files(
         &self,

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use shardnote_api::key_file::read_key_file;
+use shardnote_api::{check_url, key_file::read_key_file};
 use shardnote_command::{
     files::{create_missing_key_file, read_network, read_toml, write_toml},
     output::Report,
@@ -173,14 +173,6 @@ pub fn read_operator(path: &Path) -> Result<Operator> {
 }
 
 fn validate_operator(operator: &Operator) -> Result<()> {
-    operator.urls.iter().try_for_each(|url| validate_url(url))?;
+    operator.urls.iter().try_for_each(|url| check_url(url))?;
     Ok(validate_operators(std::slice::from_ref(operator))?)
-}
-
-pub(super) fn validate_url(url: &str) -> Result<()> {
-    ensure!(
-        url.starts_with("https://") || url.starts_with("http://"),
-        "gateway={url:?} does not start with https://"
-    );
-    Ok(())
 }

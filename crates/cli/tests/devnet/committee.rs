@@ -130,6 +130,11 @@ fn replaced_keys_on_each_tier_settle_a_payment_that_everyone_accepts() {
         &format!("{propose} --peer-address east.example"),
         "is not host:port",
     );
+    assert_error(
+        root,
+        &format!("{propose} --api-url east.example:7101"),
+        "api_url is unusable",
+    );
     devnet.run(&propose);
 
     let approve =

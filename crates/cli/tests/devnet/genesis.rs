@@ -189,6 +189,17 @@ fn check_operator_commands(directory: &Path) {
         &format!("{init} --key-file new.key --name a/b"),
         "ASCII letters",
     );
+    for (url, expected) in [
+        (
+            "https://new.example/path",
+            "only a scheme, a host and a port",
+        ),
+        ("new.example:7443", "the scheme must be http or https"),
+        ("https://new.example:74430", "the port must be a number"),
+    ] {
+        let arguments = format!("{init} --key-file new.key --name new --url {url}");
+        assert_error(directory, &arguments, expected);
+    }
     assert!(!directory.join("new.key").exists());
     let remove = "genesis remove-operator --network net/network.toml west";
     run_command(directory, remove, true);

@@ -14,8 +14,6 @@ use shardnote_protocol::operator::OperatorKey;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
-use crate::GatewayError;
-
 const ANSWER_PEER_METHOD: &str = "/shardnote.v1.Tables/AnswerPeer";
 /// Once the entry gateway has done its own part, a peer has this many epochs, plus
 /// [`PEER_SLOWDOWN_FACTOR`] times the duration of that part.
@@ -38,8 +36,9 @@ impl Peers {
     pub fn new(
         network: &Network,
         own_key: &OperatorKey,
+        client_options: &ClientOptions,
         epoch: Duration,
-    ) -> Result<Self, GatewayError> {
+    ) -> Self {
         let mut peers = BTreeMap::new();
         for operator in network.list_public_operators() {
             if operator.public_key == own_key.public_key() {
@@ -50,21 +49,19 @@ impl Peers {
                     key: own_key.clone(),
                     server: ServerId::Gateway(operator.public_key),
                 }),
-                ..ClientOptions::default()
+                ..client_options.clone()
             };
-            let clients = operator
-                .urls
-                .iter()
-                .map(|url| GatewayClient::new(url, network.genesis.id(), &options));
             let peer = Peer {
-                clients: clients
-                    .collect::<Result<_, _>>()
-                    .map_err(GatewayError::OperatorUrl)?,
+                clients: GatewayClient::list_for_urls(
+                    &operator.urls,
+                    network.genesis.id(),
+                    &options,
+                ),
                 preferred_index: AtomicUsize::new(0),
             };
             peers.insert(operator.encryption_key.0, peer);
         }
-        Ok(Self { peers, epoch })
+        Self { peers, epoch }
     }
 
     /// Sends `requests` while `own_part` runs. If that fails, it cancels them.

@@ -4,6 +4,7 @@ use std::num::NonZero;
 use std::sync::Arc;
 
 use shardnote_api::ApiError;
+use shardnote_api::server::ResponseReservation;
 use shardnote_pir::operator::{Job, MAX_BATCH_JOB_COUNT, TableError, Tables};
 use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::task::{JoinSet, spawn_blocking};
@@ -13,7 +14,9 @@ use super::{Task, convert_error};
 /// The jobs that wait for a worker; one more is refused.
 const MAX_QUEUED_JOB_COUNT: usize = 256;
 
-type QueuedJob = (Job, oneshot::Sender<Result<Vec<u8>, TableError>>);
+type ReplySender = oneshot::Sender<Result<Vec<u8>, TableError>>;
+/// The job shares its reservation, because a cancelled request neither dequeues nor stops it.
+type QueuedJob = (Job, (ReplySender, Arc<ResponseReservation>));
 
 pub struct JobQueue(mpsc::Sender<QueuedJob>);
 
@@ -29,10 +32,14 @@ impl JobQueue {
         Self(sender)
     }
 
-    pub async fn answer_job(&self, job: Job) -> Result<Vec<u8>, ApiError> {
+    pub async fn answer_job(
+        &self,
+        job: Job,
+        reservation: &Arc<ResponseReservation>,
+    ) -> Result<Vec<u8>, ApiError> {
         let (reply, answer) = oneshot::channel();
         self.0
-            .try_send((job, reply))
+            .try_send((job, (reply, reservation.clone())))
             .map_err(|_| ApiError::Overloaded {
                 detail: format!("{MAX_QUEUED_JOB_COUNT} queries are already waiting"),
             })?;
@@ -56,11 +63,11 @@ async fn run_worker(tables: Arc<Tables>, queue: Arc<Mutex<mpsc::Receiver<QueuedJ
         {
             return std::future::pending().await;
         }
-        batch.retain(|(_, reply)| !reply.is_closed());
+        batch.retain(|(_, (reply, _))| !reply.is_closed());
         let (jobs, replies): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
         let tables = tables.clone();
         let answers = spawn_blocking(move || tables.answer_jobs(jobs)).await?;
-        for (reply, answer) in replies.into_iter().zip(answers) {
+        for ((reply, _reservation), answer) in replies.into_iter().zip(answers) {
             // The client may have cancelled its request.
             drop(reply.send(answer));
         }

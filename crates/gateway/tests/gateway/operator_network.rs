@@ -38,7 +38,7 @@ pub struct OperatorNetwork {
     _proxies: JoinSet<()>,
 }
 
-fn derive_operator_key(index: usize) -> OperatorKey {
+pub fn derive_operator_key(index: usize) -> OperatorKey {
     OperatorKey::from_seed(&[index as u8; 32])
 }
 

@@ -1,13 +1,21 @@
 //! The table service of several operators, at the standard geometry and under default limits.
 
 use std::fs;
+use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use shardnote_api::{ApiError, ClientOptions, Limits};
-use shardnote_pir::{Capacity, Geometry, QueryError};
+use shardnote_api::{ApiError, ClientOptions, Limits, TlsFiles};
+use shardnote_pir::messages::{
+    BatchSize, ManifestReply, ManifestRequest, ManifestSubject, PeerRequest, PeerTask, Reply,
+    SealedKey, Shape, Span, TableId,
+};
+use shardnote_pir::{Capacity, Cursor, Geometry, Method, QueryError, Scope};
+use shardnote_protocol::network::Network;
 
 use crate::harness::*;
-use crate::operator_network::{DEFAULT_PEERS, OperatorNetwork, ReadError, wait_for_metric};
+use crate::operator_network::{
+    DEFAULT_PEERS, OperatorNetwork, ReadError, derive_operator_key, wait_for_metric,
+};
 
 /// Each epoch has this many batches, so one epoch straddles the end of the first page.
 const EPOCH_BATCH_COUNT: u64 = 250;
@@ -179,4 +187,125 @@ async fn forwarded_calls_are_exempt_from_the_limits_of_a_client() {
         .buffer_unordered(16)
         .filter_map(async |result| result.err());
     assert_eq!(errors.collect::<Vec<_>>().await.first(), None);
+}
+
+fn edit_network_file(operators: &OperatorNetwork, edit: impl FnOnce(&mut Network)) {
+    let path = operators.network.build_config().network_file;
+    let mut network = Network::from_toml(&fs::read_to_string(&path).unwrap()).unwrap();
+    edit(&mut network);
+    fs::write(path, network.to_toml()).unwrap();
+}
+
+#[tokio::test]
+async fn reaches_peers_whose_certificates_come_from_a_private_authority() {
+    let mut operators = OperatorNetwork::start().await;
+    edit_network_file(&operators, |network| {
+        let mut entries = network.operators.clone();
+        for url in entries.iter_mut().flat_map(|operator| &mut operator.urls) {
+            *url = url.replace("http://", "https://");
+        }
+        network.set_operators(entries).unwrap();
+    });
+    let identity = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+    let directory = operators.network.directory.path();
+    let files = TlsFiles {
+        certificate_file: directory.join("certificate.pem"),
+        key_file: directory.join("key.pem"),
+    };
+    fs::write(&files.certificate_file, identity.cert.pem()).unwrap();
+    fs::write(&files.key_file, identity.signing_key.serialize_pem()).unwrap();
+    for index in 0..4 {
+        operators.gateways[index] = None;
+        let data_directory = operators.get_data_directory(index);
+        let gateway = operators.network.start_gateway_with(|config| {
+            config.key_file = Some(data_directory.with_extension("key"));
+            config.data_directory = data_directory;
+            config.tls = Some(files.clone());
+            config.ca_certificate_file = Some(files.certificate_file.clone());
+        });
+        let gateway = operators.gateways[index].insert(gateway.await);
+        operators.proxy_targets[index].send_replace(Some(gateway.address));
+    }
+    let client = operators.network.create_client(
+        &format!("https://{}", operators.entry_gateway().address),
+        &ClientOptions::from_ca_certificate_file(Some(&files.certificate_file)).unwrap(),
+    );
+    let fetch_manifest =
+        || operators.run_exchange(&client, DEFAULT_PEERS, operators.request_manifest());
+    wait_until(async || fetch_manifest().await.ok()).await;
+    operators.assert_finds(&client, DEFAULT_PEERS, &[7]).await;
+}
+
+#[tokio::test]
+async fn serves_with_unusable_urls_in_the_network_file() {
+    let mut network = MockNetwork::start();
+    network.run_epochs(20);
+    let mut operators = OperatorNetwork::create(network).await;
+    edit_network_file(&operators, |network| {
+        let mut entries = network.operators.clone();
+        entries[2].urls.insert(0, "https://127.0.0.1:1/path".into());
+        network.set_operators(entries).unwrap();
+        for node in network.nodes.iter_mut().step_by(10) {
+            node.api_url = node.api_url.replace("http://", "");
+        }
+    });
+    operators.start_gateways(0..4).await;
+    operators
+        .assert_finds(&operators.entry_gateway().client, DEFAULT_PEERS, &[7])
+        .await;
+}
+
+#[tokio::test]
+async fn computes_no_answers_beyond_the_buffer_of_a_client_that_does_not_receive() {
+    const MIB: f64 = 1_048_576.0;
+    const REQUEST_COUNT: usize = 24;
+    let operators = OperatorNetwork::start().await;
+    let gateway = operators.entry_gateway();
+    let create_key = |index| SealedKey {
+        operator_key: derive_operator_key(index).encryption_key().0,
+        encapsulated_key: derive_operator_key(9).encryption_key().0,
+    };
+    let request = ManifestRequest {
+        subject: ManifestSubject::Notes {
+            scope: Scope::Sync(Cursor::from_first_day(0)),
+            minted_leaf_count: operators.frontier().leaf_count(),
+        },
+        home_shard: SHARD,
+        peers: DEFAULT_PEERS.map(create_key),
+    };
+    let manifest: Reply<ManifestReply> = (gateway.client)
+        .call_with_payload(Method::GetManifest.path(), &request, Duration::ZERO)
+        .await
+        .unwrap();
+    let span = Span {
+        manifest: manifest.unwrap().id,
+        table: TableId::Pages,
+        span_index: 0,
+    };
+    // Each answer has 4.26 MB.
+    let request = PeerRequest {
+        key: create_key(0),
+        task: PeerTask::Answer(span, Shape::Batch(BatchSize::Rows512)),
+    };
+    let (sender, mut responses) = tokio::sync::mpsc::unbounded_channel();
+    for _ in 0..REQUEST_COUNT {
+        let (client, sender) = (gateway.client.clone(), sender.clone());
+        tokio::spawn(async move {
+            let method = "/shardnote.v1.Tables/AnswerPeer";
+            drop(
+                sender.send(
+                    client
+                        .stream_with_payload::<Vec<u8>>(method, &request)
+                        .await,
+                ),
+            );
+        });
+    }
+    for _ in 0..REQUEST_COUNT {
+        let mut response = responses.recv().await.unwrap().unwrap();
+        let unsent_bytes = gateway.get_metric("unsent_bytes").await.unwrap();
+        // The limit, one answer beyond it, and one whose reservation is about to end.
+        assert!(unsent_bytes < 20.0 * MIB, "unsent_bytes={unsent_bytes}");
+        assert_eq!(response.next().await.unwrap().unwrap().len(), 520 * 8192);
+    }
 }

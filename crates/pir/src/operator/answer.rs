@@ -78,6 +78,17 @@ impl Job {
     }
 }
 
+fn count_whole_span_rows(rows: &SpanRows) -> Result<usize> {
+    let row_count = rows.rows.clone().count();
+    let max_row_count = Shape::Batch(BatchSize::Rows512).answer_row_count();
+    if row_count > max_row_count {
+        return Err(TableError::InvalidRequest(format!(
+            "row_count={row_count} is more than the {max_row_count} rows that are sent whole"
+        )));
+    }
+    Ok(row_count)
+}
+
 impl Tables {
     /// Returns the answer to each of `jobs`.
     pub fn answer_jobs(&self, jobs: Vec<Job>) -> Vec<Result<Vec<u8>>> {
@@ -125,6 +136,16 @@ impl Tables {
             }
         }
         answers
+    }
+
+    /// Returns the size in bytes of the answer to `job`, without a pass over the rows.
+    pub fn compute_answer_size(&self, job: &Job) -> Result<usize> {
+        let rows = self.resolve_span(job.span)?;
+        let row_count = match &job.share {
+            Some((shape, _)) => shape.answer_row_count(),
+            None => count_whole_span_rows(&rows)?,
+        };
+        Ok(row_count * rows.tables.row_size())
     }
 
     fn resolve_span(&self, span: Span) -> Result<SpanRows> {
@@ -199,13 +220,7 @@ impl Tables {
     }
 
     fn read_whole_span(&self, rows: &SpanRows) -> Result<Vec<u8>> {
-        let row_count = rows.rows.clone().count();
-        let max_row_count = Shape::Batch(BatchSize::Rows512).answer_row_count();
-        if row_count > max_row_count {
-            return Err(TableError::InvalidRequest(format!(
-                "row_count={row_count} is more than the {max_row_count} rows that are sent whole"
-            )));
-        }
+        let row_count = count_whole_span_rows(rows)?;
         let mut answer = Vec::new();
         self.visit_chunks(rows, row_count, |_, chunk| answer = chunk.concat())?;
         Ok(answer)

@@ -6,6 +6,7 @@ use shardnote_proof::KEY_DIRECTORY_NAME;
 use shardnote_protocol::{
     chain::{ChainId, ShardId},
     genesis::Timing,
+    network::Network,
 };
 use shardnote_wallet::{PaymentOptions, Wallet, WalletError, WalletOptions};
 
@@ -306,4 +307,24 @@ async fn url_with_unsupported_part_is_refused_without_printing_it() {
             "{error}"
         );
     }
+}
+
+#[tokio::test]
+async fn unusable_url_in_the_network_file_is_skipped() {
+    let harness = Harness::start().await;
+    drop(harness.create_wallet("member", 0).await);
+    let path = harness.get_path("network.toml");
+    let mut network = Network::from_toml(&fs::read_to_string(&path).unwrap()).unwrap();
+    network
+        .gateways
+        .push(format!("{}/path", harness.gateway.url));
+    fs::write(path, network.to_toml()).unwrap();
+    let wallet = Wallet::open(
+        harness.get_path("member"),
+        PASSPHRASE,
+        WalletOptions::default(),
+    )
+    .await
+    .unwrap();
+    wallet.sync().await.unwrap();
 }
