@@ -134,6 +134,8 @@ def check_invoice(customer, shop):
 def check_payroll_and_sweep(customer, shop, address, cursor):
     body = {"payments": [{"to": address, "amount": f"1.{cents}"} for cents in range(10, 20)]}
     assert customer.pay("/v1/payrolls", "week", {**body, "dry_run": True})["payments"][0]["status"] == "unpaid"
+    repeated = customer.pay("/v1/payrolls", "week", {"payments": body["payments"] * 2}, 400)
+    assert "line 11: the row repeats line 1 " in repeated["error"]
     for expected_due_count in [10, 0]:
         payroll = customer.pay("/v1/payrolls", "week", body)
         assert (payroll["due_count"], payroll["total"]) == (expected_due_count, "11.45") and "error" not in payroll

@@ -223,6 +223,10 @@ fn reserve_transaction(
     let change_total = plan.compute_change(&account.genesis)?;
     plan.outputs.push(PlannedOutput {
         tag: Some(head_tag.derive_signing_key(account)),
+        // Rule LOCK-6.
+        part_index: store
+            .read_payout_wage_count(&id, &plan.outputs)?
+            .unwrap_or(0),
         ..PlannedOutput::new(
             plan.change_address.clone(),
             change_total,

@@ -312,18 +312,34 @@ pub enum WalletError {
     InvalidWages { errors: Vec<RowError> },
     #[error("the one-time invoice is also on line {other_line_number}")]
     RepeatedInvoice { other_line_number: u64 },
+    #[error(
+        "the row repeats line {other_line_number} in address, amount and memo; give each of two equal wages its own memo"
+    )]
+    RepeatedWage { other_line_number: u64 },
     #[error("line {line_number}: payroll \"{id}\" has already paid this wage with another memo")]
     PaidMemoChanged { line_number: u64, id: PaymentId },
     #[error(
-        "line {line_number}: this wage was refunded, and payment \"{payment_id}\" has since paid its amount to its address"
+        "line {line_number}: this wage was refunded, and payment \"{payment_id}\" has since paid its address or its amount"
     )]
     WagePaidSeparately {
         line_number: u64,
+        part_index: u32,
         payment_id: PaymentId,
+    },
+    #[error(
+        "payroll \"{id}\" has a refunded wage (part_index={part_index}) whose address this file lacks, and it is ambiguous which row replaces it; its amount is on line {}",
+        join_messages(line_numbers)
+    )]
+    AmbiguousRefundedWage {
+        id: PaymentId,
+        part_index: u32,
+        line_numbers: Vec<u64>,
     },
     #[error("the payroll has no such wage that is refunded and unpaid")]
     NoUnpaidWage,
-    #[error("the last run of the payroll in this directory had no wage on line {line_number}")]
+    #[error(
+        "the last run of the payroll in this directory had no wage on line {line_number}, or a later file has another wage there"
+    )]
     UnknownLine { line_number: u64 },
     #[error("the address belongs to a light wallet, which finds only payments to its requests")]
     MissingTagKey,
@@ -460,6 +476,8 @@ impl WalletError {
             Self::InvalidWages { .. } => (InvalidInput, "invalid_wages"),
             Self::PaidMemoChanged { .. } => (Conflict, "paid_memo_changed"),
             Self::WagePaidSeparately { .. } => (Conflict, "wage_paid_separately"),
+            Self::AmbiguousRefundedWage { .. } => (Conflict, "ambiguous_refunded_wage"),
+            Self::RepeatedWage { .. } => (InvalidInput, "repeated_wage"),
             Self::NoUnpaidWage => (NotFound, "no_unpaid_wage"),
             Self::UnknownLine { .. } => (NotFound, "unknown_line"),
             Self::MissingTagKey => (InvalidInput, "missing_tag_key"),

@@ -181,9 +181,14 @@ impl Payment {
         };
     }
 
+    /// Tells whether this is a part of a payroll.
+    pub fn is_wage(&self) -> bool {
+        self.part_index >= FIRST_WAGE_PART_INDEX
+    }
+
     /// Tells whether this attempt has no value, and records that its refunded wage was paid otherwise.
     pub fn is_paid_otherwise(&self) -> bool {
-        self.amount == 0 && self.part_index >= FIRST_WAGE_PART_INDEX
+        self.amount == 0 && self.is_wage()
     }
 
     /// Returns the address that a private payment pays.

@@ -95,8 +95,11 @@ define_named_enum! {
 pub enum PaymentState {
     /// A call is selecting funds or proving. Nothing is stored yet.
     Preparing,
-    /// The wallet cannot tell whether the payment is stored. Repeating its id is safe.
+    /// The wallet cannot tell whether the payment is stored, or whether a payroll has more wages.
+    /// Repeating its id is safe.
     Unknown,
+    /// Every stored wage of a payroll is paid, and only a repeated run pays the others.
+    Incomplete,
     Stored(PaymentStatus),
 }
 
@@ -105,6 +108,7 @@ impl PaymentState {
         match self {
             Self::Stored(PaymentStatus::Settled) => Outcome::Paid,
             Self::Stored(status) if !status.is_live() => Outcome::Unpaid,
+            Self::Incomplete => Outcome::Unpaid,
             _ => Outcome::Wait,
         }
     }
@@ -115,6 +119,7 @@ impl fmt::Display for PaymentState {
         match self {
             Self::Preparing => formatter.pad("preparing"),
             Self::Unknown => formatter.pad("unknown"),
+            Self::Incomplete => formatter.pad("incomplete"),
             Self::Stored(status) => status.fmt(formatter),
         }
     }

@@ -33,13 +33,16 @@ pub(super) fn get_advice(error: &WalletError) -> Option<String> {
         AmbiguousPayroll { id, .. } => format!(
             "pass --id \"{id}\" if this file corrects that payroll, or a new --id if it is for another period"
         ),
-        UnknownLine { .. } => "select the wage with --to".into(),
+        UnknownLine { .. } => "select the wage with --to or --part".into(),
         PaidMemoChanged { .. } => {
             "pass a new --id for another period, or the memos of the first run to continue it"
                 .into()
         }
-        WagePaidSeparately { .. } => {
-            "record that with `mark-paid`; if the wage is still owed, `send` it first".into()
+        WagePaidSeparately { part_index, .. } => format!(
+            "if that payment replaced the wage, run `mark-paid` with --part {part_index}; if every refunded wage is still owed, pass --repay-refunded"
+        ),
+        AmbiguousRefundedWage { .. } => {
+            "keep one row for each refunded wage of that amount, and add its other unpaid rows in a later run".into()
         }
         AlreadyExists { .. } => "`sync` continues an interrupted restore".into(),
         _ => return None,

@@ -212,6 +212,7 @@ impl WaitArguments {
             allow_delay: self.allow_delay,
             timeout: self.timeout_seconds.map(Duration::from_secs),
             on_event: Some(on_event),
+            ..PaymentOptions::default()
         }
     }
 
@@ -265,6 +266,12 @@ impl LookupArguments {
         (json["id"], json["status"], json["parts"]) = (json!(id), json!(status), json!(parts));
         json["outcome"] = json!(outcome);
         print_progress(match outcome {
+            _ if status == PaymentState::Incomplete => {
+                "Incomplete: some wages are paid. Repeat the payroll with this id to pay the rest."
+            }
+            _ if status == PaymentState::Unknown => {
+                "Unknown: this copy cannot tell whether all is paid. Repeating this id pays nothing twice."
+            }
             Outcome::Paid => "Paid: the payee has the money.",
             Outcome::Wait => "Wait: the payment can still arrive, so do not pay in another way.",
             Outcome::Unpaid => {

@@ -41,6 +41,9 @@ pub(super) struct PayrollArguments {
     /// Do not ask for confirmation
     #[arg(long = "yes", short = 'y')]
     is_confirmed: bool,
+    /// Pay refunded wages again, although later payments went to their addresses or had their amounts
+    #[arg(long)]
+    repay_refunded: bool,
     /// Where to write the status of each row [default: FILE.result.csv]
     #[arg(long = "result", value_name = "FILE")]
     result_file: Option<PathBuf>,
@@ -53,7 +56,10 @@ pub(super) struct PayrollArguments {
 impl PayrollArguments {
     pub async fn pay_file(self, wallet: &Wallet) -> Result<Report> {
         let printer = ProgressPrinter::default();
-        let options = self.common.build_options(printer.to_callback());
+        let options = PaymentOptions {
+            repay_refunded: self.repay_refunded,
+            ..self.common.build_options(printer.to_callback())
+        };
         let planning = plan_file(wallet, self.format, &self.file, self.id, &options);
         if self.is_dry_run {
             let (_, result, reading) = planning.await?;

@@ -1,5 +1,7 @@
 //! The results that the commands and the HTTP API share. The fields are the keys of their JSON.
 
+use std::collections::HashSet;
+
 use serde::Serialize;
 use serde_json::json;
 use shardnote_command::output::{Report, describe_error, print_progress};
@@ -76,7 +78,7 @@ pub(super) struct PayrollResult {
     pub due_count: usize,
     pub due_total: Amount,
     pub recurring_count: usize,
-    /// The refunded wages of other payrolls.
+    /// The refunded wages that are not among `payments`.
     pub unpaid_wages: Vec<UnpaidWage>,
     #[serde(flatten)]
     pub quote: Quote,
@@ -239,10 +241,12 @@ impl LookupResult {
 impl PayrollResult {
     pub async fn read(wallet: &Wallet, plan: &PayrollPlan) -> Result<Self, WalletError> {
         let (id, mut unpaid_wages) = (plan.id.to_string(), wallet.list_unpaid_wages().await?);
-        unpaid_wages.retain(|wage| wage.id != id);
+        let payments = wallet.list_wage_results(plan).await?;
+        let part_indexes: HashSet<_> = payments.iter().filter_map(|wage| wage.part_index).collect();
+        unpaid_wages.retain(|wage| wage.id != id || !part_indexes.contains(&wage.part_index));
         Ok(Self {
             id,
-            payments: wallet.list_wage_results(plan).await?,
+            payments,
             total: plan.total,
             due_count: plan.due_count,
             due_total: plan.due_total,

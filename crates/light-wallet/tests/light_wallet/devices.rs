@@ -1,6 +1,6 @@
 //! Payments from several devices and processes of one wallet.
 
-use std::num::NonZeroUsize;
+use std::{num::NonZeroUsize, sync::Arc};
 
 use shardnote_light_wallet::ReadMethod;
 use shardnote_protocol::{
@@ -9,10 +9,11 @@ use shardnote_protocol::{
     text::Memo,
 };
 use shardnote_wallet_core::{
-    PaymentOptions,
+    PaymentEvent, PaymentOptions,
     PaymentStatus::{Failed, Refunded, Settled},
     Wage, WaitTarget,
 };
+use tokio::sync::Notify;
 
 use crate::{
     gateway::Fault,
@@ -205,6 +206,58 @@ async fn payroll_from_two_devices_sweeps_and_pays_each_wage_once() {
     tokio::join!(run_payroll(&phone), run_payroll(&tablet));
     assert_eq!(worker.sync_and_verify().await, 820);
     phone.verify_restore(phone.sync_and_verify().await).await;
+}
+
+/// Rule LOCK-6.
+#[tokio::test(start_paused = true)]
+async fn interrupted_payroll_is_not_paid_on_any_device() {
+    let world = World::start().await;
+    let (phone, worker) = (
+        world.create_funded_wallet(1000).await,
+        world.create_wallet().await,
+    );
+    let payee = worker.issue_request(Standing).await;
+    let wages = (1..=20).map(|line_number| Wage {
+        line_number,
+        payee: payee.clone(),
+        amount: line_number,
+        memo: Memo::default(),
+    });
+    let (id, options) = (
+        "January".parse().unwrap(),
+        build_options(WaitTarget::Settled),
+    );
+    let plan = phone.plan_payroll("January".parse().ok(), wages.collect(), &options);
+    let plan = plan.await.unwrap();
+    let submitted = Arc::new(Notify::new());
+    let notifier = Arc::clone(&submitted);
+    let interrupted_options = PaymentOptions {
+        on_event: Some(Arc::new(move |event| {
+            if matches!(event, PaymentEvent::Submitted(_)) {
+                notifier.notify_one();
+            }
+        })),
+        ..options.clone()
+    };
+    tokio::select! {
+        biased;
+        () = submitted.notified() => {}
+        _ = phone.run_payroll(&plan, &interrupted_options) => panic!("the run was not interrupted"),
+    }
+    phone.sync().await.unwrap();
+    world.wait_for_epochs(4).await;
+    let tablet = phone.restore_mnemonic(ReadMethod::Query).await;
+    let fetch_state = async |device: &Device| {
+        device.sync().await.unwrap();
+        let (state, parts) = device.read_payment(&id).await.unwrap();
+        format!("{state} {}", parts.len())
+    };
+    assert_eq!(fetch_state(&phone).await, "incomplete 15");
+    assert_eq!(fetch_state(&tablet).await, "preparing 15");
+    phone.run_payroll(&plan, &options).await.unwrap();
+    for device in [&phone, &tablet] {
+        assert_eq!(fetch_state(device).await, "settled 20");
+    }
 }
 
 #[tokio::test(start_paused = true)]

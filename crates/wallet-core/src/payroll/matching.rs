@@ -1,126 +1,119 @@
 //! Decides which wages are due. A wage is identified by its address and amount, never by its line.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap};
 
-use shardnote_protocol::{builder::PlannedOutput, digest::Digest, text::PaymentId};
+use shardnote_protocol::{
+    address::Address,
+    builder::PlannedOutput,
+    digest::Digest,
+    text::{Memo, PaymentId},
+};
 
 use crate::{
     error::{Result, WalletError},
     payment::{Payment, find_next_part_index},
-    status::PaymentStatus,
-    store::Store,
+    store::{Attempt, Store, compute_wage_digest},
 };
 
 /// The line number and the output of one wage.
 pub(super) type Row = (u64, PlannedOutput);
 
-/// An entry of the history that a row can match.
-pub(super) struct Attempt {
-    pub payment: Payment,
-    /// That of `payment`, or of the refunded wage that it marks as paid otherwise.
-    amount: u64,
-}
+/// The fields that one pass compares.
+type Key<'a> = (Option<&'a Address>, Option<u64>, Option<&'a Memo>);
+type GetKey = for<'a> fn(&'a Address, u64, &'a Memo) -> Key<'a>;
+type IsSelected = fn(&Attempt) -> bool;
+
+/// Each pass pairs the remaining rows with the remaining attempts that it selects, by equal keys.
+const PASSES: [(IsSelected, GetKey); 5] = [
+    (
+        |attempt| !attempt.is_failed(),
+        |address, amount, memo| (Some(address), Some(amount), Some(memo)),
+    ),
+    (
+        |attempt| !attempt.is_failed(),
+        |address, amount, _| (Some(address), Some(amount), None),
+    ),
+    (Attempt::is_refunded, |address, _, _| {
+        (Some(address), None, None)
+    }),
+    (Attempt::is_failed, |address, amount, _| {
+        (Some(address), Some(amount), None)
+    }),
+    (Attempt::is_refunded, |_, amount, _| {
+        (None, Some(amount), None)
+    }),
+];
 
 /// The rows of a file compared with the history of its id.
 pub(super) struct Matching {
     /// The attempt of each row.
     pub attempts: Vec<Option<Attempt>>,
-    /// The wages that are paid or in progress, and that no row matches.
-    unmatched: Vec<Payment>,
+    /// The wages that have not failed, and that no row matches.
+    unmatched: Vec<Attempt>,
     next_part_index: u32,
 }
 
-impl Attempt {
-    /// Rule LOCK-3: tells whether the wage must not be paid again.
-    pub fn is_paid(&self) -> bool {
-        let status = self.payment.status;
-        status.is_live() || (status == PaymentStatus::Refunded && self.payment.is_paid_otherwise())
-    }
-}
-
-/// Reduces the `history` of an id, which is oldest first, to what each of its wages has come to.
-fn list_latest_attempts(history: Vec<Payment>) -> Vec<Option<Attempt>> {
-    let mut attempts_by_part = BTreeMap::<u32, Vec<Attempt>>::new();
-    for payment in history {
-        let attempts = attempts_by_part.entry(payment.part_index).or_default();
-        if payment.status == PaymentStatus::Failed && !attempts.is_empty() {
-            continue;
-        }
-        let amount = match attempts.pop_if(|attempt| !attempt.is_paid()) {
-            Some(refunded) if payment.is_paid_otherwise() => refunded.amount,
-            _ => payment.amount,
-        };
-        // Before rule LOCK-1, two copies could pay one part index, to the same payee or to two.
-        if attempts
-            .iter()
-            .all(|other| (&other.payment.payee, other.amount) != (&payment.payee, amount))
-        {
-            attempts.push(Attempt { payment, amount });
-        }
-    }
-    attempts_by_part.into_values().flatten().map(Some).collect()
+/// Returns the line number and the digest of each of `rows`.
+pub(super) fn list_wage_lines(rows: &[Row]) -> impl Iterator<Item = (u64, Digest)> {
+    rows.iter().map(|(line_number, output)| {
+        let digest = compute_wage_digest(&output.address, output.value, &output.memo);
+        (*line_number, digest)
+    })
 }
 
 impl Matching {
     pub fn new(store: &Store, id: &PaymentId, rows: &[Row]) -> Result<Self> {
-        let history = store.list_attempts(id)?;
-        let next_part_index = find_next_part_index(&history);
-        let mut candidates = list_latest_attempts(history);
-        let mut attempts: Vec<Option<Attempt>> = rows.iter().map(|_| None).collect();
-        let is_refunded = |attempt: &Attempt| {
-            !attempt.is_paid() && attempt.payment.status == PaymentStatus::Refunded
-        };
-        // Each pass selects candidates, and says whether the amount and the memo must be equal.
-        // Paid attempts match first, so a wage is due only if fewer are paid than the file lists.
-        let passes = [
-            (Attempt::is_paid as fn(&Attempt) -> bool, true, true),
-            (Attempt::is_paid, true, false),
-            (|attempt| attempt.payment.is_paid_otherwise(), false, false),
-            (is_refunded, true, false),
-            (is_refunded, false, false),
-            (|_| true, true, false),
-        ];
-        for (is_selected, compares_amount, compares_memo) in passes {
-            let mut indexes_by_key = HashMap::<_, Vec<_>>::new();
-            for (index, candidate) in candidates.iter().enumerate().rev() {
-                if let Some(Attempt { payment, amount }) =
-                    candidate.as_ref().filter(|attempt| is_selected(attempt))
+        let next_part_index = find_next_part_index(&store.list_attempts(id)?);
+        let wages = store.list_wages(id)?;
+        let mut wage_indexes = vec![None; rows.len()];
+        let mut is_matched = vec![false; wages.len()];
+        for (is_selected, get_key) in PASSES {
+            let mut groups = HashMap::<Key, (Vec<usize>, Vec<usize>)>::new();
+            for (index, wage) in wages.iter().enumerate() {
+                if let Some(address) = wage.payment.address()
+                    && !is_matched[index]
+                    && is_selected(wage)
                 {
-                    let key = (
-                        payment.address().cloned(),
-                        compares_amount.then_some(*amount),
-                        compares_memo.then(|| payment.memo.clone()),
-                    );
-                    indexes_by_key.entry(key).or_default().push(index);
+                    let key = get_key(address, wage.amount, &wage.memo);
+                    groups.entry(key).or_default().0.push(index);
                 }
             }
-            for ((_, output), attempt) in rows
-                .iter()
-                .zip(&mut attempts)
-                .filter(|(_, attempt)| attempt.is_none())
-            {
-                let key = (
-                    Some(output.address.clone()),
-                    compares_amount.then_some(output.value),
-                    compares_memo.then(|| output.memo.clone()),
-                );
-                *attempt = indexes_by_key
-                    .get_mut(&key)
-                    .and_then(|indexes| candidates[indexes.pop()?].take());
+            for (index, (_, output)) in rows.iter().enumerate() {
+                let key = get_key(&output.address, output.value, &output.memo);
+                if let Some((_, row_indexes)) = groups.get_mut(&key)
+                    && wage_indexes[index].is_none()
+                {
+                    row_indexes.push(index);
+                }
+            }
+            for ((address, ..), (mut candidate_indexes, row_indexes)) in groups {
+                // Unless the counts are equal, it is ambiguous which address corrects which.
+                if address.is_none() && row_indexes.len() != candidate_indexes.len() {
+                    continue;
+                }
+                // Paid attempts match first, so a wage is due only if fewer are paid than the file lists.
+                if row_indexes.len() < candidate_indexes.len() {
+                    candidate_indexes.sort_by_key(|&index| !wages[index].is_paid());
+                }
+                for (wage_index, row_index) in candidate_indexes.into_iter().zip(row_indexes) {
+                    (wage_indexes[row_index], is_matched[wage_index]) = (Some(wage_index), true);
+                }
             }
         }
-        let payments = candidates
-            .into_iter()
-            .flatten()
-            .map(|attempt| attempt.payment);
-        let unmatched = payments
-            .filter(|payment| payment.status.is_live() && !payment.is_paid_otherwise())
-            .collect();
+        let mut wages: Vec<_> = wages.into_iter().map(Some).collect();
+        let attempts = wage_indexes.into_iter().map(|index| wages[index?].take());
+        let attempts = attempts.collect();
+        let unmatched = wages.into_iter().flatten().filter(|wage| !wage.is_failed());
         Ok(Self {
             attempts,
-            unmatched,
+            unmatched: unmatched.collect(),
             next_part_index,
         })
+    }
+
+    /// Returns the number of the payroll's wages: the rows, and the marked or refunded wages without a row.
+    pub fn count_wages(&self) -> usize {
+        self.attempts.len() + self.unmatched.len()
     }
 
     /// Returns the due rows in the order of the file, each with its refunded attempt if it has one.
@@ -132,9 +125,7 @@ impl Matching {
             .zip(&self.attempts)
             .filter_map(|(row, attempt)| match attempt {
                 Some(attempt) if attempt.is_paid() => None,
-                Some(Attempt { payment, .. }) if payment.status == PaymentStatus::Refunded => {
-                    Some((row, Some(payment)))
-                }
+                Some(attempt) if attempt.is_refunded() => Some((row, Some(&attempt.payment))),
                 _ => Some((row, None)),
             })
     }
@@ -171,36 +162,62 @@ impl Matching {
         outputs.collect()
     }
 
-    /// Refuses a file that contradicts what `id` has paid.
+    /// Refuses a file that contradicts what `id` has paid, or that matches a refunded wage in two ways.
     pub fn check_paid_wages(&self, id: &PaymentId, rows: &[Row]) -> Result<()> {
         let id = id.clone();
+        let stored_wages = self.attempts.iter().flatten().chain(&self.unmatched);
+        let last_index = stored_wages
+            .filter(|wage| !wage.is_failed())
+            .map(|wage| wage.payment.part_index)
+            .max();
+        // The id belongs to a single payment.
+        if last_index == Some(0) {
+            return Err(WalletError::PaymentIdReused { part_index: 0 });
+        }
         let find_due_lines = |is_selected: &dyn Fn(&PlannedOutput) -> bool| -> Vec<u64> {
             let due_rows = self
                 .list_due_rows(rows)
                 .filter(|((_, output), _)| is_selected(output));
             due_rows.map(|((line_number, _), _)| *line_number).collect()
         };
-        if let Some(part) = self.unmatched.first() {
+        // Any due row could be a marked wage that was edited. Without one, nothing is paid twice.
+        let has_due_row = self.list_due_rows(rows).next().is_some();
+        let missing_wages: Vec<_> = (self.unmatched.iter())
+            .filter(|wage| wage.is_paid() && (has_due_row || !wage.payment.is_paid_otherwise()))
+            .collect();
+        if let Some(Attempt { payment: part, .. }) = missing_wages.first() {
             if let [line_number, ..] =
                 find_due_lines(&|output| part.address() == Some(&output.address))[..]
             {
                 return Err(WalletError::PaidWageChanged { line_number, id });
             }
-            let amounts: BTreeSet<_> = self.unmatched.iter().map(|part| part.amount).collect();
+            let amounts: BTreeSet<_> = missing_wages.iter().map(|wage| wage.amount).collect();
             return Err(WalletError::PaidWageMissing {
                 id,
-                missing_row_count: self.unmatched.len(),
+                missing_row_count: missing_wages.len(),
                 part_index: part.part_index,
                 similar_line_number: find_due_lines(&|output| amounts.contains(&output.value))
                     .first()
                     .copied(),
             });
         }
+        for wage in self.unmatched.iter().filter(|wage| wage.is_refunded()) {
+            let new_rows = self.list_due_rows(rows).filter(|((_, output), refunded)| {
+                refunded.is_none() && output.value == wage.amount
+            });
+            let line_numbers: Vec<_> = new_rows.map(|(row, _)| row.0).collect();
+            if !line_numbers.is_empty() {
+                return Err(WalletError::AmbiguousRefundedWage {
+                    id,
+                    part_index: wage.payment.part_index,
+                    line_numbers,
+                });
+            }
+        }
         for (&(line_number, ref output), attempt) in rows.iter().zip(&self.attempts) {
-            if let Some(Attempt { payment, .. }) = attempt
-                && payment.status.is_live()
-                && !payment.is_paid_otherwise()
-                && payment.memo != output.memo
+            if let Some(attempt) = attempt
+                && attempt.is_paid()
+                && attempt.memo != output.memo
             {
                 return Err(WalletError::PaidMemoChanged { line_number, id });
             }

@@ -10,15 +10,16 @@ use shardnote_protocol::{
     text::{Memo, PaymentId},
 };
 
-use super::matching::{Matching, Row};
+use super::{
+    matching::{Matching, Row, list_wage_lines},
+    replacements::check_replacements,
+};
 use crate::{
     error::{Result, RowError, WalletError},
-    payment::{FIRST_WAGE_PART_INDEX, Payment},
     plan::{Operation, PaymentRequest, check_invoice, check_lag, plan_payment_output},
     spend::{Payer, PaymentOptions, Quote, finish_pending_transactions},
-    status::Direction,
     storage::Lease,
-    store::{Store, compute_wage_digest},
+    store::Store,
 };
 
 /// One row of a payroll. An empty memo leaves that of the payee's request.
@@ -49,6 +50,27 @@ pub struct PayrollPlan {
 
 shardnote_protocol::impl_redacted_debug!(Wage, PayrollPlan);
 
+impl Wage {
+    /// Refuses each of `wages` that repeats an earlier one. It is for callers whose rows have no
+    /// other fields, such as a name, that could tell two equal wages from one repeated row.
+    pub fn check_distinct(wages: &[Self]) -> Result<()> {
+        let mut line_numbers = HashMap::new();
+        let repeated_rows = wages.iter().filter_map(|wage| {
+            let key = (&wage.payee.address, wage.amount, &wage.memo);
+            let other_line_number = line_numbers.insert(key, wage.line_number)?;
+            Some(RowError {
+                line_number: wage.line_number,
+                cause: WalletError::RepeatedWage { other_line_number },
+            })
+        });
+        let errors: Vec<_> = repeated_rows.collect();
+        if errors.is_empty() {
+            return Ok(());
+        }
+        Err(WalletError::InvalidWages { errors })
+    }
+}
+
 pub(crate) async fn plan_payroll(
     payer: &Payer,
     id: Option<PaymentId>,
@@ -69,10 +91,13 @@ pub(crate) async fn plan_payroll(
         .iter()
         .try_fold(0u64, |total, wage| total.checked_add(wage.amount));
     let total = Amount(total.ok_or_else(insufficient_funds)?);
+    let (rows, errors) = plan_rows(&wages);
+    let (rows, is_id_derived) = (Arc::<[Row]>::from(rows), id.is_none());
+    let id = id.unwrap_or_else(|| derive_payroll_id(&rows));
+    let (repay_refunded, planned_id, planned_rows) =
+        (options.repay_refunded, id.clone(), Arc::clone(&rows));
     let plan = payer.context.write_store(move |store| {
-        let (rows, errors) = plan_rows(&wages);
-        let is_id_derived = id.is_none();
-        let id = id.unwrap_or_else(|| derive_payroll_id(&rows));
+        let (id, rows) = (planned_id, planned_rows);
         let matching = Matching::new(store, &id, &rows)?;
         check_due_rows(
             store,
@@ -81,11 +106,17 @@ pub(crate) async fn plan_payroll(
             errors,
         )?;
         matching.check_paid_wages(&id, &rows)?;
+        if !repay_refunded {
+            check_replacements(store, &id, &rows, &matching)?;
+        }
         let mut recurring_count = 0;
-        for (row, refunded) in matching.list_due_rows(&rows) {
-            let other_wages = list_other_wages(store, &id, row, refunded)?;
-            recurring_count +=
-                usize::from(other_wages.iter().any(|wage| wage.amount == row.1.value));
+        for (row, _) in matching.list_due_rows(&rows) {
+            let mut other_wages = store.list_wages_to_address(&row.1.address)?;
+            other_wages.retain(|wage| wage.id != id);
+            recurring_count += usize::from(
+                (other_wages.iter())
+                    .any(|wage| wage.status.is_live() && wage.amount == row.1.value),
+            );
             // Nothing in a file tells a correction from the next pay period.
             if let Some(wage) = other_wages.last().filter(|_| is_id_derived) {
                 return Err(WalletError::AmbiguousPayroll {
@@ -107,11 +138,20 @@ pub(crate) async fn plan_payroll(
             due_total: Amount(due_outputs.iter().map(|output| output.value).sum()),
             quote,
             recurring_count,
-            rows: rows.into(),
+            rows,
             _lease: lease,
         })
     });
-    plan.await
+    let plan = plan.await;
+    // A refusal and a dry run name lines of this file too.
+    let id = match &plan {
+        Err(WalletError::AmbiguousPayroll { id, .. }) => id.clone(),
+        _ => id,
+    };
+    let delete_lines =
+        move |store: &Store| store.delete_conflicting_wage_lines(&id, list_wage_lines(&rows));
+    payer.context.write_store(delete_lines).await?;
+    plan
 }
 
 /// Returns the rows that are valid by themselves, and the errors of the others.
@@ -173,40 +213,8 @@ fn check_due_rows<'a>(
     Err(WalletError::InvalidWages { errors })
 }
 
-/// Returns the wages that other payrolls have paid to the address of `row`. Refuses the row if it
-/// was `refunded`, and a single payment of the same amount has reached its payee since.
-fn list_other_wages(
-    store: &Store,
-    id: &PaymentId,
-    row: &Row,
-    refunded: Option<&Payment>,
-) -> Result<Vec<Payment>> {
-    let payments = store
-        .list_live_payments(&row.1.address, Direction::Outgoing)?
-        .into_iter();
-    let (wages, single_payments): (Vec<_>, _) = payments
-        .filter(|payment| payment.id != *id)
-        .partition(|payment| payment.part_index >= FIRST_WAGE_PART_INDEX);
-    let is_replacement = |payment: &Payment| {
-        refunded.is_some_and(|wage| {
-            payment.amount == wage.amount
-                && (payment.height.is_none() || payment.height > wage.height)
-        })
-    };
-    match single_payments.into_iter().find(is_replacement) {
-        Some(payment) => Err(WalletError::WagePaidSeparately {
-            line_number: row.0,
-            payment_id: payment.id,
-        }),
-        None => Ok(wages),
-    }
-}
-
 fn derive_payroll_id(rows: &[Row]) -> PaymentId {
-    let mut digests: Vec<_> = rows
-        .iter()
-        .map(|(_, output)| compute_wage_digest(&output.address, output.value, &output.memo))
-        .collect();
+    let mut digests: Vec<_> = list_wage_lines(rows).map(|(_, digest)| digest).collect();
     digests.sort_unstable();
     let digest = Digest::from_value("shardnote 1 payroll id", &digests);
     let id = format!("payroll-{}", hex::encode(&digest.0[..12]));

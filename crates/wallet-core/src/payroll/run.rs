@@ -4,7 +4,11 @@ use std::{collections::HashSet, sync::Arc};
 
 use shardnote_protocol::{builder::PlannedOutput, encryption::OutputRole, text::PaymentId};
 
-use super::{PayrollPlan, matching::Matching};
+use super::{
+    PayrollPlan,
+    matching::{Matching, list_wage_lines},
+    replacements::check_replacements,
+};
 use crate::{
     error::{ErrorKind, Result, WalletError},
     payment::Payment,
@@ -14,7 +18,7 @@ use crate::{
         ConflictCounter, Payer, PaymentOptions, add_payment_state, finish_pending_transactions,
         run_batch, wait_for_payment, wait_for_sweeps, wait_until_saved,
     },
-    store::{PartSelector, Store, compute_wage_digest},
+    store::{PartSelector, Store},
 };
 
 pub(crate) async fn run_payroll(
@@ -37,14 +41,15 @@ async fn pay_due_wages(payer: &Payer, plan: &PayrollPlan, options: &PaymentOptio
     // The confirmation may have taken longer than the anchor window.
     payer.backend.prepare_spend().await?;
     let (id, rows) = (plan.id.clone(), Arc::clone(&plan.rows));
+    let repay_refunded = options.repay_refunded;
     let earlier_refunds = payer.context.write_store(move |store| {
-        let lines = rows.iter().map(|(line_number, output)| {
-            (
-                *line_number,
-                compute_wage_digest(&output.address, output.value, &output.memo),
-            )
-        });
-        store.write_wage_lines(&id, lines)?;
+        let matching = Matching::new(store, &id, &rows)?;
+        matching.check_paid_wages(&id, &rows)?;
+        if !repay_refunded {
+            check_replacements(store, &id, &rows, &matching)?;
+        }
+        store.write_wage_lines(&id, list_wage_lines(&rows))?;
+        store.write_accepted_wage_count(&id, matching.count_wages())?;
         store.list_unpaid_wages()
     });
     // A wage that is refunded during the run would be refunded again, at one more fee.
@@ -67,6 +72,29 @@ async fn pay_due_wages(payer: &Payer, plan: &PayrollPlan, options: &PaymentOptio
     wait_for_payment(payer, &plan.id, options).await.map(drop)
 }
 
+/// Returns the wage that `selector` names, if it is refunded and unpaid.
+fn select_unpaid_wage(
+    store: &Store,
+    id: &PaymentId,
+    selector: &PartSelector,
+) -> Result<Option<Payment>> {
+    let mut wages = store.list_wages(id)?;
+    // Paid wages keep their lines, so that a repeated line never selects an equal wage instead.
+    let is_by_line = matches!(selector, PartSelector::Line(_));
+    wages.retain(|wage| {
+        wage.payment.is_wage() && (wage.is_refunded() || (is_by_line && wage.is_paid()))
+    });
+    let rows = wages.iter().map(|wage| Payment {
+        amount: wage.amount,
+        memo: wage.memo.clone(),
+        ..wage.payment.clone()
+    });
+    let row = store.select_part(id, rows.collect(), selector)?;
+    let is_unpaid =
+        |row: &Payment| (wages.iter()).any(|wage| wage.is_refunded() && wage.payment == *row);
+    Ok(row.filter(is_unpaid))
+}
+
 /// Pays the refunded wage's part again with the amount 0, so that every copy of the wallet, and a
 /// restored one, knows that it is no longer due.
 pub(crate) async fn mark_wage_paid(
@@ -80,11 +108,7 @@ pub(crate) async fn mark_wage_paid(
     finish_pending_transactions(payer, options).await?;
     let owned_id = id.clone();
     let wage = payer.context.read_store(move |store| {
-        let mut wages = store.list_unpaid_wages()?;
-        wages.retain(|wage| wage.id == owned_id);
-        store
-            .select_part(&owned_id, wages, &selector)?
-            .ok_or(WalletError::NoUnpaidWage)
+        select_unpaid_wage(store, &owned_id, &selector)?.ok_or(WalletError::NoUnpaidWage)
     });
     let wage = wage.await?;
     let address = wage.address().ok_or(WalletError::NoUnpaidWage)?;

@@ -13,7 +13,7 @@ use shardnote_protocol::{
 use super::{Operation, PaymentRequest, Step};
 use crate::{
     error::{Result, WalletError},
-    payment::{FIRST_WAGE_PART_INDEX, Payment},
+    payment::Payment,
     status::{Direction, PaymentKind, PaymentStatus},
     store::{ChainLag, Resource, Store, SyncState},
 };
@@ -83,13 +83,14 @@ pub fn check_parts(store: &Store, mut request: PaymentRequest) -> Result<()> {
     remove_paid_parts(store, &request.id, &mut request.operation).map(drop)
 }
 
-/// An attempt that paid nothing may have had another amount. A failed wage, which other copies of
-/// the wallet never see, does not even keep its part index (rule LOCK-4).
+/// An attempt that paid nothing may have had another amount, and that of a wage another address
+/// (rule LOCK-4). A mark counts even if it is refunded.
 fn is_attempt_of(attempt: &Payment, output: &PlannedOutput) -> bool {
-    let is_failed_wage =
-        attempt.status == PaymentStatus::Failed && attempt.part_index >= FIRST_WAGE_PART_INDEX;
+    if attempt.is_wage() && !attempt.status.is_live() {
+        return attempt.status == PaymentStatus::Failed || !attempt.is_paid_otherwise();
+    }
     let is_amount_allowed = attempt.amount == output.value || !attempt.status.is_live();
-    is_failed_wage || (attempt.address() == Some(&output.address) && is_amount_allowed)
+    attempt.address() == Some(&output.address) && is_amount_allowed
 }
 
 /// Removes the parts that are paid or in progress from `operation`. Returns what the rest must

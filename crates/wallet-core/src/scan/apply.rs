@@ -132,6 +132,7 @@ impl BlockApplier<'_> {
                         .map(|output| output.compact.commitment),
                 );
                 let payments = derive_own_payments(account, effects);
+                (self.store).record_saved_wage_count(effects, &payments, self.header.height)?;
                 if let Some(lock) = record_spent_lock(self.store, effects, &payments[0].0)? {
                     self.store.fail_lock_holder(&Resource::Note(lock))?;
                 }

@@ -195,8 +195,16 @@ impl<'a> Planner<'a> {
         ) {
             Some(Selection::Inputs(indexes)) => {
                 let (inputs, input_total) = resolve_notes(&indexes);
+                let change = input_total - required_total as u64;
                 if let Some(lanes) = self.opened_lanes {
-                    self.add_boundaries(&mut outputs, input_total - required_total as u64, lanes);
+                    self.add_boundaries(&mut outputs, change, lanes);
+                } else if let Some(wage_count) = self.store.read_payout_wage_count(&id, &outputs)? {
+                    // Rule LOCK-6. The builder would omit change of value 0.
+                    let address = self.store.account.derive_default_address();
+                    outputs.push(PlannedOutput {
+                        part_index: wage_count,
+                        ..PlannedOutput::new(address, change, OutputRole::Change)
+                    });
                 }
                 let plan =
                     self.create_plan(id, &inputs, outputs, credit.map(ClearLeg::Unshield))?;

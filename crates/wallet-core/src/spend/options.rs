@@ -61,6 +61,8 @@ pub struct PaymentOptions {
     pub wait_target: WaitTarget,
     /// Pays even if a chain is behind (rule WALLET-3).
     pub allow_delay: bool,
+    /// A payroll pays its refunded wages again even if later payments may have replaced them.
+    pub repay_refunded: bool,
     /// Limits each wait, for funds and for the target. By default it outlasts the anchor window,
     /// so that a transaction that is never saved is reported as failed.
     pub timeout: Option<Duration>,

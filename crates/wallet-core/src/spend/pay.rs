@@ -12,6 +12,7 @@ use super::{ConflictCounter, Payer, PaymentOptions, wait::has_conflict, wait_for
 use crate::{
     error::{ErrorKind, Result, WalletError},
     payment::Payment,
+    payroll::read_payroll_state,
     plan::{PaymentRequest, check_parts},
     status::{PaymentState, PaymentStatus},
     store::Resource,
@@ -89,13 +90,21 @@ pub(crate) async fn add_payment_state(
     if is_refusal || cause.unfinished_payment().is_some() {
         return cause;
     }
-    let status = match payer
-        .context
-        .list_parts(&id)
-        .await
-        .map(|parts| combine_statuses(&parts))
-    {
-        Ok(Some(status)) if status.is_live() => PaymentState::Stored(status),
+    let owned_id = id.clone();
+    let state = payer.context.read_store(move |store| {
+        let parts = store.list_parts(&owned_id)?;
+        if !parts.iter().any(|part| part.is_wage()) {
+            let status = combine_statuses(&parts).filter(|status| status.is_live());
+            return Ok(status.map(PaymentState::Stored));
+        }
+        let state = read_payroll_state(store, &owned_id, false)?;
+        Ok(parts
+            .iter()
+            .any(|part| part.status.is_live())
+            .then_some(state))
+    });
+    let status = match state.await {
+        Ok(Some(state)) => state,
         Ok(_) if !may_be_stored => return cause,
         // An interrupted commit may still be running, and a failed one may be on the disk.
         _ => PaymentState::Unknown,
@@ -160,6 +169,9 @@ pub(crate) async fn read_payment(
         .write_store(move |store| {
             store.release_abandoned_reservations()?;
             let parts = store.list_parts(&id)?;
+            if parts.iter().any(Payment::is_wage) {
+                return Ok((read_payroll_state(store, &id, is_active)?, parts));
+            }
             let is_reserved = store.find_lock_holder(&Resource::Part(id, 0))?.is_some();
             let state = match combine_statuses(&parts) {
                 Some(status) if status.is_live() => PaymentState::Stored(status),

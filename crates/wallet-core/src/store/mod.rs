@@ -7,6 +7,7 @@ mod lag;
 mod lanes;
 mod notes;
 mod payments;
+mod payroll_plans;
 mod requests;
 mod rescan;
 mod reservations;
@@ -26,7 +27,7 @@ pub use self::{
     reservations::{Reservation, ReservationTerms, Resource},
     schema::{Identity, create_database, has_wallet, open_database},
     tills::{Retirement, Till},
-    wages::{PartSelector, compute_wage_digest},
+    wages::{Attempt, PartSelector, compute_wage_digest},
 };
 use crate::{
     account::Account,

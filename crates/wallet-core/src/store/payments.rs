@@ -147,14 +147,15 @@ impl Store<'_> {
         Ok(payments)
     }
 
-    /// Returns the latest attempt of each part of `id`.
+    /// Returns the latest attempt of each part of `id`, without superseded wages.
     pub fn list_parts(&self, id: &PaymentId) -> Result<Vec<Payment>> {
-        self.sql.query_rows(
+        let parts = self.sql.query_rows(
             "SELECT payment, MAX(sequence) FROM payments WHERE id = ?1
              GROUP BY part_index ORDER BY part_index",
             &[&Blob(id)],
             |row| row.get_blob(0),
-        )
+        )?;
+        self.remove_superseded_parts(id, parts)
     }
 
     /// Returns the latest attempt of one part.

@@ -7,6 +7,7 @@ use super::{
     Cursor, Store,
     key_changes::{read_key_changes, write_key_changes},
     notes::fill_received_outputs,
+    payroll_plans::fill_payroll_plans,
     sql::Blob,
 };
 use crate::{
@@ -31,6 +32,10 @@ const MIGRATIONS: &[Migration] = &[
     |sql| {
         sql.run_script(include_str!("schema_received.sql"))?;
         fill_received_outputs(sql)
+    },
+    |sql| {
+        sql.run_script(include_str!("schema_payroll.sql"))?;
+        fill_payroll_plans(sql)
     },
 ];
 const SCHEMA_VERSION: u32 = MIGRATIONS.len() as u32;

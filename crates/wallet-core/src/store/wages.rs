@@ -1,5 +1,7 @@
 //! The queries of the history that only payrolls need, and the lines of their files.
 
+use std::collections::{BTreeMap, HashMap, HashSet};
+
 use shardnote_protocol::{
     address::Address,
     digest::Digest,
@@ -10,6 +12,8 @@ use super::{Store, sql::Blob};
 use crate::{
     error::{Result, WalletError},
     payment::{FIRST_WAGE_PART_INDEX, Payment},
+    status::PaymentStatus,
+    storage::SqlTransaction,
 };
 
 /// Selects one part of a payment.
@@ -19,7 +23,8 @@ pub enum PartSelector {
     Only,
     PartIndex(u32),
     Payee(Address),
-    /// A line of the file with which this directory last ran the payroll.
+    /// A line of the file with which this directory last ran the payroll. It is refused if a file
+    /// that was validated later has another wage there.
     Line(u64),
 }
 
@@ -27,29 +32,203 @@ pub fn compute_wage_digest(address: &Address, amount: u64, memo: &Memo) -> Diges
     Digest::from_value("shardnote 1 wage", &(address, amount, memo))
 }
 
+/// The entry of the history that says what one wage has come to.
+pub struct Attempt {
+    pub payment: Payment,
+    /// Those of `payment`, or of the refunded wage that it marks as paid otherwise.
+    pub amount: u64,
+    pub memo: Memo,
+    /// The position of `payment` among the entries of its id.
+    history_index: usize,
+}
+
+impl Attempt {
+    /// Rule LOCK-3: tells whether the wage must not be paid again.
+    pub fn is_paid(&self) -> bool {
+        let status = self.payment.status;
+        status.is_live() || (status == PaymentStatus::Refunded && self.payment.is_paid_otherwise())
+    }
+
+    /// Tells whether the wage was refunded, and is neither paid again nor marked.
+    pub fn is_refunded(&self) -> bool {
+        !self.is_paid() && self.payment.status == PaymentStatus::Refunded
+    }
+
+    pub fn is_failed(&self) -> bool {
+        self.payment.status == PaymentStatus::Failed
+    }
+
+    /// Returns the value of [`compute_wage_digest`] for the wage's row.
+    pub fn compute_digest(&self) -> Option<Digest> {
+        let address = self.payment.address()?;
+        Some(compute_wage_digest(address, self.amount, &self.memo))
+    }
+}
+
+fn read_history(sql: &dyn SqlTransaction, id: &PaymentId) -> Result<Vec<Payment>> {
+    sql.query_rows(
+        "SELECT payment FROM payments WHERE id = ?1 ORDER BY sequence",
+        &[&Blob(id)],
+        |row| row.get_blob(0),
+    )
+}
+
+/// Reduces the history of `id` to the latest attempt of each `part_index`, in ascending order.
+pub(super) fn read_latest_attempts(
+    sql: &dyn SqlTransaction,
+    id: &PaymentId,
+) -> Result<Vec<Attempt>> {
+    let mut attempts_by_part = BTreeMap::<u32, Vec<Attempt>>::new();
+    for (history_index, payment) in read_history(sql, id)?.into_iter().enumerate() {
+        let attempts = attempts_by_part.entry(payment.part_index).or_default();
+        if payment.status == PaymentStatus::Failed && !attempts.is_empty() {
+            continue;
+        }
+        let (amount, memo) = match attempts.pop_if(|attempt| !attempt.is_paid()) {
+            Some(refunded) if payment.is_paid_otherwise() => (refunded.amount, refunded.memo),
+            _ => (payment.amount, payment.memo.clone()),
+        };
+        // Before rule LOCK-1, two copies could pay one part index, to the same payee or to two.
+        if attempts
+            .iter()
+            .all(|other| (&other.payment.payee, other.amount) != (&payment.payee, amount))
+        {
+            attempts.push(Attempt {
+                payment,
+                amount,
+                memo,
+                history_index,
+            });
+        }
+    }
+    Ok(attempts_by_part.into_values().flatten().collect())
+}
+
+/// Removes each failed wage that a later attempt has replaced under another `part_index` (rule
+/// LOCK-4), and all of them if the other attempts cover the payroll's `wage_count`.
+fn remove_superseded_failures(attempts: &mut Vec<Attempt>, wage_count: Option<usize>) {
+    let saved_count = attempts.iter().filter(|other| !other.is_failed()).count();
+    let is_plan_covered = wage_count.is_some_and(|wage_count| saved_count >= wage_count);
+    let mut last_indexes = HashMap::new();
+    for attempt in attempts.iter() {
+        let key = (attempt.payment.address().cloned(), attempt.amount);
+        let last_index = last_indexes.entry(key).or_default();
+        *last_index = attempt.history_index.max(*last_index);
+    }
+    attempts.retain(|attempt| {
+        let key = (attempt.payment.address().cloned(), attempt.amount);
+        let is_superseded = is_plan_covered || last_indexes[&key] > attempt.history_index;
+        !(attempt.is_failed() && attempt.payment.is_wage() && is_superseded)
+    });
+}
+
+/// Before rule LOCK-6, a refunded wage with a corrected address was paid under a new `part_index`.
+/// Removes each refunded wage whose amount was paid later, if the paid ones cover `wage_count`.
+fn remove_readdressed_refunds(attempts: &mut Vec<Attempt>, wage_count: Option<usize>) {
+    let paid_attempts = attempts.iter().filter(|attempt| attempt.is_paid());
+    let mut payments: Vec<_> = paid_attempts
+        .map(|attempt| (attempt.payment.amount, attempt.payment.height))
+        .collect();
+    if wage_count != Some(payments.len()) {
+        return;
+    }
+    attempts.retain(|attempt| {
+        let is_replacement = |&(amount, height): &(u64, Option<u64>)| {
+            amount == attempt.amount && height > attempt.payment.height
+        };
+        let index = (attempt.is_refunded()).then(|| payments.iter().position(is_replacement));
+        let replacement = index.flatten().map(|index| payments.swap_remove(index));
+        replacement.is_none()
+    });
+}
+
 impl Store<'_> {
     /// Returns every attempt of every part of `id`, oldest first.
     pub fn list_attempts(&self, id: &PaymentId) -> Result<Vec<Payment>> {
+        read_history(self.sql, id)
+    }
+
+    /// Returns one attempt for each wage of `id` that has any, ordered by `part_index`.
+    pub fn list_wages(&self, id: &PaymentId) -> Result<Vec<Attempt>> {
+        let mut attempts = read_latest_attempts(self.sql, id)?;
+        let wage_count = self.read_wage_count(id)?;
+        remove_superseded_failures(&mut attempts, wage_count);
+        remove_readdressed_refunds(&mut attempts, wage_count);
+        Ok(attempts)
+    }
+
+    /// Returns `parts` of `id` without the wages that another `part_index` has superseded.
+    pub(super) fn remove_superseded_parts(
+        &self,
+        id: &PaymentId,
+        mut parts: Vec<Payment>,
+    ) -> Result<Vec<Payment>> {
+        if (parts.iter()).any(|part| part.is_wage() && !part.status.is_live()) {
+            let wages = self.list_wages(id)?;
+            let indexes: HashSet<_> = wages.iter().map(|wage| wage.payment.part_index).collect();
+            parts.retain(|part| indexes.contains(&part.part_index));
+        }
+        Ok(parts)
+    }
+
+    /// Returns the refunded wages that are neither paid again nor marked as paid otherwise.
+    pub fn list_unpaid_wages(&self) -> Result<Vec<Payment>> {
+        let ids = self.sql.query_rows(
+            "SELECT id FROM payments AS wage
+             WHERE status = 'refunded' AND part_index >= ?1 AND NOT EXISTS (
+                 SELECT 1 FROM payments WHERE id = wage.id AND part_index = wage.part_index
+                     AND sequence > wage.sequence AND +status != 'failed')
+             GROUP BY id ORDER BY MIN(sequence)",
+            &[&FIRST_WAGE_PART_INDEX],
+            |row| row.get_blob::<PaymentId>(0),
+        )?;
+        let mut wages = Vec::new();
+        for id in ids {
+            let refunded = self
+                .list_wages(&id)?
+                .into_iter()
+                .filter(Attempt::is_refunded);
+            wages.extend(
+                refunded
+                    .map(|attempt| attempt.payment)
+                    .filter(Payment::is_wage),
+            );
+        }
+        Ok(wages)
+    }
+
+    /// Returns the wages of all payrolls to `address` that have not failed, oldest first.
+    pub fn list_wages_to_address(&self, address: &Address) -> Result<Vec<Payment>> {
         self.sql.query_rows(
-            "SELECT payment FROM payments WHERE id = ?1 ORDER BY sequence",
+            "SELECT payment FROM payments
+             WHERE address = ?1 AND +part_index >= ?2 AND +status != 'failed' ORDER BY sequence",
+            &[&Blob(address), &FIRST_WAGE_PART_INDEX],
+            |row| row.get_blob(0),
+        )
+    }
+
+    /// Returns the wallet's own payments under other ids than `id` that have arrived or still can.
+    pub fn list_other_live_payments(&self, id: &PaymentId) -> Result<Vec<Payment>> {
+        self.sql.query_rows(
+            "SELECT payment FROM payments
+             WHERE id != ?1 AND +status NOT IN ('failed', 'refunded') ORDER BY sequence",
             &[&Blob(id)],
             |row| row.get_blob(0),
         )
     }
 
-    /// Returns the refunded wages that are neither paid again nor marked as paid otherwise.
-    pub fn list_unpaid_wages(&self) -> Result<Vec<Payment>> {
-        let mut wages: Vec<Payment> = self.sql.query_rows(
-            "SELECT payment FROM payments AS wage
-             WHERE status = 'refunded' AND part_index >= ?1 AND NOT EXISTS (
-                 SELECT 1 FROM payments WHERE id = wage.id AND part_index = wage.part_index
-                     AND sequence > wage.sequence AND +status != 'failed')
-             ORDER BY sequence",
-            &[&FIRST_WAGE_PART_INDEX],
-            |row| row.get_blob(0),
-        )?;
-        wages.retain(|wage| !wage.is_paid_otherwise());
-        Ok(wages)
+    /// Deletes each stored line of `id` that holds another wage in `lines`. Messages about both
+    /// files exist then, so the line number identifies no wage until the next run.
+    pub fn delete_conflicting_wage_lines(
+        &self,
+        id: &PaymentId,
+        mut lines: impl Iterator<Item = (u64, Digest)>,
+    ) -> Result<()> {
+        let sql = "DELETE FROM wage_lines WHERE id = ?1 AND line_number = ?2 AND wage_digest != ?3";
+        lines.try_for_each(|(line_number, digest)| {
+            self.sql
+                .execute_statement(sql, &[&Blob(id), &line_number, &Blob(digest)])
+        })
     }
 
     /// Replaces the lines of payroll `id`. Each has a value of [`compute_wage_digest`].

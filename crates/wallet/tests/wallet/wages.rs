@@ -1,5 +1,7 @@
 //! Refunded wages, the selection of one wage, and what a payroll or a shop shows in public.
 
+mod identity;
+
 use std::collections::BTreeSet;
 
 use shardnote_protocol::{

@@ -74,6 +74,8 @@ struct PayrollBody {
     payments: Vec<WageBody>,
     #[serde(default)]
     dry_run: bool,
+    #[serde(default)]
+    repay_refunded: bool,
 }
 
 #[derive(Deserialize)]
@@ -328,7 +330,11 @@ async fn create_payroll(
     query: Result<Query<WaitQuery>, QueryRejection>,
     body: Result<Json<PayrollBody>, JsonRejection>,
 ) -> Reply {
-    let (Json(body), options, wallet) = (body?, query?.build_options(), &service.wallet);
+    let (Json(body), wallet) = (body?, &service.wallet);
+    let options = PaymentOptions {
+        repay_refunded: body.repay_refunded,
+        ..query?.build_options()
+    };
     let id = service.parse_idempotency_key(&headers).await?;
     if wallet.is_till() {
         return Err(WalletError::TillRestricted.into());
@@ -349,7 +355,8 @@ async fn create_payroll(
                 memo: parse_memo(wage.memo, &name)?.unwrap_or_default(),
             })
         });
-    let wages = wages.collect::<Result<_, HttpError>>()?;
+    let wages = wages.collect::<Result<Vec<_>, HttpError>>()?;
+    Wage::check_distinct(&wages)?;
     let _active = (!body.dry_run).then(|| wallet.begin_payment(&id));
     let plan = wallet.plan_payroll(Some(id), wages, &options).await?;
     if body.dry_run {

@@ -1,0 +1,60 @@
+//! Finds the payments that may have replaced a refunded wage.
+
+use std::collections::{HashMap, HashSet};
+
+use shardnote_protocol::text::PaymentId;
+
+use super::matching::{Matching, Row};
+use crate::{
+    error::{Result, WalletError},
+    payment::Payment,
+    status::Direction,
+    store::Store,
+};
+
+/// Refuses to pay a refunded wage again if the wallet has paid its worker since the refunded
+/// attempt. Two addresses of one worker are unlinkable, so the wage's amount counts too, unless it
+/// went to another worker of `rows`.
+pub(super) fn check_replacements(
+    store: &Store,
+    id: &PaymentId,
+    rows: &[Row],
+    matching: &Matching,
+) -> Result<()> {
+    let refunded_rows: Vec<_> = (matching.list_due_rows(rows))
+        .filter_map(|(row, refunded)| Some((row, refunded?)))
+        .collect();
+    if refunded_rows.is_empty() {
+        return Ok(());
+    }
+    let mut payments = store.list_other_live_payments(id)?;
+    payments.retain(|payment| payment.direction == Direction::Outgoing && payment.amount > 0);
+    let get_height = |payment: &Payment| payment.height.unwrap_or(u64::MAX);
+    payments.sort_by_key(get_height);
+    let addresses: HashSet<_> = rows.iter().map(|(_, output)| &output.address).collect();
+    let (mut newest_by_address, mut newest_by_amount) = (HashMap::new(), HashMap::new());
+    for payment in &payments {
+        newest_by_address.insert(payment.address(), payment);
+        if !(payment.address()).is_some_and(|address| addresses.contains(address)) {
+            newest_by_amount.insert(payment.amount, payment);
+        }
+    }
+    for ((line_number, output), wage) in refunded_rows {
+        let mut candidates = [
+            newest_by_address.get(&wage.address()),
+            newest_by_address.get(&Some(&output.address)),
+            newest_by_amount.get(&wage.amount),
+            newest_by_amount.get(&output.value),
+        ]
+        .into_iter()
+        .flatten();
+        if let Some(payment) = candidates.find(|payment| get_height(payment) > get_height(wage)) {
+            return Err(WalletError::WagePaidSeparately {
+                line_number: *line_number,
+                part_index: wage.part_index,
+                payment_id: payment.id.clone(),
+            });
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,46 @@
+//! The state of a whole payroll.
+
+use shardnote_protocol::text::PaymentId;
+
+use crate::{
+    error::Result,
+    status::{PaymentState, PaymentStatus},
+    store::{Attempt, Store},
+};
+
+/// A mark counts as settled once it is saved, even if it is refunded itself.
+fn get_wage_status(wage: &Attempt) -> PaymentStatus {
+    match wage.payment.height {
+        Some(_) if wage.payment.is_paid_otherwise() => PaymentStatus::Settled,
+        _ => wage.payment.status,
+    }
+}
+
+/// Rule LOCK-6: returns the state of the payroll `id`, which has a wage in the history.
+/// `is_running` tells whether a call may still pay more of it.
+pub(crate) fn read_payroll_state(
+    store: &Store,
+    id: &PaymentId,
+    is_running: bool,
+) -> Result<PaymentState> {
+    let (wages, wage_count) = (store.list_wages(id)?, store.read_wage_count(id)?);
+    let status = PaymentStatus::combine(wages.iter().map(get_wage_status));
+    // Another copy's run ends only after one anchor window without a saved transaction.
+    let now_ms = store.read_cursor()?.timestamp_ms();
+    let window_ms = store.account.genesis.timing.anchor_window_ms;
+    let may_run_elsewhere = store.read_accepted_wage_count(id)?.is_none()
+        && (wages.iter()).any(|wage| now_ms.abs_diff(wage.payment.timestamp_ms) <= window_ms);
+    let has_unsent_wage = wage_count.is_some_and(|wage_count| wages.len() < wage_count);
+    Ok(match status {
+        Some(status @ (PaymentStatus::Pending | PaymentStatus::Saved)) => {
+            PaymentState::Stored(status)
+        }
+        Some(PaymentStatus::Settled) if wage_count == Some(wages.len()) => {
+            PaymentState::Stored(PaymentStatus::Settled)
+        }
+        _ if is_running || (has_unsent_wage && may_run_elsewhere) => PaymentState::Preparing,
+        Some(status) if !status.is_live() => PaymentState::Stored(status),
+        _ if has_unsent_wage => PaymentState::Incomplete,
+        _ => PaymentState::Unknown,
+    })
+}

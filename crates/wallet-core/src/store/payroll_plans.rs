@@ -1,0 +1,113 @@
+//! Rule LOCK-6: the number of wages of each payroll, without which no copy knows that it is complete.
+
+use std::collections::HashSet;
+
+use shardnote_protocol::{
+    builder::PlannedOutput,
+    digest::Digest,
+    encryption::{OutputRole, SentNote},
+    text::PaymentId,
+    transaction::Effects,
+};
+
+use super::{Store, sql::Blob, wages::read_latest_attempts};
+use crate::{error::Result, payment::Payment, storage::SqlTransaction};
+
+/// Derives the plans of the payrolls that an earlier schema version has run from their lines.
+pub(super) fn fill_payroll_plans(sql: &dyn SqlTransaction) -> Result<()> {
+    let ids = sql.query_rows("SELECT DISTINCT id FROM wage_lines", &[], |row| {
+        row.get_blob::<PaymentId>(0)
+    })?;
+    for id in ids {
+        let digests = sql.query_rows(
+            "SELECT wage_digest FROM wage_lines WHERE id = ?1",
+            &[&Blob(&id)],
+            |row| row.get_blob::<Digest>(0),
+        )?;
+        let listed_digests: HashSet<_> = digests.iter().copied().collect();
+        let mut unlisted_marks = read_latest_attempts(sql, &id)?;
+        unlisted_marks.retain(|attempt| {
+            attempt.payment.is_paid_otherwise()
+                && (attempt.compute_digest()).is_none_or(|digest| !listed_digests.contains(&digest))
+        });
+        sql.execute_statement(
+            "INSERT INTO payroll_plans (id, accepted_wage_count) VALUES (?1, ?2)",
+            &[&Blob(&id), &(digests.len() + unlisted_marks.len())],
+        )?;
+    }
+    Ok(())
+}
+
+impl Store<'_> {
+    /// Records that a run of `id` with `wage_count` wages starts in this directory.
+    pub fn write_accepted_wage_count(&self, id: &PaymentId, wage_count: usize) -> Result<()> {
+        self.sql.execute_statement(
+            "INSERT INTO payroll_plans (id, accepted_wage_count, accepted_height) VALUES (?1, ?2, ?3)
+             ON CONFLICT DO UPDATE SET accepted_wage_count = ?2, accepted_height = ?3",
+            &[&Blob(id), &wage_count, &self.read_cursor()?.height()],
+        )
+    }
+
+    /// Returns the wage count of the last run of `id` in this directory.
+    pub fn read_accepted_wage_count(&self, id: &PaymentId) -> Result<Option<u32>> {
+        let sql = "SELECT accepted_wage_count FROM payroll_plans WHERE id = ?1";
+        let wage_count = (self.sql).query_first_row(sql, &[&Blob(id)], |row| row.get(0))?;
+        Ok(wage_count.flatten())
+    }
+
+    /// Returns the wage count that the change of a transaction with `outputs` must hold as its
+    /// `part_index`, or `None` unless the transaction pays wages.
+    pub fn read_payout_wage_count(
+        &self,
+        id: &PaymentId,
+        outputs: &[PlannedOutput],
+    ) -> Result<Option<u32>> {
+        let is_wage = |output: &PlannedOutput| {
+            output.role == OutputRole::Payment && output.part_index > 0 && output.value > 0
+        };
+        if !outputs.iter().any(is_wage) {
+            return Ok(None);
+        }
+        self.read_accepted_wage_count(id)
+    }
+
+    /// Records the wage count of the wallet's own transaction `effects`, if it has one. `payments`
+    /// are its history entries, and `height` is that of its block.
+    pub fn record_saved_wage_count(
+        &self,
+        effects: &Effects,
+        payments: &[(Payment, Option<(usize, SentNote)>)],
+        height: u64,
+    ) -> Result<()> {
+        let Some((wage, _)) = payments.iter().find(|(payment, _)| payment.is_wage()) else {
+            return Ok(());
+        };
+        let sent_notes = payments.iter().filter_map(|(_, sent)| sent.as_ref());
+        let payment_indexes: Vec<_> = sent_notes.map(|(index, _)| *index).collect();
+        let wage_count = (effects.outputs.iter().enumerate())
+            .filter(|(index, _)| !payment_indexes.contains(index))
+            .filter_map(|(_, output)| output.open_as_payer(&self.account.viewing_key))
+            .map(|sent| sent.record.part_index)
+            .find(|&wage_count| wage_count > 0);
+        wage_count.map_or(Ok(()), |wage_count| {
+            self.sql.execute_statement(
+                "INSERT INTO payroll_plans (id, saved_wage_count, saved_height) VALUES (?1, ?2, ?3)
+                 ON CONFLICT DO UPDATE SET saved_wage_count = ?2, saved_height = ?3
+                     WHERE saved_height <= ?3",
+                &[&Blob(&wage.id), &wage_count, &height],
+            )
+        })
+    }
+
+    /// Returns the number of wages that `id` must pay, or `None` if this copy cannot know it.
+    /// A run in this directory replaces the counts that were saved before it.
+    pub fn read_wage_count(&self, id: &PaymentId) -> Result<Option<usize>> {
+        self.sql.query_first_row(
+            "SELECT MAX(IFNULL(accepted_wage_count, 0),
+                 IIF(saved_height > accepted_height, saved_wage_count, 0))
+             FROM payroll_plans WHERE id = ?1",
+            &[&Blob(id)],
+            |row| row.get(0),
+        )
+    }
+}

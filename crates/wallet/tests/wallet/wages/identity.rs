@@ -1,0 +1,386 @@
+//! A wage keeps its identity through refunds, failures, marks and edits, and the lookup of a payroll
+//! agrees with what its workers hold.
+
+use std::{pin::pin, time::Duration};
+
+use futures::poll;
+use shardnote_wallet::{Operation, PartSelector, PaymentOptions, PaymentRequest, Wage, Wallet};
+
+use crate::{
+    harness::*,
+    payroll::{assert_refusal, pay_wages, plan_wages},
+    simulated_host::Device,
+    wages::fetch_unpaid_amounts,
+};
+
+const ID: &str = "may";
+
+/// A payroll whose wages are all refunded. Their shard is still cut off.
+struct RefundedPayroll {
+    harness: Harness,
+    employer: Wallet,
+    workers: Wallet,
+    wages: Vec<Wage>,
+}
+
+fn build_delay_options() -> PaymentOptions {
+    PaymentOptions {
+        allow_delay: true,
+        ..PaymentOptions::default()
+    }
+}
+
+async fn fetch_state(wallet: &shardnote_wallet_core::Wallet) -> String {
+    wallet.sync().await.unwrap();
+    let (state, _) = wallet.read_payment(&ID.parse().unwrap()).await.unwrap();
+    format!("{state} {}", state.outcome())
+}
+
+async fn restore_employer(harness: &Harness, name: &str) -> Wallet {
+    (harness.restore_wallet(name, 0, &harness.founder_mnemonic)).await
+}
+
+fn expire_anchors(harness: &Harness) {
+    let mut chains = harness.lock_chains();
+    chains.advance_epochs(1);
+    chains.ledger.now_ms += chains.ledger.network.genesis.timing.anchor_window_ms;
+    chains.advance_epochs(2);
+}
+
+/// Starts the payroll, and kills it once it has submitted `transaction_count` transactions. All but
+/// the last are saved, and the last too if `saves_last`.
+async fn interrupt_payroll(
+    harness: &Harness,
+    device: &Device,
+    wages: &[Wage],
+    transaction_count: usize,
+    saves_last: bool,
+) {
+    let options = build_delay_options();
+    let plan = (device.wallet).plan_payroll(ID.parse().ok(), wages.into(), &options);
+    let plan = device.run_to_end(harness, plan).await.unwrap();
+    let mut run = pin!(tokio::task::unconstrained(
+        device.wallet.run_payroll(&plan, &options)
+    ));
+    let mut transactions = Vec::new();
+    while transactions.len() < transaction_count {
+        device.update_gateway(harness);
+        assert!(poll!(&mut run).is_pending(), "the run was not interrupted");
+        let (mut state, mut chains) = (device.host.lock_state(), harness.lock_chains());
+        state.time += Duration::from_secs(1);
+        for transaction in state.submitted_transactions.drain(..) {
+            if transactions.contains(&transaction) {
+                continue;
+            }
+            transactions.push(transaction.clone());
+            if transactions.len() < transaction_count + usize::from(saves_last) {
+                chains.mempool.push(transaction);
+                chains.save_mempool();
+            }
+        }
+    }
+}
+
+impl RefundedPayroll {
+    async fn start(id: Option<&str>, build: impl FnOnce(&Wallet) -> Vec<Wage>) -> Self {
+        let harness = Harness::start().await;
+        let employer = harness.create_founder(1000).await;
+        let (workers, _) = harness.create_wallet("workers", 1).await;
+        let (wages, options) = (build(&workers), build_delay_options());
+        harness.cut_off_shard(1);
+        harness.lock_chains().advance_epochs(12);
+        let id = id.map(|id| id.parse().unwrap());
+        let plan = employer.plan_payroll(id, wages.clone(), &options).await;
+        employer
+            .run_payroll(&plan.unwrap(), &options)
+            .await
+            .unwrap();
+        assert_eq!(fetch_unpaid_amounts(&employer).await.len(), wages.len());
+        Self {
+            harness,
+            employer,
+            workers,
+            wages,
+        }
+    }
+
+    async fn from_amounts(amounts: &[u64]) -> Self {
+        Self::start(Some(ID), |workers| build_wages(workers, amounts.to_vec())).await
+    }
+
+    fn resume_shard(&self) {
+        let mut chains = self.harness.lock_chains();
+        chains.cut_off_chains.clear();
+        chains.advance_epochs(2);
+    }
+
+    /// Returns the amount of the marked wage, or the error code.
+    async fn mark_line(&self, line_number: u64) -> Result<u64, &'static str> {
+        let (id, options) = (ID.parse().unwrap(), build_delay_options());
+        let selector = PartSelector::Line(line_number);
+        let mark = self.employer.mark_wage_paid(&id, selector, &options).await;
+        self.harness.lock_chains().advance_epochs(2);
+        mark.map(|wage| wage.amount).map_err(|error| error.code())
+    }
+
+    async fn fetch_refusal_code(&self, id: Option<&str>, wages: &[Wage]) -> Option<&'static str> {
+        let plan = plan_wages(&self.employer, id, wages).await;
+        plan.err().map(|error| error.code())
+    }
+}
+
+/// Rule LOCK-6. The first transaction opens the lanes, and the second pays one of them.
+#[tokio::test]
+async fn interrupted_payroll_is_not_paid_in_any_copy() {
+    let harness = Harness::start().await;
+    harness.create_founder(1000).await;
+    let (workers, _) = harness.create_wallet("workers", 1).await;
+    let (device, wages) = (
+        Device::restore(&harness, "laptop").await,
+        build_wages(&workers, 1..=30),
+    );
+    interrupt_payroll(&harness, &device, &wages, 2, true).await;
+    harness.lock_chains().advance_epochs(2);
+    let restored = restore_employer(&harness, "restored").await;
+    assert_eq!(fetch_state(&restored).await, "preparing wait");
+    expire_anchors(&harness);
+    assert_eq!(fetch_state(&restored).await, "incomplete unpaid");
+    let state = device
+        .run_to_end(&harness, fetch_state(&device.wallet))
+        .await;
+    assert!(state.ends_with(" unpaid"), "{state}");
+
+    assert_eq!(pay_wages(&restored, Some(ID), &wages).await, 15);
+    let state = device
+        .run_to_end(&harness, fetch_state(&device.wallet))
+        .await;
+    assert_eq!(state, "settled paid");
+    for wallet in [restored, restore_employer(&harness, "accountant").await] {
+        assert_eq!(fetch_state(&wallet).await, "settled paid");
+    }
+}
+
+/// The failed wages have the part indexes 1 and 2, and the repeated run needs only one of them.
+#[tokio::test]
+async fn superseded_failure_affects_no_status_or_disclosure() {
+    let harness = Harness::start().await;
+    harness.create_founder(1000).await;
+    let (workers, _) = harness.create_wallet("workers", 1).await;
+    let (device, wages) = (
+        Device::restore(&harness, "laptop").await,
+        build_wages(&workers, [10, 20]),
+    );
+    interrupt_payroll(&harness, &device, &wages, 1, false).await;
+    expire_anchors(&harness);
+    let employer = harness.open_wallet("laptop", &[&harness.gateway]).await;
+    assert_eq!(fetch_state(&employer).await, "failed unpaid");
+    pay_wages(&employer, Some(ID), &wages[..1]).await;
+    assert_eq!(fetch_state(&employer).await, "settled paid");
+    assert_eq!(
+        employer
+            .list_payment_parts(&ID.parse().unwrap())
+            .await
+            .unwrap()
+            .len(),
+        1
+    );
+    let disclosure = employer.disclose_part(ID.parse().unwrap(), PartSelector::Only);
+    assert_eq!(disclosure.await.unwrap().1.amount, 10);
+}
+
+/// Lane 1 is saved, so the failed wages of lane 0 are paid under new part indexes.
+#[tokio::test]
+async fn wages_that_failed_once_are_disclosable() {
+    let harness = Harness::start().await;
+    harness.create_founder(1000).await;
+    let (workers, _) = harness.create_wallet("workers", 1).await;
+    let (device, wages) = (
+        Device::restore(&harness, "laptop").await,
+        build_wages(&workers, 1..=30),
+    );
+    interrupt_payroll(&harness, &device, &wages, 3, false).await;
+    expire_anchors(&harness);
+    let employer = harness.open_wallet("laptop", &[&harness.gateway]).await;
+    assert_eq!(pay_wages(&employer, Some(ID), &wages).await, 15);
+    assert_eq!(fetch_state(&employer).await, "settled paid");
+    for wage in wages {
+        for selector in [
+            PartSelector::Line(wage.line_number),
+            PartSelector::Payee(wage.payee.address),
+        ] {
+            let disclosure = employer.disclose_part(ID.parse().unwrap(), selector);
+            assert_eq!(disclosure.await.unwrap().1.amount, wage.amount);
+        }
+    }
+}
+
+#[tokio::test]
+async fn line_of_a_refused_file_marks_no_other_wage() {
+    let payroll = RefundedPayroll::from_amounts(&[10, 20]).await;
+    payroll.resume_shard();
+    let request = build_request("urgent", payroll.wages[0].payee.address.clone(), 10);
+    pay_and_settle(&payroll.employer, &request).await;
+    let mut wages = [build_wages(&payroll.workers, [5]), payroll.wages.clone()].concat();
+    (wages[1].line_number, wages[2].line_number) = (2, 3);
+    assert_refusal(
+        &payroll.employer,
+        Some(ID),
+        &wages,
+        "line 2: this wage was refunded",
+    )
+    .await;
+    assert_eq!(payroll.mark_line(2).await, Err("unknown_line"));
+    assert_eq!(fetch_unpaid_amounts(&payroll.employer).await, [10, 20]);
+}
+
+#[tokio::test]
+async fn repeated_mark_of_a_line_leaves_an_equal_wage_due() {
+    let payroll = RefundedPayroll::start(Some(ID), |workers| {
+        let mut wages = build_wages(workers, [10, 10]);
+        wages[1].payee = wages[0].payee.clone();
+        wages
+    });
+    let payroll = payroll.await;
+    assert_eq!(payroll.mark_line(2).await, Ok(10));
+    assert_eq!(payroll.mark_line(2).await, Err("no_unpaid_wage"));
+    assert_eq!(fetch_unpaid_amounts(&payroll.employer).await, [10]);
+}
+
+#[tokio::test]
+async fn mark_absorbs_no_other_wage_of_its_worker() {
+    let payroll = RefundedPayroll::start(Some(ID), |workers| {
+        let mut wages = build_wages(workers, [180, 20]);
+        wages[1].payee = wages[0].payee.clone();
+        wages
+    });
+    let payroll = payroll.await;
+    assert_eq!(payroll.mark_line(1).await, Ok(180));
+    payroll.resume_shard();
+    let code = payroll.fetch_refusal_code(Some(ID), &payroll.wages[1..]);
+    assert_eq!(code.await, Some("paid_wage_changed"));
+    let plan = plan_wages(&payroll.employer, Some(ID), &payroll.wages).await;
+    assert_eq!(plan.unwrap().due_total.0, 20);
+}
+
+#[tokio::test]
+async fn refunded_mark_completes_its_payroll() {
+    let payroll = RefundedPayroll::from_amounts(&[10]).await;
+    assert_eq!(payroll.mark_line(1).await, Ok(10));
+    assert_eq!(fetch_state(&payroll.employer).await, "settled paid");
+    let restored = restore_employer(&payroll.harness, "restored").await;
+    assert_eq!(fetch_state(&restored).await, "settled paid");
+}
+
+#[tokio::test]
+async fn marked_wage_is_not_paid_to_another_address() {
+    let payroll = RefundedPayroll::from_amounts(&[10]).await;
+    assert_eq!(payroll.mark_line(1).await, Ok(10));
+    payroll.resume_shard();
+    let wages = build_wages(&payroll.workers, [10]);
+    let code = payroll.fetch_refusal_code(Some(ID), &wages).await;
+    assert_eq!(code, Some("paid_wage_missing"));
+}
+
+#[tokio::test]
+async fn refunded_wage_is_not_paid_under_another_derived_id() {
+    let payroll = RefundedPayroll::start(None, |workers| build_wages(workers, [10])).await;
+    payroll.resume_shard();
+    let wages = [payroll.wages.clone(), build_wages(&payroll.workers, [5])].concat();
+    let code = payroll.fetch_refusal_code(None, &wages).await;
+    assert_eq!(code, Some("ambiguous_payroll"));
+}
+
+#[tokio::test]
+async fn corrected_address_continues_the_refunded_wage() {
+    let payroll = RefundedPayroll::from_amounts(&[10]).await;
+    payroll.resume_shard();
+    let wages = build_wages(&payroll.workers, [10, 10]);
+    assert_refusal(
+        &payroll.employer,
+        Some(ID),
+        &wages,
+        "its amount is on line 1; 2",
+    )
+    .await;
+    assert_eq!(pay_wages(&payroll.employer, Some(ID), &wages[..1]).await, 1);
+    assert_eq!(pay_wages(&payroll.employer, Some(ID), &wages).await, 1);
+    let restored = restore_employer(&payroll.harness, "restored").await;
+    for wallet in [&payroll.employer, &restored] {
+        assert_eq!(fetch_unpaid_amounts(wallet).await, [0; 0]);
+        assert_eq!(fetch_state(wallet).await, "settled paid");
+    }
+    assert_eq!(fetch_private_balance(&payroll.workers).await, 20);
+}
+
+#[tokio::test]
+async fn refunded_wage_without_a_row_stays_unpaid() {
+    let payroll = RefundedPayroll::from_amounts(&[10, 10]).await;
+    payroll.resume_shard();
+    pay_wages(&payroll.employer, Some(ID), &payroll.wages[..1]).await;
+    assert_eq!(fetch_unpaid_amounts(&payroll.employer).await, [10]);
+    assert_eq!(fetch_state(&payroll.employer).await, "refunded unpaid");
+}
+
+#[tokio::test]
+async fn later_payment_to_the_worker_stops_the_retry() {
+    type BuildPayment = fn(&RefundedPayroll) -> PaymentRequest;
+    let cases: [BuildPayment; 3] = [
+        |payroll| build_request("advance", payroll.wages[0].payee.address.clone(), 4),
+        |payroll| build_request("other-request", payroll.workers.generate_address(), 10),
+        |payroll| {
+            let mut request = build_request("june", payroll.wages[0].payee.address.clone(), 25);
+            if let Operation::Private(outputs) = &mut request.operation {
+                outputs[0].part_index = 1;
+            }
+            request
+        },
+    ];
+    for build_payment in cases {
+        let payroll = RefundedPayroll::from_amounts(&[10]).await;
+        let (employer, wages) = (&payroll.employer, &payroll.wages);
+        payroll.resume_shard();
+        // The payment is made while the command waits for its confirmation.
+        let plan = plan_wages(employer, Some(ID), wages).await.unwrap();
+        pay_and_settle(employer, &build_payment(&payroll)).await;
+        let result = employer
+            .run_payroll(&plan, &PaymentOptions::default())
+            .await;
+        assert_eq!(
+            result.map_err(|error| error.code()),
+            Err("wage_paid_separately")
+        );
+        drop(plan);
+        let code = payroll.fetch_refusal_code(Some(ID), wages).await;
+        assert_eq!(code, Some("wage_paid_separately"));
+
+        let options = PaymentOptions {
+            repay_refunded: true,
+            ..PaymentOptions::default()
+        };
+        let plan = employer.plan_payroll(ID.parse().ok(), wages.clone(), &options);
+        employer
+            .run_payroll(&plan.await.unwrap(), &options)
+            .await
+            .unwrap();
+        assert_eq!(fetch_state(employer).await, "settled paid");
+    }
+}
+
+#[tokio::test]
+async fn payroll_refuses_the_id_of_a_single_payment() {
+    let harness = Harness::start().await;
+    let employer = harness.create_founder(1000).await;
+    let wages = build_wages(&employer, [10]);
+    pay_and_settle(
+        &employer,
+        &build_request(ID, wages[0].payee.address.clone(), 10),
+    )
+    .await;
+    assert_refusal(
+        &employer,
+        Some(ID),
+        &wages,
+        "the payment id is already used",
+    )
+    .await;
+}
