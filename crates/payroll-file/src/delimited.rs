@@ -20,6 +20,7 @@ pub(crate) fn read_table(
         detector.feed(contents, true);
         detector.guess(None, Utf8Detection::Allow)
     };
+    let is_encoding_named = encoding.is_some() || Encoding::for_bom(contents).is_some();
     let (text, encoding, has_errors) = encoding.unwrap_or_else(detect_encoding).decode(contents);
     if has_errors {
         return Err(PayrollFileError::InvalidText {
@@ -37,6 +38,7 @@ pub(crate) fn read_table(
     let mut table = Table {
         encoding: Some(encoding),
         delimiter: Some(delimiter),
+        is_encoding_guessed: !is_encoding_named && encoding != encoding_rs::UTF_8,
         ..Table::default()
     };
     for record in reader.records() {

@@ -22,6 +22,14 @@ pub enum PayrollFileError {
     InvalidWorkbook { cause: String },
     #[error("the file is not valid {encoding} text; name its encoding with --encoding")]
     InvalidText { encoding: &'static str },
+    #[error(
+        "the file is not UTF-8, and the memo on line {line_number} reads {memo:?} only if it is {encoding}; name its encoding with --encoding, or save it as CSV UTF-8"
+    )]
+    AmbiguousEncoding {
+        line_number: u64,
+        memo: String,
+        encoding: &'static str,
+    },
     #[error("{option} does not apply to {file_kind}")]
     UnusedOption {
         option: &'static str,

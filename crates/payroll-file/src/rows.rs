@@ -132,6 +132,7 @@ pub(crate) fn read_rows<P>(
         1..=MAX_ROW_COUNT => reader.check_totals()?,
         _ => return Err(PayrollFileError::TooManyCells),
     }
+    reader.check_memo_encoding(table)?;
     Ok(Payroll {
         total: reader.running_totals[reader.rows.len()],
         reading: reader.describe_reading(table),
@@ -172,6 +173,30 @@ impl<'a, P> RowReader<'a, P> {
             totals_line_numbers: self.totals_rows.iter().map(|row| row.line_number).collect(),
             skipped_rows: self.skipped_rows.clone(),
             shared_address_line_numbers,
+        }
+    }
+
+    /// A sent memo cannot be corrected. Only a known header beyond ASCII confirms a guessed encoding.
+    fn check_memo_encoding(&self, table: &Table) -> Result<(), PayrollFileError> {
+        let mut labels = self.columns.header.iter().flat_map(|header| &header.cells);
+        let is_confirmed = labels.any(|label| {
+            !fold_label(&label.text).is_ascii()
+                && classify_header(&label.text) != HeaderKind::Unknown
+        });
+        let Some(encoding) = table
+            .encoding
+            .filter(|_| table.is_encoding_guessed && !is_confirmed)
+        else {
+            return Ok(());
+        };
+        let mut memos = (self.rows.iter()).map(|row| (row.line_number, row.memo.to_string()));
+        match memos.find(|(_, memo)| !memo.is_ascii()) {
+            Some((line_number, memo)) => Err(PayrollFileError::AmbiguousEncoding {
+                line_number,
+                memo,
+                encoding: encoding.name(),
+            }),
+            None => Ok(()),
         }
     }
 

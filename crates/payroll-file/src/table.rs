@@ -54,6 +54,8 @@ pub(crate) struct Table {
     pub encoding: Option<&'static Encoding>,
     /// Of a text file.
     pub delimiter: Option<char>,
+    /// Whether the bytes are also valid text in other encodings.
+    pub is_encoding_guessed: bool,
 }
 
 impl Cell {

@@ -270,3 +270,31 @@ fn a_damaged_file_gives_the_same_wages_or_a_refusal() {
     }
     assert!(refusal_count > 1_000, "refusal_count={refusal_count}");
 }
+
+#[test]
+fn refuses_a_memo_that_depends_on_a_guessed_encoding() {
+    let read_memo = |amount_label, encoding| {
+        let text = expand_addresses(&format!(
+            "Name,Account,{amount_label},Note\nx,@1,900.00,工资\n"
+        ));
+        let options = ReadOptions {
+            memo_column: Some("Note".into()),
+            encoding,
+            ..ReadOptions::default()
+        };
+        let payroll = read_payroll(&encoding_rs::GBK.encode(&text).0, &options, |_| Ok(()));
+        payroll
+            .map(|payroll| payroll.rows[0].memo.to_string())
+            .map_err(|error| error.to_string())
+    };
+    assert!(
+        read_memo("Net pay", None)
+            .unwrap_err()
+            .contains("name its encoding with --encoding")
+    );
+    assert_eq!(
+        read_memo("Net pay", Some(encoding_rs::GBK)),
+        Ok("工资".into())
+    );
+    assert_eq!(read_memo("实发工资（人民币）", None), Ok("工资".into()));
+}
