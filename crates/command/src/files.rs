@@ -12,6 +12,8 @@ use serde::{Serialize, de::DeserializeOwned};
 use shardnote_protocol::network::Network;
 use zeroize::Zeroizing;
 
+use crate::output_path::resolve_output_path;
+
 /// Reads and validates a network file.
 pub fn read_network(path: &Path) -> Result<Network> {
     Network::from_toml(&read_text(path)?).with_context(|| format!("cannot use {path:?}"))
@@ -88,16 +90,17 @@ pub fn lock_file(path: &Path) -> Result<File> {
 }
 
 fn write_atomically(path: &Path, contents: impl AsRef<[u8]>, mode: u32) -> Result<()> {
+    let target = resolve_output_path(path)?;
     // Two processes may replace one file at once.
-    let temporary_path = path.with_added_extension(format!("{}.tmp", std::process::id()));
+    let temporary_path = target.with_added_extension(format!("{}.tmp", std::process::id()));
     let write_file = || {
         let mut options = File::options();
         options.create(true).write(true).truncate(true).mode(mode);
         let mut file = options.open(&temporary_path)?;
         file.write_all(contents.as_ref())?;
         file.sync_data()?;
-        fs::rename(&temporary_path, path)?;
-        File::open(std::path::absolute(path)?.with_file_name("."))?.sync_all()
+        fs::rename(&temporary_path, &target)?;
+        File::open(std::path::absolute(&target)?.with_file_name("."))?.sync_all()
     };
     write_file().with_context(|| format!("cannot write {path:?}"))
 }

@@ -3,6 +3,7 @@
 pub mod files;
 mod logging;
 pub mod output;
+pub mod output_path;
 pub mod probe;
 
 use std::{num::NonZeroUsize, time::SystemTime};

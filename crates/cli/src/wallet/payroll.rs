@@ -12,6 +12,7 @@ use serde_json::{Value, json};
 use shardnote_command::{
     files::write_secret,
     output::{Report, print_progress},
+    output_path::resolve_output_path,
     wait_for_signal,
 };
 use shardnote_payroll_file::{Payroll, Reading};
@@ -70,10 +71,11 @@ impl PayrollArguments {
         let result_file = self
             .result_file
             .unwrap_or_else(|| self.file.with_added_extension("result.csv"));
+        let result_target = resolve_output_path(&result_file)?;
         ensure!(
-            fs::canonicalize(&result_file)
+            fs::canonicalize(&self.file)
                 .ok()
-                .is_none_or(|path| Some(path) != fs::canonicalize(&self.file).ok()),
+                .is_none_or(|path| path != result_target),
             "--result={result_file:?} is the payroll file itself"
         );
         let planning = planning.await.and_then(|(plan, result, reading)| {
@@ -83,7 +85,8 @@ impl PayrollArguments {
             }
             Ok((plan, result, reading))
         });
-        let (plan, result, reading) = planning.inspect_err(|_| rename_old_result(&result_file))?;
+        let (plan, result, reading) =
+            planning.inspect_err(|_| rename_old_result(&result_target))?;
         write_secret(
             &result_file,
             &format_payroll_csv(&plan.id, &result.payments, true),
@@ -145,7 +148,9 @@ async fn plan_file(
 
 /// Keeps the result of an earlier run from being read as that of a refused one.
 fn rename_old_result(result_file: &Path) {
-    let old_file = result_file.with_extension("previous.csv");
+    let Ok(old_file) = resolve_output_path(&result_file.with_extension("previous.csv")) else {
+        return;
+    };
     if result_file.is_file() && fs::rename(result_file, &old_file).is_ok() {
         print_progress(&format!(
             "The result of the previous run is now in {}",

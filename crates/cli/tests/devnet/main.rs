@@ -3,6 +3,7 @@
 mod committee;
 mod demo;
 mod disks;
+mod exports;
 mod fixtures;
 mod genesis;
 mod guides;
