@@ -10,7 +10,7 @@ use shardnote_command::{
     files::read_network,
     output::{Report, print_progress},
 };
-use shardnote_protocol::{address::TextForm, request::PaymentUri};
+use shardnote_protocol::{address::TextForm, amount::Amount, request::PaymentUri};
 use shardnote_wallet::{Disclosure, Wallet, verify_request_tag};
 
 use super::{Connection, account::sync_wallet, parts::PartArguments, results::PartResult};
@@ -23,7 +23,7 @@ pub struct VerifyDisclosureCommand {
     /// The network file
     #[arg(long = "network", value_name = "FILE")]
     network_file: PathBuf,
-    /// Fail unless the payment went to this address or payment request
+    /// Fail unless the payment went to this address, or paid at least the amount of this payment request
     #[arg(long, value_name = "ADDRESS_OR_REQUEST")]
     to: Option<String>,
     /// Accept a benchmark network, whose load generator can create money
@@ -70,6 +70,14 @@ impl VerifyDisclosureCommand {
         }
         let options = self.connection.build_options()?;
         let payment = block_on(async { Ok(disclosure.verify(&network, &options).await?) })?;
+        if let Some(requested) = request.as_ref().and_then(|request| request.amount) {
+            ensure!(
+                payment.amount.0 >= requested,
+                "the disclosed payment has amount={}, but --to requests {}; omit --to to verify a partial payment",
+                payment.amount,
+                Amount(requested)
+            );
+        }
         if let Some(request) = &request
             && let Some(counter @ 1..) = verify_request_tag(&network.genesis, request, &payment)?
         {

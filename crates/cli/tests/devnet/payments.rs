@@ -8,12 +8,42 @@ use std::{
 
 use shardnote_api::{ClientOptions, GatewayClient, SubmitErrorCode};
 use shardnote_devnet::{WALLET_PASSPHRASE, pay_address};
-use shardnote_protocol::{chain::ShardId, text::Memo};
+use shardnote_protocol::{chain::ShardId, request::PaymentUri, text::Memo};
 use shardnote_wallet::{
     Operation, PaymentEvent, PaymentOptions, PaymentRequest, PaymentStatus, Wallet, WalletOptions,
 };
 
 use crate::support::{TestDevnet, assert_error, run_command};
+
+#[test]
+fn a_disclosure_of_less_than_the_requested_amount_is_refused() {
+    let devnet = TestDevnet::start_with_options("--shards 1 --gateways 1");
+    let [customer, _] = ["customer", "shop"].map(|name| devnet.create_wallet(name, 0));
+    devnet.run(&format!(
+        "devnet fund --dir net --to {customer} --amount 100"
+    ));
+    let invoice = devnet.run("wallet --dir shop request --id order-1 --amount 12.50");
+    let (invoice, network_id) = (
+        invoice["uri"].as_str().unwrap(),
+        *devnet.open().network().genesis.id(),
+    );
+    let mut request = PaymentUri::parse_payee(invoice, &network_id).unwrap();
+    request.amount = Some(1);
+    let lowered_invoice = request.to_uri(&network_id);
+    devnet.run(&format!(
+        "wallet --dir customer send --id order-1 --to {lowered_invoice}"
+    ));
+    let disclosure = devnet.run("wallet --dir customer disclose --id order-1");
+    let disclosure = disclosure["disclosure"].as_str().unwrap();
+    let command = format!("verify-disclosure --network net/network.toml {disclosure} --to");
+    devnet.run(&format!("{command} {lowered_invoice}"));
+    let expected = "amount=0.01, but --to requests 12.50";
+    assert_error(
+        devnet.root.path(),
+        &format!("{command} {invoice}"),
+        expected,
+    );
+}
 
 #[test]
 fn money_crosses_shards_is_spent_again_and_survives_a_restart() {
