@@ -10,7 +10,7 @@ use shardnote_protocol::operator::QUERY_OPERATOR_COUNT;
 use shardnote_protocol::tree::TREE_CAPACITY;
 
 use crate::Severity::{Critical, Warning};
-use crate::{ChainCondition, CommitteeHealth, Health, ObservationTime, Tip};
+use crate::{ChainCondition, CommitteeHealth, Health, NodeState, ObservationTime, Tip};
 
 /// A full tree stops private payments until a new release replaces it, which takes months.
 const TREE_WARNING_FILL: f64 = 0.5;
@@ -89,9 +89,28 @@ pub struct NetworkObservation {
     pub serving_operator_count: Option<usize>,
 }
 
+impl NetworkObservation {
+    /// Whether the observer has asked nodes and knows nothing recent, from them or from a block.
+    fn is_disconnected(&self) -> bool {
+        let mut members = self
+            .committees
+            .values()
+            .flat_map(|committee| &committee.members);
+        !self.committees.is_empty()
+            && members.all(|member| member.state == NodeState::Unreachable)
+            && (self.ledger.as_ref()).is_none_or(|ledger| self.time.is_old(ledger.root_tip))
+    }
+}
+
 /// Returns the health of the network. A critical problem means that some payments cannot settle.
 pub fn assess_network(observation: &NetworkObservation) -> Health {
     let mut health = Health::default();
+    if observation.is_disconnected() {
+        let detail =
+            "no node answers, so either the network is down or this observer is cut off from it";
+        health.add_problem(Critical, "nodes_unreachable", detail);
+        return health;
+    }
     match &observation.ledger {
         Some(ledger) => add_ledger_problems(&mut health, observation.time, ledger),
         None => health.add_problem(
@@ -189,7 +208,7 @@ fn add_ledger_problems(health: &mut Health, time: ObservationTime, ledger: &Ledg
         health.add_listed_problem(
             Critical,
             "settlement_paused",
-            "payments are paused to and from",
+            "payments between shards are paused to and from",
             paused_shards,
         );
     }

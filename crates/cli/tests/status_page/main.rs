@@ -90,9 +90,9 @@ fn status_page_follows_payments_and_faults() {
     };
     pay();
     // The treasury's shield is the first transaction.
-    wait_for("#throughput-detail", r"\n2 since genesis$");
+    wait_for("#throughput-detail", r"\n2 seen by this gateway$");
     wait_for("#latency", r"^\d+\.\d\d s$");
-    wait_for("#refunds-detail", "^of 2 decided");
+    wait_for("#refunds-detail", r"\n2 decided since genesis$");
     wait_for("#refunds", "^0$");
 
     let shard_nodes: Vec<_> = devnet.list_nodes(ChainId::Shard(ShardId(3))).collect();
@@ -139,6 +139,38 @@ fn status_page_follows_payments_and_faults() {
         true
     );
     assert_eq!(browser.take_console_messages(), json!([]));
+
+    // The page renders these edits of the real report.
+    let edit_reports = |statement: &str| {
+        browser.evaluate_expression(&format!(
+            "(window.realFetch ??= fetch.bind(window), window.fetch = async (...request) => {{
+                const report = await (await realFetch(...request)).json();
+                {statement};
+                return Response.json(report);
+            }}, true)"
+        ))
+    };
+    edit_reports(
+        "report.transactions_per_second = 2 / 60;
+        report.chain_count = 9;
+        report.chains.forEach((chain) => chain.health = 'healthy')",
+    );
+    wait_for("#throughput", r"^0\.033.s$");
+    wait_for(
+        "#summary",
+        "^The network has a critical problem; this gateway follows 7 of 9 chains$",
+    );
+    edit_reports("await new Promise((resolve) => window.resumeFetch = resolve)");
+    wait_for(
+        "#summary",
+        r"^The gateway does not answer; its last report is \d+ s old$",
+    );
+    assert_eq!(
+        browser.evaluate_expression("document.querySelector('main').checkVisibility()"),
+        false
+    );
+    browser.evaluate_expression("(window.fetch = realFetch, resumeFetch(), true)");
+    wait_for("#summary", "^1 of 7 chains stalled$");
 
     let gateway = devnet.find_process("gateway-0").unwrap();
     devnet.kill_processes([gateway]).unwrap();

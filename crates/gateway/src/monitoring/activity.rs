@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, VecDeque};
 
 use serde::Serialize;
 use shardnote_protocol::block::{Block, Body};
-use shardnote_protocol::chain::ChainId;
+use shardnote_protocol::chain::{ChainId, ShardId};
 use shardnote_protocol::settlement::Decision;
 
 /// The length of the window in epochs.
-pub const WINDOW_EPOCHS: u64 = 60;
+const WINDOW_EPOCHS: u64 = 60;
 const MAX_BLOCKS_PER_CHAIN: usize = 4096;
 /// The resolution of latencies is an epoch divided by this.
 const BUCKETS_PER_EPOCH: u64 = 100;
@@ -20,6 +20,8 @@ struct BlockRecord {
     timestamp_ms: u64,
     transaction_count: u64,
     minted_epoch: u64,
+    /// That of the parent block, if the gateway has seen it.
+    previous_minted_epoch: Option<u64>,
     decisions: Vec<Decision>,
 }
 
@@ -50,7 +52,11 @@ impl RecentActivity {
         let Block { header, body } = block;
         let timestamp_ms = header.context.timestamp_ms;
         let records = self.blocks.entry(header.chain).or_default();
+        let parent = records
+            .back()
+            .filter(|record| record.height + 1 == header.height);
         records.push_back(BlockRecord {
+            previous_minted_epoch: parent.map(|record| record.minted_epoch),
             height: header.height,
             timestamp_ms,
             transaction_count: body.transactions().len() as u64,
@@ -63,10 +69,37 @@ impl RecentActivity {
                 Vec::new()
             },
         });
-        let window_start_ms = timestamp_ms.saturating_sub(WINDOW_EPOCHS * self.epoch_ms);
+        // A decision is needed until its last mint, however late that is.
+        let window_start_ms = match header.chain {
+            ChainId::Root => 0,
+            _ => timestamp_ms.saturating_sub(WINDOW_EPOCHS * self.epoch_ms),
+        };
         while records.len() > MAX_BLOCKS_PER_CHAIN || records[0].timestamp_ms < window_start_ms {
             records.pop_front();
         }
+    }
+
+    fn list_shard_records(&self) -> impl Iterator<Item = (ShardId, &VecDeque<BlockRecord>)> {
+        self.blocks
+            .iter()
+            .filter_map(|(chain, records)| match chain {
+                ChainId::Shard(shard) => Some((*shard, records)),
+                _ => None,
+            })
+    }
+
+    /// Returns the period before `now_ms` that the window covers. It is shorter after a start.
+    pub fn measure_window_ms(&self, now_ms: u64) -> u64 {
+        let measure_chain = |records: &VecDeque<BlockRecord>| match records[0].previous_minted_epoch
+        {
+            Some(_) => u64::MAX,
+            None => now_ms.saturating_sub(records[0].timestamp_ms),
+        };
+        let window_ms = self
+            .list_shard_records()
+            .map(|(_, records)| measure_chain(records))
+            .min();
+        window_ms.unwrap_or(0).min(WINDOW_EPOCHS * self.epoch_ms)
     }
 
     /// Returns the transactions per second of `chain` from the window's first block until now,
@@ -87,42 +120,40 @@ impl RecentActivity {
         count as f64 * 1000.0 / now_ms.saturating_sub(start_ms).max(1) as f64
     }
 
-    /// Returns `None` if no batch was decided and minted within the window.
-    pub fn compute_settlement_latency(&self) -> Option<SettlementLatency> {
+    /// Returns `None` if no batch was minted within the window that ends at `now_ms`.
+    pub fn compute_settlement_latency(&self, now_ms: u64) -> Option<SettlementLatency> {
         let bucket_ms = self.epoch_ms.div_ceil(BUCKETS_PER_EPOCH);
-        let mut weights = vec![0u64; (WINDOW_EPOCHS * BUCKETS_PER_EPOCH) as usize];
-        let last_bucket = weights.len() - 1;
+        let window_start_ms = now_ms.saturating_sub(WINDOW_EPOCHS * self.epoch_ms);
+        let mut weights = BTreeMap::<u64, u64>::new();
         for epoch in self.blocks.get(&ChainId::Root)? {
-            for (chain, records) in &self.blocks {
-                let ChainId::Shard(shard) = *chain else {
-                    continue;
-                };
-                // At index 0 the mint may have preceded the window.
+            for (shard, records) in self.list_shard_records() {
                 let mint_index =
                     records.partition_point(|record| record.minted_epoch < epoch.height);
-                let Some(mint) = records.get(mint_index).filter(|_| mint_index > 0) else {
+                let Some(mint) = records.get(mint_index).filter(|mint| {
+                    mint.timestamp_ms >= window_start_ms
+                        && mint
+                            .previous_minted_epoch
+                            .is_some_and(|height| height < epoch.height)
+                }) else {
                     continue;
                 };
                 for Decision { batch, accept_mask } in &epoch.decisions {
                     if batch.source_shard != shard && accept_mask.accepts(shard) {
-                        let bucket = mint
-                            .timestamp_ms
-                            .saturating_sub(batch.timestamp_ms)
-                            .div_ceil(bucket_ms);
-                        weights[(bucket as usize).min(last_bucket)] +=
+                        let latency_ms = mint.timestamp_ms.saturating_sub(batch.timestamp_ms);
+                        *weights.entry(latency_ms.div_ceil(bucket_ms)).or_default() +=
                             u64::from(batch.contents.transfer_count);
                     }
                 }
             }
         }
-        let total_weight: u64 = weights.iter().sum();
+        let total_weight: u64 = weights.values().sum();
         let find_percentile = |percent: u64| {
             let mut cumulative_weight = 0;
-            let bucket = weights.iter().position(|weight| {
-                cumulative_weight += weight;
+            let bucket = weights.iter().find(|(_, weight)| {
+                cumulative_weight += **weight;
                 cumulative_weight > 0 && cumulative_weight * 100 >= total_weight * percent
             });
-            bucket.map(|bucket| bucket as u64 * bucket_ms)
+            bucket.map(|(bucket, _)| bucket * bucket_ms)
         };
         Some(SettlementLatency {
             p50_ms: find_percentile(50)?,

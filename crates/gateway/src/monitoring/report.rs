@@ -13,7 +13,7 @@ use shardnote_protocol::amount::Amount;
 use shardnote_protocol::chain::{ChainId, NetworkId};
 use shardnote_protocol::header::Summary;
 
-use super::activity::{RecentActivity, SettlementLatency, WINDOW_EPOCHS};
+use super::activity::{RecentActivity, SettlementLatency};
 use super::node_probe::NodeProbe;
 use super::{Monitor, get_age_ms};
 use crate::archive::Archive;
@@ -32,6 +32,8 @@ pub struct StatusReport {
     pub problems: Vec<Problem>,
     /// The problems of this gateway.
     pub gateway: Health,
+    /// The number of chains in the network, of which `chains` has the followed ones.
+    pub chain_count: usize,
     pub chains: Vec<ChainReport>,
     pub transactions_per_second: f64,
     pub settlement_latency: Option<SettlementLatency>,
@@ -93,7 +95,8 @@ impl StatusReport {
             .list_chains()
             .map(|chain| ChainReport::new(monitor, &activity, chain, &committees[&chain]))
             .collect();
-        let archive = monitor.archive.clone();
+        let (archive, now_ms) = (monitor.archive.clone(), monitor.get_time().now_ms);
+        let window_ms = activity.measure_window_ms(now_ms);
         let compute = move || {
             let has_root_block = archive.get_state(ChainId::Root).height() > 0;
             let status = has_root_block
@@ -101,7 +104,7 @@ impl StatusReport {
                 .flatten();
             (
                 status.and_then(|status| LedgerObservation::new(&archive.genesis, &status)),
-                activity.compute_settlement_latency(),
+                activity.compute_settlement_latency(now_ms),
             )
         };
         let (ledger, settlement_latency) = tokio::task::spawn_blocking(compute)
@@ -128,7 +131,8 @@ impl StatusReport {
             network_id: *genesis.id(),
             network_kind: genesis.kind.name(),
             epoch_ms: genesis.timing.epoch_ms,
-            window_ms: genesis.timing.epoch_ms * WINDOW_EPOCHS,
+            window_ms,
+            chain_count: genesis.list_chains().count(),
             transactions_per_second: chains
                 .iter()
                 .map(|chain| chain.transactions_per_second)

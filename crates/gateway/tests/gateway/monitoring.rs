@@ -162,3 +162,79 @@ async fn a_replaced_history_is_reported_and_leaves_the_archive_unchanged() {
         assert_eq!(gateway.client.list_chain_tips().await.unwrap()[2].height, 3);
     }
 }
+
+/// Starts a network of 10 s epochs whose genesis is `age_ms` in the past.
+fn start_old_network(age_ms: u64) -> MockNetwork {
+    MockNetwork::start_with(2, 1, |parameters| {
+        parameters.timestamp_ms -= age_ms;
+        parameters.timing = Timing::from_epoch_ms(10_000);
+    })
+}
+
+#[tokio::test]
+async fn reports_no_latency_of_mints_before_the_window() {
+    let mut network = start_old_network(3_600_000);
+    network.run_epochs(5);
+    let gateway = network.start_gateway().await;
+    network.assert_follows_all(&gateway).await;
+    assert_eq!(
+        get_report(&gateway).await["settlement_latency"],
+        Value::Null
+    );
+}
+
+#[tokio::test]
+async fn reports_the_latency_of_a_mint_that_took_longer_than_the_window() {
+    let mut network = start_old_network(780_000);
+    network.ledger.advance_epoch(&[]);
+    network.save_payments(OTHER_SHARD, 1);
+    for _ in 0..75 {
+        network.ledger.advance_epoch(&[SHARD_CHAIN]);
+    }
+    network.ledger.advance_epoch(&[]);
+    network.publish_blocks();
+    let gateway = network.start_gateway().await;
+    network.assert_follows_all(&gateway).await;
+    let latency = get_report(&gateway).await["settlement_latency"].take();
+    assert!(latency["p99_ms"].as_u64() >= Some(750_000), "{latency}");
+}
+
+#[tokio::test]
+async fn the_window_starts_at_the_first_block_that_the_gateway_has_seen() {
+    let mut network = start_fresh_network();
+    network.run_epochs(5);
+    let gateway = network.start_gateway().await;
+    network.assert_follows_all(&gateway).await;
+    let window_ms = get_report(&gateway).await["window_ms"].take();
+    assert!(window_ms.as_u64() < Some(600_000), "window_ms={window_ms}");
+}
+
+#[tokio::test]
+async fn a_gateway_that_reaches_no_node_states_nothing_about_settlement() {
+    let mut network = start_old_network(3_600_000);
+    for chain in network.genesis.list_chains() {
+        network.set_behavior(chain, 0..10, Behavior::Dead);
+    }
+    let problems = get_report(&network.start_gateway().await).await["problems"].take();
+    let codes: Vec<_> = (problems
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|problem| &problem["code"]))
+    .collect();
+    assert_eq!(codes, ["nodes_unreachable"]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the report omits too_few_operators")]
+async fn reports_that_light_wallets_lack_operators() {
+    let mut network = start_fresh_network();
+    network.run_epochs(5);
+    let gateway = network.start_gateway().await;
+    network.assert_follows_all(&gateway).await;
+    let problems = get_report(&gateway).await["problems"].to_string();
+    assert!(
+        problems.contains("too_few_operators"),
+        "the report omits too_few_operators"
+    );
+}

@@ -2,9 +2,14 @@
 
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 15000;
+// A gateway needs up to one epoch for a report, which may then be one epoch old.
+const MAX_REPORT_AGE_EPOCHS = 2;
+
+let reportTimeMs = performance.now();
+let maxReportAgeMs = REQUEST_TIMEOUT_MS;
 
 const formatCount = (count) => count.toLocaleString("en-US");
-const formatRate = (rate) => rate.toLocaleString("en-US", { maximumFractionDigits: rate < 100 ? 1 : 0 });
+const formatRate = (rate) => rate.toLocaleString("en-US", rate < 10 ? { maximumSignificantDigits: 2 } : { maximumFractionDigits: rate < 100 ? 1 : 0 });
 const formatSeconds = (milliseconds) => `${(milliseconds / 1000).toFixed(2)} s`;
 // Amounts are decimal strings that can exceed the precision of a number.
 const formatAmount = (amount) => amount.replace(/\B(?=(\d{3})+\.)/g, ",");
@@ -56,14 +61,23 @@ function createSubtree(chain, chains) {
   return subtree;
 }
 
-function renderSummary({ chains, supply }) {
+function summarizeHealth({ chains, supply, problems, gateway }) {
   const countChains = (health) => chains.filter((chain) => chain.health === health).length;
+  const isCritical = (problem) => problem.severity === "critical";
+  if (supply?.is_conserved === false) return ["The supply check failed", "stalled"];
+  if (problems.some((problem) => problem.code === "nodes_unreachable")) return ["This gateway reaches no node", "stalled"];
+  if (countChains("stalled") === 0) {
+    if (problems.some(isCritical)) return ["The network has a critical problem", "stalled"];
+    if (gateway.problems.some(isCritical)) return ["This gateway has a critical problem", "stalled"];
+  }
   const health = ["stalled", "degraded"].find(countChains) ?? "healthy";
-  const [text, className] =
-    supply?.is_conserved === false
-      ? ["The supply check failed", "stalled"]
-      : [`${countChains(health)} of ${chains.length} chains ${health}`, health];
-  setText("summary", text).className = className;
+  return [`${countChains(health)} of ${chains.length} chains ${health}`, health];
+}
+
+function renderSummary(report) {
+  const [text, className] = summarizeHealth(report);
+  const scope = report.chains.length < report.chain_count ? `; this gateway follows ${report.chains.length} of ${report.chain_count} chains` : "";
+  setText("summary", text + scope).className = className;
 }
 
 function renderProblems({ problems, gateway }) {
@@ -74,9 +88,9 @@ function renderProblems({ problems, gateway }) {
 }
 
 function renderFigures({ chains, batches, supply, settlement_latency: latency, transactions_per_second, window_ms }) {
-  const period = `last ${window_ms / 1000} s`;
+  const period = `last ${Math.round(window_ms / 1000)} s`;
   const transactionCount = chains.reduce((count, chain) => count + chain.transaction_count, 0);
-  setFigure("throughput", `${formatRate(transactions_per_second)}/s`, `transactions, ${period}\n${formatCount(transactionCount)} since genesis`);
+  setFigure("throughput", `${formatRate(transactions_per_second)}/s`, `transactions, ${period}\n${formatCount(transactionCount)} seen by this gateway`);
   setFigure(
     "latency",
     latency ? formatSeconds(latency.p99_ms) : "no data",
@@ -88,7 +102,7 @@ function renderFigures({ chains, batches, supply, settlement_latency: latency, t
     formatCount(stages.reduce((total, [, count]) => total + count, 0)),
     stages.map(([stage, count]) => `${formatCount(count)} awaiting ${stage}`).join("\n"),
   );
-  setFigure("refunds", formatCount(batches.refunded_total), `of ${formatCount(batches.decided_total)} decided since genesis`);
+  setFigure("refunds", formatCount(batches.refunded_total), `excluded a lagging shard,\nas seen by this gateway\n${formatCount(batches.decided_total)} decided since genesis`);
   if (!supply) {
     setFigure("supply", "no data", "no root block yet").className = "value";
     return;
@@ -107,17 +121,26 @@ function renderReport(report) {
   document.getElementById("hierarchy").replaceChildren(createSubtree(root, report.chains));
 }
 
+function hideReport() {
+  const ageSeconds = Math.round((performance.now() - reportTimeMs) / 1000);
+  setText("summary", `The gateway does not answer; its last report is ${ageSeconds} s old`).className = "stalled";
+  document.body.className = "outdated";
+}
+
 async function pollReport() {
   try {
     const response = await fetch("status.json", { cache: "no-store", signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
     if (!response.ok) throw new Error(`HTTP status ${response.status}`);
-    renderReport(await response.json());
+    const report = await response.json();
+    renderReport(report);
+    reportTimeMs = performance.now();
+    maxReportAgeMs = POLL_INTERVAL_MS + MAX_REPORT_AGE_EPOCHS * report.epoch_ms;
     document.body.className = "";
-  } catch (error) {
-    setText("summary", `The gateway does not answer: ${error.message}`).className = "stalled";
-    document.body.className = "outdated";
+  } catch {
+    hideReport();
   }
   setTimeout(pollReport, POLL_INTERVAL_MS);
 }
 
+setInterval(() => performance.now() - reportTimeMs > maxReportAgeMs && hideReport(), POLL_INTERVAL_MS);
 pollReport();
