@@ -14,7 +14,7 @@ use crate::{
 
 /// Refuses to pay a refunded wage again if the wallet has paid its worker since the refunded
 /// attempt. Two addresses of one worker are unlinkable, so the wage's amount counts too, unless it
-/// went to another worker of `rows`.
+/// went to another worker of `rows`, or repeated a refunded wage of another payroll.
 pub(super) fn check_replacements(
     store: &Store,
     id: &PaymentId,
@@ -27,7 +27,11 @@ pub(super) fn check_replacements(
     if refunded_rows.is_empty() {
         return Ok(());
     }
-    let mut payments = store.list_other_live_payments(id)?;
+    let (mut payments, refunds): (Vec<_>, Vec<_>) =
+        (store.list_other_payments(id)?.into_iter()).partition(|payment| payment.status.is_live());
+    let refunded_wages: HashSet<_> = (refunds.iter().filter(|refund| refund.is_wage()))
+        .map(|wage| (&wage.id, wage.part_index))
+        .collect();
     payments.retain(|payment| payment.direction == Direction::Outgoing && payment.amount > 0);
     let get_height = |payment: &Payment| payment.height.unwrap_or(u64::MAX);
     payments.sort_by_key(get_height);
@@ -35,7 +39,9 @@ pub(super) fn check_replacements(
     let (mut newest_by_address, mut newest_by_amount) = (HashMap::new(), HashMap::new());
     for payment in &payments {
         newest_by_address.insert(payment.address(), payment);
-        if !(payment.address()).is_some_and(|address| addresses.contains(address)) {
+        let is_for_other_wage = refunded_wages.contains(&(&payment.id, payment.part_index))
+            || (payment.address()).is_some_and(|address| addresses.contains(address));
+        if !is_for_other_wage {
             newest_by_amount.insert(payment.amount, payment);
         }
     }

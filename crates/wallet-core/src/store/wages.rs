@@ -207,11 +207,11 @@ impl Store<'_> {
         )
     }
 
-    /// Returns the wallet's own payments under other ids than `id` that have arrived or still can.
-    pub fn list_other_live_payments(&self, id: &PaymentId) -> Result<Vec<Payment>> {
+    /// Returns the wallet's own payments under other ids than `id` that have not failed.
+    pub fn list_other_payments(&self, id: &PaymentId) -> Result<Vec<Payment>> {
         self.sql.query_rows(
             "SELECT payment FROM payments
-             WHERE id != ?1 AND +status NOT IN ('failed', 'refunded') ORDER BY sequence",
+             WHERE id != ?1 AND +status != 'failed' ORDER BY sequence",
             &[&Blob(id)],
             |row| row.get_blob(0),
         )

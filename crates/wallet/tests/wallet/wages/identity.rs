@@ -367,6 +367,21 @@ async fn later_payment_to_the_worker_stops_the_retry() {
 }
 
 #[tokio::test]
+async fn retry_of_another_payroll_with_an_equal_wage_stops_nothing() {
+    let payroll = RefundedPayroll::from_amounts(&[10]).await;
+    let (employer, options) = (&payroll.employer, build_delay_options());
+    let other_wages = build_wages(&payroll.workers, [10]);
+    let plan = employer.plan_payroll("kitchen".parse().ok(), other_wages.clone(), &options);
+    employer
+        .run_payroll(&plan.await.unwrap(), &options)
+        .await
+        .unwrap();
+    payroll.resume_shard();
+    assert_eq!(pay_wages(employer, Some("kitchen"), &other_wages).await, 1);
+    assert_eq!(pay_wages(employer, Some(ID), &payroll.wages).await, 1);
+}
+
+#[tokio::test]
 async fn payroll_refuses_the_id_of_a_single_payment() {
     let harness = Harness::start().await;
     let employer = harness.create_founder(1000).await;
