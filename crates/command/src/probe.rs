@@ -6,11 +6,13 @@ use anyhow::Result;
 use shardnote_api::{ApiError, ClientOptions, GatewayClient, NodeClient, NodeStatus};
 use shardnote_health::{Health, NodeHealth};
 use shardnote_protocol::{
-    committee_tracker::CommitteeTracker, compact::NetworkStatus, network::Network,
+    chain::ChainId, committee_tracker::CommitteeTracker, compact::NetworkStatus, network::Network,
 };
 
 /// The number of status requests in progress at once.
 pub const STATUS_CONCURRENCY: usize = 128;
+/// A node that lacks half of its history passes with a probability of 2^-16.
+const HISTORY_SAMPLE_COUNT: u64 = 16;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 
 fn shorten_timeouts(options: ClientOptions) -> ClientOptions {
@@ -46,6 +48,22 @@ pub async fn fetch_node_status(network: &Network, url: &str) -> Result<NodeStatu
 /// Returns the health that the node at `url` reports.
 pub async fn fetch_node_health(network: &Network, url: &str) -> Result<NodeHealth, ApiError> {
     connect_to_node(network, url)?.get_health().await
+}
+
+/// Fails unless the node at `url` serves blocks of `chain` at random heights up to `max_height`.
+pub async fn sample_node_history(
+    network: &Network,
+    url: &str,
+    chain: ChainId,
+    max_height: u64,
+) -> Result<(), ApiError> {
+    let committees = CommitteeTracker::new(network.genesis.clone(), &network.key_changes);
+    let client = connect_to_node(network, url)?;
+    for _ in 0..HISTORY_SAMPLE_COUNT.min(max_height) {
+        let height = rand::random_range(1..=max_height);
+        (client.verify_stored_block(&committees, chain, height, crate::get_unix_time_ms())).await?;
+    }
+    Ok(())
 }
 
 /// Returns the health that the gateway at `url` reports.

@@ -50,6 +50,13 @@ pub struct NodeHealth {
     pub connected_peers: BTreeSet<u8>,
 }
 
+impl NodeHealth {
+    /// Records that the node has not served a block that it claims to hold.
+    pub fn add_history_failure(&mut self, detail: String) {
+        (self.health).add_problem(Incomplete, "history_incomplete", detail);
+    }
+}
+
 impl AsRef<Health> for NodeHealth {
     fn as_ref(&self) -> &Health {
         &self.health

@@ -8,21 +8,24 @@ use anyhow::{Context, Result};
 use clap::Args;
 use futures::{StreamExt, future::join_all, join, stream};
 use serde::Serialize;
-use shardnote_api::ClientOptions;
+use shardnote_api::{ApiError, ClientOptions};
 use shardnote_command::{
     block_on,
     files::read_network,
     get_unix_time_ms,
     output::Report,
-    probe::{STATUS_CONCURRENCY, fetch_gateway_health, fetch_network_status, fetch_node_health},
+    probe::{
+        STATUS_CONCURRENCY, fetch_gateway_health, fetch_network_status, fetch_node_health,
+        sample_node_history,
+    },
 };
 use shardnote_health::{
-    CommitteeHealth, Health, LedgerObservation, MemberHealth, NetworkObservation, ObservationTime,
-    Problem, Tip, assess_committee, assess_network,
+    CommitteeHealth, Health, LedgerObservation, MemberHealth, NetworkObservation, NodeHealth,
+    ObservationTime, Problem, Tip, assess_committee, assess_network,
 };
 use shardnote_protocol::{
     chain::{ChainId, NetworkId},
-    genesis::COMMITTEE_SIZE,
+    genesis::{COMMITTEE_SIZE, MAX_FAULTY_COUNT},
     network::Network,
     version::Release,
 };
@@ -126,7 +129,12 @@ impl StatusCommand {
         let asked_chains = network.genesis.list_chains().filter(|_| self.asks_nodes);
         let find_tip = |chain| Some(find_progress(ledger.as_ref()?, chain)?.0);
         let answers: Vec<_> = stream::iter(asked_chains)
-            .map(async |chain| (chain, ask_committee(network, chain, find_tip(chain)).await))
+            .map(async |chain| {
+                (
+                    chain,
+                    ask_committee(network, chain, find_tip(chain), false).await,
+                )
+            })
             .buffered(STATUS_CONCURRENCY / COMMITTEE_SIZE)
             .collect()
             .await;
@@ -228,6 +236,7 @@ async fn ask_committee(
     network: &Network,
     chain: ChainId,
     certified_tip: Option<Tip>,
+    samples_histories: bool,
 ) -> (CommitteeHealth, Vec<NodeRow>) {
     // Ages exclude the timeout of a silent node.
     let time = get_time(network);
@@ -235,7 +244,10 @@ async fn ask_committee(
     let requests = endpoints
         .iter()
         .map(|endpoint| fetch_node_health(network, &endpoint.api_url));
-    let answers = join_all(requests).await;
+    let mut answers = join_all(requests).await;
+    if samples_histories {
+        sample_histories(network, chain, &mut answers).await;
+    }
     let reports: Vec<_> = answers.iter().map(|answer| answer.clone().ok()).collect();
     let committee = assess_committee(time, certified_tip, &reports);
     let rows = answers
@@ -257,6 +269,29 @@ async fn ask_committee(
     (committee, rows)
 }
 
+/// Adds a problem to each of `answers` whose node claims the whole history and fails to serve it.
+async fn sample_histories(
+    network: &Network,
+    chain: ChainId,
+    answers: &mut [Result<NodeHealth, ApiError>],
+) {
+    // A correct node has reached the fourth highest head.
+    let mut heights = Vec::from_iter(answers.iter().flatten().map(|report| report.head.height));
+    heights.sort_unstable();
+    let max_height = (heights.into_iter().nth_back(MAX_FAULTY_COUNT)).unwrap_or(0);
+    let samples =
+        (answers.iter_mut().zip(network.list_endpoints(chain))).map(async |(answer, endpoint)| {
+            if let Ok(report) = answer
+                && report.health.is_ready()
+                && let Err(error) =
+                    sample_node_history(network, &endpoint.api_url, chain, max_height).await
+            {
+                report.add_history_failure(error.to_string());
+            }
+        });
+    join_all(samples).await;
+}
+
 /// Asks only the node's committee, so the check needs no gateway.
 async fn check_node(network: &Network, name: &str, is_wipe: bool) -> Result<Report> {
     let find_seat = |chain| {
@@ -272,7 +307,7 @@ async fn check_node(network: &Network, name: &str, is_wipe: bool) -> Result<Repo
     };
     let (chain, index) = (network.genesis.list_chains().find_map(find_seat))
         .with_context(|| format!("no node has the name or the API address node={name:?}"))?;
-    let (committee, nodes) = ask_committee(network, chain, None).await;
+    let (committee, nodes) = ask_committee(network, chain, None, is_wipe).await;
     let member = committee.members[index];
     let (is_safe, action, condition) = match is_wipe {
         true => (

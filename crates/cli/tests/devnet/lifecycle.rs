@@ -34,8 +34,13 @@ fn manages_each_process_and_leaves_none_behind() {
             .iter()
             .all(|process| process["height"].as_u64() > Some(0))
     );
-    let status = devnet.run("status --network net/network.toml --nodes");
-    assert_eq!(status["chains"][1]["voting_node_count"], 10);
+    // The last node to start counts once its peers have received its vote for a block.
+    let mut voting_counts = (0..600).map(|_| {
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        devnet.run("status --network net/network.toml --nodes")["chains"][1]["voting_node_count"]
+            .clone()
+    });
+    assert!(voting_counts.any(|count| count == 10));
     assert_error(root, "devnet up --dir net --shards 3", "has --shards 2");
     assert_error(
         root,

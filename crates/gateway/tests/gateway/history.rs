@@ -4,7 +4,7 @@ use std::fs;
 use std::num::NonZeroU32;
 use std::time::Duration;
 
-use shardnote_api::ApiError;
+use shardnote_api::{ApiError, ClientOptions, NodeClient};
 use shardnote_gateway::GatewayConfig;
 
 use crate::harness::*;
@@ -117,4 +117,30 @@ async fn serves_intact_ranges_while_it_repairs_damaged_ones() {
     wait_until(async || (!paths[0].exists() && list_files(&network).len() == 4).then_some(()))
         .await;
     assert!(paths[1].exists() && paths[3].exists());
+}
+
+/// `shardnote status --safe-to-wipe` counts only nodes that pass this check.
+#[tokio::test]
+async fn a_node_that_only_claims_its_history_fails_a_sample() {
+    let mut network = MockNetwork::start();
+    network.save_payments(SHARD, 1);
+    network.run_epochs(3);
+    let url = network.nodes[&SHARD_CHAIN][0].url();
+    let client = NodeClient::new(&url, network.genesis.id(), &ClientOptions::default()).unwrap();
+    for (behavior, expected) in [
+        (Behavior::Correct, true),
+        (Behavior::WithoutHistory, false),
+        (Behavior::ShortCertificate, false),
+    ] {
+        network.set_behavior(SHARD_CHAIN, [0], behavior);
+        let report = wait_until(async || client.get_health().await.ok()).await;
+        assert!(report.health.is_ready());
+        let (committees, now_ms) = (&network.ledger.committees, network.ledger.now_ms);
+        let result = (client.verify_stored_block(committees, SHARD_CHAIN, 2, now_ms)).await;
+        assert_eq!(
+            result.is_ok(),
+            expected,
+            "behavior={behavior:?}: {result:?}"
+        );
+    }
 }
