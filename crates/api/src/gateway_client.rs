@@ -26,8 +26,8 @@ use crate::proto::{
 };
 use crate::transport::{decode_message, decode_response, decode_segments, submit_in_chunks};
 use crate::{
-    ApiError, ChainTip, FollowEvent, MAX_WAIT, ResponseStream, SegmentStream, SubmitResult,
-    Transport,
+    ApiError, ChainTip, FILE_CHUNK_BYTES, FollowEvent, MAX_WAIT, ResponseStream, SegmentStream,
+    SubmitResult, Transport,
 };
 
 /// The largest proving key that a client downloads.
@@ -378,8 +378,16 @@ impl GatewayClient {
             }
             contents.extend_from_slice(&chunk.data);
             report_progress(contents.len() as u64, chunk.file_size);
-            if chunk.data.is_empty() || contents.len() as u64 >= chunk.file_size {
+            if contents.len() as u64 >= chunk.file_size {
                 break;
+            }
+            // The minimum rate applies to each call, so short chunks would evade it.
+            let chunk_size = chunk.data.len() as u64;
+            if chunk_size < FILE_CHUNK_BYTES {
+                let detail = format!(
+                    "a chunk of the {shape} proving key has chunk_size={chunk_size}; expected {FILE_CHUNK_BYTES}"
+                );
+                return Err(ApiError::InvalidResponse { detail });
             }
         }
         if Digest::from_file_contents(&contents)
@@ -444,5 +452,61 @@ fn build_segment_request(
         chain: chain.to_string(),
         start_height,
         wait_ms: wait.as_millis() as u32,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicU64, Ordering};
+
+    use bytes::Bytes;
+    use futures::FutureExt;
+    use shardnote_protocol::testing::TestNetwork;
+
+    use super::*;
+    use crate::portable::BoxFuture;
+
+    /// Answers every call with one byte of a file, and counts the calls.
+    struct ShortChunkTransport(AtomicU64);
+
+    impl Transport for ShortChunkTransport {
+        fn call(
+            &self,
+            _: &'static str,
+            _: Bytes,
+            _: Duration,
+        ) -> BoxFuture<'_, Result<Bytes, ApiError>> {
+            self.0.fetch_add(1, Ordering::Relaxed);
+            let chunk = FileChunk {
+                file_size: 1000,
+                data: vec![0].into(),
+            };
+            Box::pin(std::future::ready(Ok(chunk.encode_to_vec().into())))
+        }
+
+        fn open_stream(
+            &self,
+            method: &'static str,
+            _: Bytes,
+        ) -> BoxFuture<'_, Result<ResponseStream<Bytes>, ApiError>> {
+            unreachable!("a download does not call method={method}")
+        }
+
+        fn received_byte_count(&self) -> u64 {
+            self.0.load(Ordering::Relaxed)
+        }
+
+        fn reconnect(&self) {}
+    }
+
+    #[test]
+    fn download_of_a_proving_key_ends_at_the_first_short_chunk() {
+        let genesis = TestNetwork::new(1, 1, 1).genesis;
+        let transport = Arc::new(ShortChunkTransport(AtomicU64::new(0)));
+        let client = GatewayClient::from_transport(transport.clone(), genesis.id());
+        let download = client.download_proving_key(&genesis, Shape::ALL[0], |_, _| {});
+        let result = download.now_or_never().unwrap();
+        assert!(matches!(result, Err(ApiError::InvalidResponse { .. })));
+        assert_eq!(transport.received_byte_count(), 1);
     }
 }

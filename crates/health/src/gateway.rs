@@ -29,6 +29,8 @@ pub struct GatewayObservation {
     /// The tables for light wallets that are damaged and not rebuilt yet.
     pub damaged_table_count: u64,
     pub has_operator_key: bool,
+    /// The gateway answers the queries of light wallets.
+    pub has_tables: bool,
 }
 
 /// Returns the health of the gateway that has made `observation`.
@@ -38,6 +40,7 @@ pub fn assess_gateway(observation: &GatewayObservation) -> Health {
         ref chains,
         damaged_table_count,
         has_operator_key,
+        has_tables,
     } = *observation;
     // A stalled chain affects every gateway alike, so it must not take them all out of service.
     // A gateway that is cut off sees most chains as stalled.
@@ -120,6 +123,16 @@ pub fn assess_gateway(observation: &GatewayObservation) -> Health {
     if !has_operator_key {
         let detail = "key_file is not set, so the gateway shares the nodes' quota for unauthenticated clients";
         health.add_problem(Warning, "no_operator_key", detail);
+    } else if !has_tables {
+        let detail = "table_cache_bytes is 0 or followed_shards is set, so the gateway serves no light wallet";
+        health.add_problem(Warning, "no_tables", detail);
     }
     health
+}
+
+impl Health {
+    /// Whether the gateway with this health is configured to answer the queries of light wallets.
+    pub fn has_tables(&self) -> bool {
+        !self.has_problem("no_operator_key") && !self.has_problem("no_tables")
+    }
 }

@@ -243,6 +243,7 @@ fn assesses_a_gateway() {
             |gateway| gateway.chains[0].submissions = REFUSING,
             "warning:refusing_payments",
         ),
+        (|gateway| gateway.has_tables = false, "warning:no_tables"),
         (
             |gateway| gateway.has_operator_key = false,
             "warning:no_operator_key",
@@ -263,6 +264,7 @@ fn assesses_a_gateway() {
             chains: (0..4).map(create_chain).collect(),
             damaged_table_count: 0,
             has_operator_key: true,
+            has_tables: true,
         };
         edit(&mut observation);
         let problems = describe_problems(&assess_gateway(&observation));

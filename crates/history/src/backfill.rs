@@ -1,10 +1,10 @@
 //! Fills the gaps of a history from untrusted sources: after a snapshot, a checkpoint or damage.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use futures::{StreamExt, TryStreamExt};
 use shardnote_protocol::block::Block;
@@ -26,6 +26,8 @@ const PASS_CHUNK_COUNT: usize = 64;
 const MAX_FRAGMENTED_RANGE_COUNT: usize = 16;
 /// No measured wait counts for more than this.
 const MAX_WAIT_EPOCH_COUNT: u32 = 60;
+/// A source is asked again for heights that it has pruned after this long, in case it was replaced.
+const PRUNED_RETRY_EPOCH_COUNT: u32 = 3600;
 
 /// The other copies of one chain. A source is an index: first the nodes, then the gateways.
 pub trait FrameSources: Sync {
@@ -57,6 +59,8 @@ struct Backfill<'a, E, S> {
     ranking: SourceRanking<usize>,
     /// The source of each request in flight.
     busy_sources: Mutex<Vec<usize>>,
+    /// For `keep_whole_blocks`: the end of the heights that each source has pruned, and when it sent them.
+    pruned_ends: Mutex<BTreeMap<usize, (u64, SystemTime)>>,
     /// Held while a frame is verified and stored, and during the pause after it.
     insertion_lock: futures::lock::Mutex<()>,
 }
@@ -81,6 +85,7 @@ pub async fn run_backfill(
         pause_ratio,
         ranking: SourceRanking::new(epoch),
         busy_sources: Mutex::default(),
+        pruned_ends: Mutex::default(),
         insertion_lock: futures::lock::Mutex::default(),
     };
     loop {
@@ -145,7 +150,8 @@ impl<E: Environment, S: FrameSources> Backfill<'_, E, S> {
             0..node_count,
             node_count..node_count + self.sources.gateway_count(),
         ] {
-            let mut candidates = BTreeSet::from_iter(group);
+            let mut candidates =
+                BTreeSet::from_iter(group.filter(|&source| !self.has_pruned(source, heights)));
             while let Some(source) = self.reserve_source(&candidates) {
                 candidates.remove(&source);
                 let start_time = self.environment.now();
@@ -165,6 +171,13 @@ impl<E: Environment, S: FrameSources> Backfill<'_, E, S> {
             }
         }
         Ok(0)
+    }
+
+    fn has_pruned(&self, source: usize, heights: &Range<u64>) -> bool {
+        let retry_delay = self.epoch * PRUNED_RETRY_EPOCH_COUNT;
+        (lock(&self.pruned_ends).get(&source)).is_some_and(|&(end, time)| {
+            heights.end <= end && measure_elapsed(self.environment, time, retry_delay) < retry_delay
+        })
     }
 
     /// Returns the best of `candidates`, and prefers those without a request in flight.
@@ -192,6 +205,7 @@ impl<E: Environment, S: FrameSources> Backfill<'_, E, S> {
         let (environment, _guard) = (self.environment, self.insertion_lock.lock().await);
         let (history, committees) = (self.history.clone(), self.committees.clone());
         let (start_time, now_ms) = (environment.now(), get_time_ms(environment));
+        let end = heights.end;
         let insert = move || history.insert_frame(heights, segments, &committees, now_ms);
         let result = environment.run_blocking(insert).await;
         let elapsed = measure_elapsed(environment, start_time, self.epoch);
@@ -199,6 +213,12 @@ impl<E: Environment, S: FrameSources> Backfill<'_, E, S> {
         match result {
             Ok(block_count) => Ok(block_count),
             Err(InsertError::Store(error)) => Err(error),
+            Err(error @ InsertError::Pruned { .. }) => {
+                let chain = self.history.chain;
+                tracing::warn!(%chain, source, %error, "a source no longer has the whole blocks");
+                lock(&self.pruned_ends).insert(source, (end, environment.now()));
+                Ok(0)
+            }
             Err(error) => {
                 let chain = self.history.chain;
                 tracing::warn!(%chain, source, %error, "a source sent an invalid frame");

@@ -59,7 +59,7 @@ pub enum InsertError {
     Pruned { height: u64 },
     #[error("the block at height={height} is pruned, but a shard may still need its outputs")]
     MissingOutputs { height: u64 },
-    /// The only cause that is not the source's fault.
+    /// Like [`Self::Pruned`], it is not the source's fault.
     #[error(transparent)]
     Store(#[from] StoreError),
 }

@@ -81,6 +81,9 @@ impl ConnectionContext {
         if options.accepts_browsers && request.method() == Method::OPTIONS {
             return answer_preflight();
         }
+        if (options.token_check.as_ref()).is_some_and(|has_token| !has_token(request.headers())) {
+            return self.answer_without_body(request).await;
+        }
         let grpc_content_type = (request.headers().get(header::CONTENT_TYPE).cloned())
             .filter(|value| value.as_bytes().starts_with(b"application/grpc"));
         let result = match self.find_quota(&request) {
@@ -101,6 +104,16 @@ impl ConnectionContext {
         if options.accepts_browsers {
             response.headers_mut().extend(build_cors_headers());
         }
+        response
+    }
+
+    async fn answer_without_body(&self, request: Request<Incoming>) -> Response<Body> {
+        let (parts, mut body) = request.into_parts();
+        // A connection that closes with unread data is reset, and its client may lose the response.
+        let discard_body = async { while let Some(Ok(_)) = body.frame().await {} };
+        drop(tokio::time::timeout(REQUEST_BODY_TIMEOUT, discard_body).await);
+        let request = Request::from_parts(parts, Body::empty());
+        let Ok(response) = self.server.router.clone().oneshot(request).await;
         response
     }
 

@@ -155,7 +155,9 @@ impl StatusCommand {
         let chains = network.genesis.list_chains().map(build_row).collect();
 
         let serving_operators = network.list_public_operators().filter(|operator| {
-            (gateways.iter()).any(|row| row.is_serving && operator.urls.contains(&row.url))
+            (gateways.iter()).any(|row| {
+                row.is_serving && row.health.has_tables() && operator.urls.contains(&row.url)
+            })
         });
         let serving_operator_count = self
             .connection

@@ -247,6 +247,7 @@ impl HealthSource for Monitor {
                 .table_metrics()
                 .map_or(0, |tables| tables.unrepaired_file_count),
             has_operator_key: self.has_operator_key,
+            has_tables: self.tables.get().is_some(),
         })
     }
 }

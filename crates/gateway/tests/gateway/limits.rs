@@ -1,15 +1,21 @@
 //! Rate and size limits, and malformed requests.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Router;
 use futures::StreamExt;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use shardnote_api::proto::{self, Payload};
+use shardnote_api::server::{ServerOptions, serve_router};
 use shardnote_api::{
-    ApiError, Limits, MAX_REQUEST_BYTES, MAX_SUBMIT_COUNT, NETWORK_ID_HEADER, SubmitErrorCode,
+    ApiError, ClientOptions, Limits, MAX_REQUEST_BYTES, MAX_SUBMIT_COUNT, NETWORK_ID_HEADER,
+    SubmitErrorCode,
 };
 use shardnote_protocol::encoding::encode;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::harness::*;
 
@@ -271,4 +277,57 @@ async fn stops_reading_for_a_client_that_does_not_receive() {
             .count()
     });
     assert_eq!(futures::future::join_all(reads).await, [2; 40]);
+}
+
+/// `shardnote wallet serve` runs on this server, and all of its clients share one address.
+#[tokio::test]
+async fn requests_without_the_token_use_no_quota() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    let options = ServerOptions {
+        limits: Limits {
+            client_max_connections: 1,
+            client_max_buffered_bytes: 4,
+            ..Limits::default()
+        },
+        token_check: Some(Arc::new(|headers| headers.contains_key("authorization"))),
+        ..ServerOptions::default()
+    };
+    let router = Router::new().fallback(async |body: String| format!("body={body}."));
+    tokio::spawn(serve_router(listener, router, options));
+    let mut idle_connections = Vec::new();
+    for (header, body, expected) in [
+        ("x-other", "12345678", "body=."),
+        ("x-other", "1234", "body=."),
+        ("authorization", "1234", "body=1234."),
+    ] {
+        let mut connection = TcpStream::connect(address).await.unwrap();
+        let request = format!(
+            "POST / HTTP/1.1\r\n{header}: 1\r\ncontent-length: {}\r\n\r\n{body}",
+            body.len()
+        );
+        connection.write_all(request.as_bytes()).await.unwrap();
+        let mut response = Vec::new();
+        while response.len() < 12 || !response.ends_with(b".") {
+            response.push(connection.read_u8().await.unwrap());
+            assert!(b"HTTP/1.1 200".starts_with(&response[..response.len().min(12)]));
+        }
+        assert!(response.ends_with(expected.as_bytes()));
+        idle_connections.push(connection);
+    }
+}
+
+/// A known issue: the members behind one address share the limits of one client.
+#[tokio::test]
+#[should_panic(expected = "client_max_connections=64")]
+async fn default_limits_admit_100_wallets_behind_one_address() {
+    let network = MockNetwork::start();
+    let gateway = network.start_gateway().await;
+    let url = format!("http://{}", gateway.address);
+    let mut clients = Vec::new();
+    for _ in 0..100 {
+        let client = network.create_client(&url, &ClientOptions::default());
+        client.list_chain_tips().await.unwrap();
+        clients.push(client);
+    }
 }

@@ -50,6 +50,8 @@ pub enum Behavior {
     AlteredBody,
     /// Sends no frame, and streams nothing from height 1.
     WithoutHistory,
+    /// Streams blocks but sends no head, so that a gateway takes no checkpoint.
+    WithoutHead,
     /// Sends each segment after 150 ms.
     Distant,
 }
@@ -80,6 +82,8 @@ pub struct MockNode {
     /// Bound but not listening, so that no other process takes the port of a dead node.
     reserved_socket: TcpSocket,
     pub read_count: AtomicU64,
+    /// The frames with a pruned block that the node has sent.
+    pub pruned_frame_count: AtomicU64,
     pub submissions: Mutex<Vec<(SubmitOrigin, Vec<Transaction>)>>,
 }
 
@@ -99,6 +103,7 @@ impl MockNode {
             behavior: watch::Sender::new(Behavior::Dead),
             reserved_socket: reserve_port(),
             read_count: AtomicU64::new(0),
+            pruned_frame_count: AtomicU64::new(0),
             submissions: Mutex::default(),
         }
     }
@@ -274,6 +279,10 @@ impl NodeHandler for MockNode {
             return Vec::new();
         }
         let mut segments = self.blocks.history.read_frame(heights);
+        let mut blocks = segments.iter().flat_map(|segment| &segment.blocks);
+        if blocks.any(|block| block.body.is_pruned()) {
+            self.pruned_frame_count.fetch_add(1, Ordering::Relaxed);
+        }
         segments
             .iter_mut()
             .for_each(|segment| self.forge_segment(segment));
@@ -283,7 +292,7 @@ impl NodeHandler for MockNode {
     fn get_head(&self) -> Option<ChainHead> {
         let mut head = self.blocks.head.borrow().clone()?;
         match *self.behavior.borrow() {
-            Behavior::Silent | Behavior::Slow => return None,
+            Behavior::Silent | Behavior::Slow | Behavior::WithoutHead => return None,
             Behavior::ShortCertificate => drop(head.proof.certificate.signatures.pop()),
             Behavior::AlteredBody => head.frontier = Default::default(),
             _ => {}

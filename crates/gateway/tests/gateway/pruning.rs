@@ -1,6 +1,7 @@
 //! Old blocks (rules PRUNE-1 and PRUNE-2).
 
 use std::num::NonZeroU32;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use shardnote_protocol::block::Block;
@@ -89,9 +90,12 @@ async fn read_epochs(network: &MockNetwork, gateway: &RunningGateway) -> Vec<Com
 
 #[tokio::test]
 async fn serves_the_same_epochs_from_pruned_blocks() {
-    let network = create_network(PRUNING_AGE_MS);
+    let mut network = create_network(PRUNING_AGE_MS);
     let expected_epochs = read_epochs(&network, &network.start_gateway().await).await;
     prune_nodes(&network, &ALL_CHAINS);
+    // After a checkpoint, the backfill would refuse the zone's pruned batches, because the shard has
+    // minted for only 512 epochs since.
+    network.set_chain_behavior(ZONE_CHAIN, Behavior::WithoutHead);
     let gateway = network.start_gateway_with(|config| config.data_directory.set_file_name("new"));
     let gateway = gateway.await;
     let range_size = RANGE_HEIGHT_COUNT as usize;
@@ -133,11 +137,10 @@ async fn a_jump_of_the_time_prunes_nothing() {
 }
 
 /// Asserts that a gateway refuses block 1 of the shard from all 10 nodes once they have pruned it.
-async fn assert_refuses_pruned_blocks(age_ms: u64, keep_whole_blocks: bool) {
+async fn assert_refuses_pruned_blocks(age_ms: u64) {
     let network = create_network(age_ms);
     prune_nodes(&network, &ALL_CHAINS);
-    let gateway = network.start_gateway_with(|config| config.keep_whole_blocks = keep_whole_blocks);
-    let gateway = gateway.await;
+    let gateway = network.start_gateway().await;
     let metric = "invalid_responses_total{chain=\"shard-0\"}";
     wait_until(async || {
         let refusal_count = gateway.get_metric(metric).await;
@@ -153,15 +156,35 @@ async fn assert_refuses_pruned_blocks(age_ms: u64, keep_whole_blocks: bool) {
 
 #[tokio::test]
 async fn archives_no_block_that_is_pruned_early() {
-    assert_refuses_pruned_blocks(0, false).await;
+    assert_refuses_pruned_blocks(0).await;
 }
 
 #[tokio::test]
 async fn archives_no_pruned_block_near_the_end_of_the_retention_period() {
-    assert_refuses_pruned_blocks(170_000 * EPOCH_MS, false).await;
+    assert_refuses_pruned_blocks(170_000 * EPOCH_MS).await;
 }
 
 #[tokio::test]
 async fn archives_no_pruned_block_of_any_age_with_keep_whole_blocks() {
-    assert_refuses_pruned_blocks(PRUNING_AGE_MS, true).await;
+    let network = create_network(PRUNING_AGE_MS);
+    prune_nodes(&network, &ALL_CHAINS);
+    let gateway = network.start_gateway_with(|config| config.keep_whole_blocks = true);
+    let gateway = gateway.await;
+    let list_frame_counts = || {
+        let nodes = network.nodes[&SHARD_CHAIN].iter();
+        nodes.map(|node| node.pruned_frame_count.load(Ordering::Relaxed))
+    };
+    wait_until(async || list_frame_counts().all(|count| count > 0).then_some(())).await;
+    for _ in 0..20 {
+        tokio::time::sleep(Duration::from_millis(EPOCH_MS / 2)).await;
+        let segment = gateway.client.get_blocks(SHARD_CHAIN, 1, Duration::ZERO);
+        assert!(
+            !matches!(segment.await, Ok(Some(_))),
+            "the gateway archived block 1"
+        );
+    }
+    // The nodes are correct, so they are neither reported nor asked again.
+    let metric = "invalid_responses_total{chain=\"shard-0\"}";
+    assert_eq!(gateway.get_metric(metric).await.unwrap_or(0.0), 0.0);
+    assert_eq!(Vec::from_iter(list_frame_counts()), [1; 10]);
 }

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use rand::RngExt;
 use serde_json::json;
-use shardnote_api::server::{Limits, ServerOptions, serve_router};
+use shardnote_api::server::{Limits, ServerOptions, TokenCheck, serve_router};
 use shardnote_command::{
     files::{read_text, write_secret},
     output::{Report, print_progress},
@@ -54,7 +54,8 @@ impl ServeArguments {
         // Rule TILL-3.
         wallet.sync().await?;
         let (poll_sender, poll_receiver) = watch::channel(());
-        let router = routes::build_router(wallet.clone(), &token, poll_receiver);
+        let token_check = routes::create_token_check(&token);
+        let router = routes::build_router(wallet.clone(), token_check.clone(), poll_receiver);
         let url = format!("http://{}", listener.local_addr()?);
         print_progress(&format!("Listening on {url}"));
         let sweeper = wallet.sweeper();
@@ -65,7 +66,7 @@ impl ServeArguments {
         });
         // Every payment is stored before it is submitted, so stopping at any point is safe.
         tokio::select! {
-            never = serve_router(listener, router, build_server_options()) => match never {},
+            never = serve_router(listener, router, build_server_options(token_check)) => match never {},
             result = follow_chain(&wallet, poll_sender) => result?,
             never = sweeps => match never {},
             result = wait_for_signal() => result.map(drop)?,
@@ -75,11 +76,12 @@ impl ServeArguments {
 }
 
 /// All clients share the loopback address, and each route has its own, lower limit for the body.
-fn build_server_options() -> ServerOptions {
+fn build_server_options(token_check: TokenCheck) -> ServerOptions {
     let limits = Limits::for_bulk_clients();
     ServerOptions {
         max_request_bytes: Some(limits.client_max_buffered_bytes as usize),
         limits,
+        token_check: Some(token_check),
         reserved_descriptor_count: RESERVED_DESCRIPTOR_COUNT,
         ..ServerOptions::default()
     }

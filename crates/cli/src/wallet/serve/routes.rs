@@ -19,6 +19,7 @@ use axum::{
 use futures::{TryStreamExt, stream};
 use serde::Deserialize;
 use serde_json::{Value, json};
+use shardnote_api::server::TokenCheck;
 
 use shardnote_protocol::{
     amount::Amount,
@@ -50,7 +51,7 @@ type Reply = Result<Json<Value>, HttpError>;
 struct Service {
     wallet: Wallet,
     /// Comparing digests does not reveal by its duration how much of a token is right.
-    token_digest: Digest,
+    token_check: TokenCheck,
     poll_receiver: watch::Receiver<()>,
     feed: HistoryFeed,
     payment_permits: Arc<Semaphore>,
@@ -119,14 +120,14 @@ struct CursorQuery {
 
 pub(super) fn build_router(
     wallet: Wallet,
-    token: &str,
+    token_check: TokenCheck,
     poll_receiver: watch::Receiver<()>,
 ) -> Router {
     let service = Service {
         feed: wallet.create_history_feed(),
         payment_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_REQUEST_COUNT)),
         wallet,
-        token_digest: Digest::from_file_contents(token.as_bytes()),
+        token_check,
         poll_receiver,
         request_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_REQUEST_COUNT)),
         stream_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_REQUEST_COUNT)),
@@ -169,18 +170,24 @@ pub(super) fn build_router(
         .with_state(service)
 }
 
-/// Checks the token and the number of requests in progress, before any body is read.
+/// Returns the check of the bearer token. It compares digests, so its duration reveals no prefix.
+pub(super) fn create_token_check(token: &str) -> TokenCheck {
+    let token_digest = Digest::from_file_contents(token.as_bytes());
+    Arc::new(move |headers| {
+        (headers.get(header::AUTHORIZATION))
+            .and_then(|value| value.to_str().ok()?.split_once(' '))
+            .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("Bearer"))
+            .is_some_and(|(_, token)| Digest::from_file_contents(token.as_bytes()) == token_digest)
+    })
+}
+
+/// Checks the token and the number of requests in progress.
 async fn admit_request(
     State(service): State<Service>,
     request: Request,
     next: Next,
 ) -> Result<Response, HttpError> {
-    let token = (request.headers().get(header::AUTHORIZATION))
-        .and_then(|value| value.to_str().ok()?.split_once(' '))
-        .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("Bearer"));
-    if token.map(|(_, token)| Digest::from_file_contents(token.as_bytes()))
-        != Some(service.token_digest)
-    {
+    if !(service.token_check)(request.headers()) {
         let error = HttpError::new(
             StatusCode::UNAUTHORIZED,
             "unauthorized",
