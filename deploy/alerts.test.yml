@@ -59,6 +59,22 @@ tests:
         eval_time: 15m
         exp_samples:
           - { labels: '{severity="page",alertname="TooFewOperators"}', value: 1 }
+  - name: two of five operators have no tables
+    interval: 15s
+    input_series:
+      - *a
+      - *b
+      - *c
+      - *d
+      - *e
+      - { series: 'shardnote_gateway_problem{instance="d",operator="d",code="no_tables",level="warning"}', values: '1x60' }
+      - { series: 'shardnote_gateway_problem{instance="e",operator="e",code="no_operator_key",level="warning"}', values: '1x60' }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{severity="page",alertname="TooFewOperators"}', value: 1 }
+          - { labels: '{severity="ticket",alertname="ServerProblem"}', value: 1 }
   - name: a negative private pool
     interval: 15s
     input_series:

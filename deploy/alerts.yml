@@ -10,7 +10,10 @@ groups:
         labels: { severity: page }
         annotations: { summary: "No gateway serves payments" }
       - alert: TooFewOperators
-        expr: count(max by (operator) (shardnote_gateway_serving) == 1) < 4
+        expr: >-
+          (count(max by (operator) (shardnote_gateway_serving
+          unless ignoring (code, level) shardnote_gateway_problem{code=~"no_tables|no_operator_key"}) == 1)
+          or 0 * count(shardnote_gateway_serving == 1)) < 4
         for: 1m
         labels: { severity: page }
         annotations: { summary: "Light wallets need 4 operators, and {{ $value }} are serving" }
@@ -67,7 +70,9 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.chain }} has {{ $value }} voting nodes" }
       - alert: NoSpareOperator
-        expr: count(max by (operator) (shardnote_gateway_serving) == 1) == 4
+        expr: >-
+          count(max by (operator) (shardnote_gateway_serving
+          unless ignoring (code, level) shardnote_gateway_problem{code=~"no_tables|no_operator_key"}) == 1) == 4
         for: 10m
         labels: { severity: ticket }
         annotations: { summary: "One more operator's failure stops light wallets" }
