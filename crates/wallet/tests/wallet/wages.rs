@@ -1,6 +1,7 @@
 //! Refunded wages, the selection of one wage, and what a payroll or a shop shows in public.
 
 mod identity;
+mod model;
 
 use std::collections::BTreeSet;
 

@@ -1,7 +1,7 @@
 //! A wage keeps its identity through refunds, failures, marks and edits, and the lookup of a payroll
 //! agrees with what its workers hold.
 
-use std::{pin::pin, time::Duration};
+use std::{pin::pin, task::Poll, time::Duration};
 
 use futures::poll;
 use shardnote_wallet::{Operation, PartSelector, PaymentOptions, PaymentRequest, Wage, Wallet};
@@ -13,7 +13,7 @@ use crate::{
     wages::fetch_unpaid_amounts,
 };
 
-const ID: &str = "may";
+pub const ID: &str = "may";
 
 /// A payroll whose wages are all refunded. Their shard is still cut off.
 struct RefundedPayroll {
@@ -23,7 +23,7 @@ struct RefundedPayroll {
     wages: Vec<Wage>,
 }
 
-fn build_delay_options() -> PaymentOptions {
+pub fn build_delay_options() -> PaymentOptions {
     PaymentOptions {
         allow_delay: true,
         ..PaymentOptions::default()
@@ -40,23 +40,27 @@ async fn restore_employer(harness: &Harness, name: &str) -> Wallet {
     (harness.restore_wallet(name, 0, &harness.founder_mnemonic)).await
 }
 
-fn expire_anchors(harness: &Harness) {
+pub fn expire_anchors(harness: &Harness) {
     let mut chains = harness.lock_chains();
     chains.advance_epochs(1);
     chains.ledger.now_ms += chains.ledger.network.genesis.timing.anchor_window_ms;
     chains.advance_epochs(2);
 }
 
-/// Starts the payroll, and kills it once it has submitted `transaction_count` transactions. All but
-/// the last are saved, and the last too if `saves_last`.
-async fn interrupt_payroll(
+/// Starts the payroll, and kills it once it has submitted `transaction_count` transactions,
+/// unless it ends before. All but the last are saved, and the last too if `saves_last`.
+pub async fn interrupt_payroll(
     harness: &Harness,
     device: &Device,
     wages: &[Wage],
     transaction_count: usize,
     saves_last: bool,
 ) {
-    let options = build_delay_options();
+    let options = PaymentOptions {
+        allow_delay: true,
+        timeout: Some(Duration::MAX),
+        ..build_saved_options()
+    };
     let plan = (device.wallet).plan_payroll(ID.parse().ok(), wages.into(), &options);
     let plan = device.run_to_end(harness, plan).await.unwrap();
     let mut run = pin!(tokio::task::unconstrained(
@@ -65,7 +69,9 @@ async fn interrupt_payroll(
     let mut transactions = Vec::new();
     while transactions.len() < transaction_count {
         device.update_gateway(harness);
-        assert!(poll!(&mut run).is_pending(), "the run was not interrupted");
+        if let Poll::Ready(result) = poll!(&mut run) {
+            return result.unwrap();
+        }
         let (mut state, mut chains) = (device.host.lock_state(), harness.lock_chains());
         state.time += Duration::from_secs(1);
         for transaction in state.submitted_transactions.drain(..) {
