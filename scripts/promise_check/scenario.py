@@ -329,7 +329,8 @@ class Scenario:
             devices = [device for wallet in self.wallets for device in wallet.list_devices()]
             completion = executor.submit(map_concurrently, complete_wallet, devices)
             for payroll_id in self.payrolls:
-                for call in self._run_payroll_on_all_devices(payroll_id):
+                # The employer's other payments to its workers replace no wage.
+                for call in self._run_payroll_on_all_devices(payroll_id, "--repay-refunded"):
                     call.require_reply()
             completion.result()
         # A light wallet sees a payment once its shard has minted the epoch.

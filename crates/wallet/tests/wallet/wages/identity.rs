@@ -405,3 +405,40 @@ async fn payroll_refuses_the_id_of_a_single_payment() {
     )
     .await;
 }
+
+/// Known issue: nothing in a row tells a corrected wage from another worker's.
+#[tokio::test]
+#[should_panic(expected = "the replaced wage is still listed as unpaid")]
+async fn refunded_wage_with_a_new_address_and_amount_is_no_longer_listed() {
+    let payroll = RefundedPayroll::from_amounts(&[10]).await;
+    payroll.resume_shard();
+    pay_wages(
+        &payroll.employer,
+        Some(ID),
+        &build_wages(&payroll.workers, [11]),
+    )
+    .await;
+    let amounts = fetch_unpaid_amounts(&payroll.employer).await;
+    assert!(
+        amounts.is_empty(),
+        "the replaced wage is still listed as unpaid"
+    );
+}
+
+/// Known issue: only a saved payout puts the new wage count on the ledger.
+#[tokio::test]
+#[should_panic(expected = "the other copy lacks the new wage count")]
+async fn other_copy_knows_of_an_added_row_before_its_payout() {
+    let harness = Harness::start().await;
+    let employer = harness.create_founder(1000).await;
+    let wages = build_wages(&harness.create_wallet("workers", 1).await.0, [10, 20]);
+    pay_wages(&employer, Some(ID), &wages[..1]).await;
+    let device = Device::restore(&harness, "laptop").await;
+    interrupt_payroll(&harness, &device, &wages, 1, false).await;
+    expire_anchors(&harness);
+    let state = fetch_state(&employer).await;
+    assert_ne!(
+        state, "settled paid",
+        "the other copy lacks the new wage count"
+    );
+}
