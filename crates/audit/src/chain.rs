@@ -30,6 +30,8 @@ pub(crate) struct ChainAudit<'a> {
     /// The greatest height of each other chain that an executed block cites.
     pub cited_heights: BTreeMap<ChainId, u64>,
     transaction_count: u64,
+    /// The tip at the first extension, or 0 if the audit ends at an earlier time.
+    tip_height: Option<u64>,
     pruned_block_count: u64,
     failure: Option<Failure>,
 }
@@ -56,6 +58,7 @@ impl<'a> ChainAudit<'a> {
             state: executed.state,
             cited_heights: BTreeMap::new(),
             transaction_count: 0,
+            tip_height: (!context.options.covers_tips).then_some(0),
             pruned_block_count: 0,
             failure,
         })
@@ -65,6 +68,10 @@ impl<'a> ChainAudit<'a> {
     /// the audit.
     pub fn extend_to(&mut self, min_height: u64) -> Result<(), AuditError> {
         let options = self.context.options;
+        let tip_height = self
+            .tip_height
+            .get_or_insert_with(|| self.downloader.find_tip_height());
+        let min_height = min_height.max(*tip_height);
         let is_last = |header: &Header| {
             // Rule BLOCK-2: an old block may be dated in the future, and the chain continues after it.
             let now_ms = (options.get_time_ms)().max(options.start_timestamp_ms);

@@ -16,6 +16,9 @@ pub trait BlockSource: Sync {
     /// Returns the name that error messages use.
     fn name(&self) -> &str;
 
+    /// Returns the height of the newest block.
+    fn fetch_tip_height(&self, chain: ChainId) -> Result<u64, ApiError>;
+
     /// Returns blocks from `start_height`, or `None` if there is none after `wait`.
     fn fetch_blocks(
         &self,
@@ -55,6 +58,11 @@ impl BlockSource for GatewaySource {
         &self.url
     }
 
+    fn fetch_tip_height(&self, chain: ChainId) -> Result<u64, ApiError> {
+        let tips = self.runtime.block_on(self.client.list_chain_tips())?;
+        Ok((tips.iter().find(|tip| tip.chain == chain)).map_or(0, |tip| tip.height))
+    }
+
     fn fetch_blocks(
         &self,
         chain: ChainId,
@@ -92,7 +100,25 @@ impl<'a> Downloader<'a> {
         }
     }
 
-    /// Returns certified blocks from `start_height`, or the answers of all sources after `timeout`.
+    /// Returns the greatest height that a source names as its tip and proves.
+    pub fn find_tip_height(&self) -> u64 {
+        let prove_tip = |source: &dyn BlockSource| {
+            let height = source
+                .fetch_tip_height(self.chain)
+                .ok()
+                .filter(|&height| height > 0)?;
+            self.request_blocks(source, height, Duration::ZERO)
+                .ok()
+                .map(|_| height)
+        };
+        self.sources
+            .iter()
+            .filter_map(|source| prove_tip(*source))
+            .max()
+            .unwrap_or(0)
+    }
+
+    /// Returns certified blocks from `start_height`, or what all sources have answered after `timeout`.
     pub fn download_blocks(
         &mut self,
         start_height: u64,
@@ -110,7 +136,8 @@ impl<'a> Downloader<'a> {
                 }
                 self.source_index = (self.source_index + 1) % self.sources.len();
             }
-            if start_time.elapsed() >= timeout {
+            // One silent source can use up the timeout, after which the others must be asked again.
+            if round_start_time - start_time >= timeout {
                 return Err(failures.join("; "));
             }
             std::thread::sleep(POLL_INTERVAL.saturating_sub(round_start_time.elapsed()));

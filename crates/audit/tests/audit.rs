@@ -1,8 +1,9 @@
 //! The audit of chains whose committees certify whatever the test builds.
 
 use std::{
+    collections::HashSet,
     sync::{
-        Arc,
+        Arc, Mutex,
         atomic::{AtomicU64, Ordering},
     },
     time::Duration,
@@ -49,6 +50,10 @@ struct LedgerSource {
 impl BlockSource for LedgerSource {
     fn name(&self) -> &str {
         "test"
+    }
+
+    fn fetch_tip_height(&self, chain: ChainId) -> Result<u64, ApiError> {
+        Ok(self.ledger.chains[&chain].state.header.height)
     }
 
     fn fetch_blocks(
@@ -162,6 +167,7 @@ fn audit_sources(
     let options = AuditOptions {
         shards,
         start_timestamp_ms,
+        covers_tips: start_timestamp_ms == sources[0].ledger.now_ms,
         get_time_ms: &|| sources[0].ledger.now_ms,
         stall_timeout: Duration::ZERO,
         report_progress: &|_, _| {},
@@ -770,6 +776,10 @@ impl BlockSource for SlowSource<'_> {
         "slow"
     }
 
+    fn fetch_tip_height(&self, chain: ChainId) -> Result<u64, ApiError> {
+        self.source.fetch_tip_height(chain)
+    }
+
     fn fetch_blocks(
         &self,
         chain: ChainId,
@@ -795,8 +805,85 @@ fn accepts_blocks_that_become_old_enough_during_the_audit() {
     let options = AuditOptions {
         shards: &[],
         start_timestamp_ms: ledger.now_ms,
+        covers_tips: true,
         get_time_ms: &|| now_ms.load(Ordering::Relaxed),
         stall_timeout: Duration::ZERO,
+        report_progress: &|_, _| {},
+    };
+    let committees = CommitteeTracker::new(ledger.network.genesis.clone(), &[]);
+    let report = audit_network(&committees, &[&source], &MemoryStore::default(), &options).unwrap();
+    assert!(report.is_ok(), "{report:?}");
+}
+
+/// The clocks were 9 minutes ahead and are corrected, and then all chains stop.
+#[test]
+fn a_block_before_a_small_correction_does_not_end_the_audit() {
+    let mut ledger = create_ledger();
+    let now_ms = ledger.now_ms + 60_000;
+    ledger.now_ms += 540_000;
+    ledger.advance_epoch(&[]);
+    ledger.now_ms -= 540_000;
+    ledger.advance_epoch(&[]);
+    let transfer = build_transfer(&ledger, 0, 30);
+    save_transaction(&mut ledger, transfer);
+    ledger.advance_epoch(&[]);
+    ledger.now_ms = now_ms;
+    let report = audit_ledger(&ledger);
+    assert_eq!(
+        (report.transaction_count, report.stale_chains.len()),
+        (1, 5)
+    );
+}
+
+/// Has no block at its first request for each height, which lasts longer than `STALL_TIMEOUT`.
+struct LateSource {
+    source: LedgerSource,
+    requested_blocks: Mutex<HashSet<(ChainId, u64)>>,
+}
+
+const STALL_TIMEOUT: Duration = Duration::from_millis(1);
+
+impl BlockSource for LateSource {
+    fn name(&self) -> &str {
+        "late"
+    }
+
+    fn fetch_tip_height(&self, chain: ChainId) -> Result<u64, ApiError> {
+        self.source.fetch_tip_height(chain)
+    }
+
+    fn fetch_blocks(
+        &self,
+        chain: ChainId,
+        start_height: u64,
+        wait: Duration,
+    ) -> Result<Option<Segment<Block>>, ApiError> {
+        if self
+            .requested_blocks
+            .lock()
+            .unwrap()
+            .insert((chain, start_height))
+        {
+            std::thread::sleep(STALL_TIMEOUT);
+            return Ok(None);
+        }
+        self.source.fetch_blocks(chain, start_height, wait)
+    }
+}
+
+#[test]
+fn a_chain_is_stale_only_if_no_source_extends_it_after_the_timeout() {
+    let ledger = create_ledger();
+    let source = LateSource {
+        source: create_source(&ledger),
+        requested_blocks: Mutex::default(),
+    };
+    let options = AuditOptions {
+        shards: &[],
+        start_timestamp_ms: ledger.now_ms,
+        covers_tips: false,
+        get_time_ms: &|| ledger.now_ms,
+        stall_timeout: STALL_TIMEOUT,
         report_progress: &|_, _| {},
     };
     let committees = CommitteeTracker::new(ledger.network.genesis.clone(), &[]);

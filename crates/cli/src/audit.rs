@@ -117,6 +117,7 @@ fn audit_through_gateways(
     let options = AuditOptions {
         shards: &Vec::from_iter(settings.shard_indexes.iter().copied().map(ShardId)),
         start_timestamp_ms: settings.until_ms.unwrap_or_else(get_unix_time_ms),
+        covers_tips: settings.until_ms.is_none(),
         get_time_ms: &get_unix_time_ms,
         stall_timeout: Duration::from_millis(STALL_TIMEOUT_EPOCH_COUNT * genesis.timing.epoch_ms),
         report_progress: &|block_count, transaction_count| {
