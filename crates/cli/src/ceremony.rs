@@ -12,7 +12,7 @@ use rand::{rand_core::UnwrapErr, rngs::SysRng};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use shardnote_command::{
-    files::{read_network, write_bytes, write_toml},
+    files::{create_file, read_network, write_toml},
     output::{Report, print_progress},
 };
 use shardnote_proof::{
@@ -244,7 +244,7 @@ impl OutputFile {
         let has_directory = path.parent().is_some_and(Path::is_dir);
         ensure!(has_directory, "the directory of {path:?} does not exist");
         let transcript = create()?;
-        write_bytes(&path, &transcript.to_bytes())?;
+        create_file(&path, &transcript.to_bytes())?;
         Ok(transcript)
     }
 }
@@ -325,6 +325,21 @@ mod tests {
         };
         write_toml(path, &network).unwrap();
         network
+    }
+
+    #[test]
+    fn a_file_that_appears_while_a_command_runs_is_kept() {
+        let directory = tempfile::tempdir().unwrap();
+        let output = OutputFile {
+            path: directory.path().join("transcript"),
+        };
+        let ceremony = Ceremony::new(create_small_circuits());
+        let result = output.save(|| {
+            std::fs::write(&output.path, "other")?;
+            Ok(ceremony.create_transcript())
+        });
+        assert!(result.is_err());
+        assert_eq!(std::fs::read(&output.path).unwrap(), b"other");
     }
 
     #[test]

@@ -149,6 +149,7 @@ impl Propose {
         };
         proposal.check_terms(&network)?;
         self.view.check_first_view(&network, &proposal.change)?;
+        self.files.check_replaceable(&network)?;
         write_toml(&self.files.proposal_file, &proposal)?;
         Ok(describe_change(&proposal.change, "Proposed"))
     }
@@ -171,6 +172,12 @@ fn select_reached_view(views: &[Option<u64>]) -> Option<u64> {
     *views.get(MAX_FAULTY_COUNT)?
 }
 
+async fn fetch_reached_view(network: &Network, chain: ChainId, first_view: u64) -> Result<u64> {
+    select_reached_view(&fetch_views(network, chain).await).with_context(|| {
+        format!("too few nodes of chain={chain} answer to check first_view={first_view}; pass --current-view")
+    })
+}
+
 /// Returns the first view in which the old node cannot have voted. It must be stopped.
 async fn fetch_first_view(network: &Network, chain: ChainId, member_index: usize) -> Result<u64> {
     let views = fetch_views(network, chain).await;
@@ -178,7 +185,7 @@ async fn fetch_first_view(network: &Network, chain: ChainId, member_index: usize
     let view = select_reached_view(&views).filter(|_| response_count >= QUORUM_SIZE);
     let view = view.with_context(|| {
         format!(
-            "only response_count={response_count} nodes of chain={chain} answer; pass --first-view"
+            "only response_count={response_count} nodes of chain={chain} answer; pass --first-view and --current-view"
         )
     })?;
     ensure!(
@@ -190,7 +197,7 @@ async fn fetch_first_view(network: &Network, chain: ChainId, member_index: usize
 }
 
 impl ViewSource {
-    /// Returns `first_view` unless the chain is known to have reached it. Rule SEAT-6 would make
+    /// Returns `first_view` unless the chain has reached it. Rule SEAT-6 would make
     /// verifiers refuse the chain's real history after 4 changes with first views in the far past.
     async fn check_unreached_view(
         &self,
@@ -200,7 +207,7 @@ impl ViewSource {
     ) -> Result<u64> {
         let current_view = match self.current_view {
             Some(view) => view,
-            None => select_reached_view(&fetch_views(network, chain).await).unwrap_or(0),
+            None => fetch_reached_view(network, chain, first_view).await?,
         };
         ensure!(
             first_view > current_view,
@@ -219,11 +226,7 @@ impl ViewSource {
         }
         let current_view = match self.current_view {
             Some(view) => view,
-            None => block_on(async {
-                select_reached_view(&fetch_views(network, chain).await).with_context(|| {
-                    format!("too few nodes of chain={chain} answer to check first_view={first_view}; pass --current-view")
-                })
-            })?,
+            None => block_on(fetch_reached_view(network, chain, first_view))?,
         };
         ensure!(
             first_view.saturating_sub(current_view) <= MAX_FIRST_VIEW_LEAD,
@@ -295,6 +298,19 @@ impl Files {
             .with_context(|| format!("this key has no seat in the committee of chain={chain}"))?;
         write_toml(&self.proposal_file, &proposal)?;
         Ok(describe_change(&proposal.change, "Approved"))
+    }
+
+    /// A new proposal may replace only one that has no approval or is applied.
+    fn check_replaceable(&self, network: &Network) -> Result<()> {
+        let path = &self.proposal_file;
+        let is_replaceable = |Proposal { change, .. }| {
+            change.approvals.is_empty() || network.key_changes.contains(&change)
+        };
+        ensure!(
+            !path.exists() || read_toml(path).is_ok_and(is_replaceable),
+            "{path:?} exists, and is no proposal or has approvals and is not applied; choose another path"
+        );
+        Ok(())
     }
 
     fn apply_proposal(&self) -> Result<Report> {

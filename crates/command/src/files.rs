@@ -2,7 +2,7 @@
 
 use std::{
     fs::{self, File},
-    io::Write,
+    io::{self, Write},
     os::unix::fs::OpenOptionsExt,
     path::Path,
 };
@@ -10,6 +10,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use serde::{Serialize, de::DeserializeOwned};
 use shardnote_protocol::network::Network;
+use tempfile::TempPath;
 use zeroize::Zeroizing;
 
 use crate::output_path::resolve_output_path;
@@ -31,7 +32,14 @@ pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<()> {
 
 /// Replaces a public file atomically.
 pub fn write_bytes(path: &Path, contents: &[u8]) -> Result<()> {
-    write_atomically(path, contents, 0o644)
+    write_atomically(path, contents, 0o644, replace_file)
+}
+
+/// Creates a public file atomically, and fails if `path` exists.
+pub fn create_file(path: &Path, contents: &[u8]) -> Result<()> {
+    write_atomically(path, contents, 0o644, |temporary_path, target| {
+        Ok(TempPath::try_from_path(temporary_path)?.persist_noclobber(target)?)
+    })
 }
 
 /// Reads a TOML file, applies `edit` and writes it back.
@@ -46,7 +54,7 @@ pub fn edit_toml<T: Serialize + DeserializeOwned>(
 
 /// Writes a file that only its owner can read.
 pub fn write_secret(path: &Path, contents: &(impl AsRef<[u8]> + ?Sized)) -> Result<()> {
-    write_atomically(path, contents, 0o600)
+    write_atomically(path, contents, 0o600, replace_file)
 }
 
 /// Writes a key file with a random seed, unless `path` exists.
@@ -89,7 +97,16 @@ pub fn lock_file(path: &Path) -> Result<File> {
     acquire_lock().with_context(|| format!("cannot lock {path:?}"))
 }
 
-fn write_atomically(path: &Path, contents: impl AsRef<[u8]>, mode: u32) -> Result<()> {
+fn replace_file(temporary_path: &Path, target: &Path) -> io::Result<()> {
+    fs::rename(temporary_path, target)
+}
+
+fn write_atomically(
+    path: &Path,
+    contents: impl AsRef<[u8]>,
+    mode: u32,
+    rename: fn(&Path, &Path) -> io::Result<()>,
+) -> Result<()> {
     let target = resolve_output_path(path)?;
     // Two processes may replace one file at once.
     let temporary_path = target.with_added_extension(format!("{}.tmp", std::process::id()));
@@ -99,7 +116,7 @@ fn write_atomically(path: &Path, contents: impl AsRef<[u8]>, mode: u32) -> Resul
         let mut file = options.open(&temporary_path)?;
         file.write_all(contents.as_ref())?;
         file.sync_data()?;
-        fs::rename(&temporary_path, &target)?;
+        rename(&temporary_path, &target)?;
         File::open(std::path::absolute(&target)?.with_file_name("."))?.sync_all()
     };
     write_file().with_context(|| format!("cannot write {path:?}"))

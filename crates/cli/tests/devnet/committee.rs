@@ -240,3 +240,40 @@ fn a_root_that_lost_five_disks_resumes_and_settles_a_payment() {
     assert_eq!(devnet.fetch_balance("worker"), "10.00");
     assert_eq!(devnet.run("audit --network net/network.toml")["ok"], true);
 }
+
+#[test]
+fn a_proposal_needs_the_current_view_and_replaces_no_other_file() {
+    let devnet = TestDevnet::start_with_options("--shards 1 --gateways 1");
+    devnet.run("devnet down --dir net");
+    let root = devnet.root.path();
+    let member = devnet.open().find_process("root-9").unwrap().member;
+    let (old_key, new_key) = (
+        member.unwrap().public_key,
+        SigningKey::from_seed(&NEW_SEED).public_key(),
+    );
+    let propose = format!(
+        "committee propose --network net/network.toml --old-key {old_key:?} --new-key {new_key:?} --first-view 500"
+    );
+    let propose_at_view = format!("{propose} --current-view 400");
+    for _ in 0..2 {
+        devnet.run(&format!("{propose_at_view} change.toml"));
+    }
+    let key_file = "net/processes/root-0/node.key";
+    devnet.run(&format!(
+        "committee approve --network net/network.toml change.toml --key-file {key_file}"
+    ));
+    for path in ["change.toml", key_file, "net/network.toml"] {
+        let contents = fs::read(root.join(path)).unwrap();
+        assert_error(
+            root,
+            &format!("{propose_at_view} {path}"),
+            "choose another path",
+        );
+        assert_eq!(fs::read(root.join(path)).unwrap(), contents);
+    }
+    assert_error(
+        root,
+        &format!("{propose} other.toml"),
+        "pass --current-view",
+    );
+}
