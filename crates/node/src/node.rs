@@ -8,7 +8,7 @@ use crate::{
     peers::PeerTable,
     recovery::run_replica,
     replica::{Replica, compare_log_with_store, restore_history},
-    runtime::Runtime,
+    runtime::{Runtime, run_blocking},
     timing::Timing,
     transport::{Channel, ChannelId, CommitteeChannel, Transport},
 };
@@ -21,6 +21,7 @@ use std::{
     convert::Infallible,
     fmt::Display,
     sync::{Arc, atomic::AtomicBool},
+    time::Duration,
 };
 
 /// Everything that a node takes from its environment, besides the runtime.
@@ -80,6 +81,17 @@ impl NodeTask {
     }
 }
 
+/// Calls [`Log::retry_reads`] after each `interval`, until the log is readable or rewritten.
+async fn retry_log_reads(context: impl Runtime, log: Arc<Log>, interval: Duration) {
+    loop {
+        context.sleep(interval).await;
+        let log = log.clone();
+        if !run_blocking(&context, move || log.retry_reads()).await {
+            return;
+        }
+    }
+}
+
 /// Starts a node of any tier. `start_services` supplies the contents of its blocks.
 pub fn start_node<E: Runtime, S, F: Display>(
     mut context: E,
@@ -88,7 +100,7 @@ pub fn start_node<E: Runtime, S, F: Display>(
 ) -> Result<RunningNode<S>, NodeError> {
     let (membership, mut transport) = (inputs.membership, inputs.transport);
     let (genesis, local_peer) = (&membership.genesis, membership.local_peer);
-    let log = Arc::new(Log::open(
+    let log = Arc::new(Log::open_despite_read_errors(
         inputs.log_files,
         derive_checksum_key(&membership),
     )?);
@@ -118,6 +130,11 @@ pub fn start_node<E: Runtime, S, F: Display>(
     let mut open_channel = |id, peers| Channel::new(transport.take_channel(id), peers);
     let recovery_channel = open_channel(ChannelId::Recovery, &membership.neighbors);
     let timing = Timing::new(genesis.timing.epoch_ms);
+    if let Some(error) = log.read_error() {
+        tracing::error!(%error, "LOG-6: the log counts as lost while its pages are unreadable");
+        let (log, interval) = (log.clone(), timing.timeouts().status_interval);
+        (context.child("log_reader")).spawn(move |context| retry_log_reads(context, log, interval));
+    }
     let service_inputs = ServiceInputs {
         timing: timing.clone(),
         genesis: genesis.clone(),

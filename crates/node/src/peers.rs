@@ -35,7 +35,8 @@ pub struct PeerTable(Watch<Contents>);
 
 struct Contents {
     tip: Tip,
-    local_sync_time: Duration,
+    /// The newest first.
+    local_sync_times: [Duration; 3],
     reports: BTreeMap<PeerId, PeerReport>,
     /// Still encoded and unverified.
     latest_votes: BTreeMap<PeerId, Vec<u8>>,
@@ -57,7 +58,7 @@ impl PeerTable {
             tip: Tip::default(),
             latest_votes: BTreeMap::new(),
             process_ids: [0; COMMITTEE_SIZE],
-            local_sync_time: Duration::ZERO,
+            local_sync_times: Default::default(),
             reports: (peers.into_iter().map(|peer| (peer, create_report(peer)))).collect(),
         }))
     }
@@ -71,14 +72,18 @@ impl PeerTable {
         (self.0).read(|contents| contents.reports.values().copied().collect())
     }
 
-    /// The moving average of the duration of a sync of the local log.
+    /// The median duration of the last three syncs of the local log. A sync that a pause has
+    /// interrupted says nothing about the next one, so a single sample has no effect.
     pub fn local_sync_time(&self) -> Duration {
-        self.0.read(|contents| contents.local_sync_time)
+        let mut durations = self.0.read(|contents| contents.local_sync_times);
+        durations.sort_unstable();
+        durations[1]
     }
 
     pub(crate) fn record_local_sync(&self, duration: Duration) {
         self.0.update(|contents| {
-            contents.local_sync_time = (contents.local_sync_time * 3 + duration) / 4;
+            contents.local_sync_times.rotate_right(1);
+            contents.local_sync_times[0] = duration;
         });
     }
 

@@ -34,8 +34,7 @@ impl Timer {
         timeouts.placeholder_step * self as u32
     }
 
-    /// Returns the timer whose placeholder is nearest to `remaining`. After a long pause of the
-    /// process that can be the wrong one, which only moves a timeout that is overdue.
+    /// Returns the timer whose placeholder is nearest to `remaining`.
     fn from_remaining(remaining: Duration, timeouts: &Timeouts) -> Option<Self> {
         let is_near = |timer: &Self| {
             timer.get_placeholder(timeouts).abs_diff(remaining) <= timeouts.placeholder_step / 2
@@ -114,12 +113,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn recognizes_a_placeholder_until_the_longest_timeout_has_passed() {
+    fn recognizes_a_placeholder_after_a_pause_of_any_length() {
         for epoch_ms in [100, 1000, 60_000] {
             let healthy = Timeouts::new(epoch_ms);
             let longest = Timeouts::with_backoff(epoch_ms, healthy.max_backoff, Duration::ZERO);
             for timer in [Timer::Fetch, Timer::Leader, Timer::Certification] {
-                for elapsed in [Duration::ZERO, timer.select_timeout(&longest)] {
+                let pauses = [0, 63, 200, 300 * 365 * 86_400].map(Duration::from_secs);
+                for elapsed in pauses.into_iter().chain([timer.select_timeout(&longest)]) {
                     let remaining = timer.get_placeholder(&healthy) - elapsed;
                     assert_eq!(Timer::from_remaining(remaining, &longest), Some(timer));
                 }

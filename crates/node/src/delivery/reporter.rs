@@ -35,8 +35,12 @@ pub(super) struct Reporter {
 
 impl Reporter {
     /// Pushes or announces each new head and serves requests.
+    ///
+    /// Pushes pause from a message that ends below the head until one that reaches it. They would
+    /// follow a gap, and take the link from the backlog.
     pub async fn run(self, context: impl Runtime) {
         let mut sent = Cursor::from_header(&self.chain.head().state.header);
+        let mut has_backlog = false;
         loop {
             select! {
                 _ = self.demand.wait_for(|demand| demand.request) => {},
@@ -46,11 +50,15 @@ impl Reporter {
             let head = Cursor::from_header(&self.chain.head().state.header);
             let (request, is_subscribed) =
                 (self.demand).update(|demand| (demand.request.take(), demand.is_subscribed));
-            let start = request.or(is_subscribed.then_some(sent));
+            let start = request.or((is_subscribed && !has_backlog).then_some(sent));
             let reports = match start.filter(|start| start.height < head.height) {
                 Some(start) => self.read_reports(&context, start, head).await,
                 None => Vec::new(),
             };
+            if start.is_some() {
+                has_backlog =
+                    (reports.last()).is_some_and(|last| last.proof.header.height < head.height);
+            }
             let size = get_encoded_size(&reports);
             let head_height = head.height;
             let message = Message::Reports {
@@ -118,7 +126,10 @@ fn collect_reports(
     Ok(reports)
 }
 
-fn read_report(chain: &FinalizedChain, height: u64) -> Result<Option<Report>, StoreError> {
+pub(super) fn read_report(
+    chain: &FinalizedChain,
+    height: u64,
+) -> Result<Option<Report>, StoreError> {
     let Some(proof) = chain.read_header_proof(height) else {
         return Ok(None);
     };

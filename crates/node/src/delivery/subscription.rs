@@ -2,7 +2,11 @@
 
 use super::message::{Cursor, Message};
 use crate::timing::Timing;
+use shardnote_protocol::header::Header;
 use std::{collections::BTreeMap, time::SystemTime};
+
+/// The timeout of a pull doubles at most this often.
+const MAX_DOUBLING_COUNT: u32 = 3;
 
 /// What a [`Message::Reports`] did to the buffer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,12 +21,23 @@ pub(super) enum Outcome {
 
 /// A sender that claims to be ahead. Each has its own timer, so a false claim delays no other.
 struct Pull {
-    deadline: SystemTime,
+    /// `None` while the answer to `request` may be in flight.
+    deadline: Option<SystemTime>,
+    request: Option<PendingRequest>,
     /// The claim that started the timer.
     awaited_height: u64,
     /// The newest claim.
     head_height: u64,
     rank: u8,
+}
+
+/// A pull that has not been answered.
+#[derive(Clone, Copy)]
+struct PendingRequest {
+    cursor: Cursor,
+    /// When it was sent, or when the answer to an earlier pull last occupied the connection.
+    start_time: SystemTime,
+    doubling_count: u32,
 }
 
 /// The links to the senders of one child chain.
@@ -59,8 +74,24 @@ impl Subscription {
         }
     }
 
+    /// Matches a message whose first report has `header` to the pending request of its sender.
+    pub fn record_reports(&mut self, sender_index: u8, header: &Header, now: SystemTime) {
+        let pull = self.pulls.get_mut(&sender_index);
+        let Some(request) = pull.and_then(|pull| pull.request.as_mut()) else {
+            return;
+        };
+        if request.cursor.is_continued_by(header) {
+            self.pulls.remove(&sender_index);
+        } else if header.height <= request.cursor.height {
+            request.start_time = now;
+        }
+    }
+
     /// Starts the timer of a sender that has blocks up to `head_height`. The provider is asked at
     /// once after a push that left a gap or was cut short.
+    ///
+    /// A connection delivers in order, so no claim arrives while it carries an answer. Only a claim
+    /// after the timeout therefore repeats a pending request, however slow the link is.
     pub fn record_claim(
         &mut self,
         (sender_index, rank): (u8, u8),
@@ -68,21 +99,29 @@ impl Subscription {
         outcome: Outcome,
         now: SystemTime,
     ) {
+        let timeouts = self.timing.timeouts();
         let pull = self.pulls.entry(sender_index).or_insert(Pull {
-            deadline: now + self.timing.timeouts().get_pull_delay(rank),
+            deadline: Some(now + timeouts.get_pull_delay(rank)),
+            request: None,
             awaited_height: head_height,
             head_height,
             rank,
         });
         pull.head_height = head_height;
-        if sender_index == self.provider_index && outcome != Outcome::Announced {
-            (pull.deadline, pull.awaited_height) = (now, head_height);
+        let is_due = match pull.request {
+            Some(request) => {
+                now >= request.start_time + timeouts.pull * (1 << request.doubling_count)
+            }
+            None => sender_index == self.provider_index && outcome != Outcome::Announced,
+        };
+        if is_due {
+            (pull.deadline, pull.awaited_height) = (Some(now), head_height);
         }
     }
 
     /// Returns when [`Self::take_due_senders`] has work.
     pub fn deadline(&self) -> Option<SystemTime> {
-        self.pulls.values().map(|pull| pull.deadline).min()
+        self.pulls.values().filter_map(|pull| pull.deadline).min()
     }
 
     /// Returns the indexes of the senders to ask for the reports after `cursor`. While the cursor
@@ -93,15 +132,25 @@ impl Subscription {
             if cursor.is_some_and(|cursor| cursor.height >= pull.head_height) {
                 return false;
             }
-            if pull.deadline <= now {
-                let is_due = cursor.is_some_and(|cursor| cursor.height < pull.awaited_height);
-                sender_indexes.extend(is_due.then_some(*sender_index));
-                pull.awaited_height = pull.head_height;
-                pull.deadline = match is_due || cursor.is_none() {
-                    true => now + self.timing.timeouts().pull,
-                    false => now + self.timing.timeouts().get_pull_delay(pull.rank),
-                };
+            if pull.deadline.is_none_or(|deadline| deadline > now) {
+                return true;
             }
+            let timeouts = self.timing.timeouts();
+            pull.deadline = match cursor {
+                Some(cursor) if cursor.height < pull.awaited_height => {
+                    sender_indexes.push(*sender_index);
+                    let repeat_count = pull.request.map_or(0, |last| last.doubling_count + 1);
+                    pull.request = Some(PendingRequest {
+                        cursor,
+                        start_time: now,
+                        doubling_count: repeat_count.min(MAX_DOUBLING_COUNT),
+                    });
+                    None
+                }
+                Some(_) => Some(now + timeouts.get_pull_delay(pull.rank)),
+                None => Some(now + timeouts.pull),
+            };
+            pull.awaited_height = pull.head_height;
             true
         });
         sender_indexes

@@ -286,8 +286,51 @@ fn false_claims_do_not_delay_the_pull_from_the_correct_sender() {
     subscription.record_claim((0, 3), 1, Outcome::Announced, get_time(0));
     let mut take_senders =
         |time_ms| subscription.take_due_senders(get_cursor(0), get_time(time_ms));
-    let expected: [&[u8]; 6] = [&[], &[2], &[1], &[0], &[], &[0, 1, 2]];
-    assert_eq!([39, 40, 80, 120, 239, 320].map(&mut take_senders), expected);
+    let expected: [&[u8]; 5] = [&[], &[2], &[1], &[0], &[]];
+    assert_eq!([39, 40, 80, 120, 239].map(&mut take_senders), expected);
+    for (sender, height) in [((2, 1), u64::MAX), ((1, 2), u64::MAX), ((0, 3), 1)] {
+        subscription.record_claim(sender, height, Outcome::Announced, get_time(320));
+    }
+    assert_eq!(
+        subscription.take_due_senders(get_cursor(0), get_time(320)),
+        [0, 1, 2]
+    );
+}
+
+#[test]
+fn a_pull_is_repeated_only_after_a_claim_that_follows_its_timeout() {
+    let zone = Zone::new();
+    let mut subscription = Subscription::new(3, crate::Timing::new(1000));
+    // The time, the height of a message's first report, the cursor's height, and whether a pull follows.
+    let rows = [
+        (0, Some(90), 10, true),
+        (199, Some(91), 10, false),
+        (200, None, 10, true),
+        (599, None, 10, false),
+        (5000, Some(11), 20, true),
+        (9000, Some(11), 20, false),
+        (9001, None, 20, false),
+        (9200, None, 20, true),
+    ];
+    for (time_ms, first_height, cursor_height, expected) in rows {
+        let (now, mut outcome) = (get_time(time_ms), Outcome::Announced);
+        let cursor = Some(Cursor {
+            height: cursor_height,
+            batch_count: cursor_height,
+        });
+        assert!(
+            subscription.take_due_senders(cursor, now).is_empty(),
+            "time_ms={time_ms}"
+        );
+        if let Some(height) = first_height {
+            let report = zone.create_report(SHARD, height, height, true);
+            subscription.record_reports(3, &report.proof.header, now);
+            outcome = Outcome::Unused;
+        }
+        subscription.record_claim((3, 0), 100, outcome, now);
+        let is_pulled = subscription.take_due_senders(cursor, now) == [3];
+        assert_eq!(is_pulled, expected, "time_ms={time_ms}");
+    }
 }
 
 #[test]

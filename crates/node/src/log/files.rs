@@ -14,6 +14,8 @@ pub trait LogFiles: Send + Sync {
     fn read_at(&self, file_index: usize, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
     fn write_at(&self, file_index: usize, offset: u64, bytes: &[u8]) -> io::Result<()>;
     fn sync_file(&self, file_index: usize) -> io::Result<()>;
+    /// Durably makes the file empty.
+    fn clear_file(&self, file_index: usize) -> io::Result<()>;
 }
 
 /// Returns the paths of the log of the key in `key_file`.
@@ -52,5 +54,10 @@ impl LogFiles for KeyLogFiles {
 
     fn sync_file(&self, file_index: usize) -> io::Result<()> {
         self.0[file_index].sync_data()
+    }
+
+    fn clear_file(&self, file_index: usize) -> io::Result<()> {
+        self.0[file_index].set_len(0)?;
+        self.0[file_index].sync_all()
     }
 }

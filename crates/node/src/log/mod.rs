@@ -70,6 +70,16 @@ pub(crate) fn derive_checksum_key(membership: &Membership) -> ChecksumKey {
 impl Log {
     /// Reads the log. One that is missing, or that has another `key`, is [`Integrity::Lost`].
     pub fn open(files: Arc<dyn LogFiles>, key: ChecksumKey) -> Result<Self, LogError> {
+        let log = Self::open_despite_read_errors(files, key)?;
+        log.read_error().map_or(Ok(log), Err)
+    }
+
+    /// Rule LOG-6: like [`Self::open`], but a log with unreadable pages is [`Integrity::Lost`] too. Its
+    /// files stay unchanged until the node rejoins; see [`Self::retry_reads`].
+    pub fn open_despite_read_errors(
+        files: Arc<dyn LogFiles>,
+        key: ChecksumKey,
+    ) -> Result<Self, LogError> {
         let (writer, contents) = Writer::open(files, key)?;
         Ok(Self {
             state: Mutex::new(State {
@@ -82,6 +92,26 @@ impl Log {
             failure: Watch::default(),
             journal_lock: Arc::default(),
         })
+    }
+
+    /// Why the files could not be read, until they are rewritten.
+    pub fn read_error(&self) -> Option<LogError> {
+        self.writer.lock().read_error.clone()
+    }
+
+    /// Returns whether the files are still unreadable. If the errors were transient, it makes the log
+    /// fail, so that the node restarts with its votes.
+    pub fn retry_reads(&self) -> bool {
+        let writer = self.writer.lock();
+        let Some(error) = writer.read_error.clone() else {
+            return false;
+        };
+        if !writer.are_files_readable() {
+            return true;
+        }
+        tracing::info!("LOG-6: the log is readable again");
+        self.failure.update(|slot| *slot = Some(error));
+        false
     }
 
     pub fn read_votes<T>(&self, reader: impl FnOnce(&Votes) -> T) -> T {

@@ -86,13 +86,18 @@ pub(super) struct Writer {
     rotation_offset: u64,
     /// Whether a file was missing, or neither had a snapshot, when the log was opened.
     pub is_unwritten: bool,
+    /// Why a file could not be read when the log was opened, until the first write.
+    pub read_error: Option<LogError>,
 }
 
 /// Rule LOG-5: reads what is on the disk. Returns `None` for a missing or empty file.
+///
+/// It stops at the second unreadable page, and stores that error in `read_error`.
 fn read_file(
     files: &dyn LogFiles,
     key: &ChecksumKey,
     file_index: usize,
+    read_error: &mut Option<LogError>,
 ) -> Result<Option<FrameReader>, LogError> {
     let page_count = files.prepare_read(file_index)? / PAGE_SIZE as u64;
     let (mut reader, mut page) = (FrameReader::default(), [0; PAGE_SIZE]);
@@ -101,7 +106,10 @@ fn read_file(
         match files.read_at(file_index, page_index * PAGE_SIZE as u64, &mut page) {
             Ok(()) => reader.add_page(key, &page),
             // Two failed reads could make an intact last record look torn.
-            Err(error) if has_unreadable_page => return Err(error.into()),
+            Err(error) if has_unreadable_page => {
+                *read_error = Some(error.into());
+                break;
+            }
             Err(error) => {
                 tracing::warn!(file_index, page_index, %error, "a page of the log is unreadable");
                 has_unreadable_page = true;
@@ -126,8 +134,9 @@ impl Writer {
             blocks: BTreeMap::new(),
         };
         let (mut records, mut max_sequence, mut has_missing_file) = (Vec::new(), 0, false);
+        let mut read_error = None;
         for file_index in [0, 1] {
-            let reader = read_file(&*files, &key, file_index)?;
+            let reader = read_file(&*files, &key, file_index, &mut read_error)?;
             has_missing_file |= reader.is_none();
             let reader = reader.unwrap_or_default();
             max_sequence = reader.max_sequence().max(max_sequence);
@@ -151,7 +160,7 @@ impl Writer {
         let (mut sequence, file_index) = end.unwrap_or_default();
         let is_unwritten = end.is_none() || has_missing_file;
         // Rule LOG-6. Write `sequence + 1` may be torn, but a later one starts only after its sync.
-        if is_unwritten || max_sequence - sequence > 1 {
+        if is_unwritten || read_error.is_some() || max_sequence - sequence > 1 {
             contents.votes.bounds.integrity = Integrity::Lost { last_view: None };
             sequence = max_sequence;
         }
@@ -163,8 +172,17 @@ impl Writer {
             offset: 0,
             rotation_offset: 0,
             is_unwritten,
+            read_error,
         };
         Ok((writer, contents))
+    }
+
+    /// Reads the files again, and returns whether [`Self::open`] would now have no `read_error`.
+    pub fn are_files_readable(&self) -> bool {
+        let mut read_error = None;
+        let is_read =
+            |file_index| read_file(&*self.files, &self.key, file_index, &mut read_error).is_ok();
+        [0, 1].into_iter().all(is_read) && read_error.is_none()
     }
 
     /// Whether the next record must be a snapshot. One is smallest when the floor `has_just_risen`.
@@ -178,6 +196,12 @@ impl Writer {
         record: Record,
         blocks: Vec<(Digest, LoggedBlock)>,
     ) -> Result<(), LogError> {
+        // An unread page may hold a higher sequence number, and become readable again. A log with an
+        // empty file is lost, so a crash at any point cannot make it look intact.
+        if self.read_error.take().is_some() {
+            self.files.clear_file(0)?;
+            self.files.clear_file(1)?;
+        }
         self.sequence += 1;
         let (is_snapshot, mut pages) = (record.is_snapshot, Vec::new());
         // Rule LOG-3: a torn write could keep a finalize vote and lose its block or an ancestor.

@@ -173,6 +173,31 @@ fn a_missing_file_or_another_key_makes_the_log_lost_and_failed_reads_do_not() {
     }
 }
 
+/// Rule LOG-6. The unreadable pages hold the highest sequence numbers.
+#[test]
+fn pages_that_become_readable_after_a_rejoin_do_not_replace_its_votes() {
+    let (mut rng, (files, _)) = (StdRng::seed_from_u64(5), create_log());
+    for _ in 0..4 {
+        let log = open_log(&files);
+        for _ in 0..10 {
+            vote_in_next_view(&log, &mut rng, 9000);
+            log.sync_changes().unwrap();
+        }
+    }
+    for file_index in [0, 1] {
+        (0..2).for_each(|page_index| files.make_unreadable((file_index, page_index)));
+    }
+    let log = Log::open_despite_read_errors(files.clone(), KEY).unwrap();
+    assert!(!log.is_intact() && log.retry_reads());
+    log.replace_votes(Bounds::new(100).into(), JournalFiles::new())
+        .unwrap();
+    vote_in_next_view(&log, &mut rng, 100);
+    log.sync_changes().unwrap();
+    files.make_readable();
+    assert!(!log.retry_reads() && log.sync_changes().is_ok());
+    assert!(copy_contents(&open_log(&files)) == copy_contents(&log));
+}
+
 /// Rule LOG-6.
 #[test]
 fn a_restored_log_stays_lost_once_a_later_vote_has_revealed_it() {

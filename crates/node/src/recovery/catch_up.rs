@@ -1,6 +1,6 @@
 //! Follows the certified tip of the chain while the node does not vote, and notices when it lags.
 
-use super::{Recovery, snapshot};
+use super::Recovery;
 use crate::{
     NodeError,
     log::Integrity,
@@ -73,10 +73,21 @@ impl<E: Runtime> Recovery<E> {
             } else if withholders.len() + sources.len() <= MAX_FAULTY_COUNT {
                 withholders.extend(sources);
                 withheld_height = withheld_height.max(target_height + CAUGHT_UP_BLOCK_COUNT);
+            } else if lag <= MAX_LAG_BLOCK_COUNT && self.has_logged_child() {
+                // Correct peers lack the blocks that their snapshot has skipped. After a power loss,
+                // only the logs of the other nodes may hold them, and only consensus replays those.
+                return Ok(withheld_height);
             } else {
                 (withholders, withheld_height) = (Vec::new(), 0);
             }
         }
+    }
+
+    /// Whether the log has a block that the state could execute next.
+    fn has_logged_child(&self) -> bool {
+        let (chain, head) = (&self.replica.chain, self.replica.chain.head());
+        let blocks = (self.replica.log).list_blocks_after(head.state.header.context.view);
+        chain.has_state() && (blocks.iter()).any(|block| block.header.parent == head.digest)
     }
 
     /// Returns the height of each peer that answers polls and has a state.
@@ -166,7 +177,7 @@ impl<E: Runtime> Recovery<E> {
             && bounds.integrity == Integrity::Intact
             && head.state.header.context.view >= bounds.stored_view;
         let prefers_snapshot =
-            !chain.has_state() || !keeps_state && snapshot::is_faster_than_replay(&head, lag);
+            !chain.has_state() || !keeps_state && self.is_snapshot_faster_than_replay(&head, lag);
         drop(head);
         sources.sort();
         if !prefers_snapshot && self.replay_blocks(sources.clone(), target_height).await? {

@@ -81,24 +81,40 @@ impl<E: Runtime> RecoveryClient<E> {
 
     /// Requests a download, and returns `None` on a timeout. A later response still answers the next
     /// equal request to `peer`.
+    ///
+    /// After a timeout, the request is sent only once `peer` has answered a probe. A connection delivers
+    /// in order, so the late response has then arrived or is lost, and no duplicate queues behind it.
     pub async fn send_request(&self, peer: PeerId, request: Request) -> Option<Response> {
         let encoding = encode(&request);
         let is_equal = |_: &PeerId, late: &mut LateRequest| late.encoding == encoding;
         let late = (self.late_requests.lock().extract_if(peer..=peer, is_equal)).next();
         let mut late_response = late.map(|(_, late)| late.response);
-        if let Some(Ok(response)) = late_response.as_mut().map(oneshot::Receiver::try_recv) {
-            return Some(response);
-        }
         let (start_time, min_timeout) = (self.context.current(), self.timing.timeouts().bulk_fetch);
         let factor = 1 << count_doublings(&self.timeout_counts.lock(), peer);
-        let mut response = self.start_request(peer, request);
+        let mut response = None;
+        let receive_late_response = async {
+            match &mut late_response {
+                Some(late_response) => late_response.await,
+                None => std::future::pending().await,
+            }
+        };
+        let receive_response = async {
+            if self.timeout_counts.lock().contains_key(&peer) {
+                let known_height = u64::MAX;
+                (self.repeat_request(peer, Request::Status { known_height })).await;
+            }
+            response.insert(self.start_request(peer, request)).await
+        };
         let result = select! {
-            (result, ..) = select_all(late_response.iter_mut().chain([&mut response])) => result.ok(),
+            result = receive_late_response => result.ok(),
+            result = receive_response => result.ok(),
             _ = self.timing.sleep(&self.context, |timeouts| timeouts.bulk_fetch * factor) => None,
         };
         if result.is_none() {
             *self.timeout_counts.lock().entry(peer).or_default() += 1;
-            (self.late_requests.lock()).insert(peer, LateRequest { encoding, response });
+            if let Some(response) = response.or(late_response) {
+                (self.late_requests.lock()).insert(peer, LateRequest { encoding, response });
+            }
         } else if self.context.current() < start_time + min_timeout {
             self.timeout_counts.lock().remove(&peer);
         }

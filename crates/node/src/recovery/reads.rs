@@ -2,7 +2,7 @@
 
 use super::{
     message::{Message, Request, Response},
-    snapshot::{MAX_ENTRY_SIZE, MIN_CHUNK_ENTRY_COUNT},
+    snapshot::{MAX_CHUNK_ENTRY_COUNT, MAX_ENTRY_SIZE, MIN_CHUNK_ENTRY_COUNT},
 };
 use crate::{
     FinalizedChain,
@@ -15,10 +15,7 @@ use commonware_macros::select;
 use shardnote_history::SEGMENT_LIMIT;
 use shardnote_protocol::encoding::encode;
 use shardnote_store::{Entry, EntryIterator, ScanLimit, StoreError};
-use std::{
-    convert::Infallible,
-    time::{Duration, SystemTime},
-};
+use std::{convert::Infallible, time::SystemTime};
 use tokio::sync::{Mutex, mpsc};
 
 /// A correct peer has at most 4 frames and one replay or snapshot request in flight.
@@ -27,10 +24,7 @@ const REPLAY_LIMIT: ScanLimit = ScanLimit {
     max_count: 64,
     ..SEGMENT_LIMIT
 };
-const MAX_CHUNK_ENTRY_COUNT: usize = 4 * MIN_CHUNK_ENTRY_COUNT;
 const MAX_CHUNK_SIZE: usize = MIN_CHUNK_ENTRY_COUNT * MAX_ENTRY_SIZE;
-/// Each entry that is sent for the first time moves the deadline by this much.
-const TIME_PER_ENTRY: Duration = Duration::from_micros(100);
 
 pub(super) struct QueuedRequest {
     pub id: u64,
@@ -56,6 +50,7 @@ struct ServedSnapshot {
     entries: EntryIterator,
     /// The last chunk and the key before it, in case the response is lost.
     last_chunk: Option<(Vec<u8>, Vec<Entry>)>,
+    /// Only a chunk that is sent for the first time moves it.
     deadline: SystemTime,
 }
 
@@ -168,8 +163,38 @@ impl ServedSnapshot {
             size += key.len() + value.len();
             chunk.push((key, value));
         }
-        self.deadline = max_deadline.min(self.deadline + TIME_PER_ENTRY * chunk.len() as u32);
+        if !chunk.is_empty() {
+            self.deadline = max_deadline;
+        }
         self.last_chunk = Some((previous_key, chunk.clone()));
         Ok(Some(chunk))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::time::{Duration, UNIX_EPOCH};
+
+    #[test]
+    fn only_a_new_chunk_renews_the_deadline_however_slow_the_reader_is() {
+        let entry_count = 3 * MAX_CHUNK_ENTRY_COUNT as u32;
+        let entries = (0..entry_count).map(|key| Ok((key.to_be_bytes().to_vec(), Vec::new())));
+        let mut snapshot = ServedSnapshot {
+            height: 1,
+            entries: Box::new(entries),
+            last_chunk: None,
+            deadline: UNIX_EPOCH,
+        };
+        let get_time = |seconds| UNIX_EPOCH + Duration::from_secs(seconds);
+        let mut previous_key = Vec::new();
+        for seconds in [50, 100, 150] {
+            let chunk = snapshot.read_chunk(previous_key.clone(), get_time(seconds));
+            (snapshot.read_chunk(previous_key, get_time(seconds + 1))).unwrap();
+            assert_eq!(snapshot.deadline, get_time(seconds));
+            previous_key = chunk.unwrap().unwrap().pop().unwrap().0;
+        }
+        snapshot.read_chunk(previous_key, get_time(200)).unwrap();
+        assert_eq!(snapshot.deadline, get_time(150));
     }
 }

@@ -17,6 +17,7 @@ use crate::{
     membership::PeerId,
     runtime::{Runtime, run_blocking},
 };
+use commonware_macros::select;
 use commonware_utils::sync::Mutex;
 use futures::future::join_all;
 use shardnote_ledger::EntriesHash;
@@ -35,6 +36,7 @@ const PART_ENTRY_COUNT: usize = 256 << 10;
 const HASH_TASK_ENTRY_COUNT: usize = PART_ENTRY_COUNT / 4;
 /// Every chunk but the last has at least this many entries.
 pub(super) const MIN_CHUNK_ENTRY_COUNT: usize = 16 << 10;
+pub(super) const MAX_CHUNK_ENTRY_COUNT: usize = 4 * MIN_CHUNK_ENTRY_COUNT;
 /// No entry of the ledger has more bytes of key and value.
 pub(super) const MAX_ENTRY_SIZE: usize = 128;
 /// One lost message must not restart a long download.
@@ -46,11 +48,6 @@ const LOCAL_SCAN_LIMIT: ScanLimit = ScanLimit {
     max_bytes: 4 << 20,
 };
 
-pub(super) fn is_faster_than_replay(head: &Head, lag: u64) -> bool {
-    let entry_count = head.state.entries_hash().entry_count();
-    lag > MIN_SNAPSHOT_LAG + entry_count / ENTRIES_PER_REPLAYED_BLOCK
-}
-
 /// The position of a download.
 struct Cursor {
     source: PeerId,
@@ -60,6 +57,8 @@ struct Cursor {
     remaining_count: u64,
     /// In entries per second.
     min_rate: u64,
+    /// The longest wait for one chunk.
+    chunk_timeout: Duration,
     /// How much longer the node waits for the source. Each entry adds `1 / min_rate` seconds.
     wait_budget: Duration,
 }
@@ -111,6 +110,14 @@ fn has_overflowed(staging: &Staging) -> bool {
 }
 
 impl<E: Runtime> Recovery<E> {
+    /// Whether a snapshot is worth its download, during which the chain grows too.
+    pub(super) fn is_snapshot_faster_than_replay(&self, head: &Head, lag: u64) -> bool {
+        let entry_count = head.state.entries_hash().entry_count();
+        let download_time = self.snapshot_sources.last_download_time();
+        let growth = download_time.div_duration_f64(self.replica.timeouts().block_interval);
+        lag > MIN_SNAPSHOT_LAG + (entry_count / ENTRIES_PER_REPLAYED_BLOCK).max(growth as u64)
+    }
+
     /// Tries the state of one of `candidates`, and returns whether it is installed.
     pub(super) async fn install_snapshot(
         &self,
@@ -121,7 +128,12 @@ impl<E: Runtime> Recovery<E> {
             return Ok(false);
         };
         let may_stage = self.snapshot_sources.may_stage(candidates);
+        let start_time = self.context.current();
         let is_installed = (self.install_from_source(source, min_height, may_stage)).await?;
+        if is_installed {
+            let elapsed = self.context.current().duration_since(start_time);
+            (self.snapshot_sources).record_download_time(elapsed.unwrap_or_default());
+        }
         self.snapshot_sources.record_result(source, is_installed);
         Ok(is_installed)
     }
@@ -139,13 +151,19 @@ impl<E: Runtime> Recovery<E> {
         let expected_hash = record.state.entries_hash();
         let (height, entry_count) = (block.header.height, expected_hash.entry_count());
         tracing::info!(%source, height, entry_count, "downloading a snapshot");
+        let (timeouts, min_rate) = (self.replica.timeouts(), self.snapshot_sources.min_rate());
+        let transfer_time = Duration::from_secs(MAX_CHUNK_ENTRY_COUNT as u64) / min_rate as u32;
+        // The source drops a snapshot whose next chunk is not requested within `snapshot_retention`.
+        let chunk_timeout = (timeouts.bulk_fetch * MAX_CHUNK_ATTEMPT_COUNT + transfer_time)
+            .min(timeouts.snapshot_retention);
         let cursor = Cursor {
             source,
             height,
             previous_key: Vec::new(),
             remaining_count: entry_count,
-            min_rate: self.snapshot_sources.min_rate(),
-            wait_budget: self.replica.timeouts().bulk_fetch * MAX_CHUNK_ATTEMPT_COUNT,
+            min_rate,
+            chunk_timeout,
+            wait_budget: chunk_timeout,
         };
         let (base_height, base_count) = {
             let head = self.replica.chain.head();
@@ -258,7 +276,7 @@ impl<E: Runtime> Recovery<E> {
         })
     }
 
-    /// Returns `None` if the source fails or has used up `cursor.wait_budget`.
+    /// Returns `None` if the source fails, or exceeds `cursor.chunk_timeout` or `cursor.wait_budget`.
     async fn fetch_chunk(&self, cursor: &mut Cursor) -> Option<Vec<Entry>> {
         let request = Request::SnapshotChunk {
             height: cursor.height,
@@ -267,27 +285,29 @@ impl<E: Runtime> Recovery<E> {
         let Cursor {
             source, min_rate, ..
         } = *cursor;
-        for _ in 0..MAX_CHUNK_ATTEMPT_COUNT {
-            let (response, wait) = self
-                .client
-                .send_timed_request(source, request.clone())
-                .await;
-            let Some(wait_budget) = cursor.wait_budget.checked_sub(wait) else {
-                tracing::warn!(%source, min_rate, "the snapshot source is too slow");
-                return None;
-            };
-            cursor.wait_budget = wait_budget;
-            match response {
-                Some(Response::SnapshotChunk(entries)) => {
-                    cursor.wait_budget +=
-                        Duration::from_secs(entries.len() as u64) / min_rate as u32;
-                    return Some(entries);
+        let receive_response = async {
+            loop {
+                if let Some(response) = self.client.send_request(source, request.clone()).await {
+                    return response;
                 }
-                Some(_) => return None,
-                None => {}
             }
-        }
-        None
+        };
+        let start_time = self.context.current();
+        let response = select! {
+            response = receive_response => response,
+            _ = self.context.sleep(cursor.chunk_timeout.min(cursor.wait_budget)) => {
+                tracing::warn!(%source, min_rate, "the snapshot source is too slow");
+                self.snapshot_sources.record_timeout();
+                return None;
+            },
+        };
+        let Response::SnapshotChunk(entries) = response else {
+            return None;
+        };
+        let wait = self.context.current().duration_since(start_time);
+        cursor.wait_budget = cursor.wait_budget.saturating_sub(wait.unwrap_or_default())
+            + Duration::from_secs(entries.len() as u64) / min_rate as u32;
+        Some(entries)
     }
 
     /// Writes `part` to `staging` or the state table, and returns its hash.

@@ -2,8 +2,11 @@
 
 use crate::membership::PeerId;
 use commonware_utils::sync::Mutex;
-use shardnote_protocol::genesis::WEAK_QUORUM_SIZE;
-use std::collections::{BTreeMap, BTreeSet};
+use shardnote_protocol::genesis::{MAX_FAULTY_COUNT, WEAK_QUORUM_SIZE};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 /// About 4 MB/s. A source that only just meets it sends 31 million entries in 5 minutes.
 const MIN_SNAPSHOT_ENTRIES_PER_SECOND: u64 = 100_000;
@@ -12,6 +15,10 @@ const MIN_SNAPSHOT_ENTRIES_PER_SECOND: u64 = 100_000;
 #[derive(Default)]
 pub(super) struct SnapshotSources {
     failure_counts: Mutex<BTreeMap<PeerId, u32>>,
+    /// The failures in which the source was too slow.
+    timeout_count: Mutex<u32>,
+    /// How long the last successful download took.
+    last_download_time: Mutex<Duration>,
     /// The sources whose snapshot had too many changes to stage.
     overflowed_sources: Mutex<BTreeSet<PeerId>>,
 }
@@ -24,10 +31,13 @@ impl SnapshotSources {
     }
 
     /// Returns the entries per second that a source must average. Of 4 failed sources one is honest,
-    /// and the local link may be the cause, so every 4 failures halve the rate.
+    /// and the local link may be the cause, so every 4 failures halve the rate, or every timeout after the
+    /// third if that lowers it more.
     pub fn min_rate(&self) -> u64 {
         let failure_count: u32 = self.failure_counts.lock().values().sum();
-        let halving_count = failure_count / WEAK_QUORUM_SIZE as u32;
+        let honest_timeout_count =
+            (self.timeout_count.lock()).saturating_sub(MAX_FAULTY_COUNT as u32);
+        let halving_count = (failure_count / WEAK_QUORUM_SIZE as u32).max(honest_timeout_count);
         let rate = MIN_SNAPSHOT_ENTRIES_PER_SECOND.checked_shr(halving_count);
         rate.unwrap_or(0).max(1)
     }
@@ -36,6 +46,18 @@ impl SnapshotSources {
     pub fn may_stage(&self, candidates: &[PeerId]) -> bool {
         let sources = self.overflowed_sources.lock();
         sources.len() < WEAK_QUORUM_SIZE && candidates.iter().any(|peer| !sources.contains(peer))
+    }
+
+    pub fn last_download_time(&self) -> Duration {
+        *self.last_download_time.lock()
+    }
+
+    pub fn record_download_time(&self, duration: Duration) {
+        *self.last_download_time.lock() = duration;
+    }
+
+    pub fn record_timeout(&self) {
+        *self.timeout_count.lock() += 1;
     }
 
     pub fn record_overflow(&self, peer: PeerId) {
@@ -47,6 +69,7 @@ impl SnapshotSources {
         match is_installed {
             true => {
                 failure_counts.clear();
+                *self.timeout_count.lock() = 0;
                 self.overflowed_sources.lock().clear();
             }
             false => *failure_counts.entry(peer).or_default() += 1,
@@ -90,6 +113,10 @@ mod tests {
             sources.record_result(peer, false);
         }
         assert_eq!(sources.min_rate(), 50_000);
+        for expected in [50_000, 50_000, 50_000, 50_000, 25_000, 12_500] {
+            sources.record_timeout();
+            assert_eq!(sources.min_rate(), expected);
+        }
         sources.record_result(peers[0], true);
         assert_eq!(sources.min_rate(), 100_000);
     }

@@ -5,6 +5,7 @@ use crate::{
     runtime::{ClockLayer, Layer},
 };
 use commonware_runtime::{Clock, Handle, Spawner, deterministic::Context};
+use commonware_utils::sync::Mutex;
 use std::{
     sync::atomic::{AtomicU64, Ordering},
     time::Duration,
@@ -16,6 +17,8 @@ use tracing::{Instrument, Span};
 pub struct DiskLatency {
     clock: Context,
     latency_ms: AtomicU64,
+    /// The arguments of [`Self::stall_sync_after`], until that sync.
+    stall: Mutex<Option<(u32, u64)>>,
     span: Span,
 }
 
@@ -25,12 +28,26 @@ impl DiskLatency {
         Self {
             clock,
             latency_ms,
+            stall: Mutex::default(),
             span: tracing::error_span!("node", %peer),
         }
     }
 
     pub fn set_latency_ms(&self, latency_ms: u64) {
         self.latency_ms.store(latency_ms, Ordering::Relaxed);
+    }
+
+    /// Makes the sync after the next `success_count` ones take `stall_ms`.
+    pub fn stall_sync_after(&self, success_count: u32, stall_ms: u64) {
+        *self.stall.lock() = Some((success_count, stall_ms));
+    }
+
+    /// Counts one sync, and returns its duration if it stalls.
+    fn take_stall_ms(&self) -> Option<u64> {
+        let mut stall = self.stall.lock();
+        let (success_count, stall_ms) = (*stall)?;
+        *stall = success_count.checked_sub(1).map(|count| (count, stall_ms));
+        stall.is_none().then_some(stall_ms)
     }
 }
 
@@ -41,9 +58,11 @@ impl Layer for DiskLatency {
         task: impl FnOnce(E) -> F + Send + 'static,
     ) -> Handle<F::Output> {
         let delay_ms = match self.latency_ms.load(Ordering::Relaxed) {
-            0 => 0,
+            0 if self.stall.lock().is_none() => 0,
             latency_ms => match runtime.name().label {
-                label if label.ends_with("_sync_blocking") => latency_ms,
+                label if label.ends_with("_sync_blocking") => {
+                    self.take_stall_ms().unwrap_or(latency_ms)
+                }
                 label if label.ends_with("_blocking") => latency_ms / 4,
                 _ => 0,
             },

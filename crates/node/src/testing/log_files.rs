@@ -110,6 +110,11 @@ impl MemoryLogFiles {
         self.0.lock().unreadable_pages.push(position);
     }
 
+    /// Withdraws every [`Self::make_unreadable`].
+    pub fn make_readable(&self) {
+        self.0.lock().unreadable_pages.clear();
+    }
+
     pub fn remove_file(&self, file_index: usize) {
         self.0.lock().files[file_index].clear();
     }
@@ -168,6 +173,19 @@ impl LogFiles for MemoryLogFiles {
             return Err(nix::errno::Errno::EIO.into());
         }
         state.write_dirty_pages(file_index);
+        Ok(())
+    }
+
+    fn clear_file(&self, file_index: usize) -> io::Result<()> {
+        let mut state = self.0.lock();
+        state.files[file_index].clear();
+        state.cache.retain(|position, _| position.0 != file_index);
+        state
+            .unreadable_pages
+            .retain(|position| position.0 != file_index);
+        state
+            .damaged_pages
+            .retain(|position| position.0 != file_index);
         Ok(())
     }
 }

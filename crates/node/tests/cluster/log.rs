@@ -227,3 +227,54 @@ fn simplex_syncs_its_journal_before_each_vote_and_a_block_costs_two_syncs() {
         );
     });
 }
+
+/// Makes the newest `page_count` pages of the log of a stopped node unreadable.
+fn make_last_pages_unreadable(shard: &Shard, index: u8, page_count: usize) {
+    let log = &shard.cluster.disks[&get_peer(index)].log;
+    let (file_index, last_index) = log.last_page();
+    (0..page_count).for_each(|distance| log.make_unreadable((file_index, last_index - distance)));
+}
+
+/// Rule LOG-6. The pages hold the last record, whose loss must not look like a torn write.
+#[test]
+fn a_node_with_two_unreadable_pages_in_its_log_rejoins() {
+    run_shard(25, async |shard| {
+        shard.run_load(1000).await;
+        shard.cluster.stop_nodes(&[get_peer(NODE)]).await;
+        make_last_pages_unreadable(shard, NODE, 2);
+        shard.start_nodes([NODE]).await;
+        shard.wait_until_voting().await;
+        shard.crash_nodes([NODE]).await;
+        shard.start_nodes([NODE]).await;
+        shard.assert_node_votes(NODE).await;
+    });
+}
+
+/// Rule LOG-6. No node can rejoin, so the chain continues only if the logs are kept.
+#[test]
+fn transient_read_errors_in_every_log_lose_no_vote() {
+    run_shard(26, async |shard| {
+        let saved = cut_power(shard, 0..10).await;
+        (0..10).for_each(|index| make_last_pages_unreadable(shard, index, 2));
+        shard.start_nodes(0..10).await;
+        shard.sleep_ms(5000).await;
+        for (peer, node) in &shard.cluster.nodes {
+            assert!(
+                node.chain.phase() != Phase::Voting && !node.needs_restart(),
+                "peer={peer}"
+            );
+            shard.cluster.disks[peer].log.make_readable();
+        }
+        shard.sleep_ms(1500).await;
+        assert!(
+            shard
+                .cluster
+                .nodes
+                .values()
+                .all(|node| node.needs_restart())
+        );
+        shard.crash_nodes(0..10).await;
+        shard.start_nodes(0..10).await;
+        assert_chain_continues_from(shard, &saved).await;
+    });
+}

@@ -9,6 +9,7 @@ mod recovery;
 mod resume;
 mod safety;
 mod slow_sources;
+mod stalls;
 mod state;
 mod status;
 mod support;

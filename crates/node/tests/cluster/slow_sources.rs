@@ -5,7 +5,7 @@ use commonware_runtime::{Clock, Spawner, Supervisor};
 use shardnote_ledger::create_checkpoint;
 use shardnote_node::{
     ChannelId, NodeInputs, Phase,
-    testing::{DataImage, create_runner},
+    testing::{DataImage, cap_connections, create_runner},
 };
 use shardnote_protocol::{chain::ShardId, genesis::NetworkKind};
 use std::{
@@ -17,6 +17,11 @@ use std::{
 };
 
 const NODE: u8 = 0;
+
+/// A status with a certified header is as large as a block. Its tag follows the id.
+fn is_download(message: &[u8], min_size: usize) -> bool {
+    message.len() > min_size && message[10] != 0
+}
 
 /// Restarts nodes 1 to 3, which deliver one in `period` of their recovery messages above `min_size`, and
 /// that after 1.9 s. They are the first to report their status. Returns how many they have delivered.
@@ -30,8 +35,7 @@ async fn slow_down_sources(shard: &mut Shard, min_size: usize, period: usize) ->
             let channel = (inputs.transport.channels.get_mut(&ChannelId::Recovery)).unwrap();
             let (send, large_count) = (channel.send.clone(), AtomicUsize::new(1));
             channel.send = Arc::new(move |recipients, message, is_priority| {
-                // A status with a certified header is as large as a block. Its tag follows the id.
-                if message.len() <= min_size || message[10] == 0 {
+                if !is_download(&message, min_size) {
                     send(recipients, message, is_priority);
                 } else if large_count
                     .fetch_add(1, Ordering::Relaxed)
@@ -106,5 +110,75 @@ fn a_snapshot_source_below_the_minimum_rate_is_abandoned() {
         shard.sleep_ms(40_000).await;
         assert_eq!(shard.get_chain(NODE).phase(), Phase::Voting);
         assert_eq!(slow_chunk_count.load(Ordering::Relaxed), 3, "one from each");
+    });
+}
+
+/// Wipes a node whose peers have `entry_count` entries and send `bytes_per_second` to it. Asserts that
+/// it votes within `timeout_seconds`.
+fn assert_snapshot_finishes(entry_count: u32, bytes_per_second: u32, timeout_seconds: u64) {
+    let add_checkpoint = |parameters: &mut shardnote_protocol::genesis::GenesisParameters| {
+        parameters.kind = NetworkKind::Benchmark;
+        parameters.shards[0].checkpoint = Some(create_checkpoint(ShardId(0), entry_count, 0));
+    };
+    run_customized_shard(create_runner(53), 53, add_checkpoint, async |shard| {
+        for peer in (0..10).map(get_peer) {
+            let context = shard.cluster.context.child("links");
+            let cap_links = |inputs: &mut NodeInputs| {
+                cap_connections(context, &mut inputs.transport, bytes_per_second);
+            };
+            shard.cluster.start_modified_node(peer, cap_links).await;
+        }
+        shard.wait_for_progress().await;
+        shard.crash_nodes([NODE]).await;
+        (shard
+            .cluster
+            .restore_data(get_peer(NODE), DataImage::default()))
+        .await;
+        shard.start_nodes([NODE]).await;
+        let mut elapsed_seconds = 0;
+        while shard.get_chain(NODE).phase() != Phase::Voting {
+            assert!(
+                elapsed_seconds < timeout_seconds,
+                "no snapshot within timeout_seconds={timeout_seconds}"
+            );
+            shard.sleep_ms(1000).await;
+            elapsed_seconds += 1;
+        }
+        println!("elapsed_seconds={elapsed_seconds}");
+    });
+}
+
+/// Each full chunk takes 9 s.
+#[test]
+fn a_snapshot_finishes_over_connections_of_300_kb_per_second() {
+    assert_snapshot_finishes(200_000, 300_000, 130);
+}
+
+/// Nodes 0 to 4 serve no blocks, as if they had installed snapshots. The others have lost those blocks
+/// from their data directories, and must vote to restore them from their logs.
+#[test]
+fn blocks_that_five_peers_do_not_serve_are_restored_from_the_logs() {
+    run_shard(54, async |shard| {
+        shard.run_load(900).await;
+        let peers = Vec::from_iter((0..10).map(get_peer));
+        shard.cluster.stop_nodes(&peers[..5]).await;
+        shard.cluster.crash_nodes(&peers[5..]).await;
+        for &peer in &peers[..5] {
+            let drop_blocks = |inputs: &mut NodeInputs| {
+                let channel = (inputs.transport.channels.get_mut(&ChannelId::Recovery)).unwrap();
+                let send = channel.send.clone();
+                channel.send = Arc::new(move |recipients, message, is_priority| {
+                    if !is_download(&message, 1000) {
+                        send(recipients, message, is_priority);
+                    }
+                });
+            };
+            shard.cluster.start_modified_node(peer, drop_blocks).await;
+        }
+        shard.sleep_ms(100).await;
+        shard.start_nodes(5..10).await;
+        assert!(shard.get_height(0) > shard.get_height(9) + 8);
+        shard.wait_for_progress().await;
+        shard.assert_chains_agree().await;
     });
 }
