@@ -162,7 +162,9 @@ def check_first_sale(till):
 def check_restored_till(till):
     refusal = till.call("GET", "/v1/requests/{id}", key="order-1", expected_status=409)
     assert refusal["error_code"] == "request_terms_missing"
-    invoice = till.call("POST", "/v1/requests", TERMS, "order-1")
+    refusal = till.call("POST", "/v1/requests", TERMS, "order-1", expected_status=409)
+    assert refusal["error_code"] == "request_id_paid" and "received=12.50" in refusal["error"], refusal
+    invoice = till.call("POST", "/v1/requests", {**TERMS, "recover": True}, "order-1")
     assert (invoice["status"], invoice["outcome"], invoice["received"]) == ("paid", "paid", "12.50")
     run_wallet("customer", f"send --to {invoice['uri']} --allow-delay")
     assert run_wallet("customer", "balance")["private"] == "1807.49"

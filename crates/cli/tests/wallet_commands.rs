@@ -224,6 +224,66 @@ fn clear_commands_warn_and_move_money() {
 }
 
 #[test]
+fn killed_payment_without_id_is_not_paid_again() {
+    let payer = TestWallet::create_funded("killed-payer");
+    let payee = TestWallet::set_up("killed-payee", "0", None);
+    let json = payee.run_command(&["address", "--clear"]).expect_success();
+    let clear_address = get_text(&json, "address");
+    (payer.run_command(&["unshield", "--amount", "40", "--allow-delay"])).expect_success();
+    for (action, address) in [("send", &payee.address), ("send-clear", &clear_address)] {
+        let arguments = [action, "--to", address, "--amount", "5", "--allow-delay"];
+        let mut child = payer.build_command(&arguments).spawn().unwrap();
+        // The result is lost even if the payment ends before the signal.
+        drop(child.stdout.take());
+        let lines = BufReader::new(child.stderr.as_mut().unwrap()).lines();
+        let lines = lines.map(Result::unwrap);
+        let lines: Vec<_> = lines.take_while(|line| line != "Submitted").collect();
+        child.kill().unwrap();
+        child.wait().unwrap();
+
+        let refusal = payer.run_command(&arguments);
+        let id = get_text(&refusal.json, "id");
+        assert_eq!(refusal.json["error_code"], "interrupted_payment");
+        refusal.expect_refusal(&id);
+        assert!(lines.contains(&format!("Payment id: {id}")), "{lines:?}");
+        for _ in 0..2 {
+            let outcome = payer.run_command(&[&arguments[..], &["--id", &id]].concat());
+            assert_eq!(
+                outcome.expect_success(),
+                json!({ "id": id, "status": "settled" })
+            );
+        }
+        payer.run_command(&arguments).expect_success();
+    }
+    let arguments = [
+        "send-clear",
+        "--to",
+        &clear_address,
+        "--amount",
+        "5",
+        "--id",
+        "new",
+    ];
+    payer
+        .run_command(&arguments)
+        .expect_refusal("only continues");
+    assert_eq!(payee.fetch_balances(), ["10.00", "10.00", "0.00"]);
+}
+
+#[test]
+fn lookup_after_failed_sync_reports_the_failure() {
+    let wallet = TestWallet::set_up("offline", "0", None);
+    // This gateway accepts connections and never answers.
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    for action in ["payment", "requests"] {
+        let outcome = wallet.run_command(&[action, "--id", "bill", "--gateway", &url]);
+        assert_eq!(outcome.json["error_code"], "gateways_failed");
+        outcome.expect_refusal("the sync failed");
+    }
+}
+
+#[test]
 fn bad_input_is_refused_before_proving() {
     let wallet = TestWallet::create_funded("refusals");
     let address = &wallet.address;

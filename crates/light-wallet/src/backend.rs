@@ -382,13 +382,8 @@ impl Backend for LightBackend {
         })])
     }
 
-    fn issue_request(
-        &self,
-        store: &Store,
-        _id: &PaymentId,
-        request: &mut PaymentUri,
-    ) -> Result<()> {
-        issue::issue_request(store, request)
+    fn issue_request(&self, store: &Store, id: &PaymentId, request: &mut PaymentUri) -> Result<()> {
+        issue::issue_request(store, id, request)
     }
 
     fn read_default_request(&self, store: &Store) -> Result<PaymentUri> {

@@ -1,9 +1,12 @@
 //! Rule TAG-4: gives each new request a tag key that every device of the wallet looks up.
 
-use rand::RngExt;
-use shardnote_protocol::request::{PaymentUri, RequestKind, TAG_PERIOD_MS, get_tag_period};
+use shardnote_protocol::{
+    request::{PaymentUri, RequestKind, TAG_PERIOD_MS, get_tag_period},
+    text::PaymentId,
+};
 use shardnote_wallet_core::{
     error::{Result, WalletError},
+    orders::{derive_order_diversifier, get_order_tag},
     store::{Store, sql::Blob},
 };
 
@@ -16,7 +19,7 @@ use crate::{
 const DAY_OVERLAP_EPOCH_COUNT: u64 = 300;
 
 /// Sets the address, the tag key and the default expiry of `request`.
-pub(crate) fn issue_request(store: &Store, request: &mut PaymentUri) -> Result<()> {
+pub(crate) fn issue_request(store: &Store, id: &PaymentId, request: &mut PaymentUri) -> Result<()> {
     let series = match request.kind {
         RequestKind::Standing => Series::Standing,
         RequestKind::Invoice => {
@@ -31,12 +34,8 @@ pub(crate) fn issue_request(store: &Store, request: &mut PaymentUri) -> Result<(
             Series::from_expiry_day(get_tag_period(expiry_ms))
         }
     };
-    assign_key(
-        store,
-        request,
-        take_next_key(store, series)?,
-        rand::rng().random(),
-    )
+    let nonce = get_order_tag(&derive_order_diversifier(store.account, id, request));
+    assign_key(store, request, take_next_key(store, series)?, nonce)
 }
 
 /// Tells whether the next request of `kind` may repeat a tag key, unless a sync finds new payments.

@@ -6,15 +6,21 @@
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use commonware_codec::{Copying, DecodeExt};
+use commonware_codec::{Copying, DecodeExt, Write};
 use commonware_cryptography::{BatchEntry, BatchVerifier, Signer, Verifier, ed25519};
 use commonware_parallel::Sequential;
-use curve25519_dalek::edwards::CompressedEdwardsY;
+use commonware_utils::union_unique;
+use curve25519_dalek::{EdwardsPoint, Scalar, edwards::CompressedEdwardsY, scalar::clamp_integer};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use serde::{Deserialize, Serialize};
+use sha2::{Digest as _, Sha512};
+use zeroize::Zeroizing;
 
-use crate::{digest::Digest, verdict_cache::verify_claims};
+use crate::{
+    digest::{Digest, derive_secret},
+    verdict_cache::verify_claims,
+};
 
 /// An Ed25519 public key. It may be an invalid point, under which nothing verifies.
 #[derive(
@@ -66,6 +72,33 @@ impl SigningKey {
                 .try_into()
                 .expect("a signature has 64 bytes"),
         )
+    }
+
+    /// Like [`Self::sign`], but each value of `entropy` gives another signature. It is Ed25519 with
+    /// a hedged nonce, which derives from the secret key, `entropy` and the message. So a repeated
+    /// or known `entropy` reveals nothing.
+    pub fn sign_with_entropy(
+        &self,
+        namespace: &[u8],
+        message: &[u8],
+        entropy: &[u8; 32],
+    ) -> Signature {
+        let mut seed = Zeroizing::new([0; 32]);
+        self.0.write(&mut &mut seed[..]);
+        let expanded_key = Zeroizing::new(<[u8; 64]>::from(Sha512::digest(&seed[..])));
+        let scalar_bytes = expanded_key.first_chunk().expect("a hash has 64 bytes");
+        let secret = Zeroizing::new(Scalar::from_bytes_mod_order(clamp_integer(*scalar_bytes)));
+        let payload = union_unique(namespace, message);
+        let nonce_bytes = derive_secret(
+            "shardnote 2 signature nonce",
+            &[&seed[..], entropy, &payload],
+        );
+        let nonce = Zeroizing::new(Scalar::from_bytes_mod_order_wide(&nonce_bytes));
+        let commitment = EdwardsPoint::mul_base(&nonce).compress().0;
+        let challenge = Sha512::digest([&commitment[..], &self.public_key().0, &payload].concat());
+        let response = *nonce + Scalar::from_bytes_mod_order_wide(&challenge.into()) * *secret;
+        let bytes = [commitment, response.to_bytes()].concat();
+        Signature(bytes.try_into().expect("a signature has 64 bytes"))
     }
 }
 
@@ -139,5 +172,26 @@ fn verify_batch(namespace: &[u8], message: &[u8], signatures: &[(PublicKey, Sign
 impl fmt::Debug for PublicKey {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(&hex::encode(self.0))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn signatures_with_other_entropy_differ_and_verify() {
+        for byte in 0..32 {
+            let key = SigningKey::from_seed(&[byte; 32]);
+            let signatures = [(b"a", 0), (b"a", 1), (b"b", 0)].map(|(message, entropy)| {
+                let signature = key.sign_with_entropy(b"test", message, &[entropy; 32]);
+                assert!(key.public_key().verify(b"test", message, &signature));
+                signature
+            });
+            // A nonce that repeated for another message would reveal the key.
+            for other in &signatures[1..] {
+                assert_ne!(signatures[0].0[..32], other.0[..32]);
+            }
+        }
     }
 }

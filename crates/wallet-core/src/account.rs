@@ -76,17 +76,14 @@ impl Account {
             .clone()
     }
 
-    /// Rule REQ-1: returns the address that every copy of a scan wallet gives the request `id`.
-    pub fn derive_request_address(&self, id: &PaymentId) -> Address {
+    /// Rule REQ-1: returns the diversifier that every copy derives from a request's `id` alone.
+    pub fn derive_request_diversifier(&self, id: &PaymentId) -> Diversifier {
         let parts: [&[u8]; 3] = [
             &self.viewing_key.diversifier_key,
             &self.genesis.id().0,
             id.as_bytes(),
         ];
-        self.derive_address(Diversifier(*derive_secret(
-            "shardnote 2 request diversifier",
-            &parts,
-        )))
+        Diversifier(*derive_secret("shardnote 2 request diversifier", &parts))
     }
 
     /// Returns a fresh address that nobody can link to the wallet's others.

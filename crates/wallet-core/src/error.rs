@@ -97,6 +97,11 @@ pub struct RowError {
     pub cause: WalletError,
 }
 
+fn format_timestamp(timestamp_ms: u64) -> jiff::Timestamp {
+    let seconds = i64::try_from(timestamp_ms / 1000).unwrap_or(i64::MAX);
+    jiff::Timestamp::from_second(seconds).unwrap_or(jiff::Timestamp::MAX)
+}
+
 fn join_messages(errors: &[impl ToString]) -> String {
     const MAX_MESSAGE_COUNT: usize = 50;
     let mut messages: Vec<_> = errors
@@ -211,7 +216,9 @@ pub enum WalletError {
         shard: ShardId,
         payee_shard: ShardId,
     },
-    #[error("the payment id is already used for another payee or amount (part_index={part_index})")]
+    #[error(
+        "the payment id is already used for another payee or amount, or with another memo (part_index={part_index})"
+    )]
     PaymentIdReused { part_index: u32 },
     #[error("the payment id belongs to a payroll; a single payment needs another id")]
     PayrollIdReused,
@@ -243,6 +250,15 @@ pub enum WalletError {
         status: PaymentState,
         cause: Box<WalletError>,
     },
+    #[error(
+        "an equal payment with id=\"{id}\" and status={status} was made at {}, and its command ended without the result; this call has paid nothing",
+        format_timestamp(*timestamp_ms)
+    )]
+    InterruptedPayment {
+        id: PaymentId,
+        status: PaymentStatus,
+        timestamp_ms: u64,
+    },
     #[error("the call was interrupted")]
     Interrupted,
     #[error("the wallet is view-only; spending needs the wallet that has the mnemonic")]
@@ -258,9 +274,15 @@ pub enum WalletError {
     #[error("the wallet has no payment request with this id")]
     UnknownRequest,
     #[error(
-        "this copy of the wallet lacks the request, but has received payment_count={payment_count} payments for its id; create it again with the same terms to get its status"
+        "this copy of the wallet lacks the request, but has received payment_count={payment_count} payments for its id; recover it with the same terms to get its status"
     )]
     RequestTermsMissing { payment_count: usize },
+    /// The message lacks the amount (rule PRIV-1), so a front end adds it.
+    #[error(
+        "this copy of the wallet lacks the request, and its id was paid at {}",
+        format_timestamp(*timestamp_ms)
+    )]
+    RequestIdPaid { received: Amount, timestamp_ms: u64 },
     #[error(
         "the invoice is one of this wallet's own, so paying it would count as a sale; a refund needs the customer's address or request"
     )]
@@ -385,7 +407,9 @@ impl WalletError {
     /// means that the call has paid nothing and will pay nothing.
     pub fn unfinished_payment(&self) -> Option<(&PaymentId, PaymentState)> {
         match self {
-            Self::WaitTimeout { id, status, .. } => Some((id, PaymentState::Stored(*status))),
+            Self::WaitTimeout { id, status, .. } | Self::InterruptedPayment { id, status, .. } => {
+                Some((id, PaymentState::Stored(*status)))
+            }
             Self::PaymentIncomplete { id, status, .. } => Some((id, *status)),
             _ => None,
         }
@@ -450,6 +474,8 @@ impl WalletError {
             Self::SweepIncomplete { .. } => (Unavailable, "sweep_incomplete"),
             Self::WaitTimeout { .. } => (Unavailable, "wait_timeout"),
             Self::PaymentIncomplete { cause, .. } => (cause.kind(), "payment_incomplete"),
+            Self::InterruptedPayment { .. } => (Conflict, "interrupted_payment"),
+            Self::RequestIdPaid { .. } => (Conflict, "request_id_paid"),
             Self::Interrupted => (Unavailable, "interrupted"),
             Self::ViewOnly => (ViewOnly, "view_only"),
             Self::MissingAmount => (InvalidInput, "missing_amount"),

@@ -11,7 +11,7 @@
 //! | `scan` | The scan wallet: fills the store from certified blocks and epochs |
 //! | `spend` | Proves, stores, submits and waits |
 //! | `payroll` | Pays many wages, each exactly once |
-//! | `requests`, `tills` | Invoices, and the keys of a shop's tills |
+//! | `requests`, `orders`, `tills` | Invoices, and the keys of a shop's tills |
 //! | `history`, `feed`, `disclosure` | Exports, cursors and proofs of payment |
 
 pub mod account;
@@ -24,6 +24,7 @@ pub mod gateways;
 pub mod headers;
 mod history;
 pub mod keystore;
+pub mod orders;
 pub mod payment;
 mod payroll;
 pub mod plan;

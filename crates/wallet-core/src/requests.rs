@@ -14,7 +14,9 @@ use crate::{
     backend::Backend,
     context::Context,
     error::{Result, WalletError},
-    status::{Direction, Outcome, RequestStatus},
+    orders::{list_id_receipts, list_request_receipts},
+    payment::Payment,
+    status::{Outcome, RequestStatus},
     store::{Lifetime, Store},
 };
 
@@ -61,10 +63,13 @@ pub struct RequestEntry {
 
 shardnote_protocol::impl_redacted_debug!(RequestEntry);
 
+fn sum_amounts(payments: &[Payment]) -> u64 {
+    (payments.iter()).fold(0, |total, payment| total.saturating_add(payment.amount))
+}
+
 fn build_entry(store: &Store, id: &PaymentId, uri: &PaymentUri) -> Result<RequestEntry> {
-    let payments = store.list_live_payments(&uri.address, Direction::Incoming)?;
-    let received =
-        (payments.iter()).fold(0u64, |total, payment| total.saturating_add(payment.amount));
+    let payments = list_request_receipts(store, id, uri)?;
+    let received = sum_amounts(&payments);
     let is_standing = uri.kind == RequestKind::Standing;
     let status = if is_standing || payments.is_empty() {
         match uri.expires_at_ms {
@@ -115,9 +120,10 @@ pub(crate) async fn create_request(
     context: &Context,
     backend: Arc<dyn Backend>,
     terms: RequestTerms,
+    is_recovery: bool,
 ) -> Result<RequestEntry> {
     let entry = context
-        .write_store(move |store| write_request(store, &*backend, terms))
+        .write_store(move |store| write_request(store, &*backend, terms, is_recovery))
         .await?;
     // The ledger does not hold the terms, so a copy of the database file must.
     let storage = Arc::clone(&context.storage);
@@ -132,6 +138,7 @@ fn write_request(
     store: &Store,
     backend: &dyn Backend,
     terms: RequestTerms,
+    is_recovery: bool,
 ) -> Result<RequestEntry> {
     if terms.id == PaymentId::default() {
         return Err(WalletError::EmptyPaymentId);
@@ -163,8 +170,31 @@ fn write_request(
         limit_till_invoice(store, &mut uri, now_ms)?;
     }
     backend.issue_request(store, &terms.id, &mut uri)?;
+    if uri.kind == RequestKind::Invoice {
+        check_earlier_payments(store, &terms.id, &uri, is_recovery)?;
+    }
     store.insert_request(&terms.id, &uri, terms.lifetime)?;
     build_entry(store, &terms.id, &uri)
+}
+
+/// Only the caller knows whether a paid id names the same order or a new sale.
+fn check_earlier_payments(
+    store: &Store,
+    id: &PaymentId,
+    invoice: &PaymentUri,
+    is_recovery: bool,
+) -> Result<()> {
+    let payments = list_id_receipts(store, id)?;
+    match payments.last() {
+        Some(payment) if !is_recovery => Err(WalletError::RequestIdPaid {
+            received: Amount(sum_amounts(&payments)),
+            timestamp_ms: payment.timestamp_ms,
+        }),
+        Some(_) if list_request_receipts(store, id, invoice)?.is_empty() => {
+            Err(WalletError::RequestIdReused)
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Rule TILL-5: no invoice of a till can be paid after its shop has stopped scanning for it.
@@ -189,11 +219,7 @@ pub(crate) fn read_request(store: &Store, id: &PaymentId) -> Result<RequestEntry
     if let Some(uri) = store.read_request(id)? {
         return build_entry(store, id, &uri);
     }
-    let payments = store.list_live_payments(
-        &store.account.derive_request_address(id),
-        Direction::Incoming,
-    )?;
-    Err(match payments.len() {
+    Err(match list_id_receipts(store, id)?.len() {
         0 => WalletError::UnknownRequest,
         payment_count => WalletError::RequestTermsMissing { payment_count },
     })

@@ -24,7 +24,7 @@ pub enum Access {
 /// What at most one task may own, among all processes that share a database.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum LeaseName {
-    /// The reservation with this id, until its transaction is stored.
+    /// The reservation with this id, until its transaction is stored, or the payment call with it.
     Reservation(i64),
     Payroll,
 }

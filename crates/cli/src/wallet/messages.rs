@@ -24,6 +24,13 @@ pub(super) fn get_advice(error: &WalletError) -> Option<String> {
                 "do not pay again under another id: `payment --id \"{id}\"` shows the status, and repeating the command with that --id pays once"
             )
         }
+        InterruptedPayment { id, .. } => format!(
+            "repeat the command with --id \"{id}\", which pays once and shows the result; after that, the command without --id makes a second payment"
+        ),
+        RequestIdPaid { .. } => {
+            "pass a new --id for a new sale, or --recover if this is the same order".into()
+        }
+        RequestTermsMissing { .. } => "pass its terms to `request --recover`".into(),
         PaidWageChanged { .. } => {
             "put that amount back, and pay a difference or another period with a new --id".into()
         }

@@ -2,7 +2,7 @@
 
 use std::{num::NonZeroUsize, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
 use serde_json::json;
 use shardnote_command::{
@@ -78,6 +78,9 @@ pub(super) struct SendClearArguments {
     /// The amount, such as 12.50; the network's fee is added
     #[arg(long, allow_hyphen_values = true)]
     amount: Amount,
+    /// Continue the transfer with this id, which the first command printed; it never pays again
+    #[arg(long, value_name = "KEY")]
+    id: Option<PaymentId>,
     #[command(flatten)]
     common: WaitArguments,
 }
@@ -117,6 +120,7 @@ enum WaitArgument {
 
 impl SendArguments {
     pub async fn send_private(self, wallet: &Wallet) -> Result<Report> {
+        let is_id_implicit = self.id.is_none();
         let transfer = Transfer {
             id: self.id,
             payee: PaymentUri::parse_payee(&self.to, wallet.genesis().id())?,
@@ -132,7 +136,7 @@ impl SendArguments {
             .build_options(ProgressPrinter::default().to_callback());
         let (request, amount) = wallet.prepare_transfer(transfer, &options).await?;
         if self.is_dry_run || self.sends_all {
-            let quote = wallet.quote_transfer(&request.id, amount, &options).await?;
+            let quote = wallet.quote_request(&request, amount, &options).await?;
             let text = format!("Amount {amount}; {}", describe_quote(quote));
             if self.is_dry_run {
                 let mut json = json!(quote);
@@ -147,7 +151,7 @@ impl SendArguments {
             print_progress(&format!("The request is for {amount}."));
         }
         self.common
-            .make_payment(wallet, Some(request.id), request.operation)
+            .pay_request(wallet, request, is_id_implicit)
             .await
     }
 }
@@ -174,9 +178,21 @@ impl SendClearArguments {
     pub async fn send_clear(self, wallet: &Wallet) -> Result<Report> {
         let payee = ClearAddress::from_text(&self.to, wallet.genesis().id())?;
         print_progress("Note: the amount and both clear accounts become public.");
+        // The ledger could not hold a chosen id, so another copy of the wallet would pay it again.
+        if let Some(id) = &self.id
+            && wallet.list_payment_parts(id).await?.is_empty()
+        {
+            wallet.sync().await?;
+            let lookup = wallet.read_payment(id).await;
+            lookup.context("--id only continues a clear transfer; a new one takes none")?;
+            ensure!(
+                !wallet.list_payment_parts(id).await?.is_empty(),
+                "another command is still preparing id=\"{id}\""
+            );
+        }
         let amount = self.amount.0;
         self.common
-            .make_payment(wallet, None, Operation::Clear { payee, amount })
+            .make_payment(wallet, self.id, Operation::Clear { payee, amount })
             .await
     }
 }
@@ -216,41 +232,65 @@ impl WaitArguments {
         }
     }
 
-    /// Fails unless the payment reaches the requested status, and reports its id either way.
     async fn make_payment(
         self,
         wallet: &Wallet,
         id: Option<PaymentId>,
         operation: Operation,
     ) -> Result<Report> {
+        let is_id_implicit = id.is_none();
         let request = PaymentRequest {
             id: id.unwrap_or_else(generate_payment_id),
             operation,
         };
-        let options = self.build_options(ProgressPrinter::default().to_callback());
-        let interrupt = async { drop(wait_for_signal().await) };
-        let PaymentOutcome { id, status } =
-            match wallet.pay_until(&request, &options, interrupt).await {
-                Err(error)
-                    if error.unfinished_payment().is_none()
-                        && matches!(error.kind(), ErrorKind::Unavailable | ErrorKind::Internal) =>
-                {
-                    return Err(anyhow::Error::new(error).context("the payment was not submitted"));
-                }
-                outcome => outcome?,
-            };
-        let payment = PaymentResult::new(&id, PaymentState::Stored(status));
-        let text = payment.format_text();
-        let Some((error_code, error)) = describe_failure(status) else {
-            return Ok(Report::new(json!(payment), text));
-        };
-        let failure = Failure {
-            error: error.into(),
-            error_code,
-            payment: Some(payment),
-        };
-        Ok(build_report(&failure, text, Some(&failure)))
+        self.pay_request(wallet, request, is_id_implicit).await
     }
+
+    /// Fails unless the payment reaches the requested status, and reports its id either way.
+    async fn pay_request(
+        self,
+        wallet: &Wallet,
+        request: PaymentRequest,
+        is_id_implicit: bool,
+    ) -> Result<Report> {
+        let options = PaymentOptions {
+            is_id_implicit,
+            ..self.build_options(ProgressPrinter::default().to_callback())
+        };
+        let interrupt = async { drop(wait_for_signal().await) };
+        let mut unprinted_report = None;
+        let print_outcome = |outcome: &PaymentOutcome| {
+            let report = build_payment_report(outcome);
+            unprinted_report = report.print().is_err().then_some(report);
+            unprinted_report.is_none()
+        };
+        match (wallet.pay_and_deliver(&request, &options, interrupt, print_outcome)).await {
+            Ok(outcome) => Ok(unprinted_report.unwrap_or_else(|| {
+                Report::already_printed().with_success(describe_failure(outcome.status).is_none())
+            })),
+            Err(error)
+                if error.unfinished_payment().is_none()
+                    && matches!(error.kind(), ErrorKind::Unavailable | ErrorKind::Internal) =>
+            {
+                Err(anyhow::Error::new(error).context("the payment was not submitted"))
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+}
+
+fn build_payment_report(PaymentOutcome { id, status }: &PaymentOutcome) -> Report {
+    let payment = PaymentResult::new(id, PaymentState::Stored(*status));
+    let text = payment.format_text();
+    let Some((error_code, error)) = describe_failure(*status) else {
+        return Report::new(json!(payment), text);
+    };
+    let failure = Failure {
+        error: error.into(),
+        error_code,
+        payment: Some(payment),
+    };
+    build_report(&failure, text, Some(&failure))
 }
 
 impl LookupArguments {
@@ -261,7 +301,10 @@ impl LookupArguments {
             status,
             outcome,
             parts,
-        } = LookupResult::read(wallet, &self.id).await?;
+        } = match LookupResult::read_after_sync(wallet, &self.id, &sync).await {
+            Ok(result) => result,
+            Err(error) => return sync.report_lookup_error(error),
+        };
         let mut json = json!(sync);
         (json["id"], json["status"], json["parts"]) = (json!(id), json!(status), json!(parts));
         json["outcome"] = json!(outcome);

@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use shardnote_command::output::print_progress;
+use shardnote_command::output::{print_partial_result, print_progress};
 use shardnote_protocol::chain::ChainId;
 use shardnote_wallet::{Callback, PaymentEvent};
 
@@ -77,6 +77,11 @@ impl Progress {
                 format!("Merging small notes in {transaction_count} sweep transaction(s)")
             }
             PaymentEvent::Proving => "Proving".into(),
+            // An id is private, so it belongs to the result and not to the log.
+            PaymentEvent::IdAssigned(id) => {
+                print_partial_result(&format!("Payment id: {id}"));
+                return None;
+            }
             PaymentEvent::Submitted(_) => "Submitted".into(),
             PaymentEvent::Saved { height } => format!("Saved in block {height}"),
             PaymentEvent::Certified { epoch } => format!("Certified in epoch {epoch}"),

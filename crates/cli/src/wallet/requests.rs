@@ -17,7 +17,8 @@ use shardnote_protocol::{
     text::{Memo, PaymentId},
 };
 use shardnote_wallet::{
-    HistoryQuery, Lifetime, Outcome, RequestEntry, RequestTerms, Wallet, generate_payment_id,
+    HistoryQuery, Lifetime, Outcome, RequestEntry, RequestTerms, Wallet, WalletError,
+    generate_payment_id,
 };
 
 use super::{
@@ -35,6 +36,9 @@ pub(super) struct RequestArguments {
     /// Your name for the request, such as an order number; repeating it prints the same request
     #[arg(long, value_name = "KEY")]
     id: Option<PaymentId>,
+    /// Get back the invoice --id that another copy of the wallet issued, with what it has received
+    #[arg(long = "recover", requires = "id")]
+    is_recovery: bool,
     /// Make a request that can be paid any number of times, instead of a one-time invoice
     #[arg(long = "standing")]
     is_standing: bool,
@@ -115,6 +119,17 @@ fn render_qr_code(uri: &str) -> Result<String> {
 
 impl RequestArguments {
     pub async fn create_request(self, wallet: &Wallet) -> Result<Report> {
+        // Only a complete sync shows a light wallet that another device's invoice has used the id.
+        if let Some(id) = &self.id
+            && wallet.is_light()
+            && !self.is_standing
+            && !self.is_recovery
+        {
+            let lookup = wallet.get_request(id.clone()).await;
+            if matches!(lookup, Err(WalletError::UnknownRequest)) {
+                wallet.sync().await?;
+            }
+        }
         let terms = RequestTerms {
             id: self.id.unwrap_or_else(generate_payment_id),
             kind: select_request_kind(self.is_standing),
@@ -123,7 +138,11 @@ impl RequestArguments {
             lifetime: select_lifetime(self.lifetime_seconds, self.expires_at_ms),
         };
         let id = terms.id.clone();
-        let entry = wallet.create_request(terms).await?;
+        let entry = if self.is_recovery {
+            wallet.recover_request(terms).await?
+        } else {
+            wallet.create_request(terms).await?
+        };
         if wallet.is_light() && entry.standing {
             print_progress(&format!(
                 "{}\nRequest {id}",
@@ -166,7 +185,10 @@ impl ListArguments {
         let sync = sync_or_read_stored_state(wallet).await?;
         let mut json = json!(sync);
         let entries = match self.id {
-            Some(id) => vec![wallet.get_request(id).await.inspect(print_advice)?],
+            Some(id) => match wallet.get_request(id).await.inspect(print_advice) {
+                Ok(entry) => vec![entry],
+                Err(error) => return sync.report_lookup_error(error),
+            },
             None => wallet.list_requests().await?,
         };
         json["requests"] = json!(entries);

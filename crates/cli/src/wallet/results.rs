@@ -7,8 +7,8 @@ use serde_json::json;
 use shardnote_command::output::{Report, describe_error, print_progress};
 use shardnote_protocol::{amount::Amount, text::PaymentId};
 use shardnote_wallet::{
-    Balance, Outcome, Payment, PaymentState, PaymentStatus, PayrollPlan, Quote, SyncState,
-    UnpaidWage, WageResult, Wallet, WalletError,
+    Balance, ErrorKind, Outcome, Payment, PaymentState, PaymentStatus, PayrollPlan, Quote,
+    SyncState, UnpaidWage, WageResult, Wallet, WalletError,
 };
 
 use super::messages::{get_advice, remove_rule_ids};
@@ -86,10 +86,21 @@ pub(super) struct PayrollResult {
     pub failure: Option<Failure>,
 }
 
+/// Adds to `message` what the user needs of `cause` and its own message may not hold.
+fn format_error_message(message: &str, cause: &WalletError) -> String {
+    let message = remove_rule_ids(message);
+    match cause {
+        WalletError::RequestIdPaid { received, .. } => {
+            format!("{message}, with received={received}")
+        }
+        _ => message,
+    }
+}
+
 impl Failure {
     pub fn new(error: &WalletError) -> Self {
         Self {
-            error: remove_rule_ids(&error.to_string()),
+            error: format_error_message(&error.to_string(), error),
             error_code: error.code(),
             payment: error
                 .unfinished_payment()
@@ -99,12 +110,12 @@ impl Failure {
 
     /// Turns an error of the wallet into the report of a failed command, and passes others on.
     pub fn report_error(error: anyhow::Error) -> anyhow::Result<Report> {
-        let message = remove_rule_ids(&describe_error(&error));
+        let message = describe_error(&error);
         let Some(cause) = error.downcast_ref::<WalletError>() else {
-            anyhow::bail!(message);
+            anyhow::bail!(remove_rule_ids(&message));
         };
         let mut failure = Self {
-            error: message,
+            error: format_error_message(&message, cause),
             ..Self::new(cause)
         };
         if let Some(advice) = get_advice(cause) {
@@ -132,6 +143,18 @@ pub(super) fn build_report(
 }
 
 impl SyncResult {
+    /// Fails with the sync's failure in place of "not found", which only a current history shows.
+    pub fn report_lookup_error(&self, error: WalletError) -> anyhow::Result<Report> {
+        match &self.failure {
+            Some(failure)
+                if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::Unavailable) =>
+            {
+                Ok(build_report(self, String::new(), Some(failure)))
+            }
+            _ => Err(error.into()),
+        }
+    }
+
     pub async fn read(wallet: &Wallet, state: SyncState) -> Result<Self, WalletError> {
         let lags = wallet.list_lagging_chains(vec![wallet.shard()]).await?;
         Ok(Self {
@@ -226,13 +249,45 @@ impl PaymentResult {
 }
 
 impl LookupResult {
+    /// For a process that follows the chain. Another copy may have paid `id` after the newest block
+    /// of a stale wallet, so there no answer says that nothing will arrive.
     pub async fn read(wallet: &Wallet, id: &PaymentId) -> Result<Self, WalletError> {
-        let (status, parts) = wallet.read_payment(id).await?;
+        let state = wallet.read_sync_state().await?;
+        Self::read_with_state(wallet, id, state.is_stale.then_some(state)).await
+    }
+
+    /// Like [`Self::read`], for a command that has tried to sync.
+    pub async fn read_after_sync(
+        wallet: &Wallet,
+        id: &PaymentId,
+        sync: &SyncResult,
+    ) -> Result<Self, WalletError> {
+        // A phone's clock is often wrong, and a light wallet has compared several gateways instead.
+        let is_stale = sync.failure.is_some() || (sync.stale && !wallet.is_light());
+        let state = wallet.read_sync_state().await?;
+        Self::read_with_state(wallet, id, is_stale.then_some(state)).await
+    }
+
+    async fn read_with_state(
+        wallet: &Wallet,
+        id: &PaymentId,
+        stale_state: Option<SyncState>,
+    ) -> Result<Self, WalletError> {
+        let (status, parts) = match (wallet.read_payment(id).await, stale_state) {
+            (Err(WalletError::UnknownPayment), Some(SyncState { age_ms, .. })) => {
+                let shard = wallet.shard();
+                return Err(WalletError::Stale { shard, age_ms });
+            }
+            (result, _) => result?,
+        };
         let parts = parts.iter().map(|part| PartResult::new(wallet, part));
         Ok(Self {
             id: id.to_string(),
             status,
-            outcome: status.outcome(),
+            outcome: match status.outcome() {
+                Outcome::Unpaid if stale_state.is_some() => Outcome::Wait,
+                outcome => outcome,
+            },
             parts: parts.collect(),
         })
     }

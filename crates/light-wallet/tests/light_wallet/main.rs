@@ -10,6 +10,7 @@ mod ledger;
 mod observer;
 mod operators;
 mod oracle;
+mod orders;
 mod privacy;
 mod properties;
 mod receiving;

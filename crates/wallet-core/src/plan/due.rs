@@ -13,8 +13,9 @@ use shardnote_protocol::{
 use super::{Operation, PaymentRequest, Step};
 use crate::{
     error::{Result, WalletError},
-    payment::Payment,
-    status::{Direction, PaymentKind, PaymentStatus},
+    orders::list_invoice_payments,
+    payment::{Payee, Payment},
+    status::{PaymentKind, PaymentStatus},
     store::{ChainLag, Resource, Store, SyncState},
 };
 
@@ -83,14 +84,16 @@ pub fn check_parts(store: &Store, mut request: PaymentRequest) -> Result<()> {
     remove_paid_parts(store, &request.id, &mut request.operation).map(drop)
 }
 
-/// An attempt that paid nothing may have had another amount, and that of a wage another address
+/// An attempt that paid nothing may have had another amount or memo, and that of a wage another address
 /// (rule LOCK-4). A mark counts even if it is refunded.
 fn is_attempt_of(attempt: &Payment, output: &PlannedOutput) -> bool {
     if attempt.is_wage() && !attempt.status.is_live() {
         return attempt.status == PaymentStatus::Failed || !attempt.is_paid_otherwise();
     }
-    let is_amount_allowed = attempt.amount == output.value || !attempt.status.is_live();
-    attempt.address() == Some(&output.address) && is_amount_allowed
+    // A payroll compares the memos of its wages itself.
+    let has_same_terms =
+        attempt.amount == output.value && (attempt.is_wage() || attempt.memo == output.memo);
+    attempt.address() == Some(&output.address) && (has_same_terms || !attempt.status.is_live())
 }
 
 /// Removes the parts that are paid or in progress from `operation`. Returns what the rest must
@@ -131,7 +134,15 @@ fn remove_paid_parts(
         Operation::Unshield { amount } => claim_part(0, &|attempt| {
             (attempt.kind, attempt.amount) == (PaymentKind::Unshield, *amount)
         })?,
-        Operation::Clear { .. } => true,
+        // Another attempt would have another id, so even a failed transfer is not paid again.
+        Operation::Clear { payee, amount } => match store.read_part(id, 0)? {
+            Some(attempt)
+                if attempt.payee != Some(Payee::Clear(*payee)) || attempt.amount != *amount =>
+            {
+                return Err(WalletError::PaymentIdReused { part_index: 0 });
+            }
+            attempt => attempt.is_none(),
+        },
     };
     if matches!(
         operation,
@@ -169,7 +180,7 @@ pub fn check_invoice(store: &Store, output: &PlannedOutput, id: &PaymentId) -> R
     {
         return Err(WalletError::OwnInvoice);
     }
-    let payments = store.list_live_payments(&output.address, Direction::Outgoing)?;
+    let payments = list_invoice_payments(store, &output.address, output.value)?;
     match payments.into_iter().find(|payment| payment.id != *id) {
         Some(payment) => Err(WalletError::InvoiceAlreadyPaid { id: payment.id }),
         None => Ok(()),

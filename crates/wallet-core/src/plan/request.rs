@@ -6,6 +6,8 @@ use rand::RngExt;
 use shardnote_protocol::{
     address::{Address, ClearAddress},
     builder::PlannedOutput,
+    digest::Digest,
+    encoding::encode,
     encryption::OutputRole,
     request::PaymentUri,
     text::{Memo, PaymentId},
@@ -30,7 +32,8 @@ pub enum Operation {
     /// Moves a public amount from the private to the clear balance.
     Unshield { amount: u64 },
     /// A public transfer within the shard. It has no ciphertext that could hold a payment id, so
-    /// it ignores the request's, is not idempotent, and gets an id from its transaction id.
+    /// it gets one from its transaction id. A request with that id continues the transfer and never
+    /// pays again; one with an unused id makes a new transfer each time.
     Clear { payee: ClearAddress, amount: u64 },
 }
 
@@ -49,6 +52,24 @@ pub fn generate_payment_id() -> PaymentId {
     derive_payment_id(&rand::rng().random())
 }
 
+/// Returns the default id of the payment of the invoice with `address`.
+pub fn derive_invoice_payment_id(address: &Address) -> PaymentId {
+    derive_payment_id(&Digest::from_value("shardnote 1 invoice payment id", address).0)
+}
+
+/// Rule LOCK-7: returns the id whose lock a scan wallet's payment `id` spends besides its own.
+pub fn find_invoice_lock_id(id: &PaymentId, operation: &Operation) -> Option<PaymentId> {
+    let Operation::Private(outputs) = operation else {
+        return None;
+    };
+    match &outputs[..] {
+        [output] if output.is_invoice => {
+            Some(derive_invoice_payment_id(&output.address)).filter(|invoice_id| invoice_id != id)
+        }
+        _ => None,
+    }
+}
+
 /// Plans a payment of `amount` to `payee`. Unless `memo` is empty, it replaces the request's.
 pub fn plan_payment_output(payee: &PaymentUri, amount: u64, memo: &Memo) -> Result<PlannedOutput> {
     if payee.amount.is_some_and(|requested| requested != amount) {
@@ -64,6 +85,22 @@ pub fn plan_payment_output(payee: &PaymentUri, amount: u64, memo: &Memo) -> Resu
 impl Operation {
     /// The most outputs of one transaction, which leaves one for change.
     pub const MAX_OUTPUT_COUNT: usize = Shape::Payout.output_count() - 1;
+
+    /// Returns a digest of the kind, the payees, the amounts and the memos.
+    pub(crate) fn compute_terms_digest(&self) -> Digest {
+        let terms = match self {
+            Self::Private(outputs) => {
+                let terms = outputs
+                    .iter()
+                    .map(|output| (&output.address, output.value, &output.memo));
+                encode(&("private", terms.collect::<Vec<_>>()))
+            }
+            Self::Shield { amount } => encode(&("shield", amount)),
+            Self::Unshield { amount } => encode(&("unshield", amount)),
+            Self::Clear { payee, amount } => encode(&("clear", payee, amount)),
+        };
+        Digest::from_value("shardnote 2 payment terms", &terms)
+    }
 
     /// Returns a private payment to one payee.
     pub fn from_payee(address: Address, amount: u64, memo: Memo) -> Self {

@@ -16,7 +16,7 @@ use shardnote_protocol::{
 
 use super::{
     decrypt::{FoundNote, ScannedBlock, ScannedEpoch, build_batch_tree, list_outputs},
-    locks::{Lock, TillLock, record_spent_lock},
+    locks::{Lock, TillLock, record_spent_locks},
     tills::TillTracker,
 };
 use crate::{
@@ -133,7 +133,7 @@ impl BlockApplier<'_> {
                 );
                 let payments = derive_own_payments(account, effects);
                 (self.store).record_saved_wage_count(effects, &payments, self.header.height)?;
-                if let Some(lock) = record_spent_lock(self.store, effects, &payments[0].0)? {
+                for lock in record_spent_locks(self.store, effects, &payments[0].0)? {
                     self.store.fail_lock_holder(&Resource::Note(lock))?;
                 }
                 for (payment, sent) in payments {
@@ -178,21 +178,21 @@ impl BlockApplier<'_> {
                 resources.push(Resource::Note(nullifier));
             }
         }
-        if let Some(debit) = effects
-            .debit
-            .filter(|debit| debit.account == account.clear_account)
-        {
+        let debit = (effects.debit).filter(|debit| debit.account == account.clear_account);
+        if let Some(debit) = debit {
             self.cursor.clear_balance = self.cursor.clear_balance.saturating_sub(debit.amount);
             self.cursor.clear_nonce = debit.nonce + 1;
-            resources.push(Resource::ClearNonce);
         }
-        if resources.is_empty() {
+        if resources.is_empty() && debit.is_none() {
             return Ok(false);
         }
         (self.store).complete_reservation(&effects.compute_id(account.genesis.id()))?;
         // Another copy of the wallet made this transaction if a holder remains.
         for resource in &resources {
             self.store.fail_lock_holder(resource)?;
+        }
+        if let Some(debit) = debit {
+            self.store.fail_nonce_holder(debit.nonce)?;
         }
         Ok(true)
     }

@@ -16,6 +16,7 @@ use crate::{
     account::Account,
     error::Result,
     payment::{Payment, is_opening_output},
+    plan::derive_invoice_payment_id,
     status::PaymentKind,
     store::{Lanes, Store},
 };
@@ -104,29 +105,39 @@ fn decode_opening(account: &Account, effects: &Effects) -> Option<(PaymentId, La
     Some((id?, Lanes::new(boundaries)))
 }
 
-/// Records the lock that the wallet's saved transaction `effects` spends, if it spends one.
+/// Records the locks that the wallet's saved transaction `effects` spends.
 /// `payment` is any of its history entries.
-pub(super) fn record_spent_lock(
+pub(super) fn record_spent_locks(
     store: &Store,
     effects: &Effects,
     payment: &Payment,
-) -> Result<Option<Nullifier>> {
+) -> Result<Vec<Nullifier>> {
     let account = store.account;
-    let (id, mut lanes) = match payment.kind {
+    let (id, lanes) = match payment.kind {
         PaymentKind::Sweep => match decode_opening(account, effects) {
             Some(opening) => opening,
-            None => return Ok(None),
+            None => return Ok(Vec::new()),
         },
         _ => (payment.id.clone(), store.read_lanes(&payment.id)?),
     };
     let lane = payment.address().map_or(0, |address| {
         lanes.find_lane(compute_address_key(account, &id, address))
     });
-    let nullifier = Lock::derive(account, &id, lane, lanes.sequences[lane]).nullifier;
-    if !effects.nullifiers.contains(&nullifier) {
-        return Ok(None);
+    // Rule LOCK-7.
+    let invoice_id = (payment.address().map(derive_invoice_payment_id))
+        .filter(|invoice_id| *invoice_id != id && effects.shape() == Some(Shape::Sweep));
+    let mut candidates = vec![(id, lanes, lane)];
+    if let Some(invoice_id) = invoice_id {
+        candidates.push((invoice_id.clone(), store.read_lanes(&invoice_id)?, 0));
     }
-    lanes.sequences[lane] += 1;
-    store.write_lanes(&id, &lanes)?;
-    Ok(Some(nullifier))
+    let mut nullifiers = Vec::new();
+    for (id, mut lanes, lane) in candidates {
+        let nullifier = Lock::derive(account, &id, lane, lanes.sequences[lane]).nullifier;
+        if effects.nullifiers.contains(&nullifier) {
+            lanes.sequences[lane] += 1;
+            store.write_lanes(&id, &lanes)?;
+            nullifiers.push(nullifier);
+        }
+    }
+    Ok(nullifiers)
 }

@@ -26,6 +26,7 @@ use crate::{
     backend::{Backend, SyncProgress},
     context::Context,
     error::Result,
+    orders::derive_order_diversifier,
     plan::{DueRequest, Job, RoundOptions, Step, selection::get_max_input_count},
     platform::{BoxFuture, Callback},
     store::{Store, SyncState},
@@ -113,7 +114,8 @@ impl Backend for ScanBackend {
     }
 
     fn issue_request(&self, store: &Store, id: &PaymentId, request: &mut PaymentUri) -> Result<()> {
-        request.address = store.account.derive_request_address(id);
+        let diversifier = derive_order_diversifier(store.account, id, request);
+        request.address = store.account.derive_address(diversifier);
         Ok(())
     }
 

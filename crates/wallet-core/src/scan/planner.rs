@@ -16,7 +16,7 @@ use crate::{
     error::{Result, WalletError},
     payment::{OPENING_PART_INDEX, derive_opening_id},
     plan::{
-        DueRequest, Operation, Plan, ReservedPlan, Step, generate_payment_id,
+        DueRequest, Operation, Plan, ReservedPlan, Step, find_invoice_lock_id, generate_payment_id,
         selection::{Selection, get_max_input_count, select_notes},
     },
     store::{Cursor, Lanes, ReservationTerms, Resource, Store},
@@ -27,8 +27,8 @@ pub(super) struct Planner<'a> {
     store: &'a Store<'a>,
     cursor: Cursor,
     anchor_opening: AnchorOpening,
-    /// The lock that the transaction spends.
-    lock: Option<Lock>,
+    /// The locks that the transaction spends.
+    locks: Vec<Lock>,
     /// Set if the transaction opens these lanes.
     opened_lanes: Option<&'a Lanes>,
 }
@@ -49,13 +49,13 @@ impl<'a> Planner<'a> {
             store,
             cursor,
             anchor_opening,
-            lock: None,
+            locks: Vec::new(),
             opened_lanes: None,
         })
     }
 
     /// Plans a transaction that is not part of a payroll run.
-    pub fn plan_transaction(self, request: DueRequest) -> Result<Step> {
+    pub fn plan_transaction(mut self, request: DueRequest) -> Result<Step> {
         // The clear nonce orders the transactions that debit the clear account.
         let needs_lock = match &request.operation {
             Operation::Private(outputs) => outputs
@@ -66,6 +66,10 @@ impl<'a> Planner<'a> {
         };
         if !needs_lock {
             return self.plan_operation(request);
+        }
+        if let Some(id) = find_invoice_lock_id(&request.id, &request.operation) {
+            let sequence = self.store.read_lanes(&id)?.sequences[0];
+            (self.locks).push(Lock::derive(self.store.account, &id, 0, sequence));
         }
         match self.store.read_lanes(&request.id)?.sequences[..] {
             [sequence] => self.plan_in_lane(request, 0, sequence),
@@ -79,13 +83,16 @@ impl<'a> Planner<'a> {
         self.plan_with_lock(request, lock)
     }
 
+    /// Plans `request` with `lock` besides the locks that the planner has.
     fn plan_with_lock(mut self, mut request: DueRequest, lock: Lock) -> Result<Step> {
-        let resource = Resource::Note(lock.nullifier);
-        if self.store.find_lock_holder(&resource)?.is_some() {
-            return Ok(Step::Wait);
+        self.locks.push(lock);
+        for lock in &self.locks {
+            let resource = Resource::Note(lock.nullifier);
+            if self.store.find_lock_holder(&resource)?.is_some() {
+                return Ok(Step::Wait);
+            }
+            request.resources.push(resource);
         }
-        request.resources.push(resource);
-        self.lock = Some(lock);
         self.plan_operation(request)
     }
 
@@ -190,7 +197,7 @@ impl<'a> Planner<'a> {
         match select_notes(
             &values,
             required_total,
-            get_max_input_count(outputs.len()),
+            get_max_input_count(outputs.len()) - self.locks.len().saturating_sub(1),
             fee.0,
         ) {
             Some(Selection::Inputs(indexes)) => {
@@ -256,7 +263,7 @@ impl<'a> Planner<'a> {
         let inputs = inputs
             .iter()
             .map(|&nullifier| self.store.build_input(&self.cursor, nullifier))
-            .chain(self.lock.iter().map(|lock| Ok(lock.input.clone())));
+            .chain(self.locks.iter().map(|lock| Ok(lock.input.clone())));
         let plan = TransactionPlan {
             anchor_opening: self.anchor_opening,
             payment_id,

@@ -1,6 +1,7 @@
 //! The payment pipeline: reserve, prove, store, submit, wait.
 
 mod batch;
+mod clear;
 mod options;
 mod pay;
 mod prove;

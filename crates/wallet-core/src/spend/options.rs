@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use shardnote_protocol::transaction::Transaction;
+use shardnote_protocol::{text::PaymentId, transaction::Transaction};
 
 use crate::{context::Context, platform::Callback, store::ChainLag};
 
@@ -38,6 +38,8 @@ pub enum PaymentEvent {
     /// The payment waits while this chain is behind. It is reported again after each poll.
     Delayed(ChainLag),
     Proving,
+    /// The payment is about to be stored under this id. See [`PaymentOptions::is_id_implicit`].
+    IdAssigned(PaymentId),
     Proved,
     /// The transaction is stored, and its first submission starts.
     Submitted(Arc<Transaction>),
@@ -63,6 +65,10 @@ pub struct PaymentOptions {
     pub allow_delay: bool,
     /// A payroll pays its refunded wages again even if later payments may have replaced them.
     pub repay_refunded: bool,
+    /// The user chose no id, and so cannot repeat the call with it after a crash. The call reports
+    /// [`PaymentEvent::IdAssigned`], and is refused while an equal payment of such a call is live
+    /// and its result is undelivered.
+    pub is_id_implicit: bool,
     /// Limits each wait, for funds and for the target. By default it outlasts the anchor window,
     /// so that a transaction that is never saved is reported as failed.
     pub timeout: Option<Duration>,

@@ -8,14 +8,17 @@ use std::{
 use futures::future::{Either, select};
 use shardnote_protocol::text::PaymentId;
 
-use super::{ConflictCounter, Payer, PaymentOptions, wait::has_conflict, wait_for_payment};
+use super::{
+    ConflictCounter, Payer, PaymentEvent, PaymentOptions, clear::is_transfer_of_other_copy,
+    wait::has_conflict, wait_for_payment,
+};
 use crate::{
     error::{ErrorKind, Result, WalletError},
     payment::Payment,
     payroll::read_payroll_state,
-    plan::{PaymentRequest, check_parts},
+    plan::{Operation, PaymentRequest, check_parts},
     status::{PaymentState, PaymentStatus},
-    store::Resource,
+    store::{PaymentCall, Resource},
 };
 
 /// The result of [`crate::Wallet::pay`].
@@ -57,22 +60,46 @@ impl Drop for ActivePayment<'_> {
     }
 }
 
+/// What outlives an interruption of [`make_payment`].
+#[derive(Default)]
+struct CallState {
+    call: Option<PaymentCall>,
+    /// Set while a transaction of this call may be stored.
+    stored_id: Option<PaymentId>,
+}
+
+/// `deliver` gets the result, and tells whether the user has it.
 pub(crate) async fn pay(
     payer: &Payer,
     request: &PaymentRequest,
     options: &PaymentOptions,
     interrupt: impl Future<Output = ()>,
+    deliver: impl FnOnce(&PaymentOutcome) -> bool,
 ) -> Result<PaymentOutcome> {
-    let _active = payer.active_ids.register(&request.id);
-    let mut stored_id = None;
-    let payment = make_payment(payer, request, options, &mut stored_id);
-    let cause = match select(pin!(interrupt), pin!(payment)).await {
-        Either::Left(_) => WalletError::Interrupted,
-        Either::Right((Ok(outcome), _)) => return Ok(outcome),
-        Either::Right((Err(cause), _)) => cause,
+    let mut state = CallState::default();
+    let payment = make_payment(payer, request, options, &mut state);
+    let result = match select(pin!(interrupt), pin!(payment)).await {
+        Either::Left(_) => Err(WalletError::Interrupted),
+        Either::Right((result, _)) => result,
     };
-    let id = stored_id.clone().unwrap_or_else(|| request.id.clone());
-    Err(add_payment_state(payer, id, stored_id.is_some(), cause).await)
+    let outcome = match result {
+        Ok(outcome) => outcome,
+        Err(cause) => {
+            let may_be_stored = state.stored_id.is_some();
+            let id = state.stored_id.unwrap_or_else(|| request.id.clone());
+            return Err(add_payment_state(payer, id, may_be_stored, cause).await);
+        }
+    };
+    if let Some(call) = &state.call
+        && deliver(&outcome)
+    {
+        let (call_id, id) = (call.id, outcome.id.clone());
+        let completion =
+            (payer.context).write_store(move |store| store.complete_call(call_id, &id));
+        // The result stands. A call that stays recorded can only refuse an equal payment.
+        completion.await.ok();
+    }
+    Ok(outcome)
 }
 
 /// Wraps `cause` with the state of `id`, unless the payment is known not to be made.
@@ -116,16 +143,33 @@ pub(crate) async fn add_payment_state(
     }
 }
 
-/// Sets `stored_id` while a transaction of this call may be stored.
 async fn make_payment(
     payer: &Payer,
     request: &PaymentRequest,
     options: &PaymentOptions,
-    stored_id: &mut Option<PaymentId>,
+    CallState { call, stored_id }: &mut CallState,
 ) -> Result<PaymentOutcome> {
+    let context = &payer.context;
+    let terms = (options.is_id_implicit).then(|| request.operation.compute_terms_digest());
+    let id = request.id.clone();
+    let new_call = context.write_store(move |store| store.begin_call(&id, terms));
+    let call_id = call.insert(new_call.await?).id;
+    let is_clear = matches!(request.operation, Operation::Clear { .. });
     let mut conflicts = ConflictCounter::default();
     loop {
         if let Some(proven) = payer.prove_transaction(request, options).await? {
+            if is_clear {
+                let (id, signature) = (
+                    proven.id.clone(),
+                    proven.transaction.authorization.signature,
+                );
+                context
+                    .write_store(move |store| store.insert_call_payment(call_id, &id, signature))
+                    .await?;
+            }
+            if options.is_id_implicit {
+                options.report_event(PaymentEvent::IdAssigned(proven.id.clone()));
+            }
             *stored_id = Some(proven.id.clone());
             match payer.submit_transaction(proven, options).await {
                 Err(WalletError::ReservationLost) => {
@@ -137,14 +181,21 @@ async fn make_payment(
             };
         }
         let id = stored_id.clone().unwrap_or_else(|| request.id.clone());
-        let status = wait_for_payment(payer, &id, options).await?;
+        let mut status = wait_for_payment(payer, &id, options).await?;
         // The status may be that of another copy's transaction with the same lock.
         let owned_request = request.clone();
         payer
             .context
             .read_store(|store| check_parts(store, owned_request))
             .await?;
-        if status != PaymentStatus::Failed || !has_conflict(payer, &id).await? {
+        let is_conflict = if is_clear && is_transfer_of_other_copy(context, &id).await? {
+            status = PaymentStatus::Failed;
+            true
+        } else {
+            status == PaymentStatus::Failed && has_conflict(payer, &id).await?
+        };
+        // A call that continues a clear transfer makes no other.
+        if !is_conflict || (is_clear && stored_id.is_none()) {
             return Ok(PaymentOutcome { id, status });
         }
         // Rule LOCK-5.
@@ -168,6 +219,7 @@ pub(crate) async fn read_payment(
         .context
         .write_store(move |store| {
             store.release_abandoned_reservations()?;
+            let is_active = is_active || store.has_running_call(&id)?;
             let parts = store.list_parts(&id)?;
             if parts.iter().any(Payment::is_wage) {
                 return Ok((read_payroll_state(store, &id, is_active)?, parts));

@@ -2,7 +2,6 @@
 
 use shardnote_protocol::{
     amount::Amount,
-    digest::Digest,
     request::{PaymentUri, RequestKind},
     text::{Memo, PaymentId},
 };
@@ -10,9 +9,9 @@ use shardnote_protocol::{
 use super::{Payer, PaymentOptions, Quote, finish_pending_transactions};
 use crate::{
     error::{Result, WalletError},
-    payment::derive_payment_id,
     plan::{
-        Operation, PaymentRequest, check_invoice, generate_payment_id, plan_payment_output,
+        Operation, PaymentRequest, check_invoice, derive_invoice_payment_id, find_invoice_lock_id,
+        generate_payment_id, plan_payment_output,
         selection::{compute_max_total, count_required_sweeps},
     },
 };
@@ -56,16 +55,18 @@ pub(crate) async fn prepare_transfer(
         memo,
     } = transfer;
     let id = id.unwrap_or_else(|| match payee.kind {
-        RequestKind::Invoice => derive_payment_id(
-            &Digest::from_value("shardnote 1 invoice payment id", &payee.address).0,
-        ),
+        RequestKind::Invoice => derive_invoice_payment_id(&payee.address),
         RequestKind::Standing => generate_payment_id(),
     });
     let is_amount_fixed = amount != TransferAmount::All;
     let amount = match amount {
         TransferAmount::Requested => payee.amount.ok_or(WalletError::MissingAmount)?,
         TransferAmount::Exact(amount) => amount,
-        TransferAmount::All => compute_max_amount(payer, &id, options).await?,
+        TransferAmount::All => {
+            let operation = Operation::Private(vec![payee.plan_output(0)]);
+            let max_input_count = get_max_input_count(payer, &id, Some(&operation));
+            compute_max_amount(payer, &id, max_input_count, options).await?
+        }
     };
     let output = plan_payment_output(&payee, amount, &memo)?;
     let request = PaymentRequest {
@@ -89,10 +90,18 @@ pub(crate) async fn prepare_transfer(
     Ok((request, Amount(amount)))
 }
 
+/// Returns the most notes that the payment `id` to one payee spends.
+fn get_max_input_count(payer: &Payer, id: &PaymentId, operation: Option<&Operation>) -> usize {
+    let has_invoice_lock = !payer.context.account.is_light()
+        && operation.is_some_and(|operation| find_invoice_lock_id(id, operation).is_some());
+    payer.backend.get_max_input_count(1) - usize::from(has_invoice_lock)
+}
+
 /// Syncs and prices the payment `id` of `amount` to one payee. A repeated one costs nothing.
 pub(crate) async fn quote_transfer(
     payer: &Payer,
     id: &PaymentId,
+    operation: Option<&Operation>,
     amount: Amount,
     options: &PaymentOptions,
 ) -> Result<Quote> {
@@ -105,7 +114,7 @@ pub(crate) async fn quote_transfer(
     count_required_sweeps(
         &payer.list_expected_values().await?,
         required_total,
-        payer.backend.get_max_input_count(1),
+        get_max_input_count(payer, id, operation),
         fee.0,
     )
     .map(|sweep_count| Quote::new(sweep_count + 1, fee))
@@ -116,6 +125,7 @@ pub(crate) async fn quote_transfer(
 async fn compute_max_amount(
     payer: &Payer,
     id: &PaymentId,
+    max_input_count: usize,
     options: &PaymentOptions,
 ) -> Result<u64> {
     finish_pending_transactions(payer, options).await?;
@@ -125,11 +135,7 @@ async fn compute_max_amount(
         return Ok(attempt.amount);
     }
     let fee = payer.context.genesis().fee;
-    let total = compute_max_total(
-        &payer.list_expected_values().await?,
-        payer.backend.get_max_input_count(1),
-        fee.0,
-    );
+    let total = compute_max_total(&payer.list_expected_values().await?, max_input_count, fee.0);
     (total.checked_sub(fee.0).filter(|&amount| amount > 0))
         .ok_or(WalletError::InsufficientPrivateFunds { fee })
 }

@@ -1,5 +1,6 @@
 //! The wallet's tables. `schema.sql` and its migrations describe them.
 
+mod calls;
 mod cursor;
 mod finality;
 mod key_changes;
@@ -18,6 +19,7 @@ mod tills;
 mod wages;
 
 pub use self::{
+    calls::{CallId, PaymentCall},
     cursor::{Cursor, ShardStatuses, SyncState, SyncedBlock},
     lag::ChainLag,
     lanes::Lanes,

@@ -11,6 +11,7 @@ use super::{
 };
 use crate::{
     error::Result,
+    orders::OrderTag,
     payment::{Balance, Payment, StatusEvent},
     status::{Direction, PaymentKind, PaymentStatus},
 };
@@ -138,9 +139,24 @@ impl Store<'_> {
         address: &Address,
         direction: Direction,
     ) -> Result<Vec<Payment>> {
+        self.select_live_payments("address = ?1", &Blob(address), direction)
+    }
+
+    /// Like [`Self::list_live_payments`], for the addresses whose order tag has the first 4 bytes of `tag`.
+    pub fn list_order_payments(&self, tag: OrderTag, direction: Direction) -> Result<Vec<Payment>> {
+        let condition = "address IS NOT NULL AND substr(address, 13, 4) = ?1";
+        self.select_live_payments(condition, &tag[..4].to_vec(), direction)
+    }
+
+    fn select_live_payments(
+        &self,
+        condition: &str,
+        parameter: &dyn ToSql,
+        direction: Direction,
+    ) -> Result<Vec<Payment>> {
         let mut payments: Vec<Payment> = self.sql.query_rows(
-            "SELECT payment FROM payments WHERE address = ?1 ORDER BY sequence",
-            &[&Blob(address)],
+            &format!("SELECT payment FROM payments WHERE {condition} ORDER BY sequence"),
+            &[parameter],
             |row| row.get_blob(0),
         )?;
         payments.retain(|payment| payment.direction == direction && payment.status.is_live());

@@ -78,15 +78,17 @@ impl Store<'_> {
             |row| row.get(0),
         )?;
         for id in unproven_ids {
-            if self
-                .storage
-                .try_acquire_lease(LeaseName::Reservation(id))?
-                .is_some()
-            {
+            if !self.is_lease_held(id)? {
                 self.fail_reservation(id)?;
             }
         }
         Ok(())
+    }
+
+    /// Needs a write transaction, because two checks at once would see each other's lease.
+    pub(super) fn is_lease_held(&self, id: i64) -> Result<bool> {
+        let lease = self.storage.try_acquire_lease(LeaseName::Reservation(id))?;
+        Ok(lease.is_none())
     }
 
     /// Stores `transaction` and its pending payments under `reservation`.
@@ -149,6 +151,24 @@ impl Store<'_> {
     /// Fails the holder of `resource`, which a saved transaction has consumed.
     pub fn fail_lock_holder(&self, resource: &Resource) -> Result<()> {
         (self.find_lock_holder(resource)?).map_or(Ok(()), |id| self.fail_reservation(id))
+    }
+
+    /// Fails the holder of the clear nonce, since a saved transaction has used `nonce`. A rescan
+    /// replays earlier debits, which leave a stored transaction with a later nonce valid.
+    pub fn fail_nonce_holder(&self, nonce: u64) -> Result<()> {
+        let Some(id) = self.find_lock_holder(&Resource::ClearNonce)? else {
+            return Ok(());
+        };
+        let transaction: Option<Transaction> = self.sql.query_first_row(
+            "SELECT proven_transaction FROM reservations
+             WHERE reservation_id = ?1 AND proven_transaction IS NOT NULL",
+            &[&id],
+            |row| row.get_blob(0),
+        )?;
+        match transaction.and_then(|transaction| transaction.effects.debit) {
+            Some(debit) if debit.nonce > nonce => Ok(()),
+            _ => self.fail_reservation(id),
+        }
     }
 
     /// Rule WALLET-2: fails the transactions that no block after `block` can hold.

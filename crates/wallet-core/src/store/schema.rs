@@ -34,6 +34,7 @@ const MIGRATIONS: &[Migration] = &[
         fill_received_outputs(sql)
     },
     |sql| {
+        sql.run_script(include_str!("schema_payments.sql"))?;
         sql.run_script(include_str!("schema_payroll.sql"))?;
         fill_payroll_plans(sql)
     },

@@ -276,14 +276,18 @@ async fn restored_seller_returns_the_same_invoice_and_skips_no_sale() {
             restored.get_request(terms.id.clone()).await,
             "request_terms_missing",
         );
-        let entry = restored.create_request(terms.clone()).await.unwrap();
+        assert_error_code(
+            restored.create_request(terms.clone()).await,
+            "request_id_paid",
+        );
+        let entry = restored.recover_request(terms.clone()).await.unwrap();
         assert_eq!(entry.status, RequestStatus::Paid);
         assert_eq!(entry, fetch_request(seller, "order-1").await);
     }
 
     let cursor = till.create_history_feed().read_page(0, true).await.unwrap()[0].0;
     make_sale(&customer, &till, "order-2").await;
-    issue_invoice(&new_till, build_terms("order-2")).await;
+    (new_till.recover_request(build_terms("order-2")).await).unwrap();
     let feed = new_till.create_history_feed();
     let page = feed.read_page(cursor, true).await.unwrap();
     let request_ids: Vec<_> = page

@@ -94,6 +94,8 @@ struct RequestBody {
     memo: Option<String>,
     #[serde(default)]
     standing: bool,
+    #[serde(default)]
+    recover: bool,
     expires_in_seconds: Option<u64>,
     expires_at_ms: Option<u64>,
 }
@@ -392,9 +394,11 @@ async fn create_request(
         memo: parse_memo(body.memo, "memo")?,
         lifetime: select_lifetime(body.expires_in_seconds, body.expires_at_ms),
     };
-    Ok(Json(json!(
+    Ok(Json(json!(if body.recover {
+        service.wallet.recover_request(terms).await?
+    } else {
         service.wallet.create_request_while_polling(terms).await?
-    )))
+    })))
 }
 
 async fn get_request(

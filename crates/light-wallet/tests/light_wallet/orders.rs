@@ -1,0 +1,112 @@
+//! An order is charged once, whichever device issues its invoice and whichever pays it.
+
+use shardnote_light_wallet::ReadMethod;
+use shardnote_protocol::{
+    amount::Amount,
+    builder::PlannedOutput,
+    request::{PaymentUri, RequestKind},
+};
+use shardnote_wallet_core::{
+    Operation, Outcome, PaymentRequest, PaymentStatus, RequestTerms, WaitTarget,
+};
+
+use crate::harness::{Device, EPOCH, REMOTE_SHARD, World, build_options};
+
+fn build_terms(amount: u64) -> RequestTerms {
+    RequestTerms {
+        id: "order-1".parse().unwrap(),
+        kind: RequestKind::Invoice,
+        amount: Some(Amount(amount)),
+        memo: None,
+        lifetime: None,
+    }
+}
+
+async fn issue_invoice(shop: &Device, amount: u64) -> PaymentUri {
+    let entry = shop.create_request(build_terms(amount)).await.unwrap();
+    PaymentUri::parse_payee(&entry.uri, shop.genesis().id()).unwrap()
+}
+
+fn build_payment(id: &str, output: PlannedOutput) -> PaymentRequest {
+    PaymentRequest {
+        id: id.parse().unwrap(),
+        operation: Operation::Private(vec![output]),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn second_device_reports_payment_of_expired_request() {
+    let world = World::start().await;
+    let phone = world.create_funded_wallet(100).await;
+    let tablet = phone.copy_database();
+    let expires_at_ms = phone.sync().await.unwrap().timestamp_ms + 5 * EPOCH.as_millis() as u64;
+    let output = PlannedOutput {
+        expires_at_ms: Some(expires_at_ms),
+        ..world.create_payee(REMOTE_SHARD).plan_output(10)
+    };
+    let (request, options) = (
+        build_payment("lunch", output),
+        build_options(WaitTarget::Settled),
+    );
+    for device in [&phone, &tablet] {
+        let outcome = device.pay(&request, &options).await.unwrap();
+        assert_eq!(outcome.status, PaymentStatus::Settled);
+        world.wait_for_epochs(10).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_and_backup_refuse_paid_order_id() {
+    let world = World::start().await;
+    let shop = world.create_wallet().await;
+    let backup = shop.copy_database();
+    world.pay_request(&issue_invoice(&shop, 12).await, 12).await;
+    for device in [backup, shop.restore_mnemonic(ReadMethod::Query).await] {
+        device.sync().await.unwrap();
+        let result = device.create_request(build_terms(12)).await;
+        assert_eq!(
+            result
+                .map(|entry| entry.outcome)
+                .map_err(|error| error.code()),
+            Err("request_id_paid")
+        );
+        let error = device.get_request(build_terms(12).id).await.unwrap_err();
+        assert_eq!(error.code(), "request_terms_missing");
+        let entry = device.recover_request(build_terms(12)).await.unwrap();
+        assert_eq!(entry.outcome, Some(Outcome::Paid));
+    }
+}
+
+/// The devices give the order different tag keys, and so different addresses.
+#[tokio::test(start_paused = true)]
+async fn invoices_of_two_devices_for_one_order_are_paid_once() {
+    let world = World::start().await;
+    let (shop, customer) = (
+        world.create_wallet().await,
+        world.create_funded_wallet(100).await,
+    );
+    let (copy, other_sale) = (shop.copy_database(), shop.copy_database());
+    copy.issue_request(RequestKind::Invoice).await;
+    let invoices = [
+        issue_invoice(&shop, 12).await,
+        issue_invoice(&copy, 12).await,
+    ];
+    issue_invoice(&other_sale, 9).await;
+    let mut results = Vec::new();
+    for (id, invoice) in ["first", "second"].into_iter().zip(invoices) {
+        let request = build_payment(id, invoice.plan_output(12));
+        let options = build_options(WaitTarget::Settled);
+        let result = customer.pay(&request, &options).await;
+        results.push(result.map(drop).map_err(|error| error.code()));
+    }
+    assert_eq!(results, [Ok(()), Err("invoice_already_paid")]);
+    for (device, expected_outcome) in [
+        (&shop, Outcome::Paid),
+        (&copy, Outcome::Paid),
+        (&other_sale, Outcome::Wait),
+    ] {
+        device.sync().await.unwrap();
+        let entry = device.get_request(build_terms(12).id).await.unwrap();
+        assert_eq!(entry.outcome, Some(expected_outcome));
+    }
+}

@@ -1,0 +1,331 @@
+//! Retries and repetitions by other processes and copies neither pay twice nor report `unpaid` early.
+
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use shardnote_protocol::{
+    amount::Amount,
+    request::{PaymentUri, RequestKind},
+    text::Memo,
+};
+use shardnote_wallet::{
+    Operation, Outcome, PaymentEvent, PaymentOptions, PaymentRequest, PaymentStatus, RequestTerms,
+    Transfer, TransferAmount, Wallet, WalletError,
+};
+
+use crate::{harness::*, simulated_host::Device};
+
+fn build_clear_transfer(payee: &Wallet, amount: u64) -> PaymentRequest {
+    let payee = payee.clear_address();
+    PaymentRequest::new(Operation::Clear { payee, amount })
+}
+
+fn build_terms(id: &str, amount: u64) -> RequestTerms {
+    RequestTerms {
+        id: id.parse().unwrap(),
+        kind: RequestKind::Invoice,
+        amount: Some(Amount(amount)),
+        memo: None,
+        lifetime: None,
+    }
+}
+
+async fn issue_invoice(shop: &Wallet, terms: RequestTerms) -> PaymentUri {
+    let entry = shop.create_request(terms).await.unwrap();
+    PaymentUri::parse_payee(&entry.uri, shop.genesis().id()).unwrap()
+}
+
+fn build_invoice_payment(id: &str, invoice: &PaymentUri) -> PaymentRequest {
+    PaymentRequest {
+        id: id.parse().unwrap(),
+        operation: Operation::Private(vec![invoice.plan_output(invoice.amount.unwrap())]),
+    }
+}
+
+/// Runs `call` until it has submitted a transaction, which reaches no shard.
+async fn poll_until_submitted(device: &Device, mut call: impl Future + Unpin) {
+    while device.host.lock_state().submitted_transactions.is_empty() {
+        assert!(futures::poll!(tokio::task::unconstrained(&mut call)).is_pending());
+        device.host.lock_state().time += Duration::from_secs(1);
+    }
+    device.host.lock_state().submitted_transactions.clear();
+}
+
+#[tokio::test]
+async fn other_process_gets_wait_during_automatic_retry() {
+    let harness = Harness::start().await;
+    let founder = harness.create_founder(1000).await;
+    let (payee, _) = harness.create_wallet("payee", 0).await;
+    let device = Device::restore(&harness, "copy").await;
+    let observer = harness.open_wallet("copy", &[]).await;
+    // The device's gateway lacks this spend of the only note, so its first transaction conflicts.
+    pay_and_settle(&founder, &build_request("other", payee.address(), 1)).await;
+    let (request, failure_count) = (
+        build_request("rent", payee.address(), 7),
+        Arc::new(Mutex::new(0)),
+    );
+    let (id, counter) = (request.id.clone(), Arc::clone(&failure_count));
+    let options = PaymentOptions {
+        on_event: Some(Arc::new(move |event| {
+            if matches!(event, PaymentEvent::Failed) {
+                let lookup = tokio::task::unconstrained(observer.read_payment(&id));
+                let (state, _) = futures::executor::block_on(lookup).unwrap();
+                assert_eq!(state.outcome(), Outcome::Wait);
+                *counter.lock().unwrap() += 1;
+            }
+        })),
+        ..build_saved_options()
+    };
+    let mut payment = Box::pin(device.wallet.pay(&request, &options));
+    poll_until_submitted(&device, &mut payment).await;
+    let outcome = device.run_to_end(&harness, payment).await.unwrap();
+    assert_eq!(outcome.status, PaymentStatus::Settled);
+    assert_eq!(*failure_count.lock().unwrap(), 1);
+}
+
+#[tokio::test]
+async fn rescan_keeps_clear_transfer_pending() {
+    let harness = Harness::start().await;
+    harness.create_founder(1000).await;
+    let (payee, _) = harness.create_wallet("payee", 0).await;
+    let device = Device::restore(&harness, "copy").await;
+    let (request, options) = (build_clear_transfer(&payee, 5), build_saved_options());
+    poll_until_submitted(&device, Box::pin(device.wallet.pay(&request, &options))).await;
+    // The rescan replays the debit of the founder's shield.
+    let rescan = device.context.write_store(|store| store.start_rescan());
+    device.run_to_end(&harness, rescan).await.unwrap();
+    (device.run_to_end(&harness, device.wallet.sync()).await).unwrap();
+    let payments = device.run_to_end(&harness, device.wallet.list_payments());
+    assert_eq!(payments.await.unwrap()[1].status, PaymentStatus::Pending);
+}
+
+#[tokio::test]
+async fn id_of_clear_transfer_continues_it_on_any_copy() {
+    let harness = Harness::start().await;
+    let founder = harness.create_founder(1000).await;
+    let (payee, _) = harness.create_wallet("payee", 0).await;
+    let (mut request, options) = (build_clear_transfer(&payee, 5), build_saved_options());
+    request.id = founder.pay(&request, &options).await.unwrap().id;
+    let copy = (harness.restore_wallet("copy", 0, &harness.founder_mnemonic)).await;
+    for wallet in [&founder, &copy] {
+        assert_eq!(wallet.pay(&request, &options).await.unwrap().id, request.id);
+    }
+    request.operation = build_clear_transfer(&payee, 6).operation;
+    let error = founder.pay(&request, &options).await.unwrap_err();
+    assert_eq!(error.code(), "payment_id_reused");
+    assert_eq!(fetch_balances(&payee).await, [0, 5, 0]);
+}
+
+/// Rule LOCK-8. Both copies build their transaction from one anchor and one nonce.
+#[tokio::test]
+async fn equal_clear_transfers_of_two_copies_are_two_transfers() {
+    let harness = Harness::start().await;
+    harness.create_founder(1000).await;
+    let (payee, _) = harness.create_wallet("payee", 0).await;
+    let first = Device::restore(&harness, "first").await;
+    let second = Device::restore(&harness, "second").await;
+    let (request, options) = (build_clear_transfer(&payee, 5), build_saved_options());
+    let mut second_payment = Box::pin(second.wallet.pay(&request, &options));
+    poll_until_submitted(&second, &mut second_payment).await;
+    let first_payment = first.wallet.pay(&request, &options);
+    let outcomes = [
+        first.run_to_end(&harness, first_payment).await.unwrap(),
+        second.run_to_end(&harness, second_payment).await.unwrap(),
+    ];
+    assert!((outcomes.iter()).all(|outcome| outcome.status == PaymentStatus::Settled));
+    assert_eq!(fetch_balances(&payee).await, [0, 10, 0]);
+    assert_ne!(outcomes[0].id, outcomes[1].id);
+}
+
+/// Rule LOCK-7. The copies spend different notes, so only a lock makes them conflict.
+#[tokio::test]
+async fn two_copies_pay_invoice_once_under_different_ids() {
+    let harness = Harness::start().await;
+    let founder = harness.create_founder(1000).await;
+    let (shop, _) = harness.create_wallet("shop", 0).await;
+    let invoice = issue_invoice(&shop, build_terms("order-1", 12)).await;
+    let (first, mnemonic) = harness.create_wallet("first", 0).await;
+    pay_and_settle(&founder, &build_request("large", first.address(), 100)).await;
+    let (options, request) = (
+        build_saved_options(),
+        build_invoice_payment("first", &invoice),
+    );
+    harness.lock_chains().is_clock_stopped = true;
+    let proven = first.prove_transaction(&request, &options).await.unwrap();
+    let income = build_request("small", first.address(), 20);
+    founder.pay(&income, &options).await.unwrap();
+    let second = harness.restore_wallet("second", 0, &mnemonic).await;
+    let other_request = build_invoice_payment("second", &invoice);
+    second.pay(&other_request, &options).await.unwrap();
+    let submission = first.submit_transaction(proven.unwrap(), &options);
+    submission.await.unwrap();
+    let result = first.pay(&request, &options).await;
+    assert_eq!(fetch_private_balance(&shop).await, 12);
+    assert!(matches!(
+        result,
+        Err(WalletError::InvoiceAlreadyPaid { .. })
+    ));
+    assert_eq!(fetch_balances(&first).await, [120 - 12 - FEE, 0, 0]);
+}
+
+#[tokio::test]
+async fn restored_shop_refuses_paid_order_id() {
+    let harness = Harness::start().await;
+    let customer = harness.create_founder(1000).await;
+    let (shop, mnemonic) = harness.create_wallet("shop", 0).await;
+    let invoice = issue_invoice(&shop, build_terms("order-1", 12)).await;
+    pay_and_settle(&customer, &build_invoice_payment("first", &invoice)).await;
+    let restored = harness.restore_wallet("restored", 0, &mnemonic).await;
+    for amount in [9, 12] {
+        let result = restored
+            .create_request(build_terms("order-1", amount))
+            .await;
+        assert_eq!(
+            result
+                .map(|entry| entry.outcome)
+                .map_err(|error| error.code()),
+            Err("request_id_paid")
+        );
+    }
+    let result = restored.recover_request(build_terms("order-1", 9)).await;
+    assert_eq!(result.unwrap_err().code(), "request_id_reused");
+    let result = restored.recover_request(build_terms("order-1", 12)).await;
+    assert_eq!(result.unwrap().outcome, Some(Outcome::Paid));
+}
+
+/// The old sale's money arrives only after the new invoice is issued, so no refusal can help.
+#[tokio::test]
+async fn payment_of_other_terms_does_not_pay_invoice_with_same_id() {
+    let harness = Harness::start().await;
+    let customer = harness.create_founder(1000).await;
+    let (shop, mnemonic) = harness.create_wallet("shop", 0).await;
+    let copy = harness.restore_wallet("copy", 0, &mnemonic).await;
+    let invoice = issue_invoice(&shop, build_terms("order-1", 12)).await;
+    issue_invoice(&copy, build_terms("order-1", 9)).await;
+    pay_and_settle(&customer, &build_invoice_payment("first", &invoice)).await;
+    for (wallet, expected_outcome) in [(&shop, Outcome::Paid), (&copy, Outcome::Wait)] {
+        wallet.sync().await.unwrap();
+        let entry = wallet.get_request("order-1".parse().unwrap()).await;
+        assert_eq!(entry.unwrap().outcome, Some(expected_outcome));
+    }
+}
+
+#[tokio::test]
+async fn paid_id_with_other_memo_is_refused() {
+    let harness = Harness::start().await;
+    let founder = harness.create_founder(1000).await;
+    let build_payment = |memo: &str| PaymentRequest {
+        id: "rent".parse().unwrap(),
+        operation: Operation::from_payee(founder.address(), 5, memo.parse().unwrap()),
+    };
+    pay_and_settle(&founder, &build_payment("January")).await;
+    let (request, options) = (build_payment("February"), build_saved_options());
+    let error = founder.pay(&request, &options).await.unwrap_err();
+    assert_eq!(error.code(), "payment_id_reused");
+}
+
+/// Rule LOCK-7: the refunded attempt has spent the first lock of the invoice.
+#[tokio::test]
+async fn refunded_invoice_is_paid_again_under_another_id() {
+    let harness = Harness::start().await;
+    let customer = harness.create_founder(1000).await;
+    let (shop, _) = harness.create_wallet("shop", 1).await;
+    let invoice = issue_invoice(&shop, build_terms("order-1", 12)).await;
+    harness.cut_off_shard(1);
+    harness.lock_chains().advance_epochs(12);
+    let options = PaymentOptions {
+        allow_delay: true,
+        ..PaymentOptions::default()
+    };
+    let request = build_invoice_payment("first", &invoice);
+    let outcome = customer.pay(&request, &options).await.unwrap();
+    assert_eq!(outcome.status, PaymentStatus::Refunded);
+    harness.lock_chains().cut_off_chains.clear();
+    harness.lock_chains().advance_epochs(2);
+    let copy = (harness.restore_wallet("copy", 0, &harness.founder_mnemonic)).await;
+    pay_and_settle(&copy, &build_invoice_payment("second", &invoice)).await;
+    assert_eq!(fetch_private_balance(&shop).await, 12);
+}
+
+/// Known issue: the transfers share one id, and only a call that continues it reads the signature.
+#[tokio::test]
+#[should_panic(expected = "the lookup reports the other copy's transfer")]
+async fn lookup_of_interrupted_equal_clear_transfer_is_not_paid() {
+    let harness = Harness::start().await;
+    harness.create_founder(1000).await;
+    let (payee, _) = harness.create_wallet("payee", 0).await;
+    let first = Device::restore(&harness, "first").await;
+    let second = Device::restore(&harness, "second").await;
+    let (request, options) = (build_clear_transfer(&payee, 5), build_saved_options());
+    poll_until_submitted(&second, Box::pin(second.wallet.pay(&request, &options))).await;
+    let outcome = first.run_to_end(&harness, first.wallet.pay(&request, &options));
+    let request = PaymentRequest {
+        id: outcome.await.unwrap().id,
+        ..request.clone()
+    };
+    let calls = async {
+        second.wallet.sync().await.unwrap();
+        let (state, _) = second.wallet.read_payment(&request.id).await.unwrap();
+        (state, second.wallet.pay(&request, &options).await.unwrap())
+    };
+    let (state, outcome) = second.run_to_end(&harness, calls).await;
+    assert_eq!(outcome.status, PaymentStatus::Failed);
+    assert_ne!(
+        state.outcome(),
+        Outcome::Paid,
+        "the lookup reports the other copy's transfer"
+    );
+}
+
+/// Known issue: a payout has no input to spare for the lock of rule LOCK-7.
+#[tokio::test]
+#[should_panic(expected = "a payout paid the invoice again")]
+async fn two_copies_pay_invoice_once_with_a_payout() {
+    let harness = Harness::start().await;
+    let founder = harness.create_founder(1000).await;
+    let (shop, _) = harness.create_wallet("shop", 0).await;
+    let invoice = issue_invoice(&shop, build_terms("order-1", 12)).await;
+    let (first, mnemonic) = harness.create_wallet("first", 0).await;
+    pay_and_settle(&founder, &build_request("large", first.address(), 100)).await;
+    let (options, mut payout) = (
+        build_saved_options(),
+        build_payout("payout", &founder.address(), 1, 1..2),
+    );
+    if let Operation::Private(outputs) = &mut payout.operation {
+        outputs.push(invoice.plan_output(12));
+    }
+    harness.lock_chains().is_clock_stopped = true;
+    let proven = first.prove_transaction(&payout, &options).await.unwrap();
+    let income = build_request("small", first.address(), 20);
+    founder.pay(&income, &options).await.unwrap();
+    let second = harness.restore_wallet("second", 0, &mnemonic).await;
+    let request = build_invoice_payment("second", &invoice);
+    second.pay(&request, &options).await.unwrap();
+    let submission = first.submit_transaction(proven.unwrap(), &options);
+    let id = submission.await.unwrap();
+    first.wait_for_payment(&id, &options).await.unwrap();
+    let received = fetch_private_balance(&shop).await;
+    assert_eq!(received, 12, "a payout paid the invoice again");
+}
+
+/// Known issue: the history does not tell whether a payment was of the whole balance.
+#[tokio::test]
+#[should_panic(expected = "the id of a fixed amount was accepted for the whole balance")]
+async fn paid_id_is_refused_for_whole_balance() {
+    let harness = Harness::start().await;
+    let founder = harness.create_founder(1000).await;
+    pay_and_settle(&founder, &build_request("rent", founder.address(), 5)).await;
+    let transfer = Transfer {
+        id: "rent".parse().ok(),
+        payee: founder.address().into(),
+        amount: TransferAmount::All,
+        memo: Memo::default(),
+    };
+    let options = build_saved_options();
+    assert!(
+        founder.prepare_transfer(transfer, &options).await.is_err(),
+        "the id of a fixed amount was accepted for the whole balance"
+    );
+}
