@@ -108,6 +108,15 @@ impl DirectoryStorage {
     /// Writes one snapshot of the database as that of `backup_directory`, which must hold none.
     pub fn write_backup(&self, backup_directory: &Path) -> Result<()> {
         create_private_directory(backup_directory)?;
+        // SQLite would apply the log of a deleted database to the new one.
+        let log_path = backup_directory.join(format!("{DATABASE_FILE_NAME}-wal"));
+        if log_path.exists() && !backup_directory.join(DATABASE_FILE_NAME).exists() {
+            let cause =
+                "it is the log of another database; move it away, or choose another directory";
+            return Err(WalletError::from_path(&log_path)(std::io::Error::other(
+                cause,
+            )));
+        }
         let to_error = WalletError::from_path(backup_directory);
         let file = NamedTempFile::new_in(backup_directory).map_err(&to_error)?;
         let connection = self
@@ -271,5 +280,20 @@ impl Drop for TemporaryLock {
     fn drop(&mut self) {
         // If this fails, closing the file still releases the lock.
         let _ = fs::remove_file(&self.path);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_backup_beside_the_log_of_another_database_is_refused() {
+        let root = tempfile::tempdir().unwrap();
+        let storage = DirectoryStorage::create(&root.path().join("wallet")).unwrap();
+        fs::write(root.path().join("wallet.sqlite-wal"), "old").unwrap();
+        let error = storage.write_backup(root.path()).unwrap_err();
+        assert!(error.to_string().contains("wallet.sqlite-wal"), "{error}");
+        assert!(!root.path().join(DATABASE_FILE_NAME).exists());
     }
 }
