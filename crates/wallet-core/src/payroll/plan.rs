@@ -12,7 +12,7 @@ use shardnote_protocol::{
 
 use super::{
     matching::{Matching, Row, list_wage_lines},
-    replacements::check_replacements,
+    replacements::check_earlier_payments,
 };
 use crate::{
     error::{Result, RowError, WalletError},
@@ -45,6 +45,7 @@ pub struct PayrollPlan {
     pub recurring_count: usize,
     /// In the caller's order.
     pub(super) rows: Arc<[Row]>,
+    pub(super) is_id_derived: bool,
     _lease: Lease,
 }
 
@@ -105,25 +106,14 @@ pub(crate) async fn plan_payroll(
             matching.list_due_rows(&rows).map(|(row, _)| row),
             errors,
         )?;
-        matching.check_paid_wages(&id, &rows)?;
-        if !repay_refunded {
-            check_replacements(store, &id, &rows, &matching)?;
-        }
+        check_earlier_payments(store, &id, &rows, &matching, is_id_derived, repay_refunded)?;
         let mut recurring_count = 0;
         for (row, _) in matching.list_due_rows(&rows) {
-            let mut other_wages = store.list_wages_to_address(&row.1.address)?;
-            other_wages.retain(|wage| wage.id != id);
-            recurring_count += usize::from(
-                (other_wages.iter())
-                    .any(|wage| wage.status.is_live() && wage.amount == row.1.value),
-            );
-            // Nothing in a file tells a correction from the next pay period.
-            if let Some(wage) = other_wages.last().filter(|_| is_id_derived) {
-                return Err(WalletError::AmbiguousPayroll {
-                    line_number: row.0,
-                    id: wage.id.clone(),
-                });
-            }
+            let wages = store.list_wages_to_address(&row.1.address)?;
+            recurring_count +=
+                usize::from((wages.iter()).any(|wage| {
+                    wage.id != id && wage.status.is_live() && wage.amount == row.1.value
+                }));
         }
         let due_outputs = matching.list_due_outputs(store, &id, &rows, |_| true);
         let transaction_count = backend.count_payroll_transactions(store, &id, &due_outputs)?;
@@ -139,6 +129,7 @@ pub(crate) async fn plan_payroll(
             quote,
             recurring_count,
             rows,
+            is_id_derived,
             _lease: lease,
         })
     });

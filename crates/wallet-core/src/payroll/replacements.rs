@@ -1,4 +1,4 @@
-//! Finds the payments that may have replaced a refunded wage.
+//! Finds the payments that may have replaced a due wage.
 
 use std::collections::{HashMap, HashSet};
 
@@ -12,10 +12,50 @@ use crate::{
     store::Store,
 };
 
+/// Refuses `rows` if they could pay a wage twice. It runs before and after the confirmation.
+pub(super) fn check_earlier_payments(
+    store: &Store,
+    id: &PaymentId,
+    rows: &[Row],
+    matching: &Matching,
+    is_id_derived: bool,
+    repay_refunded: bool,
+) -> Result<()> {
+    matching.check_paid_wages(id, rows)?;
+    if !repay_refunded {
+        check_replacements(store, id, rows, matching)?;
+    }
+    if is_id_derived {
+        check_other_payrolls(store, id, rows, matching)?;
+    }
+    Ok(())
+}
+
+/// Nothing in a file tells a correction from the next pay period, unless this id has attempted the row.
+fn check_other_payrolls(
+    store: &Store,
+    id: &PaymentId,
+    rows: &[Row],
+    matching: &Matching,
+) -> Result<()> {
+    for ((line_number, output), refunded_wage) in matching.list_due_rows(rows) {
+        let wages = store.list_wages_to_address(&output.address)?;
+        if refunded_wage.is_none()
+            && let Some(wage) = wages.iter().rfind(|wage| wage.id != *id)
+        {
+            return Err(WalletError::AmbiguousPayroll {
+                line_number: *line_number,
+                id: wage.id.clone(),
+            });
+        }
+    }
+    Ok(())
+}
+
 /// Refuses to pay a refunded wage again if the wallet has paid its worker since the refunded
 /// attempt. Two addresses of one worker are unlinkable, so the wage's amount counts too, unless it
 /// went to another worker of `rows`, or repeated a refunded wage of another payroll.
-pub(super) fn check_replacements(
+fn check_replacements(
     store: &Store,
     id: &PaymentId,
     rows: &[Row],

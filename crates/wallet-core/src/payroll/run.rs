@@ -7,7 +7,7 @@ use shardnote_protocol::{builder::PlannedOutput, encryption::OutputRole, text::P
 use super::{
     PayrollPlan,
     matching::{Matching, list_wage_lines},
-    replacements::check_replacements,
+    replacements::check_earlier_payments,
 };
 use crate::{
     error::{ErrorKind, Result, WalletError},
@@ -41,13 +41,10 @@ async fn pay_due_wages(payer: &Payer, plan: &PayrollPlan, options: &PaymentOptio
     // The confirmation may have taken longer than the anchor window.
     payer.backend.prepare_spend().await?;
     let (id, rows) = (plan.id.clone(), Arc::clone(&plan.rows));
-    let repay_refunded = options.repay_refunded;
+    let (is_id_derived, repay_refunded) = (plan.is_id_derived, options.repay_refunded);
     let earlier_refunds = payer.context.write_store(move |store| {
         let matching = Matching::new(store, &id, &rows)?;
-        matching.check_paid_wages(&id, &rows)?;
-        if !repay_refunded {
-            check_replacements(store, &id, &rows, &matching)?;
-        }
+        check_earlier_payments(store, &id, &rows, &matching, is_id_derived, repay_refunded)?;
         store.write_wage_lines(&id, list_wage_lines(&rows))?;
         store.write_accepted_wage_count(&id, matching.count_wages())?;
         store.list_unpaid_wages()

@@ -442,3 +442,40 @@ async fn other_copy_knows_of_an_added_row_before_its_payout() {
         "the other copy lacks the new wage count"
     );
 }
+
+#[tokio::test]
+async fn wages_that_another_copy_pays_during_the_confirmation_are_not_paid_again() {
+    let harness = Harness::start().await;
+    let employer = harness.create_founder(1000).await;
+    let (workers, _) = harness.create_wallet("workers", 1).await;
+    let other_copy = restore_employer(&harness, "other").await;
+    let wages = build_wages(&workers, [10, 20]);
+    let plan = plan_wages(&employer, None, &wages[..1]).await.unwrap();
+    assert_eq!(pay_wages(&other_copy, None, &wages).await, 2);
+    let result = employer.run_payroll(&plan, &build_delay_options()).await;
+    assert_eq!(fetch_private_balance(&workers).await, 30);
+    assert_eq!(result.unwrap_err().code(), "ambiguous_payroll");
+}
+
+#[tokio::test]
+async fn refunded_wage_of_a_derived_id_is_repaid_after_a_later_payroll() {
+    let payroll = RefundedPayroll::start(None, |workers| build_wages(workers, [10])).await;
+    payroll.resume_shard();
+    let (employer, mut bonus) = (&payroll.employer, payroll.wages.clone());
+    bonus[0].amount = 3;
+    pay_wages(employer, Some("bonus"), &bonus).await;
+    let code = payroll.fetch_refusal_code(None, &payroll.wages).await;
+    assert_eq!(code, Some("wage_paid_separately"));
+    let options = PaymentOptions {
+        repay_refunded: true,
+        ..build_delay_options()
+    };
+    let plan = employer
+        .plan_payroll(None, payroll.wages.clone(), &options)
+        .await;
+    employer
+        .run_payroll(&plan.unwrap(), &options)
+        .await
+        .unwrap();
+    assert_eq!(fetch_private_balance(&payroll.workers).await, 13);
+}
