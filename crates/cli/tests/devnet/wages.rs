@@ -266,9 +266,11 @@ fn check_interruptions(devnet: &TestDevnet) {
     );
     devnet.signal_chain("zone-0", Signal::SIGSTOP);
     for (is_disk_full, expected_cause) in [(true, "is full"), (false, "interrupted")] {
+        // Without its own memo, the second payment would be refused as a repetition of the first.
+        let terms = format!("--to {payee} --amount 7 --memo {is_disk_full}");
         let mut command = build_command(
             root,
-            &format!("wallet --dir laptop send --to {payee} --amount 7 --allow-delay"),
+            &format!("wallet --dir laptop send {terms} --allow-delay"),
         );
         command.envs(
             shim.create_environment("laptop", &wallet_directory)
