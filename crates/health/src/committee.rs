@@ -6,14 +6,14 @@ use shardnote_protocol::genesis::{MAX_FAULTY_COUNT, QUORUM_SIZE};
 use crate::node::has_quorum;
 use crate::{NodeHealth, NodePhase, ObservationTime, Tip};
 
-/// A node's part in consensus. It rests on the node's own report, which nothing authenticates.
+/// A node's part in consensus, by its own report and by the votes that its peers have received.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum NodeState {
     /// The node signs votes at the chain's newest block.
     Voting,
     Behind,
-    /// The node reaches no quorum, although its chain advances.
+    /// The node reaches no quorum, or its peers receive no votes of it, although its chain advances.
     Isolated,
     DiskFull,
     Unreachable,
@@ -37,7 +37,7 @@ pub struct MemberHealth {
     pub state: NodeState,
     /// The node votes and holds the whole history.
     pub is_ready: bool,
-    /// Seven other members vote, and each of them reaches six more that do.
+    /// Seven other members vote, and each of them receives the votes of six more.
     pub is_safe_to_stop: bool,
     /// Those seven are ready too.
     pub is_safe_to_wipe: bool,
@@ -69,24 +69,33 @@ pub fn assess_committee(
     let tip = certified_tip.max(reported_tip).unwrap_or_default();
     let is_advancing = time.is_recent(tip);
 
-    let classify_node = |report: &NodeHealth| match report.phase {
+    let classify_claim = |report: &NodeHealth| match report.phase {
         NodePhase::DiskFull => NodeState::DiskFull,
-        _ if is_advancing && !has_quorum(report.connected_peers.len()) => NodeState::Isolated,
+        _ if is_advancing && report.health.has_problem("no_quorum") => NodeState::Isolated,
+        _ if report.health.has_problem("wrong_clock") => NodeState::Behind,
         _ if is_advancing && !report.health.is_serving() => NodeState::Behind,
         NodePhase::Voting if !time.is_behind(report.head, tip) => NodeState::Voting,
         _ => NodeState::Behind,
     };
-    let voters: Vec<_> = ((0..).zip(reports))
+    let mut voters: Vec<_> = ((0..).zip(reports))
         .filter_map(|(index, report)| Some((index, report.as_ref()?)))
-        .filter(|(_, report)| classify_node(report) == NodeState::Voting)
+        .filter(|(_, report)| classify_claim(report) == NodeState::Voting)
         .collect();
+    // A node that has just started has received no votes yet.
+    let mut witnesses = voters.clone();
+    witnesses.retain(|(_, report)| has_quorum(report.connected_peers.len()));
+    let classify_node = |index: u8, report: &NodeHealth| match classify_claim(report) {
+        NodeState::Voting if is_advancing && is_unheard(&witnesses, index) => NodeState::Isolated,
+        state => state,
+    };
+    voters.retain(|(index, report)| classify_node(*index, report) == NodeState::Voting);
     let mut ready_voters = voters.clone();
     ready_voters.retain(|(_, report)| report.health.is_ready());
 
     let members = (0..).zip(reports).map(|(index, report)| MemberHealth {
-        state: report
-            .as_ref()
-            .map_or(NodeState::Unreachable, classify_node),
+        state: report.as_ref().map_or(NodeState::Unreachable, |report| {
+            classify_node(index, report)
+        }),
         is_ready: ready_voters.iter().any(|voter| voter.0 == index),
         is_safe_to_stop: is_advancing && has_quorum_without(&voters, index),
         is_safe_to_wipe: is_advancing && has_quorum_without(&ready_voters, index),
@@ -108,6 +117,14 @@ pub fn assess_committee(
         is_refusing,
         members: members.collect(),
     }
+}
+
+/// Whether most of the other `witnesses`, and more than can be faulty, lack the votes of `index`.
+fn is_unheard(witnesses: &[(u8, &NodeHealth)], index: u8) -> bool {
+    let (hearing, unhearing): (Vec<&(u8, &NodeHealth)>, Vec<_>) = (witnesses.iter())
+        .filter(|(witness_index, _)| *witness_index != index)
+        .partition(|(_, report)| report.connected_peers.contains(&index));
+    unhearing.len() > hearing.len().max(MAX_FAULTY_COUNT)
 }
 
 /// Whether `nodes` form a connected quorum without the one at `excluded_index`.

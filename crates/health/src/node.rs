@@ -28,10 +28,16 @@ pub struct NodeObservation {
     pub phase: NodePhase,
     /// The newest block that the node has executed.
     pub head: Tip,
+    /// The time since the node's own consensus started or finalized a block; `None` before its start.
+    pub idle_ms: Option<u64>,
     /// The newest header from a peer whose certificate the node has verified.
     pub certified_tip: Tip,
     /// The signer indexes of the other members that have answered recently.
     pub connected_peers: BTreeSet<u8>,
+    /// The signer indexes of the members whose votes for recent blocks have arrived.
+    pub heard_voters: BTreeSet<u8>,
+    /// The node withholds its votes from blocks that a quorum accepts, because of their timestamps.
+    pub refuses_timestamps: bool,
     /// The heights that the node lacks, damaged ones included.
     pub missing_height_count: u64,
     pub damaged_height_count: u64,
@@ -47,6 +53,7 @@ pub struct NodeHealth {
     pub version: Release,
     pub phase: NodePhase,
     pub head: Tip,
+    /// The other members that have answered recently, and whose votes for recent blocks have arrived.
     pub connected_peers: BTreeSet<u8>,
 }
 
@@ -73,8 +80,11 @@ pub fn assess_node(observation: NodeObservation) -> NodeHealth {
         time,
         phase,
         head,
+        idle_ms,
         certified_tip,
         connected_peers,
+        heard_voters,
+        refuses_timestamps,
         missing_height_count,
         damaged_height_count,
         clock_step_ms,
@@ -94,6 +104,10 @@ pub fn assess_node(observation: NodeObservation) -> NodeHealth {
     if let Some((code, cause)) = phase_problem {
         health.add_problem(Critical, code, format!("the node does not vote: {cause}"));
     }
+    if refuses_timestamps {
+        let detail = "the node does not vote: by its clock, the timestamps of blocks that a quorum has accepted are too early or too late";
+        health.add_problem(Warning, "wrong_clock", detail);
+    }
     let (peer_count, height) = (connected_peers.len(), head.height);
     if !has_quorum(peer_count) {
         let detail = format!(
@@ -112,6 +126,16 @@ pub fn assess_node(observation: NodeObservation) -> NodeHealth {
     } else if time.is_old(head) {
         let detail = format!("no block has followed height={height} for age_ms={age_ms}");
         health.add_problem(Critical, "stalled", detail);
+    } else if phase == NodePhase::Voting
+        && !time.is_future(head)
+        && idle_ms.is_none_or(|idle_ms| idle_ms > time.max_age_ms())
+    {
+        // The head looks recent if the node only downloads blocks, or if its clock is behind.
+        let period = idle_ms.map_or("since the node started".into(), |idle_ms| {
+            format!("for idle_ms={idle_ms}")
+        });
+        let detail = format!("the node's consensus has finalized no block {period}");
+        health.add_problem(Critical, "consensus_stalled", detail);
     } else if lead_ms > time.epoch_ms {
         let severity = if time.is_future(head) {
             Critical
@@ -153,6 +177,6 @@ pub fn assess_node(observation: NodeObservation) -> NodeHealth {
         version: Release::current(),
         phase,
         head,
-        connected_peers,
+        connected_peers: &connected_peers & &heard_voters,
     }
 }

@@ -48,6 +48,9 @@ fn observe_node(signer_index: u8) -> NodeObservation {
         head: CURRENT,
         certified_tip: CURRENT,
         connected_peers: (0..10).filter(|&index| index != signer_index).collect(),
+        idle_ms: Some(0),
+        heard_voters: (0..10).collect(),
+        refuses_timestamps: false,
         missing_height_count: 0,
         damaged_height_count: 0,
         clock_step_ms: None,
@@ -77,6 +80,14 @@ fn assesses_a_node() {
             |node| node.connected_peers = (1..=5).collect(),
             "critical:no_quorum",
         ),
+        (|node| node.idle_ms = Some(5000), ""),
+        (
+            |node| node.idle_ms = Some(5001),
+            "critical:consensus_stalled",
+        ),
+        (|node| node.idle_ms = None, "critical:consensus_stalled"),
+        (|node| node.heard_voters.clear(), ""),
+        (|node| node.refuses_timestamps = true, "warning:wrong_clock"),
         (|node| node.head = create_tip(95, -5000), ""),
         (|node| node.head = create_tip(95, -5001), "critical:stalled"),
         (|node| node.head = create_tip(0, 0), "critical:stalled"),
@@ -122,7 +133,8 @@ fn assesses_a_node() {
 }
 
 /// Returns a node's report. `kind` is: `.` healthy, `x` unreachable, `i` isolated, `o` without a recent
-/// block, `h` without its whole history, `r` refusing, `f` ahead in time, `p` cut off from nodes 7 to 9.
+/// block, `h` without its whole history, `r` refusing, `f` ahead in time, `p` cut off from nodes 7 to 9,
+/// `v` without the votes of nodes 7 to 9, `n` without any vote yet, `l` with a stalled log, `c` with a wrong clock.
 fn create_report(kind: char, signer_index: u8) -> Option<NodeHealth> {
     let mut node = observe_node(signer_index);
     match kind {
@@ -133,6 +145,10 @@ fn create_report(kind: char, signer_index: u8) -> Option<NodeHealth> {
         'r' => node.submissions = REFUSING,
         'f' => node.head = FUTURE,
         'p' => node.connected_peers.retain(|&index| index < 7),
+        'v' => node.heard_voters.retain(|&index| index < 7),
+        'n' => node.heard_voters.clear(),
+        'l' => node.idle_ms = Some(9000),
+        'c' => node.refuses_timestamps = true,
         _ => {}
     }
     Some(assess_node(node))
@@ -157,7 +173,13 @@ fn assesses_a_committee_and_what_is_safe_to_stop_or_wipe() {
         ("xio.......", Some(CURRENT), Degraded, 7, "www-------"),
         ("hhh.......", None, Degraded, 10, "wwwsssssss"),
         ("hhhh......", None, Degraded, 10, "ssssssssss"),
-        ("ppppppp...", None, Healthy, 10, "-------www"),
+        ("ppppppp...", None, Degraded, 7, "-------www"),
+        // Nodes 7 to 9 claim to vote.
+        ("vvvvvvv...", None, Degraded, 7, "-------www"),
+        ("vvv.......", None, Healthy, 10, "www----www"),
+        ("nnnn......", None, Healthy, 10, "----------"),
+        ("lll.......", None, Degraded, 7, "www-------"),
+        ("ccc.......", None, Degraded, 7, "www-------"),
         ("xxxx......", None, Stalled, 6, "----------"),
         ("oooooooooo", None, Stalled, 10, "----------"),
         ("oooooooooo", Some(CURRENT), Stalled, 0, "----------"),

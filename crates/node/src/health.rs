@@ -11,6 +11,7 @@ use shardnote_api::SubmitResult;
 use shardnote_health::{
     NodeHealth, NodeObservation, NodePhase, ObservationTime, SubmissionWindow, Tip, assess_node,
 };
+use shardnote_protocol::genesis::COMMITTEE_SIZE;
 use std::{sync::Arc, time::SystemTime};
 
 pub(crate) struct HealthMonitor {
@@ -58,6 +59,24 @@ impl HealthMonitor {
         let connected_peers = self.peers.list_peers().into_iter().filter(is_connected);
         let certified_tip = self.peers.verified_tip();
         let coverage = self.chain.history().coverage();
+        let head = self.chain.head();
+        let header = &head.state.header;
+        let (heard_voters, refuses_timestamps, progress_time) = {
+            let participation = self.chain.lock_participation();
+            let has_voted = |&index: &u8| {
+                participation.has_recent_vote(
+                    index,
+                    header.context.view,
+                    now,
+                    timeouts.peer_silence,
+                )
+            };
+            (
+                (0..COMMITTEE_SIZE as u8).filter(has_voted).collect(),
+                participation.refuses_finalized_timestamps(header.height),
+                participation.progress_time,
+            )
+        };
         assess_node(NodeObservation {
             time: ObservationTime { now_ms, epoch_ms },
             phase: match self.chain.reported_phase() {
@@ -67,12 +86,15 @@ impl HealthMonitor {
                 Phase::DiskFull => NodePhase::DiskFull,
                 Phase::Diverged => NodePhase::Diverged,
             },
-            head: Tip::from(&self.chain.head().state.header),
+            head: Tip::from(header),
             certified_tip: Tip {
                 height: certified_tip.height,
                 timestamp_ms: certified_tip.timestamp_ms,
             },
             connected_peers: connected_peers.map(|report| report.peer.index).collect(),
+            heard_voters,
+            idle_ms: progress_time.map(|time| now_ms.saturating_sub(time.epoch_millis())),
+            refuses_timestamps,
             missing_height_count: coverage.missing_height_count,
             damaged_height_count: coverage.damaged_height_count,
             clock_step_ms: self.timing.clock_step_ms(),

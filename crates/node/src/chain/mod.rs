@@ -8,7 +8,7 @@ mod writer;
 pub use head::Head;
 pub(crate) use head::{HeadRecord, get_lower_bound};
 
-use crate::{NodeError, membership::get_leader_index, watch::Watch};
+use crate::{NodeError, membership::get_leader_index, participation::Participation, watch::Watch};
 use commonware_utils::sync::Mutex;
 use head::Failure;
 use repair::Doubts;
@@ -66,12 +66,17 @@ struct Shared {
     doubts: Watch<Doubts>,
     phase: Watch<Phase>,
     view: AtomicU64,
+    participation: Mutex<Participation>,
     /// The node answers clients only from a head of at least this view.
     min_served_view: u64,
     failure: Arc<Failure>,
 }
 
 impl FinalizedChain {
+    pub(crate) fn lock_participation(&self) -> impl std::ops::DerefMut<Target = Participation> {
+        self.0.participation.lock()
+    }
+
     /// Loads the chain from `store`, and writes block 0 to an empty one.
     ///
     /// Only a new node generates a benchmark's genesis checkpoint. One that lost its disk downloads
@@ -138,6 +143,7 @@ impl FinalizedChain {
             }),
             phase: Watch::new(Phase::CatchingUp),
             view: AtomicU64::new(0),
+            participation: Mutex::default(),
             min_served_view,
             store,
             failure,

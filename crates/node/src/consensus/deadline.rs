@@ -26,6 +26,7 @@ pub(super) struct DeadlineMonitor {
 impl DeadlineMonitor {
     /// Watches one view after another.
     pub async fn run(self, context: impl Runtime) {
+        self.replica.chain.lock_participation().progress_time = Some(context.current());
         loop {
             let position = self.progress.read(|progress| progress.position);
             let get_key = |position: &Position| (position.view, position.parent_view);

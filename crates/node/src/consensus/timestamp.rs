@@ -72,6 +72,9 @@ let proposed = block.header.context;
             let follows_parent = parent_ms.is_some_and(|time_ms| time_ms < proposed.timestamp_ms);
             let is_current =
                 timeouts.is_timestamp_current(proposed.timestamp_ms, now_ms, follows_parent);
+            if is_valid {
+                replica.chain.lock_participation().record_timestamp_check(block.header.height, is_current);
+            }
             if !is_current {
                 tracing::warn!(
                     proposed.timestamp_ms,

@@ -7,7 +7,7 @@ use crate::{
 use commonware_runtime::{Clock, Handle, Spawner, deterministic::Context};
 use commonware_utils::sync::Mutex;
 use std::{
-    sync::atomic::{AtomicU64, Ordering},
+    sync::atomic::{AtomicBool, AtomicU64, Ordering},
     time::Duration,
 };
 use tracing::{Instrument, Span};
@@ -19,6 +19,7 @@ pub struct DiskLatency {
     latency_ms: AtomicU64,
     /// The arguments of [`Self::stall_sync_after`], until that sync.
     stall: Mutex<Option<(u32, u64)>>,
+    repeats_stall: AtomicBool,
     span: Span,
 }
 
@@ -29,6 +30,7 @@ impl DiskLatency {
             clock,
             latency_ms,
             stall: Mutex::default(),
+            repeats_stall: AtomicBool::new(false),
             span: tracing::error_span!("node", %peer),
         }
     }
@@ -42,10 +44,19 @@ impl DiskLatency {
         *self.stall.lock() = Some((success_count, stall_ms));
     }
 
+    /// Makes every later sync take `stall_ms`.
+    pub fn stall_all_syncs(&self, stall_ms: u64) {
+        self.stall_sync_after(0, stall_ms);
+        self.repeats_stall.store(true, Ordering::Relaxed);
+    }
+
     /// Counts one sync, and returns its duration if it stalls.
     fn take_stall_ms(&self) -> Option<u64> {
         let mut stall = self.stall.lock();
         let (success_count, stall_ms) = (*stall)?;
+        if self.repeats_stall.load(Ordering::Relaxed) {
+            return Some(stall_ms);
+        }
         *stall = success_count.checked_sub(1).map(|count| (count, stall_ms));
         stall.is_none().then_some(stall_ms)
     }

@@ -34,7 +34,7 @@ async fn restart_stepped_nodes(network: &mut Network) {
     restart_nodes(network, &peers).await;
 }
 
-async fn reboot_with_error(network: &mut Network, peers: &[PeerId], error_ms: i64) {
+pub async fn reboot_with_error(network: &mut Network, peers: &[PeerId], error_ms: i64) {
     step_clocks(network, peers, error_ms);
     for peer in peers {
         network.cluster.clocks[peer].adopt_system_time();
@@ -134,3 +134,5 @@ fn chains_that_are_a_year_ahead_return_and_settle() {
         }
     });
 }
+#[path = "health.rs"]
+mod health;

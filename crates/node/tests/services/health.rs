@@ -1,0 +1,107 @@
+//! Which nodes count as voting, and may be stopped.
+
+use crate::{
+    clocks::reboot_with_error,
+    network::{Network, SHARD, get_shard_peer, run_standard_network},
+};
+use commonware_runtime::Clock;
+use commonware_utils::SystemTimeExt;
+use shardnote_api::health::HealthSource;
+use shardnote_health::{Health, NodeHealth, NodePhase, ObservationTime, assess_committee};
+use shardnote_node::testing::list_peers;
+
+const FAULTY_INDEXES: [u8; 3] = [1, 4, 7];
+
+fn list_reports(network: &Network) -> Vec<Option<NodeHealth>> {
+    let get_report = |peer| Some(network.cluster.nodes[&peer].services.assess_health());
+    list_peers(SHARD).map(get_report).collect()
+}
+
+/// Returns the number of voting nodes, and whether node 0 is safe to stop.
+fn assess_reports(network: &Network, reports: &[Option<NodeHealth>]) -> (usize, bool) {
+    let time = ObservationTime {
+        now_ms: network.context.current().epoch_millis(),
+        epoch_ms: network.cluster.network.genesis.timing.epoch_ms,
+    };
+    let committee = assess_committee(time, None, reports);
+    (committee.voting_count, committee.members[0].is_safe_to_stop)
+}
+
+async fn assert_assessment_holds(network: &Network, expected: (usize, bool)) {
+    for _ in 0..80 {
+        assert_eq!(assess_reports(network, &list_reports(network)), expected);
+        network.sleep(250).await;
+    }
+}
+
+/// Makes every sync of the faulty nodes' logs hang, while their data directories work.
+fn stall_logs(network: &Network) {
+    for peer in FAULTY_INDEXES.map(get_shard_peer) {
+        network.cluster.disks[&peer]
+            .latency
+            .stall_all_syncs(1_000_000);
+    }
+}
+
+#[test]
+fn nodes_whose_logs_stall_do_not_count_as_voting() {
+    run_standard_network(&[SHARD], async |network| {
+        network.sleep(3000).await;
+        assert_assessment_holds(network, (10, true)).await;
+        stall_logs(network);
+        network.sleep(7000).await;
+        assert_assessment_holds(network, (7, false)).await;
+    });
+}
+
+#[test]
+fn nodes_that_only_claim_to_vote_do_not_count() {
+    run_standard_network(&[SHARD], async |network| {
+        network.sleep(3000).await;
+        stall_logs(network);
+        network.sleep(30_000).await;
+        let mut reports = list_reports(network);
+        for index in FAULTY_INDEXES {
+            reports[usize::from(index)] = Some(NodeHealth {
+                health: Health::default(),
+                phase: NodePhase::Voting,
+                connected_peers: (0..10).filter(|&other| other != index).collect(),
+                ..reports[0].clone().unwrap()
+            });
+        }
+        assert_eq!(assess_reports(network, &reports), (7, false));
+    });
+}
+
+#[test]
+fn nodes_with_wrong_clocks_do_not_count_as_voting() {
+    for error_ms in [-3000, -1000, 3300] {
+        run_standard_network(&[SHARD], async |network| {
+            let peers = FAULTY_INDEXES.map(get_shard_peer);
+            reboot_with_error(network, &peers, error_ms).await;
+            network.sleep(10_000).await;
+            assert_assessment_holds(network, (7, false)).await;
+            reboot_with_error(network, &peers, 0).await;
+            network.sleep(15_000).await;
+            assert_assessment_holds(network, (10, true)).await;
+        });
+    }
+}
+
+#[test]
+fn a_node_whose_clock_is_behind_does_not_serve_on_a_stalled_chain() {
+    run_standard_network(&[SHARD], async |network| {
+        network.sleep(20_000).await;
+        let peers = [0, 1, 2, 3].map(get_shard_peer);
+        reboot_with_error(network, &peers, -15_000).await;
+        network.sleep(7000).await;
+        let height = network.get_header(SHARD).height;
+        for _ in 0..30 {
+            for report in list_reports(network).into_iter().flatten() {
+                assert!(!report.health.is_serving(), "{report:?}");
+            }
+            network.sleep(500).await;
+        }
+        assert_eq!(network.get_header(SHARD).height, height);
+    });
+}
