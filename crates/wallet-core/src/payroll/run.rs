@@ -38,6 +38,10 @@ pub(crate) async fn run_payroll(
 }
 
 async fn pay_due_wages(payer: &Payer, plan: &PayrollPlan, options: &PaymentOptions) -> Result<()> {
+    // Between two rounds, only this shows another process that more wages can arrive.
+    let id = plan.id.clone();
+    let call = (payer.context).write_store(move |store| store.begin_call(&id, None));
+    let _call = call.await?;
     // The confirmation may have taken longer than the anchor window.
     payer.backend.prepare_spend().await?;
     let (id, rows) = (plan.id.clone(), Arc::clone(&plan.rows));

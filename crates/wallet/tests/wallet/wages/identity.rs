@@ -406,6 +406,56 @@ async fn payroll_refuses_the_id_of_a_single_payment() {
     .await;
 }
 
+/// The only stored wage is settled while the run proves the others.
+#[tokio::test]
+async fn running_payroll_is_not_unpaid_in_another_process() {
+    let harness = Harness::start().await;
+    harness.create_founder(1000).await;
+    let wages = build_wages(&harness.create_wallet("workers", 1).await.0, 1..=16);
+    let device = Device::restore(&harness, "laptop").await;
+    pay_wages(
+        &harness.open_wallet("laptop", &[&harness.gateway]).await,
+        Some(ID),
+        &wages[..1],
+    )
+    .await;
+    let options = build_delay_options();
+    let plan = (device.wallet).plan_payroll(ID.parse().ok(), wages, &options);
+    let plan = device.run_to_end(&harness, plan).await.unwrap();
+    device.host.lock_state().proof_duration = Duration::from_secs(3600);
+    let mut run = Box::pin(tokio::task::unconstrained(
+        device.wallet.run_payroll(&plan, &options),
+    ));
+    for _ in 0..20 {
+        assert!(poll!(&mut run).is_pending());
+        device.host.lock_state().time += Duration::from_secs(1);
+    }
+    let other_process = harness.open_wallet("laptop", &[&harness.gateway]).await;
+    assert_eq!(fetch_state(&other_process).await, "preparing wait");
+    drop(run);
+    assert_eq!(fetch_state(&other_process).await, "incomplete unpaid");
+}
+
+/// Known issue: only a refunded wage is compared with later payments.
+#[tokio::test]
+#[should_panic(expected = "the replaced wage is due again")]
+async fn later_payment_to_the_worker_stops_an_interrupted_payroll() {
+    let harness = Harness::start().await;
+    harness.create_founder(1000).await;
+    let wages = build_wages(&harness.create_wallet("workers", 1).await.0, [10]);
+    let device = Device::restore(&harness, "laptop").await;
+    interrupt_payroll(&harness, &device, &wages, 1, false).await;
+    expire_anchors(&harness);
+    let employer = harness.open_wallet("laptop", &[&harness.gateway]).await;
+    pay_and_settle(
+        &employer,
+        &build_request("urgent", wages[0].payee.address.clone(), 10),
+    )
+    .await;
+    let plan = plan_wages(&employer, Some(ID), &wages).await;
+    assert!(plan.is_err(), "the replaced wage is due again");
+}
+
 /// Known issue: nothing in a row tells a corrected wage from another worker's.
 #[tokio::test]
 #[should_panic(expected = "the replaced wage is still listed as unpaid")]
