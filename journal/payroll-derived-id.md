@@ -7,4 +7,6 @@ The error advised a new id, which paid the other workers again.
 
 **Fix.** A refunded row belongs to its payroll, and is checked only for a replacement.
 
+The refusal of a partly paid file names its own id.
+
 **Test.** `refunded_wage_of_a_derived_id_is_repaid_after_a_later_payroll`.

@@ -364,6 +364,20 @@ impl Genesis {
         encode(&("shardnote consensus", self.id, chain))
     }
 
+    /// Rule GEN-1 for a new network. One of release 0.1.0 may have such an account in its id.
+    pub fn check_accounts(&self) -> Result<(), GenesisError> {
+        for (shard, shard_genesis) in self.list_shards().zip(&self.shards) {
+            let keys = shard_genesis.accounts.iter().map(|entry| entry.account);
+            if let Some(key) = keys
+                .chain([shard_genesis.treasury])
+                .find(|key| !key.is_valid())
+            {
+                return Err(GenesisError::InvalidAccount { shard, key });
+            }
+        }
+        Ok(())
+    }
+
     fn check_keys(&self) -> Result<(), GenesisError> {
         let mut node_keys = BTreeSet::new();
         for chain in self.list_chains() {
@@ -382,13 +396,6 @@ impl Genesis {
             }
         }
         for (shard, shard_genesis) in self.list_shards().zip(&self.shards) {
-            let keys = shard_genesis.accounts.iter().map(|entry| entry.account);
-            if let Some(key) = keys
-                .chain([shard_genesis.treasury])
-                .find(|key| !key.is_valid())
-            {
-                return Err(GenesisError::InvalidAccount { shard, key });
-            }
             let mut accounts = BTreeSet::new();
             if let Some(entry) = shard_genesis
                 .accounts

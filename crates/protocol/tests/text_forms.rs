@@ -298,9 +298,19 @@ fn rejects_invalid_genesis_parameters() {
     for (change, expected) in rows {
         let mut parameters = GenesisParameters::clone(&TestNetwork::new(1, 4, 2).genesis);
         change(&mut parameters);
-        let message = Genesis::try_from(parameters).unwrap_err().to_string();
+        let result = Genesis::try_from(parameters).and_then(|genesis| genesis.check_accounts());
+        let message = result.unwrap_err().to_string();
         assert!(message.contains(expected), "{message}");
     }
+}
+
+/// Release 0.1.0 assembled and ran such a network.
+#[test]
+fn reads_a_genesis_with_a_mistyped_account() {
+    let mut parameters = GenesisParameters::clone(&TestNetwork::new(1, 4, 2).genesis);
+    parameters.shards[1].accounts[0].account = PublicKey([2; 32]);
+    let genesis = Genesis::try_from(parameters).unwrap();
+    assert!(genesis.check_accounts().is_err());
 }
 
 #[test]

@@ -379,7 +379,12 @@ pub enum WalletError {
         similar_line_number: Option<u64>,
     },
     #[error("line {line_number}: payroll \"{id}\" has already paid this address")]
-    AmbiguousPayroll { line_number: u64, id: PaymentId },
+    AmbiguousPayroll {
+        line_number: u64,
+        id: PaymentId,
+        /// The derived id of these rows, if it has already attempted some of them.
+        started_id: Option<PaymentId>,
+    },
     #[error(transparent)]
     Build(#[from] BuildError),
     #[error("the prover failed: {0}")]

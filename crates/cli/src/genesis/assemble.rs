@@ -176,6 +176,7 @@ impl Assemble {
                 zones,
                 shards,
             })
+            .and_then(|genesis| genesis.check_accounts().map(|()| genesis))
         };
         let (genesis, proving_keys) = match &self.ceremony_directory {
             Some(directory) => {

@@ -37,6 +37,9 @@ pub(super) fn get_advice(error: &WalletError) -> Option<String> {
         PaidWageMissing { .. } => {
             "put those rows back, and pay a correction or another period with a new --id".into()
         }
+        AmbiguousPayroll { id, started_id: Some(started_id), .. } => format!(
+            "this file is partly paid; pass --id \"{started_id}\" to pay the rest, unless payroll \"{id}\" has done that"
+        ),
         AmbiguousPayroll { id, .. } => format!(
             "pass --id \"{id}\" if this file corrects that payroll, or a new --id if it is for another period"
         ),

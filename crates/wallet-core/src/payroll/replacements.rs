@@ -46,6 +46,7 @@ fn check_other_payrolls(
             return Err(WalletError::AmbiguousPayroll {
                 line_number: *line_number,
                 id: wage.id.clone(),
+                started_id: (!store.list_wages(id)?.is_empty()).then(|| id.clone()),
             });
         }
     }

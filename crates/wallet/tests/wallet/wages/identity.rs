@@ -4,7 +4,9 @@
 use std::{pin::pin, task::Poll, time::Duration};
 
 use futures::poll;
-use shardnote_wallet::{Operation, PartSelector, PaymentOptions, PaymentRequest, Wage, Wallet};
+use shardnote_wallet::{
+    Operation, PartSelector, PaymentOptions, PaymentRequest, Wage, Wallet, WalletError,
+};
 
 use crate::{
     harness::*,
@@ -528,4 +530,20 @@ async fn refunded_wage_of_a_derived_id_is_repaid_after_a_later_payroll() {
         .await
         .unwrap();
     assert_eq!(fetch_private_balance(&payroll.workers).await, 13);
+}
+
+#[tokio::test]
+async fn refusal_of_a_partly_paid_file_names_its_derived_id() {
+    let harness = Harness::start().await;
+    let employer = harness.create_founder(1000).await;
+    let (workers, _) = harness.create_wallet("workers", 1).await;
+    let wages = build_wages(&workers, [10, 20]);
+    let derived_id = plan_wages(&employer, None, &wages).await.unwrap().id;
+    pay_wages(&employer, Some(&derived_id.to_string()), &wages[..1]).await;
+    pay_wages(&employer, Some("bonus"), &wages[1..]).await;
+    let error = plan_wages(&employer, None, &wages).await.unwrap_err();
+    assert!(
+        matches!(&error, WalletError::AmbiguousPayroll { started_id, .. } if *started_id == Some(derived_id)),
+        "{error}"
+    );
 }
