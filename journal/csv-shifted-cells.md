@@ -10,5 +10,8 @@ the header's length after a split.
 cell, or if that number does not fit its column and two earlier cells could be one. A file whose every row has `980,50` under `Net
 pay,Hours` is a valid file, and is read as 980 and 50 hours.
 
+A second model found that phone numbers and codes after the amount were taken for a shifted amount, and that quoting did not help.
+Both are now read.
+
 **Test.** `refuses_a_row_that_an_unquoted_delimiter_may_have_shifted` and the seeded
 `a_damaged_file_gives_the_same_wages_or_a_refusal`.

@@ -61,10 +61,19 @@ pub(crate) fn read_table(
         }) {
             return Err(RowError::MisplacedAddress.at_line(line_number));
         }
+        let mut source = text[position.byte() as usize + skipped_line_count..].chars();
+        let is_quoted = record.iter().all(|field| {
+            let quoted = format!("\"{}\"", field.replace('"', "\"\""));
+            let rest = source.as_str().strip_prefix(&quoted);
+            source = rest.unwrap_or(source.as_str()).chars();
+            source.next();
+            rest.is_some() || field.is_empty()
+        });
         table.push_row(Row {
             line_number,
             cells,
             is_hidden: false,
+            is_quoted,
         })?;
     }
     Ok(table)

@@ -82,7 +82,7 @@ pub enum RowError {
     )]
     TooManyCells,
     #[error(
-        "the row may have one cell {0:?} that lacks its quotes; quote it, or else write each amount with decimal places and each word in its own column"
+        "the row may have one cell {0:?} that lacks its quotes; quote it, or if these are two cells, quote every cell of the row or save the file as .xlsx"
     )]
     SplitCell(String),
     #[error(

@@ -29,6 +29,20 @@ fn is_number(cell: &Cell) -> bool {
     Number::from_cell(cell).is_some()
 }
 
+/// Tells an amount from a phone number such as `+49 30`, and from a code such as `PAY-001` or `JAN 2027`.
+fn may_be_amount(row: &Row, index: usize) -> bool {
+    let cell = row.get_cell(index);
+    let Some(number) = Number::from_cell(cell).filter(|_| !cell.text.contains(['+', '-'])) else {
+        return false;
+    };
+    let is_code = cell
+        .text
+        .starts_with(|character: char| character.is_ascii_uppercase())
+        && !cell.text.contains(['.', ',']);
+    let mut earlier_numbers = row.cells[..index].iter().filter_map(Number::from_cell);
+    !is_code || earlier_numbers.any(|other| other.currency == number.currency)
+}
+
 fn is_text(cell: &Cell) -> bool {
     cell.text.contains(char::is_alphabetic) && !is_number(cell)
 }
@@ -68,7 +82,7 @@ impl<'a> ShiftDetector<'a> {
             }
         }
         let next = row.get_cell(next_index);
-        if !is_number(next) || self.fits_next_column(next) {
+        if row.is_quoted || !may_be_amount(row, next_index) || self.fits_next_column(next) {
             return Ok(());
         }
         // A split before an address would have moved it too.

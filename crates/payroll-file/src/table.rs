@@ -41,6 +41,8 @@ pub(crate) struct Row {
     pub line_number: u64,
     pub cells: Vec<Cell>,
     pub is_hidden: bool,
+    /// Whether a text file quotes each cell that is not empty, so that none can be split.
+    pub is_quoted: bool,
 }
 
 /// The rows that are not blank.

@@ -251,6 +251,7 @@ fn parse_sheet(
             line_number,
             cells,
             is_hidden: is_hidden(row, "ht"),
+            is_quoted: false,
         })?;
     }
     let merged_ranges = list_elements(document.root(), "mergeCell");

@@ -50,6 +50,10 @@ fn reads_rows_whose_cells_fit_their_columns() {
         "Account,Net pay,Employee ID\n@1,1234.50,101\n@2,987,102",
         "Account,Name,Position,Net pay,Note\n@1,x,Cook,1234.50,2027\n@2,y,Cook,987,2027",
         "Account,Net pay,Note\n@1,1234.50,x,\n@2,987,y,",
+        "Account,Hours,Net pay,Phone\n@1,1,1234.50,\n@2,160,987.00,+4930123",
+        "Account,Hours,Net pay,Reference\n@1,1,1234.50,PAY-001\n@2,160,987.00,PAY-002",
+        "Account,Hours,Net pay,Period\n@1,1,1234.50,JAN 2027\n@2,160,987.00,JAN 2027",
+        "Account,Hours,Net pay,Period,Note\n@1,1,1234.50,,\n\"@2\",\"160\",\"987.00\",\"2027.01\",",
         "Account;Net pay;Note\n@1;1234,50;12\n@2;987;50",
         "Account,Net pay,Note\n@1,1234.50\n@2,987,February",
     ] {
@@ -297,4 +301,18 @@ fn refuses_a_memo_that_depends_on_a_guessed_encoding() {
         Ok("工资".into())
     );
     assert_eq!(read_memo("实发工资（人民币）", None), Ok("工资".into()));
+}
+
+#[test]
+#[should_panic(expected = "the thousands are paid")]
+fn refuses_a_split_amount_before_an_unknown_header() {
+    let options = ReadOptions {
+        amount_column: Some("Net pay".into()),
+        ..ReadOptions::default()
+    };
+    let text = expand_addresses("Account,Net pay,Message\n@1,1,950.00");
+    assert!(
+        read_bytes(text.as_bytes(), &options) != Ok(vec![(1, 100)]),
+        "the thousands are paid"
+    );
 }
