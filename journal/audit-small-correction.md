@@ -8,4 +8,7 @@ later transaction and passed, even with every node stopped.
 **Fix.** Without `--until-ms` it also reads up to the greatest height that any gateway names and proves. With `--until-ms` it still
 ends at the first block dated from that time.
 
+A second model found that a gateway which failed that one request still shortened the audit. The request is now repeated, and a
+chain without a proven tip is stale.
+
 **Test.** `a_block_before_a_small_correction_does_not_end_the_audit`.

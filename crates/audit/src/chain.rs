@@ -68,10 +68,13 @@ impl<'a> ChainAudit<'a> {
     /// the audit.
     pub fn extend_to(&mut self, min_height: u64) -> Result<(), AuditError> {
         let options = self.context.options;
-        let tip_height = self
-            .tip_height
-            .get_or_insert_with(|| self.downloader.find_tip_height());
-        let min_height = min_height.max(*tip_height);
+        if self.tip_height.is_none() && self.failure.is_none() {
+            match self.downloader.find_tip_height(options.stall_timeout) {
+                Ok(height) => self.tip_height = Some(height),
+                Err(cause) => self.failure = Some(Failure::Stale { cause }),
+            }
+        }
+        let min_height = min_height.max(self.tip_height.unwrap_or(0));
         let is_last = |header: &Header| {
             // Rule BLOCK-2: an old block may be dated in the future, and the chain continues after it.
             let now_ms = (options.get_time_ms)().max(options.start_timestamp_ms);

@@ -100,22 +100,23 @@ impl<'a> Downloader<'a> {
         }
     }
 
-    /// Returns the greatest height that a source names as its tip and proves.
-    pub fn find_tip_height(&self) -> u64 {
+    /// Returns the greatest height that a source names as its tip and proves, or why none does
+    /// after `timeout`.
+    pub fn find_tip_height(&self, timeout: Duration) -> Result<u64, String> {
         let prove_tip = |source: &dyn BlockSource| {
             let height = source
                 .fetch_tip_height(self.chain)
-                .ok()
-                .filter(|&height| height > 0)?;
-            self.request_blocks(source, height, Duration::ZERO)
-                .ok()
-                .map(|_| height)
+                .map_err(|error| error.to_string())?;
+            self.request_blocks(source, height.max(1), Duration::ZERO)?;
+            Ok::<_, String>(height)
         };
-        self.sources
-            .iter()
-            .filter_map(|source| prove_tip(*source))
-            .max()
-            .unwrap_or(0)
+        repeat_rounds(timeout, |failures| {
+            let heights = self.sources.iter().filter_map(|source| {
+                let record_failure = |cause| failures.push(format!("{}: {cause}", source.name()));
+                prove_tip(*source).map_err(record_failure).ok()
+            });
+            heights.max()
+        })
     }
 
     /// Returns certified blocks from `start_height`, or what all sources have answered after `timeout`.
@@ -124,24 +125,17 @@ impl<'a> Downloader<'a> {
         start_height: u64,
         timeout: Duration,
     ) -> Result<Vec<Block>, String> {
-        let start_time = Instant::now();
-        loop {
-            let round_start_time = Instant::now();
-            let mut failures = Vec::new();
+        repeat_rounds(timeout, |failures| {
             for _ in self.sources {
                 let source = self.sources[self.source_index];
                 match self.request_blocks(source, start_height, POLL_INTERVAL.min(timeout)) {
-                    Ok(blocks) => return Ok(blocks),
+                    Ok(blocks) => return Some(blocks),
                     Err(cause) => failures.push(format!("{}: {cause}", source.name())),
                 }
                 self.source_index = (self.source_index + 1) % self.sources.len();
             }
-            // One silent source can use up the timeout, after which the others must be asked again.
-            if round_start_time - start_time >= timeout {
-                return Err(failures.join("; "));
-            }
-            std::thread::sleep(POLL_INTERVAL.saturating_sub(round_start_time.elapsed()));
-        }
+            None
+        })
     }
 
     /// Rules CERT-1 to CERT-4, SEAT-4 to SEAT-6, PRUNE-1 and PRUNE-2. A forged segment is
@@ -165,5 +159,24 @@ impl<'a> Downloader<'a> {
                 Err(error.to_string())
             }
         }
+    }
+}
+
+/// Calls `run_round` until it has a result, or returns the failures of a round that began after
+/// `timeout`. One silent source can use up the timeout, after which the others must be asked again.
+fn repeat_rounds<T>(
+    timeout: Duration,
+    mut run_round: impl FnMut(&mut Vec<String>) -> Option<T>,
+) -> Result<T, String> {
+    let start_time = Instant::now();
+    loop {
+        let (round_start_time, mut failures) = (Instant::now(), Vec::new());
+        if let Some(result) = run_round(&mut failures) {
+            return Ok(result);
+        }
+        if round_start_time - start_time >= timeout {
+            return Err(failures.join("; "));
+        }
+        std::thread::sleep(POLL_INTERVAL.saturating_sub(round_start_time.elapsed()));
     }
 }

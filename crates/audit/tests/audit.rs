@@ -816,8 +816,7 @@ fn accepts_blocks_that_become_old_enough_during_the_audit() {
 }
 
 /// The clocks were 9 minutes ahead and are corrected, and then all chains stop.
-#[test]
-fn a_block_before_a_small_correction_does_not_end_the_audit() {
+fn create_corrected_ledger() -> TestLedger {
     let mut ledger = create_ledger();
     let now_ms = ledger.now_ms + 60_000;
     ledger.now_ms += 540_000;
@@ -828,10 +827,34 @@ fn a_block_before_a_small_correction_does_not_end_the_audit() {
     save_transaction(&mut ledger, transfer);
     ledger.advance_epoch(&[]);
     ledger.now_ms = now_ms;
-    let report = audit_ledger(&ledger);
+    ledger
+}
+
+#[test]
+fn a_block_before_a_small_correction_does_not_end_the_audit() {
+    let report = audit_ledger(&create_corrected_ledger());
     assert_eq!(
         (report.transaction_count, report.stale_chains.len()),
         (1, 5)
+    );
+}
+
+#[test]
+#[should_panic(expected = "the audit ends before the correction")]
+fn a_block_before_a_small_correction_does_not_end_an_audit_of_a_past_time() {
+    let ledger = create_corrected_ledger();
+    let report = audit_sources(&[&create_source(&ledger)], ledger.now_ms - 1, &[]).unwrap();
+    assert!(
+        report.transaction_count == 1,
+        "the audit ends before the correction"
+    );
+}
+
+#[test]
+fn a_source_that_proves_its_tip_late_does_not_shorten_the_audit() {
+    assert_eq!(
+        audit_late_source(&create_corrected_ledger(), true).transaction_count,
+        1
     );
 }
 
@@ -873,20 +896,23 @@ impl BlockSource for LateSource {
 
 #[test]
 fn a_chain_is_stale_only_if_no_source_extends_it_after_the_timeout() {
-    let ledger = create_ledger();
+    let report = audit_late_source(&create_ledger(), false);
+    assert!(report.is_ok(), "{report:?}");
+}
+
+fn audit_late_source(ledger: &TestLedger, covers_tips: bool) -> AuditReport {
     let source = LateSource {
-        source: create_source(&ledger),
+        source: create_source(ledger),
         requested_blocks: Mutex::default(),
     };
     let options = AuditOptions {
         shards: &[],
         start_timestamp_ms: ledger.now_ms,
-        covers_tips: false,
+        covers_tips,
         get_time_ms: &|| ledger.now_ms,
         stall_timeout: STALL_TIMEOUT,
         report_progress: &|_, _| {},
     };
     let committees = CommitteeTracker::new(ledger.network.genesis.clone(), &[]);
-    let report = audit_network(&committees, &[&source], &MemoryStore::default(), &options).unwrap();
-    assert!(report.is_ok(), "{report:?}");
+    audit_network(&committees, &[&source], &MemoryStore::default(), &options).unwrap()
 }
