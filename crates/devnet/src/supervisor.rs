@@ -28,7 +28,8 @@ fn build_command(executable: &Path, directory: &Path, process: &Process) -> io::
     let mut command = Command::new(std::path::absolute(executable)?);
     command
         .current_dir(directory)
-        .env_remove("SHARDNOTE_PASSPHRASE");
+        .env_remove("SHARDNOTE_PASSPHRASE")
+        .env_remove("SHARDNOTE_CA_CERTIFICATE");
     command.stdout(log.try_clone()?).stderr(log);
     Ok(command)
 }

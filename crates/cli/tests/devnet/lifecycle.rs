@@ -121,3 +121,17 @@ fn generates_shell_completions() {
     let result = run_command(Path::new("."), "completions bash", true);
     assert!(result["script"].as_str().unwrap().contains("start-node"));
 }
+
+#[test]
+fn servers_do_not_inherit_the_certificate_authority_of_a_client() {
+    let machine = crate::support::lock_machine();
+    let root = tempfile::tempdir().unwrap();
+    let mut command =
+        crate::support::build_command(root.path(), "devnet up --dir net --shards 1 --gateways 1");
+    let output = command
+        .env("SHARDNOTE_CA_CERTIFICATE", "ca.pem")
+        .output()
+        .unwrap();
+    let _devnet = TestDevnet::adopt(root, machine);
+    assert!(output.status.success(), "{output:?}");
+}
