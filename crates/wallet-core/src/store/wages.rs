@@ -122,26 +122,6 @@ fn remove_superseded_failures(attempts: &mut Vec<Attempt>, wage_count: Option<us
     });
 }
 
-/// Before rule LOCK-6, a refunded wage with a corrected address was paid under a new `part_index`.
-/// Removes each refunded wage whose amount was paid later, if the paid ones cover `wage_count`.
-fn remove_readdressed_refunds(attempts: &mut Vec<Attempt>, wage_count: Option<usize>) {
-    let paid_attempts = attempts.iter().filter(|attempt| attempt.is_paid());
-    let mut payments: Vec<_> = paid_attempts
-        .map(|attempt| (attempt.payment.amount, attempt.payment.height))
-        .collect();
-    if wage_count != Some(payments.len()) {
-        return;
-    }
-    attempts.retain(|attempt| {
-        let is_replacement = |&(amount, height): &(u64, Option<u64>)| {
-            amount == attempt.amount && height > attempt.payment.height
-        };
-        let index = (attempt.is_refunded()).then(|| payments.iter().position(is_replacement));
-        let replacement = index.flatten().map(|index| payments.swap_remove(index));
-        replacement.is_none()
-    });
-}
-
 impl Store<'_> {
     /// Returns every attempt of every part of `id`, oldest first.
     pub fn list_attempts(&self, id: &PaymentId) -> Result<Vec<Payment>> {
@@ -153,7 +133,6 @@ impl Store<'_> {
         let mut attempts = read_latest_attempts(self.sql, id)?;
         let wage_count = self.read_wage_count(id)?;
         remove_superseded_failures(&mut attempts, wage_count);
-        remove_readdressed_refunds(&mut attempts, wage_count);
         Ok(attempts)
     }
 
