@@ -349,6 +349,13 @@ pub enum WalletError {
         payment_id: PaymentId,
     },
     #[error(
+        "line {line_number}: this wage is unpaid, and payment \"{payment_id}\" has paid its address since the last run of the payroll"
+    )]
+    UnsentWagePaidSeparately {
+        line_number: u64,
+        payment_id: PaymentId,
+    },
+    #[error(
         "payroll \"{id}\" has a refunded wage (part_index={part_index}) whose address this file lacks, and it is ambiguous which row replaces it; its amount is on line {}",
         join_messages(line_numbers)
     )]
@@ -506,7 +513,9 @@ impl WalletError {
             Self::PayrollInProgress => (Unavailable, "payroll_in_progress"),
             Self::InvalidWages { .. } => (InvalidInput, "invalid_wages"),
             Self::PaidMemoChanged { .. } => (Conflict, "paid_memo_changed"),
-            Self::WagePaidSeparately { .. } => (Conflict, "wage_paid_separately"),
+            Self::WagePaidSeparately { .. } | Self::UnsentWagePaidSeparately { .. } => {
+                (Conflict, "wage_paid_separately")
+            }
             Self::AmbiguousRefundedWage { .. } => (Conflict, "ambiguous_refunded_wage"),
             Self::RepeatedWage { .. } => (InvalidInput, "repeated_wage"),
             Self::NoUnpaidWage => (NotFound, "no_unpaid_wage"),

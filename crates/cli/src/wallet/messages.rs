@@ -51,6 +51,9 @@ pub(super) fn get_advice(error: &WalletError) -> Option<String> {
         WagePaidSeparately { part_index, .. } => format!(
             "if that payment replaced the wage, run `mark-paid` with --part {part_index}; if every refunded wage is still owed, pass --repay-refunded"
         ),
+        UnsentWagePaidSeparately { .. } => {
+            "if that payment replaced the wage, remove its row; if every unpaid wage is still owed, pass --repay-refunded".into()
+        }
         AmbiguousRefundedWage { .. } => {
             "keep one row for each refunded wage of that amount, and add its other unpaid rows in a later run".into()
         }

@@ -24,6 +24,7 @@ pub(super) fn check_earlier_payments(
     matching.check_paid_wages(id, rows)?;
     if !repay_refunded {
         check_replacements(store, id, rows, matching)?;
+        check_unsent_wages(store, id, rows, matching)?;
     }
     if is_id_derived {
         check_other_payrolls(store, id, rows, matching)?;
@@ -47,6 +48,41 @@ fn check_other_payrolls(
                 line_number: *line_number,
                 id: wage.id.clone(),
                 started_id: (!store.list_wages(id)?.is_empty()).then(|| id.clone()),
+            });
+        }
+    }
+    Ok(())
+}
+
+/// Refuses a wage that the last run left failed or unsent if a single payment has since paid its address.
+fn check_unsent_wages(
+    store: &Store,
+    id: &PaymentId,
+    rows: &[Row],
+    matching: &Matching,
+) -> Result<()> {
+    let unsent_rows = (matching.list_due_rows(rows)).filter(|(_, refunded)| refunded.is_none());
+    let line_numbers: HashMap<_, _> = unsent_rows
+        .map(|((line_number, output), _)| (&output.address, *line_number))
+        .collect();
+    let Some(run_height) = store
+        .read_accepted_height(id)?
+        .filter(|_| !line_numbers.is_empty())
+    else {
+        return Ok(());
+    };
+    for payment in store.list_other_payments(id)? {
+        if payment.direction == Direction::Outgoing
+            && payment.status.is_live()
+            && !payment.is_wage()
+            && payment.height.is_none_or(|height| height > run_height)
+            && let Some(&line_number) = payment
+                .address()
+                .and_then(|address| line_numbers.get(address))
+        {
+            return Err(WalletError::UnsentWagePaidSeparately {
+                line_number,
+                payment_id: payment.id,
             });
         }
     }

@@ -55,6 +55,12 @@ impl Store<'_> {
         Ok(wage_count.flatten())
     }
 
+    /// Returns the shard's height at the start of the last run of `id` in this directory.
+    pub fn read_accepted_height(&self, id: &PaymentId) -> Result<Option<u64>> {
+        let sql = "SELECT accepted_height FROM payroll_plans WHERE id = ?1 AND accepted_wage_count IS NOT NULL";
+        (self.sql).query_first_row(sql, &[&Blob(id)], |row| row.get(0))
+    }
+
     /// Returns the wage count that the change of a transaction with `outputs` must hold as its
     /// `part_index`, or `None` unless the transaction pays wages.
     pub fn read_payout_wage_count(

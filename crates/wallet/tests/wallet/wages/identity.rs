@@ -438,9 +438,7 @@ async fn running_payroll_is_not_unpaid_in_another_process() {
     assert_eq!(fetch_state(&other_process).await, "incomplete unpaid");
 }
 
-/// Known issue: only a refunded wage is compared with later payments.
 #[tokio::test]
-#[should_panic(expected = "the replaced wage is due again")]
 async fn later_payment_to_the_worker_stops_an_interrupted_payroll() {
     let harness = Harness::start().await;
     harness.create_founder(1000).await;
@@ -455,7 +453,7 @@ async fn later_payment_to_the_worker_stops_an_interrupted_payroll() {
     )
     .await;
     let plan = plan_wages(&employer, Some(ID), &wages).await;
-    assert!(plan.is_err(), "the replaced wage is due again");
+    assert_eq!(plan.unwrap_err().code(), "wage_paid_separately");
 }
 
 /// Known issue: nothing in a row tells a corrected wage from another worker's.
