@@ -57,6 +57,10 @@ pub(crate) struct CitedProof<'a> {
 }
 
 impl CitedCommittees {
+    pub fn list_seats(&self) -> impl Iterator<Item = &Seats> {
+        self.committees.values().map(|committee| &committee.seats)
+    }
+
     pub fn compute_digest(&self) -> Option<CitedCommitteesDigest> {
         (!self.committees.is_empty()).then(|| CitedCommitteesDigest {
             height: self.height,

@@ -7,6 +7,7 @@ use shardnote_protocol::{
     chain::ChainId,
     digest::Digest,
     header::{Header, ShardStatus, compute_state_digest},
+    key_change::Seats,
     tree::Frontier,
 };
 
@@ -86,6 +87,11 @@ impl ChainState {
     /// Returns the progress of each child of a zone or the root.
     pub fn children(&self) -> &[ChildProgress] {
         &self.data.children
+    }
+
+    /// Rule SEAT-8: returns the recorded keys of each cited committee that has changed since genesis.
+    pub fn list_cited_seats(&self) -> impl Iterator<Item = &Seats> {
+        self.cited.list_seats()
     }
 
     /// Returns the newest status of each shard below a zone or the root.

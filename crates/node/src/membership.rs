@@ -108,8 +108,8 @@ pub struct Membership {
     pub(crate) committee_version: u64,
     /// The changes of all chains in the network file.
     pub(crate) network_key_changes: Vec<KeyChange>,
-    /// The changes of the own committee.
-    pub(crate) key_changes: Vec<KeyChange>,
+    /// The changes of the own committee: those of the network file, and those learned since.
+    pub(crate) key_changes: Watch<Vec<KeyChange>>,
     /// The other members of the own committee.
     pub(crate) committee: Arc<PeerDirectory>,
     /// `committee` with the parent and child committees.
@@ -146,18 +146,22 @@ impl Membership {
             committee_keys: Arc::new(Set::from_iter_dedup(committee_keys)),
             committee_version: committee.version,
             network_key_changes: key_changes.to_vec(),
-            key_changes: own_changes.cloned().collect(),
+            key_changes: Watch::new(own_changes.cloned().collect()),
             committee: Arc::new(PeerDirectory::new(&seats, [chain], local_peer)),
             neighbors: Arc::new(PeerDirectory::new(&seats, neighbor_chains, local_peer)),
             genesis,
         })
     }
 
-    /// Returns the first view in which the node's key may vote.
-    pub(crate) fn first_view(&self) -> u64 {
-        let mut changes = self.key_changes.iter();
-        let own_change = changes.rfind(|change| change.member_index == self.local_peer.index);
-        own_change.map_or(0, |change| change.first_view)
+    /// Returns the first view in which the node's key may vote, or `None` if it has been replaced.
+    pub(crate) fn first_view(&self) -> Option<u64> {
+        self.key_changes.read(|changes| {
+            let is_own_seat = |change: &&KeyChange| change.member_index == self.local_peer.index;
+            changes.iter().rfind(is_own_seat).map_or(Some(0), |change| {
+                let is_own_key = convert_key(&change.public_key) == self.private_key.public_key();
+                is_own_key.then_some(change.first_view)
+            })
+        })
     }
 
     /// Returns the current key of the peer whose seat has `genesis_key`.
@@ -167,8 +171,8 @@ impl Membership {
         self.committee.get_key(PeerId { chain, index })
     }
 
-    /// Rule SEAT-7: gives each seat of the parent and child committees its last key in `changes`.
-    /// Consensus fixes the keys of the own committee, so those come only from the network file.
+    /// Rule SEAT-7: gives each seat of the own, the parent and the child committees its last key in
+    /// `changes`, which are all that the node knows. Consensus restarts if its own ones have changed.
     pub(crate) fn replace_neighbor_keys(&self, changes: &[KnownChange]) {
         let newest_keys: BTreeMap<_, _> = (changes.iter())
             .map(|KnownChange { change, .. }| {
@@ -176,11 +180,19 @@ impl Membership {
                 (PeerId { chain, index }, convert_key(&change.public_key))
             })
             .collect();
-        let own_key = self.private_key.public_key();
         for (peer, key) in newest_keys {
-            if peer.chain != self.local_peer.chain && key != own_key {
-                self.neighbors.replace_key(peer, key);
-            }
+            self.replace_peer_key(peer, key);
+        }
+        let own_changes = (changes.iter().map(|known| &known.change))
+            .filter(|change| change.chain == self.local_peer.chain);
+        (self.key_changes).update(|known| *known = own_changes.cloned().collect());
+    }
+
+    /// Moves the connection of `peer`, if that is a neighbor, to `key`.
+    pub(crate) fn replace_peer_key(&self, peer: PeerId, key: PublicKey) {
+        if key != self.private_key.public_key() {
+            self.committee.replace_key(peer, key.clone());
+            self.neighbors.replace_key(peer, key);
         }
     }
 }

@@ -1,8 +1,9 @@
 //! Moves the votes and blocks of a release without the log into the log.
 //!
 //! Such a release kept a *vote mark* beside the key, and its vote journal and block cache in the data
-//! directory. The mark tells whether the journal is current. These files are deleted only after the
-//! log is durable, the mark first, so a crash at any point repeats or completes the migration.
+//! directory. The mark tells whether the journal is current. The journal and the cache are deleted once
+//! the log is durable, so a crash at any point repeats or completes the migration. The mark stays until
+//! the node changes the log: until then the earlier release can continue from a copy of the directory.
 
 use crate::{
     NodeConfig, NodeError,
@@ -29,7 +30,10 @@ use std::{
     fs::{self, File},
     io,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
 const MARK_VERSION: u8 = 1;
@@ -186,49 +190,99 @@ fn import_blocks(directory: &Path, membership: &Membership, log: &Log) -> Result
     Ok(())
 }
 
-/// Without a vote mark, it only removes the files that a written log has replaced.
+/// Whether `journal` is intact and has every vote of `log`, as after a return to the earlier release.
+fn supersedes_log(journal: &Votes, log: &Votes) -> bool {
+    journal.bounds.integrity == Integrity::Intact
+        && journal.last_view() >= Some(log.bounds.floor_view)
+        && log.ids.iter().all(|vote| journal.covers_vote(*vote))
+}
+
+/// Removes the vote mark before the first write to the log, which precedes every new vote. With a
+/// stale mark and journal, an earlier release would vote twice.
+struct MarkedLogFiles {
+    files: Arc<dyn LogFiles>,
+    mark_path: PathBuf,
+    is_mark_removed: AtomicBool,
+}
+
+impl LogFiles for MarkedLogFiles {
+    fn prepare_read(&self, file_index: usize) -> io::Result<u64> {
+        self.files.prepare_read(file_index)
+    }
+
+    fn read_at(&self, file_index: usize, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.files.read_at(file_index, offset, buffer)
+    }
+
+    fn write_at(&self, file_index: usize, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        if !self.is_mark_removed.load(Ordering::Relaxed) {
+            match fs::remove_file(&self.mark_path) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                result => result?,
+            }
+            File::open(std::path::absolute(&self.mark_path)?.with_file_name(""))?.sync_all()?;
+            self.is_mark_removed.store(true, Ordering::Relaxed);
+        }
+        self.files.write_at(file_index, offset, bytes)
+    }
+
+    fn sync_file(&self, file_index: usize) -> io::Result<()> {
+        self.files.sync_file(file_index)
+    }
+
+    fn clear_file(&self, file_index: usize) -> io::Result<()> {
+        self.files.clear_file(file_index)
+    }
+}
+
+/// Returns the files through which the node must use its log. Without a vote mark, it only removes
+/// the files that a written log has replaced.
 pub(crate) async fn migrate_votes(
     context: impl Runtime,
     config: &NodeConfig,
     membership: &Membership,
-    log_files: Arc<dyn LogFiles>,
-) -> Result<(), NodeError> {
+    mut log_files: Arc<dyn LogFiles>,
+) -> Result<Arc<dyn LogFiles>, NodeError> {
     let (mark_path, directory) = (
         get_mark_path(&config.key_file),
         config.data_directory.join("consensus"),
     );
     if let Some(bytes) = access_path(&mark_path, fs::read)? {
         let mark = decode_mark(&bytes);
-        let log = Log::open(log_files, derive_checksum_key(membership))?;
-        if log.is_unwritten() {
+        let log = Log::open(log_files.clone(), derive_checksum_key(membership))?;
+        if log.is_unwritten() || directory.exists() {
             let files = read_journal_files(&directory)?;
             let journal = read_votes(context, files.clone()).await;
             let journal =
                 journal.inspect_err(|error| tracing::warn!(%error, "cannot read the vote journal"));
-            let votes = assess_votes(mark.as_ref(), journal.ok());
-            tracing::info!(?votes.bounds, "moving the vote journal and the block cache to the log");
-            import_blocks(&directory, membership, &log)?;
-            log.replace_votes(votes, files)?;
+            let mut votes = assess_votes(mark.as_ref(), journal.ok());
+            if log.is_unwritten() || log.read_votes(|logged| supersedes_log(&votes, logged)) {
+                votes.bounds.floor_view = votes.bounds.floor_view.max(log.bounds().floor_view);
+                tracing::info!(?votes.bounds, "moving the vote journal and the block cache to the log");
+                import_blocks(&directory, membership, &log)?;
+                log.replace_votes(votes, files)?;
+            }
         }
         // An earlier release may have run after the log was written.
         for vote in mark.iter().flat_map(|mark| &mark.recent_votes) {
             log.reject_unless_covered(*vote)?;
         }
-        // With a stale mark and journal, an earlier release would vote twice.
-        access_path(&mark_path, |path| {
-            fs::remove_file(path)?;
-            File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()
-        })?;
+        log_files = Arc::new(MarkedLogFiles {
+            files: log_files,
+            mark_path,
+            is_mark_removed: AtomicBool::new(false),
+        });
     } else if directory.exists()
-        && Log::open(log_files, derive_checksum_key(membership))?.is_unwritten()
+        && Log::open(log_files.clone(), derive_checksum_key(membership))?.is_unwritten()
     {
         tracing::warn!(
             ?mark_path,
             "the vote mark is missing, so the votes count as lost. To keep them, move the mark there and restart the node"
         );
-        return Ok(());
+        return Ok(log_files);
     }
-    access_path(&directory, fs::remove_dir_all).map(drop)
+    access_path(&directory, fs::remove_dir_all)?;
+    Ok(log_files)
 }
 
 #[cfg(test)]
@@ -259,7 +313,8 @@ mod tests {
     /// One bit of the block cache's header is flipped, which made those releases panic at each start.
     #[test]
     fn migrates_the_votes_and_blocks_of_each_release() {
-        for version in ["v1", "v3"] {
+        // In the last row an abandoned upgrade has left a log, and the earlier release has voted since.
+        for (version, has_old_log) in [("v1", false), ("v3", false), ("v1", true)] {
             let root = tempfile::tempdir().unwrap();
             let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("../cli/tests/fixtures");
             let mut command = Command::new("tar");
@@ -300,9 +355,19 @@ mod tests {
             run_migration();
             assert!(directory.exists(), "the only copy of the votes must stay");
             fs::rename(old_mark_path, &mark_path).unwrap();
+            let key = derive_checksum_key(&membership);
+            if has_old_log {
+                let old_log = Log::open(files.clone(), key).unwrap();
+                (old_log.replace_votes(Bounds::new(0).into(), JournalFiles::new())).unwrap();
+            }
             run_migration();
-            let log = Log::open(files, derive_checksum_key(&membership)).unwrap();
-            assert!(log.is_intact() && !mark_path.exists() && !directory.exists());
+            // A restart before the first vote changes nothing.
+            let log = Log::open(run_migration(), key).unwrap();
+            assert!(log.is_intact(), "the newer journal must replace the log");
+            assert!(mark_path.exists(), "the way back needs the mark");
+            assert!(!directory.exists());
+            log.sync_changes().unwrap();
+            assert!(!mark_path.exists(), "the mark must not outlive a new vote");
             let blocks = log.list_blocks_after(0);
             assert!(!mark.recent_votes.is_empty() && !blocks.is_empty());
             for vote in mark.recent_votes {

@@ -206,13 +206,8 @@ fn run_until_failure(
         .with_storage_directory(runtime_directory.path());
     runtime::Runner::new(runtime_config).start(|context| async move {
         drop(runtime_directory);
-        migrate_votes(
-            context.child("migration"),
-            config,
-            membership,
-            log_files.clone(),
-        )
-        .await?;
+        let log_files =
+            migrate_votes(context.child("migration"), config, membership, log_files).await?;
         let clocks = Arc::new(SystemClocks::new(&config.data_directory));
         let context = SteadyContext::new(context, SteadyClock::new(clocks));
         let (transport, network_task) = start_network(

@@ -57,11 +57,13 @@ pub(crate) fn compare_log_with_store(
     Ok(())
 }
 
-/// Rule LOG-5: gives the history those blocks up to the head that a power loss has taken from it.
+/// Rule LOG-5: gives the history those blocks up to the head that a power loss has taken from it, or
+/// that a snapshot has skipped.
 pub(crate) fn restore_history(log: &Log, chain: &FinalizedChain) -> Result<(), StoreError> {
     let (head, mut blocks) = (chain.head(), Vec::new());
     let (mut digest, mut certificate) = (head.digest, head.certificate.as_ref());
-    for block in log.list_blocks_after(0).into_iter().rev() {
+    let head_block = certificate.and_then(|_| chain.history().read_block(head.height()));
+    for block in log.list_blocks_after(0).into_iter().chain(head_block).rev() {
         if block.header.compute_digest() == digest {
             digest = block.header.parent;
             blocks.push((block, certificate.take()));

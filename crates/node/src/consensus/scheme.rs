@@ -66,7 +66,8 @@ impl Scheme {
                 .collect::<Vec<_>>(),
         ];
         let mut change_ids = Vec::new();
-        for change in &membership.key_changes {
+        let changes = membership.key_changes.read(Clone::clone);
+        for change in &changes {
             change_ids.push(change.compute_id(change_ids.last().copied()));
             let mut keys = key_sets[key_sets.len() - 1].clone();
             keys[usize::from(change.member_index)] = convert_key(&change.public_key);
@@ -84,7 +85,7 @@ impl Scheme {
             signer: Arc::new(signer),
             key_sets: key_sets.into(),
             change_ids: change_ids.into(),
-            changes: membership.key_changes.clone().into(),
+            changes: changes.into(),
             stored_view,
             completed_change_count: Arc::default(),
             log: None,

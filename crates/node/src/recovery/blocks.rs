@@ -10,12 +10,13 @@ use crate::{
     membership::PeerId,
     runtime::{Runtime, get_time_ms, run_blocking},
 };
+use shardnote_api::GatewayClient;
 use shardnote_history::{SEGMENT_LIMIT, verify_segments};
 use shardnote_protocol::{
     block::Block,
     certificate::{Certificate, CertificateError, Certified, Segment},
 };
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 /// Verified blocks that wait for the certificate of a descendant, without which they are not stored.
 struct BlockRun {
@@ -105,6 +106,54 @@ impl<E: Runtime> Recovery<E> {
         Ok(())
     }
 
+    /// Executes the blocks of `gateway` up to `target_height`, as far as it serves whole blocks that
+    /// continue the local chain.
+    pub(super) async fn replay_gateway_blocks(
+        &self,
+        gateway: &GatewayClient,
+        target_height: u64,
+    ) -> Result<(), NodeError> {
+        let gateway = gateway.clone().with_committees(&self.replica.committees);
+        let (chain, head) = (&self.replica.chain, self.replica.chain.head());
+        let (chain_id, mut parent) = (head.state.header.chain, head.digest);
+        let mut run = BlockRun::new(head.height() + 1);
+        drop(head);
+        while chain.has_state() && run.next_height <= target_height {
+            let height = run.next_height;
+            let response = gateway.get_blocks(chain_id, height, Duration::ZERO).await;
+            let cause = match response {
+                Err(error) => error.to_string(),
+                Ok(Some(segment)) if segment.blocks.iter().any(|block| block.body.is_pruned()) => {
+                    "it has pruned them".to_owned()
+                }
+                Ok(Some(segment))
+                    if (segment.blocks.first()).is_some_and(|b| b.header.parent == parent) =>
+                {
+                    match self.extend_run(&mut run, vec![segment]).await {
+                        Ok(()) => {
+                            let last_block = run.blocks.last().expect("the segment has a block");
+                            parent = last_block.header.compute_digest();
+                            self.append_run(&mut run).await?;
+                            continue;
+                        }
+                        Err(error) => error.to_string(),
+                    }
+                }
+                Ok(_) => "it has none that continues the local chain".to_owned(),
+            };
+            tracing::warn!(height, cause, "cannot import blocks from a gateway");
+            break;
+        }
+        Ok(())
+    }
+
+    /// Executes and stores the certified blocks of `run`, and returns the new height.
+    async fn append_run(&self, run: &mut BlockRun) -> Result<u64, NodeError> {
+        let (replica, blocks) = (self.replica.clone(), run.take_certified_blocks());
+        let append = move || replica.append_blocks(blocks, |_| None);
+        run_blocking(&self.context, append).await
+    }
+
     /// Executes the blocks up to at least `target_height`, and returns whether `candidates` had them.
     pub(super) async fn replay_blocks(
         &self,
@@ -125,9 +174,7 @@ impl<E: Runtime> Recovery<E> {
                     continue;
                 }
             }
-            let (replica, blocks) = (self.replica.clone(), run.take_certified_blocks());
-            let append = move || replica.append_blocks(blocks, |_| None);
-            height = run_blocking(&self.context, append).await?;
+            height = self.append_run(&mut run).await?;
         }
         Ok(true)
     }

@@ -38,6 +38,7 @@ pub(crate) enum Request {
         height: u64,
         previous_key: Vec<u8>,
     },
+    /// Asks a member or a node of the parent chain how far the sender's chain has advanced.
     Progress,
     /// Asks for the newest blocks of `heights`.
     Frame {
@@ -55,4 +56,6 @@ pub(crate) enum Response {
     SnapshotChunk(Vec<Entry>),
     Unavailable,
     Progress(PeerProgress),
+    /// From a node of the parent chain: the newest block of the requester's chain that it holds.
+    ChildHeight(u64),
 }

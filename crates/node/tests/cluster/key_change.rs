@@ -1,7 +1,10 @@
 //! The replacement of keys during a rolling restart under load.
 
 use crate::support::{SHARD, Shard, get_peer, run_shard};
-use shardnote_node::{Membership, PeerId, testing::list_peers};
+use shardnote_node::{
+    Membership, NodeInputs, PeerId,
+    testing::{DEFAULT_LINK, list_peers},
+};
 use shardnote_protocol::{
     chain::{ChainId, ZoneId},
     committee_tracker::{COMMITTEE_TRANSITION_BLOCK_COUNT, TRANSITION_BLOCK_COUNT},
@@ -164,5 +167,63 @@ fn a_child_follows_the_key_change_of_its_parent_and_remembers_it() {
             |inputs: &mut shardnote_node::NodeInputs| inputs.membership = Arc::new(membership);
         shard.cluster.start_modified_node(child, use_old_file).await;
         assert_eq!(find_seats(shard), [None, Some(seat)]);
+    });
+}
+
+/// Starts a stopped node with a network file that has no key change.
+async fn start_with_old_file(shard: &mut Shard, old_network: &TestNetwork, index: u8) {
+    let seed = &old_network.node_seeds[&SHARD][usize::from(index)];
+    let membership = Membership::new(old_network.genesis.clone(), &[], seed).unwrap();
+    let use_old_file = |inputs: &mut NodeInputs| inputs.membership = Arc::new(membership);
+    (shard.cluster)
+        .start_modified_node(get_peer(index), use_old_file)
+        .await;
+}
+
+/// Rule SEAT-7. No node of the zone can reach the wiped node, which refuses their new keys.
+#[test]
+fn a_wiped_node_learns_the_key_changes_of_a_neighbor_from_its_own_committee() {
+    run_shard(34, async |shard| {
+        let (old_network, new_seed) = (shard.cluster.network.clone(), [9; 32]);
+        let seat = list_peers(ZONE).last().unwrap();
+        shard.cluster.install_key_change(seat, new_seed, 1);
+        for peer in list_peers(ZONE).take(4) {
+            shard.cluster.start_node(peer).await;
+        }
+        shard.run_load(3000).await;
+        let announcers = Vec::from_iter(list_peers(ZONE).take(4));
+        shard.cluster.crash_nodes(&announcers).await;
+        shard.crash_nodes([9]).await;
+        (shard.cluster.restore_data(get_peer(9), Default::default())).await;
+        start_with_old_file(shard, &old_network, 9).await;
+        shard.run_load(3000).await;
+        let node = &shard.cluster.nodes[&get_peer(9)];
+        assert_eq!(node.find_neighbor(&new_seed), Some(seat));
+    });
+}
+
+/// Rule SEAT-7. Node 8 is down during the change, and node 9 is cut off. Every later certificate has
+/// the new key. `run_shard` checks that no peer is blocked.
+#[test]
+fn nodes_that_have_missed_a_change_of_their_committee_learn_it_and_vote() {
+    run_shard(35, async |shard| {
+        let old_network = shard.cluster.network.clone();
+        shard.wait_for_progress().await;
+        shard.crash_nodes(0..9).await;
+        let first_view = shard.get_chain(9).view().0;
+        (shard.cluster.replace_key(get_peer(0), [0; 32], first_view)).await;
+        shard.cluster.set_all_links(get_peer(9), None).await;
+        let late_node = shard.cluster.nodes.remove(&get_peer(9)).unwrap();
+        shard.start_nodes(0..8).await;
+        shard.wait_until_voting().await;
+        shard.crash_nodes([1]).await;
+        shard.wait_for_progress().await;
+        start_with_old_file(shard, &old_network, 8).await;
+        shard.cluster.nodes.insert(get_peer(9), late_node);
+        (shard.cluster.set_all_links(get_peer(9), Some(DEFAULT_LINK))).await;
+        shard.wait_for_progress().await;
+        shard.crash_nodes([2, 3, 8]).await;
+        start_with_old_file(shard, &old_network, 8).await;
+        shard.wait_for_progress().await;
     });
 }

@@ -1,17 +1,33 @@
 //! Rule RESUME-1: the way back after 4 or more nodes have lost their votes.
 
-use crate::support::{Shard, get_peer, run_shard};
-use futures::StreamExt;
-use shardnote_node::{ChannelId, NodeInputs, Phase, testing::DataImage};
-use shardnote_protocol::header::Header;
+use crate::support::{SHARD, Shard, get_peer, run_shard};
+use bytes::Bytes;
+use futures::{StreamExt, future::BoxFuture};
+use prost::Message;
+use shardnote_api::{
+    ApiError, ChainTip, GatewayClient, ResponseStream, Transport,
+    proto::{Payload, SegmentRequest},
+};
+use shardnote_node::{
+    ChannelId, FinalizedChain, NodeInputs, Phase,
+    testing::{DataImage, list_peers},
+};
+use shardnote_protocol::{
+    block::Block,
+    certificate::Segment,
+    chain::{ChainId, ZoneId},
+    header::Header,
+};
 use std::{
     ops::Range,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
+    time::Duration,
 };
 
+const ZONE: ChainId = ChainId::Zone(ZoneId(0));
 /// The first byte of a finalize vote and of a finalization.
 const FINALIZE_TAG: u8 = 2;
 
@@ -101,6 +117,9 @@ fn resumes_without_losing_a_block_that_only_the_wiped_nodes_had_finalized() {
             assert_rejoining(shard, 0..lost_count).await;
             shard.crash_nodes(0..lost_count).await;
             start_resuming_nodes(shard, 0..lost_count).await;
+            if lost_count >= 7 {
+                run_zone_until_voting(shard).await;
+            }
             assert_resumes_with_block(shard, &saved).await;
         });
     }
@@ -156,7 +175,9 @@ fn resumes_from_one_store_when_every_vote_is_lost() {
             .cluster
             .votes
             .forget_votes_after(saved.state.header.context.view);
-        assert_resume_keeps_block(shard, &saved.state.header).await;
+        start_resuming_nodes(shard, 0..10).await;
+        run_zone_until_voting(shard).await;
+        assert_resumes_with_block(shard, &saved.state.header).await;
     });
 }
 
@@ -204,5 +225,127 @@ fn rolled_back_nodes_still_distrust_their_votes_after_the_restart_and_resume() {
 
         shard.crash_nodes(0..10).await;
         assert_resume_keeps_block(shard, &saved.state.header).await;
+    });
+}
+
+/// The 6 nodes that vote after the first attempt have signed their nullify vote when they restart.
+#[test]
+fn a_second_attempt_completes_a_resume_that_one_operator_has_missed() {
+    run_shard(48, async |shard| {
+        let saved = lose_finalizing_nodes(shard, 6).await;
+        start_resuming_nodes(shard, 0..2).await;
+        shard.start_nodes(2..10).await;
+        assert_rejoining(shard, 2..6).await;
+        assert_eq!(shard.get_chain(0).phase(), Phase::Voting);
+        shard.crash_nodes(0..10).await;
+        assert_resume_keeps_block(shard, &saved).await;
+    });
+}
+
+/// A gateway that serves one block in each segment while `is_running` is set.
+struct MockGateway {
+    segments: Vec<Segment<Block>>,
+    is_running: AtomicBool,
+}
+
+impl MockGateway {
+    fn copy_chain(chain: &FinalizedChain) -> Arc<Self> {
+        let read_segment = |height| {
+            let proof = chain.read_header_proof(height).unwrap();
+            Segment {
+                blocks: vec![chain.read_block(height).unwrap()],
+                descendants: proof.descendants,
+                certificate: proof.certificate,
+            }
+        };
+        Arc::new(Self {
+            segments: (1..=chain.head().height()).map(read_segment).collect(),
+            is_running: AtomicBool::new(false),
+        })
+    }
+
+    fn answer_call(&self, method: &str, request: Bytes) -> Result<Bytes, ApiError> {
+        if !self.is_running.load(Ordering::Relaxed) {
+            let detail = "the gateway is stopped".to_owned();
+            return Err(ApiError::InvalidResponse { detail });
+        }
+        let payload = if method.ends_with("/ListChainTips") {
+            Payload::from_value(&vec![ChainTip {
+                chain: SHARD,
+                height: self.segments.len() as u64,
+                timestamp_ms: 0,
+            }])
+        } else {
+            let start_height = SegmentRequest::decode(request).unwrap().start_height;
+            (self.segments.get(start_height as usize - 1))
+                .map_or_else(Payload::default, Payload::from_value)
+        };
+        Ok(payload.encode_to_vec().into())
+    }
+}
+
+impl Transport for MockGateway {
+    fn call(
+        &self,
+        method: &'static str,
+        request: Bytes,
+        _: Duration,
+    ) -> BoxFuture<'_, Result<Bytes, ApiError>> {
+        Box::pin(std::future::ready(self.answer_call(method, request)))
+    }
+
+    fn open_stream(
+        &self,
+        method: &'static str,
+        _: Bytes,
+    ) -> BoxFuture<'_, Result<ResponseStream<Bytes>, ApiError>> {
+        panic!("a node opens no stream, but called method={method}")
+    }
+}
+
+async fn start_zone(shard: &mut Shard) {
+    for peer in list_peers(ZONE) {
+        shard.cluster.start_node(peer).await;
+    }
+}
+
+/// Runs the zone, whose answer a resume after 7 lost logs needs, until the shard votes.
+async fn run_zone_until_voting(shard: &mut Shard) {
+    start_zone(shard).await;
+    shard.wait_until_voting().await;
+    let peers = Vec::from_iter(list_peers(ZONE));
+    shard.cluster.crash_nodes(&peers).await;
+}
+
+#[test]
+fn waits_for_a_gateway_and_imports_the_blocks_that_only_it_holds() {
+    run_shard(49, async |shard| {
+        shard.run_load(500).await;
+        let backup = shard.cluster.disks[&get_peer(9)].copy_data();
+        shard.run_load(1000).await;
+        shard.sleep_ms(500).await;
+        let (saved, gateway) = (
+            shard.get_chain(9).head(),
+            MockGateway::copy_chain(&shard.get_chain(9)),
+        );
+        shard.crash_nodes(0..10).await;
+        wipe_nodes(shard, 0..10).await;
+        shard.cluster.restore_data(get_peer(9), backup).await;
+        (shard.cluster.votes).forget_votes_after(saved.state.header.context.view);
+        let network_id = *shard.cluster.network.genesis.id();
+        for peer in list_peers(SHARD) {
+            let add_gateway = |inputs: &mut NodeInputs| {
+                inputs.may_resume = Arc::new(true.into());
+                inputs.gateways = vec![GatewayClient::from_transport(gateway.clone(), &network_id)];
+            };
+            shard.cluster.start_modified_node(peer, add_gateway).await;
+        }
+        start_zone(shard).await;
+        assert_rejoining(shard, 0..10).await;
+        gateway.is_running.store(true, Ordering::Relaxed);
+        shard.sleep_ms(4000).await;
+        let peers = Vec::from_iter(list_peers(ZONE));
+        shard.cluster.crash_nodes(&peers).await;
+        assert_resumes_with_block(shard, &saved.state.header).await;
     });
 }

@@ -4,4 +4,5 @@ mod clocks;
 mod delivery;
 mod mempool;
 mod network;
+mod recovery;
 mod slow_network;

@@ -1,0 +1,98 @@
+//! What a committee recovers from the records of adjacent chains.
+
+use crate::network::{ALL_CHAINS, Network, SHARD, ZONE, get_shard_peer, run_network};
+use shardnote_node::{
+    Membership, NodeInputs, PeerId, Phase,
+    testing::{DataImage, list_peers},
+};
+use shardnote_store::{Durability, Store, Table, WriteBatch};
+use std::sync::Arc;
+
+/// Replaces all disks of the stopped shard, restores `backup` on node 9, and permits a resume.
+async fn resume_from_backup(network: &mut Network, backup: DataImage) {
+    let cluster = &mut network.cluster;
+    for peer in list_peers(SHARD) {
+        cluster.restore_data(peer, DataImage::default()).await;
+        cluster.disks.get_mut(&peer).unwrap().log = Arc::default();
+    }
+    cluster.restore_data(get_shard_peer(9), backup).await;
+    for peer in list_peers(SHARD) {
+        let allow_resume = |inputs: &mut NodeInputs| inputs.may_resume = Arc::new(true.into());
+        cluster.start_modified_node(peer, allow_resume).await;
+    }
+}
+
+fn count_voting_nodes(network: &Network) -> usize {
+    let is_voting = |peer: &PeerId| network.cluster.nodes[peer].chain.phase() == Phase::Voting;
+    list_peers(SHARD).filter(is_voting).count()
+}
+
+/// Rule RESUME-1. In the second row the zone has no quorum, so it has only buffered the reports.
+#[test]
+fn does_not_resume_below_a_block_that_the_parent_holds() {
+    for stopped_count in [0, 4] {
+        run_network(&ALL_CHAINS, async |network| {
+            let (peer, peers) = (get_shard_peer(9), Vec::from_iter(list_peers(SHARD)));
+            network.settle_batch(0, 5000).await;
+            let stopped_peers = Vec::from_iter(list_peers(ZONE).take(stopped_count));
+            network.cluster.crash_nodes(&stopped_peers).await;
+            let old_backup = network.cluster.disks[&peer].copy_data();
+            network.sleep(5000).await;
+            let new_backup = network.cluster.disks[&peer].copy_data();
+            let saved = network.cluster.nodes[&peer].chain.head();
+            network.cluster.crash_nodes(&peers).await;
+            (network.cluster.votes).forget_votes_after(saved.state.header.context.view);
+
+            resume_from_backup(network, old_backup).await;
+            network.sleep(6000).await;
+            assert_eq!(count_voting_nodes(network), 0, "resumed below the zone");
+            for peer in stopped_peers {
+                network.cluster.start_node(peer).await;
+            }
+            network.sleep(6000).await;
+            assert_eq!(count_voting_nodes(network), 0, "resumed below the zone");
+
+            network.cluster.crash_nodes(&peers).await;
+            resume_from_backup(network, new_backup).await;
+            let has_advanced = |n: &Network| n.get_header(SHARD).height > saved.height();
+            network.wait_until(10_000, has_advanced).await;
+        });
+    }
+}
+
+/// Rule SEAT-7. After wipes, no node of the zone has the change, and no node of the shard announces it.
+#[test]
+fn a_parent_accepts_the_keys_that_its_state_has_recorded() {
+    run_network(&ALL_CHAINS, async |network| {
+        let (seat, new_seed) = (get_shard_peer(0), [33; 32]);
+        let [shard_peers, zone_peers] = [SHARD, ZONE].map(|c| Vec::from_iter(list_peers(c)));
+        network.cluster.crash_nodes(&shard_peers).await;
+        network.cluster.replace_key(seat, new_seed, 1).await;
+        for peer in &shard_peers[..8] {
+            network.cluster.start_node(*peer).await;
+        }
+        let is_voting = |n: &Network| n.cluster.nodes[&seat].chain.is_caught_up();
+        network.wait_until(30_000, is_voting).await;
+        network.cluster.crash_node(shard_peers[7]).await;
+        let is_recorded = |n: &Network| n.get_header(ZONE).cited_committees.is_some();
+        network.wait_until(10_000, is_recorded).await;
+        network.cluster.crash_nodes(&shard_peers[..7]).await;
+        network.sleep(1000).await;
+
+        network.cluster.stop_nodes(&zone_peers).await;
+        for &peer in &zone_peers {
+            let (cluster, mut batch) = (&mut network.cluster, WriteBatch::new());
+            batch.delete(Table::Metadata, b"key_changes".to_vec());
+            (cluster.disks[&peer].store.write(batch, Durability::Synced)).unwrap();
+            let seed = &cluster.network.node_seeds[&ZONE][usize::from(peer.index)];
+            let membership = Membership::new(cluster.network.genesis.clone(), &[], seed).unwrap();
+            let use_old_file = |inputs: &mut NodeInputs| inputs.membership = Arc::new(membership);
+            cluster.start_modified_node(peer, use_old_file).await;
+        }
+        network.sleep(3000).await;
+        for peer in zone_peers {
+            let node = &network.cluster.nodes[&peer];
+            assert_eq!(node.find_neighbor(&new_seed), Some(seat), "peer={peer}");
+        }
+    });
+}
