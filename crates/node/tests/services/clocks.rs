@@ -134,5 +134,3 @@ fn chains_that_are_a_year_ahead_return_and_settle() {
         }
     });
 }
-#[path = "health.rs"]
-mod health;

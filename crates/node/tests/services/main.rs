@@ -2,6 +2,7 @@
 
 mod clocks;
 mod delivery;
+mod health;
 mod mempool;
 mod network;
 mod recovery;
