@@ -1,5 +1,4 @@
-"""A node whose clock is behind reports `/serving` on a stalled chain, and so does `shardnote
-status`.
+"""`shardnote status` with a clock that is behind succeeds on a stalled chain.
 
 Four root nodes boot 30 epochs behind, so the root has no quorum although all 10 nodes are
 connected.
