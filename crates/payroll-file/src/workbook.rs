@@ -49,7 +49,7 @@ pub(crate) fn read_table(
     let mut package = Package {
         archive,
         remaining_size: MAX_FILE_SIZE,
-        directory: String::new(),
+        directory: "xl/".into(),
     };
     let workbook_name = package.locate_workbook()?;
     let relationships = package.read_part(&format!("_rels/{workbook_name}.rels"))?;
@@ -122,8 +122,11 @@ fn has_relationship_type(node: &Node, suffix: &str) -> bool {
 }
 
 impl Package<'_> {
-    /// Sets `directory`, and returns the name of the main part in it.
+    /// Sets `directory`, and returns the name of the main part in it. Some writers name none.
     fn locate_workbook(&mut self) -> Result<String, PayrollFileError> {
+        if self.find_part("_rels/.rels").is_none() {
+            return Ok("workbook.xml".into());
+        }
         let relationships = self.read_part("/_rels/.rels")?;
         let relationships = Document::parse(&relationships).map_err(describe_error)?;
         let path = (relationships.descendants())
@@ -136,16 +139,19 @@ impl Package<'_> {
         Ok(name.to_owned())
     }
 
+    /// The names of parts are not case-sensitive.
+    fn find_part(&self, path: &str) -> Option<usize> {
+        (self.archive.file_names())
+            .position(|name| name.is_ok_and(|name| name.eq_ignore_ascii_case(path)))
+    }
+
     /// `target` is absolute, or relative to the workbook's directory.
     fn read_part(&mut self, target: &str) -> Result<String, PayrollFileError> {
         let path = target
             .strip_prefix('/')
             .map_or_else(|| format!("{}{target}", self.directory), str::to_owned);
-        // The names of parts are not case-sensitive.
         let index = self
-            .archive
-            .file_names()
-            .position(|name| name.is_ok_and(|name| name.eq_ignore_ascii_case(&path)))
+            .find_part(&path)
             .ok_or_else(|| describe_error(format!("the part {path:?} is missing")))?;
         let part = self.archive.by_index(index).map_err(describe_error)?;
         let mut bytes = Vec::new();
