@@ -30,8 +30,8 @@ pub(crate) struct ChainAudit<'a> {
     /// The greatest height of each other chain that an executed block cites.
     pub cited_heights: BTreeMap<ChainId, u64>,
     transaction_count: u64,
-    /// The tip at the first extension, or 0 if the audit ends at an earlier time.
-    tip_height: Option<u64>,
+    /// Set by the first extension.
+    min_end_height: Option<u64>,
     pruned_block_count: u64,
     failure: Option<Failure>,
 }
@@ -58,7 +58,7 @@ impl<'a> ChainAudit<'a> {
             state: executed.state,
             cited_heights: BTreeMap::new(),
             transaction_count: 0,
-            tip_height: (!context.options.covers_tips).then_some(0),
+            min_end_height: None,
             pruned_block_count: 0,
             failure,
         })
@@ -67,34 +67,84 @@ impl<'a> ChainAudit<'a> {
     /// Verifies blocks up to the first one that is at `min_height` or above and not older than
     /// the audit.
     pub fn extend_to(&mut self, min_height: u64) -> Result<(), AuditError> {
+        if self.min_end_height.is_none() && self.failure.is_none() {
+            self.min_end_height = Some(self.find_min_end_height()?);
+        }
+        self.verify_up_to(min_height.max(self.min_end_height.unwrap_or(0)))
+    }
+
+    /// Returns the height below which no timestamp can end the audit. An old block may be dated in
+    /// the future, and the chain continues after it (rule BLOCK-2).
+    fn find_min_end_height(&mut self) -> Result<u64, AuditError> {
         let options = self.context.options;
-        if self.tip_height.is_none() && self.failure.is_none() {
-            match self.downloader.find_tip_height(options.stall_timeout) {
-                Ok(height) => self.tip_height = Some(height),
-                Err(cause) => self.failure = Some(Failure::Stale { cause }),
+        let result = self.downloader.find_tip_height(options.stall_timeout);
+        let Some(tip_height) = self.record_staleness(result) else {
+            return Ok(0);
+        };
+        if options.covers_tips {
+            self.verify_up_to(tip_height)?;
+            // Only a later block shows that a chain whose tip is dated ahead has not stopped.
+            let is_ahead = self.compute_lead_ms() > self.context.genesis.timing.epoch_ms;
+            return Ok(tip_height + u64::from(is_ahead));
+        }
+        self.verify_up_to(0)?;
+        if self.failure.is_some() {
+            return Ok(0);
+        }
+        let result = self.find_uncorrected_height(tip_height);
+        Ok(self.record_staleness(result).unwrap_or(0))
+    }
+
+    /// Returns the first height from the current one whose block is not older than the audit, and is
+    /// followed by no earlier timestamp up to `tip_height`. Without one, it returns `tip_height`.
+    fn find_uncorrected_height(&mut self, tip_height: u64) -> Result<u64, String> {
+        let options = self.context.options;
+        let mut height = self.state.header.height;
+        let mut candidate = Some((height, self.state.header.context.timestamp_ms));
+        while height < tip_height {
+            for block in (self.downloader).download_blocks(height + 1, options.stall_timeout)? {
+                let timestamp_ms = block.header.context.timestamp_ms;
+                height = block.header.height;
+                if candidate.is_none_or(|(_, candidate_ms)| timestamp_ms < candidate_ms) {
+                    candidate = (timestamp_ms >= options.start_timestamp_ms)
+                        .then_some((height, timestamp_ms));
+                }
             }
         }
-        let min_height = min_height.max(self.tip_height.unwrap_or(0));
+        Ok(candidate.map_or(tip_height, |(height, _)| height))
+    }
+
+    fn verify_up_to(&mut self, min_height: u64) -> Result<(), AuditError> {
+        let options = self.context.options;
         let is_last = |header: &Header| {
-            // Rule BLOCK-2: an old block may be dated in the future, and the chain continues after it.
-            let now_ms = (options.get_time_ms)().max(options.start_timestamp_ms);
-            let margin_ms = MAX_CLOCK_ERROR.as_millis() as u64;
-            let timestamps = options.start_timestamp_ms..=now_ms.saturating_add(margin_ms);
-            header.height >= min_height && timestamps.contains(&header.context.timestamp_ms)
+            header.height >= min_height && header.context.timestamp_ms >= options.start_timestamp_ms
         };
         while self.failure.is_none() && !is_last(&self.state.header) {
             let start_height = self.state.header.height + 1;
-            match (self.downloader).download_blocks(start_height, options.stall_timeout) {
-                Ok(mut blocks) => {
-                    if let Some(index) = blocks.iter().position(|block| is_last(&block.header)) {
-                        blocks.truncate(index + 1);
-                    }
-                    self.verify_blocks(&blocks)?;
+            let result = (self.downloader).download_blocks(start_height, options.stall_timeout);
+            if let Some(mut blocks) = self.record_staleness(result) {
+                if let Some(index) = blocks.iter().position(|block| is_last(&block.header)) {
+                    blocks.truncate(index + 1);
                 }
-                Err(cause) => self.failure = Some(Failure::Stale { cause }),
+                self.verify_blocks(&blocks)?;
             }
         }
         Ok(())
+    }
+
+    fn record_staleness<T>(&mut self, download: Result<T, String>) -> Option<T> {
+        let record_failure = |answers| {
+            let cause = format!("the chain has stalled or every gateway is stale: {answers}");
+            self.failure = Some(Failure::Stale { cause });
+        };
+        download.map_err(record_failure).ok()
+    }
+
+    /// Returns how far the last verified block is dated ahead of the auditor's clock.
+    fn compute_lead_ms(&self) -> u64 {
+        let options = self.context.options;
+        let now_ms = (options.get_time_ms)().max(options.start_timestamp_ms);
+        (self.state.header.context.timestamp_ms).saturating_sub(now_ms)
     }
 
     pub fn get_violation(&self) -> Option<&Violation> {
@@ -105,8 +155,14 @@ impl<'a> ChainAudit<'a> {
     }
 
     pub fn get_staleness(&self) -> Option<StaleChain> {
-        let Some(Failure::Stale { cause }) = &self.failure else {
-            return None;
+        let lead_ms = self.compute_lead_ms();
+        let cause = match &self.failure {
+            Some(Failure::Stale { cause }) => cause.clone(),
+            // The block may be of any age, so a gateway could be hiding later ones.
+            None if u128::from(lead_ms) > MAX_CLOCK_ERROR.as_millis() => format!(
+                "that block is dated lead_ms={lead_ms} ahead of the auditor's clock, so it does not show that the chain is current"
+            ),
+            _ => return None,
         };
         let header = &self.state.header;
         let start_timestamp_ms = self.context.options.start_timestamp_ms;
@@ -114,7 +170,7 @@ impl<'a> ChainAudit<'a> {
             chain: self.chain,
             height: header.height,
             age_ms: start_timestamp_ms.saturating_sub(header.context.timestamp_ms),
-            cause: cause.clone(),
+            cause,
         })
     }
 

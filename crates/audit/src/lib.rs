@@ -33,8 +33,8 @@ pub struct AuditOptions<'a> {
     pub shards: &'a [ShardId],
     /// Each chain must have a certified block from this time or later, normally the current time.
     pub start_timestamp_ms: u64,
-    /// Whether each chain is also verified up to its newest block. Timestamps can go back (rule
-    /// BLOCK-2), so a block from `start_timestamp_ms` may be old.
+    /// Whether each chain is also verified up to its newest block. Otherwise the blocks after
+    /// `start_timestamp_ms` are only searched for corrections of earlier timestamps (rule BLOCK-2).
     pub covers_tips: bool,
     /// Returns the current Unix time in milliseconds, which decides how young a pruned block may be.
     pub get_time_ms: &'a (dyn Fn() -> u64 + Sync),

@@ -65,13 +65,13 @@ pub enum Violation {
 /// A chain of which only a prefix could be downloaded.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "chain={chain} was verified only up to height={height}, from age_ms={age_ms} before the audit; the chain has stalled or every gateway is stale: {cause}"
+    "chain={chain} was verified only up to height={height}, from age_ms={age_ms} before the audit; {cause}"
 )]
 pub struct StaleChain {
     pub chain: ChainId,
     pub height: u64,
     pub age_ms: u64,
-    /// The last answer of each gateway.
+    /// The last answer of each gateway, or why the last block is not recent.
     pub cause: String,
 }
 

@@ -840,14 +840,85 @@ fn a_block_before_a_small_correction_does_not_end_the_audit() {
 }
 
 #[test]
-#[should_panic(expected = "the audit ends before the correction")]
 fn a_block_before_a_small_correction_does_not_end_an_audit_of_a_past_time() {
     let ledger = create_corrected_ledger();
     let report = audit_sources(&[&create_source(&ledger)], ledger.now_ms - 1, &[]).unwrap();
-    assert!(
-        report.transaction_count == 1,
-        "the audit ends before the correction"
+    assert_eq!(
+        (report.transaction_count, report.stale_chains.len()),
+        (1, 5)
     );
+}
+
+#[test]
+fn an_audit_of_a_past_time_ends_at_that_time_after_a_correction() {
+    let mut ledger = create_corrected_ledger();
+    let until_ms = ledger.now_ms;
+    (0..4).for_each(|_| ledger.advance_epoch(&[]));
+    let transfer = build_transfer(&ledger, 1, 30);
+    save_transaction(&mut ledger, transfer);
+    ledger.advance_epoch(&[]);
+    let report = audit_sources(&[&create_source(&ledger)], until_ms, &[]).unwrap();
+    assert!(report.is_ok(), "{report:?}");
+    assert_eq!(report.transaction_count, 1);
+}
+
+#[test]
+fn a_halted_chain_whose_tip_is_dated_ahead_is_stale() {
+    let mut ledger = create_ledger();
+    let now_ms = ledger.now_ms + 60_000;
+    ledger.now_ms += 540_000;
+    ledger.advance_epoch(&[]);
+    ledger.now_ms = now_ms;
+    assert_eq!(audit_ledger(&ledger).stale_chains.len(), 5);
+}
+
+/// Names height 2 as the tip, so its later blocks appear during the audit.
+struct GrowingSource(LedgerSource);
+
+impl BlockSource for GrowingSource {
+    fn name(&self) -> &str {
+        "growing"
+    }
+
+    fn fetch_tip_height(&self, _: ChainId) -> Result<u64, ApiError> {
+        Ok(2)
+    }
+
+    fn fetch_blocks(
+        &self,
+        chain: ChainId,
+        start_height: u64,
+        wait: Duration,
+    ) -> Result<Option<Segment<Block>>, ApiError> {
+        assert!(start_height < 10, "the audit follows the chain without end");
+        self.0.fetch_blocks(chain, start_height, wait)
+    }
+}
+
+#[test]
+fn fails_on_an_advancing_chain_that_is_dated_far_ahead() {
+    for (lead_ms, expected_stale_count) in [(3_600_000, 5), (60_000, 0)] {
+        let mut ledger = create_ledger();
+        let now_ms = ledger.now_ms + 1;
+        ledger.now_ms += lead_ms;
+        (0..12).for_each(|_| ledger.advance_epoch(&[]));
+        let options = AuditOptions {
+            shards: &[],
+            start_timestamp_ms: now_ms,
+            covers_tips: true,
+            get_time_ms: &|| now_ms,
+            stall_timeout: Duration::ZERO,
+            report_progress: &|_, _| {},
+        };
+        let committees = CommitteeTracker::new(ledger.network.genesis.clone(), &[]);
+        let source = GrowingSource(create_source(&ledger));
+        let report =
+            audit_network(&committees, &[&source], &MemoryStore::default(), &options).unwrap();
+        assert_eq!(report.stale_chains.len(), expected_stale_count);
+        for stale in report.stale_chains {
+            assert!(stale.cause.contains("ahead of the auditor's clock"));
+        }
+    }
 }
 
 #[test]
