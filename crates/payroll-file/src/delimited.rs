@@ -73,6 +73,7 @@ pub(crate) fn read_table(
             line_number,
             cells,
             is_hidden: false,
+            outdated_columns: Vec::new(),
             is_quoted,
         })?;
     }

@@ -98,6 +98,10 @@ pub enum RowError {
     )]
     UncomputedFormula,
     #[error(
+        "cell {0} is a formula, and the workbook marks its stored result as outdated; calculate the file in a spreadsheet and save it again"
+    )]
+    OutdatedFormula(String),
+    #[error(
         "cell {0} is formatted as a date, a percentage or another non-amount; format it as a number and check its value"
     )]
     FormattedAmount(String),

@@ -54,6 +54,8 @@ pub struct PayrollRow<P> {
     /// In minor units; never 0.
     pub amount: u64,
     pub memo: Memo,
+    /// The folded text of the columns that name the worker, such as a name or an employee number.
+    pub person: Option<String>,
 }
 
 /// A validated payroll.

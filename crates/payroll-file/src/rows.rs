@@ -212,6 +212,14 @@ impl<'a, P> RowReader<'a, P> {
         });
     }
 
+    fn read_person(&self, row: &Row) -> Option<String> {
+        let columns = (self.other_columns.iter()).filter(|(_, kind)| *kind == HeaderKind::Person);
+        let labels: Vec<_> = columns
+            .map(|&(index, _)| fold_label(&row.get_cell(index).text))
+            .collect();
+        (labels.iter().any(|label| !label.is_empty())).then(|| labels.join(" "))
+    }
+
     /// Rows name different persons if a name or an employee number differs. Without such a column,
     /// they do if the text of every unrecognized column differs.
     fn is_other_person(&self, row: &Row, other_row: &Row) -> bool {
@@ -351,6 +359,11 @@ impl<'a, P> RowReader<'a, P> {
         if let Some(detector) = &self.shift_detector {
             detector.check_row(row)?;
         }
+        for index in [self.columns.address_index, self.columns.amount_index] {
+            if row.outdated_columns.contains(&index) {
+                return Err(RowError::OutdatedFormula(format_cell_reference(row, index)));
+            }
+        }
         let cell = row.get_cell(self.columns.amount_index);
         if matches!(
             cell.kind,
@@ -374,6 +387,7 @@ impl<'a, P> RowReader<'a, P> {
             payee,
             amount,
             memo,
+            person: self.read_person(row),
         });
         Ok(())
     }

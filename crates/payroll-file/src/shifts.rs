@@ -14,6 +14,9 @@ pub(crate) struct ShiftDetector<'a> {
     separator: Option<DecimalSeparator>,
     /// Whether a wage omits its last cells, so that a row's length proves nothing.
     has_short_row: bool,
+    /// Whether the amount and the next cell of every wage also read as one amount, so that no row
+    /// shows that the next column holds numbers.
+    is_every_amount_joinable: bool,
     /// For each column up to the one after the amount.
     contents: Vec<ColumnContent>,
 }
@@ -62,13 +65,17 @@ impl<'a> ShiftDetector<'a> {
             has_text: wages.iter().any(|row| is_text(row.get_cell(index))),
         };
         let header_length = columns.header.map_or(0, |header| header.cells.len());
-        Some(Self {
+        let mut detector = Self {
             columns,
             delimiter,
             separator,
             has_short_row: wages.iter().any(|row| row.cells.len() < header_length),
             contents: (0..=columns.amount_index + 1).map(read_content).collect(),
-        })
+            is_every_amount_joinable: false,
+        };
+        detector.is_every_amount_joinable =
+            (wages.iter()).all(|row| detector.may_continue_cell(row, columns.amount_index + 1));
+        Some(detector)
     }
 
     /// A shift leaves a number, the true amount or its end, to the right of the amount column.
@@ -108,6 +115,7 @@ impl<'a> ShiftDetector<'a> {
             HeaderKind::Person | HeaderKind::Detail => {
                 cell.text.bytes().all(|byte| byte.is_ascii_digit())
             }
+            HeaderKind::Unknown if self.is_every_amount_joinable => false,
             _ => self.columns.header.is_some(),
         };
         fits_header && !content.has_text && !self.has_short_row

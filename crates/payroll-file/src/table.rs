@@ -43,6 +43,8 @@ pub(crate) struct Row {
     pub is_hidden: bool,
     /// Whether a text file quotes each cell that is not empty, so that none can be split.
     pub is_quoted: bool,
+    /// The columns whose formulas a spreadsheet would calculate again before it displays them.
+    pub outdated_columns: Vec<usize>,
 }
 
 /// The rows that are not blank.

@@ -30,6 +30,8 @@ struct SharedParts {
     strings: Vec<String>,
     /// By style index.
     formats: Vec<NumberFormat>,
+    /// Whether the writer has marked the stored results of all formulas as outdated.
+    needs_calculation: bool,
 }
 
 /// The parts of a workbook, with one limit on the sum of their uncompressed sizes.
@@ -79,6 +81,8 @@ pub(crate) fn read_table(
 
     let workbook = package.read_part(&workbook_name)?;
     let workbook = Document::parse(&workbook).map_err(describe_error)?;
+    shared.needs_calculation = list_elements(workbook.root(), "calcPr")
+        .any(|node| matches!(node.attribute("fullCalcOnLoad"), Some("1" | "true")));
     let (mut candidates, mut hidden_names) = (Vec::new(), Vec::new());
     let mut sheets: Vec<_> = list_elements(workbook.root(), "sheet").collect();
     // The named sheet comes first, so that no fault of another one refuses it.
@@ -228,7 +232,7 @@ fn parse_sheet(
             .attribute("r")
             .and_then(|number| number.parse().ok())
             .unwrap_or(line_number.saturating_add(1));
-        let mut cells = Vec::new();
+        let (mut cells, mut outdated_columns) = (Vec::new(), Vec::new());
         let mut next_column_index = 0;
         for node in list_elements(row, "c") {
             let letters = node
@@ -252,12 +256,16 @@ fn parse_sheet(
             )?;
             cells.resize(cells.len().max(next_column_index), Cell::default());
             cells[column_index] = cell;
+            if shared.needs_calculation && list_elements(node, "f").next().is_some() {
+                outdated_columns.push(column_index);
+            }
         }
         table.push_row(Row {
             line_number,
             cells,
             is_hidden: is_hidden(row, "ht"),
             is_quoted: false,
+            outdated_columns,
         })?;
     }
     let merged_ranges = list_elements(document.root(), "mergeCell");

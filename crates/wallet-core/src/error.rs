@@ -356,7 +356,7 @@ pub enum WalletError {
         payment_id: PaymentId,
     },
     #[error(
-        "payroll \"{id}\" has a refunded wage (part_index={part_index}) whose address this file lacks, and it is ambiguous which row replaces it; its amount is on line {}",
+        "payroll \"{id}\" has a refunded wage (part_index={part_index}) whose address this file lacks, and it is ambiguous whether one of these new rows corrects it: line {}",
         join_messages(line_numbers)
     )]
     AmbiguousRefundedWage {
@@ -364,6 +364,10 @@ pub enum WalletError {
         part_index: u32,
         line_numbers: Vec<u64>,
     },
+    #[error(
+        "line {line_number} cannot correct part_index={part_index}: that is no refunded wage without a row, or the line matches another wage"
+    )]
+    InvalidCorrection { line_number: u64, part_index: u32 },
     #[error("the payroll has no such wage that is refunded and unpaid")]
     NoUnpaidWage,
     #[error(
@@ -516,6 +520,7 @@ impl WalletError {
             Self::WagePaidSeparately { .. } | Self::UnsentWagePaidSeparately { .. } => {
                 (Conflict, "wage_paid_separately")
             }
+            Self::InvalidCorrection { .. } => (Conflict, "invalid_correction"),
             Self::AmbiguousRefundedWage { .. } => (Conflict, "ambiguous_refunded_wage"),
             Self::RepeatedWage { .. } => (InvalidInput, "repeated_wage"),
             Self::NoUnpaidWage => (NotFound, "no_unpaid_wage"),

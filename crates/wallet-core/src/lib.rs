@@ -52,7 +52,9 @@ pub mod types {
         history::{HistoryEntry, format_history_csv},
         keystore::{KeyDerivation, ViewOnlyKey},
         payment::{Balance, Payee, Payment},
-        payroll::{PayrollPlan, UnpaidWage, Wage, WageResult, format_payroll_csv},
+        payroll::{
+            PayrollPlan, UnpaidWage, Wage, WageIdentity, WageOrigin, WageResult, format_payroll_csv,
+        },
         plan::{Operation, PaymentRequest, generate_payment_id},
         platform::Callback,
         requests::{RequestEntry, RequestTerms},

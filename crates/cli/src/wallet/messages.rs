@@ -54,9 +54,9 @@ pub(super) fn get_advice(error: &WalletError) -> Option<String> {
         UnsentWagePaidSeparately { .. } => {
             "if that payment replaced the wage, remove its row; if every unpaid wage is still owed, pass --repay-refunded".into()
         }
-        AmbiguousRefundedWage { .. } => {
-            "keep one row for each refunded wage of that amount, and add its other unpaid rows in a later run".into()
-        }
+        AmbiguousRefundedWage { part_index, .. } => format!(
+            "pass --correction LINE={part_index} for the row that corrects it, or --keep-refunded if the new rows are other wages"
+        ),
         AlreadyExists { .. } => "`sync` continues an interrupted restore".into(),
         _ => return None,
     })

@@ -1,6 +1,7 @@
 //! `payroll`.
 
 use std::{
+    collections::HashMap,
     fs,
     io::{self, IsTerminal},
     path::{Path, PathBuf},
@@ -18,8 +19,8 @@ use shardnote_command::{
 use shardnote_payroll_file::{Payroll, Reading};
 use shardnote_protocol::text::PaymentId;
 use shardnote_wallet::{
-    ErrorKind, PaymentOptions, PaymentState, PaymentStatus, PayrollPlan, Wage, Wallet, WalletError,
-    format_payroll_csv,
+    ErrorKind, PaymentOptions, PaymentState, PaymentStatus, PayrollPlan, Wage, WageIdentity,
+    WageOrigin, Wallet, WalletError, format_payroll_csv,
 };
 
 use super::{
@@ -45,6 +46,8 @@ pub(super) struct PayrollArguments {
     /// Pay refunded wages again, although later payments went to their addresses or had their amounts
     #[arg(long)]
     repay_refunded: bool,
+    #[command(flatten)]
+    corrections: CorrectionArguments,
     /// Where to write the status of each row [default: FILE.result.csv]
     #[arg(long = "result", value_name = "FILE")]
     result_file: Option<PathBuf>,
@@ -54,6 +57,22 @@ pub(super) struct PayrollArguments {
     format: FormatArguments,
 }
 
+/// Relates new rows to the refunded wages whose addresses the file lacks.
+#[derive(Args)]
+struct CorrectionArguments {
+    /// The row on LINE corrects the refunded wage with the part index PART; may be repeated
+    #[arg(long = "correction", value_name = "LINE=PART", value_parser = parse_correction)]
+    corrections: Vec<(u64, u32)>,
+    /// No other new row corrects a refunded wage, so those without a row stay listed as unpaid
+    #[arg(long)]
+    keep_refunded: bool,
+}
+
+fn parse_correction(text: &str) -> Result<(u64, u32)> {
+    let (line_number, part_index) = text.split_once('=').context("expected LINE=PART")?;
+    Ok((line_number.parse()?, part_index.parse()?))
+}
+
 impl PayrollArguments {
     pub async fn pay_file(self, wallet: &Wallet) -> Result<Report> {
         let printer = ProgressPrinter::default();
@@ -61,7 +80,14 @@ impl PayrollArguments {
             repay_refunded: self.repay_refunded,
             ..self.common.build_options(printer.to_callback())
         };
-        let planning = plan_file(wallet, self.format, &self.file, self.id, &options);
+        let planning = plan_file(
+            wallet,
+            self.format,
+            self.corrections,
+            &self.file,
+            self.id,
+            &options,
+        );
         if self.is_dry_run {
             let (_, result, reading) = planning.await?;
             let text = describe_plan(&result, &reading) + "Dry run: nothing was paid.";
@@ -130,16 +156,33 @@ impl PayrollArguments {
 async fn plan_file(
     wallet: &Wallet,
     format: FormatArguments,
+    arguments: CorrectionArguments,
     file: &Path,
     id: Option<PaymentId>,
     options: &PaymentOptions,
 ) -> Result<(PayrollPlan, PayrollResult, Reading)> {
     let Payroll { rows, reading, .. } = format.read_file(file, wallet)?;
+    let mut part_indexes = HashMap::new();
+    for (line_number, part_index) in arguments.corrections {
+        ensure!(
+            rows.binary_search_by_key(&line_number, |row| row.line_number)
+                .is_ok()
+                && part_indexes.insert(line_number, part_index).is_none(),
+            "--correction={line_number}={part_index} names a line that has no wage or another correction"
+        );
+    }
     let wages = rows.into_iter().map(|row| Wage {
         line_number: row.line_number,
         payee: row.payee,
         amount: row.amount,
         memo: row.memo,
+        identity: WageIdentity {
+            person: row.person,
+            origin: WageOrigin::new(
+                part_indexes.get(&row.line_number).copied(),
+                arguments.keep_refunded,
+            ),
+        },
     });
     let plan = wallet.plan_payroll(id, wages.collect(), options).await?;
     let result = PayrollResult::read(wallet, &plan).await?;

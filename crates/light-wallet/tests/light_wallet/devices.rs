@@ -183,6 +183,7 @@ async fn payroll_from_two_devices_sweeps_and_pays_each_wage_once() {
             payee: worker.issue_request(Standing).await,
             amount: line_number,
             memo: Memo::default(),
+            identity: Default::default(),
         });
     }
     world.wait_for_epochs(2).await;
@@ -222,6 +223,7 @@ async fn interrupted_payroll_is_not_paid_on_any_device() {
         payee: payee.clone(),
         amount: line_number,
         memo: Memo::default(),
+        identity: Default::default(),
     });
     let (id, options) = (
         "January".parse().unwrap(),

@@ -304,15 +304,19 @@ fn refuses_a_memo_that_depends_on_a_guessed_encoding() {
 }
 
 #[test]
-#[should_panic(expected = "the thousands are paid")]
 fn refuses_a_split_amount_before_an_unknown_header() {
     let options = ReadOptions {
         amount_column: Some("Net pay".into()),
         ..ReadOptions::default()
     };
-    let text = expand_addresses("Account,Net pay,Message\n@1,1,950.00");
-    assert!(
-        read_bytes(text.as_bytes(), &options) != Ok(vec![(1, 100)]),
-        "the thousands are paid"
+    let read_rows = |rows: &str| {
+        let text = expand_addresses(&format!("Account,Net pay,Message\n{rows}"));
+        read_bytes(text.as_bytes(), &options).map_err(|error| error.to_string())
+    };
+    let message = read_rows("@1,1,950.00\n@2,1,800.00").unwrap_err();
+    assert!(message.contains("\"1,950.00\""), "{message}");
+    assert_eq!(
+        read_rows("@1,1,950.00\n@2,2.50,800.00"),
+        Ok(vec![(1, 100), (2, 250)])
     );
 }

@@ -394,6 +394,8 @@ fn read_sheet(
     for index in 0..archive.len() {
         let (mut part, mut text) = (archive.by_index(index).unwrap(), String::new());
         part.read_to_string(&mut text).unwrap();
+        // As a spreadsheet saves it.
+        let text = text.replace(" fullCalcOnLoad=\"1\"", "");
         let name = part
             .name()
             .unwrap()
@@ -472,6 +474,42 @@ fn never_selects_hidden_content() {
         ),
         Some("column B (\"Net pay\") is hidden"),
     );
+}
+
+#[test]
+fn refuses_a_wage_whose_formula_is_marked_as_outdated() {
+    for (row_index, result, expected_error) in [
+        (2, "987", Some("cell B3 is a formula")),
+        (3, "2221.5", None),
+    ] {
+        let edit = |sheet: &mut Worksheet| {
+            sheet
+                .write(3, 0, "Total")
+                .unwrap()
+                .write(3, 1, 2221.5)
+                .unwrap();
+            sheet
+                .write(row_index, 1, Formula::new("X").set_result(result))
+                .unwrap();
+        };
+        assert_result(
+            read_sheet(edit, ["<calcPr", "<calcPr fullCalcOnLoad=\"1\""]),
+            expected_error,
+        );
+    }
+}
+
+#[test]
+fn names_the_person_of_each_row() {
+    let text =
+        expand_addresses("Name,Department,Account,Amount\nAna  LI,Kitchen,@1,1\n,Kitchen,@2,2");
+    let payroll = read_payroll(text.as_bytes(), &ReadOptions::default(), |_| Ok(())).unwrap();
+    let persons: Vec<_> = payroll
+        .rows
+        .iter()
+        .map(|row| row.person.as_deref())
+        .collect();
+    assert_eq!(persons, [Some("anali"), None]);
 }
 
 #[test]

@@ -9,6 +9,7 @@ use shardnote_protocol::{
     text::{Memo, PaymentId},
 };
 
+use super::corrections::{RemovedWage, WageIdentity, check_corrections, match_corrections};
 use crate::{
     error::{Result, WalletError},
     payment::{Payment, find_next_part_index},
@@ -18,29 +19,32 @@ use crate::{
 /// The line number and the output of one wage.
 pub(super) type Row = (u64, PlannedOutput);
 
+/// The wages of a file, in its order.
+#[derive(Default)]
+pub(super) struct Rows {
+    pub rows: Vec<Row>,
+    /// One for each of `rows`.
+    pub identities: Vec<WageIdentity>,
+}
+
 /// The fields that one pass compares.
-type Key<'a> = (Option<&'a Address>, Option<u64>, Option<&'a Memo>);
+type Key<'a> = (&'a Address, Option<u64>, Option<&'a Memo>);
 type GetKey = for<'a> fn(&'a Address, u64, &'a Memo) -> Key<'a>;
 type IsSelected = fn(&Attempt) -> bool;
 
 /// Each pass pairs the remaining rows with the remaining attempts that it selects, by equal keys.
-const PASSES: [(IsSelected, GetKey); 5] = [
+const PASSES: [(IsSelected, GetKey); 4] = [
     (
         |attempt| !attempt.is_failed(),
-        |address, amount, memo| (Some(address), Some(amount), Some(memo)),
+        |address, amount, memo| (address, Some(amount), Some(memo)),
     ),
     (
         |attempt| !attempt.is_failed(),
-        |address, amount, _| (Some(address), Some(amount), None),
+        |address, amount, _| (address, Some(amount), None),
     ),
-    (Attempt::is_refunded, |address, _, _| {
-        (Some(address), None, None)
-    }),
+    (Attempt::is_refunded, |address, _, _| (address, None, None)),
     (Attempt::is_failed, |address, amount, _| {
-        (Some(address), Some(amount), None)
-    }),
-    (Attempt::is_refunded, |_, amount, _| {
-        (None, Some(amount), None)
+        (address, Some(amount), None)
     }),
 ];
 
@@ -48,8 +52,9 @@ const PASSES: [(IsSelected, GetKey); 5] = [
 pub(super) struct Matching {
     /// The attempt of each row.
     pub attempts: Vec<Option<Attempt>>,
-    /// The wages that have not failed, and that no row matches.
+    /// The paid wages that no row matches.
     unmatched: Vec<Attempt>,
+    removed_wages: Vec<RemovedWage>,
     next_part_index: u32,
 }
 
@@ -62,7 +67,8 @@ pub(super) fn list_wage_lines(rows: &[Row]) -> impl Iterator<Item = (u64, Digest
 }
 
 impl Matching {
-    pub fn new(store: &Store, id: &PaymentId, rows: &[Row]) -> Result<Self> {
+    pub fn new(store: &Store, id: &PaymentId, file: &Rows) -> Result<Self> {
+        let rows = &file.rows;
         let next_part_index = find_next_part_index(&store.list_attempts(id)?);
         let wages = store.list_wages(id)?;
         let mut wage_indexes = vec![None; rows.len()];
@@ -86,11 +92,7 @@ impl Matching {
                     row_indexes.push(index);
                 }
             }
-            for ((address, ..), (mut candidate_indexes, row_indexes)) in groups {
-                // Unless the counts are equal, it is ambiguous which address corrects which.
-                if address.is_none() && row_indexes.len() != candidate_indexes.len() {
-                    continue;
-                }
+            for (mut candidate_indexes, row_indexes) in groups.into_values() {
                 // Paid attempts match first, so a wage is due only if fewer are paid than the file lists.
                 if row_indexes.len() < candidate_indexes.len() {
                     candidate_indexes.sort_by_key(|&index| !wages[index].is_paid());
@@ -102,18 +104,22 @@ impl Matching {
         }
         let mut wages: Vec<_> = wages.into_iter().map(Some).collect();
         let attempts = wage_indexes.into_iter().map(|index| wages[index?].take());
-        let attempts = attempts.collect();
+        let mut attempts: Vec<_> = attempts.collect();
         let unmatched = wages.into_iter().flatten().filter(|wage| !wage.is_failed());
+        let (unmatched, refunded_wages) = unmatched.partition(Attempt::is_paid);
+        let removed_wages =
+            match_corrections(store, id, &file.identities, &mut attempts, refunded_wages)?;
         Ok(Self {
             attempts,
-            unmatched: unmatched.collect(),
+            unmatched,
+            removed_wages,
             next_part_index,
         })
     }
 
     /// Returns the number of the payroll's wages: the rows, and the marked or refunded wages without a row.
     pub fn count_wages(&self) -> usize {
-        self.attempts.len() + self.unmatched.len()
+        self.attempts.len() + self.unmatched.len() + self.removed_wages.len()
     }
 
     /// Returns the due rows in the order of the file, each with its refunded attempt if it has one.
@@ -163,9 +169,10 @@ impl Matching {
     }
 
     /// Refuses a file that contradicts what `id` has paid, or that matches a refunded wage in two ways.
-    pub fn check_paid_wages(&self, id: &PaymentId, rows: &[Row]) -> Result<()> {
-        let id = id.clone();
-        let stored_wages = self.attempts.iter().flatten().chain(&self.unmatched);
+    pub fn check_paid_wages(&self, id: &PaymentId, file: &Rows) -> Result<()> {
+        let (id, rows) = (id.clone(), &file.rows);
+        let stored_wages = (self.attempts.iter().flatten().chain(&self.unmatched))
+            .chain(self.removed_wages.iter().map(|wage| &wage.attempt));
         let last_index = stored_wages
             .filter(|wage| !wage.is_failed())
             .map(|wage| wage.payment.part_index)
@@ -183,7 +190,7 @@ impl Matching {
         // Any due row could be a marked wage that was edited. Without one, nothing is paid twice.
         let has_due_row = self.list_due_rows(rows).next().is_some();
         let missing_wages: Vec<_> = (self.unmatched.iter())
-            .filter(|wage| wage.is_paid() && (has_due_row || !wage.payment.is_paid_otherwise()))
+            .filter(|wage| has_due_row || !wage.payment.is_paid_otherwise())
             .collect();
         if let Some(Attempt { payment: part, .. }) = missing_wages.first() {
             if let [line_number, ..] =
@@ -201,19 +208,13 @@ impl Matching {
                     .copied(),
             });
         }
-        for wage in self.unmatched.iter().filter(|wage| wage.is_refunded()) {
-            let new_rows = self.list_due_rows(rows).filter(|((_, output), refunded)| {
-                refunded.is_none() && output.value == wage.amount
-            });
-            let line_numbers: Vec<_> = new_rows.map(|(row, _)| row.0).collect();
-            if !line_numbers.is_empty() {
-                return Err(WalletError::AmbiguousRefundedWage {
-                    id,
-                    part_index: wage.payment.part_index,
-                    line_numbers,
-                });
-            }
-        }
+        check_corrections(
+            &id,
+            rows,
+            &file.identities,
+            &self.attempts,
+            &self.removed_wages,
+        )?;
         for (&(line_number, ref output), attempt) in rows.iter().zip(&self.attempts) {
             if let Some(attempt) = attempt
                 && attempt.is_paid()

@@ -11,7 +11,8 @@ use shardnote_protocol::{
 };
 
 use super::{
-    matching::{Matching, Row, list_wage_lines},
+    corrections::WageIdentity,
+    matching::{Matching, Row, Rows, list_wage_lines},
     replacements::check_earlier_payments,
 };
 use crate::{
@@ -30,6 +31,7 @@ pub struct Wage {
     /// In minor units.
     pub amount: u64,
     pub memo: Memo,
+    pub identity: WageIdentity,
 }
 
 /// A validated and priced payroll. While it exists, the wallet refuses other payrolls and sweeps.
@@ -43,8 +45,7 @@ pub struct PayrollPlan {
     pub quote: Quote,
     /// How many due wages equal, in address and amount, a wage of a payroll with another id.
     pub recurring_count: usize,
-    /// In the caller's order.
-    pub(super) rows: Arc<[Row]>,
+    pub(super) file: Arc<Rows>,
     pub(super) is_id_derived: bool,
     _lease: Lease,
 }
@@ -92,30 +93,30 @@ pub(crate) async fn plan_payroll(
         .iter()
         .try_fold(0u64, |total, wage| total.checked_add(wage.amount));
     let total = Amount(total.ok_or_else(insufficient_funds)?);
-    let (rows, errors) = plan_rows(&wages);
-    let (rows, is_id_derived) = (Arc::<[Row]>::from(rows), id.is_none());
-    let id = id.unwrap_or_else(|| derive_payroll_id(&rows));
-    let (repay_refunded, planned_id, planned_rows) =
-        (options.repay_refunded, id.clone(), Arc::clone(&rows));
+    let (file, errors) = plan_rows(&wages);
+    let (file, is_id_derived) = (Arc::new(file), id.is_none());
+    let id = id.unwrap_or_else(|| derive_payroll_id(&file.rows));
+    let (repay_refunded, planned_id, planned_file) =
+        (options.repay_refunded, id.clone(), Arc::clone(&file));
     let plan = payer.context.write_store(move |store| {
-        let (id, rows) = (planned_id, planned_rows);
-        let matching = Matching::new(store, &id, &rows)?;
+        let (id, file) = (planned_id, planned_file);
+        let (matching, rows) = (Matching::new(store, &id, &file)?, &file.rows);
         check_due_rows(
             store,
             &id,
-            matching.list_due_rows(&rows).map(|(row, _)| row),
+            matching.list_due_rows(rows).map(|(row, _)| row),
             errors,
         )?;
-        check_earlier_payments(store, &id, &rows, &matching, is_id_derived, repay_refunded)?;
+        check_earlier_payments(store, &id, &file, &matching, is_id_derived, repay_refunded)?;
         let mut recurring_count = 0;
-        for (row, _) in matching.list_due_rows(&rows) {
+        for (row, _) in matching.list_due_rows(rows) {
             let wages = store.list_wages_to_address(&row.1.address)?;
             recurring_count +=
                 usize::from((wages.iter()).any(|wage| {
                     wage.id != id && wage.status.is_live() && wage.amount == row.1.value
                 }));
         }
-        let due_outputs = matching.list_due_outputs(store, &id, &rows, |_| true);
+        let due_outputs = matching.list_due_outputs(store, &id, rows, |_| true);
         let transaction_count = backend.count_payroll_transactions(store, &id, &due_outputs)?;
         let quote = Quote::new(transaction_count.ok_or_else(insufficient_funds)?, fee);
         if !allow_delay && !due_outputs.is_empty() {
@@ -128,7 +129,7 @@ pub(crate) async fn plan_payroll(
             due_total: Amount(due_outputs.iter().map(|output| output.value).sum()),
             quote,
             recurring_count,
-            rows,
+            file,
             is_id_derived,
             _lease: lease,
         })
@@ -140,14 +141,14 @@ pub(crate) async fn plan_payroll(
         _ => id,
     };
     let delete_lines =
-        move |store: &Store| store.delete_conflicting_wage_lines(&id, list_wage_lines(&rows));
+        move |store: &Store| store.delete_conflicting_wage_lines(&id, list_wage_lines(&file.rows));
     payer.context.write_store(delete_lines).await?;
     plan
 }
 
 /// Returns the rows that are valid by themselves, and the errors of the others.
-fn plan_rows(wages: &[Wage]) -> (Vec<Row>, Vec<RowError>) {
-    let (mut rows, mut errors, mut invoice_lines) = (Vec::new(), Vec::new(), HashMap::new());
+fn plan_rows(wages: &[Wage]) -> (Rows, Vec<RowError>) {
+    let (mut file, mut errors, mut invoice_lines) = (Rows::default(), Vec::new(), HashMap::new());
     for wage in wages {
         let line_number = wage.line_number;
         let output = plan_payment_output(&wage.payee, wage.amount, &wage.memo).and_then(|output| {
@@ -160,11 +161,14 @@ fn plan_rows(wages: &[Wage]) -> (Vec<Row>, Vec<RowError>) {
             Ok(output)
         });
         match output {
-            Ok(output) => rows.push((line_number, output)),
+            Ok(output) => {
+                file.rows.push((line_number, output));
+                file.identities.push(wage.identity.clone());
+            }
             Err(cause) => errors.push(RowError { line_number, cause }),
         }
     }
-    (rows, errors)
+    (file, errors)
 }
 
 /// Fails with `errors` and those of `due_rows`, if there are any.

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use shardnote_protocol::text::PaymentId;
 
-use super::matching::{Matching, Row};
+use super::matching::{Matching, Row, Rows};
 use crate::{
     error::{Result, WalletError},
     payment::Payment,
@@ -16,12 +16,13 @@ use crate::{
 pub(super) fn check_earlier_payments(
     store: &Store,
     id: &PaymentId,
-    rows: &[Row],
+    file: &Rows,
     matching: &Matching,
     is_id_derived: bool,
     repay_refunded: bool,
 ) -> Result<()> {
-    matching.check_paid_wages(id, rows)?;
+    matching.check_paid_wages(id, file)?;
+    let rows = &file.rows;
     if !repay_refunded {
         check_replacements(store, id, rows, matching)?;
         check_unsent_wages(store, id, rows, matching)?;
@@ -33,7 +34,7 @@ pub(super) fn check_earlier_payments(
 }
 
 /// Nothing in a file tells a correction from the next pay period, unless this id has attempted the row.
-fn check_other_payrolls(
+pub(super) fn check_other_payrolls(
     store: &Store,
     id: &PaymentId,
     rows: &[Row],
@@ -65,10 +66,10 @@ fn check_unsent_wages(
     let line_numbers: HashMap<_, _> = unsent_rows
         .map(|((line_number, output), _)| (&output.address, *line_number))
         .collect();
-    let Some(run_height) = store
-        .read_accepted_height(id)?
-        .filter(|_| !line_numbers.is_empty())
-    else {
+    if line_numbers.is_empty() {
+        return Ok(());
+    }
+    let Some(run_height) = store.read_run_height(id)? else {
         return Ok(());
     };
     for payment in store.list_other_payments(id)? {

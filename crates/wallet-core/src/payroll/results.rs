@@ -102,12 +102,13 @@ pub(crate) async fn list_wage_results(
     context: &Context,
     plan: &PayrollPlan,
 ) -> Result<Vec<WageResult>> {
-    let (id, rows) = (plan.id.clone(), Arc::clone(&plan.rows));
+    let (id, file) = (plan.id.clone(), Arc::clone(&plan.file));
     let matching = context
-        .read_store(move |store| Matching::new(store, &id, &rows))
+        .read_store(move |store| Matching::new(store, &id, &file))
         .await?;
     let results =
-        plan.rows
+        plan.file
+            .rows
             .iter()
             .zip(matching.attempts)
             .map(|((line_number, output), attempt)| {

@@ -7,7 +7,7 @@ use shardnote_protocol::{builder::PlannedOutput, encryption::OutputRole, text::P
 use super::{
     PayrollPlan,
     matching::{Matching, list_wage_lines},
-    replacements::check_earlier_payments,
+    replacements::{check_earlier_payments, check_other_payrolls},
 };
 use crate::{
     error::{ErrorKind, Result, WalletError},
@@ -44,12 +44,17 @@ async fn pay_due_wages(payer: &Payer, plan: &PayrollPlan, options: &PaymentOptio
     let _call = call.await?;
     // The confirmation may have taken longer than the anchor window.
     payer.backend.prepare_spend().await?;
-    let (id, rows) = (plan.id.clone(), Arc::clone(&plan.rows));
+    let (id, file) = (plan.id.clone(), Arc::clone(&plan.file));
     let (is_id_derived, repay_refunded) = (plan.is_id_derived, options.repay_refunded);
     let earlier_refunds = payer.context.write_store(move |store| {
-        let matching = Matching::new(store, &id, &rows)?;
-        check_earlier_payments(store, &id, &rows, &matching, is_id_derived, repay_refunded)?;
-        store.write_wage_lines(&id, list_wage_lines(&rows))?;
+        let matching = Matching::new(store, &id, &file)?;
+        check_earlier_payments(store, &id, &file, &matching, is_id_derived, repay_refunded)?;
+        store.write_wage_lines(&id, list_wage_lines(&file.rows))?;
+        for ((_, digest), identity) in list_wage_lines(&file.rows).zip(&file.identities) {
+            if let Some(person) = &identity.person {
+                store.write_wage_person(&id, digest, person)?;
+            }
+        }
         store.write_accepted_wage_count(&id, matching.count_wages())?;
         store.list_unpaid_wages()
     });
@@ -59,11 +64,14 @@ async fn pay_due_wages(payer: &Payer, plan: &PayrollPlan, options: &PaymentOptio
         .iter()
         .map(|wage| wage.output)
         .collect();
-    let (id, rows) = (plan.id.clone(), Arc::clone(&plan.rows));
+    let (id, file) = (plan.id.clone(), Arc::clone(&plan.file));
     let list_due_outputs = move |store: &Store| {
-        let matching = Matching::new(store, &id, &rows)?;
-        matching.check_paid_wages(&id, &rows)?;
-        Ok(matching.list_due_outputs(store, &id, &rows, |wage| {
+        let matching = Matching::new(store, &id, &file)?;
+        matching.check_paid_wages(&id, &file)?;
+        if is_id_derived {
+            check_other_payrolls(store, &id, &file.rows, &matching)?;
+        }
+        Ok(matching.list_due_outputs(store, &id, &file.rows, |wage| {
             retried_outputs.contains(&wage.output)
         }))
     };

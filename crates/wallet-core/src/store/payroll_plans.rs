@@ -11,7 +11,12 @@ use shardnote_protocol::{
 };
 
 use super::{Store, sql::Blob, wages::read_latest_attempts};
-use crate::{error::Result, payment::Payment, storage::SqlTransaction};
+use crate::{
+    error::Result,
+    payment::{Payment, is_opening_output},
+    status::PaymentKind,
+    storage::SqlTransaction,
+};
 
 /// Derives the plans of the payrolls that an earlier schema version has run from their lines.
 pub(super) fn fill_payroll_plans(sql: &dyn SqlTransaction) -> Result<()> {
@@ -55,10 +60,19 @@ impl Store<'_> {
         Ok(wage_count.flatten())
     }
 
-    /// Returns the shard's height at the start of the last run of `id` in this directory.
-    pub fn read_accepted_height(&self, id: &PaymentId) -> Result<Option<u64>> {
-        let sql = "SELECT accepted_height FROM payroll_plans WHERE id = ?1 AND accepted_wage_count IS NOT NULL";
-        (self.sql).query_first_row(sql, &[&Blob(id)], |row| row.get(0))
+    /// Returns the shard's height at the start of the last run of `id` in this directory, or else
+    /// that of the first transaction of `id` that another copy has saved.
+    pub fn read_run_height(&self, id: &PaymentId) -> Result<Option<u64>> {
+        let height = self.sql.query_first_row(
+            "SELECT IFNULL(
+                 (SELECT accepted_height FROM payroll_plans WHERE id = ?1 AND accepted_wage_count IS NOT NULL),
+                 (SELECT height FROM payroll_openings WHERE id = ?1))",
+            &[&Blob(id)],
+            |row| row.get::<Option<u64>>(0),
+        )?;
+        let attempts = self.list_attempts(id)?;
+        let first_height = attempts.iter().filter_map(|attempt| attempt.height).min();
+        Ok(height.flatten().or(first_height))
     }
 
     /// Returns the wage count that the change of a transaction with `outputs` must hold as its
@@ -77,7 +91,7 @@ impl Store<'_> {
         self.read_accepted_wage_count(id)
     }
 
-    /// Records the wage count of the wallet's own transaction `effects`, if it has one. `payments`
+    /// Records the wage count or the opening that the wallet's own transaction `effects` holds. `payments`
     /// are its history entries, and `height` is that of its block.
     pub fn record_saved_wage_count(
         &self,
@@ -85,6 +99,18 @@ impl Store<'_> {
         payments: &[(Payment, Option<(usize, SentNote)>)],
         height: u64,
     ) -> Result<()> {
+        let sweep_output = (effects.outputs.first()).filter(|_| {
+            payments
+                .iter()
+                .all(|(payment, _)| payment.kind == PaymentKind::Sweep)
+        });
+        let sent_note =
+            sweep_output.and_then(|output| output.open_as_payer(&self.account.viewing_key));
+        if let Some(opening) = sent_note.filter(is_opening_output) {
+            let sql = "INSERT OR IGNORE INTO payroll_openings VALUES (?1, ?2)";
+            return (self.sql)
+                .execute_statement(sql, &[&Blob(&opening.record.payment_id), &height]);
+        }
         let Some((wage, _)) = payments.iter().find(|(payment, _)| payment.is_wage()) else {
             return Ok(());
         };

@@ -38,6 +38,7 @@ const MIGRATIONS: &[Migration] = &[
         sql.run_script(include_str!("schema_payroll.sql"))?;
         fill_payroll_plans(sql)
     },
+    |sql| sql.run_script(include_str!("schema_wages.sql")),
 ];
 const SCHEMA_VERSION: u32 = MIGRATIONS.len() as u32;
 

@@ -225,6 +225,31 @@ impl Store<'_> {
         })
     }
 
+    /// Records that the wage of `id` with `wage_digest` is for `person`. Later files delete nothing.
+    pub fn write_wage_person(
+        &self,
+        id: &PaymentId,
+        wage_digest: Digest,
+        person: &str,
+    ) -> Result<()> {
+        self.sql.execute_statement(
+            "INSERT OR REPLACE INTO wage_persons VALUES (?1, ?2, ?3)",
+            &[&Blob(id), &Blob(wage_digest), &Blob(person)],
+        )
+    }
+
+    /// Returns the worker that a file of this directory has named for `wage` of `id`.
+    pub fn read_wage_person(&self, id: &PaymentId, wage: &Attempt) -> Result<Option<String>> {
+        let Some(wage_digest) = wage.compute_digest() else {
+            return Ok(None);
+        };
+        self.sql.query_first_row(
+            "SELECT person FROM wage_persons WHERE id = ?1 AND wage_digest = ?2",
+            &[&Blob(id), &Blob(wage_digest)],
+            |row| row.get_blob(0),
+        )
+    }
+
     /// Returns the one of `parts` of `id` that `selector` matches, and fails if several do.
     pub fn select_part(
         &self,

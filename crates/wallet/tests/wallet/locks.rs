@@ -327,6 +327,7 @@ async fn check_seed(files: &[File], old_row_count: usize, seed: u64) {
         payee: derive_address(index).into(),
         amount,
         memo: Memo::default(),
+        identity: Default::default(),
     };
     let mut simulation = Simulation {
         other_device: Device::restore(&harness, "other").await,

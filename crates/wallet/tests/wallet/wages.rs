@@ -196,26 +196,3 @@ async fn background_sweeps_do_not_count_sales() {
         "{thresholds:?}, {removed_counts:?}"
     );
 }
-
-#[tokio::test]
-#[should_panic(expected = "the refunded wage is no longer listed")]
-async fn new_worker_with_the_same_amount_leaves_a_refunded_wage_listed() {
-    let harness = Harness::start().await;
-    let employer = harness.create_founder(1000).await;
-    let (worker, _) = harness.create_wallet("worker", 1).await;
-    let (new_worker, _) = harness.create_wallet("new worker", 0).await;
-    harness.cut_off_shard(1);
-    harness.lock_chains().advance_epochs(12);
-    let options = identity::build_delay_options();
-    for payee in [&worker, &new_worker] {
-        let plan = employer.plan_payroll("may".parse().ok(), build_wages(payee, [10]), &options);
-        employer
-            .run_payroll(&plan.await.unwrap(), &options)
-            .await
-            .unwrap();
-    }
-    assert!(
-        fetch_unpaid_amounts(&employer).await == [10],
-        "the refunded wage is no longer listed"
-    );
-}

@@ -29,7 +29,7 @@ use shardnote_protocol::{
 };
 use shardnote_wallet::{
     HistoryFeed, PaymentOptions, PaymentState, RequestTerms, Transfer, TransferAmount, Wage,
-    WaitTarget, Wallet, WalletError,
+    WageIdentity, WageOrigin, WaitTarget, Wallet, WalletError,
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
@@ -77,6 +77,8 @@ struct PayrollBody {
     dry_run: bool,
     #[serde(default)]
     repay_refunded: bool,
+    #[serde(default)]
+    keep_refunded: bool,
 }
 
 #[derive(Deserialize)]
@@ -85,6 +87,7 @@ struct WageBody {
     to: String,
     amount: Amount,
     memo: Option<String>,
+    corrects_part_index: Option<u32>,
 }
 
 #[derive(Deserialize)]
@@ -362,6 +365,10 @@ async fn create_payroll(
                 payee: service.parse_payee(&wage.to, &name)?,
                 amount: wage.amount.0,
                 memo: parse_memo(wage.memo, &name)?.unwrap_or_default(),
+                identity: WageIdentity {
+                    person: None,
+                    origin: WageOrigin::new(wage.corrects_part_index, body.keep_refunded),
+                },
             })
         });
     let wages = wages.collect::<Result<Vec<_>, HttpError>>()?;

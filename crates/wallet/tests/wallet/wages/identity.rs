@@ -5,7 +5,7 @@ use std::{pin::pin, task::Poll, time::Duration};
 
 use futures::poll;
 use shardnote_wallet::{
-    Operation, PartSelector, PaymentOptions, PaymentRequest, Wage, Wallet, WalletError,
+    Operation, PartSelector, PaymentOptions, PaymentRequest, Wage, WageOrigin, Wallet, WalletError,
 };
 
 use crate::{
@@ -302,14 +302,18 @@ async fn refunded_wage_is_not_paid_under_another_derived_id() {
 async fn corrected_address_continues_the_refunded_wage() {
     let payroll = RefundedPayroll::from_amounts(&[10]).await;
     payroll.resume_shard();
-    let wages = build_wages(&payroll.workers, [10, 10]);
+    let mut wages = build_wages(&payroll.workers, [10, 10]);
     assert_refusal(
         &payroll.employer,
         Some(ID),
         &wages,
-        "its amount is on line 1; 2",
+        "corrects it: line 1; 2",
     )
     .await;
+    wages[0].identity.origin = WageOrigin::Corrects(2);
+    let code = payroll.fetch_refusal_code(Some(ID), &wages).await;
+    assert_eq!(code, Some("invalid_correction"));
+    wages[0].identity.origin = WageOrigin::Corrects(1);
     assert_eq!(pay_wages(&payroll.employer, Some(ID), &wages[..1]).await, 1);
     assert_eq!(pay_wages(&payroll.employer, Some(ID), &wages).await, 1);
     let restored = restore_employer(&payroll.harness, "restored").await;
@@ -456,23 +460,96 @@ async fn later_payment_to_the_worker_stops_an_interrupted_payroll() {
     assert_eq!(plan.unwrap_err().code(), "wage_paid_separately");
 }
 
-/// Known issue: nothing in a row tells a corrected wage from another worker's.
+fn build_named_wages(workers: &Wallet, person: &str, amount: u64) -> Vec<Wage> {
+    let mut wages = build_wages(workers, [amount]);
+    wages[0].identity.person = Some(person.into());
+    wages
+}
+
 #[tokio::test]
-#[should_panic(expected = "the replaced wage is still listed as unpaid")]
 async fn refunded_wage_with_a_new_address_and_amount_is_no_longer_listed() {
-    let payroll = RefundedPayroll::from_amounts(&[10]).await;
+    let payroll =
+        RefundedPayroll::start(Some(ID), |workers| build_named_wages(workers, "ana", 10)).await;
     payroll.resume_shard();
+    let code = payroll
+        .fetch_refusal_code(Some(ID), &build_wages(&payroll.workers, [11]))
+        .await;
+    assert_eq!(code, Some("ambiguous_refunded_wage"));
     pay_wages(
         &payroll.employer,
         Some(ID),
-        &build_wages(&payroll.workers, [11]),
+        &build_named_wages(&payroll.workers, "ana", 11),
     )
     .await;
-    let amounts = fetch_unpaid_amounts(&payroll.employer).await;
-    assert!(
-        amounts.is_empty(),
-        "the replaced wage is still listed as unpaid"
+    assert_eq!(fetch_unpaid_amounts(&payroll.employer).await, [0; 0]);
+    assert_eq!(fetch_state(&payroll.employer).await, "settled paid");
+}
+
+#[tokio::test]
+async fn new_worker_with_the_same_amount_leaves_a_refunded_wage_listed() {
+    let payroll =
+        RefundedPayroll::start(Some(ID), |workers| build_named_wages(workers, "ana", 10)).await;
+    payroll.resume_shard();
+    let mut wages = build_named_wages(&payroll.workers, "bo", 8);
+    assert_eq!(pay_wages(&payroll.employer, Some(ID), &wages).await, 1);
+    wages.extend(build_named_wages(&payroll.workers, "cy", 10));
+    let code = payroll.fetch_refusal_code(Some(ID), &wages).await;
+    assert_eq!(code, Some("ambiguous_refunded_wage"));
+    wages[1].identity.origin = WageOrigin::New;
+    assert_eq!(pay_wages(&payroll.employer, Some(ID), &wages).await, 1);
+    assert_eq!(fetch_unpaid_amounts(&payroll.employer).await, [10]);
+    assert_eq!(fetch_state(&payroll.employer).await, "refunded unpaid");
+}
+
+#[tokio::test]
+async fn later_payment_to_the_worker_stops_an_interrupted_payroll_in_another_copy() {
+    let harness = Harness::start().await;
+    let employer = harness.create_founder(1000).await;
+    let wages = build_wages(&harness.create_wallet("workers", 1).await.0, 1..=16);
+    let device = Device::restore(&harness, "laptop").await;
+    interrupt_payroll(&harness, &device, &wages, 2, false).await;
+    expire_anchors(&harness);
+    employer.sync().await.unwrap();
+    pay_and_settle(
+        &employer,
+        &build_request("urgent", wages[0].payee.address.clone(), 1),
+    )
+    .await;
+    let code = plan_wages(&employer, Some(ID), &wages)
+        .await
+        .err()
+        .map(|error| error.code());
+    assert_eq!(code, Some("wage_paid_separately"));
+}
+
+/// The laptop proves its payout while the other copy pays another version of the file.
+#[tokio::test]
+async fn concurrent_files_without_an_id_pay_a_worker_once() {
+    let harness = Harness::start().await;
+    let employer = harness.create_founder(1000).await;
+    let (workers, _) = harness.create_wallet("workers", 1).await;
+    let (device, wages) = (
+        Device::restore(&harness, "laptop").await,
+        build_wages(&workers, [10, 20]),
     );
+    let options = build_delay_options();
+    let plan = (device.wallet).plan_payroll(None, wages[..1].into(), &options);
+    let plan = device.run_to_end(&harness, plan).await.unwrap();
+    let mut run = Box::pin(tokio::task::unconstrained(
+        device.wallet.run_payroll(&plan, &options),
+    ));
+    while device.host.lock_state().submitted_transactions.is_empty() {
+        assert!(poll!(&mut run).is_pending());
+        device.host.lock_state().time += Duration::from_secs(1);
+    }
+    pay_wages(&employer, None, &wages).await;
+    let result = device.run_to_end(&harness, run).await;
+    assert_eq!(
+        fetch_private_balance(&workers).await,
+        30,
+        "a worker is paid twice"
+    );
+    assert!(result.is_err());
 }
 
 /// Known issue: only a saved payout puts the new wage count on the ledger.

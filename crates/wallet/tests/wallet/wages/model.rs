@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
-use shardnote_wallet::{Outcome, PartSelector, Wage, Wallet};
+use shardnote_wallet::{Outcome, PartSelector, Wage, WageOrigin, Wallet};
 
 use super::identity::{ID, build_delay_options, expire_anchors, interrupt_payroll};
 use crate::{harness::*, simulated_host::Device};
@@ -52,7 +52,9 @@ impl Model {
                     .wages
                     .iter_mut()
                     .find(|row| row.amount == wage.amount.0);
-                row.unwrap().payee = self.workers.generate_address().into();
+                let row = row.unwrap();
+                row.payee = self.workers.generate_address().into();
+                row.identity.origin = WageOrigin::Corrects(wage.part_index);
                 self.run_payroll(copy_index).await;
             }
             _ => {
