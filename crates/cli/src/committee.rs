@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -15,11 +15,12 @@ use shardnote_command::{
 };
 use shardnote_protocol::{
     chain::ChainId,
+    encoding::encode,
     genesis::{MAX_FAULTY_COUNT, QUORUM_SIZE},
-    key_change::KeyChange,
+    key_change::{KeyChange, Seats},
     network::{Network, NodeEndpoint},
     peer_address::PeerAddress,
-    signature::{PublicKey, SigningKey},
+    signature::{PublicKey, Signature, SigningKey},
 };
 
 const FORMAT_VERSION: u32 = 1;
@@ -94,6 +95,9 @@ struct Proposal {
     format_version: u32,
     peer_address: String,
     api_url: String,
+    /// By signer index, the approvers' signatures of both addresses. No verifier of `change` needs them.
+    #[serde(default)]
+    address_approvals: Vec<(u8, Signature)>,
     change: KeyChange,
 }
 
@@ -145,13 +149,14 @@ impl Propose {
             format_version: FORMAT_VERSION,
             peer_address: (self.peer_address).unwrap_or_else(|| endpoint.peer_address.clone()),
             api_url: self.api_url.unwrap_or_else(|| endpoint.api_url.clone()),
+            address_approvals: Vec::new(),
             change,
         };
         proposal.check_terms(&network)?;
         self.view.check_first_view(&network, &proposal.change)?;
         self.files.check_replaceable(&network)?;
         write_toml(&self.files.proposal_file, &proposal)?;
-        Ok(describe_change(&proposal.change, "Proposed"))
+        proposal.describe_change(&network, "Proposed")
     }
 }
 
@@ -265,6 +270,61 @@ impl Proposal {
         Ok(())
     }
 
+    /// Returns the namespace and the message that `address_approvals` sign.
+    fn encode_addresses(&self, network: &Network, seats: &Seats) -> (Vec<u8>, Vec<u8>) {
+        let namespace = encode(&("shardnote key change addresses", network.genesis.id()));
+        let id = self.change.compute_id(seats.last_change());
+        (namespace, encode(&(id, &self.peer_address, &self.api_url)))
+    }
+
+    /// Returns the change with only the approvals that are valid under `network` and cover both
+    /// addresses, and the signer indexes of the others.
+    fn verify_approvals(&self, network: &Network) -> Result<(KeyChange, Vec<u8>)> {
+        let seats = network.get_seats(self.change.chain)?;
+        let (namespace, message) = self.encode_addresses(network, &seats);
+        let is_invalid = |approval: &mut (u8, Signature)| {
+            let covers_addresses = |(index, signature): &(u8, Signature)| {
+                *index == approval.0
+                    && seats.members[usize::from(*index)].verify(&namespace, &message, signature)
+            };
+            !(seats.verify_approval(&network.genesis, &self.change, approval)
+                && self.address_approvals.iter().any(covers_addresses))
+        };
+        let mut change = self.change.clone();
+        let invalid_approvals = change.approvals.extract_if(.., is_invalid);
+        let invalid_indexes = invalid_approvals.map(|(index, _)| index).collect();
+        Ok((change, invalid_indexes))
+    }
+
+    /// `network` must not have the change yet.
+    fn describe_change(&self, network: &Network, verb: &str) -> Result<Report> {
+        let (change, invalid_indexes) = self.verify_approvals(network)?;
+        let KeyChange {
+            chain,
+            member_index,
+            public_key,
+            first_view,
+            approvals,
+        } = change;
+        let (peer_address, api_url) = (&self.peer_address, &self.api_url);
+        let approval_count = approvals.len();
+        let text = format!(
+            "{verb}: seat {member_index} of {chain} goes to {public_key:?} from view {first_view}, at {peer_address} and {api_url}.\nApprovals: {approval_count} of the {QUORUM_SIZE} needed.{}",
+            describe_invalid_approvals(&invalid_indexes)
+        );
+        let json = json!({
+            "chain": chain,
+            "member_index": member_index,
+            "public_key": public_key,
+            "first_view": first_view,
+            "peer_address": peer_address,
+            "api_url": api_url,
+            "approval_count": approval_count,
+            "invalid_approval_indexes": invalid_indexes,
+        });
+        Ok(Report::new(json, text))
+    }
+
     fn replace_endpoint(&self, network: &mut Network, old_key: PublicKey, public_key: PublicKey) {
         network
             .nodes
@@ -294,17 +354,21 @@ impl Files {
         let seats = network.get_seats(chain)?;
         proposal.check_terms(&network)?;
         view.check_first_view(&network, &proposal.change)?;
-        (seats.approve_change(&network.genesis, &mut proposal.change, key))
+        let index = (seats.approve_change(&network.genesis, &mut proposal.change, key))
             .with_context(|| format!("this key has no seat in the committee of chain={chain}"))?;
+        let (namespace, message) = proposal.encode_addresses(&network, &seats);
+        (proposal.address_approvals).retain(|(signer_index, _)| *signer_index != index);
+        (proposal.address_approvals).push((index, key.sign(&namespace, &message)));
         write_toml(&self.proposal_file, &proposal)?;
-        Ok(describe_change(&proposal.change, "Approved"))
+        proposal.describe_change(&network, "Approved")
     }
 
     /// A new proposal may replace only one that has no approval or is applied.
     fn check_replaceable(&self, network: &Network) -> Result<()> {
         let path = &self.proposal_file;
         let is_replaceable = |Proposal { change, .. }| {
-            change.approvals.is_empty() || network.key_changes.contains(&change)
+            let is_applied = |other| change.is_same_replacement(other);
+            change.approvals.is_empty() || network.key_changes.iter().any(is_applied)
         };
         ensure!(
             !path.exists() || read_toml(path).is_ok_and(is_replaceable),
@@ -316,37 +380,28 @@ impl Files {
     fn apply_proposal(&self) -> Result<Report> {
         let (mut network, proposal) = self.read_files()?;
         proposal.check_terms(&network)?;
-        let change = &proposal.change;
+        let report = proposal.describe_change(&network, "Applied")?;
+        let (change, invalid_indexes) = proposal.verify_approvals(&network)?;
         let old_seats = network.get_seats(change.chain)?;
-        (old_seats.clone()).apply_change(&network.genesis, change)?;
+        if let Err(error) = (old_seats.clone()).apply_change(&network.genesis, &change) {
+            bail!("{error}{}", describe_invalid_approvals(&invalid_indexes));
+        }
         let old_key = old_seats.members[usize::from(change.member_index)];
         proposal.replace_endpoint(&mut network, old_key, change.public_key);
-        network.key_changes.push(change.clone());
+        network.key_changes.push(change);
         let text = network.to_toml();
         Network::from_toml(&text)?;
         write_bytes(&self.network_file, text.as_bytes())?;
-        Ok(describe_change(change, "Applied"))
+        Ok(report)
     }
 }
 
-fn describe_change(change: &KeyChange, verb: &str) -> Report {
-    let KeyChange {
-        chain,
-        member_index,
-        public_key,
-        first_view,
-        approvals,
-    } = change;
-    let approval_count = approvals.len();
-    let text = format!(
-        "{verb}: seat {member_index} of {chain} goes to {public_key:?} from view {first_view}.\nApprovals: {approval_count} of the {QUORUM_SIZE} needed."
-    );
-    let json = json!({
-        "chain": chain,
-        "member_index": member_index,
-        "public_key": public_key,
-        "first_view": first_view,
-        "approval_count": approval_count,
-    });
-    Report::new(json, text)
+/// Returns a line to append, or nothing if `signer_indexes` is empty.
+fn describe_invalid_approvals(signer_indexes: &[u8]) -> String {
+    match signer_indexes {
+        [] => String::new(),
+        _ => format!(
+            "\nThe approvals of seats {signer_indexes:?} do not count: the proposal was edited after them, their network file has other key changes than this one, or their release did not sign the addresses. Those seats may approve again."
+        ),
+    }
 }

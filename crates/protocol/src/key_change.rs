@@ -224,6 +224,18 @@ impl Seats {
         Some(index)
     }
 
+    /// Tells whether `approval` is a signature of `change` by the key that its signer index has here.
+    pub fn verify_approval(
+        &self,
+        genesis: &Genesis,
+        change: &KeyChange,
+        (signer_index, signature): &(u8, Signature),
+    ) -> bool {
+        let (namespace, message) = self.encode_approval(genesis, change);
+        (self.members.get(usize::from(*signer_index)))
+            .is_some_and(|key| key.verify(&namespace, &message, signature))
+    }
+
     /// Returns the namespace and the message that approvals sign.
     fn encode_approval(&self, genesis: &Genesis, change: &KeyChange) -> (Vec<u8>, Vec<u8>) {
         let namespace = encode(&("shardnote key change", genesis.id(), self.chain));

@@ -277,3 +277,35 @@ fn a_proposal_needs_the_current_view_and_replaces_no_other_file() {
         "pass --current-view",
     );
 }
+
+/// Seat 8 approves the second change with a network file that lacks the first.
+#[test]
+fn only_current_approvals_of_the_same_addresses_count() {
+    let devnet = TestDevnet::start_with_options("--shards 1 --gateways 1");
+    devnet.run("devnet down --dir net");
+    let root = devnet.root.path();
+    fs::copy(root.join("net/network.toml"), root.join("stale.toml")).unwrap();
+    let files = "--network net/network.toml change.toml";
+    for (seat, expected_count) in [(0, 8), (1, 7)] {
+        let old_key = devnet.open().network().genesis.root.members[seat];
+        let new_key = SigningKey::from_seed(&[seat as u8; 32]).public_key();
+        devnet.run(&format!(
+            "committee propose {files} --old-key {old_key:?} --new-key {new_key:?} --first-view 50{seat} --current-view 400 --peer-address east.example:{seat}1"
+        ));
+        let approve = |index, network_file| {
+            devnet.run(&format!(
+                "committee approve --network {network_file} change.toml --key-file net/processes/root-{index}/node.key"
+            ))
+        };
+        approve(8, "stale.toml");
+        let reports = [2, 3, 4, 5, 6, 7, 9].map(|index| approve(index, "net/network.toml"));
+        assert_eq!(reports[6]["approval_count"], expected_count);
+
+        let (path, apply) = (root.join("change.toml"), format!("committee apply {files}"));
+        let proposal = fs::read_to_string(&path).unwrap();
+        fs::write(&path, proposal.replace("east.example", "west.example")).unwrap();
+        assert_error(root, &apply, "the proposal was edited");
+        fs::write(&path, proposal).unwrap();
+        devnet.run(&apply);
+    }
+}
