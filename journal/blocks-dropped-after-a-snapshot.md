@@ -8,4 +8,5 @@
 - **Test.** Seed 5 of `first_seeds_keep_every_promise_under_every_kind_of_fault` failed without the fix. That depends on the schedule,
   and no dedicated test exists.
 - **Cost.** A node decodes the blocks of its log each time that it starts to vote.
-- **Limit.** Logged blocks that do not link to the snapshot's block, because the log lacks one between them, are still dropped.
+- **Limit.** Logged blocks that do not link to the snapshot's block, because the log lacks one between them, were still dropped; see
+  [skipped-blocks.md](skipped-blocks.md).

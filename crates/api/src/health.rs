@@ -1,6 +1,8 @@
 //! Renders a server's health as probes, a gRPC method, metrics and log lines.
 
 use std::convert::Infallible;
+use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,12 +17,13 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use shardnote_health::{Health, Problem, Severity};
 use shardnote_protocol::chain::NetworkId;
+use tokio::net::TcpListener;
 use tonic::service::Routes;
 use tonic::{Request, Response, Status};
 
 use crate::proto::health_server::{self, HealthServer};
 use crate::proto::{Empty, Payload};
-use crate::server::RefusalLog;
+use crate::server::{RefusalLog, ServerOptions, serve_router};
 use crate::service::require_network_id;
 
 /// The content type of `/metrics`.
@@ -41,6 +44,60 @@ pub fn add_health_routes(
     network_id: &NetworkId,
     source: Arc<impl HealthSource>,
 ) -> Router {
+    let router = add_probe_routes(router, &source);
+    let service =
+        HealthServer::with_interceptor(HealthService(source), require_network_id(network_id));
+    Routes::from(router).add_service(service).into_axum_router()
+}
+
+impl HealthSource for Health {
+    type Report = Self;
+
+    fn assess_health(&self) -> Self {
+        self.clone()
+    }
+}
+
+/// Stands in for a server that has failed: answers the probes on `address` with `health`, and every
+/// other request with 503. Calls `may_restart`, which may block, after each `interval` until it returns
+/// true or an error.
+pub async fn serve_probes_until(
+    address: SocketAddr,
+    options: ServerOptions,
+    health: Health,
+    interval: Duration,
+    mut may_restart: impl FnMut() -> io::Result<bool> + Send + 'static,
+) -> io::Result<()> {
+    let serve_probes = async {
+        let refusal = format_probe("serving", false, &health);
+        let router = add_probe_routes(Router::new(), &Arc::new(health));
+        let router = router.fallback(move || std::future::ready(refusal.clone()));
+        loop {
+            // A task of the failed server may still hold the port.
+            match TcpListener::bind(address).await {
+                Ok(listener) => return serve_router(listener, router, options).await,
+                Err(_) => tokio::time::sleep(interval).await,
+            }
+        }
+    };
+    let wait = async {
+        loop {
+            tokio::time::sleep(interval).await;
+            let check = tokio::task::spawn_blocking(move || (may_restart(), may_restart));
+            let result;
+            (result, may_restart) = check.await?;
+            if result? {
+                return Ok(());
+            }
+        }
+    };
+    tokio::select! {
+        never = serve_probes => match never {},
+        result = wait => result,
+    }
+}
+
+fn add_probe_routes(router: Router, source: &Arc<impl HealthSource>) -> Router {
     let create_probe = |name: &'static str, is_passed: fn(&Health) -> bool| {
         let source = source.clone();
         get(move || {
@@ -52,13 +109,10 @@ pub fn add_health_routes(
             ))
         })
     };
-    let router = router
+    router
         .route("/health", get("ok\n"))
         .route("/serving", create_probe("serving", Health::is_serving))
-        .route("/ready", create_probe("ready", Health::is_ready));
-    let service =
-        HealthServer::with_interceptor(HealthService(source), require_network_id(network_id));
-    Routes::from(router).add_service(service).into_axum_router()
+        .route("/ready", create_probe("ready", Health::is_ready))
 }
 
 fn format_probe(name: &str, is_passed: bool, health: &Health) -> (StatusCode, String) {

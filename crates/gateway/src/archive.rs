@@ -27,7 +27,7 @@ use tokio::sync::watch;
 
 use crate::{GatewayConfig, GatewayError};
 
-const STORE_DIRECTORY: &str = "archive";
+pub const STORE_DIRECTORY: &str = "archive";
 const HISTORY_DIRECTORY: &str = "history";
 
 /// The keys of the gateway's own records in [`Table::Metadata`].

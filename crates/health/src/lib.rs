@@ -62,6 +62,19 @@ pub struct Health {
 }
 
 impl Health {
+    /// Returns the health of a server that waits to restart after `cause`.
+    pub fn from_failure(is_disk_full: bool, cause: impl std::fmt::Display) -> Self {
+        let mut health = Self::default();
+        let code = if is_disk_full {
+            "disk_full"
+        } else {
+            "restarting"
+        };
+        let detail = format!("the server waits to restart: {cause}");
+        health.add_problem(Severity::Critical, code, detail);
+        health
+    }
+
     /// Whether verified state follows the certified tip.
     pub fn is_serving(&self) -> bool {
         (self.problems.iter()).all(|problem| problem.severity < Severity::Critical)

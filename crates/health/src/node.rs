@@ -58,6 +58,12 @@ pub struct NodeHealth {
 }
 
 impl NodeHealth {
+    /// Records that a key change keeps the node from voting until its operator acts.
+    pub fn add_key_obstacle(&mut self, cause: &str) {
+        let detail = format!("the node does not vote: {cause}");
+        (self.health).add_problem(Critical, "key_change", detail);
+    }
+
     /// Records that the node has not served a block that it claims to hold.
     pub fn add_history_failure(&mut self, detail: String) {
         (self.health).add_problem(Incomplete, "history_incomplete", detail);

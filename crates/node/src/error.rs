@@ -2,7 +2,7 @@
 
 use shardnote_ledger::LedgerError;
 use shardnote_protocol::{chain::ChainId, network::NetworkError, signature::PublicKey};
-use shardnote_store::StoreError;
+use shardnote_store::{StoreError, is_disk_fault};
 use std::{io, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
 /// Why a node cannot start or has stopped.
@@ -63,7 +63,7 @@ impl NodeError {
             | Self::StateReset
             | Self::TaskStopped { .. }
             | Self::ClockStepped { .. } => true,
-            Self::File { cause, .. } => cause.kind() == io::ErrorKind::StorageFull,
+            Self::File { cause, .. } => is_disk_fault(cause),
             _ => false,
         }
     }

@@ -77,7 +77,7 @@ impl HealthMonitor {
                 participation.progress_time,
             )
         };
-        assess_node(NodeObservation {
+        let mut report = assess_node(NodeObservation {
             time: ObservationTime { now_ms, epoch_ms },
             phase: match self.chain.reported_phase() {
                 Phase::Voting => NodePhase::Voting,
@@ -99,6 +99,10 @@ impl HealthMonitor {
             damaged_height_count: coverage.damaged_height_count,
             clock_step_ms: self.timing.clock_step_ms(),
             submissions: self.submissions.lock().count_recent(now_ms),
-        })
+        });
+        if let Some(cause) = &self.chain.lock_participation().key_obstacle {
+            report.add_key_obstacle(cause);
+        }
+        report
     }
 }

@@ -26,6 +26,7 @@ use commonware_storage::journal::{
     segmented::variable::{Config, Journal},
 };
 use shardnote_protocol::{encoding::decode, genesis::COMMITTEE_SIZE};
+use shardnote_store::is_disk_fault;
 use std::{
     fs::{self, File},
     io,
@@ -102,10 +103,32 @@ fn access_path<'a, T>(
     }
 }
 
-fn read_journal_files(directory: &Path) -> Result<JournalFiles, NodeError> {
+/// What the migration does with a file whose read ends in `EIO`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ReadErrorPolicy {
+    Fail,
+    /// The file counts as empty, and so as damaged.
+    SkipFile,
+}
+
+/// Returns `None` if `path` does not exist.
+fn read_file(path: &Path, policy: ReadErrorPolicy) -> Result<Option<Vec<u8>>, NodeError> {
+    access_path(path, |path| match fs::read(path) {
+        Err(error) if policy == ReadErrorPolicy::SkipFile && is_disk_fault(&error) => {
+            tracing::error!(?path, %error, "the unreadable file counts as damaged");
+            Ok(Vec::new())
+        }
+        result => result,
+    })
+}
+
+fn read_journal_files(
+    directory: &Path,
+    policy: ReadErrorPolicy,
+) -> Result<JournalFiles, NodeError> {
     let mut states = Vec::new();
     for name in ["v1-votes/00", "v1-votes/01"] {
-        let bytes = access_path(&directory.join(name), fs::read)?.unwrap_or_default();
+        let bytes = read_file(&directory.join(name), policy)?.unwrap_or_default();
         states.extend(bytes.get(PAGE_SIZE..).and_then(replay_records));
     }
     let newest = states.into_iter().max_by_key(|state| state.generation);
@@ -167,14 +190,19 @@ fn assess_votes(mark: Option<&VoteMark>, journal: Option<Votes>) -> Votes {
 
 /// Adds every intact block in the value files of marshal's cache to `log`. A block matches its own
 /// header, so searching the bytes for blocks needs no index and skips any damage.
-fn import_blocks(directory: &Path, membership: &Membership, log: &Log) -> Result<(), NodeError> {
+fn import_blocks(
+    directory: &Path,
+    membership: &Membership,
+    log: &Log,
+    policy: ReadErrorPolicy,
+) -> Result<(), NodeError> {
     let list_paths = |path: &Path| -> io::Result<Vec<_>> {
         fs::read_dir(path)?.map(|entry| Ok(entry?.path())).collect()
     };
     for archive in ["verified", "notarized", "certified"] {
         let partition = directory.join(format!("v1-marshal-cache-cache-0-{archive}-value"));
         for path in access_path(&partition, list_paths)?.unwrap_or_default() {
-            let mut bytes = Bytes::from(access_path(&path, fs::read)?.unwrap_or_default());
+            let mut bytes = Bytes::from(read_file(&path, policy)?.unwrap_or_default());
             while bytes.has_remaining() {
                 let mut rest = bytes.clone();
                 match ConsensusBlock::read_cfg(&mut rest, &membership.committee_keys) {
@@ -205,6 +233,20 @@ struct MarkedLogFiles {
     is_mark_removed: AtomicBool,
 }
 
+impl MarkedLogFiles {
+    fn remove_mark(&self) -> io::Result<()> {
+        if !self.is_mark_removed.load(Ordering::Relaxed) {
+            match fs::remove_file(&self.mark_path) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                result => result?,
+            }
+            File::open(std::path::absolute(&self.mark_path)?.with_file_name(""))?.sync_all()?;
+            self.is_mark_removed.store(true, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+}
+
 impl LogFiles for MarkedLogFiles {
     fn prepare_read(&self, file_index: usize) -> io::Result<u64> {
         self.files.prepare_read(file_index)
@@ -215,14 +257,7 @@ impl LogFiles for MarkedLogFiles {
     }
 
     fn write_at(&self, file_index: usize, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        if !self.is_mark_removed.load(Ordering::Relaxed) {
-            match fs::remove_file(&self.mark_path) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                result => result?,
-            }
-            File::open(std::path::absolute(&self.mark_path)?.with_file_name(""))?.sync_all()?;
-            self.is_mark_removed.store(true, Ordering::Relaxed);
-        }
+        self.remove_mark()?;
         self.files.write_at(file_index, offset, bytes)
     }
 
@@ -231,6 +266,7 @@ impl LogFiles for MarkedLogFiles {
     }
 
     fn clear_file(&self, file_index: usize) -> io::Result<()> {
+        self.remove_mark()?;
         self.files.clear_file(file_index)
     }
 }
@@ -241,17 +277,31 @@ pub(crate) async fn migrate_votes(
     context: impl Runtime,
     config: &NodeConfig,
     membership: &Membership,
-    mut log_files: Arc<dyn LogFiles>,
+    log_files: Arc<dyn LogFiles>,
+    policy: ReadErrorPolicy,
 ) -> Result<Arc<dyn LogFiles>, NodeError> {
     let (mark_path, directory) = (
         get_mark_path(&config.key_file),
         config.data_directory.join("consensus"),
     );
-    if let Some(bytes) = access_path(&mark_path, fs::read)? {
+    let mark_bytes = read_file(&mark_path, policy)?;
+    if mark_bytes.is_none() && !directory.exists() {
+        return Ok(log_files);
+    }
+    let log = Log::open_despite_read_errors(log_files.clone(), derive_checksum_key(membership))?;
+    let log_files = Arc::new(MarkedLogFiles {
+        files: log_files,
+        mark_path: mark_path.clone(),
+        is_mark_removed: AtomicBool::new(mark_bytes.is_none()),
+    });
+    // Rule LOG-6: the node rejoins, or restarts and migrates once the log is readable.
+    if log.read_error().is_some() {
+        return Ok(log_files);
+    }
+    if let Some(bytes) = mark_bytes {
         let mark = decode_mark(&bytes);
-        let log = Log::open(log_files.clone(), derive_checksum_key(membership))?;
         if log.is_unwritten() || directory.exists() {
-            let files = read_journal_files(&directory)?;
+            let files = read_journal_files(&directory, policy)?;
             let journal = read_votes(context, files.clone()).await;
             let journal =
                 journal.inspect_err(|error| tracing::warn!(%error, "cannot read the vote journal"));
@@ -259,7 +309,7 @@ pub(crate) async fn migrate_votes(
             if log.is_unwritten() || log.read_votes(|logged| supersedes_log(&votes, logged)) {
                 votes.bounds.floor_view = votes.bounds.floor_view.max(log.bounds().floor_view);
                 tracing::info!(?votes.bounds, "moving the vote journal and the block cache to the log");
-                import_blocks(&directory, membership, &log)?;
+                import_blocks(&directory, membership, &log, policy)?;
                 log.replace_votes(votes, files)?;
             }
         }
@@ -267,14 +317,7 @@ pub(crate) async fn migrate_votes(
         for vote in mark.iter().flat_map(|mark| &mark.recent_votes) {
             log.reject_unless_covered(*vote)?;
         }
-        log_files = Arc::new(MarkedLogFiles {
-            files: log_files,
-            mark_path,
-            is_mark_removed: AtomicBool::new(false),
-        });
-    } else if directory.exists()
-        && Log::open(log_files.clone(), derive_checksum_key(membership))?.is_unwritten()
-    {
+    } else if log.is_unwritten() {
         tracing::warn!(
             ?mark_path,
             "the vote mark is missing, so the votes count as lost. To keep them, move the mark there and restart the node"
@@ -310,28 +353,66 @@ mod tests {
         }
     }
 
+    fn extract_fixture(version: &str) -> (tempfile::TempDir, NodeConfig, Membership) {
+        let root = tempfile::tempdir().unwrap();
+        let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("../cli/tests/fixtures");
+        let mut command = Command::new("tar");
+        command
+            .args(["--extract", "--xz", "--no-same-owner", "--file"])
+            .arg(fixtures.join(version).join("devnet.tar.xz"));
+        command.args([
+            "net/network.toml",
+            "net/data/root-0/consensus",
+            "net/processes/root-0",
+        ]);
+        assert!(command.current_dir(&root).status().unwrap().success());
+        let config =
+            NodeConfig::load(&root.path().join("net/processes/root-0/config.toml")).unwrap();
+        let membership = config
+            .load_membership(&config.load_network().unwrap())
+            .unwrap();
+        (root, config, membership)
+    }
+
+    /// No process maps address 0, so each read of `/proc/self/mem` from its start ends in `EIO`.
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn an_unreadable_file_delays_the_migration_and_then_counts_as_damaged() {
+        let cache_name = "v1-marshal-cache-cache-0-verified-value/0000000000000000";
+        // The first row has an unreadable mark.
+        let rows: [(&[&str], _); _] = [
+            (&[], false),
+            (&["v1-votes/00", "v1-votes/01"], false),
+            (&[cache_name], true),
+        ];
+        for (names, expects_intact_log) in rows {
+            let (_root, config, membership) = extract_fixture("v1");
+            let directory = config.data_directory.join("consensus");
+            let mark_path = names.is_empty().then(|| get_mark_path(&config.key_file));
+            for path in (names.iter().map(|name| directory.join(name))).chain(mark_path) {
+                fs::remove_file(&path).unwrap();
+                std::os::unix::fs::symlink("/proc/self/mem", path).unwrap();
+            }
+            let files = Arc::<MemoryLogFiles>::default();
+            let run_migration = |policy| {
+                create_runner(0).start(|context| {
+                    migrate_votes(context, &config, &membership, files.clone(), policy)
+                })
+            };
+            let error = run_migration(ReadErrorPolicy::Fail).err().unwrap();
+            assert!(error.is_recoverable() && directory.exists(), "{error}");
+            let files = run_migration(ReadErrorPolicy::SkipFile).unwrap();
+            let log = Log::open(files, derive_checksum_key(&membership)).unwrap();
+            assert_eq!(log.is_intact(), expects_intact_log, "names={names:?}");
+        }
+    }
+
     /// One bit of the block cache's header is flipped, which made those releases panic at each start.
     #[test]
     fn migrates_the_votes_and_blocks_of_each_release() {
         // In the last row an abandoned upgrade has left a log, and the earlier release has voted since.
         for (version, has_old_log) in [("v1", false), ("v3", false), ("v1", true)] {
-            let root = tempfile::tempdir().unwrap();
-            let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("../cli/tests/fixtures");
-            let mut command = Command::new("tar");
-            command
-                .args(["--extract", "--xz", "--no-same-owner", "--file"])
-                .arg(fixtures.join(version).join("devnet.tar.xz"));
-            command.args([
-                "net/network.toml",
-                "net/data/root-0/consensus",
-                "net/processes/root-0",
-            ]);
-            assert!(command.current_dir(&root).status().unwrap().success());
-            let config =
-                NodeConfig::load(&root.path().join("net/processes/root-0/config.toml")).unwrap();
-            let membership = config
-                .load_membership(&config.load_network().unwrap())
-                .unwrap();
+            let (root, config, membership) = extract_fixture(version);
             let (mark_path, directory) = (
                 get_mark_path(&config.key_file),
                 config.data_directory.join("consensus"),
@@ -346,7 +427,15 @@ mod tests {
             let files = Arc::<MemoryLogFiles>::default();
             let run_migration = || {
                 create_runner(0)
-                    .start(|context| migrate_votes(context, &config, &membership, files.clone()))
+                    .start(|context| {
+                        migrate_votes(
+                            context,
+                            &config,
+                            &membership,
+                            files.clone(),
+                            ReadErrorPolicy::Fail,
+                        )
+                    })
                     .unwrap()
             };
             // The key has been moved to another volume without its mark.
@@ -359,6 +448,13 @@ mod tests {
             if has_old_log {
                 let old_log = Log::open(files.clone(), key).unwrap();
                 (old_log.replace_votes(Bounds::new(0).into(), JournalFiles::new())).unwrap();
+                (0..2).for_each(|page_index| files.make_unreadable((0, page_index)));
+                run_migration();
+                assert!(
+                    mark_path.exists() && directory.exists(),
+                    "the errors may be transient"
+                );
+                files.make_readable();
             }
             run_migration();
             // A restart before the first vote changes nothing.

@@ -20,6 +20,7 @@ use shardnote_store::Store;
 use std::{
     convert::Infallible,
     fmt::Display,
+    path::PathBuf,
     sync::{Arc, atomic::AtomicBool},
     time::Duration,
 };
@@ -32,6 +33,8 @@ pub struct NodeInputs {
     /// Asked for the blocks that no peer has.
     pub gateways: Vec<GatewayClient>,
     pub log_files: Arc<dyn LogFiles>,
+    /// Holds the unnamed file of a snapshot that is not verified yet.
+    pub staging_directory: PathBuf,
     pub transport: Transport,
     /// How many verification jobs may run in parallel.
     pub worker_count: usize,
@@ -111,7 +114,6 @@ pub fn start_node<E: Runtime, S, F: Display>(
         inputs.store.clone(),
         inputs.history,
         is_new_node,
-        log.read_votes(|votes| votes.last_finalize_view()),
     )?;
     compare_log_with_store(&log, &*inputs.store, &membership)?;
     restore_history(&log, &chain)?;
@@ -167,6 +169,7 @@ pub fn start_node<E: Runtime, S, F: Display>(
         timing: timing.clone(),
         chain: chain.clone(),
         gateways: inputs.gateways,
+        staging_directory: inputs.staging_directory,
         source,
         log,
         peers: peers.clone(),

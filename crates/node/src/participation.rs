@@ -21,6 +21,8 @@ pub(crate) struct Participation {
     timestamp_checks: BTreeMap<u64, bool>,
     /// When simplex last started or finalized a new block. A block that was downloaded does not count.
     pub progress_time: Option<SystemTime>,
+    /// Rule SEAT-7: why the node cannot vote with the key changes that it knows.
+    pub key_obstacle: Option<String>,
 }
 
 impl Participation {

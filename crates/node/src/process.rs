@@ -10,20 +10,23 @@ use crate::{
     clock::{SteadyClock, SteadyContext, SystemClocks},
     log::{Bounds, JournalFiles, KeyLogFiles, Log, derive_checksum_key, list_log_paths},
     membership::Membership,
-    migration::{get_mark_path, migrate_votes},
+    migration::{ReadErrorPolicy, get_mark_path, migrate_votes},
     server::serve_api,
     start_node, start_services,
-    timing::{CONNECTION_TIMEOUT, RESTART_DELAY},
+    timing::{CONNECTION_TIMEOUT, MAX_TRANSIENT_DISK_FAILURE, RESTART_DELAY},
     transport::start_network,
 };
 use commonware_macros::select;
 use commonware_runtime::{Runner, Supervisor, tokio as runtime};
-use damaged_store::{StoreVerifier, remove_when_replaceable};
-use shardnote_api::{ClientOptions, GatewayClient};
+use damaged_store::remove_when_replaceable;
+use shardnote_api::{
+    ClientOptions, GatewayClient, health::serve_probes_until, server::ServerOptions,
+};
+use shardnote_health::Health;
 use shardnote_history::{History, HistoryOptions};
 use shardnote_ledger::list_checkpoint_entries;
 use shardnote_protocol::network::Network;
-use shardnote_store::FjallStore;
+use shardnote_store::{FjallStore, StoreVerifier};
 use std::{
     convert::Infallible,
     fs::{self, File, TryLockError},
@@ -31,8 +34,12 @@ use std::{
     net::{SocketAddr, TcpListener},
     panic::{AssertUnwindSafe, catch_unwind},
     path::{Path, PathBuf},
-    sync::{Arc, atomic::AtomicBool},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     thread,
+    time::Instant,
 };
 use tempfile::TempDir;
 
@@ -138,7 +145,6 @@ pub fn load_checkpoint(config: &NodeConfig) -> Result<(), NodeError> {
             store,
             open_history(config, &membership)?,
             true,
-            0,
         )?;
     }
     Ok(())
@@ -154,33 +160,95 @@ pub fn run(config: NodeConfig) -> Result<(), NodeError> {
     let descriptor_limit = shardnote_api::server::raise_descriptor_limit();
     tracing::info!(node = %membership.local_peer, descriptor_limit, "starting");
     let may_resume = Arc::new(AtomicBool::new(take_resume_permission(&config)?));
-    let mut store_verifier = StoreVerifier::default();
-    let mut has_failed_while_full = false;
+    // Since when every start has failed at a file outside the store.
+    let mut file_failure_time: Option<Instant> = None;
     loop {
-        let attempt =
-            || run_until_failure(&config, &network, &client_options, &membership, &may_resume);
+        let read_error_policy = match file_failure_time {
+            Some(time) if time.elapsed() >= MAX_TRANSIENT_DISK_FAILURE => ReadErrorPolicy::SkipFile,
+            _ => ReadErrorPolicy::Fail,
+        };
+        let has_seen_free_space = Arc::new(AtomicBool::new(has_free_space(&config)));
+        let check_space = {
+            let (config, has_seen_free_space) = (config.clone(), has_seen_free_space.clone());
+            Arc::new(move || {
+                let is_free = has_free_space(&config);
+                has_seen_free_space.fetch_or(is_free, Ordering::Relaxed);
+                is_free
+            })
+        };
+        let attempt = || {
+            run_until_failure(
+                &config,
+                &network,
+                &client_options,
+                &membership,
+                &may_resume,
+                check_space,
+                read_error_policy,
+            )
+        };
         let Err(error) = catch_unwind(AssertUnwindSafe(attempt))
             .unwrap_or(Err(NodeError::TaskStopped { task: "runtime" }));
         if !error.is_recoverable() {
             return Err(error);
         }
         tracing::error!(%error, "the node failed: not signing until it has restarted");
+        file_failure_time = matches!(error, NodeError::File { .. })
+            .then(|| file_failure_time.unwrap_or_else(Instant::now));
         if matches!(error, NodeError::ClockStepped { .. }) {
             continue;
         }
-        thread::sleep(RESTART_DELAY);
-        if !has_free_space(&config) {
-            tracing::error!("the disk is full: not signing until there is free space");
-            // One start is attempted at once, so that the API can report the full disk.
-            while has_failed_while_full && !has_free_space(&config) {
-                thread::sleep(RESTART_DELAY);
+        let may_start_full = has_seen_free_space.load(Ordering::Relaxed);
+        if let Err(error) = wait_for_restart(&config, &error, may_start_full) {
+            if !error.is_recoverable() {
+                return Err(error);
             }
-            has_failed_while_full = !has_failed_while_full;
-        } else if matches!(error, NodeError::Store(_) | NodeError::TaskStopped { .. }) {
-            // fjall panics on some kinds of damage.
-            store_verifier.quarantine_if_damaged(&config.data_directory.join(STORE_DIRECTORY))?;
+            tracing::error!(%error, "cannot prepare the restart");
         }
     }
+}
+
+/// Answers the probes until the node may start again after `error`. A node that has not failed to
+/// start on the full disk `may_start_full`, so that it serves its peers.
+fn wait_for_restart(
+    config: &NodeConfig,
+    error: &NodeError,
+    may_start_full: bool,
+) -> Result<(), NodeError> {
+    let (config, is_full) = (config.clone(), !has_free_space(config));
+    if is_full {
+        tracing::error!("the disk is full: not signing until there is free space");
+    }
+    let (address, directory) = (
+        config.api_listen_address,
+        config.data_directory.join(STORE_DIRECTORY),
+    );
+    // fjall panics on some kinds of damage.
+    let is_store_suspect = matches!(error, NodeError::Store(_) | NodeError::TaskStopped { .. });
+    let mut verifier = StoreVerifier::new(directory.clone());
+    let may_restart = move || match is_full {
+        true => Ok(may_start_full || has_free_space(&config)),
+        false if is_store_suspect => verifier.quarantine_if_damaged(),
+        false => Ok(true),
+    };
+    let health = Health::from_failure(is_full, error);
+    let wait = serve_probes_until(
+        address,
+        ServerOptions::default(),
+        health,
+        RESTART_DELAY,
+        may_restart,
+    );
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build();
+    let runtime = runtime.map_err(|_| {
+        thread::sleep(RESTART_DELAY);
+        NodeError::TaskStopped { task: "probes" }
+    })?;
+    runtime
+        .block_on(wait)
+        .map_err(NodeError::from_file_error(directory))
 }
 
 fn run_until_failure(
@@ -189,6 +257,8 @@ fn run_until_failure(
     client_options: &ClientOptions,
     membership: &Arc<Membership>,
     may_resume: &Arc<AtomicBool>,
+    has_free_space: Arc<dyn Fn() -> bool + Send + Sync>,
+    read_error_policy: ReadErrorPolicy,
 ) -> Result<Infallible, NodeError> {
     let directory = &config.data_directory;
     let store = open_store(directory)?;
@@ -206,8 +276,14 @@ fn run_until_failure(
         .with_storage_directory(runtime_directory.path());
     runtime::Runner::new(runtime_config).start(|context| async move {
         drop(runtime_directory);
-        let log_files =
-            migrate_votes(context.child("migration"), config, membership, log_files).await?;
+        let log_files = migrate_votes(
+            context.child("migration"),
+            config,
+            membership,
+            log_files,
+            read_error_policy,
+        )
+        .await?;
         let clocks = Arc::new(SystemClocks::new(&config.data_directory));
         let context = SteadyContext::new(context, SteadyClock::new(clocks));
         let (transport, network_task) = start_network(
@@ -226,12 +302,10 @@ fn run_until_failure(
                 client_options,
             ),
             log_files,
+            staging_directory: directory.clone(),
             transport,
             worker_count: config.worker_thread_count.max(1),
-            has_free_space: {
-                let config = config.clone();
-                Arc::new(move || has_free_space(&config))
-            },
+            has_free_space,
             may_resume: may_resume.clone(),
         };
         let node = start_node(context.child("node"), inputs, start_services)?;

@@ -14,6 +14,7 @@ use shardnote_api::GatewayClient;
 use shardnote_ledger::ExecutedBlock;
 use shardnote_protocol::{committee_tracker::CommitteeTracker, digest::Digest, encoding::encode};
 use shardnote_store::{Store, StoreError, Table, WriteBatch, read_metadata};
+use std::path::PathBuf;
 use std::sync::{
     Arc,
     atomic::{AtomicBool, AtomicUsize, Ordering},
@@ -27,6 +28,7 @@ pub(crate) struct Replica {
     pub gateways: Vec<GatewayClient>,
     pub source: Arc<dyn EntrySource>,
     pub log: Arc<Log>,
+    pub staging_directory: PathBuf,
     pub peers: Arc<PeerTable>,
     pub has_free_space: Arc<dyn Fn() -> bool + Send + Sync>,
     pub may_resume: Arc<AtomicBool>,
@@ -101,10 +103,13 @@ impl Replica {
         batch
     }
 
-    /// Rule LOG-4: makes the head durable, and then makes its view the floor of the log.
+    /// Rule LOG-4: makes the head durable, with the logged blocks that the history lacks, and then makes
+    /// its view the floor of the log.
     pub fn sync_store(&self) -> Result<(), NodeError> {
         self.chain.write_chain(|writer| {
-            writer.sync_store(self.create_vote_batch())?;
+            let mut batch = self.create_vote_batch();
+            (self.chain).retain_skipped_blocks(|| self.log.list_blocks_after(0), &mut batch)?;
+            writer.sync_store(batch)?;
             self.log
                 .raise_floor(self.chain.head().state.header.context.view);
             Ok(())

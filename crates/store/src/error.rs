@@ -47,6 +47,15 @@ pub enum StoreError {
     Io { detail: String },
 }
 
+/// Whether `error` reports a full or failing disk, which can recover while a process waits.
+pub fn is_disk_fault(error: &std::io::Error) -> bool {
+    let cause = error.raw_os_error().map(std::io::Error::from_raw_os_error);
+    matches!(
+        cause.map(StoreError::from),
+        Some(StoreError::DiskFull | StoreError::Device { .. })
+    )
+}
+
 impl From<std::io::Error> for StoreError {
     fn from(error: std::io::Error) -> Self {
         let detail = error.to_string();

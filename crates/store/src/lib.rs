@@ -18,10 +18,11 @@ mod page_cache;
 mod quarantine;
 mod scrub;
 mod sync_marker;
+mod verification;
 
 pub use compaction::TableFile;
 pub use continuity::UNVERIFIED_STATE_KEY;
-pub use error::StoreError;
+pub use error::{StoreError, is_disk_fault};
 pub use file_checks::check_files;
 pub use fjall_store::{FORMAT_VERSION, FjallStore};
 pub use key_value::{
@@ -32,3 +33,4 @@ pub use metadata::read_metadata;
 pub use page_cache::{evict_pages, sync_and_evict};
 pub use quarantine::{get_quarantine_path, quarantine_store};
 pub use scrub::Scrub;
+pub use verification::StoreVerifier;

@@ -136,6 +136,40 @@ impl Scenario {
         }
     }
 
+    /// Rule STATE-3. A server whose every start fails answers its probes, and keeps its store.
+    fn fail_every_start_of_three_servers(&mut self) {
+        let (mut devnet, shim) = (self.test.open(), Shim::compile().unwrap());
+        shim.install(&mut devnet).unwrap();
+        let gateway = devnet.find_process("gateway-0").unwrap();
+        let rows = [
+            (gateway, 0, "restarting"),
+            (&self.nodes[0], 0, "restarting"),
+            (&self.nodes[1], 1, "disk_full"),
+        ];
+        for (process, is_disk_full, expected_code) in rows {
+            let set_faults = |sync_countdown, is_disk_full| {
+                let name = &process.name;
+                (shim.set_field(name, Field::StoreSyncCountdown, sync_countdown)).unwrap();
+                (shim.set_field(name, Field::IsDiskFull, is_disk_full)).unwrap();
+            };
+            self.kill_nodes(std::slice::from_ref(process));
+            set_faults(-1, is_disk_full);
+            devnet.start_process(process).unwrap();
+            self.wait_until(expected_code, || {
+                (process.fetch_page("/serving"))
+                    .is_ok_and(|(status, text)| status == 503 && text.contains(expected_code))
+            });
+            let pid = devnet.get_pid(process).unwrap();
+            set_faults(0, 0);
+            self.wait_until("serving", || {
+                (process.fetch_page("/serving")).is_ok_and(|(status, _)| status == 200)
+            });
+            assert_eq!(devnet.get_pid(process).unwrap(), pid);
+            let log = self.read_log(process);
+            assert!(!log.contains("STATE-3"), "{log}");
+        }
+    }
+
     /// Rule STATE-1. The 7 nodes are a quorum, and the 3 others hold the only intact states.
     fn roll_back_seven_state_tables(&mut self) {
         let victims = self.nodes[..7].to_vec();
@@ -281,6 +315,7 @@ fn committees_survive_failed_and_damaged_disks() {
         Scenario::crash_one_node_and_kill_another,
         Scenario::flip_a_bit_in_every_log,
         Scenario::fail_one_sync_of_every_log_and_store,
+        Scenario::fail_every_start_of_three_servers,
         Scenario::roll_back_seven_state_tables,
         Scenario::damage_every_store_of_two_committees,
         Scenario::run_one_key_twice,

@@ -3,6 +3,7 @@
 mod head;
 mod history;
 mod repair;
+mod skipped_blocks;
 mod writer;
 
 pub use head::Head;
@@ -66,9 +67,10 @@ struct Shared {
     doubts: Watch<Doubts>,
     phase: Watch<Phase>,
     view: AtomicU64,
+    received_seal_height: AtomicU64,
     participation: Mutex<Participation>,
     /// The node answers clients only from a head of at least this view.
-    min_served_view: u64,
+    min_served_view: AtomicU64,
     failure: Arc<Failure>,
 }
 
@@ -87,7 +89,6 @@ impl FinalizedChain {
         store: Arc<dyn Store>,
         history: Arc<History>,
         is_new_node: bool,
-        min_served_view: u64,
     ) -> Result<Self, NodeError> {
         let owner = (*genesis.id(), chain);
         let ExecutedBlock {
@@ -143,8 +144,9 @@ impl FinalizedChain {
             }),
             phase: Watch::new(Phase::CatchingUp),
             view: AtomicU64::new(0),
+            received_seal_height: AtomicU64::new(0),
             participation: Mutex::default(),
-            min_served_view,
+            min_served_view: AtomicU64::new(u64::MAX),
             store,
             failure,
         })))
@@ -175,12 +177,33 @@ impl FinalizedChain {
         self.0.view.fetch_max(view, Ordering::Relaxed);
     }
 
-    /// Rule LOG-5: the phase that clients see. A restarted node votes at once, but counts as catching up
-    /// until its head has reached the view of its last finalize vote.
-    pub(crate) fn reported_phase(&self) -> Phase {
+    /// The height of the newest verified root header that the parent chain has sent since the start.
+    pub(crate) fn received_seal_height(&self) -> u64 {
+        self.0.received_seal_height.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn record_received_seal(&self, height: u64) {
+        self.0
+            .received_seal_height
+            .fetch_max(height, Ordering::Relaxed);
+    }
+
+    /// No block above `view` may have been final when the node started.
+    pub(crate) fn lower_min_served_view(&self, view: u64) {
+        self.0.min_served_view.fetch_min(view, Ordering::Relaxed);
+    }
+
+    /// Rule LOG-5: whether the head includes every block that was final when the node started.
+    pub(crate) fn has_recovered_head(&self) -> bool {
         let head_view = self.0.head.read(|head| head.state.header.context.view);
+        head_view >= self.0.min_served_view.load(Ordering::Relaxed)
+    }
+
+    /// The phase that clients see. A restarted node votes at once, but counts as catching up until
+    /// [`Self::has_recovered_head`].
+    pub(crate) fn reported_phase(&self) -> Phase {
         match self.phase() {
-            Phase::Voting if head_view < self.0.min_served_view => Phase::CatchingUp,
+            Phase::Voting if !self.has_recovered_head() => Phase::CatchingUp,
             phase => phase,
         }
     }

@@ -91,10 +91,10 @@ impl Votes {
         }
     }
 
-    /// The view of the last finalize vote above the floor, or 0.
+    /// The view of the last finalize vote, or the floor if that is later.
     pub fn last_finalize_view(&self) -> u64 {
         let vote = (self.ids.iter()).rfind(|vote| vote.kind == VoteKind::Finalize);
-        vote.map_or(0, |vote| vote.view)
+        vote.map_or(self.bounds.floor_view, |vote| vote.view)
     }
 
     /// The lowest view from the floor on with no vote above it and no finalize vote in it.

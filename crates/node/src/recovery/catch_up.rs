@@ -168,7 +168,7 @@ impl<E: Runtime> Recovery<E> {
         let chain = &self.replica.chain;
         let head = chain.head();
         let lag = target_height.saturating_sub(head.height());
-        // Rule STATE-3: a snapshot overwrites the state before it is verified. If all sources may be
+        // Rule STATE-3: a snapshot skips blocks, which only a backfill supplies. If all sources may be
         // faulty and the node can vote, its own votes finalize the blocks that they withhold.
         let bounds = self.replica.log.bounds();
         let keeps_state = chain.has_state()

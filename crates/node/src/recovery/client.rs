@@ -2,7 +2,10 @@
 
 use super::message::{Message, Request, Response};
 use crate::{
-    membership::PeerId, replica::Replica, runtime::Runtime, timing::Timing,
+    membership::PeerId,
+    replica::Replica,
+    runtime::Runtime,
+    timing::{Timeouts, Timing},
     transport::ChannelSender,
 };
 use commonware_macros::select;
@@ -133,9 +136,18 @@ impl<E: Runtime> RecoveryClient<E> {
         (response, wait.unwrap_or_default())
     }
 
+    /// Sends [`Request::Progress`], and returns [`Response::Unavailable`] after `timeout`.
+    pub async fn request_progress(&self, peer: PeerId, timeout: Duration) -> Response {
+        select! {
+            (response, _) = self.repeat_request(peer, Request::Progress) => response,
+            _ = self.context.sleep(timeout) => Response::Unavailable,
+        }
+    }
+
     /// Repeats a small request until `peer` answers any copy. Returns that copy's round trip too.
     pub async fn repeat_request(&self, peer: PeerId, request: Request) -> (Response, Duration) {
         let mut copies = VecDeque::new();
+        let get_interval = |timeouts: &Timeouts| timeouts.fetch.min(timeouts.status_interval);
         loop {
             copies.truncate(MAX_REPEAT_COUNT - 1);
             copies.push_front((
@@ -144,7 +156,7 @@ impl<E: Runtime> RecoveryClient<E> {
             ));
             let (result, copy_index) = select! {
                 (result, index, _) = select_all(copies.iter_mut().map(|copy| &mut copy.1)) => (result, index),
-                _ = self.timing.sleep(&self.context, |timeouts| timeouts.fetch) => continue,
+                _ = self.timing.sleep(&self.context, get_interval) => continue,
             };
             let round_trip = self.context.current().duration_since(copies[copy_index].0);
             let response = result.expect("a waiter is dropped only after its receiver");

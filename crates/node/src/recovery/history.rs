@@ -53,8 +53,9 @@ impl<E: Runtime> FrameSources for Recovery<E> {
         self.client.peers.len()
     }
 
+    /// The blocks that the node has retained from its log count as the last gateway.
     fn gateway_count(&self) -> usize {
-        self.replica.gateways.len()
+        self.replica.gateways.len() + 1
     }
 
     /// The recovery client backs off its timeout by itself.
@@ -63,7 +64,14 @@ impl<E: Runtime> FrameSources for Recovery<E> {
             return Vec::new();
         }
         let Some(&peer) = self.client.peers.get(source) else {
-            let gateway = &self.replica.gateways[source - self.node_count()];
+            let Some(gateway) = self.replica.gateways.get(source - self.node_count()) else {
+                let chain = self.replica.chain.clone();
+                let read_blocks = move || chain.read_skipped_blocks(heights);
+                let result = run_blocking(&self.context, read_blocks).await;
+                let result = result
+                    .inspect_err(|error| tracing::warn!(%error, "cannot read the skipped blocks"));
+                return Vec::from_iter(result.unwrap_or_default());
+            };
             let chain = self.replica.membership.local_peer.chain;
             return gateway.get_frame(chain, heights).await.unwrap_or_default();
         };

@@ -38,7 +38,7 @@ pub(crate) enum Request {
         height: u64,
         previous_key: Vec<u8>,
     },
-    /// Asks a member or a node of the parent chain how far the sender's chain has advanced.
+    /// Asks a member or a node of an adjacent chain how far the sender's chain has advanced.
     Progress,
     /// Asks for the newest blocks of `heights`.
     Frame {
@@ -56,6 +56,7 @@ pub(crate) enum Response {
     SnapshotChunk(Vec<Entry>),
     Unavailable,
     Progress(PeerProgress),
-    /// From a node of the parent chain: the newest block of the requester's chain that it holds.
+    /// The newest block of the requester's chain that a node of its parent holds. From a node of a child
+    /// chain: the newest root block that it or a node below it holds.
     ChildHeight(u64),
 }

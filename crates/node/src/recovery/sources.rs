@@ -3,10 +3,7 @@
 use crate::membership::PeerId;
 use commonware_utils::sync::Mutex;
 use shardnote_protocol::genesis::{MAX_FAULTY_COUNT, WEAK_QUORUM_SIZE};
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 /// About 4 MB/s. A source that only just meets it sends 31 million entries in 5 minutes.
 const MIN_SNAPSHOT_ENTRIES_PER_SECOND: u64 = 100_000;
@@ -19,8 +16,6 @@ pub(super) struct SnapshotSources {
     timeout_count: Mutex<u32>,
     /// How long the last successful download took.
     last_download_time: Mutex<Duration>,
-    /// The sources whose snapshot had too many changes to stage.
-    overflowed_sources: Mutex<BTreeSet<PeerId>>,
 }
 
 impl SnapshotSources {
@@ -42,12 +37,6 @@ impl SnapshotSources {
         rate.unwrap_or(0).max(1)
     }
 
-    /// Returns false once the snapshots of 4 sources, or of all `candidates`, had too many changes to stage.
-    pub fn may_stage(&self, candidates: &[PeerId]) -> bool {
-        let sources = self.overflowed_sources.lock();
-        sources.len() < WEAK_QUORUM_SIZE && candidates.iter().any(|peer| !sources.contains(peer))
-    }
-
     pub fn last_download_time(&self) -> Duration {
         *self.last_download_time.lock()
     }
@@ -60,17 +49,12 @@ impl SnapshotSources {
         *self.timeout_count.lock() += 1;
     }
 
-    pub fn record_overflow(&self, peer: PeerId) {
-        self.overflowed_sources.lock().insert(peer);
-    }
-
     pub fn record_result(&self, peer: PeerId, is_installed: bool) {
         let mut failure_counts = self.failure_counts.lock();
         match is_installed {
             true => {
                 failure_counts.clear();
                 *self.timeout_count.lock() = 0;
-                self.overflowed_sources.lock().clear();
             }
             false => *failure_counts.entry(peer).or_default() += 1,
         }
@@ -85,23 +69,6 @@ mod tests {
     fn list_peers() -> [PeerId; 4] {
         let chain = ChainId::Root;
         [0, 1, 2, 3].map(|index| PeerId { chain, index })
-    }
-
-    #[test]
-    fn staging_ends_only_after_overflows_of_four_sources_or_all_candidates() {
-        let (peers, sources) = (list_peers(), SnapshotSources::default());
-        for peer in peers {
-            assert!(sources.may_stage(&peers));
-            sources.record_overflow(peer);
-            sources.record_overflow(peer);
-            assert!(!sources.may_stage(&[peer]));
-        }
-        assert!(!sources.may_stage(&[PeerId {
-            index: 4,
-            ..peers[0]
-        }]));
-        sources.record_result(peers[0], true);
-        assert!(sources.may_stage(&peers));
     }
 
     #[test]

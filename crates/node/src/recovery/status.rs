@@ -188,9 +188,11 @@ impl<E: Runtime> Recovery<E> {
         };
         replica.timing.record_poll(sample, self.context.current());
         if let Some(view) = status.last_view {
-            self.rejoin_bound
-                .lock()
-                .add_peer_view(peer, view, start_time);
+            let mut bound = self.rejoin_bound.lock();
+            bound.add_peer_view(peer, view, start_time);
+            if let Some(view) = bound.find_max_final_view(self.start_view) {
+                replica.chain.lower_min_served_view(view);
+            }
         }
         if let Some(bytes) = &status.held_vote {
             self.check_held_vote(peer, bytes)?;

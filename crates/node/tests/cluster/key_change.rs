@@ -1,6 +1,11 @@
 //! The replacement of keys during a rolling restart under load.
 
-use crate::support::{SHARD, Shard, get_peer, run_shard};
+use crate::{
+    resume::MockGateway,
+    support::{SHARD, Shard, get_peer, run_shard},
+};
+use shardnote_api::GatewayClient;
+use shardnote_ledger::create_genesis_block;
 use shardnote_node::{
     Membership, NodeInputs, PeerId,
     testing::{DEFAULT_LINK, list_peers},
@@ -225,5 +230,32 @@ fn nodes_that_have_missed_a_change_of_their_committee_learn_it_and_vote() {
         shard.crash_nodes([2, 3, 8]).await;
         start_with_old_file(shard, &old_network, 8).await;
         shard.wait_for_progress().await;
+    });
+}
+
+/// Rule SEAT-7. The zone has replaced all its keys, so no node of it can reach the shard.
+#[test]
+fn a_committee_that_knows_no_key_of_its_parent_learns_them_from_a_gateway() {
+    run_shard(36, async |shard| {
+        let mut network = shard.cluster.network.clone();
+        for index in 0..10 {
+            network.replace_key(ZONE, index, [index; 32], u64::from(index) + 1);
+        }
+        let mut block = create_genesis_block(&network.genesis, ZONE).block;
+        (block.header.height, block.header.context.view) = (1, 20);
+        let gateway = Arc::new(MockGateway {
+            segments: vec![network.certify_blocks(vec![block])],
+            key_changes: network.key_changes.clone(),
+            is_running: true.into(),
+        });
+        shard.crash_nodes([9]).await;
+        let client = GatewayClient::from_transport(gateway, network.genesis.id());
+        let add_gateway = |inputs: &mut NodeInputs| inputs.gateways = vec![client];
+        (shard.cluster.start_modified_node(get_peer(9), add_gateway)).await;
+        shard.sleep_ms(12_000).await;
+        for seat in list_peers(ZONE).take(7) {
+            let node = &shard.cluster.nodes[&get_peer(9)];
+            assert_eq!(node.find_neighbor(&[seat.index; 32]), Some(seat));
+        }
     });
 }

@@ -2,9 +2,10 @@
 
 use crate::{
     recovery::assert_entries_match_head,
-    support::{Shard, get_peer, run_shard},
+    support::{SHARD, Shard, get_peer, run_shard},
 };
 use rand::RngExt;
+use shardnote_history::{History, SEGMENT_LIMIT};
 use shardnote_node::{Phase, testing::DataImage};
 use shardnote_protocol::{encoding::encode, header::Header};
 use std::{ops::Range, sync::Arc};
@@ -55,22 +56,21 @@ fn a_power_loss_of_1_to_10_nodes_loses_no_saved_block() {
     });
 }
 
-/// Rule LOG-5.
+/// Rule LOG-5. Node 9 is stopped early, so it has no vote for the last blocks.
 #[test]
-fn no_signer_of_a_saved_block_answers_from_an_older_head_after_a_power_loss() {
+fn no_node_answers_from_an_older_head_after_a_power_loss() {
     run_shard(24, async |shard| {
         let mut stale_sample_count = 0;
         for _ in 0..4 {
+            shard.crash_nodes([9]).await;
             shard.run_load(700).await;
-            let saved = shard.get_chain(NODE).head();
-            let (saved_height, certificate) = (saved.height(), saved.certificate.clone().unwrap());
-            drop(saved);
-            let peers = Vec::from_iter((0..10).map(get_peer));
+            let saved_height = shard.get_height(NODE);
+            let peers = Vec::from_iter((0..9).map(get_peer));
             shard.cluster.crash_nodes(&peers).await;
             shard.start_nodes(0..10).await;
             for _ in 0..1000 {
-                for (index, _) in &certificate.signatures {
-                    let chain = shard.get_chain(*index);
+                for index in 0..10 {
+                    let chain = shard.get_chain(index);
                     if chain.head().height() < saved_height {
                         assert!(!chain.is_caught_up(), "index={index}");
                         stale_sample_count += u32::from(chain.phase() == Phase::Voting);
@@ -276,5 +276,48 @@ fn transient_read_errors_in_every_log_lose_no_vote() {
         shard.crash_nodes(0..10).await;
         shard.start_nodes(0..10).await;
         assert_chain_continues_from(shard, &saved).await;
+    });
+}
+
+/// Replaces the history of a stopped node with `source`'s blocks from `first_height`.
+fn replace_history(shard: &mut Shard, index: u8, source: &History, first_height: u64) {
+    let cluster = &mut shard.cluster;
+    let disk = cluster.disks.get_mut(&get_peer(index)).unwrap();
+    disk.history = Arc::default();
+    let (files, genesis) = (disk.history.clone(), cluster.network.genesis.clone());
+    let history = History::open(files, genesis, SHARD, cluster.history_options).unwrap();
+    while history.head_height() < source.head_height() {
+        let height = first_height.max(history.head_height() + 1);
+        let segments = source.read_segments(height, SEGMENT_LIMIT);
+        history.append_segments(&segments).unwrap();
+    }
+    history.sync().unwrap();
+}
+
+/// Rule LOG-4. After a power loss only one log has some saved blocks, and its node takes a snapshot
+/// that is hundreds of blocks later. The blocks between become available after its next restart.
+#[test]
+fn a_snapshot_does_not_drop_the_logged_blocks_that_no_history_has() {
+    run_shard(27, async |shard| {
+        shard.run_load(1000).await;
+        let saved_height = shard.get_height(NODE) - 1;
+        shard.crash_nodes([NODE]).await;
+        shard.run_load(18_000).await;
+        let source = shard.get_chain(1).history().clone();
+        let peers = Vec::from_iter((1..10).map(get_peer));
+        shard.cluster.stop_nodes(&peers).await;
+        let first_height = source.head_height() - 10;
+        (1..10).for_each(|index| replace_history(shard, index, &source, first_height));
+        shard.start_nodes([NODE]).await;
+        assert!(shard.get_chain(NODE).read_block(saved_height).is_none());
+        shard.start_nodes(1..10).await;
+        shard.wait_until_voting().await;
+        shard.run_load(5000).await;
+
+        shard.crash_nodes([NODE, 9]).await;
+        replace_history(shard, 9, &source, saved_height + 1);
+        shard.start_nodes([NODE, 9]).await;
+        let is_restored = |shard: &Shard| (0..10).all(|i| shard.get_chain(i).has_full_history());
+        shard.run_load_until("restored", is_restored).await;
     });
 }

@@ -17,6 +17,7 @@ use shardnote_protocol::{
     certificate::Segment,
     chain::{ChainId, ZoneId},
     header::Header,
+    key_change::KeyChange,
 };
 use std::{
     ops::Range,
@@ -243,9 +244,11 @@ fn a_second_attempt_completes_a_resume_that_one_operator_has_missed() {
 }
 
 /// A gateway that serves one block in each segment while `is_running` is set.
-struct MockGateway {
-    segments: Vec<Segment<Block>>,
-    is_running: AtomicBool,
+pub struct MockGateway {
+    /// The blocks of one chain from height 1.
+    pub segments: Vec<Segment<Block>>,
+    pub key_changes: Vec<KeyChange>,
+    pub is_running: AtomicBool,
 }
 
 impl MockGateway {
@@ -260,6 +263,7 @@ impl MockGateway {
         };
         Arc::new(Self {
             segments: (1..=chain.head().height()).map(read_segment).collect(),
+            key_changes: Vec::new(),
             is_running: AtomicBool::new(false),
         })
     }
@@ -271,10 +275,12 @@ impl MockGateway {
         }
         let payload = if method.ends_with("/ListChainTips") {
             Payload::from_value(&vec![ChainTip {
-                chain: SHARD,
+                chain: self.segments[0].blocks[0].header.chain,
                 height: self.segments.len() as u64,
                 timestamp_ms: 0,
             }])
+        } else if method.ends_with("/ListKeyChanges") {
+            Payload::from_value(&self.key_changes)
         } else {
             let start_height = SegmentRequest::decode(request).unwrap().start_height;
             (self.segments.get(start_height as usize - 1))

@@ -2,25 +2,27 @@
 
 use crate::{
     recovery::assert_entries_match_head,
-    support::{SHARD, Shard, get_peer, run_shard},
+    support::{SHARD, Shard, get_peer, run_customized_shard, run_shard},
 };
 use commonware_runtime::{Clock, Runner};
 use commonware_utils::SystemTimeExt;
 use futures::future::BoxFuture;
-use shardnote_ledger::{BlockBuilder, ChainState, create_genesis_block};
+use shardnote_ledger::{BlockBuilder, ChainState, create_checkpoint, create_genesis_block};
 use shardnote_node::{
     Backlog, ChannelId, EntrySource, NodeInputs, Parent, Phase, ServiceInputs,
     testing::{Cluster, create_runner, list_peers},
 };
 use shardnote_protocol::{
     block::{Block, ShardReport},
-    chain::{ChainId, ZoneId},
+    chain::{ChainId, ShardId, ZoneId},
+    genesis::{GenesisParameters, NetworkKind},
     testing::TestNetwork,
 };
+use shardnote_store::{Durability, Entry, Store, StoreReader, Table, WriteBatch};
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering},
+        atomic::{AtomicBool, AtomicUsize, Ordering},
     },
     time::Duration,
 };
@@ -30,6 +32,9 @@ const FINALIZE_VOTE_TAG: u8 = 2;
 /// A recovery response starts with the format version, this tag, its id and its own tag.
 const RESPONSE_MESSAGE_TAG: u8 = 1;
 const RESPONSE_TAG_OFFSET: usize = 10;
+const STATUS_TAG: u8 = 0;
+/// In a status, the optional head follows the tag and the height.
+const STATUS_HEAD_OFFSET: usize = RESPONSE_TAG_OFFSET + 9;
 const BLOCKS_TAG: u8 = 1;
 const SNAPSHOT_CHUNK_TAG: u8 = 3;
 
@@ -120,6 +125,67 @@ fn three_peers_that_finalize_alone_interrupt_the_votes_of_the_others_only_once()
     });
 }
 
+/// Rule STATE-3. Node 0 has lost one nullifier. The snapshot has two parts, and in its first two downloads
+/// the nullifiers are altered.
+#[test]
+fn a_large_invalid_snapshot_changes_no_entry_even_of_a_damaged_state() {
+    const NULLIFIER_COUNT: usize = 300_000;
+    let add_checkpoint = |parameters: &mut GenesisParameters| {
+        parameters.kind = NetworkKind::Benchmark;
+        let checkpoint = create_checkpoint(ShardId(0), NULLIFIER_COUNT as u32, 0);
+        parameters.shards[0].checkpoint = Some(checkpoint);
+    };
+    run_customized_shard(create_runner(84), 84, add_checkpoint, async |shard| {
+        let altered_count = Arc::new(AtomicUsize::new(0));
+        for peer in (0..7).map(get_peer) {
+            let altered_count = altered_count.clone();
+            let alter_response = move |bytes: &mut [u8]| {
+                let tag = (bytes[1] == RESPONSE_MESSAGE_TAG).then(|| bytes[RESPONSE_TAG_OFFSET]);
+                if tag == Some(SNAPSHOT_CHUNK_TAG)
+                    && altered_count.load(Ordering::Relaxed) < 2 * NULLIFIER_COUNT
+                {
+                    let encoding = &mut bytes[RESPONSE_TAG_OFFSET + 1..];
+                    let mut entries: Vec<Entry> = borsh::from_slice(encoding).unwrap();
+                    // The next request names the last key, so that one stays.
+                    for (key, _) in entries
+                        .iter_mut()
+                        .rev()
+                        .skip(1)
+                        .filter(|(key, _)| key[0] == b'n')
+                    {
+                        key[20] ^= 1;
+                        altered_count.fetch_add(1, Ordering::Relaxed);
+                    }
+                    borsh::to_writer(encoding, &entries).unwrap();
+                }
+                true
+            };
+            let start = shard.cluster.start_modified_node(peer, |inputs| {
+                alter_messages(inputs, ChannelId::Recovery, alter_response)
+            });
+            start.await;
+        }
+        shard.get_chain(0).wait_for_height(1).await;
+        shard.crash_nodes([0]).await;
+        let store = shard.cluster.disks[&get_peer(0)].store.clone();
+        let mut keys = store
+            .iterate_table(Table::State)
+            .map(|entry| entry.unwrap().0);
+        let (intact_key, lost_key) = (keys.nth(1000).unwrap(), keys.last().unwrap());
+        let mut batch = WriteBatch::new();
+        batch.delete(Table::State, lost_key.clone());
+        store.write(batch, Durability::Synced).unwrap();
+        shard.start_nodes([0]).await;
+        let has_key = |key| store.get(Table::State, key).unwrap().is_some();
+        while !has_key(&lost_key) {
+            assert!(has_key(&intact_key));
+            shard.sleep_ms(1).await;
+        }
+        assert!(altered_count.load(Ordering::Relaxed) >= 2 * NULLIFIER_COUNT);
+        assert_entries_match_head(shard, 0);
+    });
+}
+
 /// Makes the machine of a stopped node boot with a clock that is `error_ms` ahead.
 fn set_boot_clock(shard: &Shard, index: u8, error_ms: i64) {
     let clocks = &shard.cluster.clocks[&get_peer(index)];
@@ -149,6 +215,69 @@ fn a_node_that_boots_with_a_slow_clock_does_not_take_an_old_block_for_a_new_one(
 
         shard.start_nodes(7..10).await;
         shard.assert_node_votes(0).await;
+    });
+}
+
+/// Rule LOG-6. Nodes 1 to 3 finalize alone for 100 epochs and hide their certificates. Node 0 then
+/// loses its log and boots with a slow clock, by which their last block is dated in the future. They
+/// reveal that block after 7 peers have reported.
+#[test]
+fn a_hidden_block_that_is_dated_in_the_future_does_not_end_a_rejoin() {
+    run_shard(84, async |shard| {
+        let peer = get_peer(0);
+        shard.run_load(1000).await;
+        shard.crash_nodes([1, 2, 3, 9]).await;
+        let [is_voting, is_hiding] = [true; 2].map(|value| Arc::new(AtomicBool::new(value)));
+        for faulty_peer in (1..4).map(get_peer) {
+            let (is_voting, is_hiding) = (is_voting.clone(), is_hiding.clone());
+            let hide_head = move |bytes: &mut [u8]| {
+                if is_hiding.load(Ordering::Relaxed)
+                    && bytes[1] == RESPONSE_MESSAGE_TAG
+                    && bytes[RESPONSE_TAG_OFFSET] == STATUS_TAG
+                    && bytes[STATUS_HEAD_OFFSET] == 1
+                {
+                    // This byte belongs to the parent's digest.
+                    bytes[STATUS_HEAD_OFFSET + 20] ^= 1;
+                }
+                true
+            };
+            let start = shard.cluster.start_modified_node(faulty_peer, |inputs| {
+                alter_messages(inputs, ChannelId::Votes, move |vote| {
+                    is_voting.load(Ordering::Relaxed) && vote[0] != FINALIZE_VOTE_TAG
+                });
+                alter_messages(inputs, ChannelId::Certificates, |_| false);
+                alter_messages(inputs, ChannelId::CertificateRequests, |_| false);
+                alter_messages(inputs, ChannelId::Recovery, hide_head);
+            });
+            start.await;
+        }
+        let get_context = |shard: &Shard, index| shard.get_chain(index).head().state.header.context;
+        shard.sleep_ms(100_000).await;
+        is_voting.store(false, Ordering::Relaxed);
+        shard.sleep_ms(60_000).await;
+        let hidden = get_context(shard, 1);
+        let public = get_context(shard, 4);
+        assert!(
+            hidden.timestamp_ms > public.timestamp_ms + 65_000,
+            "hidden={hidden:?} public={public:?}"
+        );
+
+        shard.cluster.stop_nodes(&[peer]).await;
+        shard.cluster.disks.get_mut(&peer).unwrap().log = Arc::default();
+        assert!(shard.cluster.votes.list_views(peer).last() > Some(&hidden.view));
+        let lag_ms = shard.cluster.context.current().epoch_millis() - public.timestamp_ms;
+        set_boot_clock(shard, 0, -(lag_ms as i64));
+        shard.start_nodes([0]).await;
+        shard.sleep_ms(2000).await;
+        assert_eq!(shard.get_chain(0).phase(), Phase::Rejoining);
+        assert_eq!(get_context(shard, 0), public);
+        is_hiding.store(false, Ordering::Relaxed);
+        // A peer's copy of the lost vote would end a wrong rejoin again at the next poll.
+        for _ in 0..22_000 {
+            shard.sleep_ms(5).await;
+            assert_ne!(shard.get_chain(0).phase(), Phase::Voting);
+        }
+        assert!(get_context(shard, 0).timestamp_ms > public.timestamp_ms + 60_000);
     });
 }
 

@@ -1,30 +1,75 @@
 //! What a committee recovers from the records of adjacent chains.
 
 use crate::network::{ALL_CHAINS, Network, SHARD, ZONE, get_shard_peer, run_network};
+use shardnote_api::health::HealthSource;
 use shardnote_node::{
     Membership, NodeInputs, PeerId, Phase,
     testing::{DataImage, list_peers},
 };
+use shardnote_protocol::{chain::ChainId, committee_tracker::KnownChange, encoding::encode};
 use shardnote_store::{Durability, Store, Table, WriteBatch};
 use std::sync::Arc;
 
-/// Replaces all disks of the stopped shard, restores `backup` on node 9, and permits a resume.
-async fn resume_from_backup(network: &mut Network, backup: DataImage) {
+/// Replaces all disks of the stopped `chain`, restores `backup` on node 9, and permits a resume.
+async fn resume_from_backup(network: &mut Network, chain: ChainId, backup: DataImage) {
     let cluster = &mut network.cluster;
-    for peer in list_peers(SHARD) {
+    for peer in list_peers(chain) {
         cluster.restore_data(peer, DataImage::default()).await;
         cluster.disks.get_mut(&peer).unwrap().log = Arc::default();
     }
-    cluster.restore_data(get_shard_peer(9), backup).await;
-    for peer in list_peers(SHARD) {
+    cluster
+        .restore_data(PeerId { chain, index: 9 }, backup)
+        .await;
+    for peer in list_peers(chain) {
         let allow_resume = |inputs: &mut NodeInputs| inputs.may_resume = Arc::new(true.into());
         cluster.start_modified_node(peer, allow_resume).await;
     }
 }
 
-fn count_voting_nodes(network: &Network) -> usize {
+fn count_voting_nodes(network: &Network, chain: ChainId) -> usize {
     let is_voting = |peer: &PeerId| network.cluster.nodes[peer].chain.phase() == Phase::Voting;
-    list_peers(SHARD).filter(is_voting).count()
+    list_peers(chain).filter(is_voting).count()
+}
+
+/// Rule RESUME-1. The zone relays the root's last headers without a quorum, and forgets them in a
+/// restart, so only the shard's mints cite them.
+#[test]
+fn the_root_does_not_resume_below_a_block_that_a_shard_has_minted() {
+    run_network(&ALL_CHAINS, async |network| {
+        let [root_peers, zone_peers, shard_peers] =
+            ALL_CHAINS.map(|c| Vec::from_iter(list_peers(c)));
+        let (root, peer) = (ChainId::Root, root_peers[9]);
+        network.settle_batch(0, 5000).await;
+        network.cluster.crash_nodes(&zone_peers[..4]).await;
+        network.sleep(1000).await;
+        let old_backup = network.cluster.disks[&peer].copy_data();
+        let old_height = network.get_header(root).height;
+        let has_minted =
+            |n: &Network| n.get_header(SHARD).shard_status().unwrap().minted_epoch > old_height;
+        network.wait_until(20_000, has_minted).await;
+        let new_backup = network.cluster.disks[&peer].copy_data();
+        let saved = network.cluster.nodes[&peer].chain.head();
+        let running_peers = [&root_peers, &zone_peers[4..], &shard_peers].concat();
+        network.cluster.crash_nodes(&running_peers).await;
+        (network.cluster.votes).forget_votes_after(saved.state.header.context.view);
+
+        resume_from_backup(network, root, old_backup).await;
+        for peers in [zone_peers, shard_peers] {
+            for peer in peers {
+                network.cluster.start_node(peer).await;
+            }
+            network.sleep(6000).await;
+            assert_eq!(
+                count_voting_nodes(network, root),
+                0,
+                "resumed below the shard"
+            );
+        }
+        network.cluster.crash_nodes(&root_peers).await;
+        resume_from_backup(network, root, new_backup).await;
+        let has_advanced = |n: &Network| n.get_header(root).height > saved.height();
+        network.wait_until(10_000, has_advanced).await;
+    });
 }
 
 /// Rule RESUME-1. In the second row the zone has no quorum, so it has only buffered the reports.
@@ -43,17 +88,25 @@ fn does_not_resume_below_a_block_that_the_parent_holds() {
             network.cluster.crash_nodes(&peers).await;
             (network.cluster.votes).forget_votes_after(saved.state.header.context.view);
 
-            resume_from_backup(network, old_backup).await;
+            resume_from_backup(network, SHARD, old_backup).await;
             network.sleep(6000).await;
-            assert_eq!(count_voting_nodes(network), 0, "resumed below the zone");
+            assert_eq!(
+                count_voting_nodes(network, SHARD),
+                0,
+                "resumed below the zone"
+            );
             for peer in stopped_peers {
                 network.cluster.start_node(peer).await;
             }
             network.sleep(6000).await;
-            assert_eq!(count_voting_nodes(network), 0, "resumed below the zone");
+            assert_eq!(
+                count_voting_nodes(network, SHARD),
+                0,
+                "resumed below the zone"
+            );
 
             network.cluster.crash_nodes(&peers).await;
-            resume_from_backup(network, new_backup).await;
+            resume_from_backup(network, SHARD, new_backup).await;
             let has_advanced = |n: &Network| n.get_header(SHARD).height > saved.height();
             network.wait_until(10_000, has_advanced).await;
         });
@@ -94,5 +147,39 @@ fn a_parent_accepts_the_keys_that_its_state_has_recorded() {
             let node = &network.cluster.nodes[&peer];
             assert_eq!(node.find_neighbor(&new_seed), Some(seat), "peer={peer}");
         }
+    });
+}
+
+/// Rule SEAT-7. The node has learned and stored the change, and no peer answers it.
+#[test]
+fn a_node_whose_key_is_replaced_names_that_in_its_health() {
+    run_network(&[SHARD], async |network| {
+        let (seat, peers) = (get_shard_peer(0), Vec::from_iter(list_peers(SHARD).skip(1)));
+        let old_network = network.cluster.network.clone();
+        network.cluster.install_key_change(seat, [33; 32], 1);
+        let change = network.cluster.network.key_changes[0].clone();
+        network.cluster.crash_nodes(&peers).await;
+        network.cluster.crash_node(seat).await;
+        let mut batch = WriteBatch::new();
+        let changes = vec![KnownChange {
+            change,
+            height: None,
+        }];
+        batch.put(Table::Metadata, b"key_changes".to_vec(), encode(&changes));
+        (network.cluster.disks[&seat]
+            .store
+            .write(batch, Durability::Synced))
+        .unwrap();
+        let seed = &old_network.node_seeds[&SHARD][0];
+        let membership = Membership::new(old_network.genesis.clone(), &[], seed).unwrap();
+        network.cluster.network = old_network;
+        let use_old_file = |inputs: &mut NodeInputs| inputs.membership = Arc::new(membership);
+        network
+            .cluster
+            .start_modified_node(seat, use_old_file)
+            .await;
+        network.sleep(100).await;
+        let health = network.cluster.nodes[&seat].services.assess_health().health;
+        assert!(health.has_problem("key_change"), "health={health:?}");
     });
 }

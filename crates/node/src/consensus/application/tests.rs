@@ -83,6 +83,7 @@ impl Fixture {
         let membership =
             Membership::new(network.genesis.clone(), &[], &network.node_seeds[&SHARD][1]);
         let replica = Replica {
+            staging_directory: std::env::temp_dir(),
             gateways: Vec::new(),
             membership: Arc::new(membership.unwrap()),
             committees: Arc::new(CommitteeTracker::new(network.genesis.clone(), &[])),
@@ -99,7 +100,6 @@ impl Fixture {
                 )
                 .unwrap(),
                 true,
-                0,
             )
             .unwrap(),
             source: Arc::new(AcceptingSource::default()),
