@@ -33,8 +33,9 @@ use crate::{
     sync::Synchronizer,
 };
 
-/// Rule LIGHT-8: a wallet that keeps checking runs a complete sync at this interval.
-const SYNC_INTERVAL_EPOCH_COUNT: u32 = 300;
+/// Rule LIGHT-8: a wallet that keeps checking runs a complete sync at this interval. It bounds the
+/// delay of a payment that the checks miss, and is independent of what they find.
+const SYNC_INTERVAL_EPOCH_COUNT: u32 = 30;
 /// After a longer time without a check, outputs may have left the window of 30 epochs unread.
 const MAX_CHECK_GAP_EPOCH_COUNT: u32 = 8;
 
@@ -225,12 +226,11 @@ impl LightBackend {
         let is_older = |time: Duration, epoch_count| {
             started_at.saturating_sub(time) >= context.get_epoch_duration(epoch_count)
         };
-        let is_sync_due = matches!(target, CheckTarget::Wallet)
-            && self
-                .last_sync_start
-                .lock()
-                .await
-                .is_none_or(|start| is_older(start, SYNC_INTERVAL_EPOCH_COUNT));
+        let is_sync_due = self
+            .last_sync_start
+            .lock()
+            .await
+            .is_none_or(|start| is_older(start, SYNC_INTERVAL_EPOCH_COUNT));
         let has_gap = is_older(
             *watch.last_success_at.get_or_insert(called_at),
             MAX_CHECK_GAP_EPOCH_COUNT,

@@ -62,7 +62,13 @@ impl CheckTarget {
         }
     }
 
-    fn read_candidates(&self, store: &Store, day: u64, now_ms: u64) -> Result<Candidates> {
+    fn read_candidates(
+        &self,
+        store: &Store,
+        day: u64,
+        now_ms: u64,
+        check_count: usize,
+    ) -> Result<Candidates> {
         let mut search = TagSearch {
             head: None,
             ..read_search(store, day)?
@@ -87,6 +93,11 @@ impl CheckTarget {
             [search.get_hit_count(day, key), 0].map(|counter| TagId { day, key, counter })
         });
         let mut preferred: Vec<_> = preferred.collect();
+        // With several payers any counter between those two can be next. Every third check takes one.
+        if let (Self::Request(_), Some(&tag)) = (self, preferred.first()) {
+            let counter = check_count as u64 / 3 % tag.counter.max(1);
+            preferred.push(TagId { counter, ..tag });
+        }
         preferred.dedup();
         others.retain(|tag| !preferred.contains(tag));
         Ok(Candidates { preferred, others })
@@ -148,9 +159,9 @@ impl Checker {
             (checkpoint.cursor.timestamp_ms(), target.get_slot_counts());
         let (mut tags, mut slot_count) = (Vec::new(), 0);
         for day in list_tag_days(&context.genesis().timing, now_ms) {
-            let target = target.clone();
+            let (target, check_count) = (target.clone(), self.check_count);
             let candidates = context
-                .read_store(move |store| target.read_candidates(store, day, now_ms))
+                .read_store(move |store| target.read_candidates(store, day, now_ms, check_count))
                 .await?;
             tags.extend(self.select_tags(day, &candidates, lookup_count));
             slot_count += lookup_count;

@@ -159,8 +159,8 @@ impl OperatorPool {
         Ok(checkpoint.await?.groups)
     }
 
-    /// Returns a checkpoint and the manifest of `scope` under it. Rule LIGHT-5: unless `scope` is
-    /// that of a check, the checkpoint is at least as new as each peer's first answer.
+    /// Returns a checkpoint and the manifest of `scope` under it. Rule LIGHT-5: the checkpoint is
+    /// at least as new as each peer's first answer.
     pub async fn fetch_manifest(
         &self,
         scope: Scope,
@@ -171,7 +171,7 @@ impl OperatorPool {
             let mut checkpoint = self
                 .request_checkpoint(&group.entry, stored, 0, None, read_block)
                 .await?;
-            let mut is_height_confirmed = !matches!(scope, Scope::Sync(_));
+            let mut is_height_confirmed = false;
             loop {
                 let frontier = checkpoint.cursor.receipt_frontier.clone();
                 let mut exchange = ManifestExchange::new(scope, self.context.shard(), &frontier);

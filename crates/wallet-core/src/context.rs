@@ -1,6 +1,6 @@
 //! What every part of an open wallet shares: its account, database, gateways and platform.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use shardnote_protocol::{
     chain::ShardId, committee_tracker::CommitteeTracker, genesis::Genesis, text::PaymentId,
@@ -8,13 +8,16 @@ use shardnote_protocol::{
 
 use crate::{
     account::Account,
-    error::Result,
+    error::{GatewayFault, Result, WalletError},
     gateways::Gateways,
     payment::Payment,
     platform::{Clock, Executor, MaybeSend},
     storage::{Access, Storage},
     store::{Cursor, Store, SyncState},
 };
+
+/// How long all gateways must be silent before a call ends at its deadline.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Clones share the connections and the database.
 #[derive(Clone)]
@@ -43,6 +46,35 @@ impl Context {
     /// Returns the length of `epoch_count` epochs.
     pub fn get_epoch_duration(&self, epoch_count: u32) -> Duration {
         Duration::from_millis(self.genesis().timing.epoch_ms) * epoch_count
+    }
+
+    /// Awaits `call`, whose failovers can take minutes. After the monotonic time `deadline` it fails
+    /// as soon as all gateways have been silent for [`SILENCE_TIMEOUT`], so a slow link still finishes.
+    pub(crate) async fn await_with_deadline<T>(
+        &self,
+        deadline: Duration,
+        call: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let (mut call, interval) = (pin!(call), self.get_epoch_duration(1));
+        let mut byte_count = self.gateways.count_received_bytes();
+        let mut received_at = self.clock.monotonic_time();
+        loop {
+            if let Some(result) = self.clock.run_with_timeout(interval, &mut call).await {
+                return result;
+            }
+            let (now, new_count) = (
+                self.clock.monotonic_time(),
+                self.gateways.count_received_bytes(),
+            );
+            if new_count != byte_count {
+                (byte_count, received_at) = (new_count, now);
+            } else if now > deadline.max(received_at + SILENCE_TIMEOUT) {
+                let failures = (self.gateways.list_by_preference().iter())
+                    .map(|gateway| gateway.record_fault(GatewayFault::Timeout(SILENCE_TIMEOUT)))
+                    .collect();
+                return Err(WalletError::GatewaysFailed { failures });
+            }
+        }
     }
 
     /// Runs `read` on one snapshot of the store.

@@ -171,6 +171,14 @@ impl Gateways {
             .sort_by_cached_key(|gateway| urls.iter().position(|url| gateway.has_url(url)));
     }
 
+    /// Returns the bytes of unary responses from all gateways.
+    pub(crate) fn count_received_bytes(&self) -> u64 {
+        let transports = self.0.iter().map(|gateway| gateway.client.transport());
+        transports
+            .map(|transport| transport.received_byte_count())
+            .sum()
+    }
+
     /// Returns all gateways, with the healthy ones first.
     pub fn list_by_preference(&self) -> Vec<Arc<Gateway>> {
         let mut gateways = self.0.to_vec();

@@ -50,7 +50,8 @@ pub struct RequestEntry {
     pub outcome: Option<Outcome>,
     /// While the chains run, `outcome` is final within a few epochs after this time.
     pub final_after_ms: Option<u64>,
-    /// Whether the wallet's newest block is old, so that it may lack a payment.
+    /// Whether the wallet's newest block is old or a wait's final sync has failed, so
+    /// that it may lack a payment.
     pub stale: bool,
     /// The chains that may delay a payment from some shard.
     pub lagging_chains: Vec<String>,
@@ -234,6 +235,7 @@ pub(crate) fn list_requests(store: &Store) -> Result<Vec<RequestEntry>> {
 }
 
 /// Rule LIGHT-8: polls for all of `duration`, because a wait that ended with a payment would reveal it.
+/// A poll can miss payments, so the result is that of a final sync.
 pub(crate) async fn wait_for_request(
     context: &Context,
     backend: &dyn Backend,
@@ -250,11 +252,21 @@ pub(crate) async fn wait_for_request(
             Ok((build_entry(store, &id, &uri)?, uri.address))
         })
     };
-    let (started_at, (mut entry, address)) = (context.clock.monotonic_time(), read_entry().await?);
+    let deadline = context.clock.monotonic_time().saturating_add(duration);
+    let (mut entry, address) = read_entry().await?;
+    let mut is_final_sync = false;
     loop {
-        let result = backend.poll_request(address.clone()).await;
+        let read = if is_final_sync {
+            context.clock.sleep_until(deadline).await;
+            backend.sync()
+        } else {
+            backend.poll_request(address.clone())
+        };
+        let result = context.await_with_deadline(deadline, read).await;
         // The time that `on_change` takes must not decide whether another check follows.
-        let is_over = context.clock.measure_since(started_at) >= duration;
+        let now = context.clock.monotonic_time();
+        let is_over = is_final_sync || (result.is_err() && now >= deadline);
+        is_final_sync = now + context.get_epoch_duration(1) >= deadline;
         let earlier_entry = std::mem::replace(&mut entry, read_entry().await?.0);
         if entry != earlier_entry {
             on_change(&entry);
@@ -263,7 +275,10 @@ pub(crate) async fn wait_for_request(
             Err(error) if !error.is_gateway_failure() || (is_over && entry.payment_count == 0) => {
                 return Err(error);
             }
-            _ if is_over => return Ok(entry),
+            result if is_over => {
+                entry.stale |= result.is_err();
+                return Ok(entry);
+            }
             _ => {}
         }
     }

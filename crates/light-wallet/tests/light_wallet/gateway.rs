@@ -1,6 +1,12 @@
 //! Gateways that answer from the ledger in memory, and can misbehave.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -54,6 +60,8 @@ pub enum Fault {
 pub struct MemoryGateway {
     pub world: Arc<World>,
     pub operator_index: usize,
+    /// Counts one byte for each reply.
+    pub received_byte_count: AtomicU64,
 }
 
 /// What the stream of a transaction has shown.
@@ -105,6 +113,7 @@ impl Transport for MemoryGateway {
     ) -> BoxFuture<'_, Result<Bytes, ApiError>> {
         Box::pin(async move {
             let fault = self.accept_call(method, &request).await?;
+            self.received_byte_count.fetch_add(1, Ordering::Relaxed);
             let ledger = self.world.lock_ledger();
             let get_height = |shard| match fault {
                 Some(Fault::Stale { height }) => height,
@@ -145,6 +154,10 @@ impl Transport for MemoryGateway {
                 _ => panic!("a light wallet called method={method}"),
             })
         })
+    }
+
+    fn received_byte_count(&self) -> u64 {
+        self.received_byte_count.load(Ordering::Relaxed)
     }
 
     fn open_stream(

@@ -61,6 +61,8 @@ pub struct World {
     pub hidden_commitments: Mutex<HashSet<FieldElement>>,
     /// How far the devices' clocks are ahead of the ledger.
     pub clock_offset_ms: AtomicI64,
+    /// How long the next load of a proving key takes.
+    pub key_download_time: Mutex<Option<Duration>>,
     ledger: Mutex<Ledger>,
     faults: Mutex<[Option<Fault>; OPERATOR_COUNT]>,
     calls: Mutex<Vec<Call>>,
@@ -111,6 +113,7 @@ impl World {
             network,
             hidden_commitments: Mutex::default(),
             clock_offset_ms: AtomicI64::default(),
+            key_download_time: Mutex::default(),
             ledger: Mutex::new(Ledger::new(test_network)),
             faults: Mutex::default(),
             calls: Mutex::default(),
@@ -425,6 +428,7 @@ impl Connector for Host {
         Ok(Arc::new(MemoryGateway {
             world: Arc::clone(&self.0),
             operator_index,
+            received_byte_count: Default::default(),
         }))
     }
 }
@@ -463,7 +467,13 @@ impl Prover for Host {
         _: Shape,
         _: BoxFuture<'a, Result<Vec<u8>>>,
     ) -> BoxFuture<'a, Result<()>> {
-        Box::pin(async { Ok(()) })
+        let download_time = self.0.key_download_time.lock().unwrap().take();
+        Box::pin(async move {
+            if let Some(duration) = download_time {
+                tokio::time::sleep(duration).await;
+            }
+            Ok(())
+        })
     }
 
     fn prove_transaction(

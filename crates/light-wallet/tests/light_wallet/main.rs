@@ -14,3 +14,4 @@ mod orders;
 mod privacy;
 mod properties;
 mod receiving;
+mod waiting;

@@ -93,7 +93,7 @@ pub(crate) async fn finish_pending_transactions(
     options: &PaymentOptions,
 ) -> Result<()> {
     let context = &payer.context;
-    payer.backend.sync().await?;
+    payer.await_backend(payer.backend.sync(), options).await?;
     let list_pending_ids = || context.read_store(|store| store.list_pending_transaction_ids());
     let (started_at, timeout) = (context.clock.monotonic_time(), options.get_timeout(context));
     let mut remaining_ids = list_pending_ids().await?;
@@ -102,7 +102,7 @@ pub(crate) async fn finish_pending_transactions(
             return Err(WalletError::FundsLocked { timeout });
         }
         report_delays(payer, None, options).await?;
-        payer.backend.poll_transactions().await?;
+        payer.poll_transactions(started_at, timeout).await?;
         let pending_ids = list_pending_ids().await?;
         remaining_ids.retain(|id| pending_ids.contains(id));
     }

@@ -10,7 +10,7 @@ mod sweep;
 mod transfer;
 mod wait;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use shardnote_protocol::keys::SpendingKey;
 
@@ -73,6 +73,27 @@ impl Payer {
     pub fn lock_payroll(&self) -> Result<Lease> {
         let lease = self.context.storage.try_acquire_lease(LeaseName::Payroll)?;
         lease.ok_or(WalletError::PayrollInProgress)
+    }
+
+    /// Polls once, for a wait of `timeout` from the monotonic time `started_at`.
+    async fn poll_transactions(&self, started_at: Duration, timeout: Duration) -> Result<()> {
+        let (deadline, poll) = (
+            started_at.saturating_add(timeout),
+            self.backend.poll_transactions(),
+        );
+        self.context.await_with_deadline(deadline, poll).await
+    }
+
+    /// Awaits `call` of the backend within the timeout of `options`.
+    async fn await_backend<T>(
+        &self,
+        call: impl Future<Output = Result<T>>,
+        options: &PaymentOptions,
+    ) -> Result<T> {
+        let context = &self.context;
+        let deadline =
+            (context.clock.monotonic_time()).saturating_add(options.get_timeout(context));
+        context.await_with_deadline(deadline, call).await
     }
 
     async fn list_expected_values(&self) -> Result<Vec<u64>> {

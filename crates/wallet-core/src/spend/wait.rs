@@ -206,7 +206,7 @@ pub(crate) async fn wait_for_payment(
                     .or(submit_error.filter(|_| status == PaymentStatus::Pending)),
             });
         }
-        sync_error = match payer.backend.poll_transactions().await {
+        sync_error = match payer.poll_transactions(started_at, timeout).await {
             Ok(_) => None,
             Err(error) if error.is_gateway_failure() => Some(error.to_string()),
             Err(error) => return Err(error),

@@ -1,0 +1,13 @@
+# A light wallet's waits overran while all gateways were silent
+
+Found by a model that tested the clients. With all gateways paused, `--timeout 20` and `--wait 10` had no effect.
+
+**Cause.** The waits checked their time only between calls. One call tries 5 gateways for 3 epochs each, and then for 30 each in case
+the link is slow.
+
+**Fix.** `Context::await_with_deadline` ends a call after its deadline once no gateway has sent a byte for 30 s. A fixed limit would
+have ended the syncs of a slow link too.
+
+**Tests.** `waits_end_while_all_gateways_are_silent`, `wait_on_a_slow_link_outlasts_its_duration`.
+
+**Cost.** Past its deadline, a wallet on a slow link whose first gateway is silent no longer tries the next one.
