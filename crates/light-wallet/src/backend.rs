@@ -275,6 +275,21 @@ impl Backend for LightBackend {
         Box::pin(self.update_cursor())
     }
 
+    /// Rule PRIV-3: a head is undecided for equally long whichever shard its transaction pays.
+    fn refresh_outcomes(&self) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async {
+            self.follow_pending_transactions().await?;
+            let has_unknown_outcome = |store: &Store| {
+                Ok(has_undecided_head(store, None)?
+                    || !store.list_pending_transaction_ids()?.is_empty())
+            };
+            if self.context().read_store(has_unknown_outcome).await? {
+                self.sync_since(self.monotonic_time()).await?;
+            }
+            Ok(())
+        })
+    }
+
     fn prepare_request(&self, kind: RequestKind) -> BoxFuture<'_, Result<()>> {
         Box::pin(async move {
             self.update_cursor().await?;
@@ -318,7 +333,15 @@ impl Backend for LightBackend {
     ) -> BoxFuture<'_, Result<Vec<(Nullifier, u64)>>> {
         Box::pin(async {
             let report_epoch = |epoch, epochs| self.synchronizer.report_progress(epoch, epochs);
-            self.pool().find_untagged_notes(days, report_epoch).await?;
+            // Rule LIGHT-7: a note is untagged only if a sync has searched its batch.
+            let checkpoint = self.pool().fetch_checkpoint(None).await?;
+            self.pool()
+                .commit_findings(checkpoint.clone(), |_| Ok(()))
+                .await?;
+            self.sync_since(self.monotonic_time()).await?;
+            self.pool()
+                .find_untagged_notes(&checkpoint, days, report_epoch)
+                .await?;
             let sql =
                 "SELECT nullifier, value FROM light_untagged_notes JOIN notes USING (nullifier)";
             let read = move |store: &Store| {

@@ -77,17 +77,18 @@ impl OperatorPool {
         Ok(next_epoch)
     }
 
-    /// Rule LIGHT-7: trial-decrypts the outputs of `days`, and stores the spendable notes that no
-    /// hit has shown. `report_epoch` receives the last epoch of each segment, and the whole range.
+    /// Rule LIGHT-7: trial-decrypts the outputs of `days` that `newest` has minted, and stores the
+    /// spendable notes that no hit has shown. `report_epoch` receives the last epoch of each segment,
+    /// and the whole range.
     pub async fn find_untagged_notes(
         &self,
+        newest: &VerifiedCheckpoint,
         days: RangeInclusive<u64>,
         report_epoch: impl Fn(u64, RangeInclusive<u64>),
     ) -> Result<()> {
-        let newest = self.fetch_checkpoint(None).await?;
-        let first_epoch = self.find_first_epoch(&newest, *days.start()).await?;
+        let first_epoch = self.find_first_epoch(newest, *days.start()).await?;
         let end_epoch = self
-            .find_first_epoch(&newest, days.end().saturating_add(1))
+            .find_first_epoch(newest, days.end().saturating_add(1))
             .await?;
         let scanner = Arc::new(OutputScanner::new(&self.context.account.viewing_key));
         let mut epoch = first_epoch;
@@ -97,7 +98,7 @@ impl OperatorPool {
                 next_epoch,
                 mut paths,
                 mut checkpoint,
-            } = self.fetch_epochs(&newest, epoch).await?;
+            } = self.fetch_epochs(newest, epoch).await?;
             let (account, scanner) = (Arc::clone(&self.context.account), Arc::clone(&scanner));
             let open_notes = move |batch: &Batch| -> Vec<NoteOpening> {
                 let tree = std::cell::LazyCell::new(|| batch.build_tree());

@@ -63,6 +63,11 @@ pub trait Backend: MaybeSendSync {
     /// Moves the cursor to the newest anchor, under which every stored note has a path.
     fn prepare_spend(&self) -> BoxFuture<'_, Result<()>>;
 
+    /// Stores the outcomes of the wallet's own transactions that [`Self::prepare_spend`] does not find.
+    fn refresh_outcomes(&self) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async { Ok(()) })
+    }
+
     /// Waits for about one epoch at most for incoming payments, and stores them.
     fn poll_chain(&self) -> BoxFuture<'_, Result<SyncState>>;
 

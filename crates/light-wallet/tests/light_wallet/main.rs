@@ -14,4 +14,5 @@ mod orders;
 mod privacy;
 mod properties;
 mod receiving;
+mod spending;
 mod waiting;

@@ -5,8 +5,10 @@ use std::ops::RangeInclusive;
 use serde::Serialize;
 use shardnote_protocol::amount::Amount;
 
-use super::{Payer, PaymentOptions, Quote, finish_pending_transactions, sweep::run_sweeps};
-use crate::error::{Result, WalletError};
+use super::{
+    ConflictCounter, Payer, PaymentOptions, Quote, finish_pending_transactions, sweep::run_sweeps,
+};
+use crate::error::Result;
 
 /// The result of [`crate::Wallet::recover_notes`]. The fields are the keys of its JSON form.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize)]
@@ -30,9 +32,10 @@ pub(crate) async fn recover_notes(
     let notes = payer.backend.find_untagged_notes(days).await?;
     let mut transaction_count = 0;
     for group in notes.chunks(payer.backend.get_max_input_count(0) - 1) {
-        let inputs = group.iter().map(|&(nullifier, _)| nullifier).collect();
-        if run_sweeps(payer, vec![inputs], options).await? == 0 {
-            return Err(WalletError::ReservationLost);
+        let inputs: Vec<_> = group.iter().map(|&(nullifier, _)| nullifier).collect();
+        let mut conflicts = ConflictCounter::default();
+        while run_sweeps(payer, vec![inputs.clone()], options).await? == 0 {
+            conflicts.record_round(false)?;
         }
         transaction_count += 1;
     }

@@ -83,13 +83,13 @@ impl Sweeper<'_> {
         }
         let fee = self.0.context.genesis().fee;
         let mut conflicts = ConflictCounter::default();
-        // The total is fixed in the first round, so incoming payments cannot prolong the sweep.
-        let (mut fixed_total, mut sweep_count) = (None, 0);
+        // The total never grows, so incoming payments cannot prolong the sweep. It shrinks by a fee
+        // if a light wallet's head takes the input of a note, which then needs a further sweep.
+        let (mut total, mut sweep_count) = (u64::MAX, 0);
         loop {
             let (nullifiers, values): (Vec<_>, Vec<_>) =
                 self.list_free_notes().await?.into_iter().unzip();
-            let total = *fixed_total
-                .get_or_insert_with(|| compute_max_total(&values, note_count.get(), fee.0));
+            total = total.min(compute_max_total(&values, note_count.get(), fee.0));
             let Some(Selection::Sweeps(groups)) =
                 select_notes(&values, total.into(), note_count.get(), fee.0)
             else {
@@ -214,9 +214,10 @@ pub(super) async fn run_sweeps(
     options.report_event(PaymentEvent::Sweeping { transaction_count });
     let submissions = groups.into_iter().map(|inputs| async move {
         let backend = Arc::clone(&payer.backend);
-        let step = payer
-            .context
-            .write_store(move |store| backend.plan_sweep(store, &inputs));
+        let step = payer.context.write_store(move |store| {
+            store.release_abandoned_reservations()?;
+            backend.plan_sweep(store, &inputs)
+        });
         let Step::Prove(reserved) = step.await? else {
             return Ok(None);
         };
