@@ -185,7 +185,7 @@ pub enum WalletError {
     )]
     ChainBehind { chain: ChainId, lag_ms: u64 },
     #[error(
-        "the request needs a signed tag, which the wallet's shard does not accept before its nodes are upgraded"
+        "the newest block of the wallet's shard has version 1; a payment needs a block of its upgraded nodes"
     )]
     ShardNotUpgraded,
     #[error("the payment request has expired; ask for a new one")]
@@ -251,7 +251,7 @@ pub enum WalletError {
         cause: Box<WalletError>,
     },
     #[error(
-        "an equal payment with id=\"{id}\" and status={status} was made at {}, and its command ended without the result; this call has paid nothing",
+        "an equal payment with id=\"{id}\" and status={status} was made at {}, and no command in this directory has shown its result; this call has paid nothing",
         format_timestamp(*timestamp_ms)
     )]
     InterruptedPayment {
@@ -269,6 +269,10 @@ pub enum WalletError {
     AmountMismatch,
     #[error("the invoice is one-time, and this wallet has already paid it with id=\"{id}\"")]
     InvoiceAlreadyPaid { id: PaymentId },
+    #[error(
+        "a transaction that pays an invoice must have no other output; use a payroll or one payment for each invoice"
+    )]
+    InvoiceInPayout,
     #[error("the id is already used for a request of another kind, amount, memo or lifetime")]
     RequestIdReused,
     #[error("the wallet has no payment request with this id")]
@@ -497,6 +501,7 @@ impl WalletError {
             Self::MissingAmount => (InvalidInput, "missing_amount"),
             Self::AmountMismatch => (InvalidInput, "amount_mismatch"),
             Self::InvoiceAlreadyPaid { .. } => (Conflict, "invoice_already_paid"),
+            Self::InvoiceInPayout => (InvalidInput, "invoice_in_payout"),
             Self::RequestIdReused => (Conflict, "request_id_reused"),
             Self::UnknownRequest => (NotFound, "unknown_request"),
             Self::RequestTermsMissing { .. } => (Conflict, "request_terms_missing"),

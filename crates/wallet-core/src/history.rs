@@ -5,6 +5,7 @@ use shardnote_protocol::{address::Address, amount::Amount};
 
 use crate::{
     error::Result,
+    orders::RequestFinder,
     spreadsheet::{escape_text, format_csv},
     status::{Direction, PaymentKind, PaymentStatus},
     store::{HistoryQuery, Store},
@@ -54,24 +55,31 @@ pub(crate) fn list_history(store: &Store, query: HistoryQuery) -> Result<Vec<His
         let till = tills.iter().find(|till| till.owner == address.owner)?;
         Some(till.name.to_string())
     };
-    let entries = store.list_history(query)?.into_iter();
-    let entries = entries.map(|(sequence, payment, request_id)| HistoryEntry {
-        sequence,
-        till: payment.address().and_then(find_till_name),
-        id: payment.id.to_string(),
-        part_index: payment.part_index,
-        direction: payment.direction,
-        kind: payment.kind,
-        amount: Amount(payment.amount),
-        fee: Amount(payment.fee),
-        status: payment.status,
-        // The ledger does not record whether the payee's address needs a tag.
-        to: payment.payee.map(|payee| payee.to_text(network_id, true)),
-        memo: payment.memo.to_string(),
-        request_id: request_id.map(|id| id.to_string()),
-        height: payment.height,
-        timestamp_ms: payment.timestamp_ms,
-    });
+    let (mut entries, mut finder) = (store.list_history(query)?, RequestFinder::new(store));
+    for (_, payment, request_id) in &mut entries {
+        if request_id.is_none() {
+            *request_id = finder.find_request_id(payment)?;
+        }
+    }
+    let entries = entries
+        .into_iter()
+        .map(|(sequence, payment, request_id)| HistoryEntry {
+            sequence,
+            till: payment.address().and_then(find_till_name),
+            id: payment.id.to_string(),
+            part_index: payment.part_index,
+            direction: payment.direction,
+            kind: payment.kind,
+            amount: Amount(payment.amount),
+            fee: Amount(payment.fee),
+            status: payment.status,
+            // The ledger does not record whether the payee's address needs a tag.
+            to: payment.payee.map(|payee| payee.to_text(network_id, true)),
+            memo: payment.memo.to_string(),
+            request_id: request_id.map(|id| id.to_string()),
+            height: payment.height,
+            timestamp_ms: payment.timestamp_ms,
+        });
     Ok(entries.collect())
 }
 

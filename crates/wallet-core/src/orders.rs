@@ -2,13 +2,17 @@
 //!
 //! | Bytes of the diversifier | Scan wallet or till | Light wallet |
 //! |---|---|---|
-//! | 0 to 9 | The id, and an invoice's terms | The tag key |
+//! | 0 to 9 | The id, the kind and an invoice's terms | The tag key |
 //! | 10 to 13 | The id | The id |
-//! | 14 and 15 | The id | The id, and an invoice's terms |
+//! | 14 and 15 | The id | The id, the kind and an invoice's terms |
+//!
+//! Release 0.2.0 derived all bytes of a scan wallet's diversifier from the id alone.
+
+use std::collections::HashMap;
 
 use shardnote_protocol::{
     address::Address,
-    digest::derive_secret,
+    digest::{Digest, derive_secret},
     encoding::encode,
     keys::Diversifier,
     request::{PaymentUri, RequestKind},
@@ -24,6 +28,12 @@ pub fn get_order_tag(diversifier: &Diversifier) -> OrderTag {
     *(diversifier.0.last_chunk()).expect("a diversifier is longer than its order tag")
 }
 
+/// Returns what a payer sees of the order that `address` belongs to.
+pub fn compute_order_digest(address: &Address) -> Digest {
+    let order = (address.shard, get_order_tag(&address.diversifier));
+    Digest::from_value("shardnote 2 order", &order)
+}
+
 /// Returns the diversifier of the request `id`. A light wallet uses only its order tag.
 pub fn derive_order_diversifier(
     account: &Account,
@@ -31,16 +41,132 @@ pub fn derive_order_diversifier(
     request: &PaymentUri,
 ) -> Diversifier {
     let mut diversifier = account.derive_request_diversifier(id);
-    if request.kind == RequestKind::Invoice {
-        let parts = [
-            &diversifier.0[..],
-            &encode(&(request.amount, &request.memo)),
-        ];
-        let terms = derive_secret::<16>("shardnote 2 invoice terms", &parts);
-        let range = if account.is_light() { 14..16 } else { 0..10 };
-        diversifier.0[range.clone()].copy_from_slice(&terms[range]);
-    }
+    let terms = match request.kind {
+        RequestKind::Invoice => encode(&(request.amount, &request.memo)),
+        RequestKind::Standing => Vec::new(),
+    };
+    let digest = derive_secret::<16>("shardnote 2 invoice terms", &[&diversifier.0, &terms]);
+    let range = if account.is_light() { 14..16 } else { 0..10 };
+    diversifier.0[range.clone()].copy_from_slice(&digest[range]);
     diversifier
+}
+
+/// Whose money an incoming payment is, from the view of one request.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Attribution {
+    SameOrder,
+    /// It has paid the address of release 0.2.0, and may be of this order or of another sale.
+    Ambiguous,
+    OtherOrder,
+}
+
+fn attribute_receipt(
+    account: &Account,
+    id: &PaymentId,
+    request: &PaymentUri,
+    payment: &Payment,
+) -> Attribution {
+    let Some(address) = payment.address() else {
+        return Attribution::OtherOrder;
+    };
+    let diversifier = derive_order_diversifier(account, id, request);
+    let is_same_order = if account.is_light() {
+        get_order_tag(&address.diversifier) == get_order_tag(&diversifier)
+    } else {
+        address.diversifier == diversifier
+    };
+    if is_same_order || *address == request.address {
+        return Attribution::SameOrder;
+    }
+    if account.is_light() || address.diversifier != account.derive_request_diversifier(id) {
+        return Attribution::OtherOrder;
+    }
+    // The address holds no terms. A wallet pays an invoice's exact amount, but may replace its memo.
+    let has_memo = request.memo.clone().unwrap_or_default() == payment.memo;
+    match (request.kind, request.amount) {
+        (RequestKind::Standing, _) => Attribution::SameOrder,
+        (_, Some(amount)) if amount != payment.amount => Attribution::OtherOrder,
+        (_, Some(_)) if has_memo => Attribution::SameOrder,
+        _ => Attribution::Ambiguous,
+    }
+}
+
+/// The payments of one request, and of the same order as another copy has issued it.
+pub(crate) struct Receipts {
+    pub payments: Vec<Payment>,
+    /// Those that count only once the payee has confirmed that they are of the same order.
+    pub ambiguous_payments: Vec<Payment>,
+}
+
+impl Receipts {
+    pub fn read(store: &Store, id: &PaymentId, request: &PaymentUri) -> Result<Self> {
+        let mut receipts = Self {
+            payments: store.list_live_payments(&request.address, Direction::Incoming)?,
+            ambiguous_payments: Vec::new(),
+        };
+        for payment in list_id_receipts(store, id)? {
+            match attribute_receipt(store.account, id, request, &payment) {
+                _ if payment.address() == Some(&request.address) => {}
+                Attribution::SameOrder => receipts.payments.push(payment),
+                Attribution::Ambiguous => receipts.ambiguous_payments.push(payment),
+                Attribution::OtherOrder => {}
+            }
+        }
+        Ok(receipts)
+    }
+
+    /// Returns the address that release 0.2.0 gave the request `id`, if one of the payments is to it.
+    pub fn find_old_address(&self, account: &Account, id: &PaymentId) -> Option<Address> {
+        let diversifier = account.derive_request_diversifier(id);
+        let payments = self.payments.iter().chain(&self.ambiguous_payments);
+        (payments.filter_map(Payment::address))
+            .find(|address| address.diversifier == diversifier)
+            .cloned()
+    }
+}
+
+/// Finds the request that a payment to another copy's address of its order pays.
+pub(crate) struct RequestFinder<'a> {
+    store: &'a Store<'a>,
+    /// The requests whose address may be random, by the order tag of their id and terms.
+    /// They are read on first use.
+    unindexed_requests: Option<HashMap<OrderTag, (PaymentId, PaymentUri)>>,
+}
+
+impl<'a> RequestFinder<'a> {
+    pub fn new(store: &'a Store<'a>) -> Self {
+        Self {
+            store,
+            unindexed_requests: None,
+        }
+    }
+
+    pub fn find_request_id(&mut self, payment: &Payment) -> Result<Option<PaymentId>> {
+        let (store, account) = (self.store, self.store.account);
+        let Some(address) =
+            (payment.address()).filter(|_| payment.direction == Direction::Incoming)
+        else {
+            return Ok(None);
+        };
+        let unindexed_requests = match &mut self.unindexed_requests {
+            Some(requests) => requests,
+            None => {
+                let requests = store.list_unindexed_requests()?.into_iter();
+                let requests = requests.map(|(id, request)| {
+                    let tag = get_order_tag(&derive_order_diversifier(account, &id, &request));
+                    (tag, (id, request))
+                });
+                self.unindexed_requests.insert(requests.collect())
+            }
+        };
+        let tag = get_order_tag(&address.diversifier);
+        let mut requests = store.list_order_requests(tag)?;
+        requests.extend(unindexed_requests.get(&tag).cloned());
+        Ok(requests.into_iter().find_map(|(id, request)| {
+            (attribute_receipt(account, &id, &request, payment) == Attribution::SameOrder)
+                .then_some(id)
+        }))
+    }
 }
 
 /// Returns the payments that any request with `id` has received, whatever its terms were.
@@ -55,29 +181,14 @@ pub(crate) fn list_id_receipts(store: &Store, id: &PaymentId) -> Result<Vec<Paym
     Ok(payments)
 }
 
-/// Returns the payments of `request`, and of the same invoice as another copy has issued it.
-pub(crate) fn list_request_receipts(
-    store: &Store,
-    id: &PaymentId,
-    request: &PaymentUri,
-) -> Result<Vec<Payment>> {
-    let mut payments = store.list_live_payments(&request.address, Direction::Incoming)?;
-    if request.kind == RequestKind::Standing {
-        return Ok(payments);
-    }
-    let account = store.account;
-    let diversifier = derive_order_diversifier(account, id, request);
-    let is_same_order = |address: &Address| {
-        if account.is_light() {
-            return get_order_tag(&address.diversifier) == get_order_tag(&diversifier);
-        }
-        // An earlier release derived the address from the id alone.
-        [diversifier, account.derive_request_diversifier(id)].contains(&address.diversifier)
-    };
-    payments.extend(list_id_receipts(store, id)?.into_iter().filter(|payment| {
-        (payment.address())
-            .is_some_and(|address| *address != request.address && is_same_order(address))
-    }));
+/// Returns the wallet's payments, in any status, to all addresses of the order of `address`.
+pub(crate) fn list_order_attempts(store: &Store, address: &Address) -> Result<Vec<Payment>> {
+    let (tag, order) = (
+        get_order_tag(&address.diversifier),
+        compute_order_digest(address),
+    );
+    let mut payments = store.list_order_payments(tag, Direction::Outgoing)?;
+    payments.retain(|payment| payment.address().map(compute_order_digest) == Some(order));
     Ok(payments)
 }
 
@@ -88,17 +199,9 @@ pub(crate) fn list_invoice_payments(
     address: &Address,
     amount: u64,
 ) -> Result<Vec<Payment>> {
-    let tag = get_order_tag(&address.diversifier);
-    let mut payments = store.list_order_payments(tag, Direction::Outgoing)?;
+    let mut payments = list_order_attempts(store, address)?;
     payments.retain(|payment| {
-        payment.address().is_some_and(|other| {
-            other == address
-                || (
-                    other.shard,
-                    get_order_tag(&other.diversifier),
-                    payment.amount,
-                ) == (address.shard, tag, amount)
-        })
+        payment.status.is_live() && (payment.address() == Some(address) || payment.amount == amount)
     });
     Ok(payments)
 }

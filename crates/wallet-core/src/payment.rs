@@ -20,6 +20,9 @@ use crate::{
     status::{Direction, PaymentKind, PaymentStatus},
 };
 
+/// The number of bytes that a derived payment id encodes.
+const DERIVED_ID_LENGTH: usize = 16;
+
 /// The number of characters that an abbreviated address keeps at each end.
 const ABBREVIATION_END_LENGTH: usize = 16;
 
@@ -115,9 +118,14 @@ impl Payee {
 
 /// Returns the id that consists of the first 16 of `bytes` in hexadecimal.
 pub fn derive_payment_id(bytes: &[u8; 32]) -> PaymentId {
-    hex::encode(&bytes[..16])
+    hex::encode(&bytes[..DERIVED_ID_LENGTH])
         .parse()
         .expect("32 hexadecimal digits are a payment id")
+}
+
+/// Tells whether `id` has the form of the results of [`derive_payment_id`].
+pub(crate) fn is_derived_id(id: &PaymentId) -> bool {
+    hex::decode(id.to_string()).is_ok_and(|bytes| bytes.len() == DERIVED_ID_LENGTH)
 }
 
 /// Returns the lowest part index above those that `attempts` of one payroll keep (rule LOCK-4).
@@ -160,7 +168,10 @@ impl Payment {
                     Saved
                 }
             }
-            (Pending, StatusEvent::Invalidated) => Failed,
+            (Pending, StatusEvent::Invalidated) => {
+                self.fee = 0;
+                Failed
+            }
             (Saved | Settled, StatusEvent::Decided { leaf, epoch })
                 if self.sealed_epoch.is_none() =>
             {

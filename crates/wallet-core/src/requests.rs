@@ -14,7 +14,7 @@ use crate::{
     backend::Backend,
     context::Context,
     error::{Result, WalletError},
-    orders::{list_id_receipts, list_request_receipts},
+    orders::{Receipts, list_id_receipts},
     payment::Payment,
     status::{Outcome, RequestStatus},
     store::{Lifetime, Store},
@@ -69,7 +69,10 @@ fn sum_amounts(payments: &[Payment]) -> u64 {
 }
 
 fn build_entry(store: &Store, id: &PaymentId, uri: &PaymentUri) -> Result<RequestEntry> {
-    let payments = list_request_receipts(store, id, uri)?;
+    let Receipts {
+        payments,
+        ambiguous_payments,
+    } = Receipts::read(store, id, uri)?;
     let received = sum_amounts(&payments);
     let is_standing = uri.kind == RequestKind::Standing;
     let status = if is_standing || payments.is_empty() {
@@ -93,6 +96,7 @@ fn build_entry(store: &Store, id: &PaymentId, uri: &PaymentUri) -> Result<Reques
         .map(|expiry_ms| expiry_ms.saturating_add(genesis.timing.anchor_window_ms));
     let outcome = match (status, last_save_ms) {
         (RequestStatus::Paid | RequestStatus::Overpaid, _) => Outcome::Paid,
+        _ if !ambiguous_payments.is_empty() => Outcome::Wait,
         (_, Some(last_save_ms)) if store.read_final_timestamp()? > last_save_ms => Outcome::Unpaid,
         _ => Outcome::Wait,
     };
@@ -148,15 +152,23 @@ fn write_request(
         return Err(WalletError::ZeroAmount);
     }
     let amount = terms.amount.map(|amount| amount.0);
-    if let Some(stored) = store.read_request(&terms.id)? {
+    if let Some(mut stored) = store.read_request(&terms.id)? {
         if (stored.kind, stored.amount, &stored.memo) != (terms.kind, amount, &terms.memo)
             || store.has_other_lifetime(&terms.id, terms.lifetime)?
         {
             return Err(WalletError::RequestIdReused);
         }
+        let receipts = Receipts::read(store, &terms.id, &stored)?;
+        if receipts.payments.is_empty()
+            && let Some(address) = receipts.find_old_address(store.account, &terms.id)
+        {
+            check_recovery(&receipts.ambiguous_payments, is_recovery)?;
+            stored.address = address;
+            store.update_request(&terms.id, &stored)?;
+        }
         return build_entry(store, &terms.id, &stored);
     }
-    let now_ms = store.read_cursor()?.timestamp_ms();
+    let now_ms = read_issue_time(store)?;
     let mut uri = PaymentUri {
         kind: terms.kind,
         amount,
@@ -171,34 +183,44 @@ fn write_request(
         limit_till_invoice(store, &mut uri, now_ms)?;
     }
     backend.issue_request(store, &terms.id, &mut uri)?;
+    let receipts = Receipts::read(store, &terms.id, &uri)?;
+    let old_address = receipts.find_old_address(store.account, &terms.id);
     if uri.kind == RequestKind::Invoice {
-        check_earlier_payments(store, &terms.id, &uri, is_recovery)?;
+        let id_payments = list_id_receipts(store, &terms.id)?;
+        check_recovery(&id_payments, is_recovery)?;
+        if !id_payments.is_empty() && receipts.payments.is_empty() && old_address.is_none() {
+            return Err(WalletError::RequestIdReused);
+        }
     }
+    uri.address = old_address.unwrap_or(uri.address);
     store.insert_request(&terms.id, &uri, terms.lifetime)?;
     build_entry(store, &terms.id, &uri)
 }
 
-/// Only the caller knows whether a paid id names the same order or a new sale.
-fn check_earlier_payments(
-    store: &Store,
-    id: &PaymentId,
-    invoice: &PaymentUri,
-    is_recovery: bool,
-) -> Result<()> {
-    let payments = list_id_receipts(store, id)?;
+/// Only the caller knows whether `payments` to an id are of the same order or of another sale.
+fn check_recovery(payments: &[Payment], is_recovery: bool) -> Result<()> {
     match payments.last() {
         Some(payment) if !is_recovery => Err(WalletError::RequestIdPaid {
-            received: Amount(sum_amounts(&payments)),
+            received: Amount(sum_amounts(payments)),
             timestamp_ms: payment.timestamp_ms,
         }),
-        Some(_) if list_request_receipts(store, id, invoice)?.is_empty() => {
-            Err(WalletError::RequestIdReused)
-        }
         _ => Ok(()),
     }
 }
 
-/// Rule TILL-5: no invoice of a till can be paid after its shop has stopped scanning for it.
+/// Returns the time from which a lifetime counts: that of the home shard's newest block. While the
+/// shard is stalled, it is the time that both the root and this machine's clock have reached.
+fn read_issue_time(store: &Store) -> Result<u64> {
+    let shard_ms = store.read_cursor()?.timestamp_ms();
+    Ok(match store.read_shard_statuses()? {
+        Some(root) if store.read_sync_state()?.is_stale => {
+            root.timestamp_ms.min(store.now_ms).max(shard_ms)
+        }
+        _ => shard_ms,
+    })
+}
+
+/// Rule TILL-5.
 fn limit_till_invoice(store: &Store, uri: &mut PaymentUri, now_ms: u64) -> Result<()> {
     if store.is_retired()? {
         return Err(WalletError::TillRetired);

@@ -101,7 +101,7 @@ impl Tills<'_> {
         Ok((&till).into())
     }
 
-    /// Scans the whole ledger again, and finds the payments to retired tills up to now.
+    /// Scans the whole ledger again if release 0.2.0 may have skipped payments to a retired till.
     pub async fn rescan_retired_tills(&self) -> Result<()> {
         self.read_tills().await?;
         let now_ms = self.0.backend.sync().await?.timestamp_ms;
@@ -113,7 +113,7 @@ impl Tills<'_> {
                     if let Some(retirement) = &mut till.retirement
                         && retirement.scan_end_ms < now_ms
                     {
-                        retirement.scan_end_ms = now_ms;
+                        retirement.scan_end_ms = u64::MAX;
                         store.write_till(&till)?;
                         is_rescan_needed = true;
                     }

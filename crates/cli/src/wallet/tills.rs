@@ -17,7 +17,7 @@ pub(super) enum TillAction {
     Retire(NameArgument),
     /// Sync and list the tills
     List,
-    /// Scan the whole ledger for payments to tills that were retired more than 8 days before
+    /// Scan the whole ledger for the payments to retired tills that release 0.2.0 skipped
     Rescan,
 }
 

@@ -17,6 +17,7 @@ use super::{
 };
 use crate::{
     error::{Result, RowError, WalletError},
+    orders::compute_order_digest,
     plan::{Operation, PaymentRequest, check_invoice, check_lag, plan_payment_output},
     spend::{Payer, PaymentOptions, Quote, finish_pending_transactions},
     storage::Lease,
@@ -154,7 +155,7 @@ fn plan_rows(wages: &[Wage]) -> (Rows, Vec<RowError>) {
         let output = plan_payment_output(&wage.payee, wage.amount, &wage.memo).and_then(|output| {
             if output.is_invoice
                 && let Some(other_line_number) =
-                    invoice_lines.insert(&wage.payee.address, line_number)
+                    invoice_lines.insert(compute_order_digest(&output.address), line_number)
             {
                 return Err(WalletError::RepeatedInvoice { other_line_number });
             }

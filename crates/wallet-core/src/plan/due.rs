@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use shardnote_protocol::{
     builder::PlannedOutput,
     chain::{ChainId, ShardId},
-    digest::Digest,
     encryption::OutputRole,
     text::PaymentId,
 };
@@ -13,7 +12,7 @@ use shardnote_protocol::{
 use super::{Operation, PaymentRequest, Step};
 use crate::{
     error::{Result, WalletError},
-    orders::list_invoice_payments,
+    orders::{compute_order_digest, list_invoice_payments},
     payment::{Payee, Payment},
     status::{PaymentKind, PaymentStatus},
     store::{ChainLag, Resource, Store, SyncState},
@@ -157,7 +156,7 @@ fn remove_paid_parts(
         let mut invoices = BTreeSet::new();
         for output in outputs.iter().filter(|output| output.is_invoice) {
             check_invoice(store, output, id)?;
-            invoices.insert(Digest::from_value("shardnote 1 invoice", &output.address));
+            invoices.insert(compute_order_digest(&output.address));
         }
         resources.extend(invoices.into_iter().map(Resource::Invoice));
     }
@@ -165,7 +164,7 @@ fn remove_paid_parts(
 }
 
 /// Refuses an invoice of the wallet or its tills, and one that the stored history has paid
-/// under another id than `id`.
+/// under another id than `id`, or at another address of its order.
 pub fn check_invoice(store: &Store, output: &PlannedOutput, id: &PaymentId) -> Result<()> {
     if !output.is_invoice {
         return Ok(());
@@ -181,7 +180,9 @@ pub fn check_invoice(store: &Store, output: &PlannedOutput, id: &PaymentId) -> R
         return Err(WalletError::OwnInvoice);
     }
     let payments = list_invoice_payments(store, &output.address, output.value)?;
-    match payments.into_iter().find(|payment| payment.id != *id) {
+    let is_other_payment =
+        |payment: &Payment| payment.id != *id || payment.address() != Some(&output.address);
+    match payments.into_iter().find(is_other_payment) {
         Some(payment) => Err(WalletError::InvoiceAlreadyPaid { id: payment.id }),
         None => Ok(()),
     }

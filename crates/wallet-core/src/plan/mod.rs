@@ -16,11 +16,12 @@ use shardnote_protocol::{
     text::PaymentId,
 };
 
+pub(crate) use self::request::needs_id_lock;
 pub use self::{
     due::{DueRequest, check_invoice, check_lag, check_parts, plan_request},
     request::{
-        Operation, PaymentRequest, derive_invoice_payment_id, find_invoice_lock_id,
-        generate_payment_id, plan_payment_output,
+        Operation, PaymentRequest, derive_invoice_payment_id, generate_payment_id,
+        plan_payment_output,
     },
 };
 use crate::{

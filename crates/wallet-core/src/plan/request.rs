@@ -17,7 +17,9 @@ use shardnote_protocol::{
 use crate::{
     account::{Account, check_shard},
     error::{Result, WalletError},
-    payment::derive_payment_id,
+    payment::{Payee, Payment, derive_payment_id},
+    status::PaymentKind,
+    store::Store,
 };
 
 /// What one transaction does. Amounts are in minor units and exclude the fee.
@@ -57,17 +59,14 @@ pub fn derive_invoice_payment_id(address: &Address) -> PaymentId {
     derive_payment_id(&Digest::from_value("shardnote 1 invoice payment id", address).0)
 }
 
-/// Rule LOCK-7: returns the id whose lock a scan wallet's payment `id` spends besides its own.
-pub fn find_invoice_lock_id(id: &PaymentId, operation: &Operation) -> Option<PaymentId> {
-    let Operation::Private(outputs) = operation else {
-        return None;
-    };
-    match &outputs[..] {
-        [output] if output.is_invoice => {
-            Some(derive_invoice_payment_id(&output.address)).filter(|invoice_id| invoice_id != id)
-        }
-        _ => None,
-    }
+/// Rule LOCK-7: tells whether a scan wallet's payment of `invoice` spends the lock of `id` besides
+/// that of the order. A second lock gives the transaction the shape of a sweep.
+pub(crate) fn needs_id_lock(
+    store: &Store,
+    id: &PaymentId,
+    invoice: &PlannedOutput,
+) -> Result<bool> {
+    Ok(derive_invoice_payment_id(&invoice.address) != *id || store.is_upgrade_recent()?)
 }
 
 /// Plans a payment of `amount` to `payee`. Unless `memo` is empty, it replaces the request's.
@@ -100,6 +99,28 @@ impl Operation {
             Self::Clear { payee, amount } => encode(&("clear", payee, amount)),
         };
         Digest::from_value("shardnote 2 payment terms", &terms)
+    }
+
+    /// Returns the operation that has made `payment`, unless that is a sweep.
+    pub(crate) fn from_payment(payment: &Payment) -> Option<Self> {
+        let amount = payment.amount;
+        match (payment.kind, payment.payee.clone()) {
+            (PaymentKind::Private, Some(Payee::Private(address))) => {
+                Some(Self::from_payee(address, amount, payment.memo.clone()))
+            }
+            (PaymentKind::Clear, Some(Payee::Clear(payee))) => Some(Self::Clear { payee, amount }),
+            (PaymentKind::Shield, _) => Some(Self::Shield { amount }),
+            (PaymentKind::Unshield, _) => Some(Self::Unshield { amount }),
+            _ => None,
+        }
+    }
+
+    /// Returns the first output that pays an invoice.
+    pub(crate) fn find_invoice(&self) -> Option<&PlannedOutput> {
+        match self {
+            Self::Private(outputs) => outputs.iter().find(|output| output.is_invoice),
+            _ => None,
+        }
     }
 
     /// Returns a private payment to one payee.

@@ -133,9 +133,7 @@ impl BlockApplier<'_> {
                 );
                 let payments = derive_own_payments(account, effects);
                 (self.store).record_saved_wage_count(effects, &payments, self.header.height)?;
-                for lock in record_spent_locks(self.store, effects, &payments[0].0)? {
-                    self.store.fail_lock_holder(&Resource::Note(lock))?;
-                }
+                record_spent_locks(self.store, effects, &payments[0].0)?;
                 for (payment, sent) in payments {
                     if let Some((commitment, _)) = &payment.output {
                         change_commitments.remove(commitment);
@@ -172,24 +170,22 @@ impl BlockApplier<'_> {
     /// a holder of the viewing key can write one.
     fn consume_inputs(&mut self, effects: &Effects) -> Result<bool> {
         let account = self.store.account;
-        let mut resources = Vec::new();
+        let mut has_own_note = false;
         for &nullifier in &effects.nullifiers {
-            if self.store.delete_note(nullifier)? {
-                resources.push(Resource::Note(nullifier));
-            }
+            has_own_note |= self.store.delete_note(nullifier)?;
         }
         let debit = (effects.debit).filter(|debit| debit.account == account.clear_account);
         if let Some(debit) = debit {
             self.cursor.clear_balance = self.cursor.clear_balance.saturating_sub(debit.amount);
             self.cursor.clear_nonce = debit.nonce + 1;
         }
-        if resources.is_empty() && debit.is_none() {
+        if !has_own_note && debit.is_none() {
             return Ok(false);
         }
         (self.store).complete_reservation(&effects.compute_id(account.genesis.id()))?;
-        // Another copy of the wallet made this transaction if a holder remains.
-        for resource in &resources {
-            self.store.fail_lock_holder(resource)?;
+        // Another copy of the wallet made this transaction if a holder of a note or lock remains.
+        for &nullifier in &effects.nullifiers {
+            self.store.fail_lock_holder(&Resource::Note(nullifier))?;
         }
         if let Some(debit) = debit {
             self.store.fail_nonce_holder(debit.nonce)?;
@@ -255,8 +251,11 @@ impl BlockApplier<'_> {
             if !till_index.is_none_or(is_added) || !self.store.record_received_output(commitment)? {
                 continue;
             }
-            if !change_commitments.contains(&commitment) {
-                let mut payment = Payment::from_incoming_note(account, &opened, commitment);
+            let mut payment = Payment::from_incoming_note(account, &opened, commitment);
+            if change_commitments.contains(&commitment) {
+                // A scan that lacked the transaction's inputs has listed its change as income.
+                self.store.take_rescanned_payment(&payment)?;
+            } else {
                 if let Some(index) = till_index {
                     let secret = TillSecret::derive(&account.viewing_key, index);
                     payment.payee = Some(Payee::Private(

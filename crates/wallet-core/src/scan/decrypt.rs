@@ -74,12 +74,7 @@ pub(super) fn scan_blocks(
     *tills = tracker.tills;
     let scanners = Scanners::new(account, tills);
     let blocks = blocks.into_par_iter().map(|block| {
-        let (notes, batch_tree) = find_notes(
-            account,
-            &scanners,
-            &list_outputs(&block),
-            block.header.context.timestamp_ms,
-        );
+        let (notes, batch_tree) = find_notes(account, &scanners, &list_outputs(&block));
         ScannedBlock {
             minted_epoch: get_minted_epoch(&block.header),
             block,
@@ -97,7 +92,7 @@ pub(super) fn scan_epochs(
     epochs: &[CompactEpoch],
 ) -> Vec<ScannedEpoch> {
     let scanners = Scanners::new(account, tills);
-    let scan_batch = |(&decision, outputs): (&Decision, &Vec<CompactOutput>), timestamp_ms| {
+    let scan_batch = |(&decision, outputs): (&Decision, &Vec<CompactOutput>)| {
         // Rule WALLET-1: a receipt counts only under a set bit. The notes that the home shard
         // created for itself are already in the local tree.
         let is_minted_here = decision.batch.source_shard != account.shard
@@ -107,7 +102,7 @@ pub(super) fn scan_epochs(
             decision,
 
             leaf_hash: decision.leaf().compute_hash(),
-            notes: find_notes(account, &scanners, &outputs, timestamp_ms).0,
+            notes: find_notes(account, &scanners, &outputs).0,
         }
     };
     let epochs = epochs.par_iter().map(|epoch| ScannedEpoch {
@@ -116,7 +111,7 @@ pub(super) fn scan_epochs(
             .decisions
             .par_iter()
             .zip(&epoch.outputs)
-            .map(|batch| scan_batch(batch, epoch.header.context.timestamp_ms))
+            .map(scan_batch)
             .collect(),
     });
     epochs.collect()
@@ -127,10 +122,9 @@ fn find_notes(
     account: &Account,
     scanners: &Scanners,
     outputs: &[&CompactOutput],
-    timestamp_ms: u64,
 ) -> (Vec<FoundNote>, Option<BatchTree>) {
     let opened_notes: Vec<_> = (outputs.par_iter().enumerate())
-        .filter_map(|(index, output)| Some((index, scanners.open_output(output, timestamp_ms)?)))
+        .filter_map(|(index, output)| Some((index, scanners.open_output(output)?)))
         .filter(|(_, (opened, _))| {
             opened.note.value > 0 && account.accept_note_shard(opened.note.shard)
         })

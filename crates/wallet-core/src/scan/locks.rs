@@ -15,8 +15,8 @@ use shardnote_protocol::{
 use crate::{
     account::Account,
     error::Result,
+    orders::{compute_order_digest, list_order_attempts},
     payment::{Payment, is_opening_output},
-    plan::derive_invoice_payment_id,
     status::PaymentKind,
     store::{Lanes, Store},
 };
@@ -47,6 +47,16 @@ impl Lock {
 
     pub fn derive_for_till(account: &Account, lock: TillLock) -> Self {
         Self::from_label(account, &encode(&("till lock", lock)))
+    }
+
+    /// Rule LOCK-7: returns the next lock of the order of the invoice with `address`. Its sequence
+    /// counts the saved payments in the history, which every release records.
+    pub fn derive_for_order(store: &Store, address: &Address) -> Result<Self> {
+        let attempts = list_order_attempts(store, address)?;
+        let saved_attempts = attempts.iter().filter(|attempt| attempt.height.is_some());
+        let sequence = saved_attempts.count() as u64;
+        let label = encode(&("order lock", compute_order_digest(address), sequence));
+        Ok(Self::from_label(store.account, &label))
     }
 
     fn from_label(account: &Account, label: &[u8]) -> Self {
@@ -105,39 +115,28 @@ fn decode_opening(account: &Account, effects: &Effects) -> Option<(PaymentId, La
     Some((id?, Lanes::new(boundaries)))
 }
 
-/// Records the locks that the wallet's saved transaction `effects` spends.
+/// Records the lock of its own id that the wallet's saved transaction `effects` spends.
 /// `payment` is any of its history entries.
 pub(super) fn record_spent_locks(
     store: &Store,
     effects: &Effects,
     payment: &Payment,
-) -> Result<Vec<Nullifier>> {
+) -> Result<()> {
     let account = store.account;
-    let (id, lanes) = match payment.kind {
+    let (id, mut lanes) = match payment.kind {
         PaymentKind::Sweep => match decode_opening(account, effects) {
             Some(opening) => opening,
-            None => return Ok(Vec::new()),
+            None => return Ok(()),
         },
         _ => (payment.id.clone(), store.read_lanes(&payment.id)?),
     };
     let lane = payment.address().map_or(0, |address| {
         lanes.find_lane(compute_address_key(account, &id, address))
     });
-    // Rule LOCK-7.
-    let invoice_id = (payment.address().map(derive_invoice_payment_id))
-        .filter(|invoice_id| *invoice_id != id && effects.shape() == Some(Shape::Sweep));
-    let mut candidates = vec![(id, lanes, lane)];
-    if let Some(invoice_id) = invoice_id {
-        candidates.push((invoice_id.clone(), store.read_lanes(&invoice_id)?, 0));
+    let lock = Lock::derive(account, &id, lane, lanes.sequences[lane]);
+    if effects.nullifiers.contains(&lock.nullifier) {
+        lanes.sequences[lane] += 1;
+        store.write_lanes(&id, &lanes)?;
     }
-    let mut nullifiers = Vec::new();
-    for (id, mut lanes, lane) in candidates {
-        let nullifier = Lock::derive(account, &id, lane, lanes.sequences[lane]).nullifier;
-        if effects.nullifiers.contains(&nullifier) {
-            lanes.sequences[lane] += 1;
-            store.write_lanes(&id, &lanes)?;
-            nullifiers.push(nullifier);
-        }
-    }
-    Ok(nullifiers)
+    Ok(())
 }

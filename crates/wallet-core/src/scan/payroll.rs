@@ -29,7 +29,8 @@ struct Layout {
     id: PaymentId,
     /// The saved lanes, or those that the first transaction will open.
     lanes: Lanes,
-    outputs_by_lane: Vec<Vec<PlannedOutput>>,
+    /// The outputs of each payout of each lane.
+    payouts_by_lane: Vec<Vec<Vec<PlannedOutput>>>,
     /// Every lane's first payout, then every lane's second, and so on.
     payouts: Vec<Payout>,
 }
@@ -61,6 +62,15 @@ fn pad_to_payout(store: &Store, mut outputs: Vec<PlannedOutput>) -> Operation {
     );
     outputs.resize(PAYOUT_SIZE, padding);
     Operation::Private(outputs)
+}
+
+/// Divides the due wages of one lane into payouts. Each invoice has its own, because only a
+/// transaction with one payee has inputs for the locks of rule LOCK-7.
+fn group_payouts(outputs: Vec<PlannedOutput>) -> Vec<Vec<PlannedOutput>> {
+    let (invoices, wages): (Vec<_>, Vec<_>) =
+        outputs.into_iter().partition(|output| output.is_invoice);
+    let payouts = wages.chunks(PAYOUT_SIZE).chain(invoices.chunks(1));
+    payouts.map(<[_]>::to_vec).collect()
 }
 
 impl Layout {
@@ -96,11 +106,10 @@ impl Layout {
             }
             outputs_by_lane[lane].push(output);
         }
+        let payouts_by_lane: Vec<_> = outputs_by_lane.into_iter().map(group_payouts).collect();
         let mut payouts = Vec::new();
-        for (lane, outputs) in outputs_by_lane.iter().enumerate() {
-            payouts.extend(
-                (0..outputs.len().div_ceil(PAYOUT_SIZE)).map(|position| Payout { lane, position }),
-            );
+        for (lane, lane_payouts) in payouts_by_lane.iter().enumerate() {
+            payouts.extend((0..lane_payouts.len()).map(|position| Payout { lane, position }));
         }
         // Counting the saved payouts too keeps the order, on which the splits depend, after an interruption.
         payouts.sort_by_key(|&Payout { lane, position }| {
@@ -109,7 +118,7 @@ impl Layout {
         Ok(Self {
             id: id.clone(),
             lanes,
-            outputs_by_lane,
+            payouts_by_lane,
             payouts,
         })
     }
@@ -119,10 +128,9 @@ impl Layout {
     }
 
     /// Returns the outputs of the lane's earlier payouts, and those of `payout`.
-    fn split_lane(&self, payout: Payout) -> (&[PlannedOutput], &[PlannedOutput]) {
-        let (earlier, rest) =
-            self.outputs_by_lane[payout.lane].split_at(payout.position * PAYOUT_SIZE);
-        (earlier, &rest[..rest.len().min(PAYOUT_SIZE)])
+    fn split_lane(&self, payout: Payout) -> (&[Vec<PlannedOutput>], &[PlannedOutput]) {
+        let payouts = &self.payouts_by_lane[payout.lane];
+        (&payouts[..payout.position], &payouts[payout.position])
     }
 
     fn list_payout_nodes(&self, fee: u64) -> Vec<Node> {
@@ -168,7 +176,7 @@ impl Layout {
     }
 
     /// Rule LOCK-3. A payout is skipped, and so planned again, unless each lock that its lane has
-    /// spent since the layout paid one of the full payouts before it. Then its wages are still due.
+    /// spent since the layout paid one of the payouts before it. Then its wages are still due.
     fn plan_payout(&self, store: &Store, payout: Payout, allow_delay: bool) -> Result<Step> {
         let (lanes, lane) = (store.read_lanes(&self.id)?, payout.lane);
         if lanes.boundaries != self.lanes.boundaries {
@@ -191,7 +199,7 @@ impl Layout {
             });
         }
         let (earlier_outputs, outputs) = self.split_lane(payout);
-        for output in earlier_outputs {
+        for output in earlier_outputs.iter().flatten() {
             let part = store.read_part(&self.id, output.part_index)?;
             if !part.is_some_and(|part| {
                 matches!(part.status, PaymentStatus::Saved | PaymentStatus::Settled)
@@ -203,7 +211,10 @@ impl Layout {
         }
         let request = PaymentRequest {
             id: self.id.clone(),
-            operation: pad_to_payout(store, outputs.to_vec()),
+            operation: match outputs {
+                [invoice] if invoice.is_invoice => Operation::Private(outputs.to_vec()),
+                _ => pad_to_payout(store, outputs.to_vec()),
+            },
         };
         plan_request(store, request, allow_delay, |due| {
             Planner::new(store)?.plan_in_lane(due, lane, sequence)

@@ -4,7 +4,7 @@ use shardnote_protocol::{
     builder::{ClearLeg, PlannedOutput, TransactionPlan},
     chain::ChainId,
     encryption::OutputRole,
-    header::Header,
+    header::{BlockVersion, Header},
     note::Nullifier,
     settlement::AnchorOpening,
     text::PaymentId,
@@ -16,7 +16,7 @@ use crate::{
     error::{Result, WalletError},
     payment::{OPENING_PART_INDEX, derive_opening_id},
     plan::{
-        DueRequest, Operation, Plan, ReservedPlan, Step, find_invoice_lock_id, generate_payment_id,
+        DueRequest, Operation, Plan, ReservedPlan, Step, generate_payment_id, needs_id_lock,
         selection::{Selection, get_max_input_count, select_notes},
     },
     store::{Cursor, Lanes, ReservationTerms, Resource, Store},
@@ -55,7 +55,7 @@ impl<'a> Planner<'a> {
     }
 
     /// Plans a transaction that is not part of a payroll run.
-    pub fn plan_transaction(mut self, request: DueRequest) -> Result<Step> {
+    pub fn plan_transaction(self, request: DueRequest) -> Result<Step> {
         // The clear nonce orders the transactions that debit the clear account.
         let needs_lock = match &request.operation {
             Operation::Private(outputs) => outputs
@@ -67,9 +67,17 @@ impl<'a> Planner<'a> {
         if !needs_lock {
             return self.plan_operation(request);
         }
-        if let Some(id) = find_invoice_lock_id(&request.id, &request.operation) {
-            let sequence = self.store.read_lanes(&id)?.sequences[0];
-            (self.locks).push(Lock::derive(self.store.account, &id, 0, sequence));
+        // Rule LOCK-7: a payout has no input for the lock of an order.
+        if matches!(&request.operation, Operation::Private(outputs) if outputs.len() > 1)
+            && request.operation.find_invoice().is_some()
+        {
+            return Err(WalletError::InvoiceInPayout);
+        }
+        if let Some(invoice) = request.operation.find_invoice()
+            && !needs_id_lock(self.store, &request.id, invoice)?
+        {
+            let lock = Lock::derive_for_order(self.store, &invoice.address)?;
+            return self.plan_with_lock(request, lock);
         }
         match self.store.read_lanes(&request.id)?.sequences[..] {
             [sequence] => self.plan_in_lane(request, 0, sequence),
@@ -78,13 +86,20 @@ impl<'a> Planner<'a> {
     }
 
     /// Rule LOCK-3: `sequence` must be that of the history in which `request` is due.
-    pub fn plan_in_lane(self, request: DueRequest, lane: usize, sequence: u64) -> Result<Step> {
+    pub fn plan_in_lane(mut self, request: DueRequest, lane: usize, sequence: u64) -> Result<Step> {
+        if let Some(invoice) = request.operation.find_invoice() {
+            (self.locks).push(Lock::derive_for_order(self.store, &invoice.address)?);
+        }
         let lock = Lock::derive(self.store.account, &request.id, lane, sequence);
         self.plan_with_lock(request, lock)
     }
 
     /// Plans `request` with `lock` besides the locks that the planner has.
     fn plan_with_lock(mut self, mut request: DueRequest, lock: Lock) -> Result<Step> {
+        // Rule LOCK-1: a payment of release 0.1.0 has no lock, and can follow any block of version 1.
+        if (self.cursor.header.as_ref()).is_some_and(|header| header.version < BlockVersion::V2) {
+            return Err(WalletError::ShardNotUpgraded);
+        }
         self.locks.push(lock);
         for lock in &self.locks {
             let resource = Resource::Note(lock.nullifier);

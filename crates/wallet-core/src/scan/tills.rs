@@ -4,7 +4,6 @@ use shardnote_protocol::{
     compact::CompactBlock,
     encryption::{CompactOutput, OpenedNote, OutputScanner},
     note::Nullifier,
-    request::TAG_PERIOD_MS,
     text::Memo,
     till::TillSecret,
     transaction::Effects,
@@ -16,9 +15,6 @@ use crate::{
     store::{Retirement, Till},
 };
 
-/// One day longer than a till's last invoice can be paid (rule TILL-5).
-const RETIRED_SCAN_MS: u64 = 8 * TAG_PERIOD_MS;
-
 /// The tills of a shop at some block. Observing that block or an earlier one changes nothing.
 pub(super) struct TillTracker {
     pub tills: Vec<Till>,
@@ -28,7 +24,7 @@ pub(super) struct TillTracker {
 /// The wallet's own incoming key, and those of its tills.
 pub(super) struct Scanners {
     own: OutputScanner,
-    tills: Vec<(Till, OutputScanner)>,
+    tills: Vec<(u32, OutputScanner)>,
 }
 
 impl TillTracker {
@@ -71,7 +67,7 @@ impl TillTracker {
                 {
                     till.retirement = Some(Retirement {
                         retired_at_ms: timestamp_ms,
-                        scan_end_ms: timestamp_ms + RETIRED_SCAN_MS,
+                        scan_end_ms: u64::MAX,
                     });
                     changed_tills.push(till.clone());
                 }
@@ -104,25 +100,17 @@ impl Scanners {
             },
             tills: tills
                 .iter()
-                .map(|till| (till.clone(), create_scanner(till)))
+                .map(|till| (till.index, create_scanner(till)))
                 .collect(),
         }
     }
 
-    /// Opens an output of a block or seal with `timestamp_ms`, and returns the index of its till.
-    pub fn open_output(
-        &self,
-        output: &CompactOutput,
-        timestamp_ms: u64,
-    ) -> Option<(OpenedNote, Option<u32>)> {
+    /// Opens an output, and returns the index of its till. A retired till can still be paid.
+    pub fn open_output(&self, output: &CompactOutput) -> Option<(OpenedNote, Option<u32>)> {
         if let Some(opened) = self.own.open_as_payee(output) {
             return Some((opened, None));
         }
         (self.tills.iter())
-            .filter(|(till, _)| {
-                till.retirement
-                    .is_none_or(|retirement| timestamp_ms <= retirement.scan_end_ms)
-            })
-            .find_map(|(till, scanner)| Some((scanner.open_as_payee(output)?, Some(till.index))))
+            .find_map(|(index, scanner)| Some((scanner.open_as_payee(output)?, Some(*index))))
     }
 }

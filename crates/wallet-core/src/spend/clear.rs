@@ -2,27 +2,47 @@
 
 use std::time::Duration;
 
-use shardnote_protocol::{chain::ChainId, text::PaymentId};
+use shardnote_protocol::{chain::ChainId, pruning::PRUNING_AGE_EPOCHS, text::PaymentId};
 
 use crate::{
     context::Context,
     error::{GatewayFault, Result},
     gateways::fail_over,
+    store::UnverifiedTransfer,
 };
 
 const BLOCK_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// Records, for the saved clear transfer `id` or for all, whether the ledger holds the signature
+/// that this directory gave it.
+pub(super) async fn verify_transfers(context: &Context, id: Option<&PaymentId>) -> Result<()> {
+    let transfers = context.read_store(|store| store.list_unverified_transfers());
+    for transfer in transfers.await? {
+        if id.is_none_or(|id| *id == transfer.id) {
+            let is_own = has_signature(context, &transfer).await?;
+            (context.write_store(move |store| store.record_transfer_signer(&transfer.id, is_own)))
+                .await?;
+        }
+    }
+    Ok(())
+}
+
 /// Tells whether the ledger holds the clear transfer `id` with another signature than the one
-/// that this copy gave it. A compact block has no signatures, so this downloads the whole block.
+/// that this copy gave it.
 pub(super) async fn is_transfer_of_other_copy(context: &Context, id: &PaymentId) -> Result<bool> {
+    verify_transfers(context, Some(id)).await?;
     let id = id.clone();
-    let stored = context.read_store(move |store| {
-        let height = store.read_part(&id, 0)?.and_then(|part| part.height);
-        Ok(store.read_clear_signature(&id)?.zip(height))
-    });
-    let Some((signature, height)) = stored.await? else {
-        return Ok(false);
-    };
+    (context.read_store(move |store| store.is_transfer_replaced(&id))).await
+}
+
+/// A compact block has no signatures, so this downloads the whole block. Pruning removes them too,
+/// and then the transfer counts as this directory's.
+async fn has_signature(context: &Context, transfer: &UnverifiedTransfer) -> Result<bool> {
+    let (signature, height) = (transfer.signature, transfer.height);
+    let now_ms = context.read_cursor().await?.timestamp_ms();
+    if now_ms >= transfer.timestamp_ms + PRUNING_AGE_EPOCHS * context.genesis().timing.epoch_ms {
+        return Ok(true);
+    }
     let chain = ChainId::Shard(context.shard());
     let block = fail_over(
         context.gateways.list_by_preference(),
@@ -47,5 +67,5 @@ pub(super) async fn is_transfer_of_other_copy(context: &Context, id: &PaymentId)
     );
     let block = block.await?;
     let mut transactions = block.body.transactions().iter();
-    Ok(!transactions.any(|transaction| transaction.authorization.signature == Some(signature)))
+    Ok(transactions.any(|transaction| transaction.authorization.signature == Some(signature)))
 }

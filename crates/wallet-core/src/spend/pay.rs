@@ -9,8 +9,10 @@ use futures::future::{Either, select};
 use shardnote_protocol::text::PaymentId;
 
 use super::{
-    ConflictCounter, Payer, PaymentEvent, PaymentOptions, clear::is_transfer_of_other_copy,
-    wait::has_conflict, wait_for_payment,
+    ConflictCounter, Payer, PaymentEvent, PaymentOptions,
+    clear::{is_transfer_of_other_copy, verify_transfers},
+    wait::has_conflict,
+    wait_for_payment,
 };
 use crate::{
     error::{ErrorKind, Result, WalletError},
@@ -18,7 +20,7 @@ use crate::{
     payroll::read_payroll_state,
     plan::{Operation, PaymentRequest, check_parts},
     status::{PaymentState, PaymentStatus},
-    store::{PaymentCall, Resource},
+    store::{PaymentCall, Resource, Store},
 };
 
 /// The result of [`crate::Wallet::pay`].
@@ -119,7 +121,11 @@ pub(crate) async fn add_payment_state(
     }
     let owned_id = id.clone();
     let state = payer.context.read_store(move |store| {
-        let parts = store.list_parts(&owned_id)?;
+        let owned_id = store.find_last_transfer(&owned_id)?;
+        let parts = list_own_parts(store, &owned_id)?;
+        if is_transfer_unverified(store, &owned_id)? {
+            return Ok(Some(PaymentState::Unknown));
+        }
         if !parts.iter().any(|part| part.is_wage()) {
             let status = combine_statuses(&parts).filter(|status| status.is_live());
             return Ok(status.map(PaymentState::Stored));
@@ -151,20 +157,44 @@ async fn make_payment(
 ) -> Result<PaymentOutcome> {
     let context = &payer.context;
     let terms = (options.is_id_implicit).then(|| request.operation.compute_terms_digest());
-    let id = request.id.clone();
+    let is_clear = matches!(request.operation, Operation::Clear { .. });
+    let mut request = request.clone();
+    if is_clear {
+        // An interrupted transfer that another copy has made must not refuse this one.
+        if terms.is_some() {
+            verify_transfers(context, None).await?;
+        }
+        let id = request.id.clone();
+        let last_transfer = context.read_store(move |store| {
+            let last_id = store.find_last_transfer(&id)?;
+            let is_abandoned = last_id != id && store.read_part(&last_id, 0)?.is_none();
+            // The call that built the last transfer has not stored it.
+            Ok(if is_abandoned { id } else { last_id })
+        });
+        request.id = last_transfer.await?;
+    }
+    let (request, id) = (&request, request.id.clone());
     let new_call = context.write_store(move |store| store.begin_call(&id, terms));
     let call_id = call.insert(new_call.await?).id;
-    let is_clear = matches!(request.operation, Operation::Clear { .. });
+    let mut signed_id = None;
     let mut conflicts = ConflictCounter::default();
     loop {
         if let Some(proven) = payer.prove_transaction(request, options).await? {
+            if options.is_id_implicit {
+                let PaymentRequest { id, operation } = request.clone();
+                (context.read_store(move |store| store.check_other_copies(&id, &operation)))
+                    .await?;
+            }
             if is_clear {
                 let (id, signature) = (
                     proven.id.clone(),
                     proven.transaction.authorization.signature,
                 );
+                let previous_id = signed_id.replace(id.clone());
                 context
-                    .write_store(move |store| store.insert_call_payment(call_id, &id, signature))
+                    .write_store(move |store| {
+                        store.insert_clear_transfer(call_id, &id, signature, previous_id.as_ref())
+                    })
                     .await?;
             }
             if options.is_id_implicit {
@@ -208,19 +238,47 @@ fn combine_statuses(parts: &[Payment]) -> Option<PaymentStatus> {
     PaymentStatus::combine(parts.iter().map(|part| part.status))
 }
 
+/// Returns the parts of `id`, with a clear transfer that another copy has made as failed.
+fn list_own_parts(store: &Store, id: &PaymentId) -> Result<Vec<Payment>> {
+    let mut parts = store.list_parts(id)?;
+    if store.is_transfer_replaced(id)? {
+        for part in &mut parts {
+            (part.status, part.fee, part.height) = (PaymentStatus::Failed, 0, None);
+        }
+    }
+    Ok(parts)
+}
+
+fn is_transfer_unverified(store: &Store, id: &PaymentId) -> Result<bool> {
+    let transfers = store.list_unverified_transfers()?;
+    Ok(transfers.iter().any(|transfer| transfer.id == *id))
+}
+
 pub(crate) async fn read_payment(
     payer: &Payer,
     id: &PaymentId,
 ) -> Result<(PaymentState, Vec<Payment>)> {
     // A call stores its parts before it ends, so this is read first.
     let is_active = payer.active_ids.lock().contains(id);
-    let id = id.clone();
-    payer
-        .context
+    let (context, first_id) = (&payer.context, id.clone());
+    let last_id = context.read_store(move |store| store.find_last_transfer(&first_id));
+    match verify_transfers(context, Some(&last_id.await?)).await {
+        Err(error) if !error.is_gateway_failure() => return Err(error),
+        _ => {}
+    }
+    let first_id = id.clone();
+    context
         .write_store(move |store| {
             store.release_abandoned_reservations()?;
+            let id = store.find_last_transfer(&first_id)?;
             let is_active = is_active || store.has_running_call(&id)?;
-            let parts = store.list_parts(&id)?;
+            let mut parts = list_own_parts(store, &id)?;
+            if parts.is_empty() {
+                parts = list_own_parts(store, &first_id)?;
+            }
+            if is_transfer_unverified(store, &id)? {
+                return Ok((PaymentState::Unknown, Vec::new()));
+            }
             if parts.iter().any(Payment::is_wage) {
                 return Ok((read_payroll_state(store, &id, is_active)?, parts));
             }

@@ -1,5 +1,7 @@
 //! Turns a payee's address or request, and the payer's choices, into one priced payment.
 
+use std::sync::Arc;
+
 use shardnote_protocol::{
     amount::Amount,
     request::{PaymentUri, RequestKind},
@@ -10,8 +12,8 @@ use super::{Payer, PaymentOptions, Quote, finish_pending_transactions};
 use crate::{
     error::{Result, WalletError},
     plan::{
-        Operation, PaymentRequest, check_invoice, derive_invoice_payment_id, find_invoice_lock_id,
-        generate_payment_id, plan_payment_output,
+        Operation, PaymentRequest, check_invoice, derive_invoice_payment_id, generate_payment_id,
+        needs_id_lock, plan_payment_output,
         selection::{compute_max_total, count_required_sweeps},
     },
 };
@@ -64,8 +66,7 @@ pub(crate) async fn prepare_transfer(
         TransferAmount::Exact(amount) => amount,
         TransferAmount::All => {
             let operation = Operation::Private(vec![payee.plan_output(0)]);
-            let max_input_count = get_max_input_count(payer, &id, Some(&operation));
-            compute_max_amount(payer, &id, max_input_count, options).await?
+            compute_max_amount(payer, &id, &operation, options).await?
         }
     };
     let output = plan_payment_output(&payee, amount, &memo)?;
@@ -91,10 +92,20 @@ pub(crate) async fn prepare_transfer(
 }
 
 /// Returns the most notes that the payment `id` to one payee spends.
-fn get_max_input_count(payer: &Payer, id: &PaymentId, operation: Option<&Operation>) -> usize {
-    let has_invoice_lock = !payer.context.account.is_light()
-        && operation.is_some_and(|operation| find_invoice_lock_id(id, operation).is_some());
-    payer.backend.get_max_input_count(1) - usize::from(has_invoice_lock)
+async fn read_max_input_count(
+    payer: &Payer,
+    id: &PaymentId,
+    operation: Option<&Operation>,
+) -> Result<usize> {
+    let max_input_count = payer.backend.get_max_input_count(1);
+    let invoice = operation.and_then(Operation::find_invoice).cloned();
+    let Some(invoice) = invoice.filter(|_| !payer.context.account.is_light()) else {
+        return Ok(max_input_count);
+    };
+    let id = id.clone();
+    let has_two_locks =
+        (payer.context).read_store(move |store| needs_id_lock(store, &id, &invoice));
+    Ok(max_input_count - usize::from(has_two_locks.await?))
 }
 
 /// Syncs and prices the payment `id` of `amount` to one payee. A repeated one costs nothing.
@@ -114,7 +125,7 @@ pub(crate) async fn quote_transfer(
     count_required_sweeps(
         &payer.list_expected_values().await?,
         required_total,
-        get_max_input_count(payer, id, operation),
+        read_max_input_count(payer, id, operation).await?,
         fee.0,
     )
     .map(|sweep_count| Quote::new(sweep_count + 1, fee))
@@ -122,20 +133,36 @@ pub(crate) async fn quote_transfer(
 }
 
 /// Returns the most that one payee can be paid, or the amount that `id` has paid.
+///
+/// The ledger does not show whether a payment was of the whole balance. So a paid `id` is refused
+/// unless this directory has computed its amount, or nothing is left to pay.
 async fn compute_max_amount(
     payer: &Payer,
     id: &PaymentId,
-    max_input_count: usize,
+    operation: &Operation,
     options: &PaymentOptions,
 ) -> Result<u64> {
     finish_pending_transactions(payer, options).await?;
-    if let Some(attempt) = payer.context.list_parts(id).await?.first()
-        && attempt.status.is_live()
-    {
-        return Ok(attempt.amount);
-    }
-    let fee = payer.context.genesis().fee;
-    let total = compute_max_total(&payer.list_expected_values().await?, max_input_count, fee.0);
-    (total.checked_sub(fee.0).filter(|&amount| amount > 0))
-        .ok_or(WalletError::InsufficientPrivateFunds { fee })
+    let max_input_count = read_max_input_count(payer, id, Some(operation)).await?;
+    let (backend, id) = (Arc::clone(&payer.backend), id.clone());
+    let amount = payer.context.write_store(move |store| {
+        let (values, fee) = (
+            backend.list_expected_values(store)?,
+            store.account.genesis.fee,
+        );
+        let total = compute_max_total(&values, max_input_count, fee.0);
+        let amount = total.checked_sub(fee.0).filter(|&amount| amount > 0);
+        if let Some(attempt) = store.list_parts(&id)?.first()
+            && attempt.status.is_live()
+        {
+            if amount.is_some() && store.read_whole_balance(&id)? != Some(attempt.amount) {
+                return Err(WalletError::PaymentIdReused { part_index: 0 });
+            }
+            return Ok(attempt.amount);
+        }
+        let amount = amount.ok_or(WalletError::InsufficientPrivateFunds { fee })?;
+        store.write_whole_balance(&id, amount)?;
+        Ok(amount)
+    });
+    amount.await
 }

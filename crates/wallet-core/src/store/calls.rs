@@ -6,8 +6,21 @@ use shardnote_protocol::{digest::Digest, signature::Signature, text::PaymentId};
 use super::{Store, sql::Blob};
 use crate::{
     error::{Result, WalletError},
+    payment::{Payment, is_derived_id},
+    plan::Operation,
     storage::{Lease, LeaseName},
 };
+
+/// For this long, another copy's payment without an id refuses an equal one.
+const REPETITION_WINDOW_MS: u64 = 24 * 60 * 60 * 1000;
+
+fn build_interruption_error(payment: Payment) -> WalletError {
+    WalletError::InterruptedPayment {
+        id: payment.id,
+        status: payment.status,
+        timestamp_ms: payment.timestamp_ms,
+    }
+}
 
 /// Identifies the rows of one call.
 #[derive(Clone, Copy)]
@@ -40,7 +53,8 @@ impl Store<'_> {
             if self.is_lease_held(lease_id)? {
                 continue;
             }
-            let needs_result = other_terms.is_some() || signature_count > 0;
+            let needs_result = (other_terms.is_some() || signature_count > 0)
+                && !self.is_transfer_replaced(&other_id)?;
             match self.read_part(&other_id, 0)?.filter(|_| needs_result) {
                 None => (self.sql).execute_statement(
                     "DELETE FROM payment_calls WHERE sequence = ?1",
@@ -52,11 +66,7 @@ impl Store<'_> {
                         && terms.is_some()
                         && other_terms == terms =>
                 {
-                    return Err(WalletError::InterruptedPayment {
-                        id: other_id,
-                        status: payment.status,
-                        timestamp_ms: payment.timestamp_ms,
-                    });
+                    return Err(build_interruption_error(payment));
                 }
                 Some(_) => {}
             }
@@ -71,8 +81,43 @@ impl Store<'_> {
         Ok(call)
     }
 
+    /// Refuses the payment `id` if the newest payment that equals `operation` is recent, has no chosen
+    /// id, and was made by another copy. The ledger does not show whether its call was interrupted.
+    pub(crate) fn check_other_copies(&self, id: &PaymentId, operation: &Operation) -> Result<()> {
+        let address = match operation {
+            Operation::Private(outputs) => outputs.first().map(|output| Blob(&output.address)),
+            _ => None,
+        };
+        // Only `=` uses the partial index of addresses.
+        let operator = if address.is_some() { "=" } else { "IS" };
+        let sql = &format!(
+            "SELECT sequence, payment FROM payments
+             WHERE address {operator} ?1 AND id != ?2 AND part_index = 0 ORDER BY sequence DESC"
+        );
+        let terms = operation.compute_terms_digest();
+        let mut payments = self
+            .select_payments(sql, &[&address, &Blob(id)])?
+            .into_iter();
+        let Some((_, payment)) = payments.find(|(_, payment)| {
+            payment.status.is_live()
+                && is_derived_id(&payment.id)
+                && Operation::from_payment(payment)
+                    .is_some_and(|other| other.compute_terms_digest() == terms)
+        }) else {
+            return Ok(());
+        };
+        let sql = "SELECT 1 FROM delivered_payments WHERE id = ?1";
+        if self.read_cursor()?.timestamp_ms() > payment.timestamp_ms + REPETITION_WINDOW_MS
+            || self.sql.has_row(sql, &[&Blob(&payment.id)])?
+            || self.has_running_call(&payment.id)?
+        {
+            return Ok(());
+        }
+        Err(build_interruption_error(payment))
+    }
+
     /// Records that `call` may store the payment `id`.
-    pub fn insert_call_payment(
+    pub(super) fn insert_call_payment(
         &self,
         call: CallId,
         id: &PaymentId,
@@ -89,16 +134,6 @@ impl Store<'_> {
         )
     }
 
-    /// Returns the signature of the clear transfer `id`, until a call has delivered its result.
-    pub fn read_clear_signature(&self, id: &PaymentId) -> Result<Option<Signature>> {
-        self.sql.query_first_row(
-            "SELECT clear_signature FROM payment_calls
-             WHERE id = ?1 AND clear_signature IS NOT NULL ORDER BY sequence DESC",
-            &[&Blob(id)],
-            |row| row.get_blob(0),
-        )
-    }
-
     /// Tells whether a call of any process is paying `id`.
     pub fn has_running_call(&self, id: &PaymentId) -> Result<bool> {
         for lease_id in self.list_call_leases(id)? {
@@ -111,6 +146,10 @@ impl Store<'_> {
 
     /// Deletes `call`, which has delivered the result of `id`, and the ended calls of that id.
     pub fn complete_call(&self, call: CallId, id: &PaymentId) -> Result<()> {
+        if is_derived_id(id) {
+            let sql = "INSERT OR IGNORE INTO delivered_payments VALUES (?1)";
+            self.sql.execute_statement(sql, &[&Blob(id)])?;
+        }
         for lease_id in self.list_call_leases(id)? {
             if lease_id == call.lease_id {
                 let sql = "DELETE FROM payment_calls WHERE lease_id = ?1";

@@ -16,6 +16,7 @@ mod schema;
 pub mod sql;
 mod tags;
 mod tills;
+mod transfers;
 mod wages;
 
 pub use self::{
@@ -29,6 +30,7 @@ pub use self::{
     reservations::{Reservation, ReservationTerms, Resource},
     schema::{Identity, create_database, has_wallet, open_database},
     tills::{Retirement, Till},
+    transfers::UnverifiedTransfer,
     wages::{Attempt, PartSelector, compute_wage_digest},
 };
 use crate::{

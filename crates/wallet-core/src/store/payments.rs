@@ -14,7 +14,23 @@ use crate::{
     orders::OrderTag,
     payment::{Balance, Payment, StatusEvent},
     status::{Direction, PaymentKind, PaymentStatus},
+    storage::SqlTransaction,
 };
+
+/// An earlier schema version kept the fee of a failed payment, which cost nothing.
+pub(super) fn clear_failed_fees(sql: &dyn SqlTransaction) -> Result<()> {
+    let payments = sql.query_rows(
+        "SELECT sequence, payment FROM payments WHERE status = 'failed'",
+        &[],
+        |row| Ok((row.get::<i64>(0)?, row.get_blob::<Payment>(1)?)),
+    )?;
+    payments.into_iter().try_for_each(|(sequence, payment)| {
+        sql.execute_statement(
+            "UPDATE payments SET payment = ?2 WHERE sequence = ?1",
+            &[&sequence, &Blob(Payment { fee: 0, ..payment })],
+        )
+    })
+}
 
 /// Selects entries of the history. The default selects all.
 #[derive(Clone, Copy, Debug, Default)]
@@ -133,22 +149,32 @@ impl Store<'_> {
             .query_total("SELECT last_plain_cursor FROM sync_state")
     }
 
+    /// Returns the highest sequence number whose cursor an earlier release can have issued with
+    /// a checksum of the incoming payments alone.
+    pub fn read_last_incoming_cursor(&self) -> Result<u64> {
+        self.sql
+            .query_total("SELECT last_incoming_cursor FROM sync_state")
+    }
+
     /// Returns the payments in `direction` that have reached `address` or still can.
     pub fn list_live_payments(
         &self,
         address: &Address,
         direction: Direction,
     ) -> Result<Vec<Payment>> {
-        self.select_live_payments("address = ?1", &Blob(address), direction)
+        let mut payments = self.select_by_address("address = ?1", &Blob(address), direction)?;
+        payments.retain(|payment| payment.status.is_live());
+        Ok(payments)
     }
 
-    /// Like [`Self::list_live_payments`], for the addresses whose order tag has the first 4 bytes of `tag`.
+    /// Returns the payments in `direction`, in any status, to the addresses whose order tag has the
+    /// first 4 bytes of `tag`.
     pub fn list_order_payments(&self, tag: OrderTag, direction: Direction) -> Result<Vec<Payment>> {
         let condition = "address IS NOT NULL AND substr(address, 13, 4) = ?1";
-        self.select_live_payments(condition, &tag[..4].to_vec(), direction)
+        self.select_by_address(condition, &tag[..4].to_vec(), direction)
     }
 
-    fn select_live_payments(
+    fn select_by_address(
         &self,
         condition: &str,
         parameter: &dyn ToSql,
@@ -159,7 +185,7 @@ impl Store<'_> {
             &[parameter],
             |row| row.get_blob(0),
         )?;
-        payments.retain(|payment| payment.direction == direction && payment.status.is_live());
+        payments.retain(|payment| payment.direction == direction);
         Ok(payments)
     }
 

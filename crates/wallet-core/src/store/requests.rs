@@ -3,8 +3,11 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use shardnote_protocol::{address::Address, request::PaymentUri, text::PaymentId};
 
-use super::{Store, sql::Blob};
-use crate::error::Result;
+use super::{
+    Store,
+    sql::{Blob, ToSql},
+};
+use crate::{error::Result, orders::OrderTag};
 
 /// When payers' wallets start to refuse a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -61,10 +64,40 @@ impl Store<'_> {
         )
     }
 
+    /// Replaces the address of the request `id` by that of `uri`.
+    pub fn update_request(&self, id: &PaymentId, uri: &PaymentUri) -> Result<()> {
+        self.sql.execute_statement(
+            "UPDATE requests SET address = ?2, uri = ?3 WHERE id = ?1",
+            &[&Blob(id), &Blob(&uri.address), &Blob(uri)],
+        )
+    }
+
     pub fn list_requests(&self) -> Result<Vec<(PaymentId, PaymentUri)>> {
+        self.select_requests("TRUE", &[])
+    }
+
+    /// Returns the requests whose order tag has the first 4 bytes of `tag`.
+    pub fn list_order_requests(&self, tag: OrderTag) -> Result<Vec<(PaymentId, PaymentUri)>> {
+        self.select_requests("substr(address, 13, 4) = ?1", &[&tag[..4].to_vec()])
+    }
+
+    /// Returns the requests that may have a random order tag: those of release 0.1.0, and those
+    /// that release 0.2.0 may have issued in a light wallet.
+    pub fn list_unindexed_requests(&self) -> Result<Vec<(PaymentId, PaymentUri)>> {
+        if self.account.is_light() {
+            return self.list_requests();
+        }
+        self.select_requests("lifetime IS NULL", &[])
+    }
+
+    fn select_requests(
+        &self,
+        condition: &str,
+        parameters: &[&dyn ToSql],
+    ) -> Result<Vec<(PaymentId, PaymentUri)>> {
         self.sql.query_rows(
-            "SELECT id, uri FROM requests ORDER BY sequence",
-            &[],
+            &format!("SELECT id, uri FROM requests WHERE {condition} ORDER BY sequence"),
+            parameters,
             |row| Ok((row.get_blob(0)?, row.get_blob(1)?)),
         )
     }

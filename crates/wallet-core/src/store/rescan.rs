@@ -43,7 +43,7 @@ impl Store<'_> {
 
     /// Deletes the entry that a rescan has found again as `payment`. Returns its sequence number,
     /// unless an earlier attempt of the same part has a higher one: the last attempt must sort last.
-    pub(super) fn take_rescanned_payment(&self, payment: &Payment) -> Result<Option<i64>> {
+    pub(crate) fn take_rescanned_payment(&self, payment: &Payment) -> Result<Option<i64>> {
         let sequence: Option<i64> = self.sql.query_first_row(
             "DELETE FROM payments
              WHERE sequence = (SELECT MIN(sequence) FROM rescanned_payments WHERE identity = ?1)

@@ -7,6 +7,7 @@ use super::{
     Cursor, Store,
     key_changes::{read_key_changes, write_key_changes},
     notes::fill_received_outputs,
+    payments::clear_failed_fees,
     payroll_plans::fill_payroll_plans,
     sql::Blob,
 };
@@ -38,7 +39,11 @@ const MIGRATIONS: &[Migration] = &[
         sql.run_script(include_str!("schema_payroll.sql"))?;
         fill_payroll_plans(sql)
     },
-    |sql| sql.run_script(include_str!("schema_wages.sql")),
+    |sql| {
+        sql.run_script(include_str!("schema_wages.sql"))?;
+        sql.run_script(include_str!("schema_orders.sql"))?;
+        clear_failed_fees(sql)
+    },
 ];
 const SCHEMA_VERSION: u32 = MIGRATIONS.len() as u32;
 

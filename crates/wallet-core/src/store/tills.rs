@@ -23,7 +23,8 @@ pub struct Till {
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub struct Retirement {
     pub retired_at_ms: u64,
-    /// The shop does not scan later blocks and seals with the till's key.
+    /// Release 0.2.0 did not scan later blocks and seals with the till's key. It is `u64::MAX` if
+    /// this directory has skipped none.
     pub scan_end_ms: u64,
 }
 

@@ -1,5 +1,9 @@
 //! Retries and repetitions by other processes and copies neither pay twice nor report `unpaid` early.
 
+mod model;
+mod orders;
+mod other_copies;
+
 use std::{
     sync::{Arc, Mutex},
     time::Duration,
@@ -9,17 +13,27 @@ use shardnote_protocol::{
     amount::Amount,
     request::{PaymentUri, RequestKind},
     text::Memo,
+    transaction::Transaction,
 };
 use shardnote_wallet::{
     Operation, Outcome, PaymentEvent, PaymentOptions, PaymentRequest, PaymentStatus, RequestTerms,
     Transfer, TransferAmount, Wallet, WalletError,
 };
 
+use shardnote_wallet_core::payment::derive_payment_id;
+
 use crate::{harness::*, simulated_host::Device};
 
 fn build_clear_transfer(payee: &Wallet, amount: u64) -> PaymentRequest {
     let payee = payee.clear_address();
     PaymentRequest::new(Operation::Clear { payee, amount })
+}
+
+fn build_delay_options() -> PaymentOptions {
+    PaymentOptions {
+        allow_delay: true,
+        ..PaymentOptions::default()
+    }
 }
 
 fn build_terms(id: &str, amount: u64) -> RequestTerms {
@@ -44,13 +58,13 @@ fn build_invoice_payment(id: &str, invoice: &PaymentUri) -> PaymentRequest {
     }
 }
 
-/// Runs `call` until it has submitted a transaction, which reaches no shard.
-async fn poll_until_submitted(device: &Device, mut call: impl Future + Unpin) {
+/// Runs `call` until it has submitted a transaction, which reaches no shard and is returned.
+async fn poll_until_submitted(device: &Device, mut call: impl Future + Unpin) -> Vec<Transaction> {
     while device.host.lock_state().submitted_transactions.is_empty() {
         assert!(futures::poll!(tokio::task::unconstrained(&mut call)).is_pending());
         device.host.lock_state().time += Duration::from_secs(1);
     }
-    device.host.lock_state().submitted_transactions.clear();
+    std::mem::take(&mut device.host.lock_state().submitted_transactions)
 }
 
 #[tokio::test]
@@ -235,10 +249,7 @@ async fn refunded_invoice_is_paid_again_under_another_id() {
     let invoice = issue_invoice(&shop, build_terms("order-1", 12)).await;
     harness.cut_off_shard(1);
     harness.lock_chains().advance_epochs(12);
-    let options = PaymentOptions {
-        allow_delay: true,
-        ..PaymentOptions::default()
-    };
+    let options = build_delay_options();
     let request = build_invoice_payment("first", &invoice);
     let outcome = customer.pay(&request, &options).await.unwrap();
     assert_eq!(outcome.status, PaymentStatus::Refunded);
@@ -249,9 +260,7 @@ async fn refunded_invoice_is_paid_again_under_another_id() {
     assert_eq!(fetch_private_balance(&shop).await, 12);
 }
 
-/// Known issue: the transfers share one id, and only a call that continues it reads the signature.
 #[tokio::test]
-#[should_panic(expected = "the lookup reports the other copy's transfer")]
 async fn lookup_of_interrupted_equal_clear_transfer_is_not_paid() {
     let harness = Harness::start().await;
     harness.create_founder(1000).await;
@@ -267,65 +276,123 @@ async fn lookup_of_interrupted_equal_clear_transfer_is_not_paid() {
     };
     let calls = async {
         second.wallet.sync().await.unwrap();
-        let (state, _) = second.wallet.read_payment(&request.id).await.unwrap();
-        (state, second.wallet.pay(&request, &options).await.unwrap())
+        for _ in 0..2 {
+            let (state, _) = second.wallet.read_payment(&request.id).await.unwrap();
+            assert_eq!(
+                state.outcome(),
+                Outcome::Unpaid,
+                "the lookup reports the other copy's transfer"
+            );
+            let outcome = second.wallet.pay(&request, &options).await.unwrap();
+            assert_eq!(outcome.status, PaymentStatus::Failed);
+        }
     };
-    let (state, outcome) = second.run_to_end(&harness, calls).await;
-    assert_eq!(outcome.status, PaymentStatus::Failed);
-    assert_ne!(
-        state.outcome(),
-        Outcome::Paid,
-        "the lookup reports the other copy's transfer"
-    );
+    second.run_to_end(&harness, calls).await;
+    let lookup = first.run_to_end(&harness, first.wallet.read_payment(&request.id));
+    assert_eq!(lookup.await.unwrap().0.outcome(), Outcome::Paid);
 }
 
-/// Known issue: a payout has no input to spare for the lock of rule LOCK-7.
+/// The user may have seen only the id of the call's first transaction.
 #[tokio::test]
-#[should_panic(expected = "a payout paid the invoice again")]
-async fn two_copies_pay_invoice_once_with_a_payout() {
+async fn first_id_of_a_retried_clear_transfer_reports_the_retry() {
     let harness = Harness::start().await;
     let founder = harness.create_founder(1000).await;
-    let (shop, _) = harness.create_wallet("shop", 0).await;
-    let invoice = issue_invoice(&shop, build_terms("order-1", 12)).await;
-    let (first, mnemonic) = harness.create_wallet("first", 0).await;
-    pay_and_settle(&founder, &build_request("large", first.address(), 100)).await;
-    let (options, mut payout) = (
-        build_saved_options(),
-        build_payout("payout", &founder.address(), 1, 1..2),
-    );
-    if let Operation::Private(outputs) = &mut payout.operation {
-        outputs.push(invoice.plan_output(12));
-    }
-    harness.lock_chains().is_clock_stopped = true;
-    let proven = first.prove_transaction(&payout, &options).await.unwrap();
-    let income = build_request("small", first.address(), 20);
-    founder.pay(&income, &options).await.unwrap();
-    let second = harness.restore_wallet("second", 0, &mnemonic).await;
-    let request = build_invoice_payment("second", &invoice);
-    second.pay(&request, &options).await.unwrap();
-    let submission = first.submit_transaction(proven.unwrap(), &options);
-    let id = submission.await.unwrap();
-    first.wait_for_payment(&id, &options).await.unwrap();
-    let received = fetch_private_balance(&shop).await;
-    assert_eq!(received, 12, "a payout paid the invoice again");
+    let (payee, _) = harness.create_wallet("payee", 0).await;
+    let device = Device::restore(&harness, "copy").await;
+    let (mut request, options) = (build_clear_transfer(&payee, 5), build_saved_options());
+    let first_request = request.clone();
+    let mut payment = Box::pin(device.wallet.pay(&first_request, &options));
+    let transactions = poll_until_submitted(&device, &mut payment).await;
+    let transaction_id = transactions[0].effects.compute_id(payee.genesis().id());
+    request.id = derive_payment_id(&transaction_id.0);
+    // This transfer takes the nonce.
+    pay_and_settle(&founder, &build_clear_transfer(&payee, 1)).await;
+    let outcome = device.run_to_end(&harness, payment).await.unwrap();
+    let calls = async {
+        let (state, _) = device.wallet.read_payment(&request.id).await.unwrap();
+        assert_eq!(state.outcome(), Outcome::Paid);
+        assert_eq!(
+            device.wallet.pay(&request, &options).await.unwrap(),
+            outcome
+        );
+    };
+    device.run_to_end(&harness, calls).await;
+    assert_eq!(fetch_balances(&payee).await, [0, 6, 0]);
 }
 
-/// Known issue: the history does not tell whether a payment was of the whole balance.
 #[tokio::test]
-#[should_panic(expected = "the id of a fixed amount was accepted for the whole balance")]
 async fn paid_id_is_refused_for_whole_balance() {
     let harness = Harness::start().await;
     let founder = harness.create_founder(1000).await;
-    pay_and_settle(&founder, &build_request("rent", founder.address(), 5)).await;
-    let transfer = Transfer {
-        id: "rent".parse().ok(),
-        payee: founder.address().into(),
-        amount: TransferAmount::All,
-        memo: Memo::default(),
+    let (payee, _) = harness.create_wallet("payee", 0).await;
+    pay_and_settle(&founder, &build_request("rent", payee.address(), 5)).await;
+    let send_all = async |wallet: &Wallet, id: &str| {
+        let transfer = Transfer {
+            id: id.parse().ok(),
+            payee: payee.address().into(),
+            amount: TransferAmount::All,
+            memo: Memo::default(),
+        };
+        let options = build_saved_options();
+        let prepared = wallet.prepare_transfer(transfer, &options).await;
+        let (request, amount) = prepared.map_err(|error| error.code())?;
+        wallet.pay(&request, &options).await.unwrap();
+        Ok(amount.0)
     };
-    let options = build_saved_options();
-    assert!(
-        founder.prepare_transfer(transfer, &options).await.is_err(),
+    assert_eq!(
+        send_all(&founder, "rent").await,
+        Err("payment_id_reused"),
         "the id of a fixed amount was accepted for the whole balance"
     );
+    let copy = (harness.restore_wallet("copy", 0, &harness.founder_mnemonic)).await;
+    for wallet in [&founder, &founder, &copy] {
+        assert_eq!(send_all(wallet, "move").await, Ok(995 - 2 * FEE));
+    }
+    // After new income, only the directory that made the payment knows that it was of everything.
+    pay_and_settle(&payee, &build_request("tip", founder.address(), 9)).await;
+    assert_eq!(send_all(&founder, "move").await, Ok(995 - 2 * FEE));
+    assert_eq!(send_all(&copy, "move").await, Err("payment_id_reused"));
+}
+
+#[tokio::test]
+async fn failed_payment_has_no_fee() {
+    let harness = Harness::start().await;
+    let founder = harness.create_founder(1000).await;
+    let device = Device::restore(&harness, "copy").await;
+    let (request, options) = (
+        build_request("rent", founder.address(), 7),
+        build_saved_options(),
+    );
+    poll_until_submitted(&device, Box::pin(device.wallet.pay(&request, &options))).await;
+    pay_and_settle(&founder, &build_request("other", founder.address(), 1)).await;
+    let calls = async {
+        device.wallet.sync().await.unwrap();
+        device.wallet.list_payment_parts(&request.id).await.unwrap()
+    };
+    let parts = device.run_to_end(&harness, calls).await;
+    assert_eq!((parts[0].status, parts[0].fee), (PaymentStatus::Failed, 0));
+}
+
+/// An own payment takes two sequence numbers in the copy that makes it, and one in a restored copy.
+#[tokio::test]
+async fn history_cursor_of_another_copy_skips_no_outgoing_payment() {
+    let harness = Harness::start().await;
+    let founder = harness.create_founder(1000).await;
+    let (payee, _) = harness.create_wallet("payee", 0).await;
+    pay_and_settle(&founder, &build_request("first", payee.address(), 1)).await;
+    let feed = founder.create_history_feed();
+    let cursor = feed.read_page(0, false).await.unwrap().last().unwrap().0;
+    let copy = (harness.restore_wallet("copy", 0, &harness.founder_mnemonic)).await;
+    pay_and_settle(&copy, &build_request("second", payee.address(), 2)).await;
+    let page = copy.create_history_feed().read_page(cursor, false).await;
+    assert_eq!(
+        page.map(|page| page.len()).map_err(|error| error.code()),
+        Err("unknown_cursor")
+    );
+    founder.sync().await.unwrap();
+    for feed in [feed, founder.create_history_feed()] {
+        let page = feed.read_page(cursor, false).await.unwrap();
+        assert_eq!((page.len(), page[0].1.id.as_str()), (1, "second"));
+        assert!(feed.read_page(cursor, true).await.unwrap().is_empty());
+    }
 }

@@ -10,11 +10,11 @@ use shardnote_protocol::{
     till::TillKey,
 };
 use shardnote_wallet::{
-    DirectoryStorage, HistoryQuery, Lifetime, Operation, Outcome, PaymentOptions, PaymentRequest,
-    RequestEntry, RequestStatus, RequestTerms, Wallet, WalletError,
+    DirectoryStorage, HistoryQuery, Lifetime, Operation, Outcome, Payment, PaymentOptions,
+    PaymentRequest, RequestEntry, RequestStatus, RequestTerms, Wallet, WalletError,
 };
 
-use crate::harness::*;
+use crate::{harness::*, simulated_host::Device};
 
 const PRICE: u64 = 50;
 
@@ -232,13 +232,58 @@ async fn retired_till_issues_nothing_and_its_last_invoice_still_pays() {
     let restored = harness
         .restore_wallet("restored", 0, &harness.founder_mnemonic)
         .await;
-    let expected_balance = 1000 - 300 - 3 * FEE + PRICE;
+    let expected_balance = 1000 - 300 - 3 * FEE + PRICE + 7;
     for copy in [&shop, &restored] {
         assert_eq!(fetch_private_balance(copy).await, expected_balance);
     }
     shop.tills().rescan_retired_tills().await.unwrap();
-    assert_eq!(fetch_private_balance(&shop).await, expected_balance + 7);
+    assert_eq!(fetch_private_balance(&shop).await, expected_balance);
     assert_ne!(add_till(&shop, "front").await.secret, key.secret);
+}
+
+/// Release 0.2.0 stopped scanning for a retired till, and took the change of such a note for income.
+#[tokio::test]
+async fn rescan_removes_the_false_income_of_an_earlier_release() {
+    let harness = Harness::start().await;
+    let (shop, options) = (harness.create_founder(10).await, build_saved_options());
+    let (customer, _) = harness.create_wallet("customer", 0).await;
+    let till = import_till(&harness, "till", &add_till(&shop, "front").await).await;
+    let address = issue_invoice(&till, build_terms("last")).await.address;
+    let name = "front".parse().unwrap();
+    shop.tills().retire_till(&name, &options).await.unwrap();
+    pay_and_settle(
+        &shop,
+        &PaymentRequest::new(Operation::Shield { amount: 300 }),
+    )
+    .await;
+    pay_and_settle(&shop, &build_request("wage", customer.address(), 300)).await;
+    let copy = Device::restore(&harness, "copy").await;
+    pay_and_settle(&customer, &build_request("late", address, 200)).await;
+    let calls = async {
+        copy.wallet.sync().await.unwrap();
+        let forget_late_payment = copy.context.write_store(|store| {
+            let mut till = store.list_tills()?.remove(0);
+            till.retirement.as_mut().unwrap().scan_end_ms = 0;
+            store.write_till(&till)?;
+            store.sql.run_script(
+                "DELETE FROM notes WHERE value = 200;
+                 DELETE FROM payments WHERE sequence = (SELECT MAX(sequence) FROM payments)",
+            )
+        });
+        forget_late_payment.await.unwrap();
+    };
+    copy.run_to_end(&harness, calls).await;
+    pay_and_settle(&shop, &build_request("rent", customer.address(), 150)).await;
+    let calls = async {
+        copy.wallet.sync().await.unwrap();
+        let false_income = copy.wallet.list_payments().await.unwrap().pop().unwrap();
+        assert_eq!(false_income.amount, 50 - FEE);
+        copy.wallet.tills().rescan_retired_tills().await.unwrap();
+        copy.wallet.list_payments().await.unwrap()
+    };
+    let payments = copy.run_to_end(&harness, calls).await;
+    let list_ids = |payments: Vec<Payment>| payments.into_iter().map(|payment| payment.id);
+    assert!(list_ids(payments).eq(list_ids(shop.list_payments().await.unwrap())));
 }
 
 /// Rules REQ-1 and TILL-3.
