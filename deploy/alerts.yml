@@ -39,7 +39,7 @@ groups:
       # Each gateway judges by its own clock and clients, so all of them must agree.
       - alert: NetworkProblem
         expr: >-
-          count by (code) (shardnote_gateway_network_problem{code=~"future_timestamp|nodes_unreachable|settlement_paused|refusing_payments"})
+          count by (code) (shardnote_gateway_network_problem{code=~"future_timestamp|nodes_unreachable|settlement_paused|refusing_payments|too_few_operators"})
           == scalar(count(shardnote_gateway_serving))
         for: 1m
         labels: { severity: page }

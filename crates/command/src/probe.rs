@@ -32,33 +32,49 @@ pub fn connect_to_gateway(network: &Network, url: &str) -> Result<GatewayClient,
     )
 }
 
-fn connect_to_node(network: &Network, url: &str) -> Result<NodeClient, ApiError> {
-    NodeClient::new(
-        url,
-        network.genesis.id(),
-        &shorten_timeouts(ClientOptions::default()),
-    )
+/// Nodes are on their operators' own networks, so no proxy of `options` applies.
+fn connect_to_node(
+    network: &Network,
+    url: &str,
+    options: &ClientOptions,
+) -> Result<NodeClient, ApiError> {
+    let options = ClientOptions {
+        socks5_proxy: None,
+        ..shorten_timeouts(options.clone())
+    };
+    NodeClient::new(url, network.genesis.id(), &options)
 }
 
 /// Returns the status of the node at `url`.
 pub async fn fetch_node_status(network: &Network, url: &str) -> Result<NodeStatus, ApiError> {
-    connect_to_node(network, url)?.get_status().await
+    connect_to_node(network, url, &ClientOptions::default())?
+        .get_status()
+        .await
 }
 
-/// Returns the health that the node at `url` reports.
-pub async fn fetch_node_health(network: &Network, url: &str) -> Result<NodeHealth, ApiError> {
-    connect_to_node(network, url)?.get_health().await
+/// Returns the health that the node at `url` reports, unless it holds another seat than `signer_index` of `chain`.
+pub async fn fetch_node_health(
+    network: &Network,
+    url: &str,
+    options: &ClientOptions,
+    chain: ChainId,
+    signer_index: u8,
+) -> Result<NodeHealth, ApiError> {
+    connect_to_node(network, url, options)?
+        .get_member_health(chain, signer_index)
+        .await
 }
 
 /// Fails unless the node at `url` serves blocks of `chain` at random heights up to `max_height`.
 pub async fn sample_node_history(
     network: &Network,
     url: &str,
+    options: &ClientOptions,
     chain: ChainId,
     max_height: u64,
 ) -> Result<(), ApiError> {
     let committees = CommitteeTracker::new(network.genesis.clone(), &network.key_changes);
-    let client = connect_to_node(network, url)?;
+    let client = connect_to_node(network, url, options)?;
     for _ in 0..HISTORY_SAMPLE_COUNT.min(max_height) {
         let height = rand::random_range(1..=max_height);
         (client.verify_stored_block(&committees, chain, height, crate::get_unix_time_ms())).await?;

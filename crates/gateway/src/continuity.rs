@@ -4,15 +4,25 @@
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use shardnote_history::verify_segments;
 use shardnote_protocol::compact::ChainHead;
 use shardnote_protocol::header::Header;
 use tokio::task::spawn_blocking;
 
 use crate::archive::Archive;
-use crate::committee::Committee;
+use crate::committee::{Committee, SAMPLE_SIZE};
 use crate::monitoring::get_age_ms;
 
-const FRAME_TIMEOUT_EPOCHS: u32 = 5;
+pub const FRAME_TIMEOUT_EPOCHS: u32 = 5;
+
+/// Whether the nodes' history contains the archive's newest block.
+pub enum Continuity {
+    /// So many nodes have proved that block that one of them is correct.
+    Confirmed,
+    /// A node has proved another block at its height.
+    Contradicted,
+    Unknown,
+}
 
 /// Whether the verified `header` replaces the block `archived`, or follows another one at its height.
 pub fn contradicts_header(header: &Header, archived: &Header) -> bool {
@@ -42,29 +52,35 @@ pub async fn has_conflicting_head(
         && head.verify(&archive.committees, chain).is_ok()
 }
 
-/// Whether the first node that proves a block at the archive's height has another one there. A
-/// checkpoint skips the blocks that would show this.
-pub async fn has_conflicting_history(archive: &Archive, committee: &Committee) -> bool {
+/// Asks every node for its block at the archive's height. A checkpoint skips the blocks that would
+/// show a conflict.
+pub async fn check_continuity(archive: &Archive, committee: &Committee) -> Continuity {
     let chain = committee.chain;
     let Some(archived) = archive.get_state(chain).header.clone() else {
-        return false;
+        return Continuity::Confirmed;
     };
     let (height, timeout) = (archived.height, committee.epoch * FRAME_TIMEOUT_EPOCHS);
     let mut frames: FuturesUnordered<_> = (committee.clients.iter())
         .map(|client| client.get_frame(chain, height..height + 1, timeout))
         .collect();
+    let mut confirmation_count = 0;
     while let Some(frame) = frames.next().await {
         // The age of the Unix epoch is the current time.
         let (segments, now_ms) = (frame.unwrap_or_default(), get_age_ms(0));
-        let history = archive.get_history(chain);
-        let verified = history.verify_segments(segments, &archive.committees, height, now_ms);
+        let verified = verify_segments(segments, &archive.committees, chain, height, now_ms);
         let mut blocks = verified
             .iter()
             .flatten()
             .flat_map(|segment| &segment.blocks);
         if let Some(block) = blocks.next() {
-            return contradicts_header(&block.header, &archived);
+            if contradicts_header(&block.header, &archived) {
+                return Continuity::Contradicted;
+            }
+            confirmation_count += 1;
+            if confirmation_count == SAMPLE_SIZE {
+                return Continuity::Confirmed;
+            }
         }
     }
-    false
+    Continuity::Unknown
 }

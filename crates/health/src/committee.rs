@@ -67,7 +67,10 @@ pub fn assess_committee(
     heads.sort_unstable();
     let reported_tip = heads.into_iter().nth_back(MAX_FAULTY_COUNT);
     let tip = certified_tip.max(reported_tip).unwrap_or_default();
-    let is_advancing = time.is_recent(tip);
+    // The last block of a chain that has just lost its quorum is recent too.
+    let connected =
+        (reports.iter().flatten()).filter(|report| !report.health.has_problem("no_quorum"));
+    let is_advancing = time.is_recent(tip) && connected.count() >= QUORUM_SIZE;
 
     let classify_claim = |report: &NodeHealth| match report.phase {
         NodePhase::DiskFull => NodeState::DiskFull,

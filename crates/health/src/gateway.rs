@@ -1,6 +1,9 @@
 //! The health of one gateway, by the blocks that it has verified.
 
+use std::collections::BTreeMap;
+
 use shardnote_protocol::chain::ChainId;
+use shardnote_protocol::operator::QUERY_OPERATOR_COUNT;
 
 use crate::Severity::{Critical, Incomplete, Warning};
 use crate::{Health, ObservationTime, SubmissionCounts, Tip};
@@ -11,6 +14,12 @@ pub struct FollowedChain {
     pub chain: ChainId,
     /// The newest block of the archive.
     pub head: Tip,
+    /// The time since the gateway started or received a new block.
+    pub idle_ms: u64,
+    /// For how long no node's stream had delivered when the newest block arrived.
+    pub stream_idle_ms: u64,
+    /// The newest root height that `head` of a shard has minted, and otherwise 0.
+    pub minted_epoch: u64,
     /// The newest header from a node whose certificate the gateway has verified.
     pub certified_tip: Tip,
     /// The committee has certified a block that contradicts the archive.
@@ -21,6 +30,18 @@ pub struct FollowedChain {
     pub submissions: SubmissionCounts,
 }
 
+impl FollowedChain {
+    /// An old head looks recent to a clock that is behind, so the uptime counts too.
+    fn is_stalled(&self, time: ObservationTime) -> bool {
+        time.is_old(self.head) || self.idle_ms > time.max_age_ms()
+    }
+
+    /// Whether only other gateways, or nodes that do not vote, supply the new blocks.
+    fn lacks_stream(&self, time: ObservationTime) -> bool {
+        !self.is_stalled(time) && self.stream_idle_ms > time.max_age_ms()
+    }
+}
+
 /// What a gateway knows about itself.
 #[derive(Clone, Debug)]
 pub struct GatewayObservation {
@@ -28,6 +49,10 @@ pub struct GatewayObservation {
     pub chains: Vec<FollowedChain>,
     /// The tables for light wallets that are damaged and not rebuilt yet.
     pub damaged_table_count: u64,
+    /// For how long the tables have lacked a batch that the root has decided.
+    pub table_lag_ms: u64,
+    /// Whether the gateway reaches each other public operator, by name.
+    pub peer_reachability: BTreeMap<String, bool>,
     pub has_operator_key: bool,
     /// The gateway answers the queries of light wallets.
     pub has_tables: bool,
@@ -39,6 +64,8 @@ pub fn assess_gateway(observation: &GatewayObservation) -> Health {
         time,
         ref chains,
         damaged_table_count,
+        table_lag_ms,
+        ref peer_reachability,
         has_operator_key,
         has_tables,
     } = *observation;
@@ -46,7 +73,9 @@ pub fn assess_gateway(observation: &GatewayObservation) -> Health {
     // A gateway that is cut off sees most chains as stalled.
     let stale_count = chains
         .iter()
-        .filter(|chain| !time.is_recent(chain.head))
+        .filter(|chain| {
+            chain.is_stalled(time) || time.is_future(chain.head) || chain.lacks_stream(time)
+        })
         .count();
     let stale_severity = if 2 * stale_count > chains.len() {
         Critical
@@ -77,7 +106,13 @@ pub fn assess_gateway(observation: &GatewayObservation) -> Health {
             stale_severity,
             "stalled",
             "the archive has no recent block of",
-            |time, chain| chain.head.height > 0 && time.is_old(chain.head),
+            |time, chain| chain.head.height > 0 && chain.is_stalled(time),
+        ),
+        (
+            stale_severity,
+            "no_block_stream",
+            "no node streams the new blocks of",
+            |time, chain| chain.lacks_stream(time),
         ),
         (
             stale_severity,
@@ -114,6 +149,32 @@ pub fn assess_gateway(observation: &GatewayObservation) -> Health {
             affected.map(|chain| chain.chain),
         );
     }
+    if let Some(root) = chains.iter().find(|chain| chain.chain == ChainId::Root)
+        && root.is_stalled(time)
+    {
+        let shards = (chains.iter()).filter(|chain| chain.minted_epoch > root.head.height);
+        health.add_listed_problem(
+            Incomplete,
+            "seal_missing",
+            "the archive lacks a minted root block, and so cannot serve the wallets of",
+            shards.map(|chain| chain.chain),
+        );
+    }
+    if table_lag_ms > time.max_age_ms() {
+        let detail =
+            format!("the tables for light wallets are table_lag_ms={table_lag_ms} behind the root");
+        health.add_problem(Incomplete, "tables_behind", detail);
+    }
+    let unreachable = (peer_reachability.iter()).filter(|(_, is_reachable)| !**is_reachable);
+    let operator_count = peer_reachability.len() - unreachable.clone().count() + 1;
+    if has_tables && operator_count < QUERY_OPERATOR_COUNT {
+        health.add_listed_problem(
+            Warning,
+            "too_few_peers",
+            "light wallets cannot query through this gateway, because it reaches no gateway of",
+            unreachable.map(|(name, _)| name),
+        );
+    }
     if damaged_table_count > 0 {
         let detail = format!(
             "damaged_table_count={damaged_table_count} tables for light wallets are not rebuilt yet"
@@ -131,8 +192,9 @@ pub fn assess_gateway(observation: &GatewayObservation) -> Health {
 }
 
 impl Health {
-    /// Whether the gateway with this health is configured to answer the queries of light wallets.
-    pub fn has_tables(&self) -> bool {
-        !self.has_problem("no_operator_key") && !self.has_problem("no_tables")
+    /// Whether the gateway with this health can answer its part of a light wallet's query.
+    pub(crate) fn serves_tables(&self) -> bool {
+        let obstacles = ["no_operator_key", "no_tables", "tables_behind"];
+        self.is_serving() && !obstacles.iter().any(|code| self.has_problem(code))
     }
 }

@@ -1,6 +1,6 @@
 //! The health of the whole network, as its members experience it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use shardnote_protocol::chain::ChainId;
 use shardnote_protocol::compact::NetworkStatus;
@@ -83,13 +83,24 @@ pub struct NetworkObservation {
     pub ledger: Option<LedgerObservation>,
     /// The committees whose nodes the observer has asked.
     pub committees: BTreeMap<ChainId, CommitteeHealth>,
-    /// The gateways that report refused payments.
-    pub refusing_gateways: BTreeSet<String>,
-    /// The operators with a serving gateway, if the observer has asked all of them.
-    pub serving_operator_count: Option<usize>,
+    /// The name and health of each gateway that has answered.
+    pub gateways: Vec<(String, Health)>,
+    /// For each public operator, the health of its gateways that have answered. `None` unless the
+    /// observer has asked all of them.
+    pub operators: Option<Vec<Vec<Health>>>,
 }
 
 impl NetworkObservation {
+    /// Returns the number of operators with a gateway that serves current tables.
+    pub fn count_serving_operators(&self) -> Option<usize> {
+        let operators = self.operators.as_ref()?.iter();
+        Some(
+            operators
+                .filter(|gateways| gateways.iter().any(Health::serves_tables))
+                .count(),
+        )
+    }
+
     /// Whether the observer has asked nodes and knows nothing recent, from them or from a block.
     fn is_disconnected(&self) -> bool {
         let mut members = self
@@ -102,7 +113,7 @@ impl NetworkObservation {
     }
 }
 
-/// Returns the health of the network. A critical problem means that some payments cannot settle.
+/// Returns the health of the network. A critical problem means that some members cannot pay or sync.
 pub fn assess_network(observation: &NetworkObservation) -> Health {
     let mut health = Health::default();
     if observation.is_disconnected() {
@@ -128,7 +139,7 @@ pub fn assess_network(observation: &NetworkObservation) -> Health {
             |committee| committee.condition == ChainCondition::Stalled,
         ),
         (
-            Warning,
+            Critical,
             "refusing_payments",
             "payments are refused on",
             |committee| committee.is_refusing,
@@ -154,21 +165,44 @@ pub fn assess_network(observation: &NetworkObservation) -> Health {
         );
     }
     if !health.has_problem("refusing_payments") {
-        let gateways = observation.refusing_gateways.iter();
+        let gateways = observation.gateways.iter();
+        let refusing = gateways.filter(|(_, health)| health.has_problem("refusing_payments"));
+        // Wallets avoid a minority of gateways, and one faulty gateway must not fail the network.
+        let is_majority = 2 * refusing.clone().count() > observation.gateways.len();
         health.add_listed_problem(
-            Warning,
+            if is_majority { Critical } else { Warning },
             "refusing_payments",
             "payments are refused through",
-            gateways,
+            refusing.map(|(name, _)| name),
         );
     }
-    if let Some(operator_count @ ..QUERY_OPERATOR_COUNT) = observation.serving_operator_count {
-        let detail = format!(
-            "light wallets cannot sync: they need {QUERY_OPERATOR_COUNT} gateway operators, and operator_count={operator_count} are serving"
-        );
-        health.add_problem(Warning, "too_few_operators", detail);
-    }
+    add_operator_problem(&mut health, observation);
     health
+}
+
+fn add_operator_problem(health: &mut Health, observation: &NetworkObservation) {
+    let (Some(operators), Some(operator_count)) = (
+        &observation.operators,
+        observation.count_serving_operators(),
+    ) else {
+        return;
+    };
+    let has_entry_gateway = (operators.iter().flatten())
+        .any(|gateway| gateway.serves_tables() && !gateway.has_problem("too_few_peers"));
+    let cause = if operator_count < QUERY_OPERATOR_COUNT {
+        format!("this observer finds operator_count={operator_count} serving")
+    } else if !has_entry_gateway {
+        "no gateway reaches enough others; check their certificates".into()
+    } else {
+        return;
+    };
+    // A network that lists too few operators has never had light wallets.
+    let is_outage = operators.len() >= QUERY_OPERATOR_COUNT;
+    let detail = format!(
+        "light wallets cannot sync without {QUERY_OPERATOR_COUNT} gateway operators, and {cause}"
+    );
+    let severity = if is_outage { Critical } else { Warning };
+    health.add_problem(severity, "too_few_operators", detail);
 }
 
 fn add_ledger_problems(health: &mut Health, time: ObservationTime, ledger: &LedgerObservation) {

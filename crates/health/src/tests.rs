@@ -134,13 +134,15 @@ fn assesses_a_node() {
 
 /// Returns a node's report. `kind` is: `.` healthy, `x` unreachable, `i` isolated, `o` without a recent
 /// block, `h` without its whole history, `r` refusing, `f` ahead in time, `p` cut off from nodes 7 to 9,
-/// `v` without the votes of nodes 7 to 9, `n` without any vote yet, `l` with a stalled log, `c` with a wrong clock.
+/// `v` without the votes of nodes 7 to 9, `n` without any vote yet, `l` with a stalled log, `c` with a wrong clock,
+/// `q` without a quorum since its recent block.
 fn create_report(kind: char, signer_index: u8) -> Option<NodeHealth> {
     let mut node = observe_node(signer_index);
     match kind {
         'x' => return None,
         'i' => (node.head, node.certified_tip, node.connected_peers) = (OLD, OLD, [].into()),
         'o' => (node.head, node.certified_tip) = (OLD, OLD),
+        'q' => node.connected_peers.retain(|&index| index > 3),
         'h' => node.missing_height_count = 50,
         'r' => node.submissions = REFUSING,
         'f' => node.head = FUTURE,
@@ -181,6 +183,7 @@ fn assesses_a_committee_and_what_is_safe_to_stop_or_wipe() {
         ("lll.......", None, Degraded, 7, "www-------"),
         ("ccc.......", None, Degraded, 7, "www-------"),
         ("xxxx......", None, Stalled, 6, "----------"),
+        ("xxxxqqqqq.", None, Stalled, 6, "----------"),
         ("oooooooooo", None, Stalled, 10, "----------"),
         ("oooooooooo", Some(CURRENT), Stalled, 0, "----------"),
         ("ffffffffff", Some(FUTURE), Stalled, 10, "----------"),
@@ -265,6 +268,26 @@ fn assesses_a_gateway() {
             |gateway| gateway.chains[0].submissions = REFUSING,
             "warning:refusing_payments",
         ),
+        (
+            |gateway| gateway.chains[0].idle_ms = 5001,
+            "warning:stalled",
+        ),
+        (
+            |gateway| gateway.chains[0].stream_idle_ms = 5001,
+            "warning:no_block_stream",
+        ),
+        (
+            |gateway| gateway.table_lag_ms = 5001,
+            "incomplete:tables_behind",
+        ),
+        (
+            |gateway| gateway.peer_reachability.extend([("d".into(), false)]),
+            "",
+        ),
+        (
+            |gateway| gateway.peer_reachability.extend([("c".into(), false)]),
+            "warning:too_few_peers",
+        ),
         (|gateway| gateway.has_tables = false, "warning:no_tables"),
         (
             |gateway| gateway.has_operator_key = false,
@@ -275,6 +298,9 @@ fn assesses_a_gateway() {
         chain: ChainId::Shard(ShardId(index)),
         head: CURRENT,
         certified_tip: CURRENT,
+        idle_ms: 0,
+        stream_idle_ms: 0,
+        minted_epoch: 0,
         has_conflict: false,
         missing_height_count: 0,
         damaged_height_count: 0,
@@ -285,6 +311,8 @@ fn assesses_a_gateway() {
             time: TIME,
             chains: (0..4).map(create_chain).collect(),
             damaged_table_count: 0,
+            table_lag_ms: 0,
+            peer_reachability: ["a", "b", "c"].map(|name| (name.into(), true)).into(),
             has_operator_key: true,
             has_tables: true,
         };
@@ -304,6 +332,18 @@ fn assesses_a_network() {
             .committees
             .insert(ChainId::Root, assess_kinds(kinds, None));
     }
+    /// Lists 4 operators, of which the first `count` report the problem `code`.
+    fn set_gateways(network: &mut NetworkObservation, count: usize, code: &str) {
+        let mut gateways = vec![Health::default(); 4];
+        for health in &mut gateways[..count] {
+            health.add_problem(Severity::Warning, code, "");
+        }
+        network.operators = Some(gateways.iter().map(|health| vec![health.clone()]).collect());
+        network.gateways = gateways
+            .into_iter()
+            .map(|health| ("north".into(), health))
+            .collect();
+    }
     let rows: &[Row<NetworkObservation>] = &[
         (|network| set_committee(network, ".........."), ""),
         (
@@ -316,14 +356,31 @@ fn assesses_a_network() {
         ),
         (
             |network| set_committee(network, "rrrrrrrrrr"),
+            "critical:refusing_payments",
+        ),
+        (
+            |network| set_gateways(network, 2, "refusing_payments"),
             "warning:refusing_payments",
         ),
         (
-            |network| network.refusing_gateways = ["north".into()].into(),
-            "warning:refusing_payments",
+            |network| set_gateways(network, 3, "refusing_payments"),
+            "critical:refusing_payments",
         ),
         (
-            |network| network.serving_operator_count = Some(3),
+            |network| set_gateways(network, 1, "no_tables"),
+            "critical:too_few_operators",
+        ),
+        (
+            |network| set_gateways(network, 1, "tables_behind"),
+            "critical:too_few_operators",
+        ),
+        (|network| set_gateways(network, 3, "too_few_peers"), ""),
+        (
+            |network| set_gateways(network, 4, "too_few_peers"),
+            "critical:too_few_operators",
+        ),
+        (
+            |network| network.operators = Some(vec![vec![Health::default()]; 3]),
             "warning:too_few_operators",
         ),
         (|network| network.ledger = None, "critical:no_status"),
@@ -377,8 +434,8 @@ fn assesses_a_network() {
                 receipt_leaf_count: 1,
             }),
             committees: Default::default(),
-            refusing_gateways: Default::default(),
-            serving_operator_count: Some(4),
+            gateways: Vec::new(),
+            operators: Some(vec![vec![Health::default()]; 4]),
         };
         edit(&mut observation);
         let problems = describe_problems(&assess_network(&observation));

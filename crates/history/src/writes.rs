@@ -136,9 +136,7 @@ impl History {
         let head = lock(&self.catalog).head.clone();
         let now_ms = now_ms.min(head.as_ref().map_or(0, |head| head.context.timestamp_ms));
         let segments = self.verify_segments(segments, committees, heights.start, now_ms)?;
-        if let Some(head) = &head {
-            self.check_outputs(&segments, head)?;
-        }
+        self.check_outputs(&segments, None)?;
         self.check_links(&segments)?;
         let segments = drop_repeated_headers(segments);
         let locations = self.write_frames(&mut lock(&self.logs), &segments)?;
@@ -173,14 +171,20 @@ impl History {
         result.inspect_err(|error| lock(&self.logs).sync_failure = Some(error.clone()))
     }
 
-    /// Rule PRUNE-2: a zone block with batches may be pruned only if `head` shows that their shards
-    /// have minted for `min_active_epoch_count` epochs since.
-    fn check_outputs(&self, segments: &[Segment<Block>], head: &Header) -> Result<(), InsertError> {
+    /// Rule PRUNE-2: a zone block with batches may be pruned only if the history's head, or a newer
+    /// `certified_head`, shows that their shards have minted for `min_active_epoch_count` epochs since.
+    pub fn check_outputs(
+        &self,
+        segments: &[Segment<Block>],
+        certified_head: Option<&Header>,
+    ) -> Result<(), InsertError> {
+        let own_head = lock(&self.catalog).head.clone();
+        let head = (own_head.iter().chain(certified_head)).max_by_key(|head| head.height);
         let min_age_ms = self.options.min_active_epoch_count * self.genesis.timing.epoch_ms;
         for Block { header, body } in list_blocks(segments) {
             if body.is_pruned()
                 && (header.zone_summary()).is_some_and(|summary| !summary.batches.is_empty())
-                && compute_active_age_ms(header, header, head) < min_age_ms
+                && head.map_or(0, |head| compute_active_age_ms(header, header, head)) < min_age_ms
             {
                 let height = header.height;
                 return Err(InsertError::MissingOutputs { height });

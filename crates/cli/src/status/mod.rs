@@ -2,7 +2,7 @@
 
 mod text;
 
-use std::{collections::BTreeMap, path::PathBuf};
+use std::{collections::BTreeMap, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result};
 use clap::Args;
@@ -110,16 +110,21 @@ impl StatusCommand {
     /// Runs the command. It fails if the network has a critical problem, or if a check fails.
     pub fn run(self) -> Result<Report> {
         let network = read_network(&self.network_file)?;
+        let options = &self.connection.build_client_options()?;
         match self.node_to_stop.as_ref().or(self.node_to_wipe.as_ref()) {
-            Some(name) => block_on(check_node(&network, name, self.node_to_wipe.is_some())),
-            None => block_on(self.report_status(&network)),
+            Some(name) => block_on(check_node(
+                &network,
+                options,
+                name,
+                self.node_to_wipe.is_some(),
+            )),
+            None => block_on(self.report_status(&network, options)),
         }
     }
 
-    async fn report_status(&self, network: &Network) -> Result<Report> {
-        let options = self.connection.build_client_options()?;
+    async fn report_status(&self, network: &Network, options: &ClientOptions) -> Result<Report> {
         let urls = self.connection.list_gateways(network).iter();
-        let gateways = join_all(urls.map(|url| ask_gateway(network, url, &options))).await;
+        let gateways = join_all(urls.map(|url| ask_gateway(network, url, options))).await;
         let newest = (gateways.iter().filter_map(|gateway| gateway.ledger.clone()))
             .max_by_key(|(_, ledger)| ledger.root_tip);
         let (time, ledger) = newest.unzip();
@@ -132,7 +137,7 @@ impl StatusCommand {
             .map(async |chain| {
                 (
                     chain,
-                    ask_committee(network, chain, find_tip(chain), false).await,
+                    ask_committee(network, options, chain, find_tip(chain), false).await,
                 )
             })
             .buffered(STATUS_CONCURRENCY / COMMITTEE_SIZE)
@@ -154,31 +159,28 @@ impl StatusCommand {
         };
         let chains = network.genesis.list_chains().map(build_row).collect();
 
-        let serving_operators = network.list_public_operators().filter(|operator| {
-            (gateways.iter()).any(|row| {
-                row.is_serving && row.health.has_tables() && operator.urls.contains(&row.url)
-            })
+        let operators = network.list_public_operators().map(|operator| {
+            (gateways.iter())
+                .filter(|row| row.is_serving && operator.urls.contains(&row.url))
+                .map(|row| row.health.clone())
+                .collect()
         });
-        let serving_operator_count = self
-            .connection
-            .gateways
-            .is_empty()
-            .then(|| serving_operators.count());
-        let refusing_gateways = gateways
-            .iter()
-            .filter(|row| row.health.has_problem("refusing_payments"));
-        let health = assess_network(&NetworkObservation {
+        let answered = gateways.iter().filter(|row| row.error.is_none());
+        let observation = NetworkObservation {
             time,
             ledger,
             committees,
-            refusing_gateways: refusing_gateways.map(|row| row.url.clone()).collect(),
-            serving_operator_count,
-        });
+            gateways: answered
+                .map(|row| (row.url.clone(), row.health.clone()))
+                .collect(),
+            operators: (self.connection.gateways.is_empty()).then(|| operators.collect()),
+        };
+        let health = assess_network(&observation);
         let status = Status {
             ok: health.is_serving(),
             network_id: *network.genesis.id(),
             problems: health.problems,
-            serving_operator_count,
+            serving_operator_count: observation.count_serving_operators(),
             chains,
             gateways,
             nodes,
@@ -206,14 +208,29 @@ fn find_progress(ledger: &LedgerObservation, chain: ChainId) -> Option<(Tip, Opt
     Some((shard.tip, Some(shard.mint_lag_ms)))
 }
 
-async fn ask_gateway(network: &Network, url: &String, options: &ClientOptions) -> GatewayRow {
-    let fetch_ledger = async {
+/// Returns the gateway's newest root block, once it has advanced or is not recent. One block alone
+/// proves no progress, because an old one looks recent to a clock that is behind.
+async fn observe_ledger(
+    network: &Network,
+    url: &str,
+    options: &ClientOptions,
+) -> Result<(ObservationTime, LedgerObservation)> {
+    let mut first_height = None;
+    loop {
         let status = fetch_network_status(network, url, options.clone()).await?;
-        let ledger = LedgerObservation::new(&network.genesis, &status);
-        anyhow::Ok((get_time(network), ledger.context("the status has no seal")?))
-    };
+        let ledger =
+            LedgerObservation::new(&network.genesis, &status).context("the status has no seal")?;
+        let (time, tip) = (get_time(network), ledger.root_tip);
+        if tip.height > *first_height.get_or_insert(tip.height) || !time.is_recent(tip) {
+            return Ok((time, ledger));
+        }
+        tokio::time::sleep(Duration::from_millis(time.epoch_ms) / 4).await;
+    }
+}
+
+async fn ask_gateway(network: &Network, url: &String, options: &ClientOptions) -> GatewayRow {
     let (ledger, health) = join!(
-        fetch_ledger,
+        observe_ledger(network, url, options),
         fetch_gateway_health(network, url, options.clone())
     );
     let error = (ledger.as_ref().err().map(ToString::to_string))
@@ -236,6 +253,7 @@ async fn ask_gateway(network: &Network, url: &String, options: &ClientOptions) -
 
 async fn ask_committee(
     network: &Network,
+    options: &ClientOptions,
     chain: ChainId,
     certified_tip: Option<Tip>,
     samples_histories: bool,
@@ -243,12 +261,12 @@ async fn ask_committee(
     // Ages exclude the timeout of a silent node.
     let time = get_time(network);
     let endpoints = network.list_endpoints(chain);
-    let requests = endpoints
-        .iter()
-        .map(|endpoint| fetch_node_health(network, &endpoint.api_url));
+    let requests = (endpoints.iter().zip(0..)).map(|(endpoint, index)| {
+        fetch_node_health(network, &endpoint.api_url, options, chain, index)
+    });
     let mut answers = join_all(requests).await;
     if samples_histories {
-        sample_histories(network, chain, &mut answers).await;
+        sample_histories(network, options, chain, &mut answers).await;
     }
     let reports: Vec<_> = answers.iter().map(|answer| answer.clone().ok()).collect();
     let committee = assess_committee(time, certified_tip, &reports);
@@ -274,6 +292,7 @@ async fn ask_committee(
 /// Adds a problem to each of `answers` whose node claims the whole history and fails to serve it.
 async fn sample_histories(
     network: &Network,
+    options: &ClientOptions,
     chain: ChainId,
     answers: &mut [Result<NodeHealth, ApiError>],
 ) {
@@ -286,7 +305,8 @@ async fn sample_histories(
             if let Ok(report) = answer
                 && report.health.is_ready()
                 && let Err(error) =
-                    sample_node_history(network, &endpoint.api_url, chain, max_height).await
+                    sample_node_history(network, &endpoint.api_url, options, chain, max_height)
+                        .await
             {
                 report.add_history_failure(error.to_string());
             }
@@ -295,7 +315,12 @@ async fn sample_histories(
 }
 
 /// Asks only the node's committee, so the check needs no gateway.
-async fn check_node(network: &Network, name: &str, is_wipe: bool) -> Result<Report> {
+async fn check_node(
+    network: &Network,
+    options: &ClientOptions,
+    name: &str,
+    is_wipe: bool,
+) -> Result<Report> {
     let find_seat = |chain| {
         let index = network
             .list_endpoints(chain)
@@ -309,7 +334,7 @@ async fn check_node(network: &Network, name: &str, is_wipe: bool) -> Result<Repo
     };
     let (chain, index) = (network.genesis.list_chains().find_map(find_seat))
         .with_context(|| format!("no node has the name or the API address node={name:?}"))?;
-    let (committee, nodes) = ask_committee(network, chain, None, is_wipe).await;
+    let (committee, nodes) = ask_committee(network, options, chain, None, is_wipe).await;
     let member = committee.members[index];
     let (is_safe, action, condition) = match is_wipe {
         true => (

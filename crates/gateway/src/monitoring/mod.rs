@@ -5,6 +5,7 @@
 mod activity;
 mod metrics;
 mod node_probe;
+mod operator_probe;
 mod report;
 
 use std::collections::BTreeMap;
@@ -32,6 +33,7 @@ use tokio::time::Instant;
 use self::activity::RecentActivity;
 use self::metrics::Counters;
 use self::node_probe::NodeProbe;
+use self::operator_probe::OperatorProbes;
 use self::report::StatusReport;
 use crate::archive::Archive;
 use crate::committee::Committees;
@@ -42,10 +44,13 @@ const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; img-src data:; frame-
 pub struct Monitor {
     archive: Arc<Archive>,
     chains: BTreeMap<ChainId, ChainMonitor>,
+    operators: OperatorProbes,
     has_operator_key: bool,
     counters: Counters,
     /// Unset if the gateway serves no light wallet.
     tables: OnceLock<Arc<Tables>>,
+    /// A leaf count that the tables had not reached, and when the root was seen to have it.
+    awaited_leaf_count: Mutex<(u64, Instant)>,
     activity: Mutex<RecentActivity>,
     /// A report queries every node, so it is built on demand and at most once per epoch.
     cached_report: tokio::sync::Mutex<Option<(Instant, Arc<StatusReport>)>>,
@@ -62,6 +67,12 @@ struct ChainMonitor {
 struct ChainRecord {
     certified_tip: Tip,
     has_conflict: bool,
+    /// When the gateway started or last received a new block.
+    delivery_time: Instant,
+    /// When a node's stream last delivered one.
+    stream_time: Option<Instant>,
+    /// The time from `stream_time` to the last delivery.
+    stream_idle_ms: u64,
     submissions: SubmissionWindow,
 }
 
@@ -83,18 +94,23 @@ impl Monitor {
             let committee = committees.get_committee(chain);
             let clients = committee.clients.iter().cloned();
             let monitor = ChainMonitor {
-                probes: clients
-                    .map(|client| NodeProbe::new(client, committee.epoch))
+                probes: (clients.zip(0..))
+                    .map(|(client, index)| NodeProbe::new(client, chain, index, committee.epoch))
                     .collect(),
                 record: Mutex::new(ChainRecord {
                     certified_tip: Tip::default(),
                     has_conflict: false,
+                    delivery_time: Instant::now(),
+                    stream_time: None,
+                    stream_idle_ms: 0,
                     submissions: SubmissionWindow::new(archive.genesis.timing.epoch_ms),
                 }),
             };
             (chain, monitor)
         };
+        let epoch = Duration::from_millis(archive.genesis.timing.epoch_ms);
         Self {
+            operators: OperatorProbes::start(&committees.operators, epoch),
             chains: archive
                 .genesis
                 .list_chains()
@@ -105,6 +121,7 @@ impl Monitor {
             counters: Counters::new(server_counters),
             cached_report: Default::default(),
             tables: OnceLock::new(),
+            awaited_leaf_count: Mutex::new((0, Instant::now())),
             archive,
         }
     }
@@ -115,6 +132,31 @@ impl Monitor {
 
     fn table_metrics(&self) -> Option<TableMetrics> {
         Some(self.tables.get()?.metrics())
+    }
+
+    /// Returns for how long the tables have lacked a leaf of the archive. The log of health changes
+    /// calls it in every epoch, which bounds the error.
+    fn measure_table_lag(&self) -> Duration {
+        let Some(tables) = self.tables.get() else {
+            return Duration::ZERO;
+        };
+        let mut awaited = self.awaited_leaf_count.lock().expect("no update panics");
+        if tables.leaf_count() >= awaited.0 {
+            let root = self.archive.get_state(ChainId::Root);
+            *awaited = (root.frontier.leaf_count(), Instant::now());
+        }
+        awaited.1.elapsed()
+    }
+
+    /// Records that new blocks of `chain` have arrived from a node's stream or a fallback source.
+    pub fn record_delivery(&self, chain: ChainId, is_fallback: bool) {
+        let mut record = self.lock_record(chain);
+        record.delivery_time = Instant::now();
+        if !is_fallback {
+            record.stream_time = Some(record.delivery_time);
+        }
+        record.stream_idle_ms =
+            (record.stream_time).map_or(u64::MAX, |time| time.elapsed().as_millis() as u64);
     }
 
     pub fn record_blocks(&self, blocks: &[Block]) {
@@ -175,8 +217,13 @@ impl Monitor {
         let record = *self.lock_record(chain);
         let head = self.archive.get_tip(chain);
         let coverage = self.archive.get_history(chain).coverage();
+        let state = self.archive.get_state(chain);
+        let shard_summary = state.header.as_ref().and_then(Header::shard_summary);
         FollowedChain {
             chain,
+            idle_ms: record.delivery_time.elapsed().as_millis() as u64,
+            stream_idle_ms: record.stream_idle_ms,
+            minted_epoch: shard_summary.map_or(0, |(_, summary)| summary.minted_epoch),
             head: Tip {
                 height: head.height,
                 timestamp_ms: head.timestamp_ms,
@@ -246,6 +293,8 @@ impl HealthSource for Monitor {
             damaged_table_count: self
                 .table_metrics()
                 .map_or(0, |tables| tables.unrepaired_file_count),
+            table_lag_ms: self.measure_table_lag().as_millis() as u64,
+            peer_reachability: self.operators.get_peer_reachability(),
             has_operator_key: self.has_operator_key,
             has_tables: self.tables.get().is_some(),
         })

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use shardnote_api::NodeClient;
 use shardnote_health::NodeHealth;
+use shardnote_protocol::chain::ChainId;
 use tokio::time::{Instant, timeout};
 
 /// An answer that came too late for its own report serves later ones for this many epochs.
@@ -12,15 +13,19 @@ const ANSWER_LIFETIME_EPOCHS: u32 = 20;
 
 pub struct NodeProbe {
     client: NodeClient,
+    chain: ChainId,
+    signer_index: u8,
     epoch: Duration,
     /// The result of the request that ended last, if it succeeded.
     last_answer: Mutex<Option<(Instant, NodeHealth)>>,
 }
 
 impl NodeProbe {
-    pub fn new(client: NodeClient, epoch: Duration) -> Arc<Self> {
+    pub fn new(client: NodeClient, chain: ChainId, signer_index: u8, epoch: Duration) -> Arc<Self> {
         Arc::new(Self {
             client,
+            chain,
+            signer_index,
             epoch,
             last_answer: Mutex::default(),
         })
@@ -30,7 +35,10 @@ impl NodeProbe {
     pub async fn fetch_health(self: Arc<Self>) -> Option<NodeHealth> {
         let probe = self.clone();
         let request = tokio::spawn(async move {
-            let answer = probe.client.get_health().await.ok();
+            let answer = (probe.client)
+                .get_member_health(probe.chain, probe.signer_index)
+                .await
+                .ok();
             *probe.last_answer.lock().expect("no update panics") =
                 answer.map(|health| (Instant::now(), health));
         });

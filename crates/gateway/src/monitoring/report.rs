@@ -114,15 +114,20 @@ impl StatusReport {
             ledger.as_ref().map(SupplyReport::new),
             monitor.assess_health(),
         );
-        let refusing_gateway = gateway
-            .has_problem("refusing_payments")
-            .then(|| "this gateway".to_owned());
+        let operators = monitor.operators.list_answers(&gateway);
+        let mut gateways =
+            Vec::from_iter(operators.iter().flatten().flat_map(|(name, answers)| {
+                answers.iter().map(|health| (name.clone(), health.clone()))
+            }));
+        if gateways.is_empty() {
+            gateways.push(("this gateway".into(), gateway.clone()));
+        }
         let health = assess_network(&NetworkObservation {
             time: monitor.get_time(),
             ledger,
             committees,
-            refusing_gateways: refusing_gateway.into_iter().collect(),
-            serving_operator_count: None,
+            gateways,
+            operators: operators.map(|operators| operators.into_values().collect()),
         });
         Self {
             problems: health.problems,

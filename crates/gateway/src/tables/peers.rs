@@ -6,13 +6,15 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
-use shardnote_api::{ApiError, ClientOptions, Credentials, GatewayClient, ServerId};
+use shardnote_api::{ApiError, ClientOptions, GatewayClient};
 use shardnote_pir::messages::{PeerRequest, PublicKeyBytes};
 use shardnote_pir::operator::PeerAnswers;
 use shardnote_protocol::network::Network;
 use shardnote_protocol::operator::OperatorKey;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
+
+use crate::committee::OperatorGateways;
 
 const ANSWER_PEER_METHOD: &str = "/shardnote.v1.Tables/AnswerPeer";
 /// Once the entry gateway has done its own part, a peer has this many epochs, plus
@@ -44,19 +46,9 @@ impl Peers {
             if operator.public_key == own_key.public_key() {
                 continue;
             }
-            let options = ClientOptions {
-                credentials: Some(Credentials {
-                    key: own_key.clone(),
-                    server: ServerId::Gateway(operator.public_key),
-                }),
-                ..client_options.clone()
-            };
             let peer = Peer {
-                clients: GatewayClient::list_for_urls(
-                    &operator.urls,
-                    network.genesis.id(),
-                    &options,
-                ),
+                clients: OperatorGateways::new(network, operator, Some(own_key), client_options)
+                    .clients,
                 preferred_index: AtomicUsize::new(0),
             };
             peers.insert(operator.encryption_key.0, peer);

@@ -75,6 +75,30 @@ async fn leaves_a_source_that_delivers_old_blocks_steadily() {
     );
 }
 
+#[tokio::test]
+async fn takes_the_last_blocks_of_a_stopped_chain_from_another_gateway() {
+    let mut network = MockNetwork::start();
+    network.run_epochs(3);
+    let peer = network.start_gateway().await;
+    network.assert_follows_all(&peer).await;
+    for chain in [ChainId::Root, SHARD_CHAIN] {
+        network.set_chain_behavior(chain, Behavior::Dead);
+    }
+    let gateway = network.start_gateway_with_peer(&peer).await;
+    network.assert_follows_all(&gateway).await;
+    let checkpoint = gateway.client.get_checkpoint(OTHER_SHARD).await.unwrap();
+    assert_eq!(checkpoint.verify(&network.genesis, OTHER_SHARD), Ok(()));
+}
+
+#[tokio::test]
+async fn takes_the_last_blocks_of_a_stopped_chain_from_a_node_that_does_not_vote() {
+    let mut network = MockNetwork::start();
+    network.run_epochs(3);
+    network.set_chain_behavior(ChainId::Root, Behavior::Dead);
+    network.set_behavior(ChainId::Root, [4], Behavior::NotVoting);
+    (network.assert_follows_all(&network.start_gateway().await)).await;
+}
+
 /// Rules CERT-2 and BLOCK-1.
 #[tokio::test]
 async fn archives_no_forged_block() {

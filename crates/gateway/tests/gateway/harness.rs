@@ -170,6 +170,16 @@ impl MockNetwork {
         self.publish_blocks();
     }
 
+    /// Publishes an idle epoch if the ledger's time is behind the clock.
+    pub fn finalize_current_epoch(&mut self) {
+        let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+        if self.ledger.now_ms < now_ms {
+            self.ledger.now_ms = now_ms;
+            self.ledger.advance_epoch(&[]);
+            self.publish_blocks();
+        }
+    }
+
     /// Gives the nodes all new blocks. Only the newest one of each chain gets a certificate.
     pub fn publish_blocks(&mut self) {
         for chain in self.genesis.list_chains() {
@@ -203,6 +213,20 @@ impl MockNetwork {
             directory.join("data"),
             ([127, 0, 0, 1], 0).into(),
         )
+    }
+
+    /// Applies `edit` to the network file of the gateways that start later.
+    pub fn edit_network_file(&self, edit: impl FnOnce(&mut Network)) {
+        let path = self.build_config().network_file;
+        let mut file = Network::from_toml(&std::fs::read_to_string(&path).unwrap()).unwrap();
+        edit(&mut file);
+        std::fs::write(path, file.to_toml()).unwrap();
+    }
+
+    /// Starts a gateway with an empty archive, whose network file lists only `peer` as a gateway.
+    pub async fn start_gateway_with_peer(&self, peer: &RunningGateway) -> RunningGateway {
+        self.edit_network_file(|file| file.gateways = vec![format!("http://{}", peer.address)]);
+        (self.start_gateway_with(|config| config.data_directory.set_file_name("second"))).await
     }
 
     /// Returns the gateway's history files of `chain` that have `extension`, by height.

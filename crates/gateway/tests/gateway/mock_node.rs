@@ -52,6 +52,10 @@ pub enum Behavior {
     WithoutHistory,
     /// Streams blocks but sends no head, so that a gateway takes no checkpoint.
     WithoutHead,
+    /// Sends heads and frames but no stream, as a node without a quorum does.
+    NotVoting,
+    /// Like `NotVoting`, and sends no frame.
+    OnlyHead,
     /// Sends each segment after 150 ms.
     Distant,
 }
@@ -261,6 +265,10 @@ impl NodeHandler for MockNode {
 
     fn read_segment(&self, start_height: u64) -> Result<Segment<Block>, ApiError> {
         self.read_count.fetch_add(1, Ordering::Relaxed);
+        if [Behavior::NotVoting, Behavior::OnlyHead].contains(&self.behavior.borrow()) {
+            let detail = "the mock node does not vote".into();
+            return Err(ApiError::Unreachable { detail });
+        }
         let mut limit = SEGMENT_LIMIT;
         if *self.behavior.borrow() == Behavior::Slow {
             limit.max_count = 1;
@@ -275,7 +283,7 @@ impl NodeHandler for MockNode {
     }
 
     fn read_frame(&self, heights: Range<u64>) -> Vec<Segment<Block>> {
-        if *self.behavior.borrow() == Behavior::WithoutHistory {
+        if [Behavior::WithoutHistory, Behavior::OnlyHead].contains(&self.behavior.borrow()) {
             return Vec::new();
         }
         let mut segments = self.blocks.history.read_frame(heights);

@@ -1,11 +1,14 @@
 //! Readiness, the status report and the metrics.
 
+use std::sync::atomic::Ordering;
+
 use serde_json::{Value, json};
 use shardnote_protocol::chain::ChainId;
 use shardnote_protocol::genesis::Timing;
 
 use crate::harness::*;
 use crate::mock_node::Behavior;
+use crate::operator_network::OperatorNetwork;
 
 async fn get_report(gateway: &RunningGateway) -> Value {
     serde_json::from_str(&gateway.get_page("/status.json").await.1).unwrap()
@@ -135,29 +138,70 @@ async fn reports_batches_in_flight_and_refunds() {
     assert_eq!(get_report(&gateway).await["batches"], expected);
 }
 
+/// Starts one of several networks with the same genesis, which differ by `payment_count`.
+fn start_branch(block_count: usize, payment_count: usize) -> MockNetwork {
+    let mut network = MockNetwork::start_with(1, 1, |parameters| parameters.timestamp_ms = 1);
+    (0..block_count).for_each(|_| network.save_payments(SHARD, payment_count));
+    network.publish_blocks();
+    network
+}
+
+async fn wait_for_problem(gateway: &RunningGateway, status_code: u16, problem: &str) {
+    wait_until(async || {
+        let (code, text) = gateway.get_page("/ready").await;
+        (code == status_code && text.contains(problem)).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_replaced_history_is_reported_although_only_a_faulty_node_answers_at_first() {
+    let old_network = start_branch(3, 1);
+    let gateway = old_network.start_gateway().await;
+    old_network.assert_follows(&gateway, SHARD_CHAIN).await;
+    drop(gateway);
+    let mut new_network = start_branch(300, 2);
+    new_network.set_chain_behavior(SHARD_CHAIN, Behavior::OnlyHead);
+    let old_node = &old_network.nodes[&SHARD_CHAIN][0];
+    let replaced_url = new_network.nodes[&SHARD_CHAIN][0].url();
+    new_network.edit_network_file(|file| {
+        let mut nodes = file.nodes.iter_mut();
+        nodes
+            .find(|node| node.api_url == replaced_url)
+            .unwrap()
+            .api_url = old_node.url();
+    });
+    let data_directory = old_network.build_config().data_directory;
+    let gateway =
+        (new_network.start_gateway_with(|config| config.data_directory = data_directory)).await;
+    wait_until(async || {
+        let tips = gateway.client.list_chain_tips().await.unwrap();
+        assert_eq!(tips[2].height, 3, "the gateway took the checkpoint");
+        let nodes = new_network.nodes[&SHARD_CHAIN].iter();
+        let read_count: u64 = nodes
+            .map(|node| node.read_count.load(Ordering::Relaxed))
+            .sum();
+        (read_count >= 60).then_some(())
+    })
+    .await;
+    new_network.set_chain_behavior(SHARD_CHAIN, Behavior::Correct);
+    wait_for_problem(&gateway, 503, "archive_conflict").await;
+    old_network.assert_follows(&gateway, SHARD_CHAIN).await;
+}
+
 #[tokio::test]
 async fn a_replaced_history_is_reported_and_leaves_the_archive_unchanged() {
-    let start_network = |block_count: usize, payment_count| {
-        let mut network = MockNetwork::start_with(1, 1, |parameters| parameters.timestamp_ms = 1);
-        (0..block_count).for_each(|_| network.save_payments(SHARD, payment_count));
-        network.publish_blocks();
-        network
-    };
     // The new chain is shorter than the archive, longer, or so long that the gateway takes a checkpoint.
     for block_count in [2, 5, 300] {
-        let old_network = start_network(3, 1);
+        let old_network = start_branch(3, 1);
         let gateway = old_network.start_gateway().await;
         old_network.assert_follows(&gateway, SHARD_CHAIN).await;
         drop(gateway);
-        let new_network = start_network(block_count, 2);
+        let new_network = start_branch(block_count, 2);
         let data_directory = old_network.build_config().data_directory;
         let gateway =
             (new_network.start_gateway_with(|config| config.data_directory = data_directory)).await;
-        wait_until(async || {
-            let (code, text) = gateway.get_page("/ready").await;
-            (code == 503 && text.contains("archive_conflict")).then_some(())
-        })
-        .await;
+        wait_for_problem(&gateway, 503, "archive_conflict").await;
         old_network.assert_follows(&gateway, SHARD_CHAIN).await;
         assert_eq!(gateway.client.list_chain_tips().await.unwrap()[2].height, 3);
     }
@@ -226,7 +270,6 @@ async fn a_gateway_that_reaches_no_node_states_nothing_about_settlement() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the report omits too_few_operators")]
 async fn reports_that_light_wallets_lack_operators() {
     let mut network = start_fresh_network();
     network.run_epochs(5);
@@ -237,4 +280,94 @@ async fn reports_that_light_wallets_lack_operators() {
         problems.contains("too_few_operators"),
         "the report omits too_few_operators"
     );
+}
+
+/// Returns the level of the network's problem `code` on the status page of `gateway`.
+async fn find_severity(gateway: &RunningGateway, code: &str) -> Option<Value> {
+    let report = get_report(gateway).await;
+    let mut problems = report["problems"].as_array().unwrap().iter();
+    Some(problems.find(|problem| problem["code"] == code)?["severity"].clone())
+}
+
+#[tokio::test]
+async fn reports_operators_that_it_cannot_reach() {
+    let mut operators = OperatorNetwork::create(MockNetwork::start()).await;
+    operators.start_gateways([0]).await;
+    let gateway = operators.entry_gateway();
+    wait_until(async || gateway.get_page("/ready").await.1.find("too_few_peers")).await;
+    let severity = wait_until(async || find_severity(gateway, "too_few_operators").await).await;
+    assert_eq!(severity, "critical");
+    operators.start_gateways(1..4).await;
+    wait_until(async || {
+        operators.network.finalize_current_epoch();
+        let gateway = operators.entry_gateway();
+        let is_reported = gateway.get_page("/ready").await.1.contains("too_few_peers")
+            || find_severity(gateway, "too_few_operators").await.is_some();
+        (!is_reported).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn reports_tables_that_wait_for_a_block_of_a_stopped_chain() {
+    let mut operators = OperatorNetwork::create(MockNetwork::start()).await;
+    operators.start_gateways([0]).await;
+    for chain in [SHARD_CHAIN, ZONE_CHAIN] {
+        operators.network.set_chain_behavior(chain, Behavior::Dead);
+    }
+    operators.network.run_epochs(1);
+    wait_for_problem(operators.entry_gateway(), 503, "tables_behind").await;
+}
+
+#[tokio::test]
+async fn is_not_ready_without_a_seal_that_a_shard_has_minted() {
+    let mut network = start_old_network(3_600_000);
+    network.run_epochs(1);
+    network.ledger.now_ms += 3_580_000;
+    network.ledger.advance_epoch(&[]);
+    for chain in network
+        .genesis
+        .list_chains()
+        .filter(|&chain| chain != ChainId::Root)
+    {
+        network.publish_chain(chain, network.get_height(chain));
+    }
+    let gateway = network.start_gateway().await;
+    wait_for_problem(&gateway, 503, "seal_missing").await;
+}
+
+#[tokio::test]
+async fn a_gateway_that_has_its_blocks_only_from_another_one_is_not_serving() {
+    let mut network = MockNetwork::start();
+    let peer = network.start_gateway().await;
+    let closed_port = crate::mock_node::reserve_port();
+    let url = format!("http://{}", closed_port.local_addr().unwrap());
+    network.edit_network_file(|file| {
+        (file.nodes.iter_mut()).for_each(|node| node.api_url.clone_from(&url))
+    });
+    let gateway = network.start_gateway_with_peer(&peer).await;
+    wait_until(async || {
+        network.finalize_current_epoch();
+        let (code, text) = gateway.get_page("/serving").await;
+        assert_eq!(code, 503, "{text}");
+        text.contains("no_block_stream").then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn counts_no_node_of_another_chain_or_seat() {
+    let mut network = start_fresh_network();
+    network.run_epochs(5);
+    let get_url = |chain, index: usize| network.nodes[&chain][index].url();
+    network.edit_network_file(|file| {
+        for (index, url) in [(0, get_url(ZONE_CHAIN, 0)), (1, get_url(SHARD_CHAIN, 2))] {
+            let mut nodes = file.nodes.iter_mut();
+            let node = nodes.find(|node| node.api_url == get_url(SHARD_CHAIN, index));
+            node.unwrap().api_url = url;
+        }
+    });
+    let gateway = network.start_gateway().await;
+    network.assert_follows_all(&gateway).await;
+    assert_eq!(get_report(&gateway).await["chains"][2]["voting_count"], 8);
 }

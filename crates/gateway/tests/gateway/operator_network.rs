@@ -11,7 +11,6 @@ use shardnote_pir::{
 };
 use shardnote_protocol::chain::ChainId;
 use shardnote_protocol::encryption::Output;
-use shardnote_protocol::network::Network;
 use shardnote_protocol::operator::OperatorKey;
 use shardnote_protocol::tree::Frontier;
 use tokio::io::copy_bidirectional;
@@ -77,10 +76,7 @@ impl OperatorNetwork {
         }
         let second_url = operators[4].urls[0].replace("127.0.0.1", "localhost");
         operators[1].urls.push(second_url);
-        let path = network.build_config().network_file;
-        let mut file = Network::from_toml(&fs::read_to_string(&path).unwrap()).unwrap();
-        file.set_operators(operators).unwrap();
-        fs::write(path, file.to_toml()).unwrap();
+        network.edit_network_file(|file| file.set_operators(operators).unwrap());
         Self {
             network,
             gateways: Default::default(),

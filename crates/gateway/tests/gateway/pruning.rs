@@ -4,6 +4,7 @@ use std::num::NonZeroU32;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use shardnote_history::{History, HistoryOptions, SEGMENT_LIMIT};
 use shardnote_protocol::block::Block;
 use shardnote_protocol::chain::ChainId;
 use shardnote_protocol::committee_tracker::CommitteeTracker;
@@ -88,14 +89,25 @@ async fn read_epochs(network: &MockNetwork, gateway: &RunningGateway) -> Vec<Com
     epochs
 }
 
+/// Stores the blocks of the zone's nodes in the gateway's data directory `name`.
+fn copy_zone_history(network: &MockNetwork, name: &str) {
+    let directory = (network.directory.path()).join(format!("{name}/history/{ZONE_CHAIN}"));
+    let options = HistoryOptions::new(None);
+    let copy = History::open_directory(directory, network.genesis.clone(), ZONE_CHAIN, options);
+    let (copy, source) = (copy.unwrap(), &network.chains[&ZONE_CHAIN].history);
+    while let Some(segment) = source.read_segment(copy.head_height() + 1, SEGMENT_LIMIT) {
+        copy.append_segments(&[segment]).unwrap();
+    }
+    copy.sync().unwrap();
+}
+
 #[tokio::test]
 async fn serves_the_same_epochs_from_pruned_blocks() {
-    let mut network = create_network(PRUNING_AGE_MS);
+    let network = create_network(PRUNING_AGE_MS);
     let expected_epochs = read_epochs(&network, &network.start_gateway().await).await;
     prune_nodes(&network, &ALL_CHAINS);
-    // After a checkpoint, the backfill would refuse the zone's pruned batches, because the shard has
-    // minted for only 512 epochs since.
-    network.set_chain_behavior(ZONE_CHAIN, Behavior::WithoutHead);
+    // The shard has minted for only 512 epochs since, so no source may send the zone's pruned batches.
+    copy_zone_history(&network, "new");
     let gateway = network.start_gateway_with(|config| config.data_directory.set_file_name("new"));
     let gateway = gateway.await;
     let range_size = RANGE_HEIGHT_COUNT as usize;
@@ -119,6 +131,42 @@ async fn takes_the_outputs_of_a_pruned_epoch_from_the_zone_while_the_shard_is_cu
     prune_nodes(&network, &[ChainId::Root]);
     network.set_chain_behavior(SHARD_CHAIN, Behavior::Dead);
     read_epochs(&network, &network.start_gateway().await).await;
+}
+
+#[tokio::test]
+async fn takes_the_pruned_blocks_of_an_unreachable_shard_from_another_gateway() {
+    let mut network = create_network(PRUNING_AGE_MS);
+    prune_nodes(&network, &[SHARD_CHAIN]);
+    let peer = network.start_gateway().await;
+    let expected_blocks = read_blocks(&network, &peer, SHARD_CHAIN).await;
+    assert!(expected_blocks[0].body.is_pruned());
+    network.set_chain_behavior(SHARD_CHAIN, Behavior::Dead);
+    let gateway = network.start_gateway_with_peer(&peer).await;
+    assert!(read_blocks(&network, &gateway, SHARD_CHAIN).await == expected_blocks);
+}
+
+/// The zone's blocks are old by the clock, but no head shows that the shard has minted since.
+#[tokio::test]
+async fn archives_no_streamed_zone_block_that_is_pruned_before_its_outputs_may_go() {
+    let mut network = create_network(PRUNING_AGE_MS);
+    prune_nodes(&network, &[ZONE_CHAIN]);
+    network.set_chain_behavior(ZONE_CHAIN, Behavior::WithoutHead);
+    let gateway = network.start_gateway().await;
+    wait_until(async || {
+        let segment = (gateway.client.get_blocks(ZONE_CHAIN, 11, Duration::ZERO)).await;
+        assert!(
+            !matches!(segment, Ok(Some(_))),
+            "the gateway archived the pruned batch"
+        );
+        let nodes = network.nodes[&ZONE_CHAIN].iter();
+        let read_count: u64 = nodes
+            .map(|node| node.read_count.load(Ordering::Relaxed))
+            .sum();
+        (read_count >= 20).then_some(())
+    })
+    .await;
+    let metric = "invalid_responses_total{chain=\"zone-0\"}";
+    assert_eq!(gateway.get_metric(metric).await.unwrap_or(0.0), 0.0);
 }
 
 /// The clock and the newest timestamp both say two days, but the root has run for 200 s.
