@@ -45,9 +45,21 @@ impl Verdict {
     pub fn count_missing_answers(&self) -> usize {
         if self.is_accepted() {
             0
-        } else {
+        } else if self.refusals.iter().any(SubmitError::is_retryable) {
             SAMPLE_SIZE.saturating_sub(self.refusals.len())
+        } else {
+            let counts = self
+                .refusals
+                .iter()
+                .map(|error| self.count_refusals(error.code));
+            SAMPLE_SIZE.saturating_sub(counts.max().unwrap_or(0))
         }
+    }
+
+    fn count_refusals(&self, code: SubmitErrorCode) -> usize {
+        (self.refusals.iter())
+            .filter(|error| error.code == code)
+            .count()
     }
 
     /// Whether a node has refused the transaction and too few have accepted it.
@@ -67,22 +79,24 @@ impl Verdict {
             return Ok(());
         }
         let refusal_count = self.refusals.len();
-        let (retryable, rejections): (Vec<_>, Vec<_>) = self
+        let rejection_count = self
             .refusals
-            .into_iter()
-            .partition(SubmitError::is_retryable);
-        let refusals = if rejections.len() >= SAMPLE_SIZE {
-            rejections
-        } else {
-            retryable
+            .iter()
+            .filter(|error| !error.is_retryable())
+            .count();
+        // `Conflict` leaves open whether the transaction is saved, so every rejection supports it.
+        let candidates = self.refusals.iter().filter(|error| match error.code {
+            SubmitErrorCode::Conflict => rejection_count >= SAMPLE_SIZE,
+            code => error.is_retryable() || self.count_refusals(code) >= SAMPLE_SIZE,
+        });
+        let get_rank = |error: &&SubmitError| {
+            (
+                !error.is_retryable(),
+                self.count_refusals(error.code),
+                error.is_exhausted_budget(),
+            )
         };
-        let count_equal_codes = |error: &&SubmitError| {
-            refusals
-                .iter()
-                .filter(|other| other.code == error.code)
-                .count()
-        };
-        Err(refusals.iter().max_by_key(|error| (count_equal_codes(error), error.is_exhausted_budget())).cloned().unwrap_or_else(|| {
+        Err(candidates.max_by_key(get_rank).cloned().unwrap_or_else(|| {
             SubmitError::new(SubmitErrorCode::Unavailable, format!("too few nodes of the shard accepted the transaction, and only refusal_count={refusal_count} refused it"))
         }))
     }
@@ -92,6 +106,18 @@ impl Verdict {
 mod tests {
     use super::SubmitErrorCode::*;
     use super::*;
+
+    #[test]
+    fn three_nodes_cannot_choose_the_code_of_a_rejection() {
+        for (correct_code, expected) in [(Conflict, Conflict), (Invalid, Unavailable)] {
+            let mut verdict = Verdict::new(1);
+            for code in [Expired, Expired, Expired, correct_code] {
+                verdict.add_answer(Err(SubmitError::new(code, "cause")));
+            }
+            assert_eq!(verdict.count_missing_answers(), 1);
+            assert_eq!(verdict.into_result().unwrap_err().code, expected);
+        }
+    }
 
     #[test]
     fn rejection_needs_a_correct_node() {
