@@ -81,7 +81,10 @@ impl TransactionIndex {
         let oldest_ms = tip
             .timestamp_ms
             .saturating_sub(INDEXED_WINDOW_COUNT * window_ms);
-        let Some(fingerprint) = compute_fingerprint(effects).filter(|_| anchor_ms >= oldest_ms)
+        // Rule BLOCK-2: after a correction, blocks of any age can be dated after the tip.
+        let indexed_times = oldest_ms..=tip.timestamp_ms.saturating_add(window_ms);
+        let Some(fingerprint) =
+            compute_fingerprint(effects).filter(|_| indexed_times.contains(&anchor_ms))
         else {
             return Ok(Lookup::Unknown);
         };
@@ -98,7 +101,7 @@ impl TransactionIndex {
             let mut entries = self.entries.lock().expect("no lookup panics");
             while let Some(entry) = entries
                 .first_entry()
-                .filter(|entry| entry.get().timestamp_ms < oldest_ms)
+                .filter(|entry| !indexed_times.contains(&entry.get().timestamp_ms))
             {
                 entry.remove();
             }

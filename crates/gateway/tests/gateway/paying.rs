@@ -213,6 +213,27 @@ async fn the_stream_ends_for_a_conflicting_or_expired_transaction() {
     }
 }
 
+/// Rule BLOCK-2. Such an anchor never expires, so a search from it would index every later block.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_stream_ends_for_an_anchor_whose_date_was_corrected() {
+    let mut network = MockNetwork::start();
+    network.run_epochs(1);
+    let now_ms = network.ledger.now_ms;
+    network.ledger.now_ms += 86_400_000;
+    network.ledger.advance_epoch(&[]);
+    let request = FollowRequest {
+        transaction: network.generate_payment(SHARD),
+        old_counts: LeafCounts::default(),
+    };
+    network.ledger.now_ms = now_ms;
+    network.ledger.advance_epoch(&[]);
+    network.publish_blocks();
+    let gateway = network.start_gateway().await;
+    network.assert_follows_all(&gateway).await;
+    let mut events = gateway.client.submit_and_follow(&request).await.unwrap();
+    assert_eq!(read_progress(&mut events).await, None);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_sync_gets_the_start_of_the_tail_while_the_zone_is_down() {
     let mut network = MockNetwork::start();
