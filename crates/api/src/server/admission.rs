@@ -13,22 +13,18 @@ use bytes::{Bytes, BytesMut};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use tokio::sync::{Notify, OwnedSemaphorePermit};
-use tokio::task::AbortHandle;
 use tonic::{Code, Status};
 use tower::ServiceExt;
 
 use super::ServerOptions;
 use super::clients::ClientTable;
-use super::connections::{ConnectionHandle, ConnectionTable};
+use super::connections::{ConnectionHandle, ConnectionTable, SendTimer};
 use super::quota::{ClientQuota, ResponseReservation};
 use super::web::{answer_preflight, build_cors_headers};
 use crate::session::{CHALLENGE_PATH, SESSION_HEADER};
 use crate::{ApiError, MAX_REQUEST_BYTES};
 
 const REQUEST_BODY_TIMEOUT: Duration = Duration::from_secs(20);
-/// A connection is closed when a large response frame stays unsent for this long.
-const SEND_TIMEOUT: Duration = Duration::from_secs(120);
-const LARGE_FRAME_BYTES: usize = 16 << 10;
 
 /// Requests for these paths have a quota that no other request can exhaust.
 const PROBE_PATHS: [&str; 7] = [
@@ -271,23 +267,7 @@ async fn read_body(
     max_request_bytes: usize,
 ) -> Result<(Bytes, [OwnedSemaphorePermit; 2]), ApiError> {
     let limits = &quota.pool.limits;
-    let reserve_bytes = |count| {
-        Ok::<_, ApiError>([
-            quota.acquire_permits(
-                &quota.request_bytes,
-                count,
-                "client_max_buffered_bytes",
-                limits.client_max_buffered_bytes,
-            )?,
-            quota.acquire_permits(
-                &quota.pool.request_bytes,
-                count,
-                "max_buffered_bytes",
-                limits.max_buffered_bytes,
-            )?,
-        ])
-    };
-    let mut permits = reserve_bytes(0)?;
+    let mut permits = quota.reserve_request_bytes(0)?;
     let mut buffer = BytesMut::new();
     while let Some(frame) = body.frame().await {
         let frame = frame.map_err(|error| ApiError::Unreachable {
@@ -306,7 +286,10 @@ async fn read_body(
                 quota.refuse_request("client_bytes_per_second", limits.client_bytes_per_second)
             );
         }
-        for (permit, addition) in permits.iter_mut().zip(reserve_bytes(data.len() as u32)?) {
+        for (permit, addition) in permits
+            .iter_mut()
+            .zip(quota.reserve_request_bytes(data.len() as u32)?)
+        {
             permit.merge(addition);
         }
         buffer.extend_from_slice(&data);
@@ -318,21 +301,17 @@ async fn read_body(
 struct UnsentFrame {
     data: Bytes,
     quota: Arc<ClientQuota>,
-    timer: Option<AbortHandle>,
+    _timer: SendTimer,
 }
 
 impl UnsentFrame {
     fn new(data: Bytes, quota: Arc<ClientQuota>, connection: &Arc<ConnectionHandle>) -> Self {
         quota.add_unsent_bytes(data.len());
-        let timer = (data.len() >= LARGE_FRAME_BYTES).then(|| {
-            let connection = connection.clone();
-            let close_connection = async move {
-                tokio::time::sleep(SEND_TIMEOUT).await;
-                connection.close_signal.notify_one();
-            };
-            tokio::spawn(close_connection).abort_handle()
-        });
-        Self { data, quota, timer }
+        Self {
+            data,
+            quota,
+            _timer: connection.start_send_timer(),
+        }
     }
 }
 
@@ -345,8 +324,5 @@ impl AsRef<[u8]> for UnsentFrame {
 impl Drop for UnsentFrame {
     fn drop(&mut self) {
         self.quota.remove_unsent_bytes(self.data.len());
-        if let Some(timer) = &self.timer {
-            timer.abort();
-        }
     }
 }

@@ -8,15 +8,19 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::IpAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::sync::Notify;
+use tokio::time::{Instant, sleep_until};
 
 use super::clients::mask_address;
 
 /// One site usually has a whole /48, and so up to 65,536 of the /64 prefixes that count as clients.
 const NETWORK_PREFIX_LENGTH: u32 = 48;
 const MIN_CONNECTION_CAPACITY: u64 = 16;
+/// A connection is closed when a response frame stays unsent for this long.
+const SEND_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Raises the process's soft limit of file descriptors to its hard limit, and returns the result.
 pub fn raise_descriptor_limit() -> u64 {
@@ -52,6 +56,51 @@ pub(super) struct ConnectionHandle {
     pub(super) requests: Arc<()>,
     /// Notified when the connection must close.
     pub(super) close_signal: Notify,
+    /// The number of unsent response frames with each deadline.
+    send_deadlines: Mutex<BTreeMap<Instant, usize>>,
+}
+
+/// Closes its connection unless it is dropped within [`SEND_TIMEOUT`].
+pub(super) struct SendTimer {
+    connection: Arc<ConnectionHandle>,
+    deadline: Instant,
+}
+
+impl ConnectionHandle {
+    fn lock_deadlines(&self) -> MutexGuard<'_, BTreeMap<Instant, usize>> {
+        self.send_deadlines.lock().expect("no update panics")
+    }
+
+    pub(super) fn start_send_timer(self: &Arc<Self>) -> SendTimer {
+        let deadline = Instant::now() + SEND_TIMEOUT;
+        *self.lock_deadlines().entry(deadline).or_default() += 1;
+        SendTimer {
+            connection: self.clone(),
+            deadline,
+        }
+    }
+
+    /// Returns once a [`SendTimer`] has expired.
+    pub(super) async fn wait_for_send_timeout(&self) {
+        loop {
+            let first_deadline = self.lock_deadlines().keys().next().copied();
+            let deadline = first_deadline.unwrap_or(Instant::now() + SEND_TIMEOUT);
+            if deadline <= Instant::now() {
+                return;
+            }
+            sleep_until(deadline).await;
+        }
+    }
+}
+
+impl Drop for SendTimer {
+    fn drop(&mut self) {
+        let mut deadlines = self.connection.lock_deadlines();
+        match deadlines[&self.deadline] - 1 {
+            0 => deadlines.remove(&self.deadline),
+            frame_count => deadlines.insert(self.deadline, frame_count),
+        };
+    }
 }
 
 type Group = BTreeMap<u64, Arc<ConnectionHandle>>;
@@ -97,6 +146,7 @@ impl ConnectionTable {
             network: mask_address(address, NETWORK_PREFIX_LENGTH),
             requests: Arc::default(),
             close_signal: Notify::new(),
+            send_deadlines: Mutex::default(),
         });
         groups.update_group(handle.network, |group| {
             group.insert(handle.sequence, handle.clone())
@@ -131,6 +181,18 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn only_an_unsent_frame_times_out() {
+        let connection = ConnectionTable::default().insert_connection([192, 0, 2, 1].into());
+        let (sent, unsent) = (connection.start_send_timer(), connection.start_send_timer());
+        let wait_for_timeout =
+            || tokio::time::timeout(2 * SEND_TIMEOUT, connection.wait_for_send_timeout());
+        drop(sent);
+        assert!(wait_for_timeout().await.is_ok());
+        drop(unsent);
+        assert!(wait_for_timeout().await.is_err());
+    }
 
     #[test]
     fn evicts_an_old_idle_connection_of_the_largest_network() {

@@ -8,9 +8,11 @@ use tokio::time::Instant;
 
 /// A client may use this many seconds' worth of each rate at once.
 const BURST_SECONDS: f64 = 5.0;
+/// An address may start one probe or TLS handshake for this many of `client_requests_per_second`.
+const REQUESTS_PER_PROBE: u32 = 20;
 
 /// The limits of a server for unauthenticated clients. A client is one IPv4 address or one IPv6 /64
-/// prefix. Operators and probes have quotas of their own.
+/// prefix, which hundreds of members may share. Operators and probes have quotas of their own.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
@@ -38,9 +40,9 @@ impl Default for Limits {
             max_connections: 8192,
             max_buffered_bytes: 256 << 20,
             client_max_buffered_bytes: 8 << 20,
-            client_max_connections: 64,
-            client_max_requests: 256,
-            client_requests_per_second: 200,
+            client_max_connections: 1024,
+            client_max_requests: 2048,
+            client_requests_per_second: 4000,
             client_transactions_per_second: 200,
             client_bytes_per_second: 32 << 20,
         }
@@ -81,7 +83,9 @@ impl Limits {
     pub(super) fn for_probes(&self) -> Self {
         Self {
             client_requests_per_second: (self.client_requests_per_second)
-                .max(Self::default().client_requests_per_second),
+                .max(Self::default().client_requests_per_second)
+                / REQUESTS_PER_PROBE,
+            client_max_requests: 256,
             max_buffered_bytes: u32::MAX,
             client_max_buffered_bytes: 16 << 10,
             ..Self::default()

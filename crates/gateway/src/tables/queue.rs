@@ -10,15 +10,20 @@ use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::task::{JoinSet, spawn_blocking};
 
 use super::{Task, convert_error};
+use crate::queue_share::{Reservation, SharedCapacity};
 
-/// The jobs that wait for a worker; one more is refused.
+/// The jobs that wait for a worker or run. A client may hold no more than remain free.
 const MAX_QUEUED_JOB_COUNT: usize = 256;
 
 type ReplySender = oneshot::Sender<Result<Vec<u8>, TableError>>;
 /// The job shares its reservation, because a cancelled request neither dequeues nor stops it.
-type QueuedJob = (Job, (ReplySender, Arc<ResponseReservation>));
+type QueuedJob = (Job, (ReplySender, Arc<ResponseReservation>, Reservation));
 
-pub struct JobQueue(mpsc::Sender<QueuedJob>);
+pub struct JobQueue {
+    sender: mpsc::Sender<QueuedJob>,
+    /// Each job counts as one byte.
+    capacity: SharedCapacity,
+}
 
 impl JobQueue {
     pub fn start(tables: &Arc<Tables>, tasks: &mut JoinSet<Task>) -> Self {
@@ -29,7 +34,10 @@ impl JobQueue {
         for _ in 0..core_count.div_ceil(2) {
             tasks.spawn(run_worker(tables.clone(), receiver.clone()));
         }
-        Self(sender)
+        Self {
+            sender,
+            capacity: SharedCapacity::new(MAX_QUEUED_JOB_COUNT),
+        }
     }
 
     pub async fn answer_job(
@@ -38,11 +46,17 @@ impl JobQueue {
         reservation: &Arc<ResponseReservation>,
     ) -> Result<Vec<u8>, ApiError> {
         let (reply, answer) = oneshot::channel();
-        self.0
-            .try_send((job, (reply, reservation.clone())))
-            .map_err(|_| ApiError::Overloaded {
-                detail: format!("{MAX_QUEUED_JOB_COUNT} queries are already waiting"),
-            })?;
+        let refuse_job = || ApiError::Overloaded {
+            detail: format!(
+                "the client's share of the queue of {MAX_QUEUED_JOB_COUNT} queries is full"
+            ),
+        };
+        let share =
+            (self.capacity.reserve_bytes(reservation.client_id(), 1)).ok_or_else(refuse_job)?;
+        (self
+            .sender
+            .try_send((job, (reply, reservation.clone(), share))))
+        .map_err(|_| refuse_job())?;
         let answer = answer.await.map_err(|_| ApiError::Unreachable {
             detail: "the gateway is stopping".into(),
         })?;
@@ -63,11 +77,11 @@ async fn run_worker(tables: Arc<Tables>, queue: Arc<Mutex<mpsc::Receiver<QueuedJ
         {
             return std::future::pending().await;
         }
-        batch.retain(|(_, (reply, _))| !reply.is_closed());
+        batch.retain(|(_, (reply, ..))| !reply.is_closed());
         let (jobs, replies): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
         let tables = tables.clone();
         let answers = spawn_blocking(move || tables.answer_jobs(jobs)).await?;
-        for ((reply, _reservation), answer) in replies.into_iter().zip(answers) {
+        for ((reply, _reservation, _share), answer) in replies.into_iter().zip(answers) {
             // The client may have cancelled its request.
             drop(reply.send(answer));
         }

@@ -317,17 +317,43 @@ async fn requests_without_the_token_use_no_quota() {
     }
 }
 
-/// A known issue: the members behind one address share the limits of one client.
 #[tokio::test]
-#[should_panic(expected = "client_max_connections=64")]
 async fn default_limits_admit_100_wallets_behind_one_address() {
     let network = MockNetwork::start();
     let gateway = network.start_gateway().await;
     let url = format!("http://{}", gateway.address);
-    let mut clients = Vec::new();
+    let mut streams = Vec::new();
     for _ in 0..100 {
         let client = network.create_client(&url, &ClientOptions::default());
-        client.list_chain_tips().await.unwrap();
-        clients.push(client);
+        for _ in 0..10 {
+            client.list_chain_tips().await.unwrap();
+        }
+        for _ in 0..3 {
+            streams.push(client.stream_blocks(SHARD_CHAIN, 1).await.unwrap());
+        }
     }
+}
+
+/// A known issue: the members behind one address share `client_max_buffered_bytes`.
+#[tokio::test]
+#[should_panic(expected = "unread responses block another connection")]
+async fn unread_responses_delay_no_other_connection_of_their_address() {
+    let mut network = MockNetwork::start();
+    network.save_payments(SHARD, 2048);
+    network.publish_blocks();
+    let gateway = start_limited_gateway(&network, |limits| {
+        limits.client_max_buffered_bytes = 1 << 20
+    })
+    .await;
+    network.assert_follows(&gateway, SHARD_CHAIN).await;
+    let _streams =
+        futures::future::join_all((0..40).map(|_| gateway.client.stream_blocks(SHARD_CHAIN, 1)))
+            .await;
+    let other_client =
+        network.create_client(&format!("http://{}", gateway.address), &Default::default());
+    let read = tokio::time::timeout(Duration::from_secs(3), other_client.get_network());
+    assert!(
+        read.await.is_ok(),
+        "unread responses block another connection"
+    );
 }

@@ -10,7 +10,6 @@ use shardnote_pir::messages::{
     SealedKey, Shape, Span, TableId,
 };
 use shardnote_pir::{Capacity, Cursor, Geometry, Method, QueryError, Scope};
-use shardnote_protocol::network::Network;
 
 use crate::harness::*;
 use crate::operator_network::{
@@ -189,17 +188,10 @@ async fn forwarded_calls_are_exempt_from_the_limits_of_a_client() {
     assert_eq!(errors.collect::<Vec<_>>().await.first(), None);
 }
 
-fn edit_network_file(operators: &OperatorNetwork, edit: impl FnOnce(&mut Network)) {
-    let path = operators.network.build_config().network_file;
-    let mut network = Network::from_toml(&fs::read_to_string(&path).unwrap()).unwrap();
-    edit(&mut network);
-    fs::write(path, network.to_toml()).unwrap();
-}
-
 #[tokio::test]
 async fn reaches_peers_whose_certificates_come_from_a_private_authority() {
     let mut operators = OperatorNetwork::start().await;
-    edit_network_file(&operators, |network| {
+    operators.network.edit_network_file(|network| {
         let mut entries = network.operators.clone();
         for url in entries.iter_mut().flat_map(|operator| &mut operator.urls) {
             *url = url.replace("http://", "https://");
@@ -241,7 +233,7 @@ async fn serves_with_unusable_urls_in_the_network_file() {
     let mut network = MockNetwork::start();
     network.run_epochs(20);
     let mut operators = OperatorNetwork::create(network).await;
-    edit_network_file(&operators, |network| {
+    operators.network.edit_network_file(|network| {
         let mut entries = network.operators.clone();
         entries[2].urls.insert(0, "https://127.0.0.1:1/path".into());
         network.set_operators(entries).unwrap();
