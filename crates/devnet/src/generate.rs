@@ -226,7 +226,8 @@ pub fn generate_network(
     Ok(manifest)
 }
 
-fn choose_epoch_ms(node_count: usize, core_count: usize) -> u64 {
+/// Returns the shortest epoch that `node_count` nodes sustain on `core_count` cores.
+pub fn choose_epoch_ms(node_count: usize, core_count: usize) -> u64 {
     STANDARD_EPOCH_MS * node_count.div_ceil(core_count * NODES_PER_CORE) as u64
 }
 

@@ -1,5 +1,7 @@
 //! The commands with which independent operators create a network.
 
+mod production;
+
 use std::{fs, os::unix::fs::PermissionsExt, path::Path};
 
 use shardnote_command::files::read_network;
