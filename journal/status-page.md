@@ -9,7 +9,6 @@ observed one. The headline read only the chains, and the page waited for a reque
 
 **Fix.** The window ends now, follows mints, and reports its real length. Labels say what this gateway has seen. The headline reads the
 problems, and a report that is 2 epochs late is hidden. An observer that reaches no node and has no recent block reports only
-`nodes_unreachable`. Still open: the page does not count gateway operators, and a card can show too few voters for 2 s when a chain
-stalls.
+`nodes_unreachable`. `status-without-light-wallets.md` and `miscounted-voters.md` have its two other cases.
 
 **Test.** The tests of `monitoring.rs` in the gateway, and `status_page_follows_payments_and_faults`.

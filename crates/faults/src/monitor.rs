@@ -105,7 +105,14 @@ async fn run_status(devnet: &Devnet) -> Option<Vec<HealthReport>> {
         let is_stalled = stall_detail.split([' ', ',']).any(|word| word == name);
         create_report(name, HealthSubject::Committee(chain), !is_stalled)
     });
-    let is_healthy = status["ok"].as_bool()?;
+    // The property judges progress, and these problems can be true while every chain advances.
+    let is_about_capacity = |problem: &Value| {
+        problem["code"] == "refusing_payments" || problem["code"] == "too_few_operators"
+    };
+    let critical =
+        Vec::from_iter((problems.iter()).filter(|problem| problem["severity"] == "critical"));
+    let is_healthy = status["ok"].as_bool()?
+        || !critical.is_empty() && critical.into_iter().all(is_about_capacity);
     let network = create_report("the network".into(), HealthSubject::Network, is_healthy);
     (time_ms <= start_ms + MAX_STATUS_EPOCH_COUNT * genesis.timing.epoch_ms)
         .then(|| committees.chain([network]).collect())

@@ -6,11 +6,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use shardnote_api::{ClientOptions, GatewayClient};
 use shardnote_history::{Environment, FrameSources, run_backfill, run_maintenance};
 use shardnote_protocol::block::Block;
 use shardnote_protocol::certificate::Segment;
-use shardnote_protocol::network::Network;
 use tokio::sync::Semaphore;
 
 use crate::GatewayError;
@@ -28,7 +26,6 @@ const SYNC_INTERVAL_EPOCH_COUNT: u32 = 8;
 pub struct HistoryTasks {
     archive: Arc<Archive>,
     monitor: Arc<Monitor>,
-    gateways: Vec<GatewayClient>,
     /// Leaves half of the cores to clients and followers.
     threads: Semaphore,
 }
@@ -39,23 +36,11 @@ struct ChainSources<'a> {
 }
 
 impl HistoryTasks {
-    pub fn new(
-        archive: Arc<Archive>,
-        monitor: Arc<Monitor>,
-        network: &Network,
-        client_options: &ClientOptions,
-    ) -> Self {
+    pub fn new(archive: Arc<Archive>, monitor: Arc<Monitor>) -> Self {
         let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
-        let gateways =
-            GatewayClient::list_for_urls(&network.gateways, network.genesis.id(), client_options);
-        let gateways = gateways
-            .into_iter()
-            .map(|client| client.with_committees(&archive.committees))
-            .collect();
         Self {
             archive,
             monitor,
-            gateways,
             threads: Semaphore::new(core_count.div_ceil(2)),
         }
     }
@@ -116,7 +101,7 @@ impl FrameSources for ChainSources<'_> {
     }
 
     fn gateway_count(&self) -> usize {
-        self.tasks.gateways.len()
+        self.committee.gateways.len()
     }
 
     async fn fetch_frame(
@@ -134,7 +119,11 @@ impl FrameSources for ChainSources<'_> {
                     .get_frame(chain, heights, timeout)
                     .await
             }
-            Some(index) => self.tasks.gateways[index].get_frame(chain, heights).await,
+            Some(index) => {
+                self.committee.gateways[index]
+                    .get_frame(chain, heights)
+                    .await
+            }
         };
         result.unwrap_or_default()
     }

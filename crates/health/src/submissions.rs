@@ -1,6 +1,8 @@
 //! Counts recent payments, and those that were refused for a lack of capacity.
 
 const BUCKET_EPOCH_COUNT: u64 = 15;
+/// An acceptance this long after the last refusal clears the refusals.
+const RECOVERY_EPOCH_COUNT: u64 = 5;
 const MIN_REFUSED_COUNT: u64 = 5;
 const MIN_REFUSED_PERCENT: u64 = 5;
 
@@ -23,6 +25,8 @@ impl SubmissionCounts {
 #[derive(Clone, Copy, Debug)]
 pub struct SubmissionWindow {
     bucket_ms: u64,
+    recovery_ms: u64,
+    last_refusal_ms: u64,
     /// Each with the index of its period.
     buckets: [(u64, SubmissionCounts); 2],
 }
@@ -31,11 +35,18 @@ impl SubmissionWindow {
     pub fn new(epoch_ms: u64) -> Self {
         Self {
             bucket_ms: BUCKET_EPOCH_COUNT * epoch_ms,
+            recovery_ms: RECOVERY_EPOCH_COUNT * epoch_ms,
+            last_refusal_ms: 0,
             buckets: Default::default(),
         }
     }
 
     pub fn record_submission(&mut self, now_ms: u64, is_refused: bool) {
+        if is_refused {
+            self.last_refusal_ms = now_ms;
+        } else if now_ms.abs_diff(self.last_refusal_ms) > self.recovery_ms {
+            (self.buckets.iter_mut()).for_each(|(_, counts)| counts.refused_count = 0);
+        }
         let period = now_ms / self.bucket_ms;
         let bucket = &mut self.buckets[(period % 2) as usize];
         if bucket.0 != period {

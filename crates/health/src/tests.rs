@@ -451,10 +451,12 @@ fn refusals_leave_the_window_within_30_epochs() {
     }
     let counts = [45_000, 60_000, 75_000].map(|now_ms| window.count_recent(now_ms).refused_count);
     assert_eq!(counts, [3, 1, 0]);
-    window.record_submission(60_000, false);
+    window.record_submission(50_000, false);
     let expected = SubmissionCounts {
         accepted_count: 1,
         refused_count: 1,
     };
     assert_eq!(window.count_recent(60_000), expected);
+    window.record_submission(50_001, false);
+    assert_eq!(window.count_recent(50_001).refused_count, 0);
 }
