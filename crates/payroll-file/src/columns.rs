@@ -5,6 +5,7 @@ use crate::{
     error::PayrollFileError,
     headers::{HeaderKind, classify_header},
     number::{Number, may_hold_money},
+    qualifiers::find_qualifier,
     table::{Cell, CellKind, Row, Table, fold_label},
 };
 
@@ -38,7 +39,12 @@ impl Columns<'_> {
     ///
     /// Net pay may have other sums on its left, such as a salary and a tax. Any other header must
     /// be that of the only column that can hold money.
-    fn select_amount(&self, column_count: usize, rows: &[&Row]) -> Result<usize, PayrollFileError> {
+    fn select_amount(
+        &self,
+        column_count: usize,
+        leading_rows: &[Row],
+        rows: &[&Row],
+    ) -> Result<usize, PayrollFileError> {
         use HeaderKind::{Amount, Detail, Earning, Net, Person, Quantity, Text, Unknown};
         let (indexes, kinds): (Vec<_>, Vec<_>) = (0..column_count)
             .filter(|&index| index != self.address_index && Some(index) != self.memo_index)
@@ -49,13 +55,22 @@ impl Columns<'_> {
                 Unknown => rows.iter().any(|row| may_hold_money(row.get_cell(index))),
             })
             .unzip();
-        match kinds.as_slice() {
-            [] => Err(PayrollFileError::NoAmount),
-            [Amount | Earning] => Ok(indexes[0]),
+        let amount_index = match kinds.as_slice() {
+            [] => return Err(PayrollFileError::NoAmount),
+            [Amount | Earning] => indexes[0],
             [others @ .., Net] if others.iter().all(|kind| matches!(kind, Earning | Unknown)) => {
-                Ok(indexes[others.len()])
+                indexes[others.len()]
             }
-            _ => Err(self.describe_ambiguity("amount", &indexes)),
+            _ => return Err(self.describe_ambiguity("amount", &indexes)),
+        };
+        match (self.header)
+            .and_then(|header| find_qualifier(leading_rows, header, amount_index, &indexes))
+        {
+            Some(label) => Err(PayrollFileError::QualifiedHeader {
+                column: self.describe_column(amount_index),
+                label: label.into(),
+            }),
+            None => Ok(amount_index),
         }
     }
 
@@ -171,7 +186,7 @@ pub(crate) fn find_columns<'a>(
     let column_count = text_header.map_or(column_indexes.end, |header| header.cells.len());
     columns.amount_index = match &options.amount_column {
         Some(name) => find_named(&columns, "amount", name)?,
-        None => columns.select_amount(column_count, &address_rows)?,
+        None => columns.select_amount(column_count, leading_rows, &address_rows)?,
     };
     for (role, name, index) in [
         ("address", &options.address_column, columns.address_index),

@@ -41,6 +41,10 @@ pub enum PayrollFileError {
     HiddenSheet { sheet_names: Vec<String> },
     #[error("column {column} is hidden; unhide it, or name the {role} column with --{role}-column")]
     HiddenColumn { role: &'static str, column: String },
+    #[error(
+        "column {column} also has the label {label:?}, so it may not hold the wages; name the amount column with --amount-column"
+    )]
+    QualifiedHeader { column: String, label: String },
     #[error("name the sheet to pay with --sheet; the candidates are {sheet_names:?}")]
     AmbiguousSheet { sheet_names: Vec<String> },
     #[error("the file has no cell with a shardnote address or payment request")]
@@ -85,6 +89,14 @@ pub enum RowError {
         "the row may have one cell {0:?} that lacks its quotes; quote it, or if these are two cells, quote every cell of the row or save the file as .xlsx"
     )]
     SplitCell(String),
+    #[error(
+        "the row has fewer cells than the header, so its amount may be {0:?}; write a separator for each empty cell"
+    )]
+    OmittedCell(String),
+    #[error(
+        "the row is labelled as a total and holds the sum of other rows, but has an address; delete the address, or the label if the row is a wage"
+    )]
+    TotalWithAddress,
     #[error(
         "the row is below a second header, on line {0}, that names another amount column; pay each table from its own file, or delete that line if it is no header"
     )]

@@ -9,9 +9,11 @@ mod error;
 mod headers;
 mod number;
 mod number_format;
+mod qualifiers;
 mod rows;
 mod shifts;
 mod table;
+mod totals;
 mod workbook;
 
 use std::fmt;

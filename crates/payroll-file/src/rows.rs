@@ -15,26 +15,8 @@ use crate::{
     number::{DecimalSeparator, Number},
     shifts::ShiftDetector,
     table::{Cell, CellKind, Row, Table, fold_label},
+    totals::{is_totals_label, list_totals_with_address},
 };
-
-/// Labels that mark a totals row even where its amount could be one wage, folded.
-const TOTALS_LABELS: [&str; 15] = [
-    "total",
-    "totals",
-    "subtotal",
-    "grandtotal",
-    "sum",
-    "summe",
-    "gesamt",
-    "totale",
-    "totaal",
-    "итого",
-    "合计",
-    "合計",
-    "总计",
-    "總計",
-    "小计",
-];
 
 /// What clerks write in place of an amount, folded. A dash folds to the empty text.
 const AMOUNT_PLACEHOLDERS: [&str; 7] = ["", "na", "nil", "none", "tbd", "tbc", "pending"];
@@ -67,6 +49,8 @@ struct RowReader<'a, P> {
     conflicting_header_line_number: Option<u64>,
     skipped_rows: Vec<SkippedRow>,
     totals_rows: Vec<TotalsRow>,
+    /// The source of each of `rows`, and its amount.
+    wages: Vec<(&'a Row, u64)>,
     rows: Vec<PayrollRow<P>>,
     /// The sum of the first `index` wages.
     running_totals: Vec<u64>,
@@ -110,6 +94,7 @@ pub(crate) fn read_rows<P>(
         currency: String::new(),
         first_line_numbers: HashMap::new(),
         totals_rows: Vec::new(),
+        wages: Vec::new(),
         rows: Vec::new(),
         running_totals: vec![0],
     };
@@ -123,6 +108,14 @@ pub(crate) fn read_rows<P>(
         } else if let Err(cause) = reader.read_row(row, &parse_payee) {
             errors.push((row.line_number, cause));
         }
+    }
+    if errors.is_empty() {
+        let line_numbers = list_totals_with_address(table, columns.address_index, &reader.wages);
+        errors.extend(
+            line_numbers
+                .into_iter()
+                .map(|line_number| (line_number, RowError::TotalWithAddress)),
+        );
     }
     if !errors.is_empty() {
         return Err(PayrollFileError::Rows(errors));
@@ -138,15 +131,6 @@ pub(crate) fn read_rows<P>(
         reading: reader.describe_reading(table),
         rows: reader.rows,
     })
-}
-
-/// Also accepts a label with a name, such as `Kitchen Total`. `Sum` is a surname too.
-fn is_totals_label(cell: &Cell) -> bool {
-    let words = cell.text.split_whitespace().map(fold_label);
-    (words
-        .filter(|word| word != "sum")
-        .chain([fold_label(&cell.text)]))
-    .any(|label| TOTALS_LABELS.contains(&label.as_str()))
 }
 
 fn format_cell_reference(row: &Row, column_index: usize) -> String {
@@ -382,6 +366,7 @@ impl<'a, P> RowReader<'a, P> {
             .checked_add(amount)
             .ok_or(RowError::TotalTooLarge)?;
         self.running_totals.push(total);
+        self.wages.push((row, amount));
         self.rows.push(PayrollRow {
             line_number: row.line_number,
             payee,

@@ -1,4 +1,4 @@
-//! Finds the rows of a text file in which an unquoted delimiter may have moved the amount.
+//! Finds the rows of a text file in which an unquoted or omitted delimiter may have moved the amount.
 
 use crate::{
     columns::Columns,
@@ -17,7 +17,10 @@ pub(crate) struct ShiftDetector<'a> {
     /// Whether the amount and the next cell of every wage also read as one amount, so that no row
     /// shows that the next column holds numbers.
     is_every_amount_joinable: bool,
-    /// For each column up to the one after the amount.
+    /// Whether the wages that cannot be split have decimal places in their amounts, and none in the
+    /// next column.
+    has_decimals_only_in_amount: bool,
+    /// For each column of the header, and at least up to the one after the amount.
     contents: Vec<ColumnContent>,
 }
 
@@ -26,6 +29,21 @@ struct ColumnContent {
     kind: HeaderKind,
     has_number: bool,
     has_text: bool,
+}
+
+impl ColumnContent {
+    fn admits_cell(&self, cell: &Cell) -> bool {
+        match self.kind {
+            _ if !is_number(cell) => !is_text(cell) || !self.kind.is_numeric(),
+            HeaderKind::Text => false,
+            HeaderKind::Person | HeaderKind::Detail => self.has_number && is_integer(cell),
+            kind => self.has_number || kind.is_numeric(),
+        }
+    }
+}
+
+fn is_integer(cell: &Cell) -> bool {
+    cell.text.bytes().all(|byte| byte.is_ascii_digit())
 }
 
 fn is_number(cell: &Cell) -> bool {
@@ -70,11 +88,21 @@ impl<'a> ShiftDetector<'a> {
             delimiter,
             separator,
             has_short_row: wages.iter().any(|row| row.cells.len() < header_length),
-            contents: (0..=columns.amount_index + 1).map(read_content).collect(),
+            contents: (0..header_length.max(columns.amount_index + 2))
+                .map(read_content)
+                .collect(),
             is_every_amount_joinable: false,
+            has_decimals_only_in_amount: false,
         };
-        detector.is_every_amount_joinable =
-            (wages.iter()).all(|row| detector.may_continue_cell(row, columns.amount_index + 1));
+        let next_index = columns.amount_index + 1;
+        let whole_wages: Vec<_> = (wages.iter())
+            .filter(|row| !detector.may_continue_cell(row, next_index))
+            .collect();
+        let has_decimals =
+            |index| (whole_wages.iter()).any(|row| row.get_cell(index).text.contains('.'));
+        detector.is_every_amount_joinable = whole_wages.is_empty();
+        detector.has_decimals_only_in_amount =
+            has_decimals(columns.amount_index) && !has_decimals(next_index);
         Some(detector)
     }
 
@@ -87,8 +115,12 @@ impl<'a> ShiftDetector<'a> {
             if row.get_filled_cells().len() > header.cells.len() || next_cells.any(is_number) {
                 return Err(RowError::TooManyCells);
             }
+            self.check_omitted_cells(row, header.cells.len().saturating_sub(row.cells.len()))?;
         }
         let next = row.get_cell(next_index);
+        if !row.is_quoted && self.is_split_before_suffix(row) {
+            return Err(RowError::SplitCell(self.join_cells(row, next_index)));
+        }
         if row.is_quoted || !may_be_amount(row, next_index) || self.fits_next_column(next) {
             return Ok(());
         }
@@ -107,14 +139,46 @@ impl<'a> ShiftDetector<'a> {
         }
     }
 
+    /// A row that lacks `omitted_count` cells may lack its last ones, or some before the amount.
+    fn check_omitted_cells(&self, row: &Row, omitted_count: usize) -> Result<(), RowError> {
+        let &Columns {
+            address_index,
+            amount_index,
+            ..
+        } = self.columns;
+        // An omission before the address would have moved it too.
+        let max_shift = omitted_count.min(amount_index.saturating_sub(address_index + 1));
+        for shift in 1..=max_shift {
+            let amount = row.get_cell(amount_index - shift);
+            let mut moved_cells =
+                (row.cells.iter().skip(amount_index)).zip(&self.contents[amount_index + shift..]);
+            if is_number(amount) && moved_cells.all(|(cell, content)| content.admits_cell(cell)) {
+                return Err(RowError::OmittedCell(amount.text.clone()));
+            }
+        }
+        Ok(())
+    }
+
+    /// Finds an amount such as `1,250.-`, whose second part is no number by itself.
+    fn is_split_before_suffix(&self, row: &Row) -> bool {
+        let [amount, next] = [0, 1].map(|offset| row.get_cell(self.columns.amount_index + offset));
+        let suffix = next
+            .text
+            .trim_start_matches(|character: char| character.is_ascii_digit());
+        self.delimiter == ','
+            && is_integer(amount)
+            && !is_number(next)
+            && next.text.len() == suffix.len() + 3
+            && (1..=if suffix.starts_with('.') { 3 } else { 2 }).contains(&amount.text.len())
+    }
+
     /// Tells whether the number `cell` belongs in the column after the amount.
     fn fits_next_column(&self, cell: &Cell) -> bool {
         let content = &self.contents[self.columns.amount_index + 1];
         let fits_header = match content.kind {
+            _ if self.has_decimals_only_in_amount && cell.text.contains('.') => false,
             HeaderKind::Text => false,
-            HeaderKind::Person | HeaderKind::Detail => {
-                cell.text.bytes().all(|byte| byte.is_ascii_digit())
-            }
+            HeaderKind::Person | HeaderKind::Detail => is_integer(cell),
             HeaderKind::Unknown if self.is_every_amount_joinable => false,
             _ => self.columns.header.is_some(),
         };

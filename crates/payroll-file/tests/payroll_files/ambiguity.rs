@@ -320,3 +320,88 @@ fn refuses_a_split_amount_before_an_unknown_header() {
         Ok(vec![(1, 100), (2, 250)])
     );
 }
+
+#[test]
+fn refuses_an_amount_header_that_another_row_qualifies() {
+    for (text, label) in [
+        (
+            "Employee,Wallet,Net,YTD\nName,Address,Pay,Net\nx,@1,1250.00,13750.00",
+            "YTD",
+        ),
+        (
+            "Employee,Wallet,Net,Tax\nName,Address,Pay,Payable\nx,@1,1250.00,250.00",
+            "Tax",
+        ),
+        (
+            ",,Month,,Year,\nName,Account,Gross,Paid,Gross,Net\nx,@1,15.00,12.00,165.00,137.00",
+            "Year",
+        ),
+        (
+            "Name,Account,Pay,Net pay\n,,(month),(year)\nx,@1,1250.00,13750.00",
+            "(year)",
+        ),
+        ("Name,Account,Amount\n,,(cents)\nx,@1,125000", "(cents)"),
+    ] {
+        assert_text_result(text, None, Some(&format!("also has the label {label:?}")));
+    }
+    let wages = "x,@1,1300.00,65.50,1234.50\ny,@2,1000.00,13.00,987.00";
+    for (above, below) in [
+        ("Payroll, January 2027", ""),
+        ("Period:,January,,,", ""),
+        ("Acme,,,,January\n", ""),
+        (",,,Deductions,", ""),
+        (",,,,Net pay", ",,EUR,EUR,(EUR)"),
+        ("", ",,(A),(B),(C)"),
+        ("", "z,,,,on leave"),
+    ] {
+        let text = format!("{above}\nName,Account,Gross,Tax,Net pay\n{below}\n{wages}");
+        assert_text_result(&text, None, None);
+    }
+}
+
+#[test]
+fn refuses_a_totals_row_with_an_address() {
+    let build_text = |rows| format!("Name,Account,Item,Amount\n{rows}");
+    for (rows, line_number) in [
+        ("x,@1,Wage,10\nx,@1,Bonus,2\nx,@1,Total,12", 4),
+        ("x,@1,Total,12\nx,@1,Wage,10\nx,@1,Bonus,2", 2),
+        (
+            "x,@1,Wage,10\n,@1,Subtotal,10\ny,@2,Wage,9\n,@2,Subtotal,9",
+            5,
+        ),
+        ("x,@1,,10\ny,@2,,2\nTotal,@3,,12", 4),
+        (
+            "x,@1,,10\nSubtotal,,,10\ny,@2,,2\nz,@3,,3\nSubtotal,@4,,5",
+            6,
+        ),
+    ] {
+        let expected = format!("line {line_number}: the row is labelled as a total");
+        assert_text_result(&build_text(rows), None, Some(&expected));
+    }
+    for rows in ["x,@1,Total pay,5\ny,@2,Total pay,5", "x,@1,,5\nSum,@2,,5"] {
+        assert_eq!(read_text(&build_text(rows)), Ok(vec![(1, 500), (2, 500)]));
+    }
+}
+
+#[test]
+fn refuses_a_row_whose_amount_may_be_a_neighbouring_cell() {
+    for text in [
+        "Account,Salary,Bonus,Net pay,Employee ID\n@1,980.50,980.50,10418\n@2,1200.00,50.00,1250.00,10417",
+        "Account,Bonus,Net pay,Hours\n@1,980.50,152\n@2,50.00,1250.00,160",
+        "Account,Bonus,Net pay,Hours,Note\n@1,980.50,152,late",
+        "Account,Net pay,Hours\n@1,1,250.00\n@2,980.50,40",
+        "Account,Net pay,Note\n@1,1,250.-\n@2,980.50,late",
+        "Account,Net pay,Note\n@1,1,250.00 yuan\n@2,2,980.50 yuan",
+    ] {
+        assert_text_result(text, None, Some("line 2: the row"));
+    }
+    for text in [
+        "Account,Bonus,Net pay,Employee ID\n@1,50.00,1234.50\n@2,0,987.00,10417",
+        "Account,Bonus,Net pay,Hours,Note\n@1,50.00,1234.50,160\n@2,0,987.00,152,late",
+        "Account,Net pay,Hours\n@1,1234.50\n@2,987.00,152",
+        "Account,Net pay,Hours\n@1,1234.50,37.50\n@2,987,152.50",
+        "Account,Net pay,Note\n@1,1234.50,\n@2,987,160 hours",
+    ] {
+        assert_text_result(text, None, None);
+    }
+}

@@ -1,0 +1,84 @@
+//! Finds a label in the rows around the header that may change the meaning of a column's header.
+
+use crate::{
+    headers::{HeaderKind, classify_header},
+    number::{Number, is_currency},
+    table::{Row, fold_label},
+};
+
+/// Folded labels of a group of columns that net pay follows, and is never a part of.
+const DEDUCTION_LABELS: [&str; 6] = [
+    "deductions",
+    "abzüge",
+    "retenues",
+    "deducciones",
+    "扣款",
+    "代扣",
+];
+/// These have the form of a currency code.
+const ABBREVIATIONS: [&str; 6] = ["YTD", "QTD", "MTD", "CUM", "TAX", "VAT"];
+
+/// Returns a further label of the column `amount_index`, such as "Year to date" above "Net".
+/// `money_indexes` are the columns that can hold money, in ascending order.
+pub(crate) fn find_qualifier<'a>(
+    leading_rows: &'a [Row],
+    header: &Row,
+    amount_index: usize,
+    money_indexes: &[usize],
+) -> Option<&'a str> {
+    let header_index = leading_rows.partition_point(|row| row.line_number < header.line_number);
+    // A label above selects among several sums. A merged one is stored in its first column.
+    let labels_above = (leading_rows[..=header_index].windows(2).rev())
+        .take_while(|rows| money_indexes.len() > 1 && are_adjacent(rows) && !is_title(&rows[0]))
+        .filter_map(|rows| {
+            let cells = rows[0].cells.iter().enumerate().take(amount_index + 1);
+            let (index, cell) = cells.rev().find(|(_, cell)| !cell.text.is_empty())?;
+            let ends_earlier =
+                index < amount_index && DEDUCTION_LABELS.contains(&fold_label(&cell.text).as_str());
+            (index >= money_indexes[0] && !ends_earlier).then_some(cell)
+        });
+    let labels_below = (leading_rows[header_index..].windows(2))
+        .take_while(|rows| are_adjacent(rows) && !names_person(header, &rows[1]))
+        .map(|rows| rows[1].get_cell(amount_index))
+        .filter(|cell| Number::from_cell(cell).is_none());
+    let header_text = &header.get_cell(amount_index).text;
+    (labels_above.chain(labels_below))
+        .map(|cell| cell.text.as_str())
+        .find(|label| changes_meaning(header_text, label))
+}
+
+/// In a text file, a row with a line break in a cell takes several lines.
+fn are_adjacent(rows: &[Row]) -> bool {
+    let cells = rows[0].cells.iter();
+    let break_count: usize = cells.map(|cell| cell.text.matches('\n').count()).sum();
+    rows[1].line_number <= rows[0].line_number + 1 + break_count as u64
+}
+
+/// Accepts a key with its value too, such as "Period:" and "January".
+fn is_title(row: &Row) -> bool {
+    row.get_filled_cells().len() <= 2 && !row.get_cell(0).text.is_empty()
+}
+
+fn names_person(header: &Row, row: &Row) -> bool {
+    header.cells.iter().zip(&row.cells).any(|(label, cell)| {
+        classify_header(&label.text) == HeaderKind::Person
+            && cell.text.starts_with(char::is_alphanumeric)
+    })
+}
+
+/// A currency, a column's number or letter, and another part of a known header change nothing.
+fn changes_meaning(header_text: &str, label: &str) -> bool {
+    let unit = label.trim_matches(['(', '（', '[', ')', '）', ']', ' ', '.']);
+    let names_amount = [
+        label.to_owned(),
+        format!("{label} {header_text}"),
+        format!("{header_text} {label}"),
+    ]
+    .iter()
+    .any(|text| matches!(classify_header(text), HeaderKind::Net | HeaderKind::Amount));
+    !(names_amount
+        || fold_label(label) == fold_label(header_text)
+        || fold_label(label).len() <= 1
+        || unit.parse::<u8>().is_ok()
+        || is_currency(unit) && !ABBREVIATIONS.contains(&unit))
+}
