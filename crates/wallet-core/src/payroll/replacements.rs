@@ -55,7 +55,7 @@ pub(super) fn check_other_payrolls(
     Ok(())
 }
 
-/// Refuses a wage that the last run left failed or unsent if a single payment has since paid its address.
+/// Refuses a wage that is failed or unsent if its address has been paid since the first run.
 fn check_unsent_wages(
     store: &Store,
     id: &PaymentId,
@@ -75,7 +75,7 @@ fn check_unsent_wages(
     for payment in store.list_other_payments(id)? {
         if payment.direction == Direction::Outgoing
             && payment.status.is_live()
-            && !payment.is_wage()
+            && payment.amount > 0
             && payment.height.is_none_or(|height| height > run_height)
             && let Some(&line_number) = payment
                 .address()

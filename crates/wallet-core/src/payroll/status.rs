@@ -16,6 +16,18 @@ fn get_wage_status(wage: &Attempt) -> PaymentStatus {
     }
 }
 
+/// Another copy's run ends only after one anchor window without a saved transaction.
+fn may_run_elsewhere(store: &Store, wages: &[Attempt]) -> Result<bool> {
+    let now_ms = store.read_cursor()?.timestamp_ms();
+    let window_ms = store.account.genesis.timing.anchor_window_ms;
+    for Attempt { payment, .. } in wages {
+        if now_ms.abs_diff(payment.timestamp_ms) <= window_ms && !store.is_local_wage(payment)? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 /// Rule LOCK-6: returns the state of the payroll `id`, which has a wage in the history.
 /// `is_running` tells whether a call may still pay more of it.
 pub(crate) fn read_payroll_state(
@@ -25,12 +37,9 @@ pub(crate) fn read_payroll_state(
 ) -> Result<PaymentState> {
     let (wages, wage_count) = (store.list_wages(id)?, store.read_wage_count(id)?);
     let status = PaymentStatus::combine(wages.iter().map(get_wage_status));
-    // Another copy's run ends only after one anchor window without a saved transaction.
-    let now_ms = store.read_cursor()?.timestamp_ms();
-    let window_ms = store.account.genesis.timing.anchor_window_ms;
-    let may_run_elsewhere = store.read_accepted_wage_count(id)?.is_none()
-        && (wages.iter()).any(|wage| now_ms.abs_diff(wage.payment.timestamp_ms) <= window_ms);
     let has_unsent_wage = wage_count.is_some_and(|wage_count| wages.len() < wage_count);
+    let has_due_wage =
+        has_unsent_wage || (wages.iter()).any(|wage| wage.payment.status == PaymentStatus::Failed);
     Ok(match status {
         Some(status @ (PaymentStatus::Pending | PaymentStatus::Saved)) => {
             PaymentState::Stored(status)
@@ -38,7 +47,9 @@ pub(crate) fn read_payroll_state(
         Some(PaymentStatus::Settled) if wage_count == Some(wages.len()) => {
             PaymentState::Stored(PaymentStatus::Settled)
         }
-        _ if is_running || (has_unsent_wage && may_run_elsewhere) => PaymentState::Preparing,
+        _ if is_running || (has_due_wage && may_run_elsewhere(store, &wages)?) => {
+            PaymentState::Preparing
+        }
         Some(status) if !status.is_live() => PaymentState::Stored(status),
         _ if has_unsent_wage => PaymentState::Incomplete,
         _ => PaymentState::Unknown,

@@ -46,11 +46,30 @@ pub(super) fn fill_payroll_plans(sql: &dyn SqlTransaction) -> Result<()> {
 impl Store<'_> {
     /// Records that a run of `id` with `wage_count` wages starts in this directory.
     pub fn write_accepted_wage_count(&self, id: &PaymentId, wage_count: usize) -> Result<()> {
+        self.record_opening_height(id, self.read_cursor()?.height())?;
         self.sql.execute_statement(
             "INSERT INTO payroll_plans (id, accepted_wage_count, accepted_height) VALUES (?1, ?2, ?3)
              ON CONFLICT DO UPDATE SET accepted_wage_count = ?2, accepted_height = ?3",
             &[&Blob(id), &wage_count, &self.read_cursor()?.height()],
         )
+    }
+
+    /// Records that this directory has built `payment`, if it is a wage.
+    pub(super) fn record_local_wage(&self, payment: &Payment) -> Result<()> {
+        let Some((commitment, _)) = payment.output.filter(|_| payment.is_wage()) else {
+            return Ok(());
+        };
+        let sql = "INSERT OR IGNORE INTO local_wages VALUES (?1)";
+        self.sql.execute_statement(sql, &[&Blob(commitment)])
+    }
+
+    pub(crate) fn is_local_wage(&self, payment: &Payment) -> Result<bool> {
+        let Some((commitment, _)) = payment.output else {
+            return Ok(false);
+        };
+        let sql = "SELECT 1 FROM local_wages WHERE commitment = ?1";
+        let row = (self.sql).query_first_row(sql, &[&Blob(commitment)], |_| Ok(()))?;
+        Ok(row.is_some())
     }
 
     /// Returns the wage count of the last run of `id` in this directory.
@@ -60,19 +79,19 @@ impl Store<'_> {
         Ok(wage_count.flatten())
     }
 
-    /// Returns the shard's height at the start of the last run of `id` in this directory, or else
-    /// that of the first transaction of `id` that another copy has saved.
+    fn record_opening_height(&self, id: &PaymentId, height: u64) -> Result<()> {
+        let sql = "INSERT OR IGNORE INTO payroll_openings VALUES (?1, ?2)";
+        self.sql.execute_statement(sql, &[&Blob(id), &height])
+    }
+
+    /// Returns the shard's height at the first run of `id` that this copy knows.
     pub fn read_run_height(&self, id: &PaymentId) -> Result<Option<u64>> {
-        let height = self.sql.query_first_row(
-            "SELECT IFNULL(
-                 (SELECT accepted_height FROM payroll_plans WHERE id = ?1 AND accepted_wage_count IS NOT NULL),
-                 (SELECT height FROM payroll_openings WHERE id = ?1))",
-            &[&Blob(id)],
-            |row| row.get::<Option<u64>>(0),
-        )?;
+        let read_height = |sql| (self.sql).query_first_row(sql, &[&Blob(id)], |row| row.get(0));
+        let opening_height = read_height("SELECT height FROM payroll_openings WHERE id = ?1")?;
+        let last_height = read_height("SELECT accepted_height FROM payroll_plans WHERE id = ?1")?;
         let attempts = self.list_attempts(id)?;
-        let first_height = attempts.iter().filter_map(|attempt| attempt.height).min();
-        Ok(height.flatten().or(first_height))
+        let heights = attempts.iter().filter_map(|attempt| attempt.height);
+        Ok(heights.chain(opening_height).min().or(last_height))
     }
 
     /// Returns the wage count that the change of a transaction with `outputs` must hold as its
@@ -107,9 +126,7 @@ impl Store<'_> {
         let sent_note =
             sweep_output.and_then(|output| output.open_as_payer(&self.account.viewing_key));
         if let Some(opening) = sent_note.filter(is_opening_output) {
-            let sql = "INSERT OR IGNORE INTO payroll_openings VALUES (?1, ?2)";
-            return (self.sql)
-                .execute_statement(sql, &[&Blob(&opening.record.payment_id), &height]);
+            return self.record_opening_height(&opening.record.payment_id, height);
         }
         let Some((wage, _)) = payments.iter().find(|(payment, _)| payment.is_wage()) else {
             return Ok(());

@@ -112,6 +112,7 @@ impl Store<'_> {
             }
             payment.timestamp_ms = anchor_timestamp_ms;
             self.insert_payment(&payment, Some(reservation.id), None)?;
+            self.record_local_wage(&payment)?;
         }
         Ok(())
     }

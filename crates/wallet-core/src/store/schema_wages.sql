@@ -6,5 +6,8 @@ CREATE TABLE wage_persons (
     PRIMARY KEY (id, wage_digest)
 ) STRICT, WITHOUT ROWID;
 
--- The block that holds the opening of each payroll's lanes (rule LOCK-2).
+-- The height of each payroll's first run in this directory, or else of its opening (rule LOCK-2).
 CREATE TABLE payroll_openings (id BLOB PRIMARY KEY, height INTEGER NOT NULL) STRICT, WITHOUT ROWID;
+
+-- The commitment of each wage that this directory has built. Any other wage shows another copy's run.
+CREATE TABLE local_wages (commitment BLOB PRIMARY KEY) STRICT, WITHOUT ROWID;

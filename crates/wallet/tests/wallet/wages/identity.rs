@@ -460,6 +460,23 @@ async fn later_payment_to_the_worker_stops_an_interrupted_payroll() {
     assert_eq!(plan.unwrap_err().code(), "wage_paid_separately");
 }
 
+#[tokio::test]
+async fn other_payroll_stops_an_unsent_wage_also_after_a_run_without_its_row() {
+    let harness = Harness::start().await;
+    harness.create_founder(1000).await;
+    let wages = build_wages(&harness.create_wallet("workers", 1).await.0, [10, 20]);
+    let device = Device::restore(&harness, "laptop").await;
+    interrupt_payroll(&harness, &device, &wages, 1, false).await;
+    expire_anchors(&harness);
+    let employer = harness.open_wallet("laptop", &[&harness.gateway]).await;
+    pay_wages(&employer, Some("urgent"), &wages[..1]).await;
+    for _ in 0..2 {
+        let plan = plan_wages(&employer, Some(ID), &wages).await;
+        assert_eq!(plan.unwrap_err().code(), "wage_paid_separately");
+        pay_wages(&employer, Some(ID), &wages[1..]).await;
+    }
+}
+
 fn build_named_wages(workers: &Wallet, person: &str, amount: u64) -> Vec<Wage> {
     let mut wages = build_wages(workers, [amount]);
     wages[0].identity.person = Some(person.into());
@@ -544,12 +561,31 @@ async fn concurrent_files_without_an_id_pay_a_worker_once() {
     }
     pay_wages(&employer, None, &wages).await;
     let result = device.run_to_end(&harness, run).await;
+    harness.lock_chains().advance_epochs(3);
     assert_eq!(
         fetch_private_balance(&workers).await,
         30,
         "a worker is paid twice"
     );
     assert!(result.is_err());
+}
+
+#[tokio::test]
+async fn copy_with_an_interrupted_run_waits_while_another_copy_pays() {
+    let harness = Harness::start().await;
+    harness.create_founder(5000).await;
+    let wages = build_wages(&harness.create_wallet("workers", 1).await.0, 1..=60);
+    let office = Device::restore(&harness, "office").await;
+    interrupt_payroll(&harness, &office, &wages, 2, true).await;
+    expire_anchors(&harness);
+    let fetch_office_state = || office.run_to_end(&harness, fetch_state(&office.wallet));
+    assert!(fetch_office_state().await.ends_with(" unpaid"));
+    let laptop = Device::restore(&harness, "laptop").await;
+    interrupt_payroll(&harness, &laptop, &wages, 1, true).await;
+    harness.lock_chains().advance_epochs(3);
+    assert_eq!(fetch_office_state().await, "preparing wait");
+    expire_anchors(&harness);
+    assert!(fetch_office_state().await.ends_with(" unpaid"));
 }
 
 /// Known issue: only a saved payout puts the new wage count on the ledger.
