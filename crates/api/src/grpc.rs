@@ -40,7 +40,7 @@ use crate::{
 /// How a client connects.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ClientOptions {
-    /// The time for the TCP, proxy and TLS handshakes.
+    /// The time for the TCP and TLS handshakes. Through a proxy they have `request_timeout`.
     pub connect_timeout: Duration,
     /// The time for one request, in addition to the wait of a long poll. For a gateway it
     /// starts again while the response arrives at [`MIN_RESPONSE_BYTES_PER_SECOND`].
@@ -150,8 +150,12 @@ pub(crate) fn create_connection(
     network_id: &NetworkId,
     options: &ClientOptions,
 ) -> Result<Connection, ApiError> {
+    let connect_timeout = match options.socks5_proxy {
+        Some(_) => options.request_timeout,
+        None => options.connect_timeout,
+    };
     let mut endpoint = parse_url(url)?
-        .connect_timeout(options.connect_timeout)
+        .connect_timeout(connect_timeout)
         .initial_stream_window_size(CONNECTION_WINDOW_BYTES / 4)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES * 32)
         .http2_keep_alive_interval(KEEPALIVE_INTERVAL)
@@ -162,9 +166,20 @@ pub(crate) fn create_connection(
                 Some(pem) => ClientTlsConfig::new().ca_certificate(Certificate::from_pem(pem)),
                 None => ClientTlsConfig::new().with_native_roots(),
             };
-            endpoint = endpoint
-                .tls_config(config.timeout(options.connect_timeout))
-                .map_err(|error| build_url_error(url, &describe_root_cause(&error)))?;
+            endpoint = match endpoint.tls_config(config.timeout(connect_timeout)) {
+                Ok(endpoint) => endpoint,
+                // A command that makes no call needs no certificate.
+                Err(error) => {
+                    let cause = format!(
+                        "cannot set up TLS: {}; it needs the system's certificate authorities, or --ca-certificate",
+                        describe_root_cause(&error)
+                    );
+                    return Ok(create_failing_connection(
+                        &build_url_error(url, &cause),
+                        network_id,
+                    ));
+                }
+            };
             443
         }
         _ => 80,

@@ -5,7 +5,6 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::Args;
 use shardnote_api::ClientOptions;
-use shardnote_command::files::read_text;
 use shardnote_protocol::network::Network;
 
 /// How a command reaches the network.
@@ -43,8 +42,7 @@ impl Connection {
     pub fn build_client_options(&self) -> Result<ClientOptions> {
         Ok(ClientOptions {
             socks5_proxy: self.proxy.clone(),
-            ca_certificate_pem: self.ca_certificate.as_deref().map(read_text).transpose()?,
-            ..ClientOptions::default()
+            ..ClientOptions::from_ca_certificate_file(self.ca_certificate.as_deref())?
         })
     }
 

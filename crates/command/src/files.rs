@@ -32,14 +32,19 @@ pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<()> {
 
 /// Replaces a public file atomically.
 pub fn write_bytes(path: &Path, contents: &[u8]) -> Result<()> {
-    write_atomically(path, contents, 0o644, replace_file)
+    write_atomically(&resolve_output_path(path)?, contents, 0o644, replace_file)
 }
 
 /// Creates a public file atomically, and fails if `path` exists.
 pub fn create_file(path: &Path, contents: &[u8]) -> Result<()> {
-    write_atomically(path, contents, 0o644, |temporary_path, target| {
-        Ok(TempPath::try_from_path(temporary_path)?.persist_noclobber(target)?)
-    })
+    write_atomically(
+        &resolve_output_path(path)?,
+        contents,
+        0o644,
+        |temporary_path, target| {
+            Ok(TempPath::try_from_path(temporary_path)?.persist_noclobber(target)?)
+        },
+    )
 }
 
 /// Reads a TOML file, applies `edit` and writes it back.
@@ -54,6 +59,11 @@ pub fn edit_toml<T: Serialize + DeserializeOwned>(
 
 /// Writes a file that only its owner can read.
 pub fn write_secret(path: &Path, contents: &(impl AsRef<[u8]> + ?Sized)) -> Result<()> {
+    write_atomically(&resolve_output_path(path)?, contents, 0o600, replace_file)
+}
+
+/// Like [`write_secret`], for a wallet's own file. `path` must not be a user's output path.
+pub fn write_wallet_file(path: &Path, contents: &str) -> Result<()> {
     write_atomically(path, contents, 0o600, replace_file)
 }
 
@@ -102,12 +112,11 @@ fn replace_file(temporary_path: &Path, target: &Path) -> io::Result<()> {
 }
 
 fn write_atomically(
-    path: &Path,
+    target: &Path,
     contents: impl AsRef<[u8]>,
     mode: u32,
     rename: fn(&Path, &Path) -> io::Result<()>,
 ) -> Result<()> {
-    let target = resolve_output_path(path)?;
     // Two processes may replace one file at once.
     let temporary_path = target.with_added_extension(format!("{}.tmp", std::process::id()));
     let write_file = || {
@@ -116,8 +125,8 @@ fn write_atomically(
         let mut file = options.open(&temporary_path)?;
         file.write_all(contents.as_ref())?;
         file.sync_data()?;
-        rename(&temporary_path, &target)?;
-        File::open(std::path::absolute(&target)?.with_file_name("."))?.sync_all()
+        rename(&temporary_path, target)?;
+        File::open(std::path::absolute(target)?.with_file_name("."))?.sync_all()
     };
-    write_file().with_context(|| format!("cannot write {path:?}"))
+    write_file().with_context(|| format!("cannot write {target:?}"))
 }

@@ -1,7 +1,7 @@
 //! The output contract of every command: one result on stdout, progress on stderr.
 
 use std::{
-    io::Write,
+    io::{IsTerminal, Write},
     process::ExitCode,
     sync::{
         OnceLock,
@@ -18,6 +18,8 @@ use crate::logging::LogOptions;
 const USAGE_EXIT_CODE: u8 = 2;
 
 static IS_JSON: AtomicBool = AtomicBool::new(false);
+/// A command can fail after it has printed its result, and stdout must not get a second object.
+static IS_JSON_PRINTED: AtomicBool = AtomicBool::new(false);
 /// The first failure of [`print_line`].
 static STDOUT_ERROR: OnceLock<std::io::Error> = OnceLock::new();
 
@@ -52,7 +54,7 @@ impl Report {
     pub fn print(&self) -> std::io::Result<()> {
         let mut stdout = std::io::stdout();
         match IS_JSON.load(Ordering::Relaxed) {
-            true if !self.json.is_null() => writeln!(stdout, "{}", self.json)?,
+            true if !self.json.is_null() => print_json(&self.json)?,
             false if !self.text.is_empty() => writeln!(stdout, "{}", self.text.trim_end())?,
             _ => {}
         }
@@ -103,7 +105,7 @@ pub fn run_program<C: Parser>(run: impl FnOnce(C) -> Result<Report>) -> ExitCode
     let (options, command) = match parse_command_line() {
         Ok(parsed) => parsed,
         Err(error) if error.use_stderr() && std::env::args_os().any(|word| word == "--json") => {
-            print_line(&json!({ "error": error.to_string().trim() }).to_string());
+            let _ = print_json(&json!({ "error": error.to_string().trim() }));
             return ExitCode::from(USAGE_EXIT_CODE);
         }
         Err(error) if error.use_stderr() => error.exit(),
@@ -132,7 +134,7 @@ pub fn run_program<C: Parser>(run: impl FnOnce(C) -> Result<Report>) -> ExitCode
             let message = describe_error(&error);
             print_progress(&format!("error: {message}"));
             if options.json {
-                print_line(&json!({ "error": message }).to_string());
+                let _ = print_json(&json!({ "error": message }));
             }
             ExitCode::FAILURE
         }
@@ -178,12 +180,27 @@ pub fn print_partial_result(line: &str) {
     }
 }
 
+/// Like [`print_partial_result`], but omits `line` from a stderr that may be a log.
+pub fn print_private_result(line: &str) {
+    if !IS_JSON.load(Ordering::Relaxed) || std::io::stderr().is_terminal() {
+        print_partial_result(line);
+    }
+}
+
 /// Fails once a partial result could not be written. Every command is checked when it ends.
 pub fn check_stdout() -> Result<()> {
     match STDOUT_ERROR.get() {
         Some(cause) => bail!("cannot write to stdout: {cause}"),
         None => Ok(()),
     }
+}
+
+fn print_json(object: &Value) -> std::io::Result<()> {
+    if !IS_JSON_PRINTED.load(Ordering::Relaxed) {
+        writeln!(std::io::stdout(), "{object}")?;
+        IS_JSON_PRINTED.store(true, Ordering::Relaxed);
+    }
+    Ok(())
 }
 
 fn print_line(line: &str) {

@@ -25,10 +25,12 @@ pub fn resolve_output_path(path: &Path) -> Result<PathBuf> {
             if let Ok(target) = fs::read_link(path) {
                 return resolve_output_path(&path.with_file_name(target));
             }
-            let name = path.file_name().unwrap_or_default().to_string_lossy();
+            let name = path.file_name().unwrap_or_default();
+            let directory = fs::canonicalize(path.with_file_name("."));
             // SQLite would read a new `wallet.sqlite-wal` or `wallet.sqlite-journal` as its own.
             ensure!(
-                !name.starts_with(WALLET_DATABASE_NAME),
+                !name.to_string_lossy().starts_with(WALLET_DATABASE_NAME)
+                    && !directory.is_ok_and(|directory| is_wallet_file(&directory.join(name))),
                 "{path:?} is the name of a wallet's file; choose another path"
             );
             return Ok(path.to_owned());
@@ -40,10 +42,15 @@ pub fn resolve_output_path(path: &Path) -> Result<PathBuf> {
     }
     let target = fs::canonicalize(path).with_context(describe_failure)?;
     ensure!(
-        !target.ancestors().take(2).any(is_wallet_entry) && !is_database(&target),
+        !is_wallet_file(&target) && !is_database(&target),
         "{path:?} is a wallet's file; choose another path"
     );
     Ok(target)
+}
+
+/// `path` must be canonical.
+fn is_wallet_file(path: &Path) -> bool {
+    path.ancestors().take(2).any(is_wallet_entry)
 }
 
 fn is_wallet_entry(path: &Path) -> bool {

@@ -100,7 +100,10 @@ pub(super) async fn sync_wallet(wallet: &Wallet) -> Result<SyncResult, WalletErr
         ));
     }
     if !result.unpaid_wages.is_empty() {
-        print_progress(describe_unpaid_wages(&result.unpaid_wages).trim_end());
+        print_progress(&format!(
+            "warning: {} refunded wage(s) are unpaid; `balance` lists them",
+            result.unpaid_wages.len()
+        ));
     }
     Ok(result)
 }
@@ -133,9 +136,10 @@ impl SyncArguments {
         }
         let sync = sync_wallet(wallet).await?;
         let text = format!(
-            "Synced shard {} up to block {}.",
+            "Synced shard {} up to block {}.\n{}",
             wallet.shard(),
-            sync.height
+            sync.height,
+            describe_unpaid_wages(&sync.unpaid_wages)
         );
         Ok(Report::new(json!(sync), text))
     }

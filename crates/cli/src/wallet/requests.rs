@@ -8,7 +8,7 @@ use qrcode::{EcLevel, QrCode, render::unicode::Dense1x2};
 use serde_json::json;
 use shardnote_command::{
     get_unix_time_ms,
-    output::{Report, check_stdout, print_partial_result, print_progress},
+    output::{Report, check_stdout, print_partial_result, print_private_result, print_progress},
     wait_for_signal,
 };
 use shardnote_protocol::{
@@ -229,7 +229,7 @@ pub(super) async fn watch_payments(wallet: &Wallet) -> Result<Report> {
             for entry in wallet.list_history(query).await? {
                 let request = (entry.request_id.as_ref())
                     .map_or_else(String::new, |id| format!(" for request {id}"));
-                print_partial_result(&format!(
+                print_private_result(&format!(
                     "{}  received {}{request}  memo {:?}",
                     entry.format_time(),
                     entry.amount,

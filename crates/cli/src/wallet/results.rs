@@ -231,6 +231,7 @@ impl BalanceResult {
             pending,
         } = self.balance;
         format!("private {private:>18}\nclear   {clear:>18}\npending {pending:>18}\n")
+            + &describe_unpaid_wages(&self.sync.unpaid_wages)
     }
 }
 

@@ -15,6 +15,7 @@ fn output_replaces_no_wallet_file_link_or_pipe() {
     let root = devnet.root.path();
     let address = devnet.create_wallet("shop", 0);
     devnet.create_wallet("other", 0);
+    fs::create_dir_all(root.join("other/parameters")).unwrap();
     devnet.run("wallet --dir shop request --id order-1 --amount 3");
     fs::write(root.join("wages.csv"), format!("to,amount\n{address},1")).unwrap();
     fs::write(root.join("shop/api-token"), "token").unwrap();
@@ -27,6 +28,9 @@ fn output_replaces_no_wallet_file_link_or_pipe() {
         ("shop/wallet.sqlite-wal", "wallet's file"),
         ("shop/api-token", "wallet's file"),
         ("other/wallet.sqlite", "wallet's file"),
+        ("other/api-token", "wallet's file"),
+        ("other/payroll.lock", "wallet's file"),
+        ("other/parameters/key", "wallet's file"),
         ("wallet-link", "wallet's file"),
         ("copy", "wallet's file"),
         ("pipe", "a pipe"),

@@ -12,6 +12,7 @@ mod light;
 mod operations;
 mod payments;
 mod setup;
+mod streams;
 mod support;
 mod tills;
 mod timing;

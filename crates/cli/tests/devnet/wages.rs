@@ -197,6 +197,12 @@ fn check_payroll(devnet: &TestDevnet, wage_count: u64) {
     ] {
         assert_eq!(count_unpaid_wages(arguments), addresses.len() / 2);
     }
+    let output = devnet.start_wallet("laptop", "sync").wait_with_output();
+    let log = String::from_utf8(output.unwrap().stderr).unwrap();
+    assert!(
+        log.contains("refunded wage") && !log.contains("101.00") && !log.contains("january"),
+        "{log}"
+    );
 
     // One refunded wage is paid separately, and both copies pay the others at once.
     devnet.signal_chain("shard-1", Signal::SIGCONT);

@@ -107,10 +107,14 @@ async fn connects_only_through_the_socks5_proxy() {
         "socks5_proxy=",
     )
     .await;
-    tokio::spawn(relay_socks5_connection(
-        proxy_socket.listen(1).unwrap(),
-        gateway.address,
-    ));
+    // The proxy is slower than a direct handshake may be.
+    options.connect_timeout = std::time::Duration::from_millis(10);
+    let relay = relay_socks5_connection(proxy_socket.listen(1).unwrap(), gateway.address);
+    let delay = options.connect_timeout * 30;
+    tokio::spawn(async move {
+        tokio::time::sleep(delay).await;
+        relay.await;
+    });
     let client = network.create_client(&format!("https://{PROXIED_HOST}"), &options);
     assert_eq!(client.list_chain_tips().await.unwrap().len(), 4);
 }

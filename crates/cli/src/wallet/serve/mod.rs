@@ -11,7 +11,7 @@ use rand::RngExt;
 use serde_json::json;
 use shardnote_api::server::{Limits, ServerOptions, TokenCheck, serve_router};
 use shardnote_command::{
-    files::{read_text, write_secret},
+    files::{read_text, write_wallet_file},
     output::{Report, print_progress},
     wait_for_signal,
 };
@@ -94,7 +94,7 @@ fn load_token(directory: &Path) -> Result<String> {
         Some(token) => token.to_string_lossy().into_owned(),
         None => {
             if !path.exists() {
-                write_secret(&path, &hex::encode(rand::rng().random::<[u8; 32]>()))?;
+                write_wallet_file(&path, &hex::encode(rand::rng().random::<[u8; 32]>()))?;
             }
             print_progress(&format!("The bearer token is in {}", path.display()));
             read_text(&path)?.trim().to_owned()
