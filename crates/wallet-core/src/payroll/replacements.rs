@@ -25,10 +25,12 @@ pub(super) fn check_earlier_payments(
     let rows = &file.rows;
     if !repay_refunded {
         check_replacements(store, id, rows, matching)?;
-        check_unsent_wages(store, id, rows, matching)?;
     }
     if is_id_derived {
         check_other_payrolls(store, id, rows, matching)?;
+    }
+    if !repay_refunded {
+        check_unsent_wages(store, id, rows, matching)?;
     }
     Ok(())
 }
