@@ -61,16 +61,17 @@ pub fn plan_request(
 fn check_payroll_id(store: &Store, id: &PaymentId, operation: &Operation) -> Result<()> {
     let is_single_payment = match operation {
         Operation::Private(outputs) => outputs.iter().all(|output| output.part_index == 0),
-        Operation::Shield { .. } | Operation::Unshield { .. } => true,
-        Operation::Clear { .. } => false,
+        _ => true,
     };
     if !is_single_payment {
         return Ok(());
     }
     let parts = store.list_parts(id)?;
+    // A clear transfer stores nothing under `id`, so its repetitions would each pay.
+    let is_clear = matches!(operation, Operation::Clear { .. });
     let first_part = parts
         .iter()
-        .find(|part| part.status != PaymentStatus::Failed);
+        .find(|part| is_clear || part.status != PaymentStatus::Failed);
     if first_part.is_some_and(|part| part.part_index > 0) {
         return Err(WalletError::PayrollIdReused);
     }

@@ -61,11 +61,22 @@ async fn same_shard_and_cross_shard_payments_send_equal_requests() {
     }
 }
 
-/// A wallet that was paid takes longer to commit. The clock is virtual, so the times are exact.
 #[tokio::test]
 async fn request_times_do_not_depend_on_duration_of_scan() {
+    compare_request_times([0, 3]).await;
+}
+
+/// Known issue: no finite pause hides every duration, and these two round to different pauses.
+#[tokio::test]
+#[should_panic(expected = "the request times show the duration of the scan")]
+async fn request_times_do_not_depend_on_duration_of_slow_scan() {
+    compare_request_times([3, 40]).await;
+}
+
+/// A wallet that was paid takes longer to commit. The clock is virtual, so the times are exact.
+async fn compare_request_times(write_durations_ms: [u64; 2]) {
     let mut request_times = Vec::new();
-    for write_duration_ms in [0, 3] {
+    for write_duration_ms in write_durations_ms {
         let harness = Harness::start().await;
         let device = Device::restore(&harness, "member").await;
         device.host.lock_state().write_duration = Duration::from_millis(write_duration_ms);
@@ -86,5 +97,35 @@ async fn request_times_do_not_depend_on_duration_of_scan() {
         assert!(state.request_times.len() > 15);
         request_times.push((state.request_times.clone(), state.time));
     }
-    assert_eq!(request_times[0], request_times[1]);
+    assert_eq!(
+        request_times[0], request_times[1],
+        "the request times show the duration of the scan"
+    );
+}
+
+/// Known issue: a gateway that serves nothing after the payment's block looks like an outage, during
+/// which a same-shard payment must return.
+#[tokio::test]
+#[should_panic(expected = "the wait shows the destination")]
+async fn withholding_gateway_does_not_learn_the_destination() {
+    let mut request_counts = Vec::new();
+    for payee_shard in [0, 1] {
+        let harness = Harness::start().await;
+        harness.create_founder(1000).await;
+        let (payee, _) = harness.create_wallet("payee", payee_shard).await;
+        let (device, options) = (
+            Device::restore(&harness, "payer").await,
+            PaymentOptions::default(),
+        );
+        let request = build_request("wage", payee.address(), 10);
+        // The run saves the transaction, and adds no epoch.
+        let result = device.run_to_end(&harness, device.wallet.pay(&request, &options));
+        let error_code = result.await.err().map(|error| error.code());
+        assert_eq!(error_code, (payee_shard == 1).then_some("wait_timeout"));
+        request_counts.push(device.host.lock_state().request_times.len());
+    }
+    assert_eq!(
+        request_counts[0], request_counts[1],
+        "the wait shows the destination"
+    );
 }

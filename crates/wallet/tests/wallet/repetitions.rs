@@ -396,3 +396,24 @@ async fn history_cursor_of_another_copy_skips_no_outgoing_payment() {
         assert!(feed.read_page(cursor, true).await.unwrap().is_empty());
     }
 }
+
+#[tokio::test]
+async fn clear_transfer_with_the_id_of_a_payroll_is_refused() {
+    let harness = Harness::start().await;
+    let founder = harness.create_founder(1000).await;
+    let (device, options) = (
+        Device::restore(&harness, "copy").await,
+        build_saved_options(),
+    );
+    let payout = build_payout("january", &founder.address(), 1, 1..3);
+    let request = PaymentRequest {
+        id: payout.id.clone(),
+        ..build_clear_transfer(&founder, 5)
+    };
+    let calls = async {
+        device.wallet.pay(&payout, &options).await.unwrap();
+        device.wallet.pay(&request, &options).await
+    };
+    let error = device.run_to_end(&harness, calls).await.unwrap_err();
+    assert_eq!(error.code(), "payroll_id_reused");
+}

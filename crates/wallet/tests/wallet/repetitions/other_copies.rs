@@ -99,3 +99,27 @@ async fn payment_is_refused_until_the_wallet_has_a_block_of_version_2() {
     let error = copy.run_to_end(&harness, proof).await.unwrap_err();
     assert_eq!(error.code(), "shard_not_upgraded");
 }
+
+/// Known issue: the two payments have neither a common note nor a common lock.
+#[tokio::test]
+#[should_panic(expected = "the pending payment and its repetition both settled")]
+async fn pending_payment_without_id_conflicts_with_its_repetition() {
+    let harness = Harness::start().await;
+    let (founder, options) = (harness.create_founder(1000).await, build_implicit_options());
+    let (payee, _) = harness.create_wallet("payee", 0).await;
+    let copy = Device::restore(&harness, "copy").await;
+    let operation = Operation::from_payee(payee.address(), 5, Memo::default());
+    let [request, repetition] = [(); 2].map(|()| PaymentRequest::new(operation.clone()));
+    let killed_call = Box::pin(copy.wallet.pay(&request, &options));
+    let transactions = poll_until_submitted(&copy, killed_call).await;
+    let shield = PaymentRequest::new(Operation::Shield { amount: 20 });
+    founder.pay(&shield, &options).await.unwrap();
+    founder.pay(&repetition, &options).await.unwrap();
+    harness.lock_chains().mempool.extend(transactions);
+    harness.lock_chains().save_mempool();
+    assert_eq!(
+        fetch_private_balance(&payee).await,
+        5,
+        "the pending payment and its repetition both settled"
+    );
+}
