@@ -198,6 +198,3 @@ All of these come from reading. The first review's open items are unchanged.
 8. Before a checkpoint, a gateway compares its last block with the first node that proves one at that height. If none does, it continues.
 9. SEAT-3: a replaced key now counts in its committee's certificates for 786,432 blocks after the new key has signed, even after all nodes
    have restarted. Until the new key signs, only 3 further changes end that. A stolen old key and 3 faulty members can fork the chain meanwhile.
-10. REQ-2: after a correction on the root, seals accept older batches again. A wallet resets its final timestamp only if its own shard's
-    time falls below it, which a correction of under 10 epochs, or of the root alone, does not cause. A delayed payment can then arrive
-    after the wallet has ruled that out. Proposed design: the root's refund cutoff does not fall for batches saved before a correction.

@@ -84,6 +84,7 @@ impl Slot<'_> {
             state_digest: data.compute_digest(),
             summary,
             cited_committees: None,
+            uncorrected_clock: None,
         };
         ExecutedBlock {
             block: Block {
@@ -101,20 +102,21 @@ impl Slot<'_> {
 }
 
 impl<'a> BlockBuilder<'a> {
-    /// Starts the child of `parent` in the newest version. `reader` holds the entries after `parent`.
+    /// Starts the child of `parent` in the version that leaders propose. `reader` holds the entries after `parent`.
     pub fn new(
         genesis: &'a Genesis,
         parent: &ChainState,
         reader: &'a dyn StateReader,
         context: BlockContext,
     ) -> Result<Self, LedgerError> {
-        Self::with_version(BlockVersion::NEWEST, genesis, parent, reader, context)
+        let version = select_block_version(genesis, &parent.header, context.timestamp_ms);
+        Self::with_version(version, genesis, parent, reader, context)
     }
 
     /// Like [`Self::new`], under the rules of `version`.
     ///
     /// Rule BLOCK-2: timestamps strictly increase, except in a correction.
-    /// Rule BLOCK-5: a block's version is never below its parent's.
+    /// Rule BLOCK-5: a block's version is never below its parent's, nor above the one that leaders propose.
     pub fn with_version(
         version: BlockVersion,
         genesis: &'a Genesis,
@@ -141,6 +143,13 @@ impl<'a> BlockBuilder<'a> {
                 parent_timestamp_ms,
             });
         }
+        let max_version = select_block_version(genesis, header, timestamp_ms);
+        if version > max_version {
+            return Err(LedgerError::UnexpectedVersion {
+                version,
+                expected_version: max_version,
+            });
+        }
         let chain = header.chain;
         let slot = Slot {
             genesis,
@@ -150,7 +159,6 @@ impl<'a> BlockBuilder<'a> {
             parent: header.compute_digest(),
             context,
         };
-        let elapsed_ms = timestamp_ms.saturating_sub(parent_timestamp_ms);
         let data = data.clone();
         let tier = match (chain, &header.summary) {
             (ChainId::Shard(shard), Summary::Shard(summary)) => TierBuilder::Shard(Box::new(
@@ -160,7 +168,7 @@ impl<'a> BlockBuilder<'a> {
                 TierBuilder::Zone(Box::new(ZoneBuilder::new(slot, data)))
             }
             (ChainId::Root, Summary::Root(seal)) => {
-                TierBuilder::Root(Box::new(RootBuilder::new(slot, *seal, elapsed_ms, data)))
+                TierBuilder::Root(Box::new(RootBuilder::new(slot, header, *seal, data)))
             }
             _ => return Err(LedgerError::WrongTier { chain }),
         };
@@ -298,6 +306,19 @@ impl<'a> BlockBuilder<'a> {
         add(&mut self.tier).ok_or(LedgerError::WrongTier { chain: self.chain })??;
         self.entries_size += size;
         Ok(())
+    }
+}
+
+/// Rule BLOCK-5: returns the version that leaders propose for a child of `parent` at `timestamp_ms`.
+///
+/// Version 3 differs from 2 only after a correction of the root, so a network without one stays
+/// readable for release 0.2.0.
+pub fn select_block_version(genesis: &Genesis, parent: &Header, timestamp_ms: u64) -> BlockVersion {
+    match parent.chain {
+        ChainId::Root if genesis.is_correction(parent.context.timestamp_ms, timestamp_ms) => {
+            BlockVersion::V3
+        }
+        _ => parent.version.max(BlockVersion::V2),
     }
 }
 

@@ -43,6 +43,11 @@ pub enum LedgerError {
         version: BlockVersion,
         parent_version: BlockVersion,
     },
+    #[error("BLOCK-5: block_version={version} differs from expected_version={expected_version}")]
+    UnexpectedVersion {
+        version: BlockVersion,
+        expected_version: BlockVersion,
+    },
     #[error("TX-6: the transaction is for shard={shard}, not for chain={chain}")]
     WrongShard { shard: ShardId, chain: ChainId },
     #[error("ANCHOR-1: anchor_height={anchor_height} is above the shard's height={height}")]

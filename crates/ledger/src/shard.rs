@@ -44,7 +44,7 @@ pub fn check_transaction(
     timestamp_ms: u64,
     transaction: &Transaction,
 ) -> Result<(), LedgerError> {
-    transaction.check_output_format(BlockVersion::NEWEST)?;
+    transaction.check_output_format(BlockVersion::V2)?;
     check_rules(
         genesis,
         state.header.chain,

@@ -41,7 +41,7 @@ pub struct TestLedger {
     pub chains: BTreeMap<ChainId, TestChain>,
     /// The timestamp of the next block of any chain, unless its parent's is as late.
     pub now_ms: u64,
-    /// The version of the next block of any chain.
+    /// The highest version of the next block of any chain.
     pub block_version: BlockVersion,
 }
 
@@ -97,8 +97,10 @@ impl TestLedger {
             parent_view: parent.view,
             ..parent
         };
+        let version =
+            crate::select_block_version(&self.network.genesis, &state.header, context.timestamp_ms);
         let mut builder = BlockBuilder::with_version(
-            self.block_version,
+            version.min(self.block_version),
             &self.network.genesis,
             state,
             entries,

@@ -29,7 +29,7 @@ fn measure_time<T>(run: impl Fn() -> T) -> Duration {
 fn main() {
     let (mut network, chain) = (TestNetwork::new(1, 1, 1), ChainId::Root);
     let header = Header {
-        version: BlockVersion::NEWEST,
+        version: BlockVersion::V2,
         chain,
         height: 1,
         parent: Digest::default(),
@@ -45,6 +45,7 @@ fn main() {
             active_time_ms: 0,
         }),
         cited_committees: None,
+        uncorrected_clock: None,
     };
     for change_count in [0, 10, 32, 1000] {
         for index in network.key_changes.len()..change_count {

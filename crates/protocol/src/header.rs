@@ -8,7 +8,7 @@ use crate::{
     chain::{ChainId, ShardId},
     digest::Digest,
     field::FieldElement,
-    settlement::{AnchorOpening, BatchContents, BatchHeader},
+    settlement::{AcceptMask, AnchorOpening, BatchContents, BatchHeader},
 };
 
 /// Each block version has one discriminant for each variant of [`Summary`].
@@ -32,6 +32,8 @@ pub struct BlockContext {
 pub enum BlockVersion {
     V1 = 1,
     V2 = 2,
+    /// Only on the root, from its first correction (rule MASK-4).
+    V3 = 3,
 }
 
 /// The header of a block of any tier.
@@ -51,6 +53,19 @@ pub struct Header {
     pub summary: Summary,
     /// `None` in version 1, and until the chain has recorded a key change of a chain that it cites.
     pub cited_committees: Option<CitedCommitteesDigest>,
+    /// `None` below version 3, and once every shard has reported its mint of the last correction.
+    pub uncorrected_clock: Option<Box<UncorrectedClock>>,
+}
+
+/// Rule MASK-4: the root's clock from before a correction, which still dates the seals for some shards.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct UncorrectedClock {
+    /// The height of the last correction.
+    pub epoch: u64,
+    /// The clock's time minus the root's active time.
+    pub offset_ms: u64,
+    /// The shards that have not reported a mint of `epoch` or later.
+    pub shards: AcceptMask,
 }
 
 /// Commits to the keys with which a chain verifies reports or mints (rule SEAT-8).
@@ -175,8 +190,8 @@ impl ShardStatus {
 }
 
 impl BlockVersion {
-    /// The version that leaders propose.
-    pub const NEWEST: Self = Self::V2;
+    /// The highest version that this release supports.
+    pub const NEWEST: Self = Self::V3;
 }
 
 impl fmt::Display for BlockVersion {
@@ -198,6 +213,7 @@ impl BorshSerialize for Header {
         match self.version {
             BlockVersion::V1 => Ok(()),
             BlockVersion::V2 => self.cited_committees.serialize(writer),
+            BlockVersion::V3 => (self.cited_committees, &self.uncorrected_clock).serialize(writer),
         }
     }
 }
@@ -210,6 +226,7 @@ impl BorshDeserialize for Header {
         let version = match discriminant / TIER_COUNT + 1 {
             1 => BlockVersion::V1,
             2 => BlockVersion::V2,
+            3 => BlockVersion::V3,
             version => {
                 let newest = BlockVersion::NEWEST;
                 return Err(io::Error::new(
@@ -236,7 +253,11 @@ impl BorshDeserialize for Header {
             summary,
             cited_committees: match version {
                 BlockVersion::V1 => None,
-                BlockVersion::V2 => BorshDeserialize::deserialize_reader(reader)?,
+                _ => BorshDeserialize::deserialize_reader(reader)?,
+            },
+            uncorrected_clock: match version {
+                BlockVersion::V1 | BlockVersion::V2 => None,
+                _ => BorshDeserialize::deserialize_reader(reader)?,
             },
         })
     }
@@ -248,6 +269,7 @@ impl Header {
         let context = match self.version {
             BlockVersion::V1 => "shardnote 1 header",
             BlockVersion::V2 => "shardnote 2 header",
+            BlockVersion::V3 => "shardnote 3 header",
         };
         Digest::from_value(context, self)
     }

@@ -1,9 +1,11 @@
 use std::collections::BTreeSet;
 
 use rand::{RngExt, seq::IndexedRandom};
+use shardnote_ledger::{MemoryState, create_genesis_block, execute_block, execute_pruned_block};
 use shardnote_protocol::{
-    block::{Body, ShardReport},
-    header::Summary,
+    block::{Block, Body, ShardReport},
+    encoding::{decode, encode},
+    header::{BlockVersion, Summary},
     settlement::{AcceptMask, Decision, Spender},
 };
 
@@ -62,6 +64,66 @@ fn masks_follow_the_refund_timeout() {
             AcceptMask(expected),
             "{cut_off_chains:?} {epochs_before} {epochs_after}"
         );
+    }
+}
+
+/// MASK-4. A batch becomes too old behind a stopped zone, and corrections then date the seals near
+/// it. The next batch is saved after the shard has minted them.
+#[test]
+fn a_correction_of_the_root_does_not_revive_an_expired_batch() {
+    let rows: [(_, &[u64], _); 4] = [
+        (BlockVersion::V3, &[25_000], 0b0001),
+        (BlockVersion::V3, &[40_000], 0b0001),
+        (BlockVersion::V3, &[20_000, 10_000], 0b0001),
+        // The histories of release 0.2.0.
+        (BlockVersion::V2, &[25_000], 0b1111),
+    ];
+    for (version, corrections_ms, expected_mask) in rows {
+        let mut ledger = create_ledger();
+        ledger.block_version = version;
+        (0..30).for_each(|_| ledger.advance_epoch(&[]));
+        save_shield(&mut ledger, SHARD, 1);
+        // An outage of the root leaves every destination within rule MASK-1.
+        ledger.now_ms += 25_000;
+        ledger.advance_epoch(&[ZONE_CHAIN]);
+        for correction_ms in corrections_ms {
+            ledger.now_ms -= correction_ms;
+            (0..2).for_each(|_| ledger.advance_epoch(&[ZONE_CHAIN]));
+        }
+        (0..2).for_each(|_| ledger.advance_epoch(&[]));
+        save_shield(&mut ledger, SHARD, 2);
+        ledger.advance_epoch(&[]);
+        let masks = list_decisions(&ledger)
+            .into_iter()
+            .map(|decision| decision.accept_mask.0);
+        assert_eq!(
+            Vec::from_iter(masks),
+            [expected_mask, 0b1111],
+            "version={version} corrections_ms={corrections_ms:?}"
+        );
+
+        let (genesis, root) = (&ledger.network.genesis, &ledger.chains[&ChainId::Root]);
+        assert_eq!(root.state.header.version, version);
+        assert_eq!(root.state.header.uncorrected_clock, None);
+        for blocks in [root.blocks.clone(), ledger.prune_chain(ChainId::Root)] {
+            let (mut state, entries) = (
+                create_genesis_block(genesis, ChainId::Root).state,
+                MemoryState::default(),
+            );
+            for block in &blocks[1..] {
+                let block: Block = decode(&encode(block)).unwrap();
+                state = match &block.body {
+                    Body::Pruned(body) => {
+                        execute_pruned_block(genesis, &state, &entries, &block.header, body)
+                            .unwrap()
+                            .0
+                    }
+                    _ => execute_block(genesis, &state, &entries, &block).unwrap(),
+                }
+                .state;
+            }
+            assert_eq!(state, root.state);
+        }
     }
 }
 

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use shardnote_ledger::{check_transaction, execute_block};
+use shardnote_ledger::{BlockBuilder, check_transaction, execute_block, testing::TestChain};
 use shardnote_protocol::{
+    chain::ChainId,
     encoding::{decode, encode},
     header::{BlockVersion, Header},
     request::get_anchor_day,
@@ -28,6 +29,26 @@ fn rejects_a_version_below_the_parents() {
     ledger.block_version = BlockVersion::V1;
     for &chain in ledger.chains.keys() {
         assert_breaks_rule(ledger.build_block(chain, |_| Ok(())), "BLOCK-5");
+    }
+}
+
+/// BLOCK-5.
+#[test]
+fn accepts_version_3_only_from_a_correction_of_the_root() {
+    let mut ledger = create_ledger();
+    (0..10).for_each(|_| ledger.advance_epoch(&[]));
+    for (chain, TestChain { state, entries, .. }) in &ledger.chains {
+        for (offset_ms, is_correction) in [(1000, false), (-5000, true)] {
+            let mut context = state.header.context;
+            context.timestamp_ms = ledger.now_ms.strict_add_signed(offset_ms);
+            let genesis = &ledger.network.genesis;
+            let result =
+                BlockBuilder::with_version(BlockVersion::V3, genesis, state, entries, context);
+            match is_correction && *chain == ChainId::Root {
+                true => assert!(result.is_ok()),
+                false => assert_breaks_rule(result.map(drop), "BLOCK-5"),
+            }
+        }
     }
 }
 
@@ -83,7 +104,7 @@ fn names_an_unsupported_block_version() {
     let header = &create_ledger().chains[&SHARD_CHAIN].state.header;
     let mut bytes = encode(header);
     let discriminant_index = bytes.len() + 1 - encode(&header.summary).len();
-    bytes[discriminant_index] = 6;
+    bytes[discriminant_index] = 9;
     let message = decode::<Header>(&bytes).unwrap_err().to_string();
-    assert!(message.contains("block_version=3"), "{message}");
+    assert!(message.contains("block_version=4"), "{message}");
 }

@@ -34,10 +34,11 @@ impl Store<'_> {
         }
         let min_minted_timestamp_ms =
             (statuses.timestamp_ms + minted_active_ms).saturating_sub(statuses.active_time_ms);
-        // Rule MASK-2: a later seal refunds every older batch.
+        // Rules MASK-2 and MASK-4: a later seal refunds every older batch. The root may be ahead, and
+        // after its correction a shard that is behind this one saves batches that it accepts.
         let final_ms = min_minted_timestamp_ms
-            .saturating_sub(timing.refund_timeout_ms)
-            .min(cursor.timestamp_ms());
+            .min(cursor.timestamp_ms())
+            .saturating_sub(timing.refund_timeout_ms);
         self.sql.execute_statement(
             "UPDATE sync_state SET final_timestamp_ms = MAX(final_timestamp_ms, ?1)",
             &[&final_ms],

@@ -79,9 +79,13 @@ impl Fixture {
 
     /// Returns a voter that has nothing in memory, as after a restart.
     fn start_voter(&self) -> LedgerApplication {
+        self.start_chain_voter(SHARD)
+    }
+
+    fn start_chain_voter(&self, chain: ChainId) -> LedgerApplication {
         let network = &self.ledger.network;
         let membership =
-            Membership::new(network.genesis.clone(), &[], &network.node_seeds[&SHARD][1]);
+            Membership::new(network.genesis.clone(), &[], &network.node_seeds[&chain][1]);
         let replica = Replica {
             staging_directory: std::env::temp_dir(),
             gateways: Vec::new(),
@@ -90,12 +94,12 @@ impl Fixture {
             timing: Timing::new(1000),
             chain: FinalizedChain::open(
                 &network.genesis,
-                SHARD,
+                chain,
                 self.store.clone(),
                 History::open(
                     Arc::new(MemoryFiles::default()),
                     network.genesis.clone(),
-                    SHARD,
+                    chain,
                     HistoryOptions::new(None),
                 )
                 .unwrap(),
@@ -221,5 +225,31 @@ fn an_abandoned_block_does_not_spend_a_nullifier() {
         fixture.finalize_block(&voter, &sibling);
         let fork = [&abandoned_child, &abandoned];
         assert_eq!(fixture.verify_blocks(&voter, &fork).await, None);
+    });
+}
+
+/// Rule BLOCK-5. The ledger executes both corrections, because histories of release 0.2.0 have the first.
+#[test]
+fn rejects_a_new_correction_of_the_root_without_rule_mask_4() {
+    run_test(async |mut fixture| {
+        let (voter, ledger) = (
+            fixture.start_chain_voter(ChainId::Root),
+            &mut fixture.ledger,
+        );
+        ledger.now_ms += 60_000;
+        let parent = ledger.build_block(ChainId::Root, |_| Ok(())).unwrap();
+        ledger.finalize_block(parent.clone());
+        ledger.now_ms -= 30_000;
+        for (version, expected) in [(BlockVersion::V2, false), (BlockVersion::V3, true)] {
+            fixture.ledger.block_version = version;
+            let correction = fixture
+                .ledger
+                .build_block(ChainId::Root, |_| Ok(()))
+                .unwrap();
+            let verdict = fixture
+                .verify_blocks(&voter, &[&correction.block, &parent.block])
+                .await;
+            assert_eq!(verdict, Some(expected), "version={version}");
+        }
     });
 }

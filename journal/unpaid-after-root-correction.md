@@ -1,0 +1,21 @@
+# An `unpaid` invoice turned `paid` after a correction of the root
+
+**Found** by a model that reviewed the code. Another reproduced it on real processes, with a root that booted 300 s behind, and with
+one that was 30 epochs ahead and was then corrected. The shop had taken cash meanwhile, so the customer paid twice.
+
+**Cause.** Rule MASK-2 compared a batch only with the seal's own timestamp, so a correction made old batches acceptable again. A wallet
+also trusted a root that was ahead as soon as its own shard had passed the anchor window.
+
+**Fix.** Rule MASK-4: the root keeps its old clock for each shard until that shard has minted the correction. A lasting maximum would
+refund everything for a year after a clock error of a year, and a shard's timestamps cannot tell which batches precede the correction.
+A wallet needs both its shard and the root to be `refund_timeout` past the anchor window.
+
+The rule needs block version 3. The root switches to it with its first correction, so histories of earlier releases execute as before,
+and their programs can read a network that has had none.
+
+**Tests.** `a_correction_of_the_root_does_not_revive_an_expired_batch`, `rejects_a_new_correction_of_the_root_without_rule_mask_4`,
+`unpaid_invoice_stays_unpaid_after_a_correction_of_the_root` and `root_that_is_ahead_does_not_make_an_invoice_unpaid_early`.
+
+**Cost.** Release 0.2.0 cannot read the root's blocks from its first correction on. After a correction of more than 10 epochs, transfers are
+refunded for about 2 more epochs. An expiry is still a time: if the customer's shard and the root both go back behind it, the
+customer's wallet can make a new payment of the invoice.
