@@ -17,6 +17,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const PAGE_TIMEOUT: Duration = Duration::from_secs(8);
 const MIN_START_TIMEOUT: Duration = Duration::from_secs(120);
 const START_TIMEOUT_EPOCH_COUNT: u32 = 60;
+/// A restarted node hashes its state, which a benchmark's genesis checkpoint can make large.
+const START_TIMEOUT_PER_NULLIFIER: Duration = Duration::from_micros(20);
 /// Rule WALLET-3 allows 3 epochs; a ready network is within this many.
 const MAX_READY_LAG_EPOCH_COUNT: u64 = 2;
 const LOG_TAIL_LINE_COUNT: usize = 5;
@@ -118,7 +120,12 @@ impl Devnet {
     where
         F: Future<Output = Result<Option<String>>>,
     {
-        let timeout = MIN_START_TIMEOUT.max(self.epoch() * START_TIMEOUT_EPOCH_COUNT);
+        let shards = self.network().genesis.shards.iter();
+        let nullifier_counts = shards
+            .flat_map(|shard| &shard.checkpoint)
+            .map(|checkpoint| checkpoint.nullifier_count);
+        let timeout = MIN_START_TIMEOUT.max(self.epoch() * START_TIMEOUT_EPOCH_COUNT)
+            + START_TIMEOUT_PER_NULLIFIER * nullifier_counts.max().unwrap_or(0);
         let start_time = Instant::now();
         while let Some(obstacle) = find_obstacle().await? {
             if start_time.elapsed() > timeout {

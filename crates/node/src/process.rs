@@ -150,6 +150,18 @@ pub fn load_checkpoint(config: &NodeConfig) -> Result<(), NodeError> {
     Ok(())
 }
 
+/// What a process keeps from one start of the node to the next.
+#[derive(Default)]
+struct RestartState {
+    may_resume: Arc<AtomicBool>,
+    /// Whether the disk has had free space at any time since the last start.
+    has_seen_free_space: Arc<AtomicBool>,
+    /// Since when every start has failed at a file outside the store.
+    file_failure_time: Option<Instant>,
+    /// The next value of [`NodeInputs::is_state_verified`].
+    is_state_verified: bool,
+}
+
 /// Runs the node until the process is killed. Returns only an error that needs the operator.
 pub fn run(config: NodeConfig) -> Result<(), NodeError> {
     let network = config.load_network()?;
@@ -159,32 +171,18 @@ pub fn run(config: NodeConfig) -> Result<(), NodeError> {
     let _lock = lock_key(&config.key_file)?;
     let descriptor_limit = shardnote_api::server::raise_descriptor_limit();
     tracing::info!(node = %membership.local_peer, descriptor_limit, "starting");
-    let may_resume = Arc::new(AtomicBool::new(take_resume_permission(&config)?));
-    // Since when every start has failed at a file outside the store.
-    let mut file_failure_time: Option<Instant> = None;
+    let mut restart_state = RestartState {
+        may_resume: Arc::new(take_resume_permission(&config)?.into()),
+        ..RestartState::default()
+    };
     loop {
-        let read_error_policy = match file_failure_time {
-            Some(time) if time.elapsed() >= MAX_TRANSIENT_DISK_FAILURE => ReadErrorPolicy::SkipFile,
-            _ => ReadErrorPolicy::Fail,
-        };
-        let has_seen_free_space = Arc::new(AtomicBool::new(has_free_space(&config)));
-        let check_space = {
-            let (config, has_seen_free_space) = (config.clone(), has_seen_free_space.clone());
-            Arc::new(move || {
-                let is_free = has_free_space(&config);
-                has_seen_free_space.fetch_or(is_free, Ordering::Relaxed);
-                is_free
-            })
-        };
         let attempt = || {
             run_until_failure(
                 &config,
                 &network,
                 &client_options,
                 &membership,
-                &may_resume,
-                check_space,
-                read_error_policy,
+                &mut restart_state,
             )
         };
         let Err(error) = catch_unwind(AssertUnwindSafe(attempt))
@@ -193,12 +191,12 @@ pub fn run(config: NodeConfig) -> Result<(), NodeError> {
             return Err(error);
         }
         tracing::error!(%error, "the node failed: not signing until it has restarted");
-        file_failure_time = matches!(error, NodeError::File { .. })
-            .then(|| file_failure_time.unwrap_or_else(Instant::now));
+        restart_state.file_failure_time = matches!(error, NodeError::File { .. })
+            .then(|| restart_state.file_failure_time.unwrap_or_else(Instant::now));
         if matches!(error, NodeError::ClockStepped { .. }) {
             continue;
         }
-        let may_start_full = has_seen_free_space.load(Ordering::Relaxed);
+        let may_start_full = restart_state.has_seen_free_space.load(Ordering::Relaxed);
         if let Err(error) = wait_for_restart(&config, &error, may_start_full) {
             if !error.is_recoverable() {
                 return Err(error);
@@ -256,10 +254,23 @@ fn run_until_failure(
     network: &Network,
     client_options: &ClientOptions,
     membership: &Arc<Membership>,
-    may_resume: &Arc<AtomicBool>,
-    has_free_space: Arc<dyn Fn() -> bool + Send + Sync>,
-    read_error_policy: ReadErrorPolicy,
+    restart_state: &mut RestartState,
 ) -> Result<Infallible, NodeError> {
+    let is_state_verified = std::mem::take(&mut restart_state.is_state_verified);
+    let read_error_policy = match restart_state.file_failure_time {
+        Some(time) if time.elapsed() >= MAX_TRANSIENT_DISK_FAILURE => ReadErrorPolicy::SkipFile,
+        _ => ReadErrorPolicy::Fail,
+    };
+    restart_state.has_seen_free_space = Arc::new(has_free_space(config).into());
+    let has_free_space = {
+        let (config, has_seen_free_space) =
+            (config.clone(), restart_state.has_seen_free_space.clone());
+        Arc::new(move || {
+            let is_free = has_free_space(&config);
+            has_seen_free_space.fetch_or(is_free, Ordering::Relaxed);
+            is_free
+        })
+    };
     let directory = &config.data_directory;
     let store = open_store(directory)?;
     let history = open_history(config, membership)?;
@@ -306,7 +317,8 @@ fn run_until_failure(
             transport,
             worker_count: config.worker_thread_count.max(1),
             has_free_space,
-            may_resume: may_resume.clone(),
+            may_resume: restart_state.may_resume.clone(),
+            is_state_verified,
         };
         let node = start_node(context.child("node"), inputs, start_services)?;
         let api_listener = tokio::net::TcpListener::from_std(api_listener).map_err(|cause| {
@@ -326,6 +338,7 @@ fn run_until_failure(
             _ = network_task => Err(NodeError::TaskStopped { task: "network" }),
             _ = api => Err(NodeError::TaskStopped { task: "api" }),
             step = context.follow_system_clock(&node.timing, &node.chain) => {
+                restart_state.is_state_verified = !node.chain.needs_verification();
                 Err(NodeError::ClockStepped { step })
             },
         }

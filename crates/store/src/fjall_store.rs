@@ -21,11 +21,10 @@ use crate::continuity::{Link, Seqnos, UNVERIFIED_STATE_KEY, is_continuous};
 use crate::file_checks::check_and_read_links;
 use crate::ingestion::{ingest_aged_entries, ingest_entries};
 use crate::key_value::is_range_empty;
-use crate::scrub::start_scrub;
 use crate::sync_marker::SyncMarker;
 use crate::{
-    Durability, Entry, EntryIterator, KeyRange, ScanLimit, Scrub, Store, StoreError, StoreReader,
-    Table, TableFile, WriteBatch,
+    Durability, Entry, EntryIterator, KeyRange, ScanLimit, Store, StoreError, StoreReader, Table,
+    TableFile, WriteBatch,
 };
 
 /// The version of the table layout and of the keys that this crate defines.
@@ -392,10 +391,6 @@ impl Store for FjallStore {
         self.write(batch, Durability::Synced)?;
         Ok(keyspace.flush(true)?)
     }
-
-    fn start_scrub(&self, table: Table) -> Result<Scrub, StoreError> {
-        start_scrub(&self.threads, &self.database, self.get_keyspace(table))
-    }
 }
 
 struct FjallSnapshot {
@@ -469,7 +464,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn ingestion_pins_filters_and_indexes_and_a_scrub_holds_no_snapshot() {
+    fn ingestion_pins_filters_and_indexes_and_holds_no_snapshot() {
         let directory = tempfile::tempdir().unwrap();
         let store = FjallStore::open(directory.path()).unwrap();
         let mut entries = (0..100_000u32).map(|index| (index.to_be_bytes().into(), Vec::new()));
@@ -477,7 +472,6 @@ mod tests {
         let tree = &store.get_keyspace(Table::State).tree;
         assert!(tree.pinned_filter_size() >= 100_000 * FILTER_BITS_PER_KEY as usize / 8);
         assert!(tree.pinned_block_index_size() > 0);
-        store.start_scrub(Table::State).unwrap();
         let tracker = &store.database.supervisor.snapshot_tracker;
         assert_eq!(tracker.open_snapshots(), 0);
     }

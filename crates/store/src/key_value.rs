@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
-use crate::{Scrub, StoreError};
+use crate::StoreError;
 
 /// A key and its value.
 pub type Entry = (Vec<u8>, Vec<u8>);
@@ -146,9 +146,6 @@ pub trait Store: StoreReader {
     /// Durably deletes all entries of `table` without reading them. Their space is free once the
     /// store has been closed, at the latest.
     fn clear_table(&self, table: Table) -> Result<(), StoreError>;
-
-    /// Starts to read and count the entries that `table` has now, with at most 6% of a core.
-    fn start_scrub(&self, table: Table) -> Result<Scrub, StoreError>;
 }
 
 /// Yields `entries`, with an error in place of each one whose key does not ascend.

@@ -16,7 +16,6 @@ mod memory_store;
 mod metadata;
 mod page_cache;
 mod quarantine;
-mod scrub;
 mod sync_marker;
 mod verification;
 
@@ -32,5 +31,4 @@ pub use memory_store::MemoryStore;
 pub use metadata::read_metadata;
 pub use page_cache::{evict_pages, sync_and_evict};
 pub use quarantine::{get_quarantine_path, quarantine_store};
-pub use scrub::Scrub;
 pub use verification::StoreVerifier;

@@ -5,8 +5,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use crate::key_value::{check_key_order, is_range_empty};
 use crate::{
-    Durability, Entry, EntryIterator, KeyRange, ScanLimit, Scrub, Store, StoreError, StoreReader,
-    Table, WriteBatch,
+    Durability, Entry, EntryIterator, KeyRange, ScanLimit, Store, StoreError, StoreReader, Table,
+    WriteBatch,
 };
 
 /// A deterministic [`Store`] that needs no files or threads.
@@ -196,10 +196,5 @@ impl Store for MemoryStore {
     fn clear_table(&self, table: Table) -> Result<(), StoreError> {
         self.lock_writable_state()?.tables.0[table as usize] = Arc::default();
         self.write(WriteBatch::new(), Durability::Synced)
-    }
-
-    fn start_scrub(&self, table: Table) -> Result<Scrub, StoreError> {
-        let entry_count = self.lock_state().tables.0[table as usize].len() as u64;
-        Ok(Scrub(Arc::new(Ok(entry_count).into())))
     }
 }

@@ -1,4 +1,4 @@
-//! Compaction and the scrub, which run on the store's own threads.
+//! Compaction, which runs on the store's own thread.
 
 use std::time::Duration;
 
@@ -16,9 +16,8 @@ fn wait_until(is_done: impl Fn() -> bool) {
     }
 }
 
-fn count_entries(scrub: &Scrub) -> u64 {
-    wait_until(|| scrub.get_entry_count() != Ok(None));
-    scrub.get_entry_count().unwrap().unwrap()
+fn count_entries(entries: EntryIterator) -> usize {
+    entries.collect::<Result<Vec<_>, _>>().unwrap().len()
 }
 
 #[test]
@@ -46,7 +45,7 @@ fn an_aged_state_is_compacted_into_its_bottom_level_across_a_reopen() {
 }
 
 #[test]
-fn a_scrub_counts_the_live_entries_of_its_start() {
+fn an_iterator_yields_the_live_entries_of_its_start() {
     let directory = tempfile::tempdir().unwrap();
     let store = FjallStore::open(directory.path()).unwrap();
     let ingest = |start| {
@@ -57,11 +56,11 @@ fn a_scrub_counts_the_live_entries_of_its_start() {
     let mut batch = WriteBatch::new();
     batch.delete(Table::State, create_entry(5).0);
     store.write(batch, Durability::Buffered).unwrap();
-    let scrub = store.start_scrub(Table::State).unwrap();
-    // These overlap, so level 0 reaches its threshold and the scrub's files are replaced.
+    let entries = store.iterate_table(Table::State);
+    // These overlap, so level 0 reaches its threshold and the iterator's files are replaced.
     (10..30).for_each(ingest);
     wait_until(|| store.list_state_levels()[0].len() < 4);
-    assert_eq!(count_entries(&scrub), 10_001);
-    let scrub = store.start_scrub(Table::State).unwrap();
-    assert_eq!(count_entries(&scrub), 10_028);
+    assert_eq!(count_entries(entries), 10_001);
+    let entries = store.iterate_table(Table::State);
+    assert_eq!(count_entries(entries), 10_028);
 }

@@ -335,11 +335,8 @@ fn check_reads(directory: &Path, entries: &[Entry]) -> bool {
         check((store.scan(Table::State, range, limit)).map(|stored| stored == entries));
         let last_entry = store.get_last_entry(Table::State, range);
         check(last_entry.map(|entry| entry.as_ref() == entries.last()));
-        let scrub = store.start_scrub(Table::State).unwrap();
-        while scrub.get_entry_count() == Ok(None) {
-            std::thread::sleep(Duration::from_micros(100));
-        }
-        check((scrub.get_entry_count()).map(|count| count == Some(entries.len() as u64)));
+        let stored: Result<Vec<_>, _> = store.iterate_table(Table::State).collect();
+        check(stored.map(|stored| stored == entries));
         true
     });
     check(result);

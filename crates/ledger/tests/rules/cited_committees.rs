@@ -193,3 +193,11 @@ fn keeps_the_block_that_records_a_change_and_prunes_the_next() {
     let body_digest = header.body_digest;
     assert!(!PrunedBody::Zone { body_digest }.matches_header(header));
 }
+
+#[test]
+#[should_panic(expected = "more than 64 changes")]
+fn cites_a_committee_that_is_70_changes_ahead_of_the_record() {
+    let mut ledger = create_ledger();
+    ledger.replace_keys(SHARD_CHAIN, 70);
+    report_height(&mut ledger, 100).unwrap();
+}

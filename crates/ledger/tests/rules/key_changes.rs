@@ -232,3 +232,32 @@ fn a_network_file_refuses_four_replaced_signers_from_their_views_and_at_a_tip() 
         assert_eq!(result.is_ok(), expected, "row={row:?}");
     }
 }
+
+/// Rule SEAT-4. The holder of an approved key replaces its seat's signature in a real certificate.
+#[test]
+#[should_panic(expected = "ConflictingKeyChange")]
+fn an_abandoned_change_does_not_block_the_next_one() {
+    let versions = list_root_versions();
+    let tracker = versions[0].create_tracker();
+    (tracker.add_candidates(ChainId::Root, None, &versions[1].key_changes)).unwrap();
+    let forged_proof = certify_position(&versions[1], 50, 200);
+    forged_proof.verify(&tracker, ChainId::Root).ok();
+
+    let mut active = versions[0].clone();
+    active.replace_key(ChainId::Root, 0, [99; 32], 201);
+    (tracker.add_candidates(ChainId::Root, None, &active.key_changes)).unwrap();
+    let proof = certify_position(&active, 51, 201);
+    proof.verify(&tracker, ChainId::Root).unwrap();
+}
+
+/// Rule SEAT-5. The new key has signed with 6 others, so 7 nodes have applied its change.
+#[test]
+#[should_panic(expected = "the replaced key still counts")]
+fn a_replaced_key_is_refused_soon_after_a_quorum_has_applied_its_change() {
+    let versions = list_root_versions();
+    let tracker = versions[1].create_tracker();
+    let verify = |proof: HeaderProof| proof.verify(&tracker, ChainId::Root).map(drop);
+    verify(certify_position(&versions[1], 50, 200)).unwrap();
+    let result = verify(certify_position(&versions[0], 100_000, 100_200));
+    result.expect_err("the replaced key still counts");
+}

@@ -20,7 +20,7 @@ use shardnote_protocol::{
     genesis::Genesis,
 };
 use shardnote_store::{
-    Durability, Scrub, Store, StoreError, Table, UNVERIFIED_STATE_KEY, WriteBatch, read_metadata,
+    Durability, Store, StoreError, Table, UNVERIFIED_STATE_KEY, WriteBatch, read_metadata,
 };
 use std::sync::{
     Arc,
@@ -230,16 +230,6 @@ impl FinalizedChain {
 
     pub(crate) fn has_state(&self) -> bool {
         self.0.has_state.load(Ordering::SeqCst)
-    }
-
-    /// Starts a scrub of the state table, unless it will be verified anyway, and returns it with
-    /// the entry count that it must find.
-    pub(crate) fn start_scrub(&self) -> Result<Option<(Scrub, u64)>, StoreError> {
-        let _guard = self.0.write_lock.lock();
-        let expected_count = self.head().state.entries_hash().entry_count();
-        let scrub = (self.has_state() && !self.needs_verification())
-            .then(|| self.0.store.start_scrub(Table::State));
-        Ok(scrub.transpose()?.map(|scrub| (scrub, expected_count)))
     }
 
     pub(crate) async fn wait_for_failure(&self) -> StoreError {

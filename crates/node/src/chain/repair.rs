@@ -18,7 +18,7 @@ const DELETION_LIMIT: ScanLimit = ScanLimit {
 /// The reasons not to vote on the state table.
 #[derive(Default)]
 pub(super) struct Doubts {
-    /// Mirrors [`UNVERIFIED_STATE_KEY`].
+    /// Set at a start, and while the store has [`UNVERIFIED_STATE_KEY`].
     pub needs_verification: bool,
     pub divergence: Option<Divergence>,
 }
@@ -26,6 +26,11 @@ pub(super) struct Doubts {
 impl FinalizedChain {
     pub(crate) fn needs_verification(&self) -> bool {
         self.0.doubts.read(|doubts| doubts.needs_verification)
+    }
+
+    /// Keeps the node from voting until [`ChainWriter::finish_verification`].
+    pub(crate) fn require_verification(&self) {
+        (self.0.doubts).update(|doubts| doubts.needs_verification = true);
     }
 
     pub(crate) fn report_divergence(&self, divergence: Divergence) {
@@ -49,7 +54,7 @@ impl FinalizedChain {
 impl ChainWriter<'_> {
     /// Keeps the node from voting, also after a restart, until [`Self::finish_verification`].
     pub fn request_verification(&mut self) -> Result<(), StoreError> {
-        (self.chain.0.doubts).update(|doubts| doubts.needs_verification = true);
+        self.chain.require_verification();
         let mut batch = WriteBatch::new();
         batch.put(Table::Metadata, UNVERIFIED_STATE_KEY, []);
         self.chain.0.store.write(batch, Durability::Synced)

@@ -1,8 +1,8 @@
 //! Keeps a node from voting on a state table that does not match its head (rules STATE-1 and STATE-2).
 //!
-//! A lost nullifier would make the node accept a double spend. Three cheap checks can put the table in
-//! doubt: the store's own at each open, a count of the entries in the background, and the execution of
-//! a certified block. Only the hash of all entries then decides that it is damaged.
+//! A lost nullifier would make the node accept a double spend. So the table is in doubt after each start,
+//! and after a certified block has failed to execute. Only the hash of all entries decides that it is
+//! damaged.
 
 use super::Recovery;
 use crate::{
@@ -14,32 +14,12 @@ use commonware_utils::sync::Mutex;
 use futures::future::try_join_all;
 use shardnote_ledger::EntriesHash;
 use shardnote_store::StoreError;
-use std::{convert::Infallible, sync::Arc};
+use std::sync::Arc;
 
 const HASH_TASK_COUNT: usize = 4;
 const HASH_TASK_ENTRY_COUNT: usize = 16 << 10;
 
 impl<E: Runtime> Recovery<E> {
-    /// Reads the whole state once after a start, which verifies its checksums and its entry count.
-    pub(super) async fn scrub_state(&self) -> Result<Infallible, NodeError> {
-        let chain = self.replica.chain.clone();
-        if let Some((scrub, expected_count)) =
-            run_blocking(&self.context, move || chain.start_scrub()).await?
-        {
-            let entry_count = loop {
-                match scrub.get_entry_count()? {
-                    Some(entry_count) => break entry_count,
-                    None => self.context.sleep(self.replica.timeouts().epoch).await,
-                }
-            };
-            tracing::info!(entry_count, expected_count, "scrubbed the state");
-            if entry_count != expected_count {
-                self.request_verification().await?;
-            }
-        }
-        std::future::pending().await
-    }
-
     async fn request_verification(&self) -> Result<(), StoreError> {
         let chain = self.replica.chain.clone();
         run_blocking(&self.context, move || {

@@ -321,3 +321,35 @@ fn a_snapshot_does_not_drop_the_logged_blocks_that_no_history_has() {
         shard.run_load_until("restored", is_restored).await;
     });
 }
+
+/// Rule LOG-6. A machine is rolled back while its chain is stalled, and all its peers restart.
+#[test]
+#[should_panic(expected = "votes with a restored log")]
+fn a_restored_log_is_noticed_without_a_witness() {
+    run_shard(15, async |shard| {
+        let peer = get_peer(NODE);
+        shard.run_load(500).await;
+        shard.crash_nodes([NODE]).await;
+        let disk = &shard.cluster.disks[&peer];
+        let (old_image, old_log) = (disk.copy_data(), (*disk.log).clone());
+        shard.start_nodes([NODE]).await;
+        shard.run_load(3000).await;
+        shard.crash_nodes(6..10).await;
+        shard.run_load(1000).await;
+        shard.crash_nodes(0..6).await;
+        let disk = shard.cluster.disks.get_mut(&peer).unwrap();
+        disk.log = Arc::new(old_log);
+        disk.restore_data(old_image);
+        let last_view = shard.cluster.votes.list_views(peer).pop().unwrap();
+        shard.start_nodes(0..7).await;
+        for _ in 0..3000 {
+            let chain = shard.get_chain(NODE);
+            let has_passed_votes = chain.head().state.header.context.view >= last_view;
+            assert!(
+                has_passed_votes || chain.phase() != Phase::Voting,
+                "votes with a restored log"
+            );
+            shard.sleep_ms(1).await;
+        }
+    });
+}

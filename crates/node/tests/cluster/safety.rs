@@ -395,3 +395,26 @@ fn a_parent_votes_for_no_report_of_a_replaced_committee_that_its_state_still_acc
         });
     }
 }
+
+/// Rule LOG-4. No finalize vote arrives, so each view adds a notarized block.
+#[test]
+#[should_panic(expected = "the log keeps growing")]
+fn the_log_stops_growing_while_views_advance_without_a_finalization() {
+    run_shard(85, async |shard| {
+        shard.crash_nodes(0..10).await;
+        for peer in list_peers(SHARD) {
+            let start = shard.cluster.start_modified_node(peer, |inputs| {
+                alter_messages(inputs, ChannelId::Votes, |vote| {
+                    vote[0] != FINALIZE_VOTE_TAG
+                })
+            });
+            start.await;
+        }
+        let log = shard.cluster.disks[&get_peer(0)].log.clone();
+        let count_pages = || log.page_counts().iter().sum::<usize>();
+        shard.sleep_ms(60_000).await;
+        let page_count = count_pages();
+        shard.sleep_ms(30_000).await;
+        assert_eq!(count_pages(), page_count, "the log keeps growing");
+    });
+}

@@ -18,7 +18,8 @@ fn list_entries(shard: &Shard, index: u8) -> Vec<Entry> {
         .collect()
 }
 
-/// Restarts all nodes, `indexes` without one nullifier. A store on disk notices that when it opens.
+/// Restarts all nodes, `indexes` without one nullifier. Unless the store `is_noticed` to be damaged
+/// when it opens, a false entry keeps the count.
 async fn lose_nullifier(shard: &mut Shard, indexes: Range<u8>, is_noticed: bool) {
     shard.run_load(3000).await;
     shard.crash_nodes(0..10).await;
@@ -26,10 +27,11 @@ async fn lose_nullifier(shard: &mut Shard, indexes: Range<u8>, is_noticed: bool)
         let mut batch = WriteBatch::new();
         let (key, _) = list_entries(shard, index).pop().unwrap();
         assert_eq!(key[0], b'n');
-        batch.delete(Table::State, key);
-        if is_noticed {
-            batch.put(Table::Metadata, UNVERIFIED_STATE_KEY, []);
+        match is_noticed {
+            true => batch.put(Table::Metadata, UNVERIFIED_STATE_KEY, []),
+            false => batch.put(Table::State, [&key[..], &[0]].concat(), []),
         }
+        batch.delete(Table::State, key);
         let store = &shard.cluster.disks[&get_peer(index)].store;
         store.write(batch, Durability::Synced).unwrap();
     }
@@ -38,24 +40,25 @@ async fn lose_nullifier(shard: &mut Shard, indexes: Range<u8>, is_noticed: bool)
 
 #[test]
 fn a_quorum_with_a_lost_nullifier_votes_only_after_its_repair() {
-    run_shard(60, async |shard| {
-        lose_nullifier(shard, 0..7, true).await;
-        let mut waiting_indexes = Vec::from_iter(0..7);
-        for _ in 0..10_000 {
-            for index in
-                waiting_indexes.extract_if(.., |index| shard.get_chain(*index).is_caught_up())
-            {
-                assert_entries_match_head(shard, index);
+    for is_noticed in [true, false] {
+        run_shard(60, async |shard| {
+            lose_nullifier(shard, 0..7, is_noticed).await;
+            let mut waiting_indexes = Vec::from_iter(0..7);
+            for _ in 0..10_000 {
+                let is_voting = |index: &mut u8| shard.get_chain(*index).phase() == Phase::Voting;
+                for index in waiting_indexes.extract_if(.., is_voting) {
+                    assert_entries_match_head(shard, index);
+                }
+                shard.sleep_ms(1).await;
             }
-            shard.sleep_ms(1).await;
-        }
-        assert!(waiting_indexes.is_empty());
-        shard.assert_node_votes(0).await;
-    });
+            assert!(waiting_indexes.is_empty());
+            shard.assert_node_votes(0).await;
+        });
+    }
 }
 
 #[test]
-fn the_scrub_finds_a_lost_nullifier_that_the_store_has_not_noticed() {
+fn a_start_finds_a_lost_nullifier_that_the_store_has_not_noticed() {
     run_shard(24, async |shard| {
         lose_nullifier(shard, 0..1, false).await;
         shard.assert_node_votes(0).await;
