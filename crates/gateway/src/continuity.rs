@@ -62,11 +62,15 @@ pub async fn check_continuity(archive: &Archive, committee: &Committee) -> Conti
     let (height, timeout) = (archived.height, committee.epoch * FRAME_TIMEOUT_EPOCHS);
     let mut frames: FuturesUnordered<_> = (committee.clients.iter())
         .map(|client| client.get_frame(chain, height..height + 1, timeout))
+        .map(|frame| tokio::time::timeout(timeout, frame))
         .collect();
     let mut confirmation_count = 0;
     while let Some(frame) = frames.next().await {
         // The age of the Unix epoch is the current time.
-        let (segments, now_ms) = (frame.unwrap_or_default(), get_age_ms(0));
+        let (segments, now_ms) = (
+            frame.ok().and_then(Result::ok).unwrap_or_default(),
+            get_age_ms(0),
+        );
         let verified = verify_segments(segments, &archive.committees, chain, height, now_ms);
         let mut blocks = verified
             .iter()
