@@ -288,6 +288,11 @@ pub enum WalletError {
     )]
     RequestIdPaid { received: Amount, timestamp_ms: u64 },
     #[error(
+        "no payment has this request id, but the payment at {} has its amount, and may be for an invoice of release 0.2.0, whose address has no id; if the order is unpaid, create the request without recovery",
+        format_timestamp(*timestamp_ms)
+    )]
+    AmbiguousRecovery { timestamp_ms: u64 },
+    #[error(
         "the invoice is one of this wallet's own, so paying it would count as a sale; a refund needs the customer's address or request"
     )]
     OwnInvoice,
@@ -353,7 +358,7 @@ pub enum WalletError {
         payment_id: PaymentId,
     },
     #[error(
-        "line {line_number}: this wage is unpaid, and payment \"{payment_id}\" has paid its address since the last run of the payroll"
+        "line {line_number}: this wage is unpaid, and payment \"{payment_id}\" has paid its address since the first run of the payroll"
     )]
     UnsentWagePaidSeparately {
         line_number: u64,
@@ -496,6 +501,7 @@ impl WalletError {
             Self::PaymentIncomplete { cause, .. } => (cause.kind(), "payment_incomplete"),
             Self::InterruptedPayment { .. } => (Conflict, "interrupted_payment"),
             Self::RequestIdPaid { .. } => (Conflict, "request_id_paid"),
+            Self::AmbiguousRecovery { .. } => (Conflict, "ambiguous_recovery"),
             Self::Interrupted => (Unavailable, "interrupted"),
             Self::ViewOnly => (ViewOnly, "view_only"),
             Self::MissingAmount => (InvalidInput, "missing_amount"),

@@ -19,7 +19,13 @@ use shardnote_protocol::{
     text::PaymentId,
 };
 
-use crate::{account::Account, error::Result, payment::Payment, status::Direction, store::Store};
+use crate::{
+    account::Account,
+    error::Result,
+    payment::Payment,
+    status::Direction,
+    store::{HistoryQuery, Store},
+};
 
 /// The bytes that two addresses of one order share.
 pub type OrderTag = [u8; 6];
@@ -179,6 +185,35 @@ pub(crate) fn list_id_receipts(store: &Store, id: &PaymentId) -> Result<Vec<Paym
         })
     });
     Ok(payments)
+}
+
+/// Returns the newest payment that may have paid `invoice` at the random address that release 0.2.0
+/// gave it in a light wallet: one of its amount that belongs to no stored request.
+pub(crate) fn find_unidentified_receipt(
+    store: &Store,
+    invoice: &PaymentUri,
+) -> Result<Option<Payment>> {
+    if !store.account.is_light() {
+        return Ok(None);
+    }
+    let query = HistoryQuery {
+        is_incoming_only: true,
+        ..HistoryQuery::default()
+    };
+    let mut finder = RequestFinder::new(store);
+    for (_, payment, request_id) in store.list_history(query)?.into_iter().rev() {
+        // The requests that the wallet shows as its address have the default tag.
+        let has_order_tag = (payment.address())
+            .is_some_and(|address| get_order_tag(&address.diversifier) != OrderTag::default());
+        if has_order_tag
+            && invoice.amount.is_none_or(|amount| amount == payment.amount)
+            && request_id.is_none()
+            && finder.find_request_id(&payment)?.is_none()
+        {
+            return Ok(Some(payment));
+        }
+    }
+    Ok(None)
 }
 
 /// Returns the wallet's payments, in any status, to all addresses of the order of `address`.

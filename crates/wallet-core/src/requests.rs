@@ -14,7 +14,7 @@ use crate::{
     backend::Backend,
     context::Context,
     error::{Result, WalletError},
-    orders::{Receipts, list_id_receipts},
+    orders::{Receipts, find_unidentified_receipt, list_id_receipts},
     payment::Payment,
     status::{Outcome, RequestStatus},
     store::{Lifetime, Store},
@@ -188,7 +188,12 @@ fn write_request(
     if uri.kind == RequestKind::Invoice {
         let id_payments = list_id_receipts(store, &terms.id)?;
         check_recovery(&id_payments, is_recovery)?;
-        if !id_payments.is_empty() && receipts.payments.is_empty() && old_address.is_none() {
+        if id_payments.is_empty() {
+            if is_recovery && let Some(payment) = find_unidentified_receipt(store, &uri)? {
+                let timestamp_ms = payment.timestamp_ms;
+                return Err(WalletError::AmbiguousRecovery { timestamp_ms });
+            }
+        } else if receipts.payments.is_empty() && old_address.is_none() {
             return Err(WalletError::RequestIdReused);
         }
     }

@@ -1,5 +1,7 @@
 //! An order is charged once, whichever device issues its invoice and whichever pays it.
 
+use std::sync::Arc;
+
 use shardnote_light_wallet::ReadMethod;
 use shardnote_protocol::{
     amount::Amount,
@@ -109,4 +111,39 @@ async fn invoices_of_two_devices_for_one_order_are_paid_once() {
         let entry = device.get_request(build_terms(12).id).await.unwrap();
         assert_eq!(entry.outcome, Some(expected_outcome));
     }
+}
+
+/// Returns a restored shop whose order was paid 12 at an address of release 0.2.0. The address of
+/// another id stands for that random one.
+async fn restore_shop_with_old_sale(world: &Arc<World>) -> Device {
+    let shop = world.create_wallet().await;
+    let terms = RequestTerms {
+        id: "random".parse().unwrap(),
+        ..build_terms(12)
+    };
+    let entry = shop.create_request(terms).await.unwrap();
+    let invoice = PaymentUri::parse_payee(&entry.uri, shop.genesis().id()).unwrap();
+    world.pay_request(&invoice, 12).await;
+    shop.restore_mnemonic(ReadMethod::Query).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn recovery_is_refused_while_an_unidentified_payment_has_its_amount() {
+    let world = World::start().await;
+    let shop = restore_shop_with_old_sale(&world).await;
+    let error = shop.recover_request(build_terms(12)).await.unwrap_err();
+    assert_eq!(error.code(), "ambiguous_recovery");
+    let entry = shop.recover_request(build_terms(9)).await.unwrap();
+    assert_eq!(entry.outcome, Some(Outcome::Wait));
+}
+
+/// Known issue: nothing on the ledger tells this order from a new sale with the same amount.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the paid order has a new invoice")]
+async fn restore_refuses_paid_order_id_of_an_earlier_release() {
+    let world = World::start().await;
+    let shop = restore_shop_with_old_sale(&world).await;
+    shop.sync().await.unwrap();
+    let result = shop.create_request(build_terms(12)).await;
+    assert!(result.is_err(), "the paid order has a new invoice");
 }

@@ -12,8 +12,8 @@ use super::{Payer, PaymentOptions, Quote, finish_pending_transactions};
 use crate::{
     error::{Result, WalletError},
     plan::{
-        Operation, PaymentRequest, check_invoice, derive_invoice_payment_id, generate_payment_id,
-        needs_id_lock, plan_payment_output,
+        Operation, PaymentRequest, check_invoice, check_parts, derive_invoice_payment_id,
+        generate_payment_id, needs_id_lock, plan_payment_output,
         selection::{compute_max_total, count_required_sweeps},
     },
 };
@@ -117,6 +117,16 @@ pub(crate) async fn quote_transfer(
     options: &PaymentOptions,
 ) -> Result<Quote> {
     finish_pending_transactions(payer, options).await?;
+    if let Some(operation) = operation.cloned() {
+        let request = PaymentRequest {
+            id: id.clone(),
+            operation,
+        };
+        let check = payer
+            .context
+            .read_store(|store| check_parts(store, request));
+        check.await?;
+    }
     let fee = payer.context.genesis().fee;
     if (payer.context.list_parts(id).await?.iter()).any(|part| part.status.is_live()) {
         return Ok(Quote::new(0, fee));

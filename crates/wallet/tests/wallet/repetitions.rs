@@ -236,6 +236,11 @@ async fn paid_id_with_other_memo_is_refused() {
     };
     pay_and_settle(&founder, &build_payment("January")).await;
     let (request, options) = (build_payment("February"), build_saved_options());
+    let quote = founder.quote_request(&request, Amount(5), &options).await;
+    assert_eq!(
+        quote.err().map(|error| error.code()),
+        Some("payment_id_reused")
+    );
     let error = founder.pay(&request, &options).await.unwrap_err();
     assert_eq!(error.code(), "payment_id_reused");
 }
