@@ -23,7 +23,8 @@ use shardnote_protocol::{
     signature::{PublicKey, Signature, SigningKey},
 };
 
-const FORMAT_VERSION: u32 = 1;
+/// The approvals of version 1 do not cover the addresses.
+const FORMAT_VERSION: u32 = 2;
 /// The most views by which `first_view` may be ahead: under 2 hours at the peak rate, and a day when idle.
 const MAX_FIRST_VIEW_LEAD: u64 = 100_000;
 
@@ -96,7 +97,7 @@ struct Proposal {
     peer_address: String,
     api_url: String,
     /// By signer index, the approvers' signatures of both addresses. No verifier of `change` needs them.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     address_approvals: Vec<(u8, Signature)>,
     change: KeyChange,
 }
@@ -270,6 +271,10 @@ impl Proposal {
         Ok(())
     }
 
+    fn has_signed_addresses(&self) -> bool {
+        self.format_version > 1
+    }
+
     /// Returns the namespace and the message that `address_approvals` sign.
     fn encode_addresses(&self, network: &Network, seats: &Seats) -> (Vec<u8>, Vec<u8>) {
         let namespace = encode(&("shardnote key change addresses", network.genesis.id()));
@@ -288,7 +293,8 @@ impl Proposal {
                     && seats.members[usize::from(*index)].verify(&namespace, &message, signature)
             };
             !(seats.verify_approval(&network.genesis, &self.change, approval)
-                && self.address_approvals.iter().any(covers_addresses))
+                && (!self.has_signed_addresses()
+                    || self.address_approvals.iter().any(covers_addresses)))
         };
         let mut change = self.change.clone();
         let invalid_approvals = change.approvals.extract_if(.., is_invalid);
@@ -308,8 +314,12 @@ impl Proposal {
         } = change;
         let (peer_address, api_url) = (&self.peer_address, &self.api_url);
         let approval_count = approvals.len();
+        let address_warning = match self.has_signed_addresses() {
+            true => "",
+            false => " Check both addresses: no approval of format_version=1 covers them.",
+        };
         let text = format!(
-            "{verb}: seat {member_index} of {chain} goes to {public_key:?} from view {first_view}, at {peer_address} and {api_url}.\nApprovals: {approval_count} of the {QUORUM_SIZE} needed.{}",
+            "{verb}: seat {member_index} of {chain} goes to {public_key:?} from view {first_view}, at {peer_address} and {api_url}.{address_warning}\nApprovals: {approval_count} of the {QUORUM_SIZE} needed.{}",
             describe_invalid_approvals(&invalid_indexes)
         );
         let json = json!({
@@ -319,6 +329,7 @@ impl Proposal {
             "first_view": first_view,
             "peer_address": peer_address,
             "api_url": api_url,
+            "has_signed_addresses": self.has_signed_addresses(),
             "approval_count": approval_count,
             "invalid_approval_indexes": invalid_indexes,
         });
@@ -342,8 +353,8 @@ impl Files {
         let proposal: Proposal = read_toml(&self.proposal_file)?;
         let format_version = proposal.format_version;
         ensure!(
-            format_version == FORMAT_VERSION,
-            "the proposal's format_version={format_version} is not supported; expected {FORMAT_VERSION}"
+            (1..=FORMAT_VERSION).contains(&format_version),
+            "the proposal's format_version={format_version} is not supported; expected 1 to {FORMAT_VERSION}"
         );
         Ok((read_network(&self.network_file)?, proposal))
     }
@@ -356,9 +367,11 @@ impl Files {
         view.check_first_view(&network, &proposal.change)?;
         let index = (seats.approve_change(&network.genesis, &mut proposal.change, key))
             .with_context(|| format!("this key has no seat in the committee of chain={chain}"))?;
-        let (namespace, message) = proposal.encode_addresses(&network, &seats);
-        (proposal.address_approvals).retain(|(signer_index, _)| *signer_index != index);
-        (proposal.address_approvals).push((index, key.sign(&namespace, &message)));
+        if proposal.has_signed_addresses() {
+            let (namespace, message) = proposal.encode_addresses(&network, &seats);
+            (proposal.address_approvals).retain(|(signer_index, _)| *signer_index != index);
+            (proposal.address_approvals).push((index, key.sign(&namespace, &message)));
+        }
         write_toml(&self.proposal_file, &proposal)?;
         proposal.describe_change(&network, "Approved")
     }
@@ -401,7 +414,7 @@ fn describe_invalid_approvals(signer_indexes: &[u8]) -> String {
     match signer_indexes {
         [] => String::new(),
         _ => format!(
-            "\nThe approvals of seats {signer_indexes:?} do not count: the proposal was edited after them, their network file has other key changes than this one, or their release did not sign the addresses. Those seats may approve again."
+            "\nThe approvals of seats {signer_indexes:?} do not count: the proposal was edited after them, or their network file has other key changes than this one. Those seats may approve again."
         ),
     }
 }
