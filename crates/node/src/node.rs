@@ -124,6 +124,7 @@ pub fn start_node<E: Runtime, S, F: Display>(
     }
     compare_log_with_store(&log, &*inputs.store, &membership)?;
     restore_history(&log, &chain)?;
+    chain.load_cited_blocks();
     let peers = Arc::new(PeerTable::new(membership.committee.list_peers()));
     peers.set_process_id(local_peer, context.next_u64());
     let vote_tap = Arc::new(VoteTap {

@@ -1,11 +1,13 @@
 //! The local copy of the finalized chain: its head and its history.
 
+mod cited_blocks;
 mod head;
 mod history;
 mod repair;
 mod skipped_blocks;
 mod writer;
 
+pub(crate) use cited_blocks::{CitedBlock, list_cited_blocks};
 pub use head::Head;
 pub(crate) use head::{HeadRecord, get_lower_bound};
 
@@ -68,6 +70,7 @@ struct Shared {
     phase: Watch<Phase>,
     view: AtomicU64,
     received_seal_height: AtomicU64,
+    cited_blocks: Mutex<std::collections::BTreeMap<ChainId, CitedBlock>>,
     participation: Mutex<Participation>,
     /// The node answers clients only from a head of at least this view.
     min_served_view: AtomicU64,
@@ -145,6 +148,7 @@ impl FinalizedChain {
             phase: Watch::new(Phase::CatchingUp),
             view: AtomicU64::new(0),
             received_seal_height: AtomicU64::new(0),
+            cited_blocks: Mutex::default(),
             participation: Mutex::default(),
             min_served_view: AtomicU64::new(u64::MAX),
             store,

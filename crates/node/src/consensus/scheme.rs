@@ -49,6 +49,8 @@ pub(crate) struct Scheme {
     change_ids: Arc<[ChangeId]>,
     /// A certificate up to this view may have been stored before the node learned of a change.
     stored_view: u64,
+    /// The node's key signs only nullify votes below this view.
+    first_view: u64,
     /// Rule SEAT-3: the number of changes whose replaced keys no longer count in a certificate.
     pub(super) completed_change_count: Arc<AtomicUsize>,
     /// Records each signature. A scheme without it only verifies.
@@ -87,6 +89,7 @@ impl Scheme {
             change_ids: change_ids.into(),
             changes: changes.into(),
             stored_view,
+            first_view: membership.first_view().unwrap_or(u64::MAX),
             completed_change_count: Arc::default(),
             log: None,
         }
@@ -98,6 +101,15 @@ impl Scheme {
             .iter()
             .rposition(|change| change.first_view <= view);
         last_index.map_or(0, |index| index + 1)
+    }
+
+    /// Rule SEAT-3: returns the index in `key_sets` of the keys that sign `subject`. A new key may
+    /// nullify before its first view, which a stopped chain could not reach otherwise.
+    fn select_key_set<D: Digest>(&self, subject: &Subject<'_, D>) -> usize {
+        match subject {
+            Subject::Nullify { .. } => self.changes.len(),
+            _ => self.count_changes(subject.view().get()),
+        }
     }
 
     /// Returns the last change whose key has signed a verified `finalization`.
@@ -178,7 +190,9 @@ impl Verifier for Scheme {
             true => 0,
             false => last.min(self.completed_change_count.load(Ordering::Relaxed)),
         };
-        let mut key_sets = self.key_sets[first..=last].iter().rev();
+        let mut key_sets = self.key_sets[first..=self.select_key_set(&subject)]
+            .iter()
+            .rev();
         key_sets.any(|keys| self.verify_signatures(rng, subject, certificate, keys))
     }
 
@@ -219,10 +233,11 @@ impl certificate::Scheme for Scheme {
         };
         let payload = proposal.and_then(|proposal| proposal.payload.as_ref().try_into().ok());
         let (view, payload) = (subject.view().get(), payload.map(digest::Digest));
-        let is_allowed = self
-            .log
-            .as_ref()?
-            .record_vote(VoteId { view, kind }, payload);
+        let is_allowed = (view >= self.first_view || kind == VoteKind::Nullify)
+            && self
+                .log
+                .as_ref()?
+                .record_vote(VoteId { view, kind }, payload);
         is_allowed.then(|| self.signer.sign(subject))?
     }
 
@@ -233,7 +248,7 @@ impl certificate::Scheme for Scheme {
         attestation: &Attestation<Self>,
         _: &impl Strategy,
     ) -> bool {
-        let keys = &self.key_sets[self.count_changes(subject.view().get())];
+        let keys = &self.key_sets[self.select_key_set(&subject)];
         let key = keys.get(usize::from(attestation.signer));
         let (namespace, message) = (subject.namespace(&self.signer.namespace), subject.message());
         (key.zip(attestation.signature.get())).is_some_and(|(key, signature)| {

@@ -2,7 +2,7 @@
 
 use super::key_changes::KeyChangeMessage;
 use super::{resume::PeerProgress, status::PeerStatus};
-use crate::chain::HeadRecord;
+use crate::chain::{CitedBlock, HeadRecord};
 use borsh::{BorshDeserialize, BorshSerialize};
 use shardnote_protocol::{block::Block, certificate::Segment, chain::ChainId};
 use shardnote_store::Entry;
@@ -58,5 +58,5 @@ pub(crate) enum Response {
     Progress(PeerProgress),
     /// The newest block of the requester's chain that a node of its parent holds. From a node of a child
     /// chain: the newest root block that it or a node below it holds.
-    ChildHeight(u64),
+    ChildHeight(CitedBlock),
 }

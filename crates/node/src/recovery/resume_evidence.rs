@@ -1,21 +1,43 @@
 //! Finds the blocks of a stopped chain that only a gateway or another chain holds (rule RESUME-1).
 //!
 //! Once 7 nodes have lost their votes, a saved block may have no signer left. The heights that gateways
-//! and other nodes claim are not verified, because a false one can only delay the resume.
+//! and other nodes claim are not verified, because a false one can only delay the resume. A false
+//! view counts only if no correct node knows the view at that height.
 
 use super::{Recovery, client::RecoveryClient, message::Response, resume::Obstacle};
-use crate::{NodeError, Phase, membership::PeerId, replica::Replica, runtime::Runtime};
+use crate::{
+    NodeError, Phase,
+    chain::{CitedBlock, list_cited_blocks},
+    membership::PeerId,
+    replica::Replica,
+    runtime::Runtime,
+};
 use commonware_macros::select;
 use futures::future::{join_all, try_join_all};
 use shardnote_api::GatewayClient;
 use shardnote_protocol::{
+    block::Block,
     chain::ChainId,
     genesis::{COMMITTEE_SIZE, QUORUM_SIZE},
 };
 
-/// Returns the height of the newest block of `child` that the local chain cites or may still cite.
+/// Returns the newest block of `chain` from `min_height` that is cited by the finalized chain or by
+/// `logged_blocks`.
+fn find_cited_block(
+    replica: &Replica,
+    logged_blocks: &[Block],
+    chain: ChainId,
+    min_height: u64,
+) -> CitedBlock {
+    (logged_blocks.iter().flat_map(list_cited_blocks))
+        .filter_map(|(other, block)| (other == chain).then_some(block))
+        .chain([replica.chain.get_cited_block(chain)])
+        .fold(CitedBlock::from_height(min_height), Ord::max)
+}
+
+/// Returns the newest block of `child` that the local chain cites or may still cite.
 /// A node that does not vote may lack some of those, and returns `None`.
-pub(super) fn get_child_height(replica: &Replica, child: ChainId) -> Option<u64> {
+pub(super) fn get_child_height(replica: &Replica, child: ChainId) -> Option<CitedBlock> {
     if replica.chain.phase() != Phase::Voting {
         return None;
     }
@@ -26,16 +48,13 @@ pub(super) fn get_child_height(replica: &Replica, child: ChainId) -> Option<u64>
     let head = replica.chain.head();
     let mut children = head.state.children().iter();
     let recorded_height = children.find(|progress| progress.chain == child)?.height;
-    let logged_heights = (blocks.iter())
-        .flat_map(|block| block.body.list_cited_proofs())
-        .filter(|proof| proof.header.chain == child)
-        .map(|proof| proof.header.height);
-    Some(logged_heights.fold(recorded_height.max(buffered_height), u64::max))
+    let height = recorded_height.max(buffered_height);
+    Some(find_cited_block(replica, &blocks, child, height))
 }
 
 /// Returns the newest root block that the node has received, or that its chain cites or may still cite.
 /// A node that is not caught up has it in its log, so this holds in every phase.
-fn get_seal_height(replica: &Replica) -> u64 {
+fn get_sealed_block(replica: &Replica) -> CitedBlock {
     let received_height = replica.chain.received_seal_height();
     let blocks = replica.log.list_blocks_after(0);
     let head = replica.chain.head();
@@ -47,22 +66,23 @@ fn get_seal_height(replica: &Replica) -> u64 {
             .flat_map(|zone| &zone.shards);
         (statuses.copied().chain(header.shard_status())).map(|status| status.minted_epoch)
     });
-    minted_heights.fold(received_height, u64::max)
+    let height = minted_heights.fold(received_height, u64::max);
+    find_cited_block(replica, &blocks, ChainId::Root, height)
 }
 
-/// Returns the height of the newest root block that the node or a chain below it holds, with the node
+/// Returns the newest root block that the node or a chain below it holds, with the node
 /// that has reported it. Fails with a child of which fewer than 7 nodes answer, and their number.
 pub(super) async fn find_newest_seal<E: Runtime>(
     replica: &Replica,
     client: &RecoveryClient<E>,
-) -> Result<(u64, PeerId), (ChainId, usize)> {
+) -> Result<(CitedBlock, PeerId), (ChainId, usize)> {
     let own_chain = replica.membership.local_peer.chain;
     // A zone node must answer within the timeout of the root's request.
     let timeout = replica.timeouts().bulk_fetch / if own_chain == ChainId::Root { 1 } else { 2 };
     let poll_child = async |chain| {
         let peers = (0..COMMITTEE_SIZE as u8).map(|index| PeerId { chain, index });
         let poll_peer = async |peer| match client.request_progress(peer, timeout).await {
-            Response::ChildHeight(height) => Some((height, peer)),
+            Response::ChildHeight(block) => Some((block, peer)),
             _ => None,
         };
         let seals = Vec::from_iter(join_all(peers.map(poll_peer)).await.into_iter().flatten());
@@ -73,13 +93,13 @@ pub(super) async fn find_newest_seal<E: Runtime>(
     };
     let children = replica.membership.genesis.list_children(own_chain);
     let seals = try_join_all(children.map(poll_child)).await?;
-    let local_seal = (get_seal_height(replica), replica.membership.local_peer);
+    let local_seal = (get_sealed_block(replica), replica.membership.local_peer);
     Ok((seals.into_iter().flatten()).fold(local_seal, Ord::max))
 }
 
 impl<E: Runtime> Recovery<E> {
     /// Imports the blocks that gateways hold above the head. Returns the height that each gateway
-    /// claims, or `None` for one that does not answer.
+    /// claims: 0 if it does not follow the chain, and `None` for one that does not answer.
     pub(super) async fn import_from_gateways(&self) -> Result<Vec<Option<u64>>, NodeError> {
         let chain = self.replica.membership.local_peer.chain;
         let poll_gateway = async |gateway: &GatewayClient| {
@@ -87,7 +107,8 @@ impl<E: Runtime> Recovery<E> {
                 result = gateway.list_chain_tips() => result.ok()?,
                 _ = self.context.sleep(self.replica.timeouts().bulk_fetch) => return None,
             };
-            Some(tips.iter().find(|tip| tip.chain == chain)?.height)
+            let tip = tips.iter().find(|tip| tip.chain == chain);
+            Some(tip.map_or(0, |tip| tip.height))
         };
         let heights = join_all(self.replica.gateways.iter().map(poll_gateway)).await;
         for (gateway, height) in self.replica.gateways.iter().zip(&heights) {
@@ -98,9 +119,13 @@ impl<E: Runtime> Recovery<E> {
 
     /// Checks that every gateway and a quorum of the parent have answered, and none is above the head. On
     /// the root, a quorum of every other chain takes the place of the parent.
+    ///
+    /// A block below `resume_view` may be above the head. No resumed node signs there, so the voters'
+    /// logs finalize it again.
     pub(super) async fn check_evidence(
         &self,
         gateway_heights: &[Option<u64>],
+        resume_view: u64,
     ) -> Result<(), Obstacle> {
         let check_height = |holder: String, height| {
             let head_height = self.replica.chain.head().height();
@@ -112,6 +137,10 @@ impl<E: Runtime> Recovery<E> {
                     head_height,
                 })
         };
+        let check_block = |holder, block: CitedBlock| match block.view {
+            Some(view) if view < resume_view => Ok(()),
+            _ => check_height(holder, block.height),
+        };
         for (gateway_index, height) in gateway_heights.iter().enumerate() {
             let height = height.ok_or(Obstacle::UnavailableGateway { gateway_index })?;
             check_height(format!("gateway_index={gateway_index}"), height)?;
@@ -119,20 +148,20 @@ impl<E: Runtime> Recovery<E> {
         let membership = &self.replica.membership;
         let Some(parent) = membership.genesis.get_parent(membership.local_peer.chain) else {
             let result = find_newest_seal(&self.replica, &self.client).await;
-            let (height, peer) = result
+            let (block, peer) = result
                 .map_err(|(zone, answer_count)| Obstacle::UnavailableZone { zone, answer_count })?;
-            return check_height(format!("peer={peer} or a node of its shards"), height);
+            return check_block(format!("peer={peer} or a node of its shards"), block);
         };
         let poll_parent = async |peer: PeerId| match self.request_progress(peer).await {
-            Response::ChildHeight(height) => Some((peer, height)),
+            Response::ChildHeight(block) => Some((block, peer)),
             _ => None,
         };
         let mut peers = membership.neighbors.list_peers();
         peers.retain(|peer| peer.chain == parent);
         let answers = join_all(peers.into_iter().map(poll_parent)).await;
         let answer_count = answers.iter().flatten().count();
-        for (peer, height) in answers.into_iter().flatten() {
-            check_height(format!("peer={peer}"), height)?;
+        if let Some((block, peer)) = answers.into_iter().flatten().max() {
+            check_block(format!("peer={peer}"), block)?;
         }
         (answer_count >= QUORUM_SIZE)
             .then_some(())

@@ -338,11 +338,22 @@ fn waits_for_a_gateway_and_imports_the_blocks_that_only_it_holds() {
         wipe_nodes(shard, 0..10).await;
         shard.cluster.restore_data(get_peer(9), backup).await;
         (shard.cluster.votes).forget_votes_after(saved.state.header.context.view);
+        // This gateway follows only another chain.
+        let mut segment = gateway.segments[0].clone();
+        segment.blocks[0].header.chain = ZONE;
+        let partial_gateway = Arc::new(MockGateway {
+            segments: vec![segment],
+            key_changes: Vec::new(),
+            is_running: true.into(),
+        });
         let network_id = *shard.cluster.network.genesis.id();
         for peer in list_peers(SHARD) {
             let add_gateway = |inputs: &mut NodeInputs| {
                 inputs.may_resume = Arc::new(true.into());
-                inputs.gateways = vec![GatewayClient::from_transport(gateway.clone(), &network_id)];
+                let connect = |gateway: &Arc<MockGateway>| {
+                    GatewayClient::from_transport(gateway.clone(), &network_id)
+                };
+                inputs.gateways = vec![connect(&gateway), connect(&partial_gateway)];
             };
             shard.cluster.start_modified_node(peer, add_gateway).await;
         }
@@ -353,5 +364,54 @@ fn waits_for_a_gateway_and_imports_the_blocks_that_only_it_holds() {
         let peers = Vec::from_iter(list_peers(ZONE));
         shard.cluster.crash_nodes(&peers).await;
         assert_resumes_with_block(shard, &saved.state.header).await;
+    });
+}
+
+#[test]
+fn ten_nodes_with_intact_logs_and_empty_data_import_the_blocks_of_a_gateway() {
+    run_shard(50, async |shard| {
+        shard.run_load(3000).await;
+        shard.sleep_ms(500).await;
+        let saved = shard.get_chain(9).head();
+        let gateway = MockGateway::copy_chain(&shard.get_chain(9));
+        shard.crash_nodes(0..10).await;
+        let network_id = *shard.cluster.network.genesis.id();
+        for peer in list_peers(SHARD) {
+            shard.cluster.restore_data(peer, DataImage::default()).await;
+            let client = GatewayClient::from_transport(gateway.clone(), &network_id);
+            let add_gateway = |inputs: &mut NodeInputs| inputs.gateways = vec![client];
+            shard.cluster.start_modified_node(peer, add_gateway).await;
+        }
+        assert_rejoining(shard, 0..10).await;
+        gateway.is_running.store(true, Ordering::Relaxed);
+        assert_resumes_with_block(shard, &saved.state.header).await;
+    });
+}
+
+/// The stopped chain is below the first view of each new key. One operator misses the first attempt.
+#[test]
+fn resumes_after_four_keys_of_the_stopped_chain_are_replaced() {
+    run_shard(51, async |shard| {
+        let saved = lose_finalizing_nodes(shard, 5).await;
+        for index in 0..4 {
+            let first_view = saved.context.view + 5 + u64::from(index);
+            (shard
+                .cluster
+                .replace_key(get_peer(index), [index; 32], first_view))
+            .await;
+        }
+        start_resuming_nodes(shard, 0..1).await;
+        shard.start_nodes(1..10).await;
+        assert_rejoining(shard, 1..5).await;
+        shard.crash_nodes(0..10).await;
+        start_resuming_nodes(shard, 0..10).await;
+        let has_advanced = |shard: &Shard| (0..10).all(|i| shard.get_height(i) > saved.height + 10);
+        shard.run_load_until("resumed", has_advanced).await;
+        let (chain, committees) = (shard.get_chain(0), shard.cluster.network.create_tracker());
+        assert_eq!(chain.read_block(saved.height).unwrap().header, saved);
+        for height in saved.height..=saved.height + 10 {
+            let proof = chain.read_header_proof(height).unwrap();
+            proof.verify(&committees, SHARD).unwrap();
+        }
     });
 }
