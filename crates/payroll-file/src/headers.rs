@@ -57,8 +57,7 @@ const HEADERS: [(HeaderKind, &str); 7] = [
     ),
     (
         HeaderKind::Detail,
-        "no nr sn id row line date paydate period month year phone mobile reference datum 序号 序號 \
-         编号 編號 日期 月份 电话 手机号",
+        "id date paydate period month year phone mobile reference datum 编号 編號 日期 月份 电话 手机号",
     ),
     (HeaderKind::Quantity, "hours days"),
     (
@@ -68,11 +67,17 @@ const HEADERS: [(HeaderKind, &str); 7] = [
     ),
 ];
 
+/// Tells whether a column only counts the rows.
+pub(crate) fn is_row_number_header(text: &str) -> bool {
+    text == "#"
+        || ["no", "nr", "sn", "row", "line", "序号", "序號"].contains(&fold_label(text).as_str())
+}
+
 /// Ignores a currency, as in "Amount (CNY)", but no other remark, as in "Amount (annual)".
 pub(crate) fn classify_header(text: &str) -> HeaderKind {
     let name = match text.split_once(['(', '（', '[']) {
         Some((name, unit)) if is_currency(unit.trim_matches([')', '）', ']', ' ', '.'])) => name,
-        _ if text == "#" => return HeaderKind::Detail,
+        _ if is_row_number_header(text) => return HeaderKind::Detail,
         _ => text,
     };
     let label = fold_label(name);

@@ -49,7 +49,7 @@ impl<'a> Number<'a> {
     pub fn from_cell(cell: &'a Cell) -> Option<Self> {
         if !matches!(
             cell.kind,
-            CellKind::Text | CellKind::Number | CellKind::RoundedNumber
+            CellKind::Text | CellKind::Number | CellKind::RoundedNumber | CellKind::PaddedNumber
         ) {
             return None;
         }

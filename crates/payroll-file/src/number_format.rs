@@ -1,5 +1,27 @@
 //! The number formats of a workbook, as far as they decide what a clerk sees in a cell.
 
+use crate::number::is_currency;
+
+/// What a format adds to the digits of a positive number, or changes of them.
+#[derive(Clone)]
+pub(crate) struct CellFormat {
+    pub number_format: NumberFormat,
+    /// Empty if the format names none.
+    pub currency: String,
+    /// Zeros pad the integer part to this length.
+    pub min_digit_count: usize,
+}
+
+impl From<NumberFormat> for CellFormat {
+    fn from(number_format: NumberFormat) -> Self {
+        Self {
+            number_format,
+            currency: String::new(),
+            min_digit_count: 1,
+        }
+    }
+}
+
 /// How a format displays a positive number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum NumberFormat {
@@ -17,13 +39,17 @@ const PLACEHOLDERS: [char; 3] = ['0', '#', '?'];
 /// Stands in `Section::symbols` for one character of `Section::literals`.
 const LITERAL: char = '"';
 /// Literals that state a multiple, as in `0"k"`.
-const MULTIPLIERS: [&str; 7] = ["k", "K", "m", "M", "千", "万", "萬"];
+const MULTIPLIERS: [&str; 13] = [
+    "k", "K", "m", "M", "T", "Tsd", "Mio", "千", "万", "萬", "百万", "亿", "億",
+];
 
 /// The part of a format's code between two semicolons.
 #[derive(Default)]
 struct Section {
     symbols: String,
     literals: Vec<char>,
+    /// The symbol of an option such as `[$€-407]`.
+    currency: String,
     has_condition: bool,
 }
 
@@ -38,7 +64,9 @@ impl NumberFormat {
             _ => Self::Other,
         }
     }
+}
 
+impl CellFormat {
     /// Reads the first section of a code such as `#,##0.00 "EUR";[Red]-#,##0.00`. If conditions
     /// select the section, all that they can select must agree.
     pub fn from_code(code: &str) -> Self {
@@ -47,10 +75,16 @@ impl NumberFormat {
             .map_or(0, |index| index + 1);
         let format = sections[0].classify();
         let mut selectable = sections.iter().take(last_index + 1);
-        if selectable.all(|section| section.classify() == format) {
-            format
-        } else {
-            Self::Other
+        if !selectable.all(|section| section.classify() == format) {
+            return NumberFormat::Other.into();
+        }
+        let units = sections[0].symbols.split('.').next().unwrap_or_default();
+        Self {
+            number_format: format,
+            currency: Some(sections[0].read_unit())
+                .filter(|unit| is_currency(unit))
+                .unwrap_or_default(),
+            min_digit_count: units.matches('0').count(),
         }
     }
 }
@@ -69,6 +103,9 @@ fn parse_sections(code: &str) -> Vec<Section> {
                 let option: String =
                     (characters.by_ref().take_while(|&next| next != ']')).collect();
                 section.has_condition |= option.starts_with(['<', '>', '=']);
+                if let Some(currency) = option.strip_prefix('$') {
+                    section.currency = currency.split('-').take(1).collect();
+                }
             }
             '0' | '#' | '?' | '.' | ',' | '%' | '/' | '@' | 'a'..='z' | 'A'..='Z' => {
                 section.symbols.push(character.to_ascii_lowercase());
@@ -86,6 +123,13 @@ impl Section {
             self.symbols.push(LITERAL);
             self.literals.push(literal);
         }
+    }
+
+    /// Returns the text around the digits, without spaces and punctuation.
+    fn read_unit(&self) -> String {
+        (self.literals.iter().copied().chain(self.currency.chars()))
+            .filter(|character| !character.is_whitespace() && !".,'’+-−–()".contains(*character))
+            .collect()
     }
 
     fn classify(&self) -> NumberFormat {
@@ -116,7 +160,17 @@ impl Section {
         let is_negative = prefix_text.contains(is_sign)
             || !has_dash_for_cents && suffix_text.trim().starts_with(['-', '−', '–']);
         // A comma after the last digit divides by 1,000.
-        let is_scaled = suffix.starts_with(',') || MULTIPLIERS.contains(&suffix_text.trim());
+        let is_multiple = |text: &str| {
+            (MULTIPLIERS
+                .iter()
+                .filter_map(|multiplier| text.strip_prefix(multiplier)))
+            .any(|rest| rest.is_empty() || is_currency(rest))
+        };
+        // A `K` before the digits is the kwacha.
+        let unit = self.read_unit();
+        let is_scaled = suffix.starts_with(',')
+            || is_multiple(suffix_text.trim())
+            || !MULTIPLIERS.contains(&unit.as_str()) && is_multiple(&unit);
         let adds_digits = self.literals.iter().any(char::is_ascii_digit);
         if !is_grouping || is_negative || is_scaled || adds_digits || symbols.contains(['e', '/']) {
             NumberFormat::Other

@@ -11,7 +11,7 @@ use crate::{
     MAX_ROW_COUNT, Payroll, PayrollRow, ReadOptions, Reading, SkippedRow,
     columns::{Columns, format_column_letters},
     error::{PayrollFileError, RowError},
-    headers::{HeaderKind, classify_header},
+    headers::{HeaderKind, classify_header, is_row_number_header},
     number::{DecimalSeparator, Number},
     shifts::ShiftDetector,
     table::{Cell, CellKind, Row, Table, fold_label},
@@ -41,6 +41,7 @@ struct RowReader<'a, P> {
     allows_shared_address: bool,
     /// The kind of each column but those of the address, the amount and the memo.
     other_columns: Vec<(usize, HeaderKind)>,
+    row_number_index: Option<usize>,
     /// By address, amount and the text of the other cells.
     first_line_numbers: HashMap<(String, u64, Vec<&'a str>), u64>,
     /// By address.
@@ -88,6 +89,12 @@ pub(crate) fn read_rows<P>(
         separator: options.decimal_separator.or(implied_separator),
         allows_shared_address: options.allows_shared_address,
         other_columns: other_columns.collect(),
+        row_number_index: (columns.header).and_then(|header| {
+            header
+                .cells
+                .iter()
+                .position(|label| is_row_number_header(&label.text))
+        }),
         address_rows: HashMap::new(),
         conflicting_header_line_number: None,
         skipped_rows: Vec::new(),
@@ -237,7 +244,10 @@ impl<'a, P> RowReader<'a, P> {
             .get_filled_cells()
             .iter()
             .enumerate()
-            .filter(|(index, _)| ![address_index, amount_index].contains(index))
+            .filter(|(index, _)| {
+                ![address_index, amount_index].contains(index)
+                    && Some(*index) != self.row_number_index
+            })
             .map(|(_, cell)| cell.text.as_str());
         let key = (address.text.to_lowercase(), amount, other_texts.collect());
         if let Some(first_line_number) = self.first_line_numbers.insert(key, row.line_number) {

@@ -27,6 +27,8 @@ pub(crate) enum CellKind {
     Number,
     /// A number that is displayed with fewer decimal places than it has.
     RoundedNumber,
+    /// A number that is displayed with further zeros before or after it.
+    PaddedNumber,
     /// A number that is displayed as a date, a time or a percentage.
     NonMonetaryNumber,
     /// A number that may be money, but is displayed as another number or not at all.

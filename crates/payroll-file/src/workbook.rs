@@ -16,7 +16,7 @@ use crate::{
     MAX_COLUMN_COUNT, MAX_FILE_SIZE,
     columns::parse_column_letters,
     error::PayrollFileError,
-    number_format::NumberFormat,
+    number_format::{CellFormat, NumberFormat},
     table::{Cell, CellKind, Row, Table},
 };
 
@@ -29,7 +29,7 @@ const MAX_ROUNDING_ERROR: Decimal = Decimal::from_parts(1, 0, 0, false, 4);
 struct SharedParts {
     strings: Vec<String>,
     /// By style index.
-    formats: Vec<NumberFormat>,
+    formats: Vec<CellFormat>,
     /// Whether the writer has marked the stored results of all formulas as outdated.
     needs_calculation: bool,
 }
@@ -174,7 +174,7 @@ fn consume_size(remaining_size: &mut usize, size: usize) -> Result<(), PayrollFi
     Ok(())
 }
 
-fn parse_formats(styles: Node) -> Vec<NumberFormat> {
+fn parse_formats(styles: Node) -> Vec<CellFormat> {
     let parse_id = |node: Node| {
         node.attribute("numFmtId")
             .and_then(|id| id.parse::<u32>().ok())
@@ -184,7 +184,7 @@ fn parse_formats(styles: Node) -> Vec<NumberFormat> {
         .filter_map(|node| {
             Some((
                 parse_id(node)?,
-                NumberFormat::from_code(node.attribute("formatCode")?),
+                CellFormat::from_code(node.attribute("formatCode")?),
             ))
         })
         .collect();
@@ -194,8 +194,8 @@ fn parse_formats(styles: Node) -> Vec<NumberFormat> {
         .map(|id| {
             defined_formats
                 .get(&id)
-                .copied()
-                .unwrap_or(NumberFormat::from_builtin_id(id))
+                .cloned()
+                .unwrap_or_else(|| NumberFormat::from_builtin_id(id).into())
         })
         .collect()
 }
@@ -336,13 +336,13 @@ fn parse_cell(node: Node, shared: &SharedParts) -> Result<Cell, PayrollFileError
         None | Some("n") => {
             let style_index = node.attribute("s").and_then(|index| index.parse().ok());
             let format = shared.formats.get(style_index.unwrap_or(0usize));
-            parse_number(value, format.copied().unwrap_or(NumberFormat::General))
+            parse_number(value, format.unwrap_or(&NumberFormat::General.into()))
         }
         Some(_) => Cell::from_text(&unescape_text(value)),
     })
 }
 
-fn parse_number(value: &str, format: NumberFormat) -> Cell {
+fn parse_number(value: &str, format: &CellFormat) -> Cell {
     let Ok(exact) = Decimal::from_str_exact(value).or_else(|_| Decimal::from_scientific(value))
     else {
         return Cell {
@@ -357,16 +357,22 @@ fn parse_number(value: &str, format: NumberFormat) -> Cell {
         exact
     }
     .normalize();
-    let kind = match format {
+    let kind = match format.number_format {
         NumberFormat::Fixed(place_count) if place_count < number.scale() as usize => {
             CellKind::RoundedNumber
+        }
+        NumberFormat::Fixed(place_count)
+            if place_count > number.scale() as usize
+                || format.min_digit_count > number.trunc().to_string().len() =>
+        {
+            CellKind::PaddedNumber
         }
         NumberFormat::General | NumberFormat::Fixed(_) => CellKind::Number,
         NumberFormat::NonMonetary => CellKind::NonMonetaryNumber,
         NumberFormat::Other => CellKind::FormattedNumber,
     };
     Cell {
-        text: number.to_string(),
+        text: format!("{number}{}", format.currency),
         kind,
     }
 }

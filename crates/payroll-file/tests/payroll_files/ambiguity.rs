@@ -405,3 +405,73 @@ fn refuses_a_row_whose_amount_may_be_a_neighbouring_cell() {
         assert_text_result(text, None, None);
     }
 }
+
+#[test]
+fn refuses_a_format_with_a_multiple_of_a_currency() {
+    for code in [
+        "0.00\"万元\"",
+        "0.00 \"k€\"",
+        "0.00 \"TEUR\"",
+        "\"Tsd. €\" 0.00",
+        "0.00 [$kEUR]",
+    ] {
+        assert_result(
+            read_formatted_wage(1.25, code),
+            Some("cell B2 is formatted"),
+        );
+    }
+    for code in [
+        "0.00 \"KES\"",
+        "0.00 \"kr\"",
+        "0.00 [$TRY]",
+        "[$€-407] 0.00",
+        "0.00 \"yuan\"",
+    ] {
+        assert_result(read_formatted_wage(1234.5, code), None);
+    }
+}
+
+#[test]
+fn refuses_formats_with_two_currencies() {
+    let edit = |sheet: &mut Worksheet| {
+        for (row, code) in [(1, "[$€-407] #,##0.00"), (2, "\"¥\"#,##0")] {
+            let format = Format::new().set_num_format(code);
+            sheet.write_with_format(row, 1, 1250, &format).unwrap();
+        }
+    };
+    assert_result(read_sheet(edit, ["", ""]), Some("line 3: the currency"));
+}
+
+#[test]
+fn refuses_a_memo_that_is_displayed_with_more_digits() {
+    let options = ReadOptions {
+        memo_column: Some("C".into()),
+        ..ReadOptions::default()
+    };
+    for (memo, code, is_readable) in [
+        (417.0, "000000", false),
+        (2027.1, "0.00", false),
+        (417.0, "0", true),
+    ] {
+        let mut workbook = Workbook::new();
+        let sheet = workbook.add_worksheet();
+        sheet.write_row(0, 0, ["to", "amount", "period"]).unwrap();
+        sheet
+            .write_row(1, 0, ["@1", "5"].map(expand_addresses))
+            .unwrap();
+        let format = Format::new().set_num_format(code);
+        sheet.write_with_format(1, 2, memo, &format).unwrap();
+        let result = read_bytes(&workbook.save_to_buffer().unwrap(), &options);
+        assert_eq!(result.is_ok(), is_readable, "{code}: {result:?}");
+    }
+}
+
+#[test]
+fn refuses_a_repeated_row_with_another_row_number() {
+    let text = "No,Name,Account,Amount\n1,x,@1,5\n2,x,@1,5";
+    assert_text_result(text, None, Some("line 3: the row repeats line 2"));
+    assert_eq!(
+        read_text(&text.replace("No,", "Month,")),
+        Ok(vec![(1, 500); 2])
+    );
+}
