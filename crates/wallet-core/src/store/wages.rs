@@ -105,10 +105,12 @@ pub(super) fn read_latest_attempts(
 }
 
 /// Removes each failed wage that a later attempt has replaced under another `part_index` (rule
-/// LOCK-4), and all of them if the other attempts cover the payroll's `wage_count`.
+/// LOCK-4), and all of them if the other attempts cover the payroll's `wage_count`. Any wage
+/// supersedes a failed single payment.
 fn remove_superseded_failures(attempts: &mut Vec<Attempt>, wage_count: Option<usize>) {
     let saved_count = attempts.iter().filter(|other| !other.is_failed()).count();
     let is_plan_covered = wage_count.is_some_and(|wage_count| saved_count >= wage_count);
+    let has_wage = attempts.iter().any(|attempt| attempt.payment.is_wage());
     let mut last_indexes = HashMap::new();
     for attempt in attempts.iter() {
         let key = (attempt.payment.address().cloned(), attempt.amount);
@@ -117,8 +119,11 @@ fn remove_superseded_failures(attempts: &mut Vec<Attempt>, wage_count: Option<us
     }
     attempts.retain(|attempt| {
         let key = (attempt.payment.address().cloned(), attempt.amount);
-        let is_superseded = is_plan_covered || last_indexes[&key] > attempt.history_index;
-        !(attempt.is_failed() && attempt.payment.is_wage() && is_superseded)
+        let is_superseded = match attempt.payment.is_wage() {
+            true => is_plan_covered || last_indexes[&key] > attempt.history_index,
+            false => has_wage,
+        };
+        !(attempt.is_failed() && is_superseded)
     });
 }
 
@@ -142,7 +147,7 @@ impl Store<'_> {
         id: &PaymentId,
         mut parts: Vec<Payment>,
     ) -> Result<Vec<Payment>> {
-        if (parts.iter()).any(|part| part.is_wage() && !part.status.is_live()) {
+        if parts.iter().any(Payment::is_wage) && parts.iter().any(|part| !part.status.is_live()) {
             let wages = self.list_wages(id)?;
             let indexes: HashSet<_> = wages.iter().map(|wage| wage.payment.part_index).collect();
             parts.retain(|part| indexes.contains(&part.part_index));

@@ -477,6 +477,32 @@ async fn other_payroll_stops_an_unsent_wage_also_after_a_run_without_its_row() {
     }
 }
 
+#[tokio::test]
+async fn failed_single_payment_is_no_wage_of_a_later_payroll() {
+    let harness = Harness::start().await;
+    harness.create_founder(1000).await;
+    let wages = build_wages(&harness.create_wallet("workers", 1).await.0, [10]);
+    let device = Device::restore(&harness, "laptop").await;
+    let (request, options) = (
+        build_request(ID, wages[0].payee.address.clone(), 20),
+        build_delay_options(),
+    );
+    let mut payment = Box::pin(tokio::task::unconstrained(
+        device.wallet.pay(&request, &options),
+    ));
+    while device.host.lock_state().submitted_transactions.is_empty() {
+        assert!(poll!(&mut payment).is_pending());
+        device.host.lock_state().time += Duration::from_secs(1);
+    }
+    drop(payment);
+    expire_anchors(&harness);
+    let employer = harness.open_wallet("laptop", &[&harness.gateway]).await;
+    pay_wages(&employer, Some(ID), &wages).await;
+    assert_eq!(fetch_state(&employer).await, "settled paid");
+    let parts = employer.list_payment_parts(&ID.parse().unwrap()).await;
+    assert_eq!(parts.unwrap().len(), 1);
+}
+
 fn build_named_wages(workers: &Wallet, person: &str, amount: u64) -> Vec<Wage> {
     let mut wages = build_wages(workers, [amount]);
     wages[0].identity.person = Some(person.into());
