@@ -35,8 +35,8 @@ fn manages_each_process_and_leaves_none_behind() {
             .all(|process| process["height"].as_u64() > Some(0))
     );
     // The last node to start counts once its peers have received its vote for a block.
-    let mut voting_counts = (0..600).map(|_| {
-        std::thread::sleep(std::time::Duration::from_millis(200));
+    let mut voting_counts = (0..10).map(|_| {
+        std::thread::sleep(devnet.open().epoch());
         devnet.run("status --network net/network.toml --nodes")["chains"][1]["voting_node_count"]
             .clone()
     });
