@@ -28,7 +28,7 @@ pub use submissions::{SubmissionCounts, SubmissionWindow};
 pub enum Severity {
     /// It needs attention, and fails no probe.
     Warning,
-    /// The server answers for the present but lacks some of the past. `/ready` fails.
+    /// The server answers for the present but lacks some of the past or withholds its votes. `/ready` fails.
     Incomplete,
     /// `/serving` and `/ready` fail, or for the network, `shardnote status`.
     Critical,

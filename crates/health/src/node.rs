@@ -58,6 +58,13 @@ pub struct NodeHealth {
 }
 
 impl NodeHealth {
+    /// Returns what `/ready` says about the history of a node that is serving.
+    pub fn get_history_claim(&self) -> Option<bool> {
+        let mut health = self.health.clone();
+        (health.problems).retain(|problem| problem.code != "wrong_clock");
+        health.is_serving().then(|| health.is_ready())
+    }
+
     /// Records that a key change keeps the node from voting until its operator acts.
     pub fn add_key_obstacle(&mut self, cause: &str) {
         let detail = format!("the node does not vote: {cause}");
@@ -112,7 +119,7 @@ pub fn assess_node(observation: NodeObservation) -> NodeHealth {
     }
     if refuses_timestamps {
         let detail = "the node does not vote: by its clock, the timestamps of blocks that a quorum has accepted are too early or too late";
-        health.add_problem(Warning, "wrong_clock", detail);
+        health.add_problem(Incomplete, "wrong_clock", detail);
     }
     let (peer_count, height) = (connected_peers.len(), head.height);
     if !has_quorum(peer_count) {

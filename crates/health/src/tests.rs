@@ -87,7 +87,10 @@ fn assesses_a_node() {
         ),
         (|node| node.idle_ms = None, "critical:consensus_stalled"),
         (|node| node.heard_voters.clear(), ""),
-        (|node| node.refuses_timestamps = true, "warning:wrong_clock"),
+        (
+            |node| node.refuses_timestamps = true,
+            "incomplete:wrong_clock",
+        ),
         (|node| node.head = create_tip(95, -5000), ""),
         (|node| node.head = create_tip(95, -5001), "critical:stalled"),
         (|node| node.head = create_tip(0, 0), "critical:stalled"),

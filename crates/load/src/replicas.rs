@@ -22,8 +22,7 @@ struct ReplicaReader<'a> {
 
 /// Returns the answer of `/ready`, if the node is serving.
 async fn probe_readiness(client: &NodeClient) -> Option<bool> {
-    let health = client.get_health().await.ok()?.health;
-    health.is_serving().then(|| health.is_ready())
+    client.get_health().await.ok()?.get_history_claim()
 }
 
 impl ReplicaReader<'_> {

@@ -21,8 +21,7 @@ pub fn check_replicas(
     let (committees, mut replicas) = (nodes.keys.create_tracker(), Vec::new());
     for (peer, node) in nodes.list_correct_nodes(chain) {
         let (mut replica, mut height) = (Replica::new(peer.to_string()), 1);
-        let health = node.services.assess_health().health;
-        replica.is_ready = health.is_serving().then_some(health.is_ready());
+        replica.is_ready = node.services.assess_health().get_history_claim();
         while height <= last_height {
             let Some(segment) = node.chain.history().read_segment(height, SEGMENT_LIMIT) else {
                 let detail = format!("node={peer} lacks the block at height={height}");
