@@ -4,11 +4,11 @@ use std::num::NonZeroU32;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use shardnote_history::{History, HistoryOptions, SEGMENT_LIMIT};
 use shardnote_protocol::block::Block;
 use shardnote_protocol::chain::ChainId;
 use shardnote_protocol::committee_tracker::CommitteeTracker;
 use shardnote_protocol::compact::CompactEpoch;
+use shardnote_protocol::header::Summary;
 use shardnote_protocol::pruning::PRUNING_AGE_EPOCHS;
 
 use crate::harness::*;
@@ -19,6 +19,11 @@ const PRUNING_AGE_MS: u64 = PRUNING_AGE_EPOCHS * EPOCH_MS;
 /// Returns a network whose first range of heights has payments among idle blocks and is `age_ms`
 /// old by the local clock. The timestamps of its newest blocks are two days after that range.
 fn create_network(age_ms: u64) -> MockNetwork {
+    create_network_with(age_ms, 0)
+}
+
+/// The zone's newest block certifies `added_mint_ms` more of the shard's minting than the ledger has run.
+fn create_network_with(age_ms: u64, added_mint_ms: u64) -> MockNetwork {
     let mut network = MockNetwork::start_with(1, 1, |parameters| {
         parameters.timestamp_ms -= age_ms + 3 * RANGE_HEIGHT_COUNT * EPOCH_MS;
     });
@@ -30,6 +35,11 @@ fn create_network(age_ms: u64) -> MockNetwork {
     }
     network.ledger.now_ms += PRUNING_AGE_MS;
     network.ledger.advance_epoch(&[]);
+    let zone = network.ledger.chains.get_mut(&ZONE_CHAIN).unwrap();
+    let Summary::Zone(summary) = &mut zone.blocks.last_mut().unwrap().header.summary else {
+        panic!("expected a zone block");
+    };
+    summary.shards[0].minted_active_time_ms += added_mint_ms;
     network.publish_blocks();
     network
 }
@@ -89,25 +99,11 @@ async fn read_epochs(network: &MockNetwork, gateway: &RunningGateway) -> Vec<Com
     epochs
 }
 
-/// Stores the blocks of the zone's nodes in the gateway's data directory `name`.
-fn copy_zone_history(network: &MockNetwork, name: &str) {
-    let directory = (network.directory.path()).join(format!("{name}/history/{ZONE_CHAIN}"));
-    let options = HistoryOptions::new(None);
-    let copy = History::open_directory(directory, network.genesis.clone(), ZONE_CHAIN, options);
-    let (copy, source) = (copy.unwrap(), &network.chains[&ZONE_CHAIN].history);
-    while let Some(segment) = source.read_segment(copy.head_height() + 1, SEGMENT_LIMIT) {
-        copy.append_segments(&[segment]).unwrap();
-    }
-    copy.sync().unwrap();
-}
-
 #[tokio::test]
 async fn serves_the_same_epochs_from_pruned_blocks() {
-    let network = create_network(PRUNING_AGE_MS);
+    let network = create_network_with(PRUNING_AGE_MS, PRUNING_AGE_MS);
     let expected_epochs = read_epochs(&network, &network.start_gateway().await).await;
     prune_nodes(&network, &ALL_CHAINS);
-    // The shard has minted for only 512 epochs since, so no source may send the zone's pruned batches.
-    copy_zone_history(&network, "new");
     let gateway = network.start_gateway_with(|config| config.data_directory.set_file_name("new"));
     let gateway = gateway.await;
     let range_size = RANGE_HEIGHT_COUNT as usize;
