@@ -190,6 +190,7 @@ impl Member<'_> {
     }
 
     fn serve_invoice_and_payment(&self) {
+        set_up_wallet(self.devnet, "office", "restore", &self.mnemonic);
         let root = self.devnet.root.path();
         let mut server = build_command(root, "wallet --dir phone serve --listen 127.0.0.1:0")
             .stderr(Stdio::piped())
@@ -230,6 +231,9 @@ impl Member<'_> {
             self.wait_until("the invoice is paid", || {
                 call("requests/http", None)["status"] == "paid"
             });
+            self.pay_shop(&[("office", "bill")]);
+            self.add_to_balance(-100 - FEE as i64);
+            assert_eq!(call("payments/bill", None)["outcome"], "paid");
             call(
                 "payments",
                 Some(json!({ "to": self.neighbor, "amount": "1.00" })),

@@ -28,13 +28,14 @@ use shardnote_protocol::{
     text::{Memo, PaymentId},
 };
 use shardnote_wallet::{
-    HistoryFeed, PaymentOptions, PaymentState, RequestTerms, Transfer, TransferAmount, Wage,
-    WageIdentity, WageOrigin, WaitTarget, Wallet, WalletError,
+    HistoryFeed, Outcome, PaymentOptions, PaymentState, RequestTerms, Transfer, TransferAmount,
+    Wage, WageIdentity, WageOrigin, WaitTarget, Wallet, WalletError,
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
 use super::error::HttpError;
 use crate::wallet::{
+    account::sync_or_read_stored_state,
     requests::{select_lifetime, select_request_kind},
     results::{BalanceResult, LookupResult, PaymentResult, PayrollResult, SyncResult},
 };
@@ -301,7 +302,15 @@ async fn get_payment(
     id: Result<Path<String>, PathRejection>,
 ) -> Reply {
     let id: PaymentId = id?.parse().map_err(HttpError::from_field("id"))?;
-    Ok(Json(json!(LookupResult::read(&service.wallet, &id).await?)))
+    let wallet = &service.wallet;
+    let mut lookup = LookupResult::read(wallet, &id).await;
+    // Rule LIGHT-8: only a sync shows that no other device has paid `id`.
+    let may_arrive = matches!(&lookup, Ok(result) if result.outcome != Outcome::Unpaid);
+    if wallet.is_light() && !may_arrive {
+        let sync = sync_or_read_stored_state(wallet).await?;
+        lookup = LookupResult::read_after_sync(wallet, &id, &sync).await;
+    }
+    Ok(Json(json!(lookup?)))
 }
 
 async fn create_payment(
