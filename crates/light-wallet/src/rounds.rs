@@ -13,11 +13,13 @@ use crate::{
 };
 
 /// The capacities of the rounds that every wallet sends for every table, whatever it finds.
-const FIXED_CAPACITIES: [usize; 2] = [128, 8];
+const FIXED_CAPACITIES: [usize; 2] = [128, 128];
 /// The capacity of each further round.
 const OVERFLOW_CAPACITY: usize = 512;
 /// The share of the heads in a round is that of this many earlier heads on the same day.
 const EXPECTED_HEAD_COUNT: u64 = 8;
+/// Rule LIGHT-4: the fixed rounds find this many payments, also if they all pay one request.
+const HIDDEN_PAYMENT_COUNT: u32 = 8;
 
 /// One occurrence group of one tag.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -138,11 +140,15 @@ impl<'a> TableSearch<'a> {
     }
 
     /// Adds the lookups that follow the unresolved `lookups`, which saves later rounds. Each sequence
-    /// gets a share in proportion to its length so far.
+    /// gets a share in proportion to its length so far, after the next counters of each matched tag.
     fn fill_capacity(&self, lookups: &mut Vec<TagLookup>, capacity: usize) {
         let mut planned = BTreeSet::from_iter(lookups.iter().copied());
         let rank_candidate = |end: TagLookup, distance: u32| {
+            let is_optional = self.round_count == 1
+                || end.is_first_of_request()
+                || distance > HIDDEN_PAYMENT_COUNT;
             Reverse((
+                is_optional,
                 (u64::from(distance) << 32) / end.get_sequence_length(),
                 distance,
                 end,
@@ -151,7 +157,7 @@ impl<'a> TableSearch<'a> {
         let mut candidates: BinaryHeap<_> =
             lookups.iter().map(|&end| rank_candidate(end, 1)).collect();
         while lookups.len() < capacity
-            && let Some(Reverse((_, distance, end))) = candidates.pop()
+            && let Some(Reverse((_, _, distance, end))) = candidates.pop()
         {
             let lookup = end.get_following(distance);
             if planned.insert(lookup) {
@@ -216,17 +222,34 @@ mod tests {
     #[test]
     fn few_payments_need_only_fixed_rounds() {
         let invoices = Series::from_expiry_day(DAY);
-        let rows = [
-            vec![],
-            vec![create_tag(Series::Standing, 0, 0)],
-            vec![create_tag(Series::Standing, 9, 0)],
-            (0..8).map(|index| create_tag(invoices, index, 0)).collect(),
-            (0..7)
-                .map(|counter| create_tag(Series::Standing, 0, counter))
-                .collect(),
-        ];
+        let mut rows = vec![vec![]];
+        for index in 0..32 {
+            let [invoice, next_invoice, standing] = [
+                create_tag(invoices, index, 0),
+                create_tag(Series::from_expiry_day(DAY + 8), index, 0),
+                create_tag(Series::Standing, index / 2, 0),
+            ];
+            let counters = (0..8).map(|counter| TagId {
+                counter,
+                ..standing
+            });
+            rows.extend([
+                vec![invoice],
+                vec![standing],
+                vec![standing; 8],
+                counters.clone().collect(),
+                counters.take(6).chain([invoice, next_invoice]).collect(),
+                (0..8)
+                    .map(|offset| create_tag(invoices, (index + offset) % 32, 0))
+                    .collect(),
+            ]);
+        }
         for tags in rows {
-            assert_eq!(search_table(&tags), (FIXED_CAPACITIES.to_vec(), tags.len()));
+            assert_eq!(
+                search_table(&tags),
+                (FIXED_CAPACITIES.to_vec(), tags.len()),
+                "{tags:?}"
+            );
         }
     }
 

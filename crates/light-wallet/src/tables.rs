@@ -19,7 +19,10 @@ use crate::{
     search::TagSearch,
 };
 
-/// The smallest batch query. Every sync sends one for note rows, also if it needs none.
+/// Rule LIGHT-4: every sync sends this query for note rows, also if it needs none. In the smallest
+/// batch query, 3 rows in one stripe do not fit.
+const NOTE_ROW_CAPACITY: Capacity = Capacity::Batch(32);
+/// The smallest batch query.
 const MIN_ROW_CAPACITY: Capacity = Capacity::Batch(8);
 
 /// The fetched parts of batches, by leaf position and first output index.
@@ -137,7 +140,7 @@ impl<'a> TableReader<'a> {
                 row_indexes.extend(rows);
             }
         }
-        self.fetch_rows(&row_indexes, MIN_ROW_CAPACITY).await?;
+        self.fetch_rows(&row_indexes, NOTE_ROW_CAPACITY).await?;
         let mut hits = self
             .slices
             .find_hits(&self.pool.context.account, tags.into_iter(), groups);

@@ -150,7 +150,7 @@ impl Session<'_> {
             .iter()
             .map(|keys| (keys.clone(), Vec::new()))
             .collect();
-        for (counter, row_count) in [(0, 128), (1, 8)] {
+        for counter in [0, 1] {
             let create_lookup = |key: &TagKey| Lookup {
                 day: day.day,
                 key: key.derive_lookup_key(&day.network_id, day.day, counter),
@@ -158,7 +158,7 @@ impl Session<'_> {
             };
             let exchanges = manifests.iter().zip(&wallets).map(|(manifest, (keys, _))| {
                 let lookups: Vec<_> = keys.iter().map(create_lookup).collect();
-                manifest.look_up_tags(table_index, &lookups, Capacity::Batch(row_count))
+                manifest.look_up_tags(table_index, &lookups, Capacity::Batch(128))
             });
             for (results, (keys, row_indexes)) in
                 self.run_exchanges(exchanges)?.into_iter().zip(&mut wallets)
@@ -194,7 +194,7 @@ fn sync_wallets(day: &Day, wallet_count: usize) -> Result<Session<'_>> {
     };
     let manifests = session.run_exchanges((0..wallet_count).map(create_exchange))?;
     let exchanges = (manifests.iter().zip(session.find_rows(day, &manifests)?))
-        .map(|(manifest, row_indexes)| manifest.fetch_note_rows(&row_indexes, Capacity::Batch(8)));
+        .map(|(manifest, row_indexes)| manifest.fetch_note_rows(&row_indexes, Capacity::Batch(32)));
     for (rows, keys) in session.run_exchanges(exchanges)?.iter().zip(&day.tag_keys) {
         let outputs = rows.values().flatten().flat_map(|slice| &slice.outputs);
         let found_keys: Vec<_> = outputs

@@ -68,7 +68,8 @@ async fn observe_reads(read: Read, behavior: Behavior) -> [Trace; 2] {
     let (paid_entry, invoice) = paid.issue_entry(Invoice, None).await.unwrap();
     let (unpaid_entry, _) = unpaid.issue_entry(Invoice, None).await.unwrap();
     let is_sync = matches!(read, Read::Sync | Read::BackgroundSync);
-    world.save_traffic(30);
+    // A note table of up to 40 rows would be sent whole to a sync.
+    world.save_traffic(if is_sync { 84 } else { 30 });
     if is_sync {
         world.save_income(REMOTE_SHARD, &invoice, 5);
     }
@@ -159,6 +160,30 @@ async fn compare_reads(read: Read) {
 #[tokio::test(start_paused = true)]
 async fn sync_shows_no_payment() {
     compare_reads(Read::Sync).await;
+}
+
+/// The smallest batch query, which holds 8 rows at best, would show these payments.
+#[tokio::test(start_paused = true)]
+async fn sync_has_spare_capacity_for_note_rows() {
+    let world = World::start().await;
+    let (paid, unpaid) = (world.create_wallet().await, world.create_wallet().await);
+    let invoice = paid.issue_request(Invoice).await;
+    unpaid.issue_request(Invoice).await;
+    for _ in 0..10 {
+        world.save_traffic(8);
+        world.save_income(REMOTE_SHARD, &invoice, 5);
+        world.wait_for_epochs(1).await;
+    }
+    world.wait_for_epochs(2).await;
+    let sync = async |process: &Device| _ = process.sync().await.unwrap();
+    let (paid_trace, unpaid_trace) = tokio::join!(
+        biased;
+        observe_process(&paid, Honest, sync),
+        observe_process(&unpaid, Honest, sync),
+    );
+    assert_eq!(paid_trace.calls, unpaid_trace.calls);
+    verify_queries(&paid_trace);
+    assert_eq!(paid.read_history().await.len(), 10);
 }
 
 #[tokio::test(start_paused = true)]
