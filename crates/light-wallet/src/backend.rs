@@ -261,6 +261,20 @@ impl Backend for LightBackend {
         })
     }
 
+    fn sync_before_spend(&self) -> BoxFuture<'_, Result<SyncState>> {
+        Box::pin(async {
+            let result = self.sync().await;
+            if result
+                .as_ref()
+                .is_err_and(|error| error.is_gateway_failure())
+                && self.synchronizer.scan_since_last_sync().await?
+            {
+                return self.context().read_sync_state().await;
+            }
+            result
+        })
+    }
+
     fn sync_closed_days(&self) -> BoxFuture<'_, Result<SyncState>> {
         Box::pin(async {
             self.synchronizer.sync_closed_days().await?;

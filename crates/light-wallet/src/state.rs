@@ -1,5 +1,7 @@
 //! What a light wallet stores besides the notes and the history.
 
+use std::mem::discriminant;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use shardnote_protocol::field::FieldElement;
 use shardnote_wallet_core::{
@@ -78,13 +80,14 @@ impl LightState {
         })
     }
 
-    /// Every batch before `position` must be applied. Moving back is harmless.
+    /// Every batch before `position` must be applied. Moving back is harmless. A position of the other
+    /// read method is ignored.
     pub fn write_position(store: &Store, position: ReadPosition) -> Result<()> {
-        Self {
-            position,
-            ..Self::read(store)?
+        let state = Self::read(store)?;
+        if discriminant(&state.position) != discriminant(&position) {
+            return Ok(());
         }
-        .write(store)
+        Self { position, ..state }.write(store)
     }
 
     pub fn write(&self, store: &Store) -> Result<()> {

@@ -26,6 +26,9 @@ use crate::{
 };
 
 const MAX_RESTART_COUNT: usize = 2;
+/// A device that reads by queries scans at most this much of the ledger instead.
+const MAX_FALLBACK_SCAN_MS: u64 = 3_600_000;
+const MAX_FALLBACK_SCAN_BYTE_COUNT: u64 = 128 << 20;
 
 /// Runs the syncs of one wallet. Any number may run at once.
 #[derive(Clone)]
@@ -64,12 +67,49 @@ impl Synchronizer {
         }
     }
 
+    /// Runs a complete sync through one gateway, without a query. Returns false if the device always
+    /// scans, or if the scan exceeds [`MAX_FALLBACK_SCAN_MS`] or [`MAX_FALLBACK_SCAN_BYTE_COUNT`].
+    pub async fn scan_since_last_sync(&self) -> Result<bool> {
+        let (ReadPosition::Tables(_), read_block @ SyncedBlock { height: 1.., .. }) =
+            self.read_position().await?
+        else {
+            return Ok(false);
+        };
+        let now_ms = self
+            .pool
+            .fetch_checkpoint(None)
+            .await?
+            .cursor
+            .timestamp_ms();
+        if now_ms.abs_diff(read_block.timestamp_ms) > MAX_FALLBACK_SCAN_MS {
+            return Ok(false);
+        }
+        let blocks = self
+            .pool
+            .fetch_blocks(read_block.height, read_block.height)
+            .await?;
+        let Some((_, summary)) = blocks
+            .first()
+            .and_then(|block| block.header.shard_summary())
+        else {
+            return Ok(false);
+        };
+        let start = ScanStart::Epoch(summary.minted_epoch + 1);
+        self.scan_ledger(start, read_block, MAX_FALLBACK_SCAN_BYTE_COUNT)
+            .await
+    }
+
     async fn read_to_checkpoint(&self) -> Result<()> {
         let pool = &self.pool;
         let (position, read_block) = self.read_position().await?;
         let mut cursor = match position {
             ReadPosition::Tables(cursor) => cursor,
-            ReadPosition::Scan(start) => return self.scan_ledger(start, read_block).await,
+            ReadPosition::Scan(start) => {
+                return self
+                    .scan_ledger(start, read_block, u64::MAX)
+                    .await
+                    .map(drop);
+            }
         };
         let mut first_leaf = None;
         // The cursor of the first manifest with an unlinked head, and the newest head before it.
@@ -154,7 +194,15 @@ impl Synchronizer {
         self.pool.context.read_store(read).await
     }
 
-    async fn scan_ledger(&self, start: ScanStart, read_block: SyncedBlock) -> Result<()> {
+    /// Returns false, with the sync incomplete, once it has downloaded more than `max_byte_count`.
+    async fn scan_ledger(
+        &self,
+        start: ScanStart,
+        read_block: SyncedBlock,
+        max_byte_count: u64,
+    ) -> Result<bool> {
+        let gateways = &self.pool.context.gateways;
+        let initial_byte_count = gateways.count_received_bytes();
         let mut checkpoint = self.pool.fetch_checkpoint(Some(read_block)).await?;
         let first_epoch = match start {
             ScanStart::Epoch(epoch) => epoch,
@@ -162,6 +210,9 @@ impl Synchronizer {
         };
         let (mut epoch, mut segment_count) = (first_epoch, 0);
         while epoch <= checkpoint.cursor.minted_epoch() {
+            if gateways.count_received_bytes() - initial_byte_count > max_byte_count {
+                return Ok(false);
+            }
             epoch = self.pool.scan_epochs(&checkpoint, epoch).await?;
             segment_count += 1;
             self.report_progress(epoch - 1, first_epoch..=checkpoint.cursor.minted_epoch());
@@ -179,7 +230,8 @@ impl Synchronizer {
                 ..TableFindings::default()
             },
         )
-        .await
+        .await?;
+        Ok(true)
     }
 
     async fn read_tables(

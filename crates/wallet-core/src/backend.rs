@@ -37,6 +37,11 @@ pub trait Backend: MaybeSendSync {
     /// Reads everything that concerns the wallet, and resubmits its pending transactions.
     fn sync(&self) -> BoxFuture<'_, Result<SyncState>>;
 
+    /// Like [`Self::sync`], for a payment, which should need only one gateway.
+    fn sync_before_spend(&self) -> BoxFuture<'_, Result<SyncState>> {
+        self.sync()
+    }
+
     /// Reads the days that have ended, or more. It is a light wallet's daily background sync.
     fn sync_closed_days(&self) -> BoxFuture<'_, Result<SyncState>> {
         self.sync()

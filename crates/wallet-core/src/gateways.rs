@@ -172,7 +172,7 @@ impl Gateways {
     }
 
     /// Returns the bytes of unary responses from all gateways.
-    pub(crate) fn count_received_bytes(&self) -> u64 {
+    pub fn count_received_bytes(&self) -> u64 {
         let transports = self.0.iter().map(|gateway| gateway.client.transport());
         transports
             .map(|transport| transport.received_byte_count())

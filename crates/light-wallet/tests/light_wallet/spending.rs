@@ -6,10 +6,15 @@ use shardnote_protocol::request::RequestKind::Standing;
 use shardnote_wallet_core::{
     PaymentOptions,
     PaymentStatus::{Saved, Settled},
-    WaitTarget,
+    Wage, WaitTarget,
+    error::Result,
 };
 
-use crate::harness::{EPOCH, FEE, REMOTE_SHARD, World, build_options};
+use crate::{
+    gateway::Fault,
+    harness::{Device, EPOCH, FEE, REMOTE_SHARD, World, build_options},
+    ledger::OPERATOR_COUNT,
+};
 
 #[tokio::test(start_paused = true)]
 async fn repeated_id_pays_again_after_a_refund_that_the_device_has_not_seen() {
@@ -83,4 +88,51 @@ async fn recovery_outlasts_the_download_of_its_proving_key() {
         .await;
     assert_eq!(recovery.unwrap().total.0, 20);
     phone.verify_restore(20 - FEE).await;
+}
+
+/// Returns the number of wages that were due.
+async fn run_payroll_through_one_gateway(device: &Device, id: &str, amount: u64) -> Result<usize> {
+    let (world, options) = (&device.world, build_options(WaitTarget::Settled));
+    (1..OPERATOR_COUNT).for_each(|index| world.set_fault(index, Some(Fault::Unreachable)));
+    let wage = Wage {
+        line_number: 1,
+        payee: world.create_payee(REMOTE_SHARD),
+        amount,
+        memo: Default::default(),
+        identity: Default::default(),
+    };
+    let plan = device
+        .plan_payroll(id.parse().ok(), vec![wage], &options)
+        .await?;
+    device.run_payroll(&plan, &options).await?;
+    world.set_all_faults(None);
+    Ok(plan.due_count)
+}
+
+#[tokio::test(start_paused = true)]
+async fn payroll_through_one_gateway_knows_new_income_and_other_devices() {
+    let world = World::start().await;
+    let phone = world.create_funded_wallet(5).await;
+    let tablet = phone.copy_database();
+    world
+        .pay_request(&phone.issue_request(Standing).await, 95)
+        .await;
+    for (device, expected_due_count) in [(&phone, 1), (&tablet, 0)] {
+        let due_count = run_payroll_through_one_gateway(device, "May", 50).await;
+        assert_eq!(due_count.unwrap(), expected_due_count);
+        world.take_calls();
+        assert_eq!(device.sync_and_verify().await, 50 - FEE);
+        assert!(world.take_calls().iter().any(|call| call.method == "Query"));
+    }
+    assert_eq!(phone.read_history().await, tablet.read_history().await);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "GatewaysFailed")]
+async fn payroll_needs_one_gateway_a_day_after_the_last_sync() {
+    let world = World::start().await;
+    let phone = world.create_funded_wallet(100).await;
+    world.skip_to_midnight(1, 400);
+    let due_count = run_payroll_through_one_gateway(&phone, "May", 50).await;
+    assert_eq!(due_count.unwrap(), 1);
 }

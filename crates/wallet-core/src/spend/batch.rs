@@ -93,7 +93,9 @@ pub(crate) async fn finish_pending_transactions(
     options: &PaymentOptions,
 ) -> Result<()> {
     let context = &payer.context;
-    payer.await_backend(payer.backend.sync(), options).await?;
+    payer
+        .await_backend(payer.backend.sync_before_spend(), options)
+        .await?;
     let list_pending_ids = || context.read_store(|store| store.list_pending_transaction_ids());
     let (started_at, timeout) = (context.clock.monotonic_time(), options.get_timeout(context));
     let mut remaining_ids = list_pending_ids().await?;
