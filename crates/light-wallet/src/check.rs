@@ -6,7 +6,9 @@
 use std::collections::BTreeMap;
 
 use shardnote_pir::{Capacity, Scope, list_tag_days};
-use shardnote_protocol::{address::Address, spend_context::MAX_MINT_LAG_EPOCH_COUNT};
+use shardnote_protocol::{
+    address::Address, request::MAX_INVOICE_DAY_COUNT, spend_context::MAX_MINT_LAG_EPOCH_COUNT,
+};
 use shardnote_wallet_core::{
     error::Result,
     store::{Store, SyncedBlock, sql::Blob},
@@ -16,7 +18,7 @@ use crate::{
     apply::apply_hits,
     blocks::BatchSearcher,
     checkpoint::VerifiedCheckpoint,
-    keys::{KeyId, MAX_INVOICE_DAY_COUNT, Series, TagId},
+    keys::{KeyId, Series, TagId},
     operators::{DECODING_TICKS_PER_EPOCH, OperatorPool},
     rounds::TagLookup,
     search::TagSearch,

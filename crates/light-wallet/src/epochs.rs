@@ -8,7 +8,7 @@ use shardnote_protocol::{
 };
 use shardnote_wallet_core::{
     error::{GatewayFault, Result, WalletError},
-    headers::find_last_header_before,
+    headers::find_last_epoch_before,
     store::{NoteOpening, OwnedNote, Store, sql::Blob},
 };
 
@@ -35,14 +35,13 @@ impl OperatorPool {
     pub async fn find_first_epoch(&self, checkpoint: &VerifiedCheckpoint, day: u64) -> Result<u64> {
         let (context, timestamp_ms) = (&self.context, day.saturating_mul(TAG_PERIOD_MS));
         let last_epoch = checkpoint.cursor.minted_epoch();
-        let header = find_last_header_before(
+        let epoch = find_last_epoch_before(
             &context.gateways,
             context.committees(),
-            ChainId::Root,
             last_epoch,
             timestamp_ms,
         );
-        Ok(header.await?.map_or(0, |header| header.height) + 1)
+        Ok(epoch.await? + 1)
     }
 
     /// Searches and commits one segment of the epochs that `checkpoint` has minted. Returns the next epoch.

@@ -1,7 +1,9 @@
 //! Rule TAG-4: gives each new request a tag key that every device of the wallet looks up.
 
+use std::ops::Range;
+
 use shardnote_protocol::{
-    request::{PaymentUri, RequestKind, TAG_PERIOD_MS, get_tag_period},
+    request::{MAX_INVOICE_DAY_COUNT, PaymentUri, RequestKind, TAG_PERIOD_MS, get_tag_period},
     text::PaymentId,
 };
 use shardnote_wallet_core::{
@@ -11,15 +13,13 @@ use shardnote_wallet_core::{
 };
 
 use crate::{
-    keys::{AddressNonce, KeyId, MAX_INVOICE_DAY_COUNT, Series},
+    keys::{AddressNonce, KeyId, Series},
     state::{LightState, is_index_used, read_next_index, read_unused_index, write_next_index},
 };
 
-/// For this long after midnight, a payer on any shard may still use the previous day's tags.
-const DAY_OVERLAP_EPOCH_COUNT: u64 = 300;
-
 /// Sets the address, the tag key and the default expiry of `request`.
 pub(crate) fn issue_request(store: &Store, id: &PaymentId, request: &mut PaymentUri) -> Result<()> {
+    store.check_tag_day(store.read_cursor()?.timestamp_ms())?;
     let series = match request.kind {
         RequestKind::Standing => Series::Standing,
         RequestKind::Invoice => {
@@ -42,8 +42,7 @@ pub(crate) fn issue_request(store: &Store, id: &PaymentId, request: &mut Payment
 pub(crate) fn is_gap_exhausted(store: &Store, kind: RequestKind) -> Result<bool> {
     for series in Series::list_payable(get_tag_period(store.read_cursor()?.timestamp_ms())) {
         if (series == Series::Standing) == (kind == RequestKind::Standing)
-            && read_next_index(store, series)?
-                >= read_first_index(store, series)? + series.gap_limit()
+            && find_free_index(store, series, get_upper_half(read_gap(store, series)?))?.is_none()
         {
             return Ok(true);
         }
@@ -72,38 +71,61 @@ pub fn issue_default_request(store: &Store) -> Result<PaymentUri> {
 }
 
 /// A restore cannot know the unpaid requests, which have the lowest unused indexes. It leaves them
-/// the lower half of each gap, so that its first requests do not repeat their tag keys.
+/// the lower half of each gap, and starts at a random index so that two restores rarely collide.
 pub(crate) fn skip_unpaid_indexes(store: &Store) -> Result<()> {
     for series in Series::list_payable(get_tag_period(store.read_cursor()?.timestamp_ms())) {
-        write_next_index(
-            store,
-            series,
-            read_first_index(store, series)? + series.gap_limit() / 2,
-        )?;
+        let index = rand::random_range(get_upper_half(read_gap(store, series)?));
+        write_next_index(store, series, index)?;
     }
     Ok(())
 }
 
-/// Returns the index after the highest one that is used under every day that a payer may still use.
-fn read_first_index(store: &Store, series: Series) -> Result<u64> {
-    let timing = &store.account.genesis.timing;
-    let overlap_ms = (DAY_OVERLAP_EPOCH_COUNT * timing.epoch_ms).max(2 * timing.anchor_window_ms);
-    let last_day = get_tag_period(
-        store
-            .read_cursor()?
-            .timestamp_ms()
-            .saturating_sub(overlap_ms),
-    );
-    read_unused_index(store, series, last_day)
+fn get_upper_half(gap: Range<u64>) -> Range<u64> {
+    gap.start.midpoint(gap.end)..gap.end
 }
 
+/// Returns the indexes that may be issued. They follow the highest one that is used under every day
+/// that a payer may still use.
+fn read_gap(store: &Store, series: Series) -> Result<Range<u64>> {
+    let shard_ms = store.read_cursor()?.timestamp_ms();
+    let root_ms = store
+        .read_shard_statuses()?
+        .map_or(shard_ms, |statuses| statuses.timestamp_ms);
+    // The shard's clock counts only as far as the root's or the device's confirms it.
+    let last_day = store.get_oldest_tag_day(shard_ms.min(root_ms.max(store.now_ms)));
+    let first_index = read_unused_index(store, series, last_day)?;
+    Ok(first_index..first_index + series.gap_limit())
+}
+
+/// Returns the first of `indexes` that this device has neither issued nor reserved for its address.
+fn find_free_index(
+    store: &Store,
+    series: Series,
+    indexes: impl Iterator<Item = u64>,
+) -> Result<Option<u64>> {
+    let address_index = LightState::read(store)?.address_index;
+    for index in indexes.filter(|&index| (series, index) != (Series::Standing, address_index)) {
+        let sql = "SELECT 1 FROM light_request_keys WHERE key_id = ?1";
+        if !store.sql.has_row(sql, &[&Blob(KeyId { series, index })])? {
+            return Ok(Some(index));
+        }
+    }
+    Ok(None)
+}
+
+/// Takes a free index of the gap, or else repeats its indexes in turn.
 fn take_next_key(store: &Store, series: Series) -> Result<KeyId> {
     store.check_restored()?;
-    let first_index = read_first_index(store, series)?;
-    let mut index = read_next_index(store, series)?;
-    if !(first_index..first_index + series.gap_limit()).contains(&index) {
-        index = first_index;
-    }
+    let gap = read_gap(store, series)?;
+    let next_index = read_next_index(store, series)?.max(gap.start);
+    let repeated_index = if next_index < gap.end {
+        next_index
+    } else {
+        gap.start
+    };
+    // Other devices' unpaid requests most likely have the lowest indexes, so those come last.
+    let candidates = (next_index..gap.end).chain(gap.rev());
+    let index = find_free_index(store, series, candidates)?.unwrap_or(repeated_index);
     write_next_index(store, series, index + 1)?;
     Ok(KeyId { series, index })
 }

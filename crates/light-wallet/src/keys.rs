@@ -6,13 +6,10 @@ use shardnote_protocol::{
     digest::derive_secret,
     encoding::encode,
     keys::Diversifier,
-    request::TagKey,
+    request::{MAX_INVOICE_DAY_COUNT, TagKey, get_expiry_interval},
     tag::{LookupKey, TagSigningKey},
 };
 use shardnote_wallet_core::account::Account;
-
-/// Rule TAG-4: the longest lifetime of an invoice, in days.
-pub const MAX_INVOICE_DAY_COUNT: u64 = 7;
 
 /// Makes two requests with one tag key have different addresses.
 pub(crate) type AddressNonce = [u8; 6];
@@ -48,7 +45,7 @@ impl Series {
     /// Returns the series of the invoices that expire on `expiry_day`.
     pub fn from_expiry_day(expiry_day: u64) -> Self {
         Self::Invoice {
-            interval: expiry_day / (MAX_INVOICE_DAY_COUNT + 1),
+            interval: get_expiry_interval(expiry_day),
         }
     }
 

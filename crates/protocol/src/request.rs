@@ -19,6 +19,8 @@ use crate::{
 pub const URI_PREFIX: &str = "shardnote:";
 /// Rule TAG-1: the counter of a tag key restarts once a day.
 pub const TAG_PERIOD_MS: u64 = 24 * 60 * 60 * 1000;
+/// Rule TAG-4: the longest lifetime of a light wallet's invoice, in days.
+pub const MAX_INVOICE_DAY_COUNT: u64 = 7;
 
 /// How often the payee expects a request to be paid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -135,6 +137,12 @@ pub fn get_anchor_day(header: &Header) -> Result<u64, BuildError> {
 /// Rule TAG-1: returns the period of a transaction whose anchor block has `timestamp_ms`.
 pub fn get_tag_period(timestamp_ms: u64) -> u64 {
     timestamp_ms / TAG_PERIOD_MS
+}
+
+/// Rule TAG-4: returns the interval of `day`. Under the tags of a day, a light wallet looks up the
+/// invoices that expire in its interval or in the next one.
+pub fn get_expiry_interval(day: u64) -> u64 {
+    day / (MAX_INVOICE_DAY_COUNT + 1)
 }
 
 impl TextForm for PaymentUri {

@@ -190,6 +190,18 @@ pub enum WalletError {
     ShardNotUpgraded,
     #[error("the payment request has expired; ask for a new one")]
     RequestExpired { part_index: u32 },
+    #[error(
+        "the payment request was issued under a later date than that of the newest block, so its payee would not find the payment; ask for a new one"
+    )]
+    RequestDatedAhead,
+    #[error(
+        "shard={shard} has a wrong date: its newest block has timestamp_ms={timestamp_ms}, and the root has root_timestamp_ms={root_timestamp_ms}; requests of light wallets work again once its clocks are corrected"
+    )]
+    ShardMisdated {
+        shard: ShardId,
+        timestamp_ms: u64,
+        root_timestamp_ms: u64,
+    },
     #[error("the amount is zero; it must be at least {}", Amount(1))]
     ZeroAmount,
     #[error("output_count={output_count} is not between 1 and {max_output_count}")]
@@ -479,6 +491,8 @@ impl WalletError {
             Self::ChainBehind { .. } => (Unavailable, "chain_behind"),
             Self::ShardNotUpgraded => (Unavailable, "shard_not_upgraded"),
             Self::RequestExpired { .. } => (InvalidInput, "request_expired"),
+            Self::RequestDatedAhead => (InvalidInput, "request_dated_ahead"),
+            Self::ShardMisdated { .. } => (Unavailable, "shard_misdated"),
             Self::ZeroAmount => (InvalidInput, "zero_amount"),
             Self::OutputCount { .. } => (InvalidInput, "output_count"),
             Self::RepeatedPart { .. } => (InvalidInput, "repeated_part"),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use shardnote_protocol::{
-    chain::{ChainId, ShardId},
+    chain::ShardId,
     committee_tracker::CommitteeTracker,
     compact::Checkpoint,
     keys::{Mnemonic, SpendingKey, WalletKind, WalletProfile},
@@ -20,7 +20,7 @@ use crate::{
     context::Context,
     error::{Result, WalletError},
     gateways::{Gateways, fail_over},
-    headers::find_last_header_before,
+    headers::{find_last_header_before, get_active_timestamp_ms},
     keystore::{EncryptedSecret, KeyDerivation, Secret, ViewOnlyKey},
     platform::Platform,
     storage::Storage,
@@ -120,8 +120,16 @@ impl WalletDefinition {
         let (secret, mnemonic, mut cursor) = match self.keys {
             KeySource::New { kind, .. } => {
                 let cursor = Cursor::from_checkpoint(finder.fetch_checkpoint().await?);
-                // A first day that is too late would hide payments, and either clock can be ahead.
-                let day = get_tag_period(cursor.timestamp_ms().min(platform.clock.unix_time_ms()));
+                // Rule KEY-3: a first day that is too late would hide payments. Either clock can be
+                // ahead, and only by active time is no later block before this one.
+                let active_ms = (cursor.header.as_ref()).map_or(0, |header| {
+                    get_active_timestamp_ms(&network.genesis, header)
+                });
+                let day = get_tag_period(
+                    active_ms
+                        .min(cursor.timestamp_ms())
+                        .min(platform.clock.unix_time_ms()),
+                );
                 let first_day = u16::try_from(day.saturating_sub(1)).unwrap_or(u16::MAX);
                 let mnemonic = Mnemonic::generate_with_profile(
                     WalletProfile {
@@ -188,19 +196,12 @@ impl StartFinder {
 
     /// Returns the cursor of a block before `timestamp_ms`, or `None` if the shard has none.
     async fn fetch_cursor_before(&self, timestamp_ms: u64) -> Result<Option<Cursor>> {
-        let chain = ChainId::Shard(self.shard);
         if timestamp_ms <= self.committees.genesis().timestamp_ms {
             return Ok(None);
         }
-        let last_height = self.fetch_checkpoint().await?.proof.header.height;
-        let header = &find_last_header_before(
-            &self.gateways,
-            &self.committees,
-            chain,
-            last_height,
-            timestamp_ms,
-        )
-        .await?;
+        let tip = self.fetch_checkpoint().await?.proof.header;
+        let header =
+            &find_last_header_before(&self.gateways, &self.committees, &tip, timestamp_ms).await?;
         let Some((shard, summary)) = header.as_ref().and_then(|header| header.shard_summary())
         else {
             return Ok(None);

@@ -16,6 +16,8 @@ use shardnote_protocol::{
     tree::{Frontier, Group, GroupId},
 };
 
+use crate::harness::HOME_SHARD;
+
 pub const OPERATOR_COUNT: usize = 5;
 
 #[derive(Default)]
@@ -39,6 +41,8 @@ pub struct Ledger {
     pub mempool: Vec<Transaction>,
     /// These chains neither report nor mint.
     pub cut_off_chains: Vec<ChainId>,
+    /// Unless it is 0, each epoch ends with blocks of the home shard that are dated this far ahead.
+    pub home_offset_ms: i64,
     /// By source shard and block height.
     pub receipts: BTreeMap<(ShardId, u64), Receipt>,
     trees: BTreeMap<ChainId, Tree>,
@@ -93,6 +97,7 @@ impl Ledger {
             chains: TestLedger::new(network),
             mempool: Vec::new(),
             cut_off_chains: Vec::new(),
+            home_offset_ms: 0,
             receipts: BTreeMap::new(),
         }
     }
@@ -155,6 +160,22 @@ impl Ledger {
             }
             self.operators.append_epoch(compact.into());
         }
+        if self.home_offset_ms != 0 {
+            self.append_misdated_blocks();
+        }
+    }
+
+    fn append_misdated_blocks(&mut self) {
+        let now_ms = self.chains.now_ms;
+        self.chains.now_ms = now_ms.saturating_add_signed(self.home_offset_ms);
+        for _ in 0..7 {
+            let executed = self
+                .chains
+                .build_block(ChainId::Shard(HOME_SHARD), |_| Ok(()));
+            self.chains.finalize_block(executed.unwrap());
+            self.index_shard_block(HOME_SHARD);
+        }
+        self.chains.now_ms = now_ms;
     }
 
     fn index_shard_block(&mut self, shard: ShardId) {

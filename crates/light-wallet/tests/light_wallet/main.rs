@@ -2,10 +2,12 @@
 //! table code, and every transaction of a wallet is checked against the circuit's constraints.
 
 mod counterexamples;
+mod dates;
 mod devices;
 mod gateway;
 mod harness;
 mod interleavings;
+mod issuing;
 mod ledger;
 mod observer;
 mod operators;

@@ -5,7 +5,7 @@ use shardnote_protocol::{
     builder::PlannedOutput,
     chain::ChainId,
     encryption::{OutputRole, OutputScanner},
-    keys::WalletKind,
+    keys::{Mnemonic, WalletKind, WalletProfile},
     note::Nullifier,
     request::RequestKind::{Invoice, Standing},
     request::TAG_PERIOD_MS,
@@ -328,20 +328,20 @@ async fn restore_of_scan_wallet_or_till_starts_before_its_first_day() {
     world.skip_to_midnight(10, 400);
     world.save_traffic(30);
     world.skip_to_midnight(1, 400);
-    let created = world
-        .prepare_wallet(KeySource::New {
-            kind: WalletKind::Scan,
-            shard: HOME_SHARD,
-        })
-        .await;
+    let profile = WalletProfile {
+        kind: WalletKind::Scan,
+        shard: HOME_SHARD,
+        first_day: world.day() as u16 - 1,
+    };
+    let shop = world.create_wallet().await;
     let till_key = TillKey {
         shard: HOME_SHARD,
-        secret: TillSecret::derive(&created.account.viewing_key, 0),
+        secret: TillSecret::derive(shop.viewing_key(), 0),
         start_timestamp_ms: (world.day() - 1) * TAG_PERIOD_MS,
         retirement_nullifier: Nullifier(1u64.into()),
     };
     let mnemonic = KeySource::Mnemonic {
-        mnemonic: created.mnemonic.unwrap(),
+        mnemonic: Mnemonic::generate_with_profile(profile, &mut rand::rng()),
         shard: None,
     };
     for keys in [mnemonic, KeySource::Till(till_key)] {
@@ -354,4 +354,16 @@ async fn restore_of_scan_wallet_or_till_starts_before_its_first_day() {
         });
         assert!(result.unwrap());
     }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the balance is wrong")]
+async fn sync_finds_payment_that_skips_a_counter() {
+    let world = World::start().await;
+    let phone = world.create_wallet().await;
+    let request = phone.issue_request(Standing).await;
+    let [_, second] = [7, 20].map(|value| world.plan_income(0, &request, value, world.day()));
+    world.save_transactions([world.build_transaction(REMOTE_SHARD, vec![second])]);
+    world.wait_for_epochs(2).await;
+    phone.sync_and_verify().await;
 }

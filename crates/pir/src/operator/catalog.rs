@@ -20,6 +20,8 @@ use crate::{geometry::Geometry, manifest::PageInfo};
 const CLOSING_DELAY_EPOCHS: u64 = 300;
 /// A tag table closes early with this many outputs, which bounds the memory that building it takes.
 const MAX_TAG_TABLE_OUTPUT_COUNT: u64 = 1 << 26;
+/// The first page that ends on a day is backdated if an earlier page ends at most this much later.
+const BACKDATING_CHECK_DAY_COUNT: u64 = 8;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct PageSummary {
@@ -168,6 +170,11 @@ impl Catalog {
         let pages = &self.pages[..page_count as usize];
         (self.first_pages_by_day.get(&day).copied())
             .filter(|&page_index| page_index < page_count)
+            .map(|page_index| {
+                let days = day..=day.saturating_add(BACKDATING_CHECK_DAY_COUNT);
+                let first_pages = self.first_pages_by_day.range(days);
+                first_pages.fold(page_index, |min_index, (_, &index)| min_index.min(index))
+            })
             .unwrap_or_else(|| pages.partition_point(|page| page.max_day < day) as u64)
     }
 

@@ -1,0 +1,158 @@
+//! Restores and tags on a ledger whose blocks had wrong dates (rule BLOCK-2).
+
+use shardnote_protocol::{
+    keys::{Mnemonic, WalletKind, WalletProfile},
+    request::{
+        PaymentUri,
+        RequestKind::{Invoice, Standing},
+        TAG_PERIOD_MS,
+    },
+};
+use shardnote_wallet::MemoryStorage;
+use shardnote_wallet_core::{
+    Operation, PaymentRequest, WaitTarget, error::Result, setup::KeySource,
+};
+
+use crate::harness::{Device, HOME_SHARD, World, build_options};
+
+const DAY_MS: i64 = TAG_PERIOD_MS as i64;
+
+async fn step_all_clocks(world: &World, day_count: i64) {
+    let now_ms = world.lock_ledger().chains.now_ms;
+    world.lock_ledger().chains.now_ms = now_ms.saturating_add_signed(day_count * DAY_MS);
+    world.wait_for_epochs(2).await;
+}
+
+async fn set_shard_offset(world: &World, day_count: i64) {
+    world.lock_ledger().home_offset_ms = day_count * DAY_MS;
+    world.wait_for_epochs(2).await;
+}
+
+async fn pay_from_device(payer: &Device, request: &PaymentUri) -> Result<()> {
+    let request = PaymentRequest::new(Operation::Private(vec![request.plan_output(5)]));
+    let options = build_options(WaitTarget::Settled);
+    payer.pay(&request, &options).await.map(drop)
+}
+
+async fn find_restore_height(world: &std::sync::Arc<World>, mnemonic: Mnemonic) -> u64 {
+    let keys = KeySource::Mnemonic {
+        mnemonic,
+        shard: None,
+    };
+    let (wallet, mut height) = (world.prepare_wallet(keys).await, 0);
+    let result = wallet.write_to(&MemoryStorage::new().unwrap(), |store| {
+        height = store.read_cursor()?.height();
+        Ok(())
+    });
+    assert!(result.unwrap());
+    height
+}
+
+/// The first day of a mnemonic of 0.2.0 ignores the root's downtime.
+#[tokio::test(start_paused = true)]
+async fn restore_starts_before_backdated_blocks_of_its_shard() {
+    let world = World::start().await;
+    step_all_clocks(&world, 5).await;
+    let profile = WalletProfile {
+        kind: WalletKind::Scan,
+        shard: HOME_SHARD,
+        first_day: world.day() as u16 - 1,
+    };
+    let creation_height = world.home_height();
+    set_shard_offset(&world, -4).await;
+    world.wait_for_epochs(30).await;
+    set_shard_offset(&world, 0).await;
+    let mnemonic = Mnemonic::generate_with_profile(profile, &mut rand::rng());
+    assert!(find_restore_height(&world, mnemonic).await <= creation_height);
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_starts_before_backdated_blocks_of_all_chains() {
+    for day_count in [4, 1] {
+        let world = World::start().await;
+        step_all_clocks(&world, 5).await;
+        let keys = KeySource::New {
+            kind: WalletKind::Scan,
+            shard: HOME_SHARD,
+        };
+        let mnemonic = world.prepare_wallet(keys).await.mnemonic.unwrap();
+        let creation_height = world.home_height();
+        let phone = world.create_funded_wallet(100).await;
+        world.save_traffic(8);
+        world.wait_for_epochs(2).await;
+        step_all_clocks(&world, -day_count).await;
+        world.save_traffic(8);
+        world.wait_for_epochs(40).await;
+        step_all_clocks(&world, day_count).await;
+        assert!(find_restore_height(&world, mnemonic).await <= creation_height);
+        phone.verify_restore(100).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn payer_refuses_invoice_that_was_issued_under_a_future_date() {
+    let world = World::start().await;
+    let (phone, payer) = (
+        world.create_wallet().await,
+        world.create_funded_wallet(100).await,
+    );
+    step_all_clocks(&world, 10).await;
+    let invoice = phone.issue_request(Invoice).await;
+    step_all_clocks(&world, -10).await;
+    let error = pay_from_device(&payer, &invoice).await.unwrap_err();
+    assert_eq!(error.code(), "request_dated_ahead");
+    step_all_clocks(&world, 10).await;
+    pay_from_device(&payer, &invoice).await.unwrap();
+    phone.verify_restore(5).await;
+}
+
+/// A restore reads the tables by day, so it would not look up this index under an earlier day.
+#[tokio::test(start_paused = true)]
+async fn no_tag_or_invoice_has_the_day_of_a_misdated_shard() {
+    let world = World::start().await;
+    step_all_clocks(&world, 5).await;
+    let (phone, payer) = (
+        world.create_funded_wallet(1).await,
+        world.create_funded_wallet(100).await,
+    );
+    for _ in 0..15 {
+        phone.issue_request(Standing).await;
+    }
+    let request = phone.issue_request(Standing).await;
+    for day_count in [-2, 3] {
+        set_shard_offset(&world, day_count).await;
+        let error = pay_from_device(&payer, &request).await.unwrap_err();
+        assert_eq!(error.code(), "shard_misdated");
+        let error = phone.issue_entry(Invoice, None).await.unwrap_err();
+        assert_eq!(error.code(), "shard_misdated");
+    }
+    set_shard_offset(&world, 0).await;
+    pay_from_device(&payer, &request).await.unwrap();
+    phone.verify_restore(6).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "misdated batches add queries")]
+async fn misdated_batches_add_no_query() {
+    let mut call_counts = Vec::new();
+    for day_step in [0, 3] {
+        let world = World::start().await;
+        let phone = world.create_wallet().await;
+        for index in 1..=4 {
+            set_shard_offset(&world, index * day_step).await;
+            let offset_ms = (index * day_step * DAY_MS) as u64;
+            world.lock_ledger().chains.now_ms += offset_ms;
+            let outputs = vec![world.create_payee(HOME_SHARD).plan_output(1)];
+            world.save_transactions([world.build_transaction(HOME_SHARD, outputs)]);
+            world.lock_ledger().chains.now_ms -= offset_ms;
+        }
+        set_shard_offset(&world, 0).await;
+        world.take_calls();
+        phone.sync().await.unwrap();
+        call_counts.push(world.take_calls().len());
+    }
+    assert!(
+        call_counts[1] <= call_counts[0],
+        "misdated batches add queries"
+    );
+}

@@ -1,0 +1,58 @@
+//! Rule TAG-4: which requests share a tag key.
+
+use std::collections::BTreeSet;
+
+use shardnote_light_wallet::ReadMethod;
+use shardnote_protocol::request::RequestKind::{Invoice, Standing};
+
+use crate::harness::World;
+
+#[tokio::test(start_paused = true)]
+async fn request_is_linkable_only_while_no_index_is_free() {
+    let world = World::start().await;
+    let phone = world.create_wallet().await;
+    for _ in 0..32 {
+        assert!(!phone.issue_entry(Invoice, None).await.unwrap().0.linkable);
+    }
+    let (entry, invoice) = phone.issue_entry(Invoice, None).await.unwrap();
+    assert!(entry.linkable);
+    world.pay_request(&invoice, 5).await;
+    for expected in [false, true] {
+        let (entry, invoice) = phone.issue_entry(Invoice, None).await.unwrap();
+        assert_eq!(entry.linkable, expected);
+        if expected {
+            world.pay_request(&invoice, 5).await;
+        }
+    }
+    phone.verify_restore(10).await;
+}
+
+/// Devices share only the ledger, which shows no unpaid request.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "two devices share a tag key")]
+async fn restored_devices_issue_distinct_tag_keys() {
+    let world = World::start().await;
+    let phone = world.create_wallet().await;
+    let mut tag_keys = BTreeSet::new();
+    for _ in 0..9 {
+        let device = phone.restore_mnemonic(ReadMethod::Query).await;
+        let (entry, request) = device.issue_entry(Standing, None).await.unwrap();
+        assert!(
+            tag_keys.insert(request.tag_key) || entry.linkable,
+            "two devices share a tag key"
+        );
+    }
+}
+
+/// It fails by chance with a probability of 8^-15.
+#[tokio::test(start_paused = true)]
+async fn restored_devices_start_at_different_indexes() {
+    let world = World::start().await;
+    let phone = world.create_wallet().await;
+    let mut tag_keys = BTreeSet::new();
+    for _ in 0..16 {
+        let device = phone.restore_mnemonic(ReadMethod::Query).await;
+        tag_keys.insert(device.issue_request(Standing).await.tag_key);
+    }
+    assert!(tag_keys.len() > 1);
+}

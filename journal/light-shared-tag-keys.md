@@ -1,0 +1,14 @@
+# A light wallet gave one tag key to two payers
+
+Found by models that reviewed and tested light wallets.
+
+| Case | Cause | Fix | Test |
+|---|---|---|---|
+| After 33 unpaid invoices, paying the newest did not end `linkable` | The next index had wrapped, and passed the free one last | A device takes an index that it never issued, if the gap has one | `request_is_linkable_only_while_no_index_is_free` |
+| Two restored devices always issued the same first tag key | Both started in the middle of the gap | A random start: they collide in 1 of 8 standing requests, or 1 of 16 invoices | `restored_devices_start_at_different_indexes` |
+
+**Open.** Devices share only the ledger, which shows no unpaid request, and each must find every request with 80 lookups. So 17
+devices cannot issue distinct standing requests by any rule. Reserving an index on the ledger would cost a transaction, which a
+view-only copy or an empty wallet cannot make. `restored_devices_issue_distinct_tag_keys` requires the collision.
+
+**Cost.** While no index is free, every `request` syncs, instead of one in 16 or 32. Not measured.
