@@ -4,6 +4,7 @@ Found by models that reviewed and tested light wallets.
 
 | Case | Cause | Fix | Test |
 |---|---|---|---|
+| `address` printed one request until it was paid | It read the stored default | It issues a new one, still without a gateway | `generated_request_has_a_new_tag_key_or_is_linkable` |
 | After 33 unpaid invoices, paying the newest did not end `linkable` | The next index had wrapped, and passed the free one last | A device takes an index that it never issued, if the gap has one | `request_is_linkable_only_while_no_index_is_free` |
 | Two restored devices always issued the same first tag key | Both started in the middle of the gap | A random start: they collide in 1 of 8 standing requests, or 1 of 16 invoices | `restored_devices_start_at_different_indexes` |
 

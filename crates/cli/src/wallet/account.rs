@@ -60,6 +60,12 @@ impl AddressArguments {
                 print_progress(messages::LINKABLE_REQUEST_WARNING);
             }
             entry.uri
+        } else if wallet.is_light() {
+            let (request, is_linkable) = wallet.generate_request().await?;
+            if is_linkable {
+                print_progress(messages::LINKABLE_REQUEST_WARNING);
+            }
+            request.to_payee_text(network_id)
         } else if self.is_new {
             wallet.generate_address().to_text(network_id)
         } else {

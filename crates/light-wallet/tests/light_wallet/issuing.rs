@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use shardnote_light_wallet::ReadMethod;
 use shardnote_protocol::request::RequestKind::{Invoice, Standing};
 
-use crate::harness::World;
+use crate::harness::{HOME_SHARD, World};
 
 #[tokio::test(start_paused = true)]
 async fn request_is_linkable_only_while_no_index_is_free() {
@@ -55,4 +55,19 @@ async fn restored_devices_start_at_different_indexes() {
         tag_keys.insert(device.issue_request(Standing).await.tag_key);
     }
     assert!(tag_keys.len() > 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn generated_request_has_a_new_tag_key_or_is_linkable() {
+    let world = World::start().await;
+    let phone = world.create_wallet().await;
+    let mut tag_keys = BTreeSet::from([phone.read_default_request().await.unwrap().tag_key]);
+    world.take_calls();
+    for _ in 0..20 {
+        let (request, is_linkable) = phone.generate_request().await.unwrap();
+        assert_eq!(tag_keys.insert(request.tag_key), !is_linkable);
+        world.save_income(HOME_SHARD, &request, 1);
+    }
+    assert_eq!((tag_keys.len(), world.take_calls().len()), (16, 0));
+    phone.verify_restore(20).await;
 }
