@@ -140,11 +140,12 @@ impl<'a> TableSearch<'a> {
     }
 
     /// Adds the lookups that follow the unresolved `lookups`, which saves later rounds. Each sequence
-    /// gets a share in proportion to its length so far, after the next counters of each matched tag.
+    /// gets a share in proportion to its length so far. The last fixed round first takes the next
+    /// counters of each matched tag.
     fn fill_capacity(&self, lookups: &mut Vec<TagLookup>, capacity: usize) {
         let mut planned = BTreeSet::from_iter(lookups.iter().copied());
         let rank_candidate = |end: TagLookup, distance: u32| {
-            let is_optional = self.round_count == 1
+            let is_optional = self.round_count != FIXED_CAPACITIES.len()
                 || end.is_first_of_request()
                 || distance > HIDDEN_PAYMENT_COUNT;
             Reverse((
