@@ -12,4 +12,6 @@ rows use the query for 32, in which 8 random rows do not fit with a calculated p
 
 **Tests.** `few_payments_need_only_fixed_rounds`, `sync_has_spare_capacity_for_note_rows`.
 
-**Cost.** COST
+**Cost.** One run of `shardnote-bench wallet --scan-epochs 0`, at a load average of about 260: a day's background sync takes 1.05 MB
+instead of 563 KB, just above the design target of 1 MB, and 0.48 core-seconds of the operators instead of 0.15. The earlier figures
+are those of the manual, from another run.
