@@ -97,14 +97,18 @@ impl ViewMetrics {
 
 pub(crate) struct BlockMetrics {
     pub expanded_blocks: Counter,
-    pub unexpanded_blocks: Counter,
+    pub proposal_requests: Counter,
+    pub part_requests: Counter,
+    pub block_fetches: Counter,
 }
 
 impl BlockMetrics {
     pub fn register(context: &impl Metrics) -> Self {
         Self {
-            expanded_blocks: context.counter("expanded_blocks", "Restored from gossip"),
-            unexpanded_blocks: context.counter("unexpanded_blocks", "Requested whole"),
+            expanded_blocks: context.counter("expanded_blocks", "Restored from digests"),
+            proposal_requests: context.counter("proposal_requests", "For a certified block"),
+            part_requests: context.counter("part_requests", "For missing transactions or outputs"),
+            block_fetches: context.counter("block_fetches", "Of a whole block"),
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    ops::Range,
     sync::{
         Arc, LazyLock,
         atomic::{AtomicU64, Ordering},
@@ -19,8 +20,8 @@ use shardnote_api::{NodeHandler, SubmitErrorCode, SubmitOrigin};
 use shardnote_ledger::{BlockBuilder, ChainState};
 use shardnote_load::simulator::Simulator;
 use shardnote_node::{
-    Backlog, EntrySource, NodeHandle, Parent, PeerId, ServiceInputs, start_services,
-    testing::{Cluster, NodeContext, create_runner, list_peers},
+    Backlog, EntrySource, NodeHandle, NodeInputs, Parent, PeerId, ServiceInputs, start_services,
+    testing::{Cluster, DEFAULT_LINK, NodeContext, cap_connections, create_runner, list_peers},
 };
 use shardnote_proof::ProvingKey;
 use shardnote_protocol::{
@@ -37,6 +38,7 @@ use tokio::sync::Notify;
 
 const SHARD: ShardId = ShardId(0);
 const OTHER_SHARD: ShardId = ShardId(1);
+const ZONE: ChainId = ChainId::Zone(ZoneId(0));
 const TICK_MS: u64 = 50;
 const THROTTLED_BLOCK_SIZE: usize = 32 << 10;
 
@@ -99,6 +101,7 @@ impl EntrySource for ThrottledSource {
 /// One submission. The delays are from the submission to the timestamp of a block.
 #[derive(Debug)]
 struct Record {
+    tick_index: u64,
     shard: ShardId,
     shape: Shape,
     /// `None` if it was refused as overloaded.
@@ -107,15 +110,50 @@ struct Record {
     mint_delay_ms: Option<u64>,
 }
 
-/// Runs `chains` of a network with two shards in two zones. In each of `tick_count` ticks it
-/// submits what `list_submissions` returns, to the nodes in turn.
+/// The network of a run, and its faults.
+#[derive(Default)]
+struct Conditions {
+    shard_count: u8,
+    zone_count: u8,
+    /// A chain, and the outputs that it takes per second.
+    throttle: Option<(ChainId, u64)>,
+    connection_bytes_per_second: Option<u32>,
+    /// These nodes have no links during `cut_off_ticks`, and get no submissions.
+    cut_off_peers: Vec<PeerId>,
+    cut_off_ticks: Range<u64>,
+}
+
+/// Like [`run_traffic_under`], with two shards in two zones.
 fn run_traffic(
     chains: &[ChainId],
     throttle: Option<(ChainId, u64)>,
     tick_count: u64,
     list_submissions: impl Fn(u64) -> Vec<(ShardId, Shape, usize)>,
 ) -> Vec<Record> {
-    let network = TestNetwork::with_parameters(1, 2, 2, |parameters| {
+    let conditions = Conditions {
+        shard_count: 2,
+        zone_count: 2,
+        throttle,
+        ..Conditions::default()
+    };
+    run_traffic_under(conditions, chains, tick_count, list_submissions)
+}
+
+/// Runs `chains`. In each of `tick_count` ticks it submits what `list_submissions` returns, to the
+/// nodes in turn.
+fn run_traffic_under(
+    conditions: Conditions,
+    chains: &[ChainId],
+    tick_count: u64,
+    list_submissions: impl Fn(u64) -> Vec<(ShardId, Shape, usize)>,
+) -> Vec<Record> {
+    let Conditions {
+        shard_count,
+        zone_count,
+        throttle,
+        ..
+    } = conditions;
+    let network = TestNetwork::with_parameters(1, shard_count, zone_count, |parameters| {
         parameters.circuits = SETUP.1.clone();
         // The transactions spend notes that do not exist, so fees would break rule SUPPLY-3.
         parameters.fee = Amount(0);
@@ -138,16 +176,34 @@ fn run_traffic(
         let factory = Arc::new(start_node_services);
         let mut cluster = Cluster::new(context.child("cluster"), network, factory).await;
         for peer in chains.iter().copied().flat_map(list_peers) {
-            cluster.start_node(peer).await;
+            let limit_rate = |inputs: &mut NodeInputs| {
+                if let Some(rate) = conditions.connection_bytes_per_second {
+                    cap_connections(context.child("cap"), &mut inputs.transport, rate);
+                }
+            };
+            cluster.start_modified_node(peer, limit_rate).await;
         }
         context.sleep(Duration::from_secs(3)).await;
         let (sender, replies) = mpsc::channel();
         let rng = &mut ChaCha20Rng::seed_from_u64(2);
         for tick_index in 0..tick_count {
+            let Conditions {
+                cut_off_peers,
+                cut_off_ticks,
+                ..
+            } = &conditions;
+            let is_cut_off = cut_off_ticks.contains(&tick_index);
+            if [cut_off_ticks.start, cut_off_ticks.end].contains(&tick_index) {
+                for peer in cut_off_peers {
+                    (cluster.set_all_links(*peer, (!is_cut_off).then_some(DEFAULT_LINK))).await;
+                }
+            }
             let submissions = list_submissions(tick_index).into_iter().zip(tick_index..);
             for ((shard, shape, count), node_index) in submissions {
-                let (chain, index) = (ChainId::Shard(shard), (node_index % 10) as u8);
-                let handle = cluster.nodes[&PeerId { chain, index }].services.clone();
+                let mut peers = (list_peers(ChainId::Shard(shard)).cycle())
+                    .filter(|peer| !is_cut_off || !cut_off_peers.contains(peer));
+                let peer = peers.nth(node_index as usize).unwrap();
+                let handle = cluster.nodes[&peer].services.clone();
                 let transactions: Vec<_> = (0..count)
                     .map(|_| generate_transaction(&cluster, shard, shape, rng))
                     .collect();
@@ -157,7 +213,7 @@ fn run_traffic(
                     let results = (handle.submit_transactions(origin, transactions.clone())).await;
                     for (transaction, result) in transactions.into_iter().zip(results) {
                         sender
-                            .send((submitted_ms, transaction.effects, result))
+                            .send((tick_index, submitted_ms, transaction.effects, result))
                             .unwrap();
                     }
                 });
@@ -167,17 +223,21 @@ fn run_traffic(
         context.sleep(Duration::from_secs(4)).await;
 
         let block_times = read_block_times(&cluster);
-        let records = replies.try_iter().map(|(submitted_ms, effects, result)| {
-            let times = block_times.get(&effects.nullifiers[0].0.to_bytes());
-            let expected = times.map(drop).ok_or(SubmitErrorCode::Overloaded);
-            assert_eq!(result.map_err(|error| error.code), expected);
-            Record {
-                shard: effects.shard,
-                shape: effects.shape().unwrap(),
-                save_delay_ms: times.map(|(saved_ms, _)| saved_ms - submitted_ms),
-                mint_delay_ms: times.and_then(|(_, minted_ms)| Some((*minted_ms)? - submitted_ms)),
-            }
-        });
+        let records = replies
+            .try_iter()
+            .map(|(tick_index, submitted_ms, effects, result)| {
+                let times = block_times.get(&effects.nullifiers[0].0.to_bytes());
+                let expected = times.map(drop).ok_or(SubmitErrorCode::Overloaded);
+                assert_eq!(result.map_err(|error| error.code), expected);
+                Record {
+                    tick_index,
+                    shard: effects.shard,
+                    shape: effects.shape().unwrap(),
+                    save_delay_ms: times.map(|(saved_ms, _)| saved_ms - submitted_ms),
+                    mint_delay_ms: times
+                        .and_then(|(_, minted_ms)| Some((*minted_ms)? - submitted_ms)),
+                }
+            });
         records.collect()
     })
 }
@@ -195,7 +255,7 @@ fn read_blocks(cluster: &Cluster<Arc<NodeHandle>>, chain: ChainId) -> Vec<Block>
 fn read_block_times(cluster: &Cluster<Arc<NodeHandle>>) -> BTreeMap<[u8; 32], (u64, Option<u64>)> {
     let seals = read_blocks(cluster, ChainId::Root);
     let mut times = BTreeMap::new();
-    for shard in [SHARD, OTHER_SHARD] {
+    for shard in cluster.network.genesis.list_shards() {
         let blocks = read_blocks(cluster, ChainId::Shard(shard));
         for block in &blocks {
             let seal = seals.iter().find(|seal| {
@@ -326,4 +386,93 @@ fn overloaded_zone_limits_only_its_own_shard_and_settles_in_three_epochs() {
     {
         assert!(matches!(record.mint_delay_ms, Some(..=2900)), "{record:?}");
     }
+}
+
+/// Returns the chains of a network with one zone.
+fn list_chains(shard_count: u8) -> Vec<ChainId> {
+    let shards = (0..shard_count).map(ShardId).map(ChainId::Shard);
+    shards.chain([ZONE, ChainId::Root]).collect()
+}
+
+/// Returns how many of the submissions from `first_tick` on were refused, and how many of the others
+/// were not minted in time. The mint's timestamp precedes its finalization.
+fn count_refused_and_late(records: &[Record], first_tick: u64) -> (usize, usize) {
+    let (accepted, refused): (Vec<_>, Vec<_>) = (records.iter())
+        .filter(|record| record.tick_index >= first_tick)
+        .partition(|record| record.save_delay_ms.is_some());
+    let is_late = |record: &&&Record| !matches!(record.mint_delay_ms, Some(..=2900));
+    (refused.len(), accepted.iter().filter(is_late).count())
+}
+
+/// A quarter of 1,250 transfers per second at 0.5 MB/s. The zone's blocks need 225 kB/s.
+#[test]
+fn a_zone_settles_more_than_one_connection_carries() {
+    let conditions = Conditions {
+        shard_count: 4,
+        zone_count: 1,
+        connection_bytes_per_second: Some(125_000),
+        ..Conditions::default()
+    };
+    let records = run_traffic_under(conditions, &list_chains(4), 160, |_| {
+        Vec::from_iter((0..4).map(|index| (ShardId(index), Shape::Pay, 4)))
+    });
+    assert_eq!(count_refused_and_late(&records, 0), (0, 0));
+}
+
+/// The zone is away for 12 s, and takes twice the shard's traffic.
+#[test]
+fn a_transfer_is_refused_or_settles_in_time_while_a_backlog_drains() {
+    let conditions = Conditions {
+        shard_count: 1,
+        zone_count: 1,
+        throttle: Some((ZONE, 400)),
+        cut_off_peers: list_peers(ZONE).collect(),
+        cut_off_ticks: 20..260,
+        ..Conditions::default()
+    };
+    let records = run_traffic_under(conditions, &list_chains(1), 480, |_| {
+        vec![(SHARD, Shape::Pay, 5)]
+    });
+    let [outage, drain, end] = [0, 300, 440].map(|tick| count_refused_and_late(&records, tick));
+    assert_eq!((drain.1, end), (0, (0, 0)), "drain={drain:?}");
+    let first_refusal = records.iter().find(|record| record.save_delay_ms.is_none());
+    assert!(
+        first_refusal.unwrap().tick_index >= 260,
+        "outage={outage:?}"
+    );
+}
+
+/// The load rises from a fifth of the zone's capacity to three times that capacity.
+#[test]
+fn a_transfer_is_refused_or_settles_in_time_after_a_jump_in_load() {
+    let conditions = Conditions {
+        shard_count: 1,
+        zone_count: 1,
+        throttle: Some((ZONE, 1000)),
+        ..Conditions::default()
+    };
+    let records = run_traffic_under(conditions, &list_chains(1), 100, |tick_index| {
+        vec![(SHARD, Shape::Pay, if tick_index < 60 { 5 } else { 75 })]
+    });
+    let (refused_count, late_count) = count_refused_and_late(&records, 0);
+    assert_eq!(late_count, 0, "refused_count={refused_count}");
+}
+
+#[test]
+fn every_transfer_settles_in_time_while_three_nodes_of_each_committee_are_cut_off() {
+    let chains = list_chains(4);
+    let conditions = Conditions {
+        shard_count: 4,
+        zone_count: 1,
+        cut_off_peers: chains
+            .iter()
+            .flat_map(|chain| list_peers(*chain).skip(3).take(3))
+            .collect(),
+        cut_off_ticks: 20..u64::MAX,
+        ..Conditions::default()
+    };
+    let records = run_traffic_under(conditions, &chains, 120, |_| {
+        Vec::from_iter((0..4).map(|index| (ShardId(index), Shape::Pay, 4)))
+    });
+    assert_eq!(count_refused_and_late(&records, 20), (0, 0));
 }

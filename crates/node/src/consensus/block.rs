@@ -42,6 +42,19 @@ impl ConsensusBlock {
         Self::from_parts(block, encoding, committee).expect("a valid block names its leader")
     }
 
+    /// Wraps a peer's block, of which `encoding` is the encoding.
+    pub fn from_untrusted(
+        block: Block,
+        encoding: Bytes,
+        committee: &Set<PublicKey>,
+    ) -> Result<Self, &'static str> {
+        if !block.matches_header() {
+            return Err("BLOCK-1: the body does not match the header");
+        }
+        Self::from_parts(Arc::new(block), encoding, committee)
+            .ok_or("leader_index is outside the committee")
+    }
+
     fn from_parts(block: Arc<Block>, encoding: Bytes, committee: &Set<PublicKey>) -> Option<Self> {
         let leader = committee.get(usize::from(block.header.context.leader_index))?;
         Some(Self {
@@ -77,11 +90,7 @@ impl Read for ConsensusBlock {
         let reject = |cause| Error::Invalid("ConsensusBlock", cause);
         let encoding = Bytes::read_cfg(buffer, &(..=MAX_BLOCK_SIZE).into())?;
         let block: Block = decode(&encoding).map_err(|_| reject("ENC-2: malformed encoding"))?;
-        if !block.matches_header() {
-            return Err(reject("BLOCK-1: the body does not match the header"));
-        }
-        Self::from_parts(Arc::new(block), encoding, committee)
-            .ok_or(reject("leader_index is outside the committee"))
+        Self::from_untrusted(block, encoding, committee).map_err(reject)
     }
 }
 

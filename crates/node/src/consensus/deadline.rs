@@ -1,4 +1,4 @@
-//! Ends a view early if a block is due and its leader does not deliver one.
+//! Ends a view early if a block is due and its leader does not deliver one, or if it has failed.
 //!
 //! Simplex's own timeouts must cover an idle leader's wait and an overloaded
 //! committee. Twelve Byzantine views of that length, three before each block of a cross-shard
@@ -11,9 +11,13 @@ use super::{
     progress::{Deadline, Position, Progress},
 };
 use crate::{
-    metrics::ViewMetrics, replica::Replica, runtime::Runtime, timing::Observation, watch::Watch,
+    membership::get_leader_index, metrics::ViewMetrics, replica::Replica, runtime::Runtime,
+    timing::Observation, transport::CommitteeChannel, watch::Watch,
 };
+use commonware_codec::Encode;
 use commonware_macros::select;
+use commonware_p2p::{Recipients, Sender};
+use shardnote_protocol::genesis::{COMMITTEE_SIZE, MAX_FAULTY_COUNT};
 use std::{future::pending, sync::Arc};
 
 pub(super) struct DeadlineMonitor {
@@ -21,12 +25,12 @@ pub(super) struct DeadlineMonitor {
     pub pending: Arc<PendingBlocks>,
     pub progress: Arc<Watch<Progress>>,
     pub metrics: ViewMetrics,
+    pub certificates: CommitteeChannel,
 }
 
 impl DeadlineMonitor {
     /// Watches one view after another.
     pub async fn run(self, context: impl Runtime) {
-        self.replica.chain.lock_participation().progress_time = Some(context.current());
         loop {
             let position = self.progress.read(|progress| progress.position);
             let get_key = |position: &Position| (position.view, position.parent_view);
@@ -34,12 +38,14 @@ impl DeadlineMonitor {
                 (get_key(&progress.position) != get_key(&position)).then_some(())
             };
             let watch_view = async {
-                self.enforce_deadline(&context, &position).await;
+                let deadline = self.enforce_deadline(&context, &position);
+                futures::future::join(deadline, self.end_failed_view(&context, &position)).await;
                 pending::<()>().await
             };
             select! {
                 _ = self.progress.wait_for(has_changed) => {},
                 _ = watch_view => {},
+                _ = self.repeat_entry_certificate(&context) => {},
             }
         }
     }
@@ -91,6 +97,51 @@ impl DeadlineMonitor {
                 replica.source.share_backlog(parent);
             }
         }
+    }
+
+    /// Rule TIME-4. The view does not count as expired, because a longer timeout would not have saved
+    /// it. The second check lets nodes with equal timeouts expire together, as rule TIME-2 needs.
+    async fn end_failed_view(&self, context: &impl Runtime, position: &Position) {
+        let mut failure_count = 0;
+        while failure_count < 2 {
+            context
+                .sleep(self.replica.timeouts().view_check_interval)
+                .await;
+            failure_count = if self.has_view_failed(position.view) {
+                failure_count + 1
+            } else {
+                0
+            };
+        }
+        self.update_view(position, |progress| progress.deadline = Deadline::Expired);
+    }
+
+    /// A node that has restarted may be in the previous view, because only a vote syncs its log. Simplex
+    /// would send it this certificate only after its own timeout.
+    async fn repeat_entry_certificate(&self, context: &impl Runtime) {
+        loop {
+            context.sleep(self.replica.timeouts().epoch).await;
+            let encode_certificate =
+                |progress: &Progress| Some(progress.entry_certificate.as_ref()?.encode());
+            if let Some(message) = self.progress.read(encode_certificate) {
+                self.certificates
+                    .clone()
+                    .send(Recipients::All, message, true);
+            }
+        }
+    }
+
+    /// Tells whether the leader of `view` is unreachable, or no quorum is left that can finalize it.
+    fn has_view_failed(&self, view: u64) -> bool {
+        let (membership, timing) = (&self.replica.membership, &self.replica.timing);
+        let is_unreachable =
+            |index| index != membership.local_peer.index && timing.is_unreachable(index);
+        let nullified_views = self.progress.read(|progress| progress.nullified_views);
+        let lost_vote_count = (0..COMMITTEE_SIZE as u8)
+            .filter(|&index| nullified_views[usize::from(index)] == view || is_unreachable(index))
+            .count();
+        lost_vote_count > MAX_FAULTY_COUNT
+            || is_unreachable(get_leader_index(membership.committee_version, view))
     }
 
     /// Applies `writer` if the view of `position` is still current and has not expired.

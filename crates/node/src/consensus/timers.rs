@@ -27,9 +27,17 @@ pub(super) enum Timer {
     Fetch = 1,
     Leader,
     Certification,
+    BlockFetch,
 }
 
 impl Timer {
+    const ALL: [Self; 4] = [
+        Self::Fetch,
+        Self::Leader,
+        Self::Certification,
+        Self::BlockFetch,
+    ];
+
     pub fn get_placeholder(self, timeouts: &Timeouts) -> Duration {
         timeouts.placeholder_step * self as u32
     }
@@ -39,14 +47,13 @@ impl Timer {
         let is_near = |timer: &Self| {
             timer.get_placeholder(timeouts).abs_diff(remaining) <= timeouts.placeholder_step / 2
         };
-        [Self::Fetch, Self::Leader, Self::Certification]
-            .into_iter()
-            .find(is_near)
+        Self::ALL.into_iter().find(is_near)
     }
 
     fn select_timeout(self, timeouts: &Timeouts) -> Duration {
         match self {
             Self::Fetch => timeouts.fetch,
+            Self::BlockFetch => timeouts.block_fetch,
             Self::Leader => timeouts.leader,
             Self::Certification => timeouts.certification,
         }
@@ -89,7 +96,7 @@ impl<E: Runtime> Timers<E> {
     async fn wait_for_timeout(self: Arc<Self>, timer: Timer, start_time: SystemTime) {
         let select_timeout = |timeouts: &Timeouts| timer.select_timeout(timeouts);
         let sleep = (self.timing).sleep_from(&self.clock, start_time, select_timeout);
-        if timer == Timer::Fetch {
+        if matches!(timer, Timer::Fetch | Timer::BlockFetch) {
             return sleep.await;
         }
         let is_expired =
@@ -117,7 +124,7 @@ mod tests {
         for epoch_ms in [100, 1000, 60_000] {
             let healthy = Timeouts::new(epoch_ms);
             let longest = Timeouts::with_backoff(epoch_ms, healthy.max_backoff, Duration::ZERO);
-            for timer in [Timer::Fetch, Timer::Leader, Timer::Certification] {
+            for timer in Timer::ALL {
                 let pauses = [0, 63, 200, 300 * 365 * 86_400].map(Duration::from_secs);
                 for elapsed in pauses.into_iter().chain([timer.select_timeout(&longest)]) {
                     let remaining = timer.get_placeholder(&healthy) - elapsed;

@@ -5,28 +5,28 @@
 //! the age of the oldest batch that it has left behind. All times are on this node's clock.
 //!
 //! - **The parent is stalled, down or cut off.** There are no samples, so nothing is refused.
-//! - **It catches up.** The ages are high but fall, so nothing is refused.
-//! - **It is overloaded.** The ages are high, and rise over the blocks of more leaders than can be
-//!   Byzantine. The stage then has a *window*: clients are refused while more outputs are on their
-//!   way than the parent takes in the stage's delay. The window keeps the parent's queue filled, so
-//!   it costs no throughput, and it grows with the parent's rate.
+//! - **It is overloaded, or catches up.** Over more blocks than leaders can be Byzantine, the
+//!   ages are high and rise, or are very high. The stage then has a *window*: clients are
+//!   refused while more outputs are on their way than the parent takes in that delay. The window keeps
+//!   the parent's queue filled, so it costs no throughput, and it grows with the parent's rate.
+//! - **The load jumps.** Those blocks take too long, so a wider window applies from the first high age.
+//!   It has room for all that arrives at the parent's peak rate, so no leader can close it to a steady load.
 
 use super::{
     class::ByClass,
     overload::{Overload, Waiting},
 };
 use crate::timing::{Timeouts, Timing, convert_to_ms};
-use shardnote_protocol::{
-    chain::ChainId,
-    genesis::{COMMITTEE_SIZE, MAX_FAULTY_COUNT},
-};
-use std::{collections::VecDeque, time::Duration};
+use shardnote_protocol::{chain::ChainId, genesis::MAX_FAULTY_COUNT};
+use std::{collections::VecDeque, ops::RangeInclusive, time::Duration};
 
-/// At least two of this many leaders are correct. One is not enough, because the first block after
-/// failed views is small.
-const MIN_LEADER_COUNT: u32 = (MAX_FAULTY_COUNT + 2) as u32;
+/// Within this many blocks, at least two correct leaders have had their turn. One is not enough,
+/// because the first block after failed views is small.
+const MIN_SAMPLE_COUNT: usize = MAX_FAULTY_COUNT + 2;
 /// Added to every window, so that it can grow from nothing and shards converge to equal shares.
 const WINDOW_BASE_OUTPUT_COUNT: usize = 128;
+/// The base of the window for a jump in load, which must admit the start of traffic on an idle shard.
+const BURST_OUTPUT_COUNT: usize = 1024;
 /// Older batches are forgotten, which takes minutes of a partition.
 const MAX_BATCH_COUNT: usize = 4096;
 const MAX_SAMPLE_COUNT: usize = 256;
@@ -40,9 +40,11 @@ struct Batch {
 
 struct Sample {
     time_ms: u64,
-    leader_index: u8,
     age_ms: u64,
+    height: u64,
     passed_output_count: usize,
+    /// The mean over `parent_rate_period`.
+    outputs_per_second: u64,
 }
 
 /// The batches that wait for one parent.
@@ -122,10 +124,10 @@ impl Stage {
         })
     }
 
-    /// Records a block of the parent, unless no batch has passed since the last sample.
-    fn add_sample(&mut self, now_ms: u64, leader_index: u8) {
-        let sampled_count = (self.samples.back()).map_or(0, |newest| newest.passed_output_count);
-        if sampled_count == self.passed_output_count {
+    /// Records a block of the parent, unless it has recorded nothing new. It may have taken only
+    /// batches that this node has forgotten, or that precede its start.
+    fn add_sample(&mut self, now_ms: u64) {
+        if self.samples.back().map_or(0, |newest| newest.height) == self.height {
             return;
         }
         if self.is_stalled(now_ms) {
@@ -138,50 +140,80 @@ impl Stage {
         let age_ms = self.get_age_ms(now_ms);
         self.samples.push_back(Sample {
             time_ms: now_ms,
-            leader_index,
             age_ms,
+            height: self.height,
             passed_output_count: self.passed_output_count,
+            outputs_per_second: self.measure_rate(now_ms),
         });
-        // A new window needs the highest age of a period that is longer for an older backlog, so
-        // that one slow view during a long catch-up does not pass for growth.
+        // Growth needs the highest age of a period that is longer for an older backlog, so that one
+        // slow view after a short stall does not pass for it.
+        let high_age_ms = self.get_duration_ms(|timeouts| timeouts.high_batch_age);
+        let late_age_ms = self.get_duration_ms(|timeouts| timeouts.late_batch_age);
         let is_overloaded = match now_ms < self.window_end_ms {
-            true => self.has_high_ages(u64::MAX, now_ms),
-            false => self.has_high_ages(age_ms, now_ms.saturating_sub(age_ms / 2)),
+            true => self.has_high_ages(high_age_ms..=u64::MAX, now_ms),
+            false => {
+                self.has_high_ages(high_age_ms..=age_ms, now_ms.saturating_sub(age_ms / 2))
+                    || self.has_high_ages(late_age_ms..=u64::MAX, now_ms)
+            }
         };
         if is_overloaded {
             self.window_end_ms = now_ms + self.get_duration_ms(|timeouts| timeouts.window_hold);
         }
     }
 
-    /// Tells whether the newest samples with a high age of at most `max_age_ms` have
-    /// [`MIN_LEADER_COUNT`] leaders and reach back to `start_ms`.
-    fn has_high_ages(&self, max_age_ms: u64, start_ms: u64) -> bool {
-        let ages_ms = self.get_duration_ms(|timeouts| timeouts.high_batch_age)..=max_age_ms;
-        let mut leader_mask = 0u32;
+    /// Returns the outputs per second that have passed since the last sample before `parent_rate_period`.
+    fn measure_rate(&self, now_ms: u64) -> u64 {
+        let period_ms = self.get_duration_ms(|timeouts| timeouts.parent_rate_period);
+        let index = (self.samples).partition_point(|sample| sample.time_ms + period_ms <= now_ms);
+        self.samples
+            .get(index.saturating_sub(1))
+            .map_or(0, |oldest| {
+                // Two progress messages can arrive together.
+                let min_elapsed_ms = self.get_duration_ms(|timeouts| timeouts.progress_interval);
+                let elapsed_ms = now_ms.saturating_sub(oldest.time_ms).max(min_elapsed_ms);
+                (self.passed_output_count - oldest.passed_output_count) as u64 * 1000
+                    / elapsed_ms.max(1)
+            })
+    }
+
+    /// Tells whether at least the newest [`MIN_SAMPLE_COUNT`] samples, back to `start_ms`, have an age
+    /// in `ages_ms`.
+    fn has_high_ages(&self, ages_ms: RangeInclusive<u64>, start_ms: u64) -> bool {
         (self.samples.iter().rev())
             .take_while(|sample| ages_ms.contains(&sample.age_ms))
-            .any(|sample| {
-                leader_mask |= 1 << (usize::from(sample.leader_index) % COMMITTEE_SIZE);
-                leader_mask.count_ones() >= MIN_LEADER_COUNT && sample.time_ms <= start_ms
-            })
+            .skip(MIN_SAMPLE_COUNT - 1)
+            .any(|sample| sample.time_ms <= start_ms)
     }
 
     /// Returns how many outputs may be in this stage and before it, if there is a limit.
     fn get_window(&self, now_ms: u64) -> Option<usize> {
-        if now_ms >= self.window_end_ms || self.is_stalled(now_ms) {
+        if self.is_stalled(now_ms) {
             return None;
         }
-        let newest = self.samples.back()?;
-        let period_ms = self.get_duration_ms(|timeouts| timeouts.parent_rate_period);
-        let is_before_period = |sample: &Sample| sample.time_ms + period_ms <= newest.time_ms;
-        let oldest = &self.samples[self
+        let (delay_ms, age_ms) = (
+            self.get_duration_ms(self.select_delay),
+            self.get_age_ms(now_ms),
+        );
+        if now_ms < self.window_end_ms {
+            let window = self.samples.back()?.outputs_per_second * delay_ms / 1000;
+            return Some(WINDOW_BASE_OUTPUT_COUNT + window as usize);
+        }
+        // Without a time at which the parent kept up, its rate says nothing about the earlier load.
+        let high_age_ms = self.get_duration_ms(|timeouts| timeouts.high_batch_age);
+        if age_ms < high_age_ms
+            || self
+                .samples
+                .iter()
+                .all(|sample| sample.age_ms >= high_age_ms)
+        {
+            return None;
+        }
+        let peak_rate = self
             .samples
-            .partition_point(is_before_period)
-            .saturating_sub(1)];
-        let output_count = (newest.passed_output_count - oldest.passed_output_count) as u64;
-        let elapsed_ms = newest.time_ms.saturating_sub(oldest.time_ms).max(1);
-        let window = output_count * self.get_duration_ms(self.select_delay) / elapsed_ms;
-        Some(WINDOW_BASE_OUTPUT_COUNT + window as usize)
+            .iter()
+            .map(|sample| sample.outputs_per_second)
+            .max()?;
+        Some(BURST_OUTPUT_COUNT + (peak_rate * (age_ms + delay_ms) / 1000) as usize)
     }
 }
 
@@ -211,7 +243,7 @@ impl Backpressure {
     }
 
     /// Records a finalized block of `parent`, which has recorded the shard up to `height`.
-    pub fn record_progress(&mut self, now_ms: u64, parent: ChainId, leader_index: u8, height: u64) {
+    pub fn record_progress(&mut self, now_ms: u64, parent: ChainId, height: u64) {
         // The root records only what the zone has, whose own message may be late.
         self.zone.height = self.zone.height.max(height);
         if parent == ChainId::Root {
@@ -219,8 +251,8 @@ impl Backpressure {
         }
         self.advance_batches(now_ms);
         match parent {
-            ChainId::Root => self.root.add_sample(now_ms, leader_index),
-            _ => self.zone.add_sample(now_ms, leader_index),
+            ChainId::Root => self.root.add_sample(now_ms),
+            _ => self.zone.add_sample(now_ms),
         }
     }
 

@@ -3,7 +3,7 @@
 
 use super::MemoryLogFiles;
 use crate::{
-    consensus::{block::ConsensusBlock, block_channel::Extension},
+    consensus::{block::ConsensusBlock, exchange::wire::decode_message},
     delivery::message::{self as delivery, Cursor},
     log::{
         Log, LogFiles,
@@ -67,13 +67,11 @@ pub fn check_recovery_message(genesis: &Arc<Genesis>, bytes: &[u8]) -> bool {
     })
 }
 
-/// Decodes a message of the channel of blocks: a block, an abbreviated block or a request.
+/// Decodes a message of the channel of blocks, which may also be a block that marshal has fetched.
 pub fn check_consensus_block(genesis: &Genesis, bytes: &[u8]) -> bool {
-    if let Some(extension) = Extension::decode_message(bytes) {
-        return extension.is_ok();
-    }
     let committee = Set::from_iter_dedup(genesis.root.members.iter().map(convert_key));
     ConsensusBlock::decode_cfg(Copying(bytes), &Arc::new(committee)).is_ok()
+        | decode_message(bytes).is_some()
 }
 
 /// Loads `payload` as a vote mark, without and then with a valid checksum.

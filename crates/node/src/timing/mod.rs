@@ -101,6 +101,11 @@ impl Timing {
         });
     }
 
+    /// Tells whether the peer has answered no status poll for `poll_sample_lifetime`.
+    pub(crate) fn is_unreachable(&self, peer_index: u8) -> bool {
+        self.0.read(|state| state.policy.is_unreachable(peer_index))
+    }
+
     /// See [`Policy::get_growth_percent`].
     pub(crate) fn get_growth_percent(&self) -> usize {
         self.0.read(|state| state.policy.get_growth_percent())

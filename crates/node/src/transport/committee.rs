@@ -54,18 +54,6 @@ impl CommitteeChannel {
         (self.clone(), self.clone())
     }
 
-    /// Returns a handle that applies `map` to each message for more than one recipient.
-    pub fn map_broadcasts(&self, map: impl Fn(Bytes) -> Bytes + Send + Sync + 'static) -> Self {
-        let send = self.send.clone();
-        Self {
-            send: Arc::new(move |keys, message, is_priority| match keys.len() > 1 {
-                true => send(keys, map(message), is_priority),
-                false => send(keys, message, is_priority),
-            }),
-            ..self.clone()
-        }
-    }
-
     /// Drops inbound messages until the network stops, so that none pile up while no engine runs.
     pub async fn discard_messages(mut self) {
         while self.recv().await.is_ok() {}

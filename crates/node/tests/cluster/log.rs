@@ -41,7 +41,12 @@ async fn assert_chain_continues_from(shard: &mut Shard, saved: &Header) {
 fn a_power_loss_of_1_to_10_nodes_loses_no_saved_block() {
     run_shard(10, async |shard| {
         let mut lost_suffix_count = 0;
-        for crashed_count in (1..=10).chain([10; 4]) {
+        // Whether every store loses the newest block depends on the schedule.
+        for attempt_number in 1..=40 {
+            if attempt_number > 14 && lost_suffix_count >= 3 {
+                break;
+            }
+            let crashed_count = attempt_number.min(10);
             let saved = cut_power(shard, 0..crashed_count).await;
             shard.start_nodes(0..crashed_count).await;
             lost_suffix_count +=

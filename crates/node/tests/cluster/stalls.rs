@@ -1,6 +1,11 @@
-//! One slow sync on a node that the quorum needs.
+//! Slow syncs on a node that the quorum needs, and timeouts that outlast their cause.
 
-use crate::support::{get_peer, run_shard};
+use crate::support::{get_peer, run_shard, run_stopped_shard};
+use shardnote_node::{ChannelId, NodeInputs};
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
+};
 
 const NODE: u8 = 0;
 
@@ -42,4 +47,120 @@ fn one_slow_sync_does_not_raise_the_backoff() {
 fn a_timeout_that_is_63_epochs_overdue_ends_at_once() {
     let (gap_ms, _) = measure_stalls(63_000);
     assert!(gap_ms < 1000, "gap_ms={gap_ms}");
+}
+
+fn drop_messages(
+    inputs: &mut NodeInputs,
+    channel_id: ChannelId,
+    is_dropped: impl Fn(&[u8]) -> bool + Send + Sync + 'static,
+) {
+    let channel = inputs.transport.channels.get_mut(&channel_id).unwrap();
+    let send = channel.send.clone();
+    channel.send = Arc::new(move |recipients, message, is_priority| {
+        if !is_dropped(&message) {
+            send(recipients, message, is_priority);
+        }
+    });
+}
+
+/// Rule TIME-1. The quorum needs the slow node, so it is no outlier.
+#[test]
+fn a_disk_that_turns_slow_does_not_halt_a_chain_of_7_nodes() {
+    for (dead_indexes, delay_ms) in [([2, 5, 8], 0), ([1, 2, 3], 350), ([7, 8, 9], 700)] {
+        run_shard(71, async |shard| {
+            shard.crash_nodes(dead_indexes).await;
+            shard.run_load(8000 + delay_ms).await;
+            shard.cluster.disks[&get_peer(NODE)]
+                .latency
+                .stall_all_syncs(1200);
+            for _ in 0..12 {
+                let height = shard.get_height(4);
+                let gap_ms = shard
+                    .run_load_until("a block is final", |shard| shard.get_height(4) > height)
+                    .await;
+                assert!(
+                    gap_ms < 10_000,
+                    "dead_indexes={dead_indexes:?} gap_ms={gap_ms}"
+                );
+            }
+        });
+    }
+}
+
+/// Loses all blocks until the view timeout exceeds 10 s, and a view's proposal with them. Then the
+/// nodes at `offsets` from that view's leader stop or restart. Returns the ms until the next block.
+fn measure_gap_after_lost_blocks(dead_indexes: &[u8], offsets: &[u8], restarts: bool) -> u64 {
+    run_stopped_shard(72, 0, async |shard| {
+        let loses_blocks = Arc::new(AtomicBool::new(false));
+        for index in (0..10).filter(|index| !dead_indexes.contains(index)) {
+            let loses_blocks = loses_blocks.clone();
+            let start = (shard.cluster).start_modified_node(get_peer(index), |inputs| {
+                drop_messages(inputs, ChannelId::Blocks, move |_| {
+                    loses_blocks.load(Ordering::Relaxed)
+                });
+            });
+            start.await;
+        }
+        shard.wait_for_progress().await;
+        loses_blocks.store(true, Ordering::Relaxed);
+        let node = &shard.cluster.nodes[&get_peer(4)];
+        let (chain, timing) = (node.chain.clone(), node.timing.clone());
+        while timing.timeouts().view.as_secs() < 10 || chain.view().1 != 5 {
+            shard.run_load(50).await;
+        }
+        shard.run_load(500).await;
+        loses_blocks.store(false, Ordering::Relaxed);
+        for peer in offsets.iter().map(|offset| get_peer(5 + offset)) {
+            shard.cluster.crash_node(peer).await;
+            if restarts {
+                shard.cluster.start_node(peer).await;
+            }
+        }
+        let height = shard.get_height(4);
+        (shard.run_load_until("a block is final", |shard| shard.get_height(4) > height)).await
+    })
+}
+
+/// Rule TIME-4.
+#[test]
+fn a_long_timeout_does_not_keep_a_view_open_that_cannot_be_finalized() {
+    let gaps_ms = [
+        measure_gap_after_lost_blocks(&[], &[1, 2, 3, 4], true),
+        measure_gap_after_lost_blocks(&[0, 1, 2], &[1], true),
+        measure_gap_after_lost_blocks(&[], &[0, 1, 2], false),
+    ];
+    assert!(
+        gaps_ms.iter().all(|gap_ms| *gap_ms < 7000),
+        "gaps_ms={gaps_ms:?}"
+    );
+}
+
+/// The finalize votes of five nodes are lost, so blocks are notarized and none is finalized.
+#[test]
+#[should_panic(expected = "the log keeps growing")]
+fn the_log_stays_bounded_without_a_finalization() {
+    /// The first byte of an encoded finalize vote.
+    const FINALIZE_TAG: u8 = 2;
+    run_stopped_shard(73, 0, async |shard| {
+        for index in 0..5 {
+            let start = (shard.cluster).start_modified_node(get_peer(index), |inputs| {
+                drop_messages(inputs, ChannelId::Votes, |message| {
+                    message[0] == FINALIZE_TAG
+                });
+            });
+            start.await;
+        }
+        shard.start_nodes(5..10).await;
+        let mut page_counts = Vec::new();
+        for _ in 0..3 {
+            shard.sleep_ms(40_000).await;
+            let [first, second] = shard.cluster.disks[&get_peer(9)].log.page_counts();
+            page_counts.push(first + second);
+        }
+        assert_eq!(shard.get_height(9), 0);
+        assert!(
+            page_counts[2] == page_counts[0],
+            "the log keeps growing: page_counts={page_counts:?}"
+        );
+    });
 }

@@ -94,7 +94,13 @@ fn a_node_whose_clock_is_behind_does_not_serve_on_a_stalled_chain() {
         network.sleep(20_000).await;
         let peers = [0, 1, 2, 3].map(get_shard_peer);
         reboot_with_error(network, &peers, -15_000).await;
-        network.sleep(7000).await;
+        for _ in 0..28 {
+            for peer in peers {
+                let report = network.cluster.nodes[&peer].services.assess_health();
+                assert!(!report.health.is_serving(), "{report:?}");
+            }
+            network.sleep(250).await;
+        }
         let height = network.get_header(SHARD).height;
         for _ in 0..30 {
             for report in list_reports(network).into_iter().flatten() {

@@ -1,5 +1,6 @@
 //! The mempool and the delivery between chains, on production nodes in simulated time.
 
+mod blocks;
 mod clocks;
 mod delivery;
 mod health;

@@ -204,13 +204,13 @@ fn large_block_refers_to_gossiped_transactions() {
         (network.submit_transactions(0, PRIMARY, &transfers[..1])).await;
         network.wait_until_saved(&transfers[400..]).await;
         assert_eq!(network.sum_metric("expanded_blocks_total"), 9);
-        assert_eq!(network.sum_metric("unexpanded_blocks_total"), 0);
+        assert_eq!(network.sum_metric("part_requests_total"), 0);
     });
 }
 
 /// The block needs the vote of a node that has missed the gossip.
 #[test]
-fn voter_requests_a_block_that_it_cannot_expand() {
+fn voter_requests_the_transactions_that_it_lacks() {
     run_network(&[SHARD], async |network| {
         network.cluster.crash_node(get_shard_peer(9)).await;
         let transfers = gossip_backlog(network).await;
@@ -219,8 +219,9 @@ fn voter_requests_a_block_that_it_cannot_expand() {
         (network.cluster.crash_nodes(&[1, 3, 5].map(get_shard_peer))).await;
         (network.submit_transactions(0, PRIMARY, &transfers[..1])).await;
         network.wait_until_saved(&transfers[400..]).await;
-        assert_eq!(network.sum_metric("expanded_blocks_total"), 5);
-        assert_eq!(network.sum_metric("unexpanded_blocks_total"), 1);
+        assert_eq!(network.sum_metric("expanded_blocks_total"), 6);
+        assert_eq!(network.sum_metric("part_requests_total"), 1);
+        assert_eq!(network.sum_metric("block_fetches_total"), 0);
     });
 }
 

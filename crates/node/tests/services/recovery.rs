@@ -83,6 +83,12 @@ fn does_not_resume_below_a_block_that_the_parent_holds() {
             network.cluster.crash_nodes(&stopped_peers).await;
             let old_backup = network.cluster.disks[&peer].copy_data();
             network.sleep(5000).await;
+            // Just after a block of the idle shard, no other node has a newer one.
+            let chain = &network.cluster.nodes[&peer].chain;
+            let height = chain.head().height();
+            network
+                .wait_until(2000, |_| chain.head().height() > height)
+                .await;
             let new_backup = network.cluster.disks[&peer].copy_data();
             let saved = network.cluster.nodes[&peer].chain.head();
             network.cluster.crash_nodes(&peers).await;

@@ -70,8 +70,8 @@ fn run_model(
         } else {
             height
         };
-        backpressure.record_progress(time_ms, ZONE, leader_index, zone_height);
-        backpressure.record_progress(time_ms, ChainId::Root, leader_index, passed_count as u64);
+        backpressure.record_progress(time_ms, ZONE, zone_height);
+        backpressure.record_progress(time_ms, ChainId::Root, passed_count as u64);
     }
     offers
 }
@@ -124,7 +124,35 @@ fn overloaded_parent_keeps_its_throughput_and_a_bounded_delay() {
 }
 
 #[test]
-fn stalled_or_cut_off_parent_and_its_catch_up_refuse_nothing() {
+fn jump_in_load_is_refused_before_five_leaders_have_shown_it() {
+    for bottleneck in [ZONE, ChainId::Root] {
+        let get_load = |time_ms| create_retail_load(if time_ms < 5000 { 20 } else { 400 });
+        let offers = run_model(bottleneck, get_load, |_, _| BLOCK_CAPACITY);
+        let delay_ms = offers.iter().map(|offer| offer.delay_ms).max().unwrap();
+        assert!(delay_ms <= 2200, "{bottleneck}: delay_ms={delay_ms}");
+    }
+}
+
+/// The zone takes batches that are older than those which the node knows.
+#[test]
+fn catch_up_on_forgotten_batches_opens_a_window() {
+    let mut backpressure = Backpressure::new(&Timing::new(1000));
+    let height = 2 * MAX_BATCH_COUNT as u64;
+    for height in 1..=height {
+        backpressure.record_block(height * STEP_MS, height, create_retail_load(1));
+    }
+    let admissions = [0, 1, 2, 3, 4].map(|block_index| {
+        let now_ms = height * STEP_MS + block_index * BLOCK_INTERVAL_MS;
+        backpressure.record_progress(now_ms, ZONE, 1 + block_index);
+        backpressure
+            .check_window(now_ms, false, ByClass::default())
+            .is_ok()
+    });
+    assert_eq!(admissions, [true, true, true, true, false]);
+}
+
+#[test]
+fn stalled_parent_refuses_nothing_and_its_catch_up_only_what_would_be_late() {
     for bottleneck in [ZONE, ChainId::Root] {
         for stall_ms in [600, 1500, 2500, 30_000] {
             let get_capacity = |time_ms, leader_index| match time_ms {
@@ -134,10 +162,19 @@ fn stalled_or_cut_off_parent_and_its_catch_up_refuse_nothing() {
                 _ => BLOCK_CAPACITY,
             };
             let offers = run_model(bottleneck, |_| create_retail_load(70), get_capacity);
-            assert_eq!(
-                count_refusals(&offers, 0..RUN_MS),
-                0,
-                "{bottleneck}, stall_ms={stall_ms}"
+            let end_ms = 5000 + stall_ms;
+            let catch_up_ms = if stall_ms < 1000 { 0 } else { 2000 + stall_ms };
+            let refusal_counts = [0..end_ms, end_ms + catch_up_ms..RUN_MS]
+                .map(|period_ms| count_refusals(&offers, period_ms));
+            // Five of these six leaders make a block.
+            let detection_ms = end_ms + 6 * BLOCK_INTERVAL_MS;
+            let delays_ms = list_offers(&offers, detection_ms..RUN_MS)
+                .filter(|offer| offer.accepted.retail > 0)
+                .map(|offer| offer.delay_ms);
+            let delay_ms = delays_ms.max().unwrap();
+            assert!(
+                refusal_counts == [0, 0] && delay_ms <= 2200,
+                "{bottleneck}, stall_ms={stall_ms}: refusal_counts={refusal_counts:?}, delay_ms={delay_ms}"
             );
         }
     }
