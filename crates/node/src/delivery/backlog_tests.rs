@@ -3,7 +3,7 @@
 use super::start_delivery;
 use crate::{
     Backlog, ChannelId, EntrySource, NodeInputs, Parent, PeerId, ServiceInputs, start_services,
-    testing::{Cluster, NodeContext, cap_connections, create_runner, list_peers},
+    testing::{Cluster, NodeContext, cap_shared_links, create_runner, list_peers},
 };
 use commonware_runtime::{Clock, Runner, Supervisor};
 use futures::future::{BoxFuture, FutureExt, ready};
@@ -27,6 +27,8 @@ const ZONE: ChainId = ChainId::Zone(ZoneId(0));
 const OUTAGE_SECONDS: u64 = 12;
 /// About 1.7 times the rate of the shard's reports.
 const LINK_BYTES_PER_SECOND: u32 = 40_000;
+/// About 2.5 times that rate.
+const SHARED_LINK_BYTES_PER_SECOND: u32 = 60_000;
 
 /// Puts one unproven transfer into every block.
 struct TransferSource {
@@ -62,6 +64,15 @@ impl EntrySource for TransferSource {
 
 #[test]
 fn a_backlog_drains_over_links_that_are_less_than_twice_as_fast_as_the_traffic() {
+    assert_backlog_drains(false);
+}
+
+#[test]
+fn a_backlog_drains_if_all_senders_share_one_link() {
+    assert_backlog_drains(true);
+}
+
+fn assert_backlog_drains(shares_links: bool) {
     // Rule SUPPLY-1 admits the fees of unproven notes only if another shard holds money too.
     let network = TestNetwork::new(1, 2, 1);
     let template = generate_transaction(&network, Shape::Pay, &mut StdRng::seed_from_u64(0));
@@ -86,13 +97,18 @@ fn a_backlog_drains_over_links_that_are_less_than_twice_as_fast_as_the_traffic()
     };
     create_runner(1).start(|context| async move {
         let mut cluster = Cluster::new(context, network, Arc::new(start_node_services)).await;
+        let shared_idle_times = Arc::default();
         for peer in list_peers(SHARD) {
+            let (rate, idle_times) = match shares_links {
+                true => (SHARED_LINK_BYTES_PER_SECOND, Arc::clone(&shared_idle_times)),
+                false => (LINK_BYTES_PER_SECOND, Arc::default()),
+            };
             let context = cluster.context.child("links");
             let cap_delivery = |inputs: &mut NodeInputs| {
                 let is_uncapped = |id: &ChannelId, _: &mut _| *id != ChannelId::Delivery;
                 let uncapped =
                     Vec::from_iter(inputs.transport.channels.extract_if(.., is_uncapped));
-                cap_connections(context, &mut inputs.transport, LINK_BYTES_PER_SECOND);
+                cap_shared_links(context, &mut inputs.transport, rate, idle_times);
                 inputs.transport.channels.extend(uncapped);
             };
             cluster.start_modified_node(peer, cap_delivery).await;

@@ -3,7 +3,10 @@
 use super::message::{Cursor, Message};
 use crate::timing::Timing;
 use shardnote_protocol::header::Header;
-use std::{collections::BTreeMap, time::SystemTime};
+use std::{
+    collections::BTreeMap,
+    time::{Duration, SystemTime},
+};
 
 /// The timeout of a pull doubles at most this often.
 const MAX_DOUBLING_COUNT: u32 = 3;
@@ -35,6 +38,8 @@ struct Pull {
 #[derive(Clone, Copy)]
 struct PendingRequest {
     cursor: Cursor,
+    /// When its first copy was sent.
+    first_time: SystemTime,
     /// When it was sent, or when the answer to an earlier pull last occupied the connection.
     start_time: SystemTime,
     doubling_count: u32,
@@ -46,6 +51,10 @@ pub(super) struct Subscription {
     /// The index of the sender that pushes.
     provider_index: u8,
     pulls: BTreeMap<u8, Pull>,
+    /// By sender, how long its last answer took.
+    answer_durations: BTreeMap<u8, Duration>,
+    /// When an answer last had as many reports as a message allows.
+    full_answer_time: SystemTime,
 }
 
 impl Subscription {
@@ -55,6 +64,8 @@ impl Subscription {
             timing,
             provider_index: local_index,
             pulls: BTreeMap::new(),
+            answer_durations: BTreeMap::new(),
+            full_answer_time: SystemTime::UNIX_EPOCH,
         }
     }
 
@@ -74,16 +85,41 @@ impl Subscription {
         }
     }
 
-    /// Matches a message whose first report has `header` to the pending request of its sender.
-    pub fn record_reports(&mut self, sender_index: u8, header: &Header, now: SystemTime) {
+    /// Matches a message whose first report has `header` to the pending request of its sender, and tells
+    /// whether it is the answer.
+    pub fn record_reports(&mut self, sender_index: u8, header: &Header, now: SystemTime) -> bool {
         let pull = self.pulls.get_mut(&sender_index);
         let Some(request) = pull.and_then(|pull| pull.request.as_mut()) else {
-            return;
+            return false;
         };
-        if request.cursor.is_continued_by(header) {
+        let is_answer = request.cursor.is_continued_by(header);
+        if is_answer {
+            let duration = now.duration_since(request.first_time).unwrap_or_default();
+            self.answer_durations.insert(sender_index, duration);
             self.pulls.remove(&sender_index);
         } else if header.height <= request.cursor.height {
             request.start_time = now;
+        }
+        is_answer
+    }
+
+    /// Notes an answer of the maximum size, which shows a backlog. The senders may share one link, so
+    /// only the provider is asked while it sends such answers at half another sender's speed or more.
+    ///
+    /// Returns the outcome. Overlapping answers make no provider, or two senders would alternate.
+    pub fn record_full_answer(&mut self, is_all_new: bool, now: SystemTime) -> Outcome {
+        self.full_answer_time = now;
+        // On a shared link, the claims that follow this answer may be older than any pending request.
+        for request in self
+            .pulls
+            .values_mut()
+            .filter_map(|pull| pull.request.as_mut())
+        {
+            request.start_time = now;
+        }
+        match is_all_new {
+            true => Outcome::Advanced,
+            false => Outcome::Unused,
         }
     }
 
@@ -136,12 +172,23 @@ impl Subscription {
                 return true;
             }
             let timeouts = self.timing.timeouts();
+            let duration = self
+                .answer_durations
+                .get(sender_index)
+                .copied()
+                .unwrap_or_default();
+            let fallback_time =
+                self.full_answer_time + timeouts.max_fallback_delay.min(2 * duration);
             pull.deadline = match cursor {
+                _ if *sender_index != self.provider_index && now < fallback_time => {
+                    Some(fallback_time)
+                }
                 Some(cursor) if cursor.height < pull.awaited_height => {
                     sender_indexes.push(*sender_index);
                     let repeat_count = pull.request.map_or(0, |last| last.doubling_count + 1);
                     pull.request = Some(PendingRequest {
                         cursor,
+                        first_time: pull.request.map_or(now, |last| last.first_time),
                         start_time: now,
                         doubling_count: repeat_count.min(MAX_DOUBLING_COUNT),
                     });
