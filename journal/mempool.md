@@ -117,9 +117,5 @@ accepted one within 2.9 s, and the other zone's shard refuses none.
 
 ## Not solved
 
-Backpressure needs 5 blocks of the parent, so after a jump to several times its capacity, accepted transfers can miss the 3 epochs.
-
-A retail transaction is acknowledged after one acceptance. If the correct nodes refuse it as overloaded, that may be a Byzantine one.
-
 The budget belongs to a connection, so a client that reconnects gets a new one. Keying it on the address would make one flooding
 process on a gateway's host block that gateway. The node API is meant for gateways, which screen proofs themselves under a flood.

@@ -8,6 +8,7 @@ use crate::committee::SAMPLE_SIZE;
 /// correct, so faulty nodes cannot make a wallet abandon a payment.
 pub struct Verdict {
     missing_acceptance_count: usize,
+    has_acceptance: bool,
     refusals: Vec<SubmitError>,
 }
 
@@ -16,6 +17,7 @@ impl Verdict {
     pub fn new(acceptance_count: usize) -> Self {
         Self {
             missing_acceptance_count: acceptance_count,
+            has_acceptance: false,
             refusals: Vec::new(),
         }
     }
@@ -23,6 +25,17 @@ impl Verdict {
     /// Returns how many more nodes must accept the transaction.
     pub fn count_missing_acceptances(&self) -> usize {
         self.missing_acceptance_count
+    }
+
+    pub fn has_acceptance(&self) -> bool {
+        self.has_acceptance
+    }
+
+    /// Lets one acceptance suffice, unless so many nodes have refused that one of them is correct.
+    pub fn waive_missing_acceptances(&mut self) {
+        if self.has_acceptance && self.refusals.len() < SAMPLE_SIZE {
+            self.missing_acceptance_count = 0;
+        }
     }
 
     /// Whether enough nodes have accepted the transaction.
@@ -34,6 +47,7 @@ impl Verdict {
     pub fn add_answer(&mut self, answer: SubmitResult) {
         match answer {
             Ok(()) => {
+                self.has_acceptance = true;
                 self.missing_acceptance_count = self.missing_acceptance_count.saturating_sub(1)
             }
             Err(error) if error.code == SubmitErrorCode::Unavailable => {}

@@ -157,9 +157,9 @@ async fn answers_overloaded_only_after_every_asked_node_has_answered() {
             parameters.timing = Timing::from_epoch_ms(100_000)
         });
         network.set_chain_behavior(SHARD_CHAIN, Refusing(Overloaded));
-        network.set_behavior(SHARD_CHAIN, [0], Silent);
+        network.set_behavior(SHARD_CHAIN, 0..4, Silent);
         let gateway = network
-            .start_gateway_with(|config| config.forward_node_count = 5)
+            .start_gateway_with(|config| config.forward_node_count = 8)
             .await;
         let transactions = network.generate_payments(SHARD, 1);
         let mut submission = std::pin::pin!(submit(&gateway, &transactions));
@@ -177,7 +177,7 @@ async fn answers_overloaded_only_after_every_asked_node_has_answered() {
             results = &mut submission => panic!("results={results:?} arrived before node 0 answered"),
             () = wait_for_refusals => {}
         }
-        network.set_behavior(SHARD_CHAIN, [0], last_behavior);
+        network.set_behavior(SHARD_CHAIN, 0..4, last_behavior);
         assert_eq!(submission.await, [expected]);
     }
 }
@@ -283,6 +283,17 @@ async fn acknowledges_a_payout_only_if_four_nodes_accept_it() {
     // Starting a network blocks the only thread, which would make the nodes of another row seem silent.
     for check in checks {
         check.await;
+    }
+}
+
+#[tokio::test]
+async fn does_not_acknowledge_a_payment_that_only_three_nodes_accept() {
+    for (accepting_count, expected) in [(1, Some(Overloaded)), (3, Some(Overloaded)), (4, None)] {
+        let generate_payment = |network: &mut MockNetwork| network.generate_payment(SHARD);
+        let first_nodes = vec![Correct; accepting_count];
+        let results =
+            submit_to_faulty_nodes(&first_nodes, Refusing(Overloaded), generate_payment).await;
+        assert_eq!(results, [expected], "accepting_count={accepting_count}");
     }
 }
 
