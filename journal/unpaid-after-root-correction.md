@@ -13,7 +13,10 @@ A wallet needs both its shard and the root to be `refund_timeout` past the ancho
 The rule needs block version 3. The root switches to it with its first correction, so histories of earlier releases execute as before,
 and their programs can read a network that has had none.
 
-**Tests.** `a_correction_of_the_root_does_not_revive_an_expired_batch`, `rejects_a_new_correction_of_the_root_without_rule_mask_4`,
+A first version refused a correction of version 2 during certification. A model that tested it stopped a root of 5 old and 5 new nodes for
+good: the old ones had voted to finalize the block. Nodes now withhold only the notarize vote.
+
+**Tests.** `a_correction_of_the_root_does_not_revive_an_expired_batch`, `a_correction_without_rule_mask_4_loses_only_the_notarize_vote`,
 `unpaid_invoice_stays_unpaid_after_a_correction_of_the_root` and `root_that_is_ahead_does_not_make_an_invoice_unpaid_early`.
 
 **Cost.** Release 0.2.0 cannot read the root's blocks from its first correction on. After a correction of more than 10 epochs, transfers are

@@ -1,6 +1,6 @@
 //! A voter's verdict on blocks that no honest leader would build.
 
-use super::*;
+use super::{super::timestamp::is_outdated_correction, *};
 use crate::{
     Backlog, EntrySource, FinalizedChain, Membership, PeerTable,
     log::Log,
@@ -13,6 +13,7 @@ use futures::future::BoxFuture;
 use shardnote_history::{History, HistoryOptions, MemoryFiles};
 use shardnote_ledger::{ChainState, testing::TestLedger};
 use shardnote_proof::testing::generate_transaction;
+use shardnote_protocol::header::BlockVersion;
 use shardnote_protocol::{
     block::Body,
     chain::{ChainId, ShardId},
@@ -228,9 +229,9 @@ fn an_abandoned_block_does_not_spend_a_nullifier() {
     });
 }
 
-/// Rule BLOCK-5. The ledger executes both corrections, because histories of release 0.2.0 have the first.
+/// Rule BLOCK-5. Both corrections pass certification, because nodes of release 0.2.0 finalize the first.
 #[test]
-fn rejects_a_new_correction_of_the_root_without_rule_mask_4() {
+fn a_correction_without_rule_mask_4_loses_only_the_notarize_vote() {
     run_test(async |mut fixture| {
         let (voter, ledger) = (
             fixture.start_chain_voter(ChainId::Root),
@@ -240,7 +241,7 @@ fn rejects_a_new_correction_of_the_root_without_rule_mask_4() {
         let parent = ledger.build_block(ChainId::Root, |_| Ok(())).unwrap();
         ledger.finalize_block(parent.clone());
         ledger.now_ms -= 30_000;
-        for (version, expected) in [(BlockVersion::V2, false), (BlockVersion::V3, true)] {
+        for (version, expected) in [(BlockVersion::V2, true), (BlockVersion::V3, false)] {
             fixture.ledger.block_version = version;
             let correction = fixture
                 .ledger
@@ -249,7 +250,14 @@ fn rejects_a_new_correction_of_the_root_without_rule_mask_4() {
             let verdict = fixture
                 .verify_blocks(&voter, &[&correction.block, &parent.block])
                 .await;
-            assert_eq!(verdict, Some(expected), "version={version}");
+            let genesis = &fixture.ledger.network.genesis;
+            let is_outdated =
+                is_outdated_correction(genesis, &parent.block.header, &correction.block.header);
+            assert_eq!(
+                (verdict, is_outdated),
+                (Some(true), expected),
+                "version={version}"
+            );
         }
     });
 }
