@@ -94,7 +94,7 @@ pub enum RowError {
     )]
     OmittedCell(String),
     #[error(
-        "the row is labelled as a total and holds the sum of other rows, but has an address; delete the address, or the label if the row is a wage"
+        "the row is labelled as a total, but has an address; delete the address, or the label if the row is a wage"
     )]
     TotalWithAddress,
     #[error(

@@ -68,7 +68,8 @@ fn names_person(header: &Row, row: &Row) -> bool {
 
 /// A currency, a column's number or letter, and another part of a known header change nothing.
 fn changes_meaning(header_text: &str, label: &str) -> bool {
-    let unit = label.trim_matches(['(', '（', '[', ')', '）', ']', ' ', '.']);
+    let value = label.rsplit([':', '：']).next().unwrap_or(label);
+    let unit = value.trim_matches(['(', '（', '[', ')', '）', ']', ' ', '.']);
     let names_amount = [
         label.to_owned(),
         format!("{label} {header_text}"),

@@ -36,7 +36,8 @@ impl ColumnContent {
         match self.kind {
             _ if !is_number(cell) => !is_text(cell) || !self.kind.is_numeric(),
             HeaderKind::Text => false,
-            HeaderKind::Person | HeaderKind::Detail => self.has_number && is_integer(cell),
+            HeaderKind::Person => !self.has_text && is_integer(cell),
+            HeaderKind::Detail => self.has_number && is_integer(cell),
             kind => self.has_number || kind.is_numeric(),
         }
     }
@@ -165,11 +166,20 @@ impl<'a> ShiftDetector<'a> {
         let suffix = next
             .text
             .trim_start_matches(|character: char| character.is_ascii_digit());
+        let (max_digit_count, unit) = match suffix.strip_prefix('.') {
+            Some(fraction) => (
+                3,
+                fraction.trim_start_matches(|character: char| character.is_ascii_digit()),
+            ),
+            None => (2, suffix),
+        };
         self.delimiter == ','
             && is_integer(amount)
             && !is_number(next)
             && next.text.len() == suffix.len() + 3
-            && (1..=if suffix.starts_with('.') { 3 } else { 2 }).contains(&amount.text.len())
+            && (1..=max_digit_count).contains(&amount.text.len())
+            && (unit.trim().chars())
+                .all(|character| character.is_alphabetic() || "-–*/".contains(character))
     }
 
     /// Tells whether the number `cell` belongs in the column after the amount.

@@ -5,10 +5,12 @@ use std::collections::HashMap;
 use crate::table::{Cell, Row, Table, fold_label};
 
 /// Labels that mark a totals row even where its amount could be one wage, folded.
-const TOTALS_LABELS: [&str; 15] = [
+const TOTALS_LABELS: [&str; 17] = [
     "total",
     "totals",
     "subtotal",
+    "soustotal",
+    "zwischensumme",
     "grandtotal",
     "sum",
     "summe",
@@ -32,7 +34,7 @@ pub(crate) fn is_totals_label(cell: &Cell) -> bool {
     .any(|label| TOTALS_LABELS.contains(&label.as_str()))
 }
 
-/// Returns the lines of those `wages` that have a totals label, and whose amount is the sum of
+/// Returns the lines of those `wages` that have a totals label by itself, or any one and the sum of
 /// unlabelled wages: of all, of those to its address, or of the section before or after it.
 /// The sum of all `wages` must fit a `u64`.
 pub(crate) fn list_totals_with_address(
@@ -50,7 +52,7 @@ pub(crate) fn list_totals_with_address(
     for &(row, amount) in wages {
         let address = row.get_cell(address_index).find_address();
         match labelled_line_numbers.binary_search(&row.line_number) {
-            Ok(section_index) => candidates.push((row.line_number, section_index, address, amount)),
+            Ok(section_index) => candidates.push((row, section_index, address, amount)),
             Err(section_index) => {
                 for section in [None, Some(section_index)] {
                     for key in [(section, None), (section, address)] {
@@ -62,7 +64,13 @@ pub(crate) fn list_totals_with_address(
             }
         }
     }
-    candidates.retain(|&(_, section_index, address, amount)| {
+    candidates.retain(|&(row, section_index, address, amount)| {
+        let mut labels = row.cells.iter().map(|cell| fold_label(&cell.text));
+        let has_bare_label =
+            labels.any(|label| label != "sum" && TOTALS_LABELS.contains(&label.as_str()));
+        if has_bare_label && !groups.is_empty() {
+            return true;
+        }
         [None, Some(section_index), Some(section_index + 1)]
             .into_iter()
             // One wage of another worker is often equal by chance.
@@ -74,6 +82,6 @@ pub(crate) fn list_totals_with_address(
     });
     candidates
         .into_iter()
-        .map(|(line_number, ..)| line_number)
+        .map(|(row, ..)| row.line_number)
         .collect()
 }

@@ -350,6 +350,7 @@ fn refuses_an_amount_header_that_another_row_qualifies() {
         ("Period:,January,,,", ""),
         ("Acme,,,,January\n", ""),
         (",,,Deductions,", ""),
+        (",,,,单位：元", ""),
         (",,,,Net pay", ",,EUR,EUR,(EUR)"),
         ("", ",,(A),(B),(C)"),
         ("", "z,,,,on leave"),
@@ -370,6 +371,8 @@ fn refuses_a_totals_row_with_an_address() {
             5,
         ),
         ("x,@1,,10\ny,@2,,2\nTotal,@3,,12", 4),
+        ("x,@1,,10\ny,@2,2 hours total,2\nSous-total,@3,,12.01", 4),
+        ("x,@1,,10\ny,@2,,2\nKitchen total,@3,,12", 4),
         (
             "x,@1,,10\nSubtotal,,,10\ny,@2,,2\nz,@3,,3\nSubtotal,@4,,5",
             6,
@@ -389,6 +392,7 @@ fn refuses_a_row_whose_amount_may_be_a_neighbouring_cell() {
         "Account,Salary,Bonus,Net pay,Employee ID\n@1,980.50,980.50,10418\n@2,1200.00,50.00,1250.00,10417",
         "Account,Bonus,Net pay,Hours\n@1,980.50,152\n@2,50.00,1250.00,160",
         "Account,Bonus,Net pay,Hours,Note\n@1,980.50,152,late",
+        "Account,Bonus,Net pay,Employee ID\n@1,980.50,10418",
         "Account,Net pay,Hours\n@1,1,250.00\n@2,980.50,40",
         "Account,Net pay,Note\n@1,1,250.-\n@2,980.50,late",
         "Account,Net pay,Note\n@1,1,250.00 yuan\n@2,2,980.50 yuan",
@@ -403,6 +407,10 @@ fn refuses_a_row_whose_amount_may_be_a_neighbouring_cell() {
         "Account,Net pay,Note\n@1,1234.50,\n@2,987,160 hours",
     ] {
         assert_text_result(text, None, None);
+    }
+    for note in ["100% bonus", "123 Main St", "555.123.4567", "138 0013 8000"] {
+        let text = format!("Account,Net pay,Note\n@1,80,{note}");
+        assert_eq!(read_text(&text), Ok(vec![(1, 8_000)]));
     }
 }
 
