@@ -9,4 +9,7 @@ again. So did a repetition after a `send` and one run without the row.
 
 **Test.** `other_payroll_stops_an_unsent_wage_also_after_a_run_without_its_row`.
 
+A model that tested this fix found that the next month's payroll then hid a `send`: the refusal named one payment, and the option
+skipped all. It now names every payment (`refusal_names_every_payment_that_may_have_replaced_a_wage`).
+
 **Cost.** Completing January after February has been paid needs `--repay-refunded`.

@@ -362,19 +362,23 @@ pub enum WalletError {
     #[error("line {line_number}: payroll \"{id}\" has already paid this wage with another memo")]
     PaidMemoChanged { line_number: u64, id: PaymentId },
     #[error(
-        "line {line_number}: this wage was refunded, and payment \"{payment_id}\" has since paid its address or its amount"
+        "line {line_number}: this wage was refunded, and payment \"{payment_id}\" has since paid its address or its amount{other_payments}"
     )]
     WagePaidSeparately {
         line_number: u64,
         part_index: u32,
         payment_id: PaymentId,
+        /// A clause that names the other such payments, or nothing.
+        other_payments: String,
     },
     #[error(
-        "line {line_number}: this wage is unpaid, and payment \"{payment_id}\" has paid its address since the first run of the payroll"
+        "line {line_number}: this wage is unpaid, and payment \"{payment_id}\" has paid its address since the first run of the payroll{other_payments}"
     )]
     UnsentWagePaidSeparately {
         line_number: u64,
         payment_id: PaymentId,
+        /// As in [`Self::WagePaidSeparately`].
+        other_payments: String,
     },
     #[error(
         "payroll \"{id}\" has a refunded wage (part_index={part_index}) whose address this file lacks, and it is ambiguous whether one of these new rows corrects it: line {}",

@@ -1,13 +1,13 @@
 //! Decides which row continues a refunded wage whose address the file no longer has.
 //!
 //! The ledger cannot tell a corrected row from another worker's, so the decision needs the worker's
-//! name or the caller's statement.
+//! name and the same amount, or the caller's statement.
 
 use std::collections::HashMap;
 
 use shardnote_protocol::text::PaymentId;
 
-use super::matching::Row;
+use super::matching::{Row, Rows};
 use crate::{
     error::{Result, WalletError},
     store::{Attempt, Store},
@@ -26,7 +26,7 @@ pub struct WageIdentity {
 pub enum WageOrigin {
     #[default]
     Unknown,
-    /// The row corrects no refunded wage, unless it names that wage's person.
+    /// The row corrects no refunded wage.
     New,
     /// The row corrects the refunded wage with this `part_index`.
     Corrects(u32),
@@ -56,21 +56,22 @@ pub(super) struct RemovedWage {
 pub(super) fn match_corrections(
     store: &Store,
     id: &PaymentId,
-    identities: &[WageIdentity],
+    file: &Rows,
     attempts: &mut [Option<Attempt>],
     refunded_wages: Vec<Attempt>,
 ) -> Result<Vec<RemovedWage>> {
     let (mut rows_by_part, mut rows_by_person) = (HashMap::new(), HashMap::<_, Vec<_>>::new());
-    for (row_index, identity) in identities.iter().enumerate() {
+    for (row_index, identity) in file.identities.iter().enumerate() {
         match (identity.origin, &identity.person) {
             _ if !is_new(attempts[row_index].as_ref()) => {}
             (WageOrigin::Corrects(part_index), _) => {
                 rows_by_part.insert(part_index, row_index);
             }
-            (_, Some(person)) => {
-                rows_by_person.entry(person).or_default().push(row_index);
+            (WageOrigin::Unknown, Some(_)) => {
+                let key = (identity.person.clone(), file.rows[row_index].1.value);
+                rows_by_person.entry(key).or_default().push(row_index);
             }
-            (_, None) => {}
+            _ => {}
         }
     }
     let (mut wages, mut wage_counts) = (Vec::new(), HashMap::<_, usize>::new());
@@ -80,17 +81,16 @@ pub(super) fn match_corrections(
             continue;
         }
         let person = store.read_wage_person(id, &attempt)?;
-        *wage_counts.entry(person.clone()).or_default() += 1;
+        *wage_counts
+            .entry((person.clone(), attempt.amount))
+            .or_default() += 1;
         wages.push(RemovedWage { attempt, person });
     }
     let mut removed_wages = Vec::new();
     for wage in wages {
-        let row_indexes = wage
-            .person
-            .as_ref()
-            .and_then(|person| rows_by_person.get(person));
-        match row_indexes.map(Vec::as_slice) {
-            Some(&[row_index]) if wage_counts[&wage.person] == 1 => {
+        let key = (wage.person.clone(), wage.attempt.amount);
+        match rows_by_person.get(&key).map(Vec::as_slice) {
+            Some(&[row_index]) if wage_counts[&key] == 1 => {
                 attempts[row_index] = Some(wage.attempt);
             }
             _ => removed_wages.push(wage),

@@ -107,8 +107,7 @@ impl Matching {
         let mut attempts: Vec<_> = attempts.collect();
         let unmatched = wages.into_iter().flatten().filter(|wage| !wage.is_failed());
         let (unmatched, refunded_wages) = unmatched.partition(Attempt::is_paid);
-        let removed_wages =
-            match_corrections(store, id, &file.identities, &mut attempts, refunded_wages)?;
+        let removed_wages = match_corrections(store, id, file, &mut attempts, refunded_wages)?;
         Ok(Self {
             attempts,
             unmatched,

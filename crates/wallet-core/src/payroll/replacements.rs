@@ -1,6 +1,6 @@
 //! Finds the payments that may have replaced a due wage.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use shardnote_protocol::text::PaymentId;
 
@@ -23,14 +23,11 @@ pub(super) fn check_earlier_payments(
 ) -> Result<()> {
     matching.check_paid_wages(id, file)?;
     let rows = &file.rows;
-    if !repay_refunded {
-        check_replacements(store, id, rows, matching)?;
-    }
     if is_id_derived {
         check_other_payrolls(store, id, rows, matching)?;
     }
     if !repay_refunded {
-        check_unsent_wages(store, id, rows, matching)?;
+        check_replacements(store, id, rows, matching)?;
     }
     Ok(())
 }
@@ -57,90 +54,124 @@ pub(super) fn check_other_payrolls(
     Ok(())
 }
 
-/// Refuses a wage that is failed or unsent if its address has been paid since the first run.
-fn check_unsent_wages(
-    store: &Store,
-    id: &PaymentId,
-    rows: &[Row],
-    matching: &Matching,
-) -> Result<()> {
-    let unsent_rows = (matching.list_due_rows(rows)).filter(|(_, refunded)| refunded.is_none());
-    let line_numbers: HashMap<_, _> = unsent_rows
-        .map(|((line_number, output), _)| (&output.address, *line_number))
-        .collect();
-    if line_numbers.is_empty() {
-        return Ok(());
-    }
-    let Some(run_height) = store.read_run_height(id)? else {
-        return Ok(());
-    };
-    for payment in store.list_other_payments(id)? {
-        if payment.direction == Direction::Outgoing
-            && payment.status.is_live()
-            && payment.amount > 0
-            && payment.height.is_none_or(|height| height > run_height)
-            && let Some(&line_number) = payment
-                .address()
-                .and_then(|address| line_numbers.get(address))
-        {
-            return Err(WalletError::UnsentWagePaidSeparately {
-                line_number,
-                payment_id: payment.id,
-            });
-        }
-    }
-    Ok(())
+/// A payment that may have replaced a due wage.
+struct Replacement<'a> {
+    payment: &'a Payment,
+    line_number: u64,
+    /// `None` for a failed or unsent wage.
+    refunded_part_index: Option<u32>,
 }
 
-/// Refuses to pay a refunded wage again if the wallet has paid its worker since the refunded
-/// attempt. Two addresses of one worker are unlinkable, so the wage's amount counts too, unless it
-/// went to another worker of `rows`, or repeated a refunded wage of another payroll.
+/// One option overrides every refusal, so the error names all payments, the single ones first.
 fn check_replacements(
     store: &Store,
     id: &PaymentId,
     rows: &[Row],
     matching: &Matching,
 ) -> Result<()> {
-    let refunded_rows: Vec<_> = (matching.list_due_rows(rows))
-        .filter_map(|(row, refunded)| Some((row, refunded?)))
-        .collect();
-    if refunded_rows.is_empty() {
+    let Some(run_height) = store.read_run_height(id)? else {
         return Ok(());
+    };
+    let payments = store.list_other_payments(id)?;
+    let mut replacements = list_replacements(&payments, run_height, rows, matching);
+    replacements.sort_by_key(|replacement| replacement.payment.is_wage());
+    let Some((first, others)) = replacements.split_first() else {
+        return Ok(());
+    };
+    let (line_number, payment_id) = (first.line_number, first.payment.id.clone());
+    let other_payments = describe_replacements(others);
+    Err(match first.refunded_part_index {
+        Some(part_index) => WalletError::WagePaidSeparately {
+            line_number,
+            part_index,
+            payment_id,
+            other_payments,
+        },
+        None => WalletError::UnsentWagePaidSeparately {
+            line_number,
+            payment_id,
+            other_payments,
+        },
+    })
+}
+
+fn describe_replacements(replacements: &[Replacement]) -> String {
+    const MAX_LINE_COUNT: usize = 10;
+    let mut line_numbers = BTreeMap::<_, BTreeSet<_>>::new();
+    for Replacement {
+        payment,
+        line_number,
+        ..
+    } in replacements
+    {
+        let key = (payment.is_wage(), payment.id.to_string());
+        line_numbers.entry(key).or_default().insert(*line_number);
     }
-    let (mut payments, refunds): (Vec<_>, Vec<_>) =
-        (store.list_other_payments(id)?.into_iter()).partition(|payment| payment.status.is_live());
+    let clauses = line_numbers
+        .iter()
+        .map(|((_, id), lines)| match lines.len() {
+            ..=MAX_LINE_COUNT => {
+                format!("; \"{id}\" may have paid lines {:?}", Vec::from_iter(lines))
+            }
+            line_count => format!("; \"{id}\" may have paid {line_count} lines"),
+        });
+    clauses.collect()
+}
+
+/// Finds the payments to each due wage's worker since its refunded attempt, or else since
+/// `run_height`. Two addresses of one worker are unlinkable, so a refunded wage's amount counts too,
+/// unless it went to another worker of `rows`, or repeated a refunded wage of another payroll.
+fn list_replacements<'a>(
+    payments: &'a [Payment],
+    run_height: u64,
+    rows: &[Row],
+    matching: &Matching,
+) -> Vec<Replacement<'a>> {
+    let (mut payments, refunds): (Vec<_>, Vec<_>) = payments
+        .iter()
+        .partition(|payment| payment.status.is_live());
     let refunded_wages: HashSet<_> = (refunds.iter().filter(|refund| refund.is_wage()))
         .map(|wage| (&wage.id, wage.part_index))
         .collect();
     payments.retain(|payment| payment.direction == Direction::Outgoing && payment.amount > 0);
     let get_height = |payment: &Payment| payment.height.unwrap_or(u64::MAX);
-    payments.sort_by_key(get_height);
+    payments.sort_by_key(|payment| get_height(payment));
     let addresses: HashSet<_> = rows.iter().map(|(_, output)| &output.address).collect();
-    let (mut newest_by_address, mut newest_by_amount) = (HashMap::new(), HashMap::new());
-    for payment in &payments {
-        newest_by_address.insert(payment.address(), payment);
+    let (mut by_address, mut newest_by_amount) = (HashMap::<_, Vec<_>>::new(), HashMap::new());
+    for payment in payments {
+        by_address
+            .entry(payment.address())
+            .or_default()
+            .push(payment);
         let is_for_other_wage = refunded_wages.contains(&(&payment.id, payment.part_index))
             || (payment.address()).is_some_and(|address| addresses.contains(address));
         if !is_for_other_wage {
             newest_by_amount.insert(payment.amount, payment);
         }
     }
-    for ((line_number, output), wage) in refunded_rows {
-        let mut candidates = [
-            newest_by_address.get(&wage.address()),
-            newest_by_address.get(&Some(&output.address)),
-            newest_by_amount.get(&wage.amount),
-            newest_by_amount.get(&output.value),
-        ]
-        .into_iter()
-        .flatten();
-        if let Some(payment) = candidates.find(|payment| get_height(payment) > get_height(wage)) {
-            return Err(WalletError::WagePaidSeparately {
-                line_number: *line_number,
-                part_index: wage.part_index,
-                payment_id: payment.id.clone(),
-            });
+    let mut replacements = Vec::new();
+    for ((line_number, output), refunded_wage) in matching.list_due_rows(rows) {
+        let mut candidates = by_address
+            .get(&Some(&output.address))
+            .cloned()
+            .unwrap_or_default();
+        if let Some(wage) = refunded_wage {
+            candidates.extend(by_address.get(&wage.address()).into_iter().flatten());
+            let amounts = [wage.amount, output.value];
+            candidates.extend(
+                amounts
+                    .iter()
+                    .filter_map(|amount| newest_by_amount.get(amount)),
+            );
         }
+        let (start_height, mut ids) =
+            (refunded_wage.map_or(run_height, get_height), HashSet::new());
+        candidates.retain(|&payment| get_height(payment) > start_height && ids.insert(&payment.id));
+        replacements.extend(candidates.into_iter().map(|payment| Replacement {
+            payment,
+            line_number: *line_number,
+            refunded_part_index: refunded_wage.map(|wage| wage.part_index),
+        }));
     }
-    Ok(())
+    replacements
 }

@@ -1,5 +1,7 @@
 //! The state of a whole payroll.
 
+use std::collections::HashSet;
+
 use shardnote_protocol::text::PaymentId;
 
 use crate::{
@@ -17,7 +19,7 @@ fn get_wage_status(wage: &Attempt) -> PaymentStatus {
 }
 
 /// Another copy's run ends only after one anchor window without a saved transaction.
-fn may_run_elsewhere(store: &Store, wages: &[Attempt]) -> Result<bool> {
+fn may_run_elsewhere<'a>(store: &Store, wages: impl Iterator<Item = &'a Attempt>) -> Result<bool> {
     let now_ms = store.read_cursor()?.timestamp_ms();
     let window_ms = store.account.genesis.timing.anchor_window_ms;
     for Attempt { payment, .. } in wages {
@@ -40,6 +42,17 @@ pub(crate) fn read_payroll_state(
     let has_unsent_wage = wage_count.is_some_and(|wage_count| wages.len() < wage_count);
     let has_due_wage =
         has_unsent_wage || (wages.iter()).any(|wage| wage.payment.status == PaymentStatus::Failed);
+    // A run does not pay its own refunds again, so only a retry shows that more retries may follow.
+    let refunded_indexes: HashSet<_> = (store.list_attempts(id)?.iter())
+        .filter(|attempt| attempt.status == PaymentStatus::Refunded)
+        .map(|attempt| attempt.part_index)
+        .collect();
+    let continued_wages = wages.iter().filter(|Attempt { payment, .. }| {
+        has_due_wage
+            || (payment.status.is_live()
+                && !payment.is_paid_otherwise()
+                && refunded_indexes.contains(&payment.part_index))
+    });
     Ok(match status {
         Some(status @ (PaymentStatus::Pending | PaymentStatus::Saved)) => {
             PaymentState::Stored(status)
@@ -47,9 +60,7 @@ pub(crate) fn read_payroll_state(
         Some(PaymentStatus::Settled) if wage_count == Some(wages.len()) => {
             PaymentState::Stored(PaymentStatus::Settled)
         }
-        _ if is_running || (has_due_wage && may_run_elsewhere(store, &wages)?) => {
-            PaymentState::Preparing
-        }
+        _ if is_running || may_run_elsewhere(store, continued_wages)? => PaymentState::Preparing,
         Some(status) if !status.is_live() => PaymentState::Stored(status),
         _ if has_unsent_wage => PaymentState::Incomplete,
         _ => PaymentState::Unknown,

@@ -503,6 +503,49 @@ async fn failed_single_payment_is_no_wage_of_a_later_payroll() {
     assert_eq!(parts.unwrap().len(), 1);
 }
 
+#[tokio::test]
+async fn worker_with_the_same_name_leaves_a_refunded_wage_listed() {
+    let payroll =
+        RefundedPayroll::start(Some(ID), |workers| build_named_wages(workers, "ana", 10)).await;
+    payroll.resume_shard();
+    let mut wages = build_named_wages(&payroll.workers, "ana", 7);
+    let code = payroll.fetch_refusal_code(Some(ID), &wages).await;
+    assert_eq!(code, Some("ambiguous_refunded_wage"));
+    wages[0].identity.origin = WageOrigin::New;
+    pay_wages(&payroll.employer, Some(ID), &wages).await;
+    assert_eq!(fetch_unpaid_amounts(&payroll.employer).await, [10]);
+    wages.extend(build_named_wages(&payroll.workers, "ana", 10));
+    pay_wages(&payroll.employer, Some(ID), &wages).await;
+    assert_eq!(fetch_state(&payroll.employer).await, "settled paid");
+}
+
+#[tokio::test]
+async fn refusal_names_every_payment_that_may_have_replaced_a_wage() {
+    let payroll = RefundedPayroll::from_amounts(&[10, 20]).await;
+    payroll.resume_shard();
+    let wages = [payroll.wages.clone(), build_wages(&payroll.workers, [30])].concat();
+    for (id, wage) in [("cash-1", &wages[1]), ("cash-2", &wages[2])] {
+        let request = build_request(id, wage.payee.address.clone(), wage.amount);
+        pay_and_settle(&payroll.employer, &request).await;
+    }
+    pay_wages(&payroll.employer, Some("next-month"), &wages).await;
+    for id in ["cash-1", "cash-2", "next-month"] {
+        assert_refusal(&payroll.employer, Some(ID), &wages, id).await;
+    }
+}
+
+#[tokio::test]
+async fn copy_waits_while_another_one_pays_refunded_wages_again() {
+    let payroll = RefundedPayroll::from_amounts(&[10, 20]).await;
+    payroll.resume_shard();
+    let other_copy = restore_employer(&payroll.harness, "laptop").await;
+    assert_eq!(fetch_state(&other_copy).await, "refunded unpaid");
+    pay_wages(&other_copy, Some(ID), &payroll.wages[..1]).await;
+    assert_eq!(fetch_state(&payroll.employer).await, "preparing wait");
+    expire_anchors(&payroll.harness);
+    assert_eq!(fetch_state(&payroll.employer).await, "refunded unpaid");
+}
+
 fn build_named_wages(workers: &Wallet, person: &str, amount: u64) -> Vec<Wage> {
     let mut wages = build_wages(workers, [amount]);
     wages[0].identity.person = Some(person.into());
@@ -518,12 +561,9 @@ async fn refunded_wage_with_a_new_address_and_amount_is_no_longer_listed() {
         .fetch_refusal_code(Some(ID), &build_wages(&payroll.workers, [11]))
         .await;
     assert_eq!(code, Some("ambiguous_refunded_wage"));
-    pay_wages(
-        &payroll.employer,
-        Some(ID),
-        &build_named_wages(&payroll.workers, "ana", 11),
-    )
-    .await;
+    let mut wages = build_named_wages(&payroll.workers, "ana", 11);
+    wages[0].identity.origin = WageOrigin::Corrects(1);
+    pay_wages(&payroll.employer, Some(ID), &wages).await;
     assert_eq!(fetch_unpaid_amounts(&payroll.employer).await, [0; 0]);
     assert_eq!(fetch_state(&payroll.employer).await, "settled paid");
 }
