@@ -244,9 +244,9 @@ async fn make_payments(
     let payees = [first, second].repeat(WAGE_COUNT).into_iter();
     let wages = (payees.zip(1..))
         .map(|(payee, index)| plan_output(payee, rand::random_range(WAGE_RANGE), index));
-    let outputs =
-        wages.chain([invoice.plan_output(WAGE_RANGE.end + rand::random_range(WAGE_RANGE))]);
-    pay(&treasury, Operation::Private(outputs.collect())).await?;
+    pay(&treasury, Operation::Private(wages.collect())).await?;
+    let output = invoice.plan_output(WAGE_RANGE.end + rand::random_range(WAGE_RANGE));
+    pay(&treasury, Operation::Private(vec![output])).await?;
     wait_for_balance(light).await?;
     let [small_amount, public_amount] = [(); 2].map(|()| rand::random_range(WAGE_RANGE) / 2);
     let large_amount = 2 * WAGE_RANGE.end + rand::random_range(WAGE_RANGE) / 8;
@@ -286,14 +286,9 @@ async fn make_payments(
         let price = rand::random_range(WAGE_RANGE) / 4;
         tills.push(Till::create(devnet, first, name, price, &options).await?);
     }
-    let sales = tills
-        .iter()
-        .zip(0..)
-        .map(|(till, part_index)| PlannedOutput {
-            part_index,
-            ..till.sale.clone()
-        });
-    pay(second, Operation::Private(sales.collect())).await?;
+    for till in &tills {
+        pay(second, Operation::Private(vec![till.sale.clone()])).await?;
+    }
     pay_with_commands(devnet, &wallets, commands, &mut patterns).await?;
     wallets.push(treasury);
     let outputs = open_outputs(devnet, &wallets).await?;
