@@ -6,3 +6,4 @@
 - **Fix.** Both programs use one `StoreVerifier`, which lives for one failure: the server does not restart before the store has been read whole or has failed for a minute. A stand-in answers the probes meanwhile, with `restarting` or `disk_full`.
 - **Test.** `committees_survive_failed_and_damaged_disks` (`fail_every_start_of_three_servers`), `only_a_missing_file_or_a_minute_of_eio_is_damage`.
 - **Cost.** The port is still closed while a start opens the store. No speed was measured.
+- **Follow-up.** A model that tested the fix found that `EIO` in the history still ended a gateway's first start, because the history reported it as another kind of error. It no longer does. A node still exits if it cannot remove `<key_file>.resume`.

@@ -313,13 +313,18 @@ impl Proposal {
             approvals,
         } = change;
         let (peer_address, api_url) = (&self.peer_address, &self.api_url);
-        let approval_count = approvals.len();
+        // Rule SEAT-1 ignores the addresses, so these approvals bind the committee.
+        let seats = network.get_seats(chain)?;
+        let is_valid =
+            |approval: &&_| seats.verify_approval(&network.genesis, &self.change, approval);
+        let approval_count = self.change.approvals.iter().filter(is_valid).count();
+        let address_approval_count = approvals.len();
         let address_warning = match self.has_signed_addresses() {
             true => "",
             false => " Check both addresses: no approval of format_version=1 covers them.",
         };
         let text = format!(
-            "{verb}: seat {member_index} of {chain} goes to {public_key:?} from view {first_view}, at {peer_address} and {api_url}.{address_warning}\nApprovals: {approval_count} of the {QUORUM_SIZE} needed.{}",
+            "{verb}: seat {member_index} of {chain} goes to {public_key:?} from view {first_view}, at {peer_address} and {api_url}.{address_warning}\nApprovals: {approval_count} of the {QUORUM_SIZE} needed, and {address_approval_count} for these addresses.{}",
             describe_invalid_approvals(&invalid_indexes)
         );
         let json = json!({
@@ -331,6 +336,7 @@ impl Proposal {
             "api_url": api_url,
             "has_signed_addresses": self.has_signed_addresses(),
             "approval_count": approval_count,
+            "address_approval_count": address_approval_count,
             "invalid_approval_indexes": invalid_indexes,
         });
         Ok(Report::new(json, text))
@@ -414,7 +420,7 @@ fn describe_invalid_approvals(signer_indexes: &[u8]) -> String {
     match signer_indexes {
         [] => String::new(),
         _ => format!(
-            "\nThe approvals of seats {signer_indexes:?} do not count: the proposal was edited after them, or their network file has other key changes than this one. Those seats may approve again."
+            "\n`apply` ignores the approvals of seats {signer_indexes:?}: the proposal was edited after them, or their network file has other key changes than this one. Those seats may approve again."
         ),
     }
 }

@@ -305,6 +305,9 @@ fn only_current_approvals_of_the_same_addresses_count() {
         let proposal = fs::read_to_string(&path).unwrap();
         fs::write(&path, proposal.replace("east.example", "west.example")).unwrap();
         assert_error(root, &apply, "the proposal was edited");
+        let report = approve(2, "net/network.toml");
+        assert_eq!(report["approval_count"], expected_count);
+        assert_eq!(report["address_approval_count"], 1);
         fs::write(&path, proposal).unwrap();
         devnet.run(&apply);
     }

@@ -13,7 +13,11 @@ use crate::{
     runtime::Runtime,
 };
 use commonware_macros::select;
-use futures::future::{join_all, try_join_all};
+use futures::{
+    StreamExt,
+    future::{join_all, ready, try_join_all},
+    stream::FuturesUnordered,
+};
 use shardnote_api::GatewayClient;
 use shardnote_protocol::{
     block::Block,
@@ -73,19 +77,23 @@ fn get_sealed_block(replica: &Replica) -> CitedBlock {
 /// Returns the newest root block that the node or a chain below it holds, with the node
 /// that has reported it. Fails with a child of which fewer than 7 nodes answer, and their number.
 pub(super) async fn find_newest_seal<E: Runtime>(
+    context: &E,
     replica: &Replica,
     client: &RecoveryClient<E>,
 ) -> Result<(CitedBlock, PeerId), (ChainId, usize)> {
     let own_chain = replica.membership.local_peer.chain;
-    // A zone node must answer within the timeout of the root's request.
-    let timeout = replica.timeouts().bulk_fetch / if own_chain == ChainId::Root { 1 } else { 2 };
+    let (timeout, epoch) = (replica.timeouts().bulk_fetch, replica.timeouts().epoch);
     let poll_child = async |chain| {
         let peers = (0..COMMITTEE_SIZE as u8).map(|index| PeerId { chain, index });
         let poll_peer = async |peer| match client.request_progress(peer, timeout).await {
             Response::ChildHeight(block) => Some((block, peer)),
             _ => None,
         };
-        let seals = Vec::from_iter(join_all(peers.map(poll_peer)).await.into_iter().flatten());
+        let mut answers = FuturesUnordered::from_iter(peers.map(poll_peer)).filter_map(ready);
+        let mut seals: Vec<_> = answers.by_ref().take(QUORUM_SIZE).collect().await;
+        // A zone node must answer within the root's timeout, so this wait has no backoff.
+        let late_answers = answers.take_until(context.sleep(epoch / 2));
+        seals.extend(late_answers.collect::<Vec<_>>().await);
         let answer_count = seals.len();
         (answer_count >= QUORUM_SIZE)
             .then_some(seals)
@@ -147,7 +155,7 @@ impl<E: Runtime> Recovery<E> {
         }
         let membership = &self.replica.membership;
         let Some(parent) = membership.genesis.get_parent(membership.local_peer.chain) else {
-            let result = find_newest_seal(&self.replica, &self.client).await;
+            let result = find_newest_seal(&self.context, &self.replica, &self.client).await;
             let (block, peer) = result
                 .map_err(|(zone, answer_count)| Obstacle::UnavailableZone { zone, answer_count })?;
             return check_block(format!("peer={peer} or a node of its shards"), block);

@@ -1,7 +1,7 @@
 //! What a committee recovers from the records of adjacent chains.
 
 use crate::network::{ALL_CHAINS, Network, SHARD, ZONE, get_shard_peer, run_network};
-use shardnote_api::health::HealthSource;
+use shardnote_api::{NodeHandler, health::HealthSource};
 use shardnote_node::{
     Membership, NodeInputs, PeerId, Phase,
     testing::{DataImage, list_peers},
@@ -187,5 +187,23 @@ fn a_node_whose_key_is_replaced_names_that_in_its_health() {
         network.sleep(100).await;
         let health = network.cluster.nodes[&seat].services.assess_health().health;
         assert!(health.has_problem("key_change"), "health={health:?}");
+    });
+}
+
+/// Rule LOG-5. Six nodes cannot learn whether their heads are the newest.
+#[test]
+fn restarted_nodes_of_a_stopped_chain_serve_their_head_only_after_a_timeout() {
+    run_network(&ALL_CHAINS, async |network| {
+        network.settle_batch(0, 5000).await;
+        let peers = Vec::from_iter(list_peers(SHARD));
+        network.cluster.stop_nodes(&peers).await;
+        for &peer in &peers[..6] {
+            network.cluster.start_node(peer).await;
+        }
+        for expected in [false, true] {
+            network.sleep(6000).await;
+            let head = network.cluster.nodes[&peers[0]].services.get_head();
+            assert_eq!(head.is_some(), expected);
+        }
     });
 }
