@@ -1,5 +1,6 @@
 """One function for each promise. Each yields one item for each case: None, or a violation."""
 
+import re
 from collections import Counter
 from collections.abc import Callable, Iterator
 
@@ -19,7 +20,8 @@ def compare_values(subject: str, actual: object, expected: object) -> str | None
 
 
 def list_all_payments(scenario: Scenario) -> list[Payment]:
-    return scenario.payments + [wage for wages in scenario.payrolls.values() for wage in wages]
+    wages = [wage for wages in scenario.payrolls.values() for wage in wages]
+    return scenario.payments + wages + scenario.checkout.sales
 
 
 def list_final_statuses(scenario: Scenario, payment: Payment) -> list[str]:
@@ -281,12 +283,22 @@ def check_exit_statuses(scenario: Scenario) -> Cases:
 def check_load(scenario: Scenario) -> Cases:
     """The generator ran to its end, and its own checker found nothing.
 
-    That checker assumes that the generator is the only client, so its property `supply` rejects
-    the wallets' transactions. `check_conservation` and `check_audit` cover the supply.
+    That checker cannot open the wallets' transactions and notes. Its total therefore exceeds the
+    supply by their fees, and by the unshielded amount if that falls into its run.
     """
+    fee_total = sum(map(sum_fees, scenario.snapshots.values()))
     for reply in (call.reply for call in scenario.load_calls):
         yield None if reply.get("outcomes", {}).get("settled") else f"no load: {reply}"
-        yield from (row for row in reply.get("violations", []) if not row.startswith("supply:"))
+        for violation in reply.get("violations", []):
+            if match := re.search(r"sum to total=(\d+); expected supply=(\d+)", violation):
+                excess = int(match[1]) - int(match[2])
+                unshielded_amounts = (0, scenario.unshielded_amount)
+                is_explained = any(
+                    0 <= excess - amount <= fee_total for amount in unshielded_amounts
+                )
+                yield None if is_explained else violation
+            elif not violation.startswith("unknown_transaction:"):
+                yield violation
 
 
 def summarize_outcomes(scenario: Scenario) -> Json:

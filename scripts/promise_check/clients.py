@@ -80,6 +80,7 @@ class Payment:
     # If true, the client does not pay again after a refund.
     is_refund_final: bool = False
     attempts: list[Attempt] = field(default_factory=list)
+    lookups: list[Call] = field(default_factory=list)
 
     def send_once(
         self, *arguments: str, device: Wallet | None = None, kill_prefix: str | None = None
@@ -103,6 +104,9 @@ class Payment:
                 lambda payee: (payee, payee.fetch_history()), self.payee.list_devices()
             )
         return status
+
+    def fetch_outcome(self, device: Wallet) -> None:
+        self.lookups.append(device.run_action("payment", "--id", self.id))
 
     def select_entries(self, entries: list[Json], direction: str) -> list[Json]:
         return [

@@ -12,6 +12,7 @@ from pathlib import Path
 
 from .checks import CHECKS, check_load, list_all_payments, measure_settlement, summarize_outcomes
 from .devnet import BENCH_NAME, Devnet
+from .outcomes import check_invoice_outcomes, check_payment_outcomes, check_payroll_outcomes
 from .privacy import check_privacy
 from .recorder import Json, Recorder, ScenarioError
 from .scenario import Scenario
@@ -47,7 +48,13 @@ def parse_arguments() -> argparse.Namespace:
 
 def evaluate_promises(scenario: Scenario) -> Json:
     promises = {}
-    checks = {**CHECKS, "privacy": check_privacy}
+    checks = {
+        **CHECKS,
+        "payment_outcomes": check_payment_outcomes,
+        "payroll_outcomes": check_payroll_outcomes,
+        "invoice_outcomes": check_invoice_outcomes,
+        "privacy": check_privacy,
+    }
     if scenario.devnet.load_rate:
         checks["background_load"] = check_load
     if isinstance(scenario, UpgradeScenario):

@@ -13,6 +13,7 @@ from typing import Any
 Json = dict[str, Any]
 
 COMMAND_TIMEOUT_EPOCH_COUNT = 400
+ENVIRONMENT = {**os.environ, "SHARDNOTE_PASSPHRASE": "promise check passphrase"}
 
 
 class ScenarioError(Exception):
@@ -74,7 +75,7 @@ class Recorder:
         with subprocess.Popen(
             [executable, "--json", *arguments],
             cwd=self.directory,
-            env={**os.environ, "SHARDNOTE_PASSPHRASE": "promise check passphrase"},
+            env=ENVIRONMENT,
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             stderr=subprocess.PIPE,
@@ -104,9 +105,12 @@ class Recorder:
             reader.join()
         if stdout_text.endswith("\n"):
             call.reply = json.loads(stdout_text)
+        self.record_call(call)
+        return call
+
+    def record_call(self, call: Call) -> None:
         self.calls.append(call)
         self.record_event(asdict(call))
-        return call
 
     def sleep_epochs(self, epoch_count: float) -> None:
         time.sleep(epoch_count * self.epoch_seconds)

@@ -18,7 +18,8 @@ from .devnet import (
     list_nodes,
     map_concurrently,
 )
-from .recorder import Call, Json, ScenarioError, format_amount
+from .recorder import Call, Json, ScenarioError, format_amount, parse_amount
+from .sales import Checkout
 
 WAGE_COUNT = 20
 # docs/faults.md: an outage includes the 3 epochs after it.
@@ -58,6 +59,9 @@ class Scenario:
         self.payments: list[Payment] = []
         self.invoice_payment = draw_payment(self.generator, self.members[0], self.shop)
         self.payrolls: dict[str, list[Payment]] = {}
+        self.payroll_lookups: list[tuple[str, Call]] = []
+        self.marked_wages: list[Payment] = []
+        self.checkout = Checkout(self.shop, self.members[0])
         # The intervals in which at least 7 nodes of each committee and 4 gateways are up.
         self.healthy_windows: dict[str, tuple[float, float]] = {}
         self.audits: list[Call] = []
@@ -75,7 +79,7 @@ class Scenario:
     def run_phases(self) -> None:
         self._open_accounts()
         self._add_copies()
-        with self._run_traffic(LOAD_EPOCH_COUNT):
+        with self._run_traffic(LOAD_EPOCH_COUNT, has_till=True):
             self._start_phase("healthy")
             with self._record_healthy_window("10_of_10", 15):
                 self._pay_invoice()
@@ -86,10 +90,12 @@ class Scenario:
         self._read_final_state()
 
     @contextmanager
-    def _run_traffic(self, load_epoch_count: int) -> Iterator[None]:
+    def _run_traffic(self, load_epoch_count: int, has_till: bool) -> Iterator[None]:
+        if has_till:
+            self.checkout.add_till()
         self._stop_event.clear()
         self._load_end_event.clear()
-        with ThreadPoolExecutor(max_workers=len(self.members) + 2) as executor:
+        with ThreadPoolExecutor(max_workers=len(self.members) + 3) as executor:
             clients = []
             if self.devnet.load_rate:
                 delay_seconds = LOAD_SETUP_EPOCH_COUNT * self.recorder.epoch_seconds
@@ -99,6 +105,14 @@ class Scenario:
             for member in self.members:
                 clients.append(executor.submit(self._run_client, member, self._fork_generator()))
             clients.append(executor.submit(self._run_probe, self._fork_generator()))
+            if has_till:
+                clients.append(
+                    executor.submit(
+                        self.checkout.run_sales,
+                        random.Random(f"sales-{self.seed}"),
+                        self._stop_event,
+                    )
+                )
             try:
                 yield
             finally:
@@ -169,6 +183,7 @@ class Scenario:
             if variant == "kill":
                 kill_prefix = generator.choice(["Proving", "Submitted", "Saved"])
                 payment.send_once(*arguments, device=other_device, kill_prefix=kill_prefix)
+                payment.fetch_outcome(other_device)
             with ThreadPoolExecutor() as executor:
                 sends = [
                     executor.submit(payment.send_once, *arguments, device=sender)
@@ -177,6 +192,7 @@ class Scenario:
             if None in [send.result() for send in sends]:
                 self.recorder.sleep_epochs(3)
             if variant == "repeat":
+                payment.fetch_outcome(other_device)
                 payment.send_once(*arguments, device=other_device)
 
     def _pay_invoice(self) -> None:
@@ -244,6 +260,17 @@ class Scenario:
         self.devnet.restart_processes(list_nodes("shard-1"))
         self.devnet.wait_until_recovered()
         self.refund_snapshots = map_concurrently(take_snapshot, self.employer.list_devices())
+        for unpaid_wage in self.refund_snapshots[0].balance["unpaid_wages"][:1]:
+            self._mark_wage(unpaid_wage)
+
+    def _mark_wage(self, unpaid_wage: Json) -> None:
+        payroll_id, amount = unpaid_wage["id"], parse_amount(unpaid_wage["amount"])
+        self.employer.run_action(
+            "mark-paid", "--id", payroll_id, "--part", str(unpaid_wage["part_index"])
+        ).require_reply()
+        wage = next(wage for wage in self.payrolls[payroll_id] if wage.amount == amount)
+        wage.is_refund_final = True
+        self.marked_wages.append(wage)
 
     def _run_total_outage(self) -> None:
         self._start_phase("all processes are killed; 7 of each committee return")
@@ -289,6 +316,9 @@ class Scenario:
             kill_prefix=kill_prefix,
         )
         wallet.fetch_history()
+        if wallet.executable in (None, self.recorder.executable):
+            lookup = wallet.run_action("payment", "--id", payroll_id)
+            self.payroll_lookups.append((payroll_id, lookup))
         return call
 
     def _run_payroll_on_all_devices(self, payroll_id: str, *arguments: str) -> list[Call]:
@@ -346,8 +376,10 @@ class Scenario:
             (wallet.name, take_snapshot(copy)) for wallet in self.wallets for copy in wallet.copies
         ]
         self.invoice_reply = self.shop.run_action("requests").require_reply()["requests"][0]
+        self.checkout.read_final_outcomes()
         for payment in self.payments:
             if payment.is_refund_final or payment is self.invoice_payment:
+                payment.fetch_outcome(payment.payer)
                 call = payment.payer.run_action("disclose", "--id", payment.id)
                 if call.exit_status == 0:
                     call = self.recorder.run_command(

@@ -40,7 +40,7 @@ class UpgradeScenario(Scenario):
 
     def run_phases(self) -> None:
         self._open_accounts()
-        with self._run_traffic(OLD_TRAFFIC_EPOCH_COUNT):
+        with self._run_traffic(OLD_TRAFFIC_EPOCH_COUNT, has_till=False):
             self._start_phase("the old release")
             self._pay_invoice()
             self.recorder.sleep_epochs(OLD_TRAFFIC_EPOCH_COUNT)
@@ -51,7 +51,7 @@ class UpgradeScenario(Scenario):
         self._start_new_network()
         self._open_light_account()
         self._add_copies()
-        with self._run_traffic(LOAD_EPOCH_COUNT):
+        with self._run_traffic(LOAD_EPOCH_COUNT, has_till=True):
             self._start_phase("the new release, until the old transactions have expired")
             with self._record_healthy_window("upgraded", ANCHOR_WINDOW_EPOCH_COUNT):
                 self._wait_for_load()

@@ -281,7 +281,7 @@ impl Checker {
         };
         let Some(notes) = notes else {
             self.violations.add(
-                Property::Supply,
+                Property::UnknownTransaction,
                 format!("shard-{shard} saved transaction {id}, which no client sent, or which was saved or had expired before"),
             );
             return Vec::new();

@@ -14,6 +14,8 @@ pub enum Property {
     Durability,
     /// Every transaction balances, and all money sums to the supply.
     Supply,
+    /// Every saved transaction is one that a client of this history sent.
+    UnknownTransaction,
     /// No note is spent twice.
     DoubleSpend,
     /// Each note has exactly one possible spender, and only that one spends it.
@@ -42,6 +44,7 @@ impl fmt::Display for Property {
             Self::Certificate => "certificate",
             Self::Durability => "durability",
             Self::Supply => "supply",
+            Self::UnknownTransaction => "unknown_transaction",
             Self::DoubleSpend => "double_spend",
             Self::SingleSpender => "single_spender",
             Self::ExactlyOnce => "exactly_once",

@@ -151,7 +151,7 @@ fn finds_a_changed_clear_total_and_an_unknown_transaction() {
     let stranger = scenario.ledger.network.derive_member_key(1);
     let transaction = scenario.build_payment(&stranger, SOURCE, &scenario.opening_note.clone(), 1);
     scenario.save_transaction(add_proof(transaction));
-    scenario.assert_violation("supply", "which no client sent");
+    scenario.assert_violation("unknown_transaction", "which no client sent");
 }
 
 #[test]
