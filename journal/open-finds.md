@@ -1,20 +1,19 @@
 # Open finds without a test
 
-Models that tested the fixes of payments, payroll and gateways reproduced each of these on real processes.
+Models that tested or fixed the product found these.
 
-| Find | Cause |
+| Find | Shown |
 |---|---|
-| Overlapping payments to two addresses of one order both settle | `Resource::Invoice` and the lock of rule LOCK-7 derive from the whole address, and only the history check knows the order |
-| The payment of an invoice that was created again at another address has no `request_id` | `list_history` joins on the exact address |
-| A paid invoice of 0.2.0, or a standing request, pays a new sale with the same id and other terms | `list_request_receipts` counts every payment to the diversifier of the id alone |
-| A copy that scanned a refunded invoice payment with 0.2.0 cannot pay it after its upgrade | The migration does not add the lock of rule LOCK-7 to `payment_lanes` |
-| A restored copy lists a wage as unpaid that 0.2.0 paid to a corrected address | That release used a new `part_index` |
-| `status` has no problem while gateways distrust each other's certificates | A failure to reach a peer is only logged |
-| `status` calls a chain stalled if its nodes are behind a private authority | `connect_to_node` uses the default client options |
-| An export can create `api-token` or `locks` in a wallet's directory | Only the database's names are refused before they exist |
-
-The first two are partly, and the fourth is wholly, a result of the fix of invoices. That fix stays, because the double charges that
-it ends needed no upgrade and no overlap. So does the matching of a refunded wage by its amount, which takes a new worker's equal wage
-for a corrected address: without it, every corrected wage stays listed as unpaid. Asking the clerk would settle both cases.
-
-The cost of these fixes in throughput and latency has not been measured.
+| After two copies' equal clear transfers were killed, the loser's repetition is refused once with `status: settled` | On real processes |
+| Two copies issue one id and amount with different memos: the customer gets `invoice_already_paid`, and the shop says `open` | Once |
+| A centred title directly above the header of a payroll with several money columns needs `--amount-column` | In a dry run |
+| A last worker without an address, whose wage is the sum of the others, counts as the totals row | In a dry run |
+| A node exits if a disk error keeps it from removing `node.key.resume` | On real processes |
+| With all gateways paused, a light wallet's `send --timeout 10` took 61 s | Once |
+| The status page counted a paused node as voting for 12 epochs | Once |
+| While the root and the shop's shard are both stalled, a new invoice can expire before it can be paid | By reading |
+| A light wallet's `POST /v1/requests` does not sync before it checks that the id is unpaid | By reading |
+| `serve --sweep-above` below 7 is never reached, and `serve` exits after a database lock of 60 s | By reading |
+| `committee propose` and `approve` ask nodes without the private authority; `--current-view` avoids that | By reading |
+| A proposal that is edited to format version 1 has unsigned addresses, and gets only a warning | By reading |
+| A proxy that takes over 10 s to connect fails a scan wallet's first probe | By reading |

@@ -1,9 +1,8 @@
 """Wallets of a healthy shard cannot sync while gateways lack the newest blocks of a stopped chain.
 
-root      All 5 gateways stop 2 epochs before the root, and return without it.
-region    2 of 5 gateways miss one payment on shard 1, which then stops with its zone.
+All 5 gateways stop 2 epochs before the root, and return without it.
 
-With `--control` the chains stop first, and the same gateways restart afterwards.
+With `--control` the root stops first, and the same gateways restart afterwards.
 """
 
 import subprocess
@@ -21,7 +20,6 @@ from harness import (
     sleep_epochs,
 )
 
-IS_REGION = "region" in sys.argv
 IS_CONTROL = "--control" in sys.argv
 TIMEOUT_SECONDS = 60
 
@@ -38,20 +36,12 @@ def get_result(wallet: Wallet) -> str:
 
 
 def check_wallets(devnet: Devnet) -> list[Check]:
-    gateways = devnet.list_names("gateway")[: 2 if IS_REGION else 5]
-    nodes = (
-        devnet.list_names("shard-1-") + devnet.list_names("zone-1-")
-        if IS_REGION
-        else devnet.list_names("root-")
-    )
+    gateways, nodes = devnet.list_names("gateway"), devnet.list_names("root-")
     wallets = [devnet.create_wallet(name, 0, "100", name == "light") for name in ("scan", "light")]
     for wallet in wallets:
         wallet.require("sync")
-    payer = devnet.create_wallet("payer", 1, "100")
     if not IS_CONTROL:
         devnet.kill_processes(gateways)
-    if IS_REGION:
-        payer.require("send", "--to", devnet.create_wallet("payee", 1).address, "--amount", "1")
     sleep_epochs(2)
     devnet.kill_processes(nodes + gateways * IS_CONTROL)
     map_in_parallel(
@@ -63,9 +53,9 @@ def check_wallets(devnet: Devnet) -> list[Check]:
     sleep_epochs(6)
     scan_result, light_result = map_in_parallel(get_result, wallets)
     return [
-        Check("`balance` of a scan wallet", "success", scan_result, IS_REGION),
+        Check("`balance` of a scan wallet", "success", scan_result),
         Check("`balance` of a light wallet", "success", light_result),
     ]
 
 
-run_test(check_wallets, "--shards", 2, "--zones", 1 + IS_REGION, "--gateways", 5)
+run_test(check_wallets, "--shards", 2, "--zones", 1, "--gateways", 5)

@@ -483,3 +483,17 @@ fn refuses_a_repeated_row_with_another_row_number() {
         Ok(vec![(1, 500); 2])
     );
 }
+
+/// Known issue: a wage of 1.00 for 250 hours has the same bytes.
+#[test]
+#[should_panic(expected = "[(1, 100), (2, 98000)]")]
+fn refuses_a_split_amount_that_fills_the_last_column() {
+    read_text("Account,Net pay,Hours\n@1,1,250\n@2,980,40").unwrap_err();
+}
+
+/// Known issue: a section's title is listed as skipped, and its meaning is not read.
+#[test]
+#[should_panic(expected = "[(1, 90000), (1, 5000)]")]
+fn refuses_a_section_of_deductions() {
+    read_text("Name,Account,Amount\nx,@1,900\nDeductions\nx,@1,50").unwrap_err();
+}
