@@ -6,6 +6,7 @@ Models that tested or fixed the product found these.
 |---|---|
 | After two copies' equal clear transfers were killed, the loser's repetition is refused once with `status: settled` | On real processes |
 | Two copies issue one id and amount with different memos: the customer gets `invoice_already_paid`, and the shop says `open` | Once |
+| A payment to a light wallet's `address` makes `request --recover` of that amount fail, and 16 calls of `address` make the next standing request linkable | On real processes |
 | A centred title directly above the header of a payroll with several money columns needs `--amount-column` | In a dry run |
 | A last worker without an address, whose wage is the sum of the others, counts as the totals row | In a dry run |
 | A node exits if a disk error keeps it from removing `node.key.resume` | On real processes |

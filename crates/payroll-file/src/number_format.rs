@@ -8,6 +8,8 @@ pub(crate) struct CellFormat {
     pub number_format: NumberFormat,
     /// Empty if the format names none.
     pub currency: String,
+    /// Whether the format adds any text, such as a currency.
+    pub has_unit: bool,
     /// Zeros pad the integer part to this length.
     pub min_digit_count: usize,
 }
@@ -17,6 +19,7 @@ impl From<NumberFormat> for CellFormat {
         Self {
             number_format,
             currency: String::new(),
+            has_unit: false,
             min_digit_count: 1,
         }
     }
@@ -84,6 +87,7 @@ impl CellFormat {
             currency: Some(sections[0].read_unit())
                 .filter(|unit| is_currency(unit))
                 .unwrap_or_default(),
+            has_unit: !sections[0].read_unit().is_empty(),
             min_digit_count: units.matches('0').count(),
         }
     }
@@ -161,10 +165,13 @@ impl Section {
             || !has_dash_for_cents && suffix_text.trim().starts_with(['-', '−', '–']);
         // A comma after the last digit divides by 1,000.
         let is_multiple = |text: &str| {
-            (MULTIPLIERS
-                .iter()
-                .filter_map(|multiplier| text.strip_prefix(multiplier)))
-            .any(|rest| rest.is_empty() || is_currency(rest))
+            let is_national_dollar = (text.strip_suffix('$'))
+                .is_some_and(|country| country.len() > 1 && !country.contains(char::is_lowercase));
+            !is_national_dollar
+                && (MULTIPLIERS
+                    .iter()
+                    .filter_map(|multiplier| text.strip_prefix(multiplier)))
+                .any(|rest| rest.is_empty() || is_currency(rest))
         };
         // A `K` before the digits is the kwacha.
         let unit = self.read_unit();

@@ -15,6 +15,8 @@ const DEDUCTION_LABELS: [&str; 6] = [
     "扣款",
     "代扣",
 ];
+/// Folded words that introduce a currency.
+const UNIT_KEYS: [&str; 4] = ["unit", "currency", "单位", "單位"];
 /// These have the form of a currency code.
 const ABBREVIATIONS: [&str; 6] = ["YTD", "QTD", "MTD", "CUM", "TAX", "VAT"];
 
@@ -68,7 +70,9 @@ fn names_person(header: &Row, row: &Row) -> bool {
 
 /// A currency, a column's number or letter, and another part of a known header change nothing.
 fn changes_meaning(header_text: &str, label: &str) -> bool {
-    let value = label.rsplit([':', '：']).next().unwrap_or(label);
+    let value = (label.split_once([':', '：']))
+        .filter(|(key, _)| UNIT_KEYS.contains(&fold_label(key).as_str()))
+        .map_or(label, |(_, value)| value);
     let unit = value.trim_matches(['(', '（', '[', ')', '）', ']', ' ', '.']);
     let names_amount = [
         label.to_owned(),

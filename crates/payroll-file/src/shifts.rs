@@ -166,11 +166,11 @@ impl<'a> ShiftDetector<'a> {
         let suffix = next
             .text
             .trim_start_matches(|character: char| character.is_ascii_digit());
+        // A phone number has further digits, and a note such as `123 Main St` has several words.
+        let is_digit = |character: char| character.is_ascii_digit();
         let (max_digit_count, unit) = match suffix.strip_prefix('.') {
-            Some(fraction) => (
-                3,
-                fraction.trim_start_matches(|character: char| character.is_ascii_digit()),
-            ),
+            Some(fraction) => (3, fraction.trim_start_matches(is_digit)),
+            None if suffix.split_whitespace().count() > 1 => return false,
             None => (2, suffix),
         };
         self.delimiter == ','
@@ -178,8 +178,7 @@ impl<'a> ShiftDetector<'a> {
             && !is_number(next)
             && next.text.len() == suffix.len() + 3
             && (1..=max_digit_count).contains(&amount.text.len())
-            && (unit.trim().chars())
-                .all(|character| character.is_alphabetic() || "-–*/".contains(character))
+            && !unit.contains(is_digit)
     }
 
     /// Tells whether the number `cell` belongs in the column after the amount.

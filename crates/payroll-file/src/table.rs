@@ -27,7 +27,7 @@ pub(crate) enum CellKind {
     Number,
     /// A number that is displayed with fewer decimal places than it has.
     RoundedNumber,
-    /// A number that is displayed with further zeros before or after it.
+    /// A number that is displayed with further zeros or text before or after it.
     PaddedNumber,
     /// A number that is displayed as a date, a time or a percentage.
     NonMonetaryNumber,

@@ -367,6 +367,7 @@ fn parse_number(value: &str, format: &CellFormat) -> Cell {
         {
             CellKind::PaddedNumber
         }
+        NumberFormat::General | NumberFormat::Fixed(_) if format.has_unit => CellKind::PaddedNumber,
         NumberFormat::General | NumberFormat::Fixed(_) => CellKind::Number,
         NumberFormat::NonMonetary => CellKind::NonMonetaryNumber,
         NumberFormat::Other => CellKind::FormattedNumber,

@@ -340,6 +340,10 @@ fn refuses_an_amount_header_that_another_row_qualifies() {
             "Name,Account,Pay,Net pay\n,,(month),(year)\nx,@1,1250.00,13750.00",
             "(year)",
         ),
+        (
+            ",,,Year: EUR\nName,Account,Paid,Net\nx,@1,12.00,137.00",
+            "Year: EUR",
+        ),
         ("Name,Account,Amount\n,,(cents)\nx,@1,125000", "(cents)"),
     ] {
         assert_text_result(text, None, Some(&format!("also has the label {label:?}")));
@@ -395,6 +399,8 @@ fn refuses_a_row_whose_amount_may_be_a_neighbouring_cell() {
         "Account,Bonus,Net pay,Employee ID\n@1,980.50,10418",
         "Account,Net pay,Hours\n@1,1,250.00\n@2,980.50,40",
         "Account,Net pay,Note\n@1,1,250.-\n@2,980.50,late",
+        "Account,Net pay,Note\n@1,1,250/=",
+        "Account,Net pay,Note\n@1,1,250.00 (net pay)",
         "Account,Net pay,Note\n@1,1,250.00 yuan\n@2,2,980.50 yuan",
     ] {
         assert_text_result(text, None, Some("line 2: the row"));
@@ -432,6 +438,7 @@ fn refuses_a_format_with_a_multiple_of_a_currency() {
         "0.00 \"KES\"",
         "0.00 \"kr\"",
         "0.00 [$TRY]",
+        "[$MX$]0.00",
         "[$€-407] 0.00",
         "0.00 \"yuan\"",
     ] {
@@ -459,6 +466,7 @@ fn refuses_a_memo_that_is_displayed_with_more_digits() {
     for (memo, code, is_readable) in [
         (417.0, "000000", false),
         (2027.1, "0.00", false),
+        (417.0, "\"INV\"0", false),
         (417.0, "0", true),
     ] {
         let mut workbook = Workbook::new();

@@ -26,7 +26,7 @@ pub struct WageIdentity {
 pub enum WageOrigin {
     #[default]
     Unknown,
-    /// The row corrects no refunded wage.
+    /// The row corrects no refunded wage, unless it has that wage's person and amount.
     New,
     /// The row corrects the refunded wage with this `part_index`.
     Corrects(u32),
@@ -67,7 +67,7 @@ pub(super) fn match_corrections(
             (WageOrigin::Corrects(part_index), _) => {
                 rows_by_part.insert(part_index, row_index);
             }
-            (WageOrigin::Unknown, Some(_)) => {
+            (_, Some(_)) => {
                 let key = (identity.person.clone(), file.rows[row_index].1.value);
                 rows_by_person.entry(key).or_default().push(row_index);
             }

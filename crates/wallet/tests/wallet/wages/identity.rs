@@ -515,6 +515,8 @@ async fn worker_with_the_same_name_leaves_a_refunded_wage_listed() {
     pay_wages(&payroll.employer, Some(ID), &wages).await;
     assert_eq!(fetch_unpaid_amounts(&payroll.employer).await, [10]);
     wages.extend(build_named_wages(&payroll.workers, "ana", 10));
+    // `--keep-refunded` applies to every row, also to one that no refusal has named.
+    wages[1].identity.origin = WageOrigin::New;
     pay_wages(&payroll.employer, Some(ID), &wages).await;
     assert_eq!(fetch_state(&payroll.employer).await, "settled paid");
 }
@@ -544,6 +546,23 @@ async fn copy_waits_while_another_one_pays_refunded_wages_again() {
     assert_eq!(fetch_state(&payroll.employer).await, "preparing wait");
     expire_anchors(&payroll.harness);
     assert_eq!(fetch_state(&payroll.employer).await, "refunded unpaid");
+}
+
+/// Known issue: nothing in the file tells this row from a corrected address.
+#[tokio::test]
+#[should_panic(expected = "the refunded wage is no longer listed")]
+async fn worker_with_the_same_name_and_amount_leaves_a_refunded_wage_listed() {
+    let payroll =
+        RefundedPayroll::start(Some(ID), |workers| build_named_wages(workers, "ana", 10)).await;
+    payroll.resume_shard();
+    let mut wages = build_named_wages(&payroll.workers, "ana", 10);
+    wages[0].identity.origin = WageOrigin::New;
+    pay_wages(&payroll.employer, Some(ID), &wages).await;
+    assert_eq!(
+        fetch_unpaid_amounts(&payroll.employer).await,
+        [10],
+        "the refunded wage is no longer listed"
+    );
 }
 
 fn build_named_wages(workers: &Wallet, person: &str, amount: u64) -> Vec<Wage> {
