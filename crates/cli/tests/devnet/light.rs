@@ -24,7 +24,7 @@ use shardnote_protocol::{
 
 use crate::{
     setup::{check_creation_and_restore, set_up_wallet},
-    support::{TestDevnet, assert_error, build_command, run_command},
+    support::{TestDevnet, assert_error, build_command, build_text_command, run_command},
 };
 
 const FEE: u64 = 1;
@@ -162,12 +162,12 @@ impl Member<'_> {
 
     fn watch_payment(&self) {
         let request = get_text(&self.run("phone", "request --standing --id gifts"), "uri");
-        let mut watcher = build_command(self.devnet.root.path(), "wallet --dir phone watch")
-            .stderr(Stdio::piped())
+        let mut watcher = build_text_command(self.devnet.root.path(), "wallet --dir phone watch")
+            .stdout(Stdio::piped())
             .spawn()
             .unwrap();
         let (lines, (sender, receiver)) = (
-            BufReader::new(watcher.stderr.take().unwrap()).lines(),
+            BufReader::new(watcher.stdout.take().unwrap()).lines(),
             mpsc::channel(),
         );
         thread::spawn(move || {

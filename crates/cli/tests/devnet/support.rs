@@ -30,8 +30,13 @@ pub fn lock_machine() -> MutexGuard<'static, ()> {
 
 /// Returns `shardnote` with the words of `arguments` and `--json`, to run in `directory`.
 pub fn build_command(directory: &Path, arguments: &str) -> Command {
+    build_text_command(directory, &format!("{arguments} --json"))
+}
+
+/// Like [`build_command`], without `--json`.
+pub fn build_text_command(directory: &Path, arguments: &str) -> Command {
     let mut command = Command::new(EXECUTABLE);
-    command.args(arguments.split_whitespace()).arg("--json");
+    command.args(arguments.split_whitespace());
     command
         .current_dir(directory)
         .env("SHARDNOTE_PASSPHRASE", WALLET_PASSPHRASE);
