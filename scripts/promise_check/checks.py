@@ -3,6 +3,7 @@
 import re
 from collections import Counter
 from collections.abc import Callable, Iterator
+from pathlib import Path
 
 from .clients import Payment
 from .devnet import FEE
@@ -287,7 +288,10 @@ def check_load(scenario: Scenario) -> Cases:
     supply by their fees, and by the unshielded amount if that falls into its run.
     """
     fee_total = sum(map(sum_fees, scenario.snapshots.values()))
-    for reply in (call.reply for call in scenario.load_calls):
+    for call in scenario.load_calls:
+        # The generator of 0.1.0 reports the wallets' transactions under `supply`.
+        is_current = Path(call.executable).parent == scenario.recorder.executable.parent
+        reply, expected_prefix = call.reply, "unknown_transaction:" if is_current else "supply:"
         yield None if reply.get("outcomes", {}).get("settled") else f"no load: {reply}"
         for violation in reply.get("violations", []):
             if match := re.search(r"sum to total=(\d+); expected supply=(\d+)", violation):
@@ -297,7 +301,7 @@ def check_load(scenario: Scenario) -> Cases:
                     0 <= excess - amount <= fee_total for amount in unshielded_amounts
                 )
                 yield None if is_explained else violation
-            elif not violation.startswith("unknown_transaction:"):
+            elif not violation.startswith(expected_prefix):
                 yield violation
 
 

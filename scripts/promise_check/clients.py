@@ -36,6 +36,10 @@ class Wallet:
     def list_devices(self) -> list["Wallet"]:
         return [self, *self.copies]
 
+    def has_lookups(self) -> bool:
+        """Release 0.1.0 has no command `payment`."""
+        return self.executable in (None, self.recorder.executable)
+
     def run_action(self, *arguments: str, kill_prefix: str | None = None) -> Call:
         command = ["wallet", "--dir", self.name, *arguments]
         return self.recorder.run_command(command, "", kill_prefix, self.executable)
@@ -106,7 +110,8 @@ class Payment:
         return status
 
     def fetch_outcome(self, device: Wallet) -> None:
-        self.lookups.append(device.run_action("payment", "--id", self.id))
+        if device.has_lookups():
+            self.lookups.append(device.run_action("payment", "--id", self.id))
 
     def select_entries(self, entries: list[Json], direction: str) -> list[Json]:
         return [
