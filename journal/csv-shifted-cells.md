@@ -15,3 +15,5 @@ Both are now read.
 
 **Test.** `refuses_a_row_that_an_unquoted_delimiter_may_have_shifted` and the seeded
 `a_damaged_file_gives_the_same_wages_or_a_refusal`.
+
+**Cost.** A valid row that also reads as a shifted one needs quotes.

@@ -8,7 +8,6 @@ Models that tested or fixed the product found these.
 | Two copies issue one id and amount with different memos: the customer gets `invoice_already_paid`, and the shop says `open` | Once |
 | A payment to a light wallet's `address` makes `request --recover` of that amount fail, and 16 calls of `address` make the next standing request linkable | On real processes |
 | A centred title directly above the header of a payroll with several money columns needs `--amount-column` | In a dry run |
-| A last worker without an address, whose wage is the sum of the others, counts as the totals row | In a dry run |
 | A shard that is stopped across midnight UTC makes a light wallet's `address` and `request` fail with `shard_misdated` | On real processes |
 | A node exits if a disk error keeps it from removing `node.key.resume` | On real processes |
 | With all gateways paused, a light wallet's `send --timeout 10` took 61 s | Once |

@@ -6,8 +6,7 @@ paid 1.00.
 **Cause.** The reader looked only for shifts to the right, and only where the next cell was a number that its column could not hold.
 
 **Fix.** A short row is refused if its cells also fit the columns further right. A split is also recognized by its suffix, and by
-decimal places that only the amounts of other rows have. A row such as `1,250` before "Hours" that omits its hours has the same bytes
-as a valid row, and is still paid as 1.00.
+decimal places that only the amounts of other rows have.
 
 **Test.** `refuses_a_row_whose_amount_may_be_a_neighbouring_cell`.
 

@@ -77,7 +77,9 @@ fn describe_rows(rows: &[(u64, RowError)]) -> String {
 pub enum RowError {
     #[error("{0}")]
     BadAddress(String),
-    #[error("the row has an amount but no complete address")]
+    #[error(
+        "the row has an amount but no complete address; add the address, or the label \"Total\" if it is a totals row"
+    )]
     MissingAddress,
     #[error("the row has an address outside the address column; check its separators and quotes")]
     MisplacedAddress,
@@ -101,6 +103,10 @@ pub enum RowError {
         "the row is below a second header, on line {0}, that names another amount column; pay each table from its own file, or delete that line if it is no header"
     )]
     ConflictingHeader(u64),
+    #[error(
+        "the row is below the title on line {0}, so it may be a deduction or another sum that is not due; delete the section, or the title if its rows are to be paid"
+    )]
+    AmbiguousSection(u64),
     #[error("the row is hidden or filtered out; unhide it to pay it, or delete it")]
     Hidden,
     #[error("the address or the amount is the error {0:?}; correct its formula")]

@@ -11,6 +11,7 @@ mod number;
 mod number_format;
 mod qualifiers;
 mod rows;
+mod sections;
 mod shifts;
 mod table;
 mod totals;

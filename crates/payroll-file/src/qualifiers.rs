@@ -7,7 +7,8 @@ use crate::{
 };
 
 /// Folded labels of a group of columns that net pay follows, and is never a part of.
-const DEDUCTION_LABELS: [&str; 6] = [
+const DEDUCTION_LABELS: [&str; 7] = [
+    "deduction",
     "deductions",
     "abzüge",
     "retenues",
@@ -35,8 +36,7 @@ pub(crate) fn find_qualifier<'a>(
         .filter_map(|rows| {
             let cells = rows[0].cells.iter().enumerate().take(amount_index + 1);
             let (index, cell) = cells.rev().find(|(_, cell)| !cell.text.is_empty())?;
-            let ends_earlier =
-                index < amount_index && DEDUCTION_LABELS.contains(&fold_label(&cell.text).as_str());
+            let ends_earlier = index < amount_index && is_deduction_label(&cell.text);
             (index >= money_indexes[0] && !ends_earlier).then_some(cell)
         });
     let labels_below = (leading_rows[header_index..].windows(2))
@@ -47,6 +47,10 @@ pub(crate) fn find_qualifier<'a>(
     (labels_above.chain(labels_below))
         .map(|cell| cell.text.as_str())
         .find(|label| changes_meaning(header_text, label))
+}
+
+pub(crate) fn is_deduction_label(text: &str) -> bool {
+    DEDUCTION_LABELS.contains(&fold_label(text).as_str())
 }
 
 /// In a text file, a row with a line break in a cell takes several lines.

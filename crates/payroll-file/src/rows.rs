@@ -13,6 +13,7 @@ use crate::{
     error::{PayrollFileError, RowError},
     headers::{HeaderKind, classify_header, is_row_number_header},
     number::{DecimalSeparator, Number},
+    sections::Sections,
     shifts::ShiftDetector,
     table::{Cell, CellKind, Row, Table, fold_label},
     totals::{is_totals_label, list_totals_with_address},
@@ -24,6 +25,9 @@ const AMOUNT_PLACEHOLDERS: [&str; 7] = ["", "na", "nil", "none", "tbd", "tbc", "
 /// The most characters that are listed of a skipped row.
 const MAX_SKIPPED_TEXT_LENGTH: usize = 80;
 
+/// A row with a name may be a wage if its amount is at most this multiple of the largest wage.
+const MAX_WAGE_RATIO: u64 = 5;
+
 /// A row with an amount and no address.
 struct TotalsRow {
     line_number: u64,
@@ -31,6 +35,7 @@ struct TotalsRow {
     /// The number of wages above it.
     preceding_row_count: usize,
     is_labelled: bool,
+    has_name: bool,
 }
 
 struct RowReader<'a, P> {
@@ -48,6 +53,7 @@ struct RowReader<'a, P> {
     address_rows: HashMap<String, Vec<&'a Row>>,
     /// The line of the newest header, if it gives the amount column another name than the first.
     conflicting_header_line_number: Option<u64>,
+    sections: Sections<'a>,
     skipped_rows: Vec<SkippedRow>,
     totals_rows: Vec<TotalsRow>,
     /// The source of each of `rows`, and its amount.
@@ -97,6 +103,7 @@ pub(crate) fn read_rows<P>(
         }),
         address_rows: HashMap::new(),
         conflicting_header_line_number: None,
+        sections: Sections::default(),
         skipped_rows: Vec::new(),
         currency: String::new(),
         first_line_numbers: HashMap::new(),
@@ -111,6 +118,7 @@ pub(crate) fn read_rows<P>(
             || Number::from_cell(row.get_cell(columns.amount_index)).is_some()
     }) {
         if is_title(row) {
+            reader.sections.add_leading_row(row);
             reader.skip_row(row);
         } else if let Err(cause) = reader.read_row(row, &parse_payee) {
             errors.push((row.line_number, cause));
@@ -263,7 +271,7 @@ impl<'a, P> RowReader<'a, P> {
         if !self.allows_shared_address && rows.len() > 1 && self.is_other_person(row, first_row) {
             return Err(RowError::SharedAddress(first_row.line_number));
         }
-        Ok(())
+        self.sections.check_wage(first_row.line_number)
     }
 
     fn read_row(
@@ -301,11 +309,20 @@ impl<'a, P> RowReader<'a, P> {
                 stated,
                 preceding_row_count: self.rows.len(),
                 is_labelled,
+                has_name: (self.read_person(row)).is_some_and(|person| {
+                    person
+                        .split(' ')
+                        .any(|label| label.starts_with(char::is_alphabetic))
+                }),
             });
         } else {
             if self.is_second_header(row) {
                 let is_conflicting = !self.repeats_header(row, self.columns.amount_index);
                 self.conflicting_header_line_number = is_conflicting.then_some(row.line_number);
+            } else if self.address_rows.is_empty() && row.get_filled_cells().len() > 1 {
+                self.sections.add_leading_row(row);
+            } else {
+                self.sections.read_title(row);
             }
             self.skip_row(row);
         }
@@ -408,15 +425,18 @@ impl<'a, P> RowReader<'a, P> {
     /// totals row. Anything else with an amount and no address is a wage that lacks its address.
     fn check_totals(&self) -> Result<(), PayrollFileError> {
         let (row_count, mut section_start) = (self.rows.len(), 0);
+        let max_wage = self.rows.iter().map(|row| row.amount).max().unwrap_or(0);
         for &TotalsRow {
             line_number,
             stated,
             preceding_row_count,
             is_labelled,
+            has_name,
         } in &self.totals_rows
         {
             let is_at_edge = preceding_row_count == 0 || preceding_row_count == row_count;
-            if !is_labelled && (!is_at_edge || row_count == 1) {
+            let may_be_wage = row_count == 1 || has_name && stated / MAX_WAGE_RATIO <= max_wage;
+            if !is_labelled && (!is_at_edge || may_be_wage) {
                 return Err(RowError::MissingAddress.at_line(line_number));
             }
             let sum = self.running_totals[if is_at_edge {

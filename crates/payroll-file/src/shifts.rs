@@ -8,6 +8,10 @@ use crate::{
     table::{Cell, Row, Table},
 };
 
+/// Joining a group of digits multiplies a number by about 1,000. The square root of that is the
+/// ratio to the column's median from which the joined number is the nearer one.
+const MIN_MEDIAN_RATIO: u64 = 32;
+
 pub(crate) struct ShiftDetector<'a> {
     columns: &'a Columns<'a>,
     delimiter: char,
@@ -29,6 +33,8 @@ struct ColumnContent {
     kind: HeaderKind,
     has_number: bool,
     has_text: bool,
+    /// In minor units, of the numbers that are neither 0 nor a leading group below 100.
+    median: Option<u64>,
 }
 
 impl ColumnContent {
@@ -69,6 +75,30 @@ fn is_text(cell: &Cell) -> bool {
     cell.text.contains(char::is_alphabetic) && !is_number(cell)
 }
 
+/// Returns the number at `index` if the next cell can be its last 3 digits, as in `1,250.00`.
+fn read_leading_group(row: &Row, index: usize) -> Option<u64> {
+    let [start, end] = [index, index + 1].map(|index| &row.get_cell(index).text);
+    let digit_count = end.bytes().take_while(u8::is_ascii_digit).count();
+    let group = start.parse().ok()?;
+    (digit_count == 3 && (1..1_000).contains(&group)).then_some(group)
+}
+
+fn compute_median(wages: &[&Row], index: usize) -> Option<u64> {
+    let mut values: Vec<_> = (wages.iter())
+        .filter(|row| {
+            row.is_quoted || read_leading_group(row, index).is_none_or(|group| group >= 100)
+        })
+        .filter_map(|row| {
+            Number::from_cell(row.get_cell(index))?
+                .parse(Some(DecimalSeparator::Point))
+                .ok()
+        })
+        .filter(|&value| value > 0)
+        .collect();
+    values.sort_unstable();
+    values.get(values.len() / 2).copied()
+}
+
 impl<'a> ShiftDetector<'a> {
     /// Returns `None` for a workbook. `separator` is the one that the user has named.
     pub fn new(
@@ -82,6 +112,7 @@ impl<'a> ShiftDetector<'a> {
             kind: columns.classify_column(index),
             has_number: wages.iter().any(|row| is_number(row.get_cell(index))),
             has_text: wages.iter().any(|row| is_text(row.get_cell(index))),
+            median: compute_median(&wages, index),
         };
         let header_length = columns.header.map_or(0, |header| header.cells.len());
         let mut detector = Self {
@@ -122,7 +153,7 @@ impl<'a> ShiftDetector<'a> {
         if !row.is_quoted && self.is_split_before_suffix(row) {
             return Err(RowError::SplitCell(self.join_cells(row, next_index)));
         }
-        if row.is_quoted || !may_be_amount(row, next_index) || self.fits_next_column(next) {
+        if row.is_quoted || !may_be_amount(row, next_index) {
             return Ok(());
         }
         // A split before an address would have moved it too.
@@ -134,7 +165,12 @@ impl<'a> ShiftDetector<'a> {
         } else {
             0
         };
-        match (first_index + 1..=next_index).find(|&index| self.may_continue_cell(row, index)) {
+        let fits_next_column = self.fits_next_column(next);
+        let may_be_split = |&index: &usize| {
+            (!fits_next_column || self.fits_better_joined(row, index - 1))
+                && self.may_continue_cell(row, index)
+        };
+        match (first_index + 1..=next_index).find(may_be_split) {
             Some(index) => Err(RowError::SplitCell(self.join_cells(row, index))),
             None => Ok(()),
         }
@@ -192,6 +228,19 @@ impl<'a> ShiftDetector<'a> {
             _ => self.columns.header.is_some(),
         };
         fits_header && !content.has_text && !self.has_short_row
+    }
+
+    /// Tells whether the number at `index` is nearer to the other sums of its column with the digits of
+    /// the next cell. A split row that omits its last cell has no other sign.
+    fn fits_better_joined(&self, row: &Row, index: usize) -> bool {
+        use HeaderKind::{Amount, Earning, Net, Unknown};
+        let (content, is_amount) = (&self.contents[index], index == self.columns.amount_index);
+        self.delimiter == ','
+            && (is_amount || matches!(content.kind, Net | Amount | Earning | Unknown))
+            && read_leading_group(row, index).is_some_and(|group| match content.median {
+                Some(median) => group * 100 * MIN_MEDIAN_RATIO < median,
+                None => is_amount,
+            })
     }
 
     /// Tells whether the cell at `index` may be the end of the number or the text before it.

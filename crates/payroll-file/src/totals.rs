@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use crate::table::{Cell, Row, Table, fold_label};
 
 /// Labels that mark a totals row even where its amount could be one wage, folded.
-const TOTALS_LABELS: [&str; 17] = [
+const TOTALS_LABELS: [&str; 20] = [
     "total",
     "totals",
     "subtotal",
@@ -15,6 +15,9 @@ const TOTALS_LABELS: [&str; 17] = [
     "sum",
     "summe",
     "gesamt",
+    "gesamtsumme",
+    "gesamtbetrag",
+    "totales",
     "totale",
     "totaal",
     "итого",

@@ -492,16 +492,79 @@ fn refuses_a_repeated_row_with_another_row_number() {
     );
 }
 
-/// Known issue: a wage of 1.00 for 250 hours has the same bytes.
 #[test]
-#[should_panic(expected = "[(1, 100), (2, 98000)]")]
 fn refuses_a_split_amount_that_fills_the_last_column() {
-    read_text("Account,Net pay,Hours\n@1,1,250\n@2,980,40").unwrap_err();
+    for text in [
+        "Account,Net pay,Hours\n@1,1,250\n@2,980,40",
+        "Account,Net pay,Hours\n@1,12,500\n@2,980,160",
+        "Account,Net pay,Hours\n@1,1,250\n@2,1,300",
+        "Account,Net pay,Hours\n@1,1,250.50\n@2,980,37.5",
+        "Account,Net pay,Employee ID\n@1,150,000\n@2,95000,417",
+        "Account,Gross,Net pay,Hours\n@1,1,100,950\n@2,990,870,40",
+    ] {
+        assert_text_result(text, None, Some("line 2: the row may have one cell"));
+    }
 }
 
-/// Known issue: a section's title is listed as skipped, and its meaning is not read.
 #[test]
-#[should_panic(expected = "[(1, 90000), (1, 5000)]")]
+fn reads_a_small_number_before_one_of_three_digits() {
+    for (text, expected) in [
+        ("Account,Net pay,Hours\n@1,980,160\n@2,870,152", [980, 870]),
+        (
+            "Account,Net pay,Employee ID\n@1,80,101\n@2,1250,102",
+            [80, 1250],
+        ),
+        (
+            "Account,Days,Net pay,Hours\n@1,2,180,16\n@2,20,870,152",
+            [180, 870],
+        ),
+        (
+            "Account,Bonus,Net pay,Hours\n@1,0,980,16\n@2,900,1870,152",
+            [980, 1870],
+        ),
+        (
+            "Account,Net pay,Hours\n\"@1\",\"1\",\"250\"\n@2,980,40",
+            [1, 980],
+        ),
+        ("Account;Net pay;Hours\n@1;1;250\n@2;980;40", [1, 980]),
+    ] {
+        let expected = vec![(1, expected[0] * 100), (2, expected[1] * 100)];
+        assert_eq!(read_text(text), Ok(expected), "{text}");
+    }
+}
+
+#[test]
 fn refuses_a_section_of_deductions() {
-    read_text("Name,Account,Amount\nx,@1,900\nDeductions\nx,@1,50").unwrap_err();
+    for rows in [
+        "Deductions\nx,@1,50",
+        "Less deductions:,January\ny,@2,50",
+        "Deductions\nName,Account,Amount\nx,@1,50",
+        "Advances already paid\nx,@1,50",
+        "Deductions\nKitchen\ny,@2,50",
+    ] {
+        let text = format!("Name,Account,Amount\nx,@1,900\n{rows}");
+        assert_text_result(&text, None, Some("below the title on line 3"));
+    }
+}
+
+#[test]
+fn reads_sections_of_other_workers_and_of_further_earnings() {
+    for (line, payee) in [
+        ("Kitchen", 2),
+        ("Bonus", 1),
+        ("z,,on leave", 1),
+        ("Acme", 1),
+    ] {
+        let text = format!("Acme\nName,Account,Amount\nx,@1,900\n{line}\n,@{payee},50");
+        assert_eq!(read_text(&text), Ok(vec![(1, 90_000), (payee, 5_000)]));
+    }
+}
+
+#[test]
+fn refuses_a_worker_without_an_address_whose_wage_is_the_sum_of_the_others() {
+    let text = "Name,Account,Amount\nx,@1,1234.50\ny,@2,987\nCy,,2221.50";
+    assert_text_result(text, None, Some("line 4: the row has an amount but no"));
+    for label in ["", "Gesamtsumme", "2 workers"] {
+        assert_text_result(&text.replace("Cy", label), None, None);
+    }
 }
