@@ -1,6 +1,9 @@
 //! A finished history, and the checks that depend on when the committees were healthy.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use shardnote_api::SubmitErrorCode;
 use shardnote_protocol::{
@@ -92,6 +95,8 @@ pub struct History {
     pub end_ms: u64,
     /// How far a block's timestamp was ahead of the time of its observation, at most.
     pub max_timestamp_lead_ms: u64,
+    /// When a client received `Overloaded` or `Unavailable`.
+    pub refusal_times_ms: BTreeSet<u64>,
     pub genesis: Arc<Genesis>,
     pub(crate) receipts_in_flight: Vec<ReceiptInFlight>,
     pub(crate) progress: ProgressLog,

@@ -21,7 +21,7 @@ mod violations;
 mod votes;
 mod wallets;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 pub use health::{HealthReport, HealthSubject};
@@ -119,6 +119,7 @@ pub struct Checker {
     votes: VoteLog,
     wallets: WalletModel,
     events: Vec<Event>,
+    refusal_times_ms: BTreeSet<u64>,
 }
 
 impl Origin {
@@ -188,6 +189,7 @@ impl Checker {
             votes: VoteLog::default(),
             wallets: WalletModel::default(),
             events: Vec::new(),
+            refusal_times_ms: BTreeSet::new(),
             genesis,
         }
     }
@@ -273,6 +275,11 @@ impl Checker {
         self.set_outcome(id, Outcome::Refused(code));
     }
 
+    /// Records that a client has received `Overloaded` or `Unavailable`.
+    pub fn record_lack_of_capacity(&mut self, now_ms: u64) {
+        self.refusal_times_ms.insert(now_ms);
+    }
+
     /// Records a submission of a transaction whose earlier ones were all refused as overloaded.
     pub fn record_retry(&mut self, now_ms: u64, id: &TransactionId) {
         self.update_transfers(id, |record| {
@@ -340,6 +347,7 @@ impl Checker {
             progress: self.progress,
             max_timestamp_lead_ms: self.max_timestamp_lead_ms,
             health_reports: Vec::new(),
+            refusal_times_ms: self.refusal_times_ms,
             safety_violations: self.violations,
             genesis: self.genesis,
         }

@@ -7,6 +7,7 @@ use clap::{Args, Subcommand};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
+use shardnote_api::ClientOptions;
 use shardnote_command::probe::fetch_node_status;
 use shardnote_command::{
     block_on,
@@ -44,7 +45,23 @@ pub enum CommitteeCommand {
         view: ViewSource,
     },
     /// Add a proposal with 7 approvals to a network file
-    Apply(Files),
+    Apply {
+        #[command(flatten)]
+        files: Files,
+        #[command(flatten)]
+        addresses: ExpectedAddresses,
+    },
+}
+
+/// The addresses of the new node, which the caller knows from another source than the proposal.
+#[derive(Args)]
+pub struct ExpectedAddresses {
+    /// Refuse a proposal with another peer address; required for one of format version 1
+    #[arg(long)]
+    peer_address: Option<String>,
+    /// Refuse a proposal with another API URL; required for one of format version 1
+    #[arg(long)]
+    api_url: Option<String>,
 }
 
 /// The files that every step uses.
@@ -88,6 +105,9 @@ pub struct ViewSource {
     /// The chain's current view, for a machine that cannot reach its nodes [default: ask the nodes]
     #[arg(long, value_name = "VIEW")]
     current_view: Option<u64>,
+    /// Trust only the certificate authorities in this PEM file for https nodes
+    #[arg(long, value_name = "FILE", env = "SHARDNOTE_CA_CERTIFICATE")]
+    ca_certificate: Option<PathBuf>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -119,7 +139,7 @@ impl CommitteeCommand {
                 let seed = shardnote_node::read_key_file(&key_file)?;
                 files.approve_proposal(&SigningKey::from_seed(&seed), &view)
             }
-            Self::Apply(files) => files.apply_proposal(),
+            Self::Apply { files, addresses } => files.apply_proposal(&addresses),
         }
     }
 }
@@ -137,7 +157,7 @@ impl Propose {
                 .with_context(|| format!("old_key={old_key:?} has no seat in the network"))?;
         let first_view = match self.first_view {
             Some(view) => block_on(self.view.check_unreached_view(&network, chain, view))?,
-            None => block_on(fetch_first_view(&network, chain, member_index))?,
+            None => block_on(self.view.fetch_first_view(&network, chain, member_index))?,
         };
         let change = KeyChange {
             chain,
@@ -161,16 +181,6 @@ impl Propose {
     }
 }
 
-/// Returns the view of each node of `chain` that answers, by signer index.
-async fn fetch_views(network: &Network, chain: ChainId) -> Vec<Option<u64>> {
-    let endpoints = network.list_endpoints(chain).into_iter();
-    let statuses = join_all(endpoints.map(|e| fetch_node_status(network, &e.api_url))).await;
-    statuses
-        .into_iter()
-        .map(|status| Some(status.ok()?.view))
-        .collect()
-}
-
 /// Returns a view that a correct node has reached, if enough nodes have answered.
 fn select_reached_view(views: &[Option<u64>]) -> Option<u64> {
     let mut views = views.to_vec();
@@ -178,31 +188,50 @@ fn select_reached_view(views: &[Option<u64>]) -> Option<u64> {
     *views.get(MAX_FAULTY_COUNT)?
 }
 
-async fn fetch_reached_view(network: &Network, chain: ChainId, first_view: u64) -> Result<u64> {
-    select_reached_view(&fetch_views(network, chain).await).with_context(|| {
+impl ViewSource {
+    /// Returns the view of each node of `chain` that answers, by signer index.
+    async fn fetch_views(&self, network: &Network, chain: ChainId) -> Result<Vec<Option<u64>>> {
+        let options = ClientOptions::from_ca_certificate_file(self.ca_certificate.as_deref())?;
+        let endpoints = network.list_endpoints(chain).into_iter();
+        let requests = endpoints.map(|e| fetch_node_status(network, &e.api_url, &options));
+        let statuses = join_all(requests).await.into_iter();
+        Ok(statuses.map(|status| Some(status.ok()?.view)).collect())
+    }
+
+    async fn fetch_reached_view(
+        &self,
+        network: &Network,
+        chain: ChainId,
+        first_view: u64,
+    ) -> Result<u64> {
+        select_reached_view(&self.fetch_views(network, chain).await?).with_context(|| {
         format!("too few nodes of chain={chain} answer to check first_view={first_view}; pass --current-view")
     })
-}
+    }
 
-/// Returns the first view in which the old node cannot have voted. It must be stopped.
-async fn fetch_first_view(network: &Network, chain: ChainId, member_index: usize) -> Result<u64> {
-    let views = fetch_views(network, chain).await;
-    let response_count = views.iter().flatten().count();
-    let view = select_reached_view(&views).filter(|_| response_count >= QUORUM_SIZE);
-    let view = view.with_context(|| {
+    /// Returns the first view in which the old node cannot have voted. It must be stopped.
+    async fn fetch_first_view(
+        &self,
+        network: &Network,
+        chain: ChainId,
+        member_index: usize,
+    ) -> Result<u64> {
+        let views = self.fetch_views(network, chain).await?;
+        let response_count = views.iter().flatten().count();
+        let view = select_reached_view(&views).filter(|_| response_count >= QUORUM_SIZE);
+        let view = view.with_context(|| {
         format!(
             "only response_count={response_count} nodes of chain={chain} answer; pass --first-view and --current-view"
         )
     })?;
-    ensure!(
-        views[member_index].is_none(),
-        "the old node is still running: stop it, or pass a --first-view that chain={chain}, now at view={view}, reaches only after all of its nodes have the change"
-    );
-    // The stopped node may have voted in the next view.
-    Ok(view + 2)
-}
+        ensure!(
+            views[member_index].is_none(),
+            "the old node is still running: stop it, or pass a --first-view that chain={chain}, now at view={view}, reaches only after all of its nodes have the change"
+        );
+        // The stopped node may have voted in the next view.
+        Ok(view + 2)
+    }
 
-impl ViewSource {
     /// Returns `first_view` unless the chain has reached it. Rule SEAT-6 would make
     /// verifiers refuse the chain's real history after 4 changes with first views in the far past.
     async fn check_unreached_view(
@@ -213,7 +242,7 @@ impl ViewSource {
     ) -> Result<u64> {
         let current_view = match self.current_view {
             Some(view) => view,
-            None => fetch_reached_view(network, chain, first_view).await?,
+            None => self.fetch_reached_view(network, chain, first_view).await?,
         };
         ensure!(
             first_view > current_view,
@@ -232,7 +261,7 @@ impl ViewSource {
         }
         let current_view = match self.current_view {
             Some(view) => view,
-            None => block_on(fetch_reached_view(network, chain, first_view))?,
+            None => block_on(self.fetch_reached_view(network, chain, first_view))?,
         };
         ensure!(
             first_view.saturating_sub(current_view) <= MAX_FIRST_VIEW_LEAD,
@@ -273,6 +302,26 @@ impl Proposal {
 
     fn has_signed_addresses(&self) -> bool {
         self.format_version > 1
+    }
+
+    /// Anyone can edit a proposal to format version 1, so the file alone proves no address then.
+    fn check_addresses(&self, expected: &ExpectedAddresses) -> Result<()> {
+        for (option, expected, address) in [
+            ("--peer-address", &expected.peer_address, &self.peer_address),
+            ("--api-url", &expected.api_url, &self.api_url),
+        ] {
+            match expected {
+                Some(expected) => ensure!(
+                    expected == address,
+                    "the proposal has address={address:?}, but {option} is {expected:?}"
+                ),
+                None => ensure!(
+                    self.has_signed_addresses(),
+                    "no approval of format_version=1 covers the addresses; ask the new node's operator for them, and pass --peer-address and --api-url"
+                ),
+            }
+        }
+        Ok(())
     }
 
     /// Returns the namespace and the message that `address_approvals` sign.
@@ -318,13 +367,12 @@ impl Proposal {
         let is_valid =
             |approval: &&_| seats.verify_approval(&network.genesis, &self.change, approval);
         let approval_count = self.change.approvals.iter().filter(is_valid).count();
-        let address_approval_count = approvals.len();
-        let address_warning = match self.has_signed_addresses() {
-            true => "",
-            false => " Check both addresses: no approval of format_version=1 covers them.",
+        let address_approval_count = match self.has_signed_addresses() {
+            true => approvals.len(),
+            false => 0,
         };
         let text = format!(
-            "{verb}: seat {member_index} of {chain} goes to {public_key:?} from view {first_view}, at {peer_address} and {api_url}.{address_warning}\nApprovals: {approval_count} of the {QUORUM_SIZE} needed, and {address_approval_count} for these addresses.{}",
+            "{verb}: seat {member_index} of {chain} goes to {public_key:?} from view {first_view}, at {peer_address} and {api_url}.\nApprovals: {approval_count} of the {QUORUM_SIZE} needed, and {address_approval_count} for these addresses.{}",
             describe_invalid_approvals(&invalid_indexes)
         );
         let json = json!({
@@ -396,9 +444,10 @@ impl Files {
         Ok(())
     }
 
-    fn apply_proposal(&self) -> Result<Report> {
+    fn apply_proposal(&self, addresses: &ExpectedAddresses) -> Result<Report> {
         let (mut network, proposal) = self.read_files()?;
         proposal.check_terms(&network)?;
+        proposal.check_addresses(addresses)?;
         let report = proposal.describe_change(&network, "Applied")?;
         let (change, invalid_indexes) = proposal.verify_approvals(&network)?;
         let old_seats = network.get_seats(change.chain)?;

@@ -46,10 +46,12 @@ fn connect_to_node(
 }
 
 /// Returns the status of the node at `url`.
-pub async fn fetch_node_status(network: &Network, url: &str) -> Result<NodeStatus, ApiError> {
-    connect_to_node(network, url, &ClientOptions::default())?
-        .get_status()
-        .await
+pub async fn fetch_node_status(
+    network: &Network,
+    url: &str,
+    options: &ClientOptions,
+) -> Result<NodeStatus, ApiError> {
+    connect_to_node(network, url, options)?.get_status().await
 }
 
 /// Returns the health that the node at `url` reports, unless it holds another seat than `signer_index` of `chain`.

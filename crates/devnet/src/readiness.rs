@@ -64,7 +64,7 @@ impl Devnet {
     pub async fn fetch_status(&self, process: &Process) -> Result<ProcessStatus, ApiError> {
         let url = process.api_url();
         if !process.is_gateway() {
-            let status = fetch_node_status(&self.network, &url).await;
+            let status = fetch_node_status(&self.network, &url, &Default::default()).await;
             return status.map(ProcessStatus::Node);
         }
         let tips = connect_to_gateway(&self.network, &url)?

@@ -4,6 +4,7 @@
 //! The `shardnote` binary has no fault hook. `docs/faults.md` describes the command.
 
 mod actions;
+mod alarms;
 mod disk;
 pub mod flood;
 mod generator;
@@ -28,7 +29,6 @@ use clap::{Args, value_parser};
 pub use schedule::Schedule;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
-use shardnote_checker::HealthReport;
 use shardnote_command::{
     block_on, cancel_on_signal,
     files::{edit_toml, write_toml},
@@ -49,9 +49,10 @@ use shardnote_node::NodeConfig;
 
 use self::{
     actions::Testbed,
+    alarms::{AlarmCauses, HealthSample},
     generator::{Topology, generate_schedule},
     injector::{FaultEvent, Injector, find_exit},
-    outages::{Downtime, list_unhealthy_intervals, list_violations},
+    outages::{list_unhealthy_intervals, list_violations},
     schedule::FaultKind,
     targets::TargetPool,
     wallets::FaultWallets,
@@ -238,7 +239,7 @@ impl FaultRun {
         };
         let record_health =
             async { Ok(monitor::record_health(devnet, || load.is_finished()).await) };
-        let ((events, ()), health_reports) = tokio::try_join!(run_faults, record_health)?;
+        let ((events, ()), health_samples) = tokio::try_join!(run_faults, record_health)?;
         let result = load.await??;
 
         let mut violations: Vec<_> = events
@@ -257,7 +258,7 @@ impl FaultRun {
         let audit: AuditResult = run_shardnote(devnet, &["audit"]).await?;
         let findings = audit.violations.iter().chain(&audit.stale_chains);
         violations.extend(findings.map(|text| format!("audit: {text}")));
-        let mut report = self.build_report(result, &events, health_reports, violations);
+        let mut report = self.build_report(result, &events, health_samples, violations);
         report["wallet_flows"] = json!(wallet_reports);
         report["seed"] = seed.into();
         report["rate"] = rate.into();
@@ -269,7 +270,7 @@ impl FaultRun {
         &self,
         mut result: LoadResult,
         events: &[FaultEvent],
-        health_reports: Vec<HealthReport>,
+        health_samples: Vec<HealthSample>,
         mut violations: Vec<String>,
     ) -> Value {
         let network = self.testbed.devnet.network();
@@ -280,20 +281,19 @@ impl FaultRun {
             .collect();
         let intervals =
             list_unhealthy_intervals(&downtimes, gateway_count, genesis.timing.epoch_ms);
+        let causes = AlarmCauses {
+            downtimes: &downtimes,
+            refusal_times_ms: &result.history.refusal_times_ms,
+            gateway_count,
+            epoch_ms: genesis.timing.epoch_ms,
+        };
+        let health_reports = Vec::from_iter(
+            (health_samples.into_iter()).map(|sample| causes.explain_sample(sample)),
+        );
         let alarms = health_reports.iter().filter(|report| !report.is_healthy);
         let health_counts =
             json!({ "report_count": health_reports.len(), "alarm_count": alarms.count() });
-        for mut report in health_reports {
-            report.is_faulty = downtimes.iter().any(
-                |Downtime {
-                     name,
-                     start_ms,
-                     end_ms,
-                     ..
-                 }| {
-                    *name == report.name && (*start_ms..=*end_ms).contains(&report.time_ms)
-                },
-            );
+        for report in health_reports {
             result.history.add_health_report(report);
         }
         violations.extend(list_violations(&result.history, &downtimes, gateway_count));

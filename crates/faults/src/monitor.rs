@@ -12,6 +12,8 @@ use shardnote_command::{
 use shardnote_devnet::{Devnet, Process};
 use tokio::{task::spawn_blocking, time::sleep};
 
+use crate::alarms::HealthSample;
+
 /// A slower probe is dropped, because the time of its answer is too uncertain.
 const MAX_PROBE_EPOCH_COUNT: u64 = 1;
 /// The same for `shardnote status`, which waits for silent nodes.
@@ -22,9 +24,9 @@ const STATUS_INTERVAL_EPOCH_COUNT: u32 = 2;
 pub(crate) async fn record_health(
     devnet: &Devnet,
     is_finished: impl Fn() -> bool + Copy,
-) -> Vec<HealthReport> {
+) -> Vec<HealthSample> {
     let probes = devnet.list_processes().map(|process| {
-        let probe = async move || Some(vec![probe_process(devnet, process).await?]);
+        let probe = async move || Some(vec![probe_process(devnet, process).await?.into()]);
         repeat_probe(devnet.epoch(), is_finished, probe)
     });
     let interval = devnet.epoch() * STATUS_INTERVAL_EPOCH_COUNT;
@@ -36,8 +38,8 @@ pub(crate) async fn record_health(
 async fn repeat_probe(
     interval: Duration,
     is_finished: impl Fn() -> bool,
-    probe: impl AsyncFn() -> Option<Vec<HealthReport>>,
-) -> Vec<HealthReport> {
+    probe: impl AsyncFn() -> Option<Vec<HealthSample>>,
+) -> Vec<HealthSample> {
     let mut reports = Vec::new();
     while !is_finished() {
         reports.extend(probe().await.into_iter().flatten());
@@ -59,7 +61,10 @@ async fn probe_process(devnet: &Devnet, process: &Process) -> Option<HealthRepor
     let (is_healthy, detail) = fetch_probe(process, "/serving").await?;
     let subject = match process.chain() {
         Some(chain) => {
-            let height = fetch_node_status(network, &url).await.ok()?.height;
+            let height = fetch_node_status(network, &url, &Default::default())
+                .await
+                .ok()?
+                .height;
             HealthSubject::Node { chain, height }
         }
         None => {
@@ -86,7 +91,7 @@ async fn probe_process(devnet: &Devnet, process: &Process) -> Option<HealthRepor
 }
 
 /// Returns one report for the network and one for each committee.
-async fn run_status(devnet: &Devnet) -> Option<Vec<HealthReport>> {
+async fn run_status(devnet: &Devnet) -> Option<Vec<HealthSample>> {
     let (genesis, start_ms) = (&devnet.network().genesis, get_unix_time_ms());
     let status: Value = (crate::run_shardnote(devnet, &["status", "--nodes"]).await).ok()?;
     let (problems, time_ms) = (status["problems"].as_array()?, get_unix_time_ms());
@@ -103,17 +108,19 @@ async fn run_status(devnet: &Devnet) -> Option<Vec<HealthReport>> {
     let committees = genesis.list_chains().map(|chain| {
         let name = chain.to_string();
         let is_stalled = stall_detail.split([' ', ',']).any(|word| word == name);
-        create_report(name, HealthSubject::Committee(chain), !is_stalled)
+        create_report(name, HealthSubject::Committee(chain), !is_stalled).into()
     });
-    // The property judges progress, and these problems can be true while every chain advances.
-    let is_about_capacity = |problem: &Value| {
-        problem["code"] == "refusing_payments" || problem["code"] == "too_few_operators"
+    let critical = (problems.iter()).filter(|problem| problem["severity"] == "critical");
+    let network = HealthSample {
+        report: create_report(
+            "the network".into(),
+            HealthSubject::Network,
+            status["ok"].as_bool()?,
+        ),
+        critical_codes: critical
+            .map(|problem| Some(problem["code"].as_str()?.into()))
+            .collect::<Option<_>>()?,
     };
-    let critical =
-        Vec::from_iter((problems.iter()).filter(|problem| problem["severity"] == "critical"));
-    let is_healthy = status["ok"].as_bool()?
-        || !critical.is_empty() && critical.into_iter().all(is_about_capacity);
-    let network = create_report("the network".into(), HealthSubject::Network, is_healthy);
     (time_ms <= start_ms + MAX_STATUS_EPOCH_COUNT * genesis.timing.epoch_ms)
         .then(|| committees.chain([network]).collect())
 }

@@ -31,13 +31,6 @@ impl Verdict {
         self.has_acceptance
     }
 
-    /// Lets one acceptance suffice, unless so many nodes have refused that one of them is correct.
-    pub fn waive_missing_acceptances(&mut self) {
-        if self.has_acceptance && self.refusals.len() < SAMPLE_SIZE {
-            self.missing_acceptance_count = 0;
-        }
-    }
-
     /// Whether enough nodes have accepted the transaction.
     pub fn is_accepted(&self) -> bool {
         self.missing_acceptance_count == 0

@@ -223,8 +223,8 @@ fn create_key_change_target(fixture: &Fixture) -> Target {
         let network_file = directory.path().join("network.toml");
         fs::write(&network_file, &network_text).unwrap();
         let paths = [&network_file, path].map(|path| path.to_str().unwrap());
-        let arguments = ["shardnote", "committee", "apply", "--network"];
-        let command = Command::try_parse_from(arguments.into_iter().chain(paths));
+        let arguments = "shardnote committee apply --peer-address 127.0.0.1:1 --api-url http://127.0.0.1:1 --network";
+        let command = Command::try_parse_from(arguments.split(' ').chain(paths));
         let is_accepted = command.unwrap().run().is_ok();
         assert_eq!(
             fs::read_to_string(&network_file).unwrap() != network_text,

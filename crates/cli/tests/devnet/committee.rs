@@ -308,6 +308,17 @@ fn only_current_approvals_of_the_same_addresses_count() {
         let report = approve(2, "net/network.toml");
         assert_eq!(report["approval_count"], expected_count);
         assert_eq!(report["address_approval_count"], 1);
+        let downgraded = proposal.replace("format_version = 2", "format_version = 1");
+        fs::write(&path, downgraded.replace("east.example", "west.example")).unwrap();
+        let addresses = format!(
+            "--peer-address east.example:{seat}1 --api-url {}",
+            report["api_url"].as_str().unwrap()
+        );
+        for arguments in [&apply, &format!("{apply} {addresses}")] {
+            assert_error(root, arguments, "--peer-address");
+            let text = fs::read_to_string(root.join("net/network.toml")).unwrap();
+            assert!(!text.contains("west.example"));
+        }
         fs::write(&path, proposal).unwrap();
         devnet.run(&apply);
     }

@@ -3,13 +3,17 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use futures::FutureExt;
 use shardnote_api::NodeClient;
 use shardnote_health::NodeHealth;
 use shardnote_protocol::chain::ChainId;
-use tokio::time::{Instant, timeout};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
 
-/// An answer that came too late for its own report serves later ones for this many epochs.
-const ANSWER_LIFETIME_EPOCHS: u32 = 20;
+/// An answer serves reports for this many epochs, which is as long as a block counts as recent.
+const ANSWER_LIFETIME_EPOCHS: u32 = 5;
+/// A node that was too slow for a report is polled for this many epochs, for the next report.
+const POLLING_EPOCH_COUNT: u32 = 20;
 
 pub struct NodeProbe {
     client: NodeClient,
@@ -18,6 +22,8 @@ pub struct NodeProbe {
     epoch: Duration,
     /// The result of the request that ended last, if it succeeded.
     last_answer: Mutex<Option<(Instant, NodeHealth)>>,
+    /// Holds at most one task.
+    poller: Mutex<JoinSet<()>>,
 }
 
 impl NodeProbe {
@@ -28,21 +34,35 @@ impl NodeProbe {
             signer_index,
             epoch,
             last_answer: Mutex::default(),
+            poller: Mutex::default(),
         })
+    }
+
+    /// Asks the node, and tells whether it has answered.
+    async fn update_answer(self: Arc<Self>) -> bool {
+        let request = self.client.get_member_health(self.chain, self.signer_index);
+        let answer = request.await.ok().map(|health| (Instant::now(), health));
+        let has_answer = answer.is_some();
+        *self.last_answer.lock().expect("no update panics") = answer;
+        has_answer
     }
 
     /// Starts a request, and returns the newest answer after at most one epoch.
     pub async fn fetch_health(self: Arc<Self>) -> Option<NodeHealth> {
-        let probe = self.clone();
-        let request = tokio::spawn(async move {
-            let answer = (probe.client)
-                .get_member_health(probe.chain, probe.signer_index)
-                .await
-                .ok();
-            *probe.last_answer.lock().expect("no update panics") =
-                answer.map(|health| (Instant::now(), health));
-        });
-        drop(timeout(self.epoch, request).await);
+        let mut request = tokio::spawn(self.clone().update_answer());
+        if timeout(self.epoch, &mut request).await.is_err() {
+            let probe = self.clone();
+            let poll_node = async move {
+                let mut has_answer = request.await.unwrap_or(false);
+                while has_answer {
+                    (has_answer, ()) =
+                        tokio::join!(probe.clone().update_answer(), sleep(probe.epoch));
+                }
+            };
+            let mut poller = JoinSet::new();
+            poller.spawn(timeout(self.epoch * POLLING_EPOCH_COUNT, poll_node).map(drop));
+            *self.poller.lock().expect("no update panics") = poller;
+        }
         let (answer_time, mut health) =
             self.last_answer.lock().expect("no update panics").clone()?;
         let age = answer_time.elapsed();

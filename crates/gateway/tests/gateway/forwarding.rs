@@ -123,9 +123,9 @@ async fn combines_concurrent_submissions_into_batches() {
 async fn faulty_nodes_can_neither_block_nor_reject_a_transaction() {
     // The first batch goes to nodes 0 and 1, and then to the others in order.
     let rows: [(&[Behavior], Behavior, _); 9] = [
-        (&[Dead; 9], Correct, None),
+        (&[Dead; 6], Correct, None),
         (&[Silent; 3], Correct, None),
-        (&[Refusing(Unavailable); 9], Correct, None),
+        (&[Refusing(Unavailable); 6], Correct, None),
         (&[Refusing(Invalid); 3], Correct, None),
         (&[Refusing(Invalid), Silent, Dead], Correct, None),
         (&[Refusing(Invalid); 3], Dead, Some(Unavailable)),
@@ -146,20 +146,52 @@ async fn faulty_nodes_can_neither_block_nor_reject_a_transaction() {
             "first_nodes={first_nodes:?}, other_nodes={other_nodes:?}"
         );
     });
-    join_all(checks).await;
+    // Starting a network blocks the only thread, which would make the nodes of another row seem silent.
+    for check in checks {
+        check.await;
+    }
+}
+
+/// The nodes that answer may all be faulty, and drop what they accept.
+#[tokio::test]
+async fn forwards_but_does_not_acknowledge_a_payment_if_three_nodes_answer() {
+    for (failed_count, behavior) in [(9, Dead), (9, Refusing(Unavailable)), (7, Dead)] {
+        // No hedge timer fires within an epoch this long.
+        let mut network = MockNetwork::start_with(1, 1, |parameters| {
+            parameters.timing = Timing::from_epoch_ms(100_000)
+        });
+        network.set_behavior(SHARD_CHAIN, 0..failed_count, behavior);
+        let gateway = network.start_gateway().await;
+        let transactions = network.generate_payments(SHARD, 1);
+        assert_eq!(submit(&gateway, &transactions).await, [Some(Unavailable)]);
+        for node in &network.nodes[&SHARD_CHAIN][failed_count..] {
+            assert_eq!(node.submissions.lock().unwrap()[0].1, transactions);
+        }
+    }
 }
 
 #[tokio::test]
 async fn answers_overloaded_only_after_every_asked_node_has_answered() {
-    for (last_behavior, expected) in [(Correct, None), (Refusing(Overloaded), Some(Overloaded))] {
+    // The nodes that answer late, those that accept at once, and the late answer. The others refuse.
+    let rows = [
+        (1, 0, Refusing(Overloaded), Some(Overloaded)),
+        (1, 3, Correct, None),
+        (1, 3, Refusing(Overloaded), Some(Overloaded)),
+        (4, 0, Correct, None),
+        (4, 0, Refusing(Overloaded), Some(Overloaded)),
+    ];
+    for (late_count, accepting_count, last_behavior, expected) in rows {
         // No hedge timer fires within an epoch this long.
         let mut network = MockNetwork::start_with(1, 1, |parameters| {
             parameters.timing = Timing::from_epoch_ms(100_000)
         });
         network.set_chain_behavior(SHARD_CHAIN, Refusing(Overloaded));
-        network.set_behavior(SHARD_CHAIN, 0..4, Silent);
+        network.set_behavior(SHARD_CHAIN, 0..late_count + accepting_count, Correct);
+        network.set_behavior(SHARD_CHAIN, 0..late_count, Silent);
         let gateway = network
-            .start_gateway_with(|config| config.forward_node_count = 8)
+            .start_gateway_with(|config| {
+                config.forward_node_count = late_count + accepting_count + 4
+            })
             .await;
         let transactions = network.generate_payments(SHARD, 1);
         let mut submission = std::pin::pin!(submit(&gateway, &transactions));
@@ -177,7 +209,7 @@ async fn answers_overloaded_only_after_every_asked_node_has_answered() {
             results = &mut submission => panic!("results={results:?} arrived before node 0 answered"),
             () = wait_for_refusals => {}
         }
-        network.set_behavior(SHARD_CHAIN, 0..4, last_behavior);
+        network.set_behavior(SHARD_CHAIN, 0..late_count, last_behavior);
         assert_eq!(submission.await, [expected]);
     }
 }

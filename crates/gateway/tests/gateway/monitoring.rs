@@ -1,10 +1,14 @@
 //! Readiness, the status report and the metrics.
 
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use serde_json::{Value, json};
 use shardnote_protocol::chain::ChainId;
 use shardnote_protocol::genesis::Timing;
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
 
 use crate::harness::*;
 use crate::mock_node::Behavior;
@@ -370,4 +374,51 @@ async fn counts_no_node_of_another_chain_or_seat() {
     let gateway = network.start_gateway().await;
     network.assert_follows_all(&gateway).await;
     assert_eq!(get_report(&gateway).await["chains"][2]["voting_count"], 8);
+}
+
+/// Returns the URL of a proxy of `url`. Once `is_paused`, its connections stay open and carry nothing.
+async fn start_pausable_proxy(url: &str, is_paused: watch::Receiver<bool>) -> String {
+    let target = url.replace("http://", "");
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    tokio::spawn(async move {
+        while let Ok((mut client, _)) = listener.accept().await {
+            let mut server = TcpStream::connect(&target).await.unwrap();
+            let mut is_paused = is_paused.clone();
+            tokio::spawn(async move {
+                tokio::select! {
+                    biased;
+                    _ = is_paused.wait_for(|&is_paused| is_paused) => {}
+                    _ = copy_bidirectional(&mut client, &mut server) => return,
+                }
+                std::future::pending().await
+            });
+        }
+    });
+    format!("http://{address}")
+}
+
+#[tokio::test]
+async fn the_first_report_after_a_pause_does_not_use_an_old_answer() {
+    const EPOCH_MS: u64 = 300;
+    let mut network = MockNetwork::start_with(1, 1, |parameters| {
+        parameters.timing = Timing::from_epoch_ms(EPOCH_MS)
+    });
+    let (is_paused, receiver) = watch::channel(false);
+    let url = network.nodes[&SHARD_CHAIN][0].url();
+    let proxy_url = start_pausable_proxy(&url, receiver).await;
+    network.edit_network_file(|file| {
+        let node = file.nodes.iter_mut().find(|node| node.api_url == url);
+        node.unwrap().api_url = proxy_url;
+    });
+    network.run_epochs(1);
+    let gateway = network.start_gateway().await;
+    let get_state = async || get_report(&gateway).await["chains"][2]["nodes"][0].take();
+    wait_until(async || (get_state().await == "voting").then_some(())).await;
+    is_paused.send_replace(true);
+    // In steps, so that a stall of this process delays an answer in flight by at most one of them.
+    for _ in 0..12 {
+        tokio::time::sleep(Duration::from_millis(EPOCH_MS)).await;
+    }
+    assert_eq!(get_state().await, "unreachable");
 }

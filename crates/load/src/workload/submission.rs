@@ -225,6 +225,9 @@ impl Workload {
         reply: Result<(), SubmitErrorCode>,
     ) {
         use SubmitErrorCode::{Conflict, Overloaded, Unavailable, UnknownAnchor};
+        if let Err(Overloaded | Unavailable) = reply {
+            self.checker.record_lack_of_capacity(now_ms);
+        }
         let (Err(code), Some(submission)) = (reply, self.queue.submissions.get_mut(&id)) else {
             return;
         };
