@@ -85,7 +85,10 @@ pub struct Device {
 impl World {
     /// Starts the ledger at 08:00 UTC. It runs until the test's runtime ends.
     pub async fn start() -> Arc<Self> {
-        let test_network = TestNetwork::new(1, 2, 2);
+        Self::start_network(TestNetwork::new(1, 2, 2)).await
+    }
+
+    pub async fn start_network(test_network: TestNetwork) -> Arc<Self> {
         let genesis = Arc::clone(&test_network.genesis);
         let members = genesis
             .list_chains()

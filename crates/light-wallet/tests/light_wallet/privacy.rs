@@ -22,6 +22,10 @@ use crate::{
 };
 
 const CHECK_COUNT: u32 = 8;
+/// A sync receives the tables of this many batches whole.
+const SMALL_BATCH_COUNT: usize = 30;
+/// A sync queries the note table of this many batches.
+const LARGE_BATCH_COUNT: usize = 84;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Read {
@@ -62,14 +66,13 @@ async fn run_read(device: &Device, read: Read, invoice: &RequestEntry) {
 }
 
 /// Returns the traces of a paid and an unpaid wallet that run `read` at once on one ledger.
-async fn observe_reads(read: Read, behavior: Behavior) -> [Trace; 2] {
+async fn observe_reads(read: Read, behavior: Behavior, batch_count: usize) -> [Trace; 2] {
     let world = World::start().await;
     let (paid, unpaid) = (world.create_wallet().await, world.create_wallet().await);
     let (paid_entry, invoice) = paid.issue_entry(Invoice, None).await.unwrap();
     let (unpaid_entry, _) = unpaid.issue_entry(Invoice, None).await.unwrap();
     let is_sync = matches!(read, Read::Sync | Read::BackgroundSync);
-    // A note table of up to 40 rows would be sent whole to a sync.
-    world.save_traffic(if is_sync { 84 } else { 30 });
+    world.save_traffic(batch_count);
     if is_sync {
         world.save_income(REMOTE_SHARD, &invoice, 5);
     }
@@ -109,17 +112,29 @@ fn has_failover(trace: &Trace) -> bool {
     trace.calls.iter().any(|call| !call.is_entry)
 }
 
+/// Returns each query of `trace` with its reply.
+fn list_queries(trace: &Trace) -> Vec<(QueryRequest, &[u8])> {
+    (trace.messages.iter())
+        .filter(|message| message.0 == Method::Query.path())
+        .map(|(_, request, reply)| {
+            let payload = Payload::decode(request.clone()).unwrap();
+            (decode(&payload.data).unwrap(), &reply[..])
+        })
+        .collect()
+}
+
+/// Checks that every query asks for a whole table, and so selects no row.
+fn verify_whole_tables(trace: &Trace) {
+    let queries = list_queries(trace);
+    assert!(!queries.is_empty());
+    assert!(queries.iter().all(|(request, _)| request.shares.is_none()));
+}
+
 /// Checks that no query key repeats, and that the entry gateway's shares and replies look random.
 /// Returns the number of replies that do not: those of tables that are sent whole.
 fn verify_queries(trace: &Trace) -> usize {
     let (mut keys, mut words, mut unmasked_count) = (HashSet::new(), Vec::new(), 0);
-    for (_, request, reply) in trace
-        .messages
-        .iter()
-        .filter(|message| message.0 == Method::Query.path())
-    {
-        let request: QueryRequest =
-            decode(&Payload::decode(request.clone()).unwrap().data).unwrap();
+    for (request, reply) in list_queries(trace) {
         // Rows are padded with zeros, and an unused slot is all zeros.
         let is_unmasked = reply.windows(16).any(|bytes| bytes == [0; 16]);
         unmasked_count += usize::from(is_unmasked);
@@ -140,7 +155,7 @@ fn verify_queries(trace: &Trace) -> usize {
     unmasked_count
 }
 
-async fn compare_reads(read: Read) {
+async fn compare_reads(read: Read, batch_count: usize) {
     let faults =
         (1..6).flat_map(|call_index| [DropCall { call_index }, ReplayReplies { call_index }]);
     let mut failover_count = 0;
@@ -148,10 +163,14 @@ async fn compare_reads(read: Read) {
         .into_iter()
         .chain(faults)
     {
-        let [paid, unpaid] = observe_reads(read, behavior).await;
+        let [paid, unpaid] = observe_reads(read, behavior, batch_count).await;
         assert_eq!(paid.calls, unpaid.calls, "{behavior:?}");
         assert_eq!(paid.exited_at, unpaid.exited_at, "{behavior:?}");
-        verify_queries(&paid);
+        if matches!(read, Read::Sync | Read::BackgroundSync) && batch_count == SMALL_BATCH_COUNT {
+            verify_whole_tables(&paid);
+        } else {
+            verify_queries(&paid);
+        }
         failover_count += usize::from(has_failover(&paid));
     }
     assert!(failover_count >= 6, "failover_count={failover_count}");
@@ -159,7 +178,17 @@ async fn compare_reads(read: Read) {
 
 #[tokio::test(start_paused = true)]
 async fn sync_shows_no_payment() {
-    compare_reads(Read::Sync).await;
+    compare_reads(Read::Sync, LARGE_BATCH_COUNT).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn sync_of_a_small_table_shows_no_payment() {
+    compare_reads(Read::Sync, SMALL_BATCH_COUNT).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn background_sync_of_a_small_table_shows_no_payment() {
+    compare_reads(Read::BackgroundSync, SMALL_BATCH_COUNT).await;
 }
 
 /// The smallest batch query, which holds 8 rows at best, would show these payments.
@@ -188,23 +217,23 @@ async fn sync_has_spare_capacity_for_note_rows() {
 
 #[tokio::test(start_paused = true)]
 async fn background_sync_shows_no_payment() {
-    compare_reads(Read::BackgroundSync).await;
+    compare_reads(Read::BackgroundSync, LARGE_BATCH_COUNT).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn invoice_wait_shows_no_payment() {
-    compare_reads(Read::InvoiceWait).await;
+    compare_reads(Read::InvoiceWait, SMALL_BATCH_COUNT).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn watch_shows_no_payment() {
-    compare_reads(Read::Watch).await;
+    compare_reads(Read::Watch, SMALL_BATCH_COUNT).await;
 }
 
 /// Decoding takes no simulated time, so this checks the timer that hides it.
 #[tokio::test(start_paused = true)]
 async fn watch_during_outage_shows_no_payment() {
-    let [paid, unpaid] = observe_reads(Read::WatchDuringOutage, Honest).await;
+    let [paid, unpaid] = observe_reads(Read::WatchDuringOutage, Honest, SMALL_BATCH_COUNT).await;
     assert_eq!(paid.calls, unpaid.calls);
     let pairs = paid
         .calls
@@ -218,7 +247,7 @@ async fn watch_during_outage_shows_no_payment() {
 
 #[tokio::test(start_paused = true)]
 async fn controls_show_a_reaction_and_an_unmasked_reply() {
-    let [paid, unpaid] = observe_reads(Read::WatchUntilPaid, Honest).await;
+    let [paid, unpaid] = observe_reads(Read::WatchUntilPaid, Honest, SMALL_BATCH_COUNT).await;
     assert_ne!(paid.calls, unpaid.calls);
     assert_ne!(paid.exited_at, unpaid.exited_at);
     assert!(verify_queries(&paid) > 0);

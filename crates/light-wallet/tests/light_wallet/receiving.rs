@@ -5,10 +5,12 @@ use shardnote_protocol::{
     builder::PlannedOutput,
     chain::ChainId,
     encryption::{OutputRole, OutputScanner},
-    keys::{Mnemonic, WalletKind, WalletProfile},
+    genesis::Timing,
+    keys::WalletKind,
     note::Nullifier,
     request::RequestKind::{Invoice, Standing},
     request::TAG_PERIOD_MS,
+    testing::TestNetwork,
     till::{TillKey, TillSecret},
 };
 use shardnote_wallet::MemoryStorage;
@@ -292,7 +294,6 @@ async fn only_a_complete_sync_shows_invoice_as_expired() {
     );
 }
 
-/// Rule LIGHT-4.
 /// Rule HEAD-3: the head is found first, and the note that it lists only later.
 #[tokio::test(start_paused = true)]
 async fn late_hit_of_recovered_note_counts_once() {
@@ -319,29 +320,41 @@ async fn late_hit_of_recovered_note_counts_once() {
     );
 }
 
+/// The root has no downtime, which would make a created wallet's first day earlier (rule KEY-3).
 #[tokio::test(start_paused = true)]
 async fn restore_of_scan_wallet_or_till_starts_before_its_first_day() {
-    let world = World::start().await;
+    let world = World::start_network(TestNetwork::with_parameters(1, 2, 2, |parameters| {
+        parameters.timing = Timing {
+            anchor_window_ms: TAG_PERIOD_MS,
+            ..Timing::from_epoch_ms(TAG_PERIOD_MS / 24)
+        };
+    }))
+    .await;
     world.save_traffic(21);
-    world.wait_for_epochs(3).await;
-    let expected_height = world.home_height();
-    world.skip_to_midnight(10, 400);
+    let (first_day, mut expected_height) = (world.day() + 3, 0);
+    while world.day() < first_day {
+        expected_height = world.home_height();
+        world.lock_ledger().advance_epoch();
+    }
     world.save_traffic(30);
-    world.skip_to_midnight(1, 400);
-    let profile = WalletProfile {
-        kind: WalletKind::Scan,
-        shard: HOME_SHARD,
-        first_day: world.day() as u16 - 1,
-    };
-    let shop = world.create_wallet().await;
+    while world.day() == first_day {
+        world.lock_ledger().advance_epoch();
+    }
+    world.wait_for_epochs(3).await;
+    let created = world
+        .prepare_wallet(KeySource::New {
+            kind: WalletKind::Scan,
+            shard: HOME_SHARD,
+        })
+        .await;
     let till_key = TillKey {
         shard: HOME_SHARD,
-        secret: TillSecret::derive(shop.viewing_key(), 0),
-        start_timestamp_ms: (world.day() - 1) * TAG_PERIOD_MS,
+        secret: TillSecret::derive(&created.account.viewing_key, 0),
+        start_timestamp_ms: first_day * TAG_PERIOD_MS,
         retirement_nullifier: Nullifier(1u64.into()),
     };
     let mnemonic = KeySource::Mnemonic {
-        mnemonic: Mnemonic::generate_with_profile(profile, &mut rand::rng()),
+        mnemonic: created.mnemonic.unwrap(),
         shard: None,
     };
     for keys in [mnemonic, KeySource::Till(till_key)] {
