@@ -27,7 +27,6 @@ use crate::{
 
 const MAX_RESTART_COUNT: usize = 2;
 /// A device that reads by queries scans at most this much of the ledger instead.
-const MAX_FALLBACK_SCAN_MS: u64 = 3_600_000;
 const MAX_FALLBACK_SCAN_BYTE_COUNT: u64 = 128 << 20;
 
 /// Runs the syncs of one wallet. Any number may run at once.
@@ -68,22 +67,13 @@ impl Synchronizer {
     }
 
     /// Runs a complete sync through one gateway, without a query. Returns false if the device always
-    /// scans, or if the scan exceeds [`MAX_FALLBACK_SCAN_MS`] or [`MAX_FALLBACK_SCAN_BYTE_COUNT`].
+    /// scans, or if the scan exceeds [`MAX_FALLBACK_SCAN_BYTE_COUNT`].
     pub async fn scan_since_last_sync(&self) -> Result<bool> {
         let (ReadPosition::Tables(_), read_block @ SyncedBlock { height: 1.., .. }) =
             self.read_position().await?
         else {
             return Ok(false);
         };
-        let now_ms = self
-            .pool
-            .fetch_checkpoint(None)
-            .await?
-            .cursor
-            .timestamp_ms();
-        if now_ms.abs_diff(read_block.timestamp_ms) > MAX_FALLBACK_SCAN_MS {
-            return Ok(false);
-        }
         let blocks = self
             .pool
             .fetch_blocks(read_block.height, read_block.height)

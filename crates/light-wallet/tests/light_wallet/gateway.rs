@@ -45,6 +45,8 @@ pub enum Fault {
     Silent,
     /// It answers after 4 epochs.
     Slow,
+    /// Each reply counts as 16 MiB, like a segment of a busy ledger.
+    LargeReplies,
     CorruptAnswers,
     OtherTables,
     /// It serves the home shard's checkpoint at this height.
@@ -113,7 +115,13 @@ impl Transport for MemoryGateway {
     ) -> BoxFuture<'_, Result<Bytes, ApiError>> {
         Box::pin(async move {
             let fault = self.accept_call(method, &request).await?;
-            self.received_byte_count.fetch_add(1, Ordering::Relaxed);
+            let byte_count = if fault == Some(Fault::LargeReplies) {
+                16 << 20
+            } else {
+                1
+            };
+            self.received_byte_count
+                .fetch_add(byte_count, Ordering::Relaxed);
             let ledger = self.world.lock_ledger();
             let get_height = |shard| match fault {
                 Some(Fault::Stale { height }) => height,

@@ -128,11 +128,22 @@ async fn payroll_through_one_gateway_knows_new_income_and_other_devices() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "GatewaysFailed")]
 async fn payroll_needs_one_gateway_a_day_after_the_last_sync() {
     let world = World::start().await;
     let phone = world.create_funded_wallet(100).await;
     world.skip_to_midnight(1, 400);
+    let due_count = run_payroll_through_one_gateway(&phone, "May", 50).await;
+    assert_eq!(due_count.unwrap(), 1);
+}
+
+/// Known issue: the scan through one gateway ends after 128 MiB.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "GatewaysFailed")]
+async fn payroll_needs_one_gateway_after_much_traffic() {
+    let world = World::start().await;
+    let phone = world.create_funded_wallet(100).await;
+    world.wait_for_epochs(200).await;
+    world.set_fault(0, Some(Fault::LargeReplies));
     let due_count = run_payroll_through_one_gateway(&phone, "May", 50).await;
     assert_eq!(due_count.unwrap(), 1);
 }
