@@ -20,5 +20,14 @@ good: the old ones had voted to finalize the block. Nodes now withhold only the 
 `unpaid_invoice_stays_unpaid_after_a_correction_of_the_root` and `root_that_is_ahead_does_not_make_an_invoice_unpaid_early`.
 
 **Cost.** Release 0.2.0 cannot read the root's blocks from its first correction on. After a correction of more than 10 epochs, transfers are
-refunded for about 2 more epochs. An expiry is still a time: if the customer's shard and the root both go back behind it, the
-customer's wallet can make a new payment of the invoice.
+refunded for about 2 more epochs.
+
+## If the customer's shard goes back too
+
+A test then showed a light wallet paying the `unpaid` invoice. A scan wallet refuses, because the shard is stale by its clock. A light wallet
+ignored its clock, and now refuses with `stale` an invoice whose outcome is final by that clock
+(`unpaid_invoice_is_not_paid_when_all_chains_go_back`). The cost: a phone whose clock is more than 130 epochs past an invoice's expiry
+needs `--allow-delay` to pay it.
+
+An expiry is a time, so no fix is possible if the customer's clock goes back as well: the payer then sees what it would see after a correction of
+clocks that were ahead. `unpaid_invoice_is_not_paid_when_the_payers_clock_goes_back_too` requires that failure.

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use shardnote_protocol::{
     request::{MAX_INVOICE_DAY_COUNT, PaymentUri, RequestKind, TAG_PERIOD_MS, get_tag_period},
+    spend_context::MAX_MINT_LAG_EPOCH_COUNT,
     text::PaymentId,
 };
 use shardnote_wallet_core::{
@@ -19,12 +20,12 @@ use crate::{
 
 /// Sets the address, the tag key and the default expiry of `request`.
 pub(crate) fn issue_request(store: &Store, id: &PaymentId, request: &mut PaymentUri) -> Result<()> {
-    store.check_tag_day(store.read_cursor()?.timestamp_ms())?;
     let series = match request.kind {
         RequestKind::Standing => Series::Standing,
         RequestKind::Invoice => {
-            let max_expiry_ms =
-                store.read_cursor()?.timestamp_ms() + MAX_INVOICE_DAY_COUNT * TAG_PERIOD_MS;
+            let now_ms = estimate_shard_time(store)?;
+            store.check_tag_day(now_ms)?;
+            let max_expiry_ms = now_ms + MAX_INVOICE_DAY_COUNT * TAG_PERIOD_MS;
             let expiry_ms = *request.expires_at_ms.get_or_insert(max_expiry_ms);
             if expiry_ms > max_expiry_ms {
                 return Err(WalletError::InvoiceLifetime {
@@ -36,6 +37,18 @@ pub(crate) fn issue_request(store: &Store, id: &PaymentId, request: &mut Payment
     };
     let nonce = get_order_tag(&derive_order_diversifier(store.account, id, request));
     assign_key(store, request, take_next_key(store, series)?, nonce)
+}
+
+/// Returns the time of the home shard's newest block. A shard that has stopped minting shows no
+/// current time, so its time is at least that which both the root and the device have reached.
+fn estimate_shard_time(store: &Store) -> Result<u64> {
+    let cursor = store.read_cursor()?;
+    Ok(match store.read_shard_statuses()? {
+        Some(root) if root.epoch > cursor.minted_epoch() + MAX_MINT_LAG_EPOCH_COUNT => {
+            (root.timestamp_ms.min(store.now_ms)).max(cursor.timestamp_ms())
+        }
+        _ => cursor.timestamp_ms(),
+    })
 }
 
 /// Tells whether the next request of `kind` may repeat a tag key, unless a sync finds new payments.

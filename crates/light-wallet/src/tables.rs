@@ -127,18 +127,29 @@ impl<'a> TableReader<'a> {
         groups: &mut CompleteGroups,
     ) -> Result<Vec<Hit>> {
         let (mut tags, mut row_indexes) = (BTreeSet::new(), Vec::new());
-        for (table_index, table) in self.manifest.tag_tables().iter().enumerate() {
-            let mut table_search = TableSearch::new(&table.days);
-            while let Some(round) = table_search.plan_round(search) {
+        let tables = self.manifest.tag_tables().iter();
+        let mut table_searches = Vec::from_iter(tables.map(|table| TableSearch::new(&table.days)));
+        // The tables take turns, because after a wrong date a hit in one adds indexes to an earlier one.
+        let mut is_complete = false;
+        while !is_complete {
+            is_complete = true;
+            for (table_index, table_search) in table_searches.iter_mut().enumerate() {
+                let Some(round) = table_search.plan_round(search) else {
+                    continue;
+                };
                 let results = self
                     .look_up_tags(table_index, &round.lookups, Capacity::Batch(round.capacity))
                     .await?;
                 table_search.record_results(round, results);
+                is_complete = false;
             }
-            for (tag, rows) in table_search.into_matched_rows() {
-                tags.insert(tag);
-                row_indexes.extend(rows);
-            }
+        }
+        for (tag, rows) in table_searches
+            .into_iter()
+            .flat_map(TableSearch::into_matched_rows)
+        {
+            tags.insert(tag);
+            row_indexes.extend(rows);
         }
         self.fetch_rows(&row_indexes, NOTE_ROW_CAPACITY).await?;
         let mut hits = self

@@ -1,6 +1,10 @@
 //! Restores and tags on a ledger whose blocks had wrong dates (rule BLOCK-2).
 
+use std::sync::atomic::Ordering;
+
+use shardnote_light_wallet::ReadMethod;
 use shardnote_protocol::{
+    chain::ChainId,
     keys::{Mnemonic, WalletKind, WalletProfile},
     request::{
         PaymentUri,
@@ -10,10 +14,13 @@ use shardnote_protocol::{
 };
 use shardnote_wallet::MemoryStorage;
 use shardnote_wallet_core::{
-    Operation, PaymentRequest, WaitTarget, error::Result, setup::KeySource,
+    Operation, Outcome, PaymentOptions, PaymentRequest, WaitTarget, error::Result, setup::KeySource,
 };
 
-use crate::harness::{Device, HOME_SHARD, World, build_options};
+use crate::{
+    gateway::Fault,
+    harness::{Device, EPOCH, HOME_SHARD, World, build_options},
+};
 
 const DAY_MS: i64 = TAG_PERIOD_MS as i64;
 
@@ -155,4 +162,130 @@ async fn misdated_batches_add_no_query() {
         call_counts[1] <= call_counts[0],
         "misdated batches add queries"
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn shard_that_is_stopped_across_midnight_is_not_misdated() {
+    let world = World::start().await;
+    let phone = world.create_wallet().await;
+    world.cut_off_chains(&[ChainId::Shard(HOME_SHARD)]);
+    let height = world.home_height();
+    world.set_all_faults(Some(Fault::Stale { height }));
+    world.skip_to_midnight(1, 400);
+    world.wait_for_epochs(12).await;
+    let requests = [
+        phone.issue_request(Invoice).await,
+        phone.issue_request(Standing).await,
+        phone.generate_request().await.unwrap().0,
+    ];
+    world.cut_off_chains(&[]);
+    world.set_all_faults(None);
+    world.wait_for_epochs(4).await;
+    for request in &requests {
+        world.pay_request(request, 5).await;
+    }
+    phone.verify_restore(15).await;
+}
+
+/// Rule REQ-2. All chains go back by an hour, and the payer's clock by `payer_step_ms`.
+async fn check_unpaid_invoice_after_a_correction(payer_step_ms: i64) {
+    const STEP_MS: i64 = DAY_MS / 24;
+    let world = World::start().await;
+    step_all_clocks(&world, 1).await;
+    let (shop, payer) = (
+        world.create_wallet().await,
+        world.create_funded_wallet(100).await,
+    );
+    let (_, invoice) = shop.issue_entry(Invoice, Some(EPOCH)).await.unwrap();
+    let fetch_outcome = async || {
+        shop.sync().await.unwrap();
+        shop.list_requests().await.unwrap()[0].outcome
+    };
+    world.wait_for_epochs(140).await;
+    assert_eq!(fetch_outcome().await, Some(Outcome::Unpaid));
+    world.lock_ledger().chains.now_ms -= STEP_MS as u64;
+    (world.clock_offset_ms).store(STEP_MS - payer_step_ms, Ordering::Relaxed);
+    world.wait_for_epochs(4).await;
+    let request = PaymentRequest::new(Operation::Private(vec![invoice.plan_output(5)]));
+    let result = payer.pay(&request, &PaymentOptions::default()).await;
+    // The shop waits again, because the expiry is in its shard's future.
+    assert_ne!(
+        fetch_outcome().await,
+        Some(Outcome::Paid),
+        "the unpaid invoice is paid"
+    );
+    assert_eq!(result.unwrap_err().code(), "stale");
+}
+
+#[tokio::test(start_paused = true)]
+async fn unpaid_invoice_is_not_paid_when_all_chains_go_back() {
+    check_unpaid_invoice_after_a_correction(0).await;
+}
+
+/// Known issue: an expiry is a time, and no clock that the payer can read is past it.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the unpaid invoice is paid")]
+async fn unpaid_invoice_is_not_paid_when_the_payers_clock_goes_back_too() {
+    check_unpaid_invoice_after_a_correction(DAY_MS / 24).await;
+}
+
+/// Known issue: the first day of a mnemonic of 0.2.0 ignores the root's downtime, so active time
+/// does not exclude the backdated blocks.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the restore starts too late")]
+async fn restore_of_an_earlier_release_starts_before_backdated_blocks_of_the_root() {
+    let world = World::start().await;
+    step_all_clocks(&world, 5).await;
+    let profile = WalletProfile {
+        kind: WalletKind::Scan,
+        shard: HOME_SHARD,
+        first_day: world.day() as u16 - 1,
+    };
+    let creation_height = world.home_height();
+    step_all_clocks(&world, -4).await;
+    world.wait_for_epochs(40).await;
+    step_all_clocks(&world, 4).await;
+    let mnemonic = Mnemonic::generate_with_profile(profile, &mut rand::rng());
+    let height = find_restore_height(&world, mnemonic).await;
+    assert!(height <= creation_height, "the restore starts too late");
+}
+
+/// A payer of 0.2.0 does not check the day of its tag. Only the first payment makes the wallet look
+/// up the index of the second, whose table has an earlier day.
+async fn check_restore_of_backdated_tag(earlier_table_count: usize, day_offset: i64) {
+    let world = World::start().await;
+    for _ in 0..earlier_table_count {
+        world.save_traffic(8);
+        world.wait_for_epochs(2).await;
+        step_all_clocks(&world, 5).await;
+    }
+    let phone = world.create_funded_wallet(1).await;
+    for _ in 0..15 {
+        phone.issue_request(Standing).await;
+    }
+    let request = phone.issue_request(Standing).await;
+    world.save_traffic(8);
+    world.wait_for_epochs(2).await;
+    step_all_clocks(&world, day_offset).await;
+    world.wait_for_epochs(4).await;
+    world.save_income(HOME_SHARD, &request, 5);
+    for day_count in [2, 0, 0] {
+        world.save_traffic(8);
+        world.wait_for_epochs(40).await;
+        step_all_clocks(&world, day_count).await;
+    }
+    assert_eq!(phone.sync_and_verify().await, 6);
+    let restored = phone.restore_mnemonic(ReadMethod::Query).await;
+    restored.sync().await.unwrap();
+    assert_eq!(
+        restored.read_history().await.len(),
+        2,
+        "the restore misses the payment"
+    );
+    phone.verify_restore(6).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_finds_backdated_tag_of_an_index_that_a_later_day_allows() {
+    check_restore_of_backdated_tag(1, -2).await;
 }

@@ -20,7 +20,8 @@ use crate::{geometry::Geometry, manifest::PageInfo};
 const CLOSING_DELAY_EPOCHS: u64 = 300;
 /// A tag table closes early with this many outputs, which bounds the memory that building it takes.
 const MAX_TAG_TABLE_OUTPUT_COUNT: u64 = 1 << 26;
-/// The first page that ends on a day is backdated if an earlier page ends at most this much later.
+/// The first page that ends on a day is backdated if an earlier page ends at most this much later,
+/// or by the day of the newest page.
 const BACKDATING_CHECK_DAY_COUNT: u64 = 8;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -171,7 +172,9 @@ impl Catalog {
         (self.first_pages_by_day.get(&day).copied())
             .filter(|&page_index| page_index < page_count)
             .map(|page_index| {
-                let days = day..=day.saturating_add(BACKDATING_CHECK_DAY_COUNT);
+                let newest_ms = pages.last().map_or(0, |page| page.summary.end_timestamp_ms);
+                let last_day = day.saturating_add(BACKDATING_CHECK_DAY_COUNT);
+                let days = day..=last_day.max(get_tag_period(newest_ms));
                 let first_pages = self.first_pages_by_day.range(days);
                 first_pages.fold(page_index, |min_index, (_, &index)| min_index.min(index))
             })

@@ -253,12 +253,14 @@ fn a_wrong_clock_hides_no_payment_and_does_not_lengthen_later_restores() {
 
 #[test]
 fn a_backdated_page_does_not_shorten_a_restore() {
-    let mut fixture = Fixture::new(1, SMALL);
-    let (start_ms, first_day) = (fixture.now_ms, fixture.today() + 1);
-    for day_offset in [0, 2, 1, 2] {
-        fixture.now_ms = start_ms + day_offset * DAY_MS;
-        (0..8).for_each(|_| drop(fixture.seal_payment(2)));
+    for true_offset in [2, 20] {
+        let mut fixture = Fixture::new(1, SMALL);
+        let (start_ms, first_day) = (fixture.now_ms, fixture.today() + 1);
+        for day_offset in [0, true_offset, 1, true_offset] {
+            fixture.now_ms = start_ms + day_offset * DAY_MS;
+            (0..8).for_each(|_| drop(fixture.seal_payment(2)));
+        }
+        let scope = Scope::Sync(Cursor::from_first_day(first_day));
+        assert_eq!(fixture.read_manifest(scope).leaf_range().start, 8);
     }
-    let scope = Scope::Sync(Cursor::from_first_day(first_day));
-    assert_eq!(fixture.read_manifest(scope).leaf_range().start, 8);
 }
