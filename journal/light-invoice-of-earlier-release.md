@@ -3,8 +3,15 @@
 - Found by: a model that tested the clients.
 - Symptom: on a restored shop, `request --recover` returned a new `open` invoice, which the customer paid again.
 - Cause: 0.2.0 gave the address a random nonce, so no payment matched the id, and a recovery without a match issued a new invoice.
-- Fix: such a recovery fails with `ambiguous_recovery` and the time of the newest payment of that amount that belongs to no stored request.
-- Not covered: the same request without `--recover`. The ledger holds nothing that tells it from a new sale of that amount.
-- Test: `recovery_is_refused_while_an_unidentified_payment_has_its_amount`. `restore_refuses_paid_order_id_of_an_earlier_release` is
-  expected to fail.
-- Cost: that recovery reads all incoming payments, and another copy's sale of the same amount refuses it too.
+- Fix: an invoice with a chosen id fails with `ambiguous_recovery` while a payment to such an address has its amount and memo, and belongs
+  to no stored request. A recovery ignores the memo. The ledger holds nothing that tells the order from a new sale with its terms, so
+  the caller says that with `--new-sale`.
+- The first fix covered only `--recover`, because it could not tell an old address from a new one of an unknown id. A model that tested it
+  found that a payment to `address` refused a recovery too. The last 2 bytes of a new address are now a keyed checksum of its 4 bytes of the id
+  and of the terms, which the wallet verifies against the payment's amount and memo. A new MAC would have hidden the address from 0.2.0.
+- Not covered: 6 in 65,536 old addresses pass that checksum (calculated). Without `--recover`, an old payment whose payer replaced the memo
+  does not match. A new payment whose payer replaced the memo counts as an old one.
+- Tests: `restore_refuses_paid_order_id_of_an_earlier_release`, `recovery_is_refused_while_an_unidentified_payment_has_its_amount`,
+  `payments_to_other_ids_refuse_no_invoice_of_their_amount`.
+- Cost: a copy that lacks the requests of 0.2.0 needs `--new-sale` to repeat their terms. Each other invoice with a chosen id reads all incoming
+  payments; not measured.

@@ -4,9 +4,10 @@
 //! |---|---|---|
 //! | 0 to 9 | The id, the kind and an invoice's terms | The tag key |
 //! | 10 to 13 | The id | The id |
-//! | 14 and 15 | The id | The id, the kind and an invoice's terms |
+//! | 14 and 15 | The id | Bytes 10 to 13, the kind and an invoice's terms |
 //!
-//! Release 0.2.0 derived all bytes of a scan wallet's diversifier from the id alone.
+//! Release 0.2.0 derived all bytes of a scan wallet's diversifier from the id alone. In a light
+//! wallet, its bytes 10 to 15 were random.
 
 use std::collections::HashMap;
 
@@ -16,7 +17,7 @@ use shardnote_protocol::{
     encoding::encode,
     keys::Diversifier,
     request::{PaymentUri, RequestKind},
-    text::PaymentId,
+    text::{Memo, PaymentId},
 };
 
 use crate::{
@@ -51,10 +52,39 @@ pub fn derive_order_diversifier(
         RequestKind::Invoice => encode(&(request.amount, &request.memo)),
         RequestKind::Standing => Vec::new(),
     };
-    let digest = derive_secret::<16>("shardnote 2 invoice terms", &[&diversifier.0, &terms]);
-    let range = if account.is_light() { 14..16 } else { 0..10 };
-    diversifier.0[range.clone()].copy_from_slice(&digest[range]);
+    if account.is_light() {
+        let checksum = derive_terms_checksum(account, &diversifier, &terms);
+        diversifier.0[14..].copy_from_slice(&checksum);
+    } else {
+        let digest = derive_secret::<16>("shardnote 2 invoice terms", &[&diversifier.0, &terms]);
+        diversifier.0[..10].copy_from_slice(&digest[..10]);
+    }
     diversifier
+}
+
+/// Returns bytes 14 and 15 of a light wallet's `diversifier`. It can verify them without the id.
+fn derive_terms_checksum(account: &Account, diversifier: &Diversifier, terms: &[u8]) -> [u8; 2] {
+    let parts = [
+        &account.viewing_key.diversifier_key[..],
+        &diversifier.0[10..14],
+        terms,
+    ];
+    *derive_secret("shardnote 2 light terms checksum", &parts)
+}
+
+/// Tells whether the address of a light wallet's `payment` may be a random one of release 0.2.0.
+fn may_have_random_address(account: &Account, payment: &Payment) -> bool {
+    let Some(Address { diversifier, .. }) = payment.address() else {
+        return false;
+    };
+    let (amount, memo) = (Some(payment.amount), Some(payment.memo.clone()));
+    let invoice_terms = [memo, Some(Memo::default()), None]
+        .into_iter()
+        .flat_map(|memo| [amount, None].map(|amount| encode(&(amount, &memo))));
+    // The requests that the wallet shows as its address have the default tag.
+    get_order_tag(diversifier) != OrderTag::default()
+        && (invoice_terms.chain([Vec::new()]))
+            .all(|terms| derive_terms_checksum(account, diversifier, &terms) != diversifier.0[14..])
 }
 
 /// Whose money an incoming payment is, from the view of one request.
@@ -188,10 +218,12 @@ pub(crate) fn list_id_receipts(store: &Store, id: &PaymentId) -> Result<Vec<Paym
 }
 
 /// Returns the newest payment that may have paid `invoice` at the random address that release 0.2.0
-/// gave it in a light wallet: one of its amount that belongs to no stored request.
+/// gave it in a light wallet: one of its amount that belongs to no stored request. With
+/// `requires_memo`, it also has the memo of `invoice`.
 pub(crate) fn find_unidentified_receipt(
     store: &Store,
     invoice: &PaymentUri,
+    requires_memo: bool,
 ) -> Result<Option<Payment>> {
     if !store.account.is_light() {
         return Ok(None);
@@ -202,12 +234,10 @@ pub(crate) fn find_unidentified_receipt(
     };
     let mut finder = RequestFinder::new(store);
     for (_, payment, request_id) in store.list_history(query)?.into_iter().rev() {
-        // The requests that the wallet shows as its address have the default tag.
-        let has_order_tag = (payment.address())
-            .is_some_and(|address| get_order_tag(&address.diversifier) != OrderTag::default());
-        if has_order_tag
+        if request_id.is_none()
             && invoice.amount.is_none_or(|amount| amount == payment.amount)
-            && request_id.is_none()
+            && (!requires_memo || payment.memo == invoice.memo.clone().unwrap_or_default())
+            && may_have_random_address(store.account, &payment)
             && finder.find_request_id(&payment)?.is_none()
         {
             return Ok(Some(payment));

@@ -36,6 +36,16 @@ pub struct RequestTerms {
     pub lifetime: Option<Lifetime>,
 }
 
+/// What the caller knows about the id of a request.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum IdOrigin {
+    /// No copy of the wallet has issued it.
+    NewSale,
+    Unknown,
+    /// It is that of an order that another copy may have issued, so its payments count.
+    Recovery,
+}
+
 /// A request as of the last sync. The fields are the keys of its JSON form.
 #[derive(Clone, PartialEq, Eq, Serialize)]
 pub struct RequestEntry {
@@ -120,15 +130,35 @@ fn build_entry(store: &Store, id: &PaymentId, uri: &PaymentUri) -> Result<Reques
     })
 }
 
+/// Rule LIGHT-8: only a complete sync shows a light wallet that another device's invoice with the id
+/// of `terms` is paid.
+pub(crate) async fn sync_before_request(
+    context: &Context,
+    backend: &dyn Backend,
+    terms: &RequestTerms,
+) -> Result<()> {
+    let id = terms.id.clone();
+    if context.account.is_light()
+        && terms.kind == RequestKind::Invoice
+        && (context
+            .read_store(move |store| store.read_request(&id))
+            .await?)
+            .is_none()
+    {
+        backend.sync_before_spend().await?;
+    }
+    Ok(())
+}
+
 /// Stores the request of `terms` at the time of the stored cursor, unless its id has one.
 pub(crate) async fn create_request(
     context: &Context,
     backend: Arc<dyn Backend>,
     terms: RequestTerms,
-    is_recovery: bool,
+    origin: IdOrigin,
 ) -> Result<RequestEntry> {
     let entry = context
-        .write_store(move |store| write_request(store, &*backend, terms, is_recovery))
+        .write_store(move |store| write_request(store, &*backend, terms, origin))
         .await?;
     // The ledger does not hold the terms, so a copy of the database file must.
     let storage = Arc::clone(&context.storage);
@@ -143,8 +173,9 @@ fn write_request(
     store: &Store,
     backend: &dyn Backend,
     terms: RequestTerms,
-    is_recovery: bool,
+    origin: IdOrigin,
 ) -> Result<RequestEntry> {
+    let is_recovery = origin == IdOrigin::Recovery;
     if terms.id == PaymentId::default() {
         return Err(WalletError::EmptyPaymentId);
     }
@@ -189,7 +220,9 @@ fn write_request(
         let id_payments = list_id_receipts(store, &terms.id)?;
         check_recovery(&id_payments, is_recovery)?;
         if id_payments.is_empty() {
-            if is_recovery && let Some(payment) = find_unidentified_receipt(store, &uri)? {
+            if origin != IdOrigin::NewSale
+                && let Some(payment) = find_unidentified_receipt(store, &uri, !is_recovery)?
+            {
                 let timestamp_ms = payment.timestamp_ms;
                 return Err(WalletError::AmbiguousRecovery { timestamp_ms });
             }

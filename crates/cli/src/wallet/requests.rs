@@ -17,8 +17,7 @@ use shardnote_protocol::{
     text::{Memo, PaymentId},
 };
 use shardnote_wallet::{
-    HistoryQuery, Lifetime, Outcome, RequestEntry, RequestTerms, Wallet, WalletError,
-    generate_payment_id,
+    HistoryQuery, Lifetime, Outcome, RequestEntry, RequestTerms, Wallet, generate_payment_id,
 };
 
 use super::{
@@ -39,6 +38,9 @@ pub(super) struct RequestArguments {
     /// Get back the invoice --id that another copy of the wallet issued, with what it has received
     #[arg(long = "recover", requires = "id")]
     is_recovery: bool,
+    /// State that no copy has used this id, so that a light wallet neither syncs first nor refuses the terms of a sale of release 0.2.0
+    #[arg(long = "new-sale", conflicts_with = "is_recovery")]
+    is_new_sale: bool,
     /// Make a request that can be paid any number of times, instead of a one-time invoice
     #[arg(long = "standing")]
     is_standing: bool,
@@ -119,17 +121,7 @@ fn render_qr_code(uri: &str) -> Result<String> {
 
 impl RequestArguments {
     pub async fn create_request(self, wallet: &Wallet) -> Result<Report> {
-        // Only a complete sync shows a light wallet that another device's invoice has used the id.
-        if let Some(id) = &self.id
-            && wallet.is_light()
-            && !self.is_standing
-            && !self.is_recovery
-        {
-            let lookup = wallet.get_request(id.clone()).await;
-            if matches!(lookup, Err(WalletError::UnknownRequest)) {
-                wallet.sync().await?;
-            }
-        }
+        let is_new_sale = self.is_new_sale || self.id.is_none();
         let terms = RequestTerms {
             id: self.id.unwrap_or_else(generate_payment_id),
             kind: select_request_kind(self.is_standing),
@@ -140,7 +132,10 @@ impl RequestArguments {
         let id = terms.id.clone();
         let entry = if self.is_recovery {
             wallet.recover_request(terms).await?
+        } else if is_new_sale {
+            wallet.create_new_sale(terms).await?
         } else {
+            wallet.sync_before_request(&terms).await?;
             wallet.create_request(terms).await?
         };
         if wallet.is_light() && entry.standing {

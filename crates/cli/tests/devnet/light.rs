@@ -203,7 +203,7 @@ impl Member<'_> {
             .find_map(|line| Some(line.strip_prefix("Listening on ")?.to_owned()))
             .unwrap();
         let token = fs::read_to_string(root.join("phone/api-token")).unwrap();
-        let call = |path: &str, body: Option<Value>| -> Value {
+        let call_with_key = |path: &str, key: &str, body: Option<Value>| -> Value {
             let mut curl = Command::new("curl");
             curl.args([
                 "--silent",
@@ -216,13 +216,14 @@ impl Member<'_> {
             if let Some(body) = body {
                 curl.args([
                     "--header",
-                    "Idempotency-Key: http",
+                    &format!("Idempotency-Key: {key}"),
                     "--json",
                     &body.to_string(),
                 ]);
             }
             serde_json::from_slice(&curl.output().unwrap().stdout).unwrap()
         };
+        let call = |path: &str, body| call_with_key(path, "http", body);
         let result = catch_unwind(AssertUnwindSafe(|| {
             self.receive_payment(&get_text(
                 &call("requests", Some(json!({ "amount": "2.00" }))),
@@ -231,6 +232,10 @@ impl Member<'_> {
             self.wait_until("the invoice is paid", || {
                 call("requests/http", None)["status"] == "paid"
             });
+            let invoice = self.run("office", "request --id order --amount 2");
+            self.receive_payment(&get_text(&invoice, "uri"));
+            let reply = call_with_key("requests", "order", Some(json!({ "amount": "2.00" })));
+            assert_eq!(reply["error_code"], "request_id_paid", "{reply}");
             self.pay_shop(&[("office", "bill")]);
             self.add_to_balance(-100 - FEE as i64);
             assert_eq!(call("payments/bill", None)["outcome"], "paid");

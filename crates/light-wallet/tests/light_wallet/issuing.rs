@@ -71,3 +71,16 @@ async fn generated_request_has_a_new_tag_key_or_is_linkable() {
     assert_eq!((tag_keys.len(), world.take_calls().len()), (16, 0));
     phone.verify_restore(20).await;
 }
+
+/// Known issue: each printed request may have a payer, and every device looks up only 16 unpaid ones.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the standing request is linkable")]
+async fn standing_request_is_not_linkable_after_16_generated_ones() {
+    let world = World::start().await;
+    let phone = world.create_wallet().await;
+    for _ in 0..16 {
+        phone.generate_request().await.unwrap();
+    }
+    let (entry, _) = phone.issue_entry(Standing, None).await.unwrap();
+    assert!(!entry.linkable, "the standing request is linkable");
+}

@@ -6,7 +6,10 @@ use shardnote_light_wallet::ReadMethod;
 use shardnote_protocol::{
     amount::Amount,
     builder::PlannedOutput,
-    request::{PaymentUri, RequestKind},
+    digest::derive_secret,
+    encoding::encode,
+    keys::Diversifier,
+    request::{PaymentUri, RequestKind, get_expiry_interval, get_tag_period},
 };
 use shardnote_wallet_core::{
     Operation, Outcome, PaymentRequest, PaymentStatus, RequestTerms, WaitTarget,
@@ -113,16 +116,16 @@ async fn invoices_of_two_devices_for_one_order_are_paid_once() {
     }
 }
 
-/// Returns a restored shop whose order was paid 12 at an address of release 0.2.0. The address of
-/// another id stands for that random one.
+/// Returns a restored shop whose order was paid 12 at an address of release 0.2.0, whose nonce is random.
 async fn restore_shop_with_old_sale(world: &Arc<World>) -> Device {
     let shop = world.create_wallet().await;
-    let terms = RequestTerms {
-        id: "random".parse().unwrap(),
-        ..build_terms(12)
-    };
-    let entry = shop.create_request(terms).await.unwrap();
-    let invoice = PaymentUri::parse_payee(&entry.uri, shop.genesis().id()).unwrap();
+    let mut invoice = issue_invoice(&shop, 12).await;
+    let interval = get_expiry_interval(get_tag_period(invoice.expires_at_ms.unwrap()));
+    let (key, nonce, key_id) = (shop.viewing_key(), [7; 6], encode(&(2u8, interval, 0u64)));
+    let parts = [&key.diversifier_key[..], &nonce, &key_id];
+    let mut suffix = *derive_secret::<10>("shardnote 2 light diversifier", &parts);
+    suffix[4..].copy_from_slice(&nonce);
+    invoice.address = key.derive_address(shop.shard(), Diversifier::from_light_suffix(suffix));
     world.pay_request(&invoice, 12).await;
     shop.restore_mnemonic(ReadMethod::Query).await
 }
@@ -137,13 +140,54 @@ async fn recovery_is_refused_while_an_unidentified_payment_has_its_amount() {
     assert_eq!(entry.outcome, Some(Outcome::Wait));
 }
 
-/// Known issue: nothing on the ledger tells this order from a new sale with the same amount.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the paid order has a new invoice")]
 async fn restore_refuses_paid_order_id_of_an_earlier_release() {
     let world = World::start().await;
     let shop = restore_shop_with_old_sale(&world).await;
     shop.sync().await.unwrap();
-    let result = shop.create_request(build_terms(12)).await;
-    assert!(result.is_err(), "the paid order has a new invoice");
+    for result in [
+        shop.create_request(build_terms(12)).await,
+        shop.create_request_while_polling(build_terms(12)).await,
+    ] {
+        let error = result.expect_err("the paid order has a new invoice");
+        assert_eq!(error.code(), "ambiguous_recovery");
+    }
+    for (id, amount, memo) in [
+        ("order-2", 9, None),
+        ("order-3", 12, "Order 3".parse().ok()),
+    ] {
+        let terms = RequestTerms {
+            id: id.parse().unwrap(),
+            memo,
+            ..build_terms(amount)
+        };
+        let entry = shop.create_request(terms).await.unwrap();
+        assert_eq!(entry.outcome, Some(Outcome::Wait));
+    }
+    let entry = shop.create_new_sale(build_terms(12)).await.unwrap();
+    assert_eq!(entry.outcome, Some(Outcome::Wait));
+}
+
+#[tokio::test(start_paused = true)]
+async fn payments_to_other_ids_refuse_no_invoice_of_their_amount() {
+    let world = World::start().await;
+    let shop = world.create_wallet().await;
+    let copy = shop.copy_database();
+    for request in [
+        shop.generate_request().await.unwrap().0,
+        copy.issue_request(RequestKind::Invoice).await,
+        issue_invoice(&copy, 12).await,
+    ] {
+        world.pay_request(&request, 12).await;
+    }
+    let [recovered, created] = ["order-2", "order-3"].map(|id| RequestTerms {
+        id: id.parse().unwrap(),
+        ..build_terms(12)
+    });
+    for result in [
+        shop.recover_request(recovered).await,
+        shop.create_request(created).await,
+    ] {
+        assert_eq!(result.unwrap().outcome, Some(Outcome::Wait));
+    }
 }

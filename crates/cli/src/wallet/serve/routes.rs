@@ -100,6 +100,8 @@ struct RequestBody {
     standing: bool,
     #[serde(default)]
     recover: bool,
+    #[serde(default)]
+    new_sale: bool,
     expires_in_seconds: Option<u64>,
     expires_at_ms: Option<u64>,
 }
@@ -403,6 +405,9 @@ async fn create_request(
             "it excludes expires_in_seconds",
         ));
     }
+    if body.recover && body.new_sale {
+        return Err(HttpError::from_field("new_sale")("it excludes recover"));
+    }
     let terms = RequestTerms {
         id: service.parse_idempotency_key(&headers).await?,
         kind: select_request_kind(body.standing),
@@ -412,7 +417,10 @@ async fn create_request(
     };
     Ok(Json(json!(if body.recover {
         service.wallet.recover_request(terms).await?
+    } else if body.new_sale {
+        service.wallet.create_new_sale(terms).await?
     } else {
+        service.wallet.sync_before_request(&terms).await?;
         service.wallet.create_request_while_polling(terms).await?
     })))
 }
