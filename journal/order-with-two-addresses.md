@@ -18,7 +18,4 @@
   notes, both payments settle, so all copies must be upgraded together. A page of a light wallet's history can read all requests. Speed
   was not measured.
 
-That overlap has no fix in the shape of a payment, which has one input for a lock. Release 0.2.0 spends the lock of the address. To
-conflict with it at each of two addresses, a payment must spend that address's lock, and then the payments to the two addresses share
-none. The overlap of releases was kept because it ends with the upgrade, while two devices of a light shop can always issue two addresses.
-`restored_copy_conflicts_with_a_pending_payment_of_an_earlier_release` is expected to fail.
+[A later fix](invoice-paid-by-two-releases.md) reversed that choice: every payment now spends both locks.

@@ -381,14 +381,14 @@ fn killed_and_reordered_payroll_pays_each_row_once() {
     let quote = employer
         .run_command(&[&arguments[..], &["--dry-run"]].concat())
         .expect_success();
-    assert_eq!([&quote["total"], &quote["fees"]], ["38.75", "0.04"]);
+    assert_eq!([&quote["total"], &quote["fees"]], ["38.75", "0.05"]);
     employer
         .run_command(&arguments)
         .expect_refusal("not confirmed");
 
-    // The first run is killed after its split, and the second after one of three payouts.
+    // The runs are killed after the registration, the opening, and one of three payouts.
     let arguments = [&arguments[..], &["--yes"]].concat();
-    for _ in 0..2 {
+    for _ in 0..3 {
         let mut child = employer.build_command(&arguments).spawn().unwrap();
         let mut lines = BufReader::new(child.stderr.take().unwrap()).lines();
         assert!(lines.any(|line| line.unwrap().starts_with("Submitted 1 of")));
@@ -400,8 +400,8 @@ fn killed_and_reordered_payroll_pays_each_row_once() {
     let json = employer.run_command(&arguments).expect_success();
     let results = fs::read_to_string(get_text(&json, "result_file")).unwrap();
     assert_eq!(results.matches(",settled,").count(), 31);
-    assert_eq!(json["payments"][0]["amount"], "1.24");
-    assert_eq!(employer.fetch_balances(), ["61.21", "0.00", "0.00"]);
+    assert_eq!(json["payments"][0]["amount"], "1.31");
+    assert_eq!(employer.fetch_balances(), ["61.20", "0.00", "0.00"]);
     assert_eq!(worker.fetch_balances(), ["38.75", "0.00", "0.00"]);
 }
 

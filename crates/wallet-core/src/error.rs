@@ -97,6 +97,20 @@ pub struct RowError {
     pub cause: WalletError,
 }
 
+/// A refunded wage without a row, and the new rows that may correct it.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "for part_index={part_index} it is ambiguous whether one of these new rows corrects it: line {}{}",
+    join_messages(line_numbers),
+    similar_line_number.map(|number| format!(" (line {number} has its name and amount)")).unwrap_or_default()
+)]
+pub struct AmbiguousWage {
+    pub part_index: u32,
+    pub line_numbers: Vec<u64>,
+    /// The only one of these lines with the wage's person and amount.
+    pub similar_line_number: Option<u64>,
+}
+
 fn format_timestamp(timestamp_ms: u64) -> jiff::Timestamp {
     let seconds = i64::try_from(timestamp_ms / 1000).unwrap_or(i64::MAX);
     jiff::Timestamp::from_second(seconds).unwrap_or(jiff::Timestamp::MAX)
@@ -271,6 +285,10 @@ pub enum WalletError {
         status: PaymentStatus,
         timestamp_ms: u64,
     },
+    #[error(
+        "another copy of this wallet made an equal clear transfer in the same moment; this call has paid nothing"
+    )]
+    RepeatedTransfer,
     #[error("the call was interrupted")]
     Interrupted,
     #[error("the wallet is view-only; spending needs the wallet that has the mnemonic")]
@@ -300,7 +318,7 @@ pub enum WalletError {
     )]
     RequestIdPaid { received: Amount, timestamp_ms: u64 },
     #[error(
-        "no payment has this request id, but the payment at {} has its amount, and may be for an invoice of release 0.2.0, whose address has no id; if the order is unpaid, create the request without recovery",
+        "no payment has this request id, but the payment at {} matches it, and may be for an invoice of release 0.2.0, whose address has no id; if the order is unpaid, create the request as a new sale (--new-sale, or new_sale over HTTP)",
         format_timestamp(*timestamp_ms)
     )]
     AmbiguousRecovery { timestamp_ms: u64 },
@@ -381,13 +399,12 @@ pub enum WalletError {
         other_payments: String,
     },
     #[error(
-        "payroll \"{id}\" has a refunded wage (part_index={part_index}) whose address this file lacks, and it is ambiguous whether one of these new rows corrects it: line {}",
-        join_messages(line_numbers)
+        "payroll \"{id}\" has refunded wages whose addresses this file lacks: {}",
+        join_messages(wages)
     )]
     AmbiguousRefundedWage {
         id: PaymentId,
-        part_index: u32,
-        line_numbers: Vec<u64>,
+        wages: Vec<AmbiguousWage>,
     },
     #[error(
         "line {line_number} cannot correct part_index={part_index}: that is no refunded wage without a row, or the line matches another wage"
@@ -421,6 +438,10 @@ pub enum WalletError {
         /// The derived id of these rows, if it has already attempted some of them.
         started_id: Option<PaymentId>,
     },
+    #[error(
+        "payroll \"{id}\" was started without an id and has unsent wages, which may be for the same workers"
+    )]
+    UnfinishedPayroll { id: PaymentId },
     #[error(transparent)]
     Build(#[from] BuildError),
     #[error("the prover failed: {0}")]
@@ -518,6 +539,7 @@ impl WalletError {
             Self::WaitTimeout { .. } => (Unavailable, "wait_timeout"),
             Self::PaymentIncomplete { cause, .. } => (cause.kind(), "payment_incomplete"),
             Self::InterruptedPayment { .. } => (Conflict, "interrupted_payment"),
+            Self::RepeatedTransfer => (Conflict, "repeated_transfer"),
             Self::RequestIdPaid { .. } => (Conflict, "request_id_paid"),
             Self::AmbiguousRecovery { .. } => (Conflict, "ambiguous_recovery"),
             Self::Interrupted => (Unavailable, "interrupted"),
@@ -558,7 +580,9 @@ impl WalletError {
             Self::RepeatedInvoice { .. } => (InvalidInput, "repeated_invoice"),
             Self::PaidWageChanged { .. } => (Conflict, "paid_wage_changed"),
             Self::PaidWageMissing { .. } => (Conflict, "paid_wage_missing"),
-            Self::AmbiguousPayroll { .. } => (Conflict, "ambiguous_payroll"),
+            Self::AmbiguousPayroll { .. } | Self::UnfinishedPayroll { .. } => {
+                (Conflict, "ambiguous_payroll")
+            }
             Self::Build(_) => (Internal, "build_failed"),
             Self::Prover(_) => (Internal, "prover_failed"),
             Self::TreeFull(_) => (Internal, "tree_full"),

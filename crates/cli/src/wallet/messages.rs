@@ -40,7 +40,7 @@ pub(super) fn get_advice(error: &WalletError) -> Option<String> {
         AmbiguousPayroll { id, started_id: Some(started_id), .. } => format!(
             "this file is partly paid; pass --id \"{started_id}\" to pay the rest, unless payroll \"{id}\" has done that"
         ),
-        AmbiguousPayroll { id, .. } => format!(
+        AmbiguousPayroll { id, .. } | UnfinishedPayroll { id } => format!(
             "pass --id \"{id}\" if this file corrects that payroll, or a new --id if it is for another period"
         ),
         UnknownLine { .. } => "select the wage with --to or --part".into(),
@@ -54,9 +54,10 @@ pub(super) fn get_advice(error: &WalletError) -> Option<String> {
         UnsentWagePaidSeparately { .. } => {
             "if that payment replaced the wage, remove its row; if every unpaid wage is still owed, pass --repay-refunded".into()
         }
-        AmbiguousRefundedWage { part_index, .. } => format!(
-            "pass --correction LINE={part_index} for the row that corrects it, or --keep-refunded if the new rows are other wages"
-        ),
+        AmbiguousRefundedWage { .. } => {
+            "pass --correction LINE=PART for each row that corrects such a wage, and --keep-refunded if the other new rows are other wages".into()
+        }
+        RepeatedTransfer => "repeat the command only to make a second transfer".into(),
         AlreadyExists { .. } => "`sync` continues an interrupted restore".into(),
         _ => return None,
     })

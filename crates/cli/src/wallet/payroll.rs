@@ -63,7 +63,7 @@ struct CorrectionArguments {
     /// The row on LINE corrects the refunded wage with the part index PART; may be repeated
     #[arg(long = "correction", value_name = "LINE=PART", value_parser = parse_correction)]
     corrections: Vec<(u64, u32)>,
-    /// Keep a refunded wage listed as unpaid unless a row has its name and amount, or --correction names it
+    /// Keep a refunded wage listed as unpaid unless a row has its address or --correction names it
     #[arg(long)]
     keep_refunded: bool,
 }

@@ -294,3 +294,32 @@ async fn note_keeps_its_path_if_cursor_moves_during_its_sync() {
     assert_eq!(tokio::join!(phone.sync_and_verify(), move_cursor).0, 100);
     assert_eq!(phone.pay_member("rent", HOME_SHARD, 90).await, Settled);
 }
+
+/// The phone's payout is planned again after its key download, under the head of the tablet's payout.
+#[tokio::test(start_paused = true)]
+async fn files_without_an_id_on_two_devices_pay_a_worker_once() {
+    let world = World::start().await;
+    let phone = world.create_funded_wallet(1000).await;
+    let (tablet, worker) = (phone.copy_database(), world.create_wallet().await);
+    let payee = worker.issue_request(Standing).await;
+    let run_payroll = async |device: &Device, amount| {
+        let wage = Wage {
+            line_number: 1,
+            payee: payee.clone(),
+            amount,
+            memo: Memo::default(),
+            identity: Default::default(),
+        };
+        let options = build_options(WaitTarget::Settled);
+        let plan = device.plan_payroll(None, vec![wage], &options).await?;
+        device.run_payroll(&plan, &options).await
+    };
+    *world.key_download_time.lock().unwrap() = Some(30 * EPOCH);
+    let (phone_result, tablet_result) = tokio::join!(run_payroll(&phone, 10), async {
+        world.wait_for_epochs(10).await;
+        run_payroll(&tablet, 11).await
+    });
+    tablet_result.unwrap();
+    assert_eq!(worker.sync_and_verify().await, 11);
+    assert_eq!(phone_result.unwrap_err().code(), "ambiguous_payroll");
+}

@@ -1,7 +1,7 @@
 //! Decides which row continues a refunded wage whose address the file no longer has.
 //!
-//! The ledger cannot tell a corrected row from another worker's, so the decision needs the worker's
-//! name and the same amount, or the caller's statement.
+//! The ledger cannot tell a corrected row from another worker's, and two workers can have one name,
+//! so the decision needs the caller's statement.
 
 use std::collections::HashMap;
 
@@ -9,9 +9,12 @@ use shardnote_protocol::text::PaymentId;
 
 use super::matching::{Row, Rows};
 use crate::{
-    error::{Result, WalletError},
+    error::{AmbiguousWage, Result, WalletError},
     store::{Attempt, Store},
 };
+
+/// Limits the memory of an error, in which each wage can list every row.
+const MAX_AMBIGUOUS_WAGE_COUNT: usize = 100;
 
 /// Relates a row to the refunded wages of its payroll.
 #[derive(Clone, Default, PartialEq, Eq)]
@@ -26,7 +29,7 @@ pub struct WageIdentity {
 pub enum WageOrigin {
     #[default]
     Unknown,
-    /// The row corrects no refunded wage, unless it has that wage's person and amount.
+    /// The row corrects no refunded wage.
     New,
     /// The row corrects the refunded wage with this `part_index`.
     Corrects(u32),
@@ -60,40 +63,21 @@ pub(super) fn match_corrections(
     attempts: &mut [Option<Attempt>],
     refunded_wages: Vec<Attempt>,
 ) -> Result<Vec<RemovedWage>> {
-    let (mut rows_by_part, mut rows_by_person) = (HashMap::new(), HashMap::<_, Vec<_>>::new());
+    let mut rows_by_part = HashMap::new();
     for (row_index, identity) in file.identities.iter().enumerate() {
-        match (identity.origin, &identity.person) {
-            _ if !is_new(attempts[row_index].as_ref()) => {}
-            (WageOrigin::Corrects(part_index), _) => {
-                rows_by_part.insert(part_index, row_index);
-            }
-            (_, Some(_)) => {
-                let key = (identity.person.clone(), file.rows[row_index].1.value);
-                rows_by_person.entry(key).or_default().push(row_index);
-            }
-            _ => {}
+        if let WageOrigin::Corrects(part_index) = identity.origin
+            && is_new(attempts[row_index].as_ref())
+        {
+            rows_by_part.insert(part_index, row_index);
         }
     }
-    let (mut wages, mut wage_counts) = (Vec::new(), HashMap::<_, usize>::new());
+    let mut removed_wages = Vec::new();
     for attempt in refunded_wages {
         if let Some(row_index) = rows_by_part.remove(&attempt.payment.part_index) {
             attempts[row_index] = Some(attempt);
-            continue;
-        }
-        let person = store.read_wage_person(id, &attempt)?;
-        *wage_counts
-            .entry((person.clone(), attempt.amount))
-            .or_default() += 1;
-        wages.push(RemovedWage { attempt, person });
-    }
-    let mut removed_wages = Vec::new();
-    for wage in wages {
-        let key = (wage.person.clone(), wage.attempt.amount);
-        match rows_by_person.get(&key).map(Vec::as_slice) {
-            Some(&[row_index]) if wage_counts[&key] == 1 => {
-                attempts[row_index] = Some(wage.attempt);
-            }
-            _ => removed_wages.push(wage),
+        } else {
+            let person = store.read_wage_person(id, &attempt)?;
+            removed_wages.push(RemovedWage { attempt, person });
         }
     }
     Ok(removed_wages)
@@ -130,23 +114,41 @@ pub(super) fn check_corrections(
             _ => {}
         }
     }
-    for wage in removed_wages {
+    // One option decides every remaining row, so the error names the further wages too.
+    let wages: Vec<_> = (removed_wages.iter())
+        .filter_map(|wage| find_ambiguity(wage, &undecided_rows))
+        .take(MAX_AMBIGUOUS_WAGE_COUNT)
+        .collect();
+    if wages.is_empty() {
+        return Ok(());
+    }
+    Err(WalletError::AmbiguousRefundedWage {
+        id: id.clone(),
+        wages,
+    })
+}
+
+/// Finds those of `rows`, each with its person, that may correct `wage`.
+fn find_ambiguity(wage: &RemovedWage, rows: &[(&Row, &Option<String>)]) -> Option<AmbiguousWage> {
+    let (mut line_numbers, mut similar_line_numbers) = (Vec::new(), Vec::new());
+    for ((line_number, output), person) in rows {
+        let has_amount = output.value == wage.attempt.amount;
+        let has_person =
+            (person.as_ref().zip(wage.person.as_ref())).map(|(person, other)| person == other);
         // A name may have been corrected too, so another name alone does not show another worker.
-        let candidates = undecided_rows.iter().filter(|((_, output), person)| {
-            output.value == wage.attempt.amount
-                || (person.as_ref().zip(wage.person.as_ref()))
-                    .is_none_or(|(person, other)| person == other)
-        });
-        let line_numbers: Vec<_> = candidates
-            .map(|((line_number, _), _)| *line_number)
-            .collect();
-        if !line_numbers.is_empty() {
-            return Err(WalletError::AmbiguousRefundedWage {
-                id: id.clone(),
-                part_index: wage.attempt.payment.part_index,
-                line_numbers,
-            });
+        if has_amount || has_person != Some(false) {
+            line_numbers.push(*line_number);
+        }
+        if has_amount && has_person == Some(true) {
+            similar_line_numbers.push(*line_number);
         }
     }
-    Ok(())
+    (!line_numbers.is_empty()).then(|| AmbiguousWage {
+        part_index: wage.attempt.payment.part_index,
+        line_numbers,
+        similar_line_number: match similar_line_numbers[..] {
+            [line_number] => Some(line_number),
+            _ => None,
+        },
+    })
 }

@@ -21,7 +21,7 @@ use crate::{
     plan::{Operation, PaymentRequest, check_invoice, check_lag, plan_payment_output},
     spend::{Payer, PaymentOptions, Quote, finish_pending_transactions},
     storage::Lease,
-    store::Store,
+    store::{Store, format_payroll_id},
 };
 
 /// One row of a payroll. An empty memo leaves that of the payee's request.
@@ -138,7 +138,9 @@ pub(crate) async fn plan_payroll(
     let plan = plan.await;
     // A refusal and a dry run name lines of this file too.
     let id = match &plan {
-        Err(WalletError::AmbiguousPayroll { id, .. }) => id.clone(),
+        Err(WalletError::AmbiguousPayroll { id, .. } | WalletError::UnfinishedPayroll { id }) => {
+            id.clone()
+        }
         _ => id,
     };
     let delete_lines =
@@ -212,7 +214,5 @@ fn check_due_rows<'a>(
 fn derive_payroll_id(rows: &[Row]) -> PaymentId {
     let mut digests: Vec<_> = list_wage_lines(rows).map(|(_, digest)| digest).collect();
     digests.sort_unstable();
-    let digest = Digest::from_value("shardnote 1 payroll id", &digests);
-    let id = format!("payroll-{}", hex::encode(&digest.0[..12]));
-    id.parse().expect("32 ASCII characters are a payment id")
+    format_payroll_id(Digest::from_value("shardnote 1 payroll id", &digests))
 }

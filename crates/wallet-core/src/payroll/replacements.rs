@@ -51,6 +51,22 @@ pub(super) fn check_other_payrolls(
             });
         }
     }
+    if (matching.list_due_rows(rows)).any(|(_, refunded_wage)| refunded_wage.is_none()) {
+        check_registered_payrolls(store, id)?;
+    }
+    Ok(())
+}
+
+/// Rule LOCK-10: the history shows the workers of an earlier payroll only once all its wages are saved.
+fn check_registered_payrolls(store: &Store, id: &PaymentId) -> Result<()> {
+    let earlier_ids = store.list_registered_payrolls()?.into_iter();
+    for id in earlier_ids.take_while(|earlier_id| earlier_id != id) {
+        let wages = store.list_wages(&id)?.into_iter();
+        let saved_count = wages.filter(|wage| wage.payment.height.is_some()).count();
+        if (store.read_wage_count(&id)?).is_none_or(|wage_count| saved_count < wage_count) {
+            return Err(WalletError::UnfinishedPayroll { id });
+        }
+    }
     Ok(())
 }
 

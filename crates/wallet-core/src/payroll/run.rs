@@ -12,13 +12,13 @@ use super::{
 use crate::{
     error::{ErrorKind, Result, WalletError},
     payment::Payment,
-    plan::{Operation, RoundOptions},
+    plan::{Job, Operation, RoundOptions, Step},
     platform::MaybeSendSync,
     spend::{
         ConflictCounter, Payer, PaymentOptions, add_payment_state, finish_pending_transactions,
         run_batch, wait_for_payment, wait_for_sweeps, wait_until_saved,
     },
-    store::{PartSelector, Store},
+    store::{PartSelector, Store, derive_registration_id},
 };
 
 pub(crate) async fn run_payroll(
@@ -153,6 +153,22 @@ pub(crate) async fn mark_wage_paid(
     }
 }
 
+/// Makes each of `jobs` skip once another payroll than `id` has paid a further wage, with which the next
+/// round compares the rows. A job that loses its inputs during its proof runs again by itself.
+fn skip_after_other_wages(store: &Store, id: &PaymentId, jobs: Vec<Job>) -> Result<Vec<Job>> {
+    let sequence = store.read_last_sequence()?;
+    let jobs = jobs.into_iter().map(|job| -> Job {
+        let id = id.clone();
+        Arc::new(
+            move |store| match store.has_other_wage_after(&id, sequence)? {
+                true => Ok(Step::Skip),
+                false => job(store),
+            },
+        )
+    });
+    Ok(jobs.collect())
+}
+
 /// Ends when nothing is due. Fails if no transaction has been saved for one anchor window.
 async fn run_rounds(
     payer: &Payer,
@@ -179,7 +195,11 @@ async fn run_rounds(
             if due_outputs.is_empty() {
                 return Ok(None);
             }
-            let jobs = backend.plan_payroll_round(store, &owned_id, &due_outputs, round_options)?;
+            let mut jobs =
+                backend.plan_payroll_round(store, &owned_id, &due_outputs, round_options)?;
+            if derive_registration_id(&owned_id).is_some() {
+                jobs = skip_after_other_wages(store, &owned_id, jobs)?;
+            }
             Ok(Some((
                 jobs,
                 due_outputs.len(),

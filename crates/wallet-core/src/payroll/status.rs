@@ -6,6 +6,7 @@ use shardnote_protocol::text::PaymentId;
 
 use crate::{
     error::Result,
+    payment::Payment,
     status::{PaymentState, PaymentStatus},
     store::{Attempt, Store},
 };
@@ -19,10 +20,13 @@ fn get_wage_status(wage: &Attempt) -> PaymentStatus {
 }
 
 /// Another copy's run ends only after one anchor window without a saved transaction.
-fn may_run_elsewhere<'a>(store: &Store, wages: impl Iterator<Item = &'a Attempt>) -> Result<bool> {
+fn may_run_elsewhere<'a>(
+    store: &Store,
+    payments: impl Iterator<Item = &'a Payment>,
+) -> Result<bool> {
     let now_ms = store.read_cursor()?.timestamp_ms();
     let window_ms = store.account.genesis.timing.anchor_window_ms;
-    for Attempt { payment, .. } in wages {
+    for payment in payments {
         if now_ms.abs_diff(payment.timestamp_ms) <= window_ms && !store.is_local_wage(payment)? {
             return Ok(true);
         }
@@ -30,7 +34,7 @@ fn may_run_elsewhere<'a>(store: &Store, wages: impl Iterator<Item = &'a Attempt>
     Ok(false)
 }
 
-/// Rule LOCK-6: returns the state of the payroll `id`, which has a wage in the history.
+/// Rule LOCK-6: returns the state of the payroll `id`, which has a wage or a split in the history.
 /// `is_running` tells whether a call may still pay more of it.
 pub(crate) fn read_payroll_state(
     store: &Store,
@@ -39,7 +43,8 @@ pub(crate) fn read_payroll_state(
 ) -> Result<PaymentState> {
     let (wages, wage_count) = (store.list_wages(id)?, store.read_wage_count(id)?);
     let status = PaymentStatus::combine(wages.iter().map(get_wage_status));
-    let has_unsent_wage = wage_count.is_some_and(|wage_count| wages.len() < wage_count);
+    let has_unsent_wage =
+        wages.is_empty() || wage_count.is_some_and(|wage_count| wages.len() < wage_count);
     let has_due_wage =
         has_unsent_wage || (wages.iter()).any(|wage| wage.payment.status == PaymentStatus::Failed);
     // A run does not pay its own refunds again, so only a retry shows that more retries may follow.
@@ -47,7 +52,12 @@ pub(crate) fn read_payroll_state(
         .filter(|attempt| attempt.status == PaymentStatus::Refunded)
         .map(|attempt| attempt.part_index)
         .collect();
-    let continued_wages = wages.iter().filter(|Attempt { payment, .. }| {
+    let payments = wages.iter().map(|wage| &wage.payment);
+    let wage_height = payments.clone().filter_map(|wage| wage.height).max();
+    let splits = store.list_splits(id)?;
+    let new_splits =
+        (splits.iter().map(|split| &split.payment)).filter(|split| split.height > wage_height);
+    let continued_wages = payments.filter(|payment| {
         has_due_wage
             || (payment.status.is_live()
                 && !payment.is_paid_otherwise()
@@ -60,7 +70,9 @@ pub(crate) fn read_payroll_state(
         Some(PaymentStatus::Settled) if wage_count == Some(wages.len()) => {
             PaymentState::Stored(PaymentStatus::Settled)
         }
-        _ if is_running || may_run_elsewhere(store, continued_wages)? => PaymentState::Preparing,
+        _ if is_running || may_run_elsewhere(store, continued_wages.chain(new_splits))? => {
+            PaymentState::Preparing
+        }
         Some(status) if !status.is_live() => PaymentState::Stored(status),
         _ if has_unsent_wage => PaymentState::Incomplete,
         _ => PaymentState::Unknown,

@@ -16,7 +16,6 @@ use shardnote_protocol::{
     text::PaymentId,
 };
 
-pub(crate) use self::request::needs_id_lock;
 pub use self::{
     due::{DueRequest, check_invoice, check_lag, check_parts, plan_request},
     request::{

@@ -19,7 +19,6 @@ use crate::{
     error::{Result, WalletError},
     payment::{Payee, Payment, derive_payment_id},
     status::PaymentKind,
-    store::Store,
 };
 
 /// What one transaction does. Amounts are in minor units and exclude the fee.
@@ -57,16 +56,6 @@ pub fn generate_payment_id() -> PaymentId {
 /// Returns the default id of the payment of the invoice with `address`.
 pub fn derive_invoice_payment_id(address: &Address) -> PaymentId {
     derive_payment_id(&Digest::from_value("shardnote 1 invoice payment id", address).0)
-}
-
-/// Rule LOCK-7: tells whether a scan wallet's payment of `invoice` spends the lock of `id` besides
-/// that of the order. A second lock gives the transaction the shape of a sweep.
-pub(crate) fn needs_id_lock(
-    store: &Store,
-    id: &PaymentId,
-    invoice: &PlannedOutput,
-) -> Result<bool> {
-    Ok(derive_invoice_payment_id(&invoice.address) != *id || store.is_upgrade_recent()?)
 }
 
 /// Plans a payment of `amount` to `payee`. Unless `memo` is empty, it replaces the request's.
@@ -112,6 +101,18 @@ impl Operation {
             (PaymentKind::Shield, _) => Some(Self::Shield { amount }),
             (PaymentKind::Unshield, _) => Some(Self::Unshield { amount }),
             _ => None,
+        }
+    }
+
+    /// Rule LOCK-1: tells whether a scan wallet spends a lock. The clear nonce orders the transactions
+    /// that debit the clear account.
+    pub(crate) fn needs_lock(&self) -> bool {
+        match self {
+            Self::Private(outputs) => {
+                (outputs.iter()).any(|output| output.role == OutputRole::Payment)
+            }
+            Self::Unshield { .. } => true,
+            Self::Shield { .. } | Self::Clear { .. } => false,
         }
     }
 

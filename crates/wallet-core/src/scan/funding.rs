@@ -82,10 +82,16 @@ impl Funding {
                 .as_ref()
                 .is_none_or(|root| root.payout_index.is_some())
         {
-            let output_values = self.root.iter().map(|root| root.cost).collect();
-            self.root = Some(Node::new(None, output_values, self.fee));
-            self.node_count += 1;
+            self.prepend_split();
         }
+    }
+
+    /// Makes the next round one further split, which funds the root.
+    pub fn prepend_split(&mut self) {
+        self.funded_nodes.clear();
+        let output_values = self.root.iter().map(|root| root.cost).collect();
+        self.root = Some(Node::new(None, output_values, self.fee));
+        self.node_count += 1;
     }
 
     /// Counts the payouts, splits and sweeps. Returns `None` if the notes do not cover them.

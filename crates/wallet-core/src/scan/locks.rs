@@ -49,6 +49,11 @@ impl Lock {
         Self::from_label(account, &encode(&("till lock", lock)))
     }
 
+    /// Rule LOCK-10: `sequence` is the number of the wallet's saved registrations.
+    pub fn derive_for_registration(account: &Account, sequence: usize) -> Self {
+        Self::from_label(account, &encode(&("registration lock", sequence as u64)))
+    }
+
     /// Rule LOCK-7: returns the next lock of the order of the invoice with `address`. Its sequence
     /// counts the saved payments in the history, which every release records.
     pub fn derive_for_order(store: &Store, address: &Address) -> Result<Self> {

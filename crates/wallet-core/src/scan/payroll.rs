@@ -11,13 +11,12 @@ use super::{
 };
 use crate::{
     error::Result,
-    payment::find_next_part_index,
+    payment::{FIRST_WAGE_PART_INDEX, find_next_part_index},
     plan::{
-        DueRequest, Job, Operation, PaymentRequest, RoundOptions, Step, check_lag,
-        generate_payment_id, plan_request,
+        DueRequest, Job, Operation, PaymentRequest, RoundOptions, Step, check_lag, plan_request,
     },
     status::PaymentStatus,
-    store::{Lanes, Resource, Store},
+    store::{Lanes, Resource, Store, derive_registration_id},
 };
 
 const PAYOUT_SIZE: usize = Operation::MAX_OUTPUT_COUNT;
@@ -33,6 +32,14 @@ struct Layout {
     payouts_by_lane: Vec<Vec<Vec<PlannedOutput>>>,
     /// Every lane's first payout, then every lane's second, and so on.
     payouts: Vec<Payout>,
+    /// Set while the payroll needs one.
+    registration: Option<Registration>,
+}
+
+/// Rule LOCK-10: the split that orders a payroll among those without a chosen id.
+struct Registration {
+    id: PaymentId,
+    sequence: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -115,7 +122,14 @@ impl Layout {
         payouts.sort_by_key(|&Payout { lane, position }| {
             lanes.sequences[lane].saturating_sub(u64::from(lane == 0)) + position as u64
         });
+        let registered_ids = store.list_registered_payrolls()?;
+        let sequence = registered_ids.len();
+        let has_started = lanes.is_open() || first_new_index > FIRST_WAGE_PART_INDEX;
+        let registration = derive_registration_id(id)
+            .filter(|_| !has_started && !registered_ids.contains(id))
+            .map(|id| Registration { id, sequence });
         Ok(Self {
+            registration,
             id: id.clone(),
             lanes,
             payouts_by_lane,
@@ -146,6 +160,9 @@ impl Layout {
         if self.needs_opening() {
             funding.start_with_split();
         }
+        if self.registration.is_some() {
+            funding.prepend_split();
+        }
         funding
     }
 
@@ -166,8 +183,14 @@ impl Layout {
             operation,
             resources: Vec::new(),
         };
-        if !self.needs_opening() {
-            planner.plan_transaction(build_request(generate_payment_id()))
+        if let Some(Registration { id, sequence }) = &self.registration {
+            if store.list_registered_payrolls()?.len() != *sequence {
+                return Ok(Step::Skip);
+            }
+            let lock = Lock::derive_for_registration(store.account, *sequence);
+            planner.plan_with_lock(build_request(id.clone()), lock)
+        } else if !self.needs_opening() {
+            planner.plan_transaction(build_request(store.generate_split_id(&self.id)?))
         } else if store.read_lanes(&self.id)?.is_open() {
             Ok(Step::Skip)
         } else {
@@ -247,7 +270,8 @@ pub(super) fn plan_round(
     let can_start = |node: &Node| get_payout(node).is_none_or(|payout| payout.position == 0);
     let values = store.list_free_notes()?.into_iter().map(|(_, value)| value);
     let mut nodes = layout.plan_funding(values.collect(), fee).into_next_round();
-    nodes.retain(|node| node.payout_index.is_some() || options.may_split || layout.needs_opening());
+    let may_split = options.may_split || layout.needs_opening() || layout.registration.is_some();
+    nodes.retain(|node| node.payout_index.is_some() || may_split);
     if !nodes.iter().any(can_start) {
         // Rule LOCK-5: two copies with different files could split each other's notes forever.
         nodes = layout.list_payout_nodes(fee);

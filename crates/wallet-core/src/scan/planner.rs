@@ -16,7 +16,7 @@ use crate::{
     error::{Result, WalletError},
     payment::{OPENING_PART_INDEX, derive_opening_id},
     plan::{
-        DueRequest, Operation, Plan, ReservedPlan, Step, generate_payment_id, needs_id_lock,
+        DueRequest, Operation, Plan, ReservedPlan, Step, generate_payment_id,
         selection::{Selection, get_max_input_count, select_notes},
     },
     store::{Cursor, Lanes, ReservationTerms, Resource, Store},
@@ -56,15 +56,7 @@ impl<'a> Planner<'a> {
 
     /// Plans a transaction that is not part of a payroll run.
     pub fn plan_transaction(self, request: DueRequest) -> Result<Step> {
-        // The clear nonce orders the transactions that debit the clear account.
-        let needs_lock = match &request.operation {
-            Operation::Private(outputs) => outputs
-                .iter()
-                .any(|output| output.role == OutputRole::Payment),
-            Operation::Unshield { .. } => true,
-            Operation::Shield { .. } | Operation::Clear { .. } => false,
-        };
-        if !needs_lock {
+        if !request.operation.needs_lock() {
             return self.plan_operation(request);
         }
         // Rule LOCK-7: a payout has no input for the lock of an order.
@@ -72,12 +64,6 @@ impl<'a> Planner<'a> {
             && request.operation.find_invoice().is_some()
         {
             return Err(WalletError::InvoiceInPayout);
-        }
-        if let Some(invoice) = request.operation.find_invoice()
-            && !needs_id_lock(self.store, &request.id, invoice)?
-        {
-            let lock = Lock::derive_for_order(self.store, &invoice.address)?;
-            return self.plan_with_lock(request, lock);
         }
         match self.store.read_lanes(&request.id)?.sequences[..] {
             [sequence] => self.plan_in_lane(request, 0, sequence),
@@ -95,7 +81,7 @@ impl<'a> Planner<'a> {
     }
 
     /// Plans `request` with `lock` besides the locks that the planner has.
-    fn plan_with_lock(mut self, mut request: DueRequest, lock: Lock) -> Result<Step> {
+    pub fn plan_with_lock(mut self, mut request: DueRequest, lock: Lock) -> Result<Step> {
         // Rule LOCK-1: a payment of release 0.1.0 has no lock, and can follow any block of version 1.
         if (self.cursor.header.as_ref()).is_some_and(|header| header.version < BlockVersion::V2) {
             return Err(WalletError::ShardNotUpgraded);

@@ -50,7 +50,6 @@ pub(super) async fn run_scanner(
             ScanInput::Statuses(statuses) => {
                 let commit = context.write_store(move |store| {
                     store.write_shard_statuses(&statuses)?;
-                    store.record_upgrade_time(statuses.timestamp_ms)?;
                     store.settle_payments()
                 });
                 commit.await?;

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use shardnote_protocol::{chain::ChainId, pruning::PRUNING_AGE_EPOCHS, text::PaymentId};
+use shardnote_protocol::{chain::ChainId, text::PaymentId};
 
+use super::{Payer, PaymentOptions};
 use crate::{
     context::Context,
     error::{GatewayFault, Result},
@@ -27,6 +28,21 @@ pub(super) async fn verify_transfers(context: &Context, id: Option<&PaymentId>) 
     Ok(())
 }
 
+/// Verifies every interrupted clear transfer, after a sync if one may have been saved since the last.
+pub(super) async fn verify_interrupted_transfers(
+    payer: &Payer,
+    options: &PaymentOptions,
+) -> Result<()> {
+    let pending_ids = (payer.context).read_store(|store| store.list_pending_transaction_ids());
+    if !pending_ids.await?.is_empty() {
+        match (payer.await_backend(payer.backend.prepare_spend(), options)).await {
+            Err(error) if !error.is_gateway_failure() => return Err(error),
+            _ => {}
+        }
+    }
+    verify_transfers(&payer.context, None).await
+}
+
 /// Tells whether the ledger holds the clear transfer `id` with another signature than the one
 /// that this copy gave it.
 pub(super) async fn is_transfer_of_other_copy(context: &Context, id: &PaymentId) -> Result<bool> {
@@ -35,14 +51,10 @@ pub(super) async fn is_transfer_of_other_copy(context: &Context, id: &PaymentId)
     (context.read_store(move |store| store.is_transfer_replaced(&id))).await
 }
 
-/// A compact block has no signatures, so this downloads the whole block. Pruning removes them too,
-/// and then the transfer counts as this directory's.
+/// A compact block has no signatures, so this downloads the whole block. By rule PRUNE-1, it is
+/// never pruned.
 async fn has_signature(context: &Context, transfer: &UnverifiedTransfer) -> Result<bool> {
     let (signature, height) = (transfer.signature, transfer.height);
-    let now_ms = context.read_cursor().await?.timestamp_ms();
-    if now_ms >= transfer.timestamp_ms + PRUNING_AGE_EPOCHS * context.genesis().timing.epoch_ms {
-        return Ok(true);
-    }
     let chain = ChainId::Shard(context.shard());
     let block = fail_over(
         context.gateways.list_by_preference(),

@@ -9,8 +9,8 @@ use futures::future::{Either, select};
 use shardnote_protocol::text::PaymentId;
 
 use super::{
-    ConflictCounter, Payer, PaymentEvent, PaymentOptions,
-    clear::{is_transfer_of_other_copy, verify_transfers},
+    ConflictCounter, Payer, PaymentEvent, PaymentOptions, ProvenTransaction,
+    clear::{is_transfer_of_other_copy, verify_interrupted_transfers, verify_transfers},
     wait::has_conflict,
     wait_for_payment,
 };
@@ -20,7 +20,7 @@ use crate::{
     payroll::read_payroll_state,
     plan::{Operation, PaymentRequest, check_parts},
     status::{PaymentState, PaymentStatus},
-    store::{PaymentCall, Resource, Store},
+    store::{CallId, PaymentCall, Resource, Store},
 };
 
 /// The result of [`crate::Wallet::pay`].
@@ -162,7 +162,7 @@ async fn make_payment(
     if is_clear {
         // An interrupted transfer that another copy has made must not refuse this one.
         if terms.is_some() {
-            verify_transfers(context, None).await?;
+            verify_interrupted_transfers(payer, options).await?;
         }
         let id = request.id.clone();
         let last_transfer = context.read_store(move |store| {
@@ -173,13 +173,23 @@ async fn make_payment(
         });
         request.id = last_transfer.await?;
     }
-    let (request, id) = (&request, request.id.clone());
+    let id = request.id.clone();
     let new_call = context.write_store(move |store| store.begin_call(&id, terms));
     let call_id = call.insert(new_call.await?).id;
     let mut signed_id = None;
     let mut conflicts = ConflictCounter::default();
+    // Rule LOCK-9. Any other payment conflicts with its repetition by its invoice, nonce or head.
+    let assigns_id = options.is_id_implicit
+        && request.operation.needs_lock()
+        && request.operation.find_invoice().is_none()
+        && !context.account.is_light();
+    let mut needs_id = assigns_id;
     loop {
-        if let Some(proven) = payer.prove_transaction(request, options).await? {
+        let proven = match std::mem::take(&mut needs_id) {
+            true => Some(prove_with_assigned_id(payer, call_id, &mut request, options).await?),
+            false => payer.prove_transaction(&request, options).await?,
+        };
+        if let Some(proven) = proven {
             if options.is_id_implicit {
                 let PaymentRequest { id, operation } = request.clone();
                 (context.read_store(move |store| store.check_other_copies(&id, &operation)))
@@ -195,6 +205,10 @@ async fn make_payment(
                     .write_store(move |store| {
                         store.insert_clear_transfer(call_id, &id, signature, previous_id.as_ref())
                     })
+                    .await?;
+            } else if assigns_id {
+                let id = proven.id.clone();
+                (context.write_store(move |store| store.insert_call_payment(call_id, &id, None)))
                     .await?;
             }
             if options.is_id_implicit {
@@ -213,12 +227,19 @@ async fn make_payment(
         let id = stored_id.clone().unwrap_or_else(|| request.id.clone());
         let mut status = wait_for_payment(payer, &id, options).await?;
         // The status may be that of another copy's transaction with the same lock.
-        let owned_request = request.clone();
-        payer
-            .context
-            .read_store(|store| check_parts(store, owned_request))
-            .await?;
+        let (owned_request, is_stored) = (request.clone(), stored_id.is_some());
+        let check = context.read_store(move |store| {
+            if assigns_id {
+                store.check_own_payment(call_id, &owned_request.id, is_stored)?;
+            }
+            check_parts(store, owned_request)
+        });
+        check.await?;
         let is_conflict = if is_clear && is_transfer_of_other_copy(context, &id).await? {
+            // This call may be the repetition of the other copy's.
+            if options.is_id_implicit {
+                return Err(WalletError::RepeatedTransfer);
+            }
             status = PaymentStatus::Failed;
             true
         } else {
@@ -230,6 +251,31 @@ async fn make_payment(
         }
         // Rule LOCK-5.
         *stored_id = None;
+        conflicts.record_round(false)?;
+    }
+}
+
+/// Rule LOCK-9: proves `request` under the id that every copy gives its terms, and sets its id to that.
+async fn prove_with_assigned_id(
+    payer: &Payer,
+    call: CallId,
+    request: &mut PaymentRequest,
+    options: &PaymentOptions,
+) -> Result<ProvenTransaction> {
+    let (context, terms) = (&payer.context, request.operation.compute_terms_digest());
+    let mut conflicts = ConflictCounter::default();
+    loop {
+        let owned_request = request.clone();
+        let id = context.write_store(move |store| store.assign_payment_id(call, &owned_request));
+        request.id = id.await?;
+        let proven = payer.prove_transaction(request, options).await?;
+        // The sync before the proof can find another copy's payment of the id.
+        let id = request.id.clone();
+        if let Some(proven) = proven
+            && (context.read_store(move |store| store.is_id_unused(&id, terms))).await?
+        {
+            return Ok(proven);
+        }
         conflicts.record_round(false)?;
     }
 }
@@ -279,7 +325,9 @@ pub(crate) async fn read_payment(
             if is_transfer_unverified(store, &id)? {
                 return Ok((PaymentState::Unknown, Vec::new()));
             }
-            if parts.iter().any(Payment::is_wage) {
+            if parts.iter().any(Payment::is_wage)
+                || (parts.is_empty() && !store.list_splits(&id)?.is_empty())
+            {
                 return Ok((read_payroll_state(store, &id, is_active)?, parts));
             }
             let is_reserved = store.find_lock_holder(&Resource::Part(id, 0))?.is_some();

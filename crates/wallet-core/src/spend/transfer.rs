@@ -13,7 +13,7 @@ use crate::{
     error::{Result, WalletError},
     plan::{
         Operation, PaymentRequest, check_invoice, check_parts, derive_invoice_payment_id,
-        generate_payment_id, needs_id_lock, plan_payment_output,
+        generate_payment_id, plan_payment_output,
         selection::{compute_max_total, count_required_sweeps},
     },
 };
@@ -91,21 +91,11 @@ pub(crate) async fn prepare_transfer(
     Ok((request, Amount(amount)))
 }
 
-/// Returns the most notes that the payment `id` to one payee spends.
-async fn read_max_input_count(
-    payer: &Payer,
-    id: &PaymentId,
-    operation: Option<&Operation>,
-) -> Result<usize> {
-    let max_input_count = payer.backend.get_max_input_count(1);
-    let invoice = operation.and_then(Operation::find_invoice).cloned();
-    let Some(invoice) = invoice.filter(|_| !payer.context.account.is_light()) else {
-        return Ok(max_input_count);
-    };
-    let id = id.clone();
-    let has_two_locks =
-        (payer.context).read_store(move |store| needs_id_lock(store, &id, &invoice));
-    Ok(max_input_count - usize::from(has_two_locks.await?))
+/// Returns the most notes that a payment to one payee spends. Rule LOCK-7 takes one more input.
+fn get_max_input_count(payer: &Payer, operation: Option<&Operation>) -> usize {
+    let has_order_lock =
+        operation.and_then(Operation::find_invoice).is_some() && !payer.context.account.is_light();
+    payer.backend.get_max_input_count(1) - usize::from(has_order_lock)
 }
 
 /// Syncs and prices the payment `id` of `amount` to one payee. A repeated one costs nothing.
@@ -135,7 +125,7 @@ pub(crate) async fn quote_transfer(
     count_required_sweeps(
         &payer.list_expected_values().await?,
         required_total,
-        read_max_input_count(payer, id, operation).await?,
+        get_max_input_count(payer, operation),
         fee.0,
     )
     .map(|sweep_count| Quote::new(sweep_count + 1, fee))
@@ -153,7 +143,7 @@ async fn compute_max_amount(
     options: &PaymentOptions,
 ) -> Result<u64> {
     finish_pending_transactions(payer, options).await?;
-    let max_input_count = read_max_input_count(payer, id, Some(operation)).await?;
+    let max_input_count = get_max_input_count(payer, Some(operation));
     let (backend, id) = (Arc::clone(&payer.backend), id.clone());
     let amount = payer.context.write_store(move |store| {
         let (values, fee) = (

@@ -6,8 +6,9 @@ use shardnote_protocol::{digest::Digest, signature::Signature, text::PaymentId};
 use super::{Store, sql::Blob};
 use crate::{
     error::{Result, WalletError},
-    payment::{Payment, is_derived_id},
-    plan::Operation,
+    payment::{Payment, derive_payment_id, is_derived_id},
+    plan::{Operation, PaymentRequest},
+    status::PaymentStatus,
     storage::{Lease, LeaseName},
 };
 
@@ -20,6 +21,10 @@ fn build_interruption_error(payment: Payment) -> WalletError {
         status: payment.status,
         timestamp_ms: payment.timestamp_ms,
     }
+}
+
+fn has_terms(payment: &Payment, terms: Digest) -> bool {
+    Operation::from_payment(payment).is_some_and(|other| other.compute_terms_digest() == terms)
 }
 
 /// Identifies the rows of one call.
@@ -92,17 +97,15 @@ impl Store<'_> {
         let operator = if address.is_some() { "=" } else { "IS" };
         let sql = &format!(
             "SELECT sequence, payment FROM payments
-             WHERE address {operator} ?1 AND id != ?2 AND part_index = 0 ORDER BY sequence DESC"
+             WHERE address {operator} ?1 AND id != ?2 AND part_index = 0
+                 AND id NOT IN (SELECT id FROM replaced_transfers) ORDER BY sequence DESC"
         );
         let terms = operation.compute_terms_digest();
         let mut payments = self
             .select_payments(sql, &[&address, &Blob(id)])?
             .into_iter();
         let Some((_, payment)) = payments.find(|(_, payment)| {
-            payment.status.is_live()
-                && is_derived_id(&payment.id)
-                && Operation::from_payment(payment)
-                    .is_some_and(|other| other.compute_terms_digest() == terms)
+            payment.status.is_live() && is_derived_id(&payment.id) && has_terms(payment, terms)
         }) else {
             return Ok(());
         };
@@ -116,15 +119,80 @@ impl Store<'_> {
         Err(build_interruption_error(payment))
     }
 
+    /// Rule LOCK-9: moves `call` from the id of `request` to the first id of its terms that is unused
+    /// and has no other running call, and returns that id.
+    pub(crate) fn assign_payment_id(
+        &self,
+        call: CallId,
+        request: &PaymentRequest,
+    ) -> Result<PaymentId> {
+        let sql = "DELETE FROM payment_calls WHERE lease_id = ?1";
+        self.sql.execute_statement(sql, &[&call.lease_id])?;
+        let secret = &self.account.viewing_key.outgoing_key;
+        let (terms, mut index) = (request.operation.compute_terms_digest(), 0u64);
+        let id = loop {
+            let digest = Digest::from_value("shardnote 2 payment id", &(secret, terms, index));
+            let id = derive_payment_id(&digest.0);
+            if self.is_id_unused(&id, terms)? && !self.has_running_call(&id)? {
+                break id;
+            }
+            index += 1;
+        };
+        if let Some(amount) = self.read_whole_balance(&request.id)? {
+            self.write_whole_balance(&id, amount)?;
+        }
+        // Until the call stores a transaction, a payment of this id is not its undelivered result.
+        self.insert_call_payment(
+            CallId {
+                terms: None,
+                ..call
+            },
+            &id,
+            None,
+        )?;
+        Ok(id)
+    }
+
+    /// Tells whether the history of `id` holds at most failed payments of `terms`.
+    pub(crate) fn is_id_unused(&self, id: &PaymentId, terms: Digest) -> Result<bool> {
+        Ok((self.list_attempts(id)?.iter())
+            .all(|attempt| attempt.status == PaymentStatus::Failed && has_terms(attempt, terms)))
+    }
+
+    /// Rule LOCK-9: fails if another call has paid `id` in place of the last transaction of `call`.
+    pub(crate) fn check_own_payment(
+        &self,
+        call: CallId,
+        id: &PaymentId,
+        is_stored: bool,
+    ) -> Result<()> {
+        let has_failed = self.sql.has_row(
+            "SELECT 1 FROM payment_calls WHERE has_failed
+                 AND sequence = (SELECT MAX(sequence) FROM payment_calls WHERE lease_id = ?1)",
+            &[&call.lease_id],
+        )?;
+        match self.read_part(id, 0)? {
+            Some(payment) if payment.status.is_live() && (has_failed || !is_stored) => {
+                Err(build_interruption_error(payment))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub(super) fn record_call_failure(&self, id: &PaymentId) -> Result<()> {
+        let sql = "UPDATE payment_calls SET has_failed = 1 WHERE id = ?1";
+        self.sql.execute_statement(sql, &[&Blob(id)])
+    }
+
     /// Records that `call` may store the payment `id`.
-    pub(super) fn insert_call_payment(
+    pub(crate) fn insert_call_payment(
         &self,
         call: CallId,
         id: &PaymentId,
         clear_signature: Option<Signature>,
     ) -> Result<()> {
         self.sql.execute_statement(
-            "INSERT INTO payment_calls VALUES (NULL, ?1, ?2, ?3, ?4)",
+            "INSERT INTO payment_calls VALUES (NULL, ?1, ?2, ?3, ?4, 0)",
             &[
                 &call.lease_id,
                 &Blob(id),
@@ -146,7 +214,8 @@ impl Store<'_> {
 
     /// Deletes `call`, which has delivered the result of `id`, and the ended calls of that id.
     pub fn complete_call(&self, call: CallId, id: &PaymentId) -> Result<()> {
-        if is_derived_id(id) {
+        // Another copy can still pay an id that has failed here.
+        if is_derived_id(id) && (self.read_part(id, 0)?).is_some_and(|part| part.status.is_live()) {
             let sql = "INSERT OR IGNORE INTO delivered_payments VALUES (?1)";
             self.sql.execute_statement(sql, &[&Blob(id)])?;
         }

@@ -56,25 +56,6 @@ impl Store<'_> {
         }
     }
 
-    /// Records the time of the first sync after the upgrade from release 0.2.0. `root_timestamp_ms`
-    /// is that of the newest root block.
-    pub(crate) fn record_upgrade_time(&self, root_timestamp_ms: u64) -> Result<()> {
-        self.sql.execute_statement(
-            "UPDATE sync_state SET upgraded_at_ms = ?1 WHERE upgraded_at_ms IS NULL",
-            &[&root_timestamp_ms.max(self.now_ms)],
-        )
-    }
-
-    /// Rule LOCK-7: tells whether a shard can still save a transaction that another copy built
-    /// before this directory was upgraded.
-    pub(crate) fn is_upgrade_recent(&self) -> Result<bool> {
-        let window_ms = self.account.genesis.timing.anchor_window_ms;
-        self.sql.has_row(
-            "SELECT 1 FROM sync_state WHERE upgraded_at_ms IS NULL OR upgraded_at_ms + ?1 >= ?2",
-            &[&window_ms, &self.read_cursor()?.timestamp_ms()],
-        )
-    }
-
     pub fn write_lanes(&self, id: &PaymentId, lanes: &Lanes) -> Result<()> {
         self.sql.execute_statement(
             "INSERT OR REPLACE INTO payment_lanes VALUES (?1, ?2)",

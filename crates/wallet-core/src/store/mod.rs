@@ -9,6 +9,7 @@ mod lanes;
 mod notes;
 mod payments;
 mod payroll_plans;
+mod payroll_splits;
 mod requests;
 mod rescan;
 mod reservations;
@@ -19,6 +20,7 @@ mod tills;
 mod transfers;
 mod wages;
 
+pub(crate) use self::payroll_splits::{derive_registration_id, format_payroll_id};
 pub use self::{
     calls::{CallId, PaymentCall},
     cursor::{Cursor, ShardStatuses, SyncState, SyncedBlock},

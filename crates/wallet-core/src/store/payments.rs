@@ -264,6 +264,8 @@ impl Store<'_> {
         )?;
         for (sequence, mut payment) in pending {
             payment.apply_event(self.account.shard, StatusEvent::Invalidated);
+            self.record_call_failure(&payment.id)?;
+            self.delete_local_wage(&payment)?;
             self.update_payment(sequence, &payment)?;
         }
         Ok(())

@@ -5,6 +5,7 @@ use std::collections::HashSet;
 use shardnote_protocol::{
     builder::PlannedOutput,
     digest::Digest,
+    encoding::encode,
     encryption::{OutputRole, SentNote},
     text::PaymentId,
     transaction::Effects,
@@ -43,6 +44,14 @@ pub(super) fn fill_payroll_plans(sql: &dyn SqlTransaction) -> Result<()> {
     Ok(())
 }
 
+/// Returns the key of `payment` in `local_wages`: the commitment of a wage, or the id of a split.
+fn get_local_key(payment: &Payment) -> Option<Vec<u8>> {
+    match payment.output {
+        Some((commitment, _)) => payment.is_wage().then(|| encode(&commitment)),
+        None => (payment.kind == PaymentKind::Sweep).then(|| encode(&payment.id)),
+    }
+}
+
 impl Store<'_> {
     /// Records that a run of `id` with `wage_count` wages starts in this directory.
     pub fn write_accepted_wage_count(&self, id: &PaymentId, wage_count: usize) -> Result<()> {
@@ -54,22 +63,21 @@ impl Store<'_> {
         )
     }
 
-    /// Records that this directory has built `payment`, if it is a wage.
+    /// Records that this directory has built `payment`, if it is a wage or may be a split.
     pub(super) fn record_local_wage(&self, payment: &Payment) -> Result<()> {
-        let Some((commitment, _)) = payment.output.filter(|_| payment.is_wage()) else {
-            return Ok(());
-        };
         let sql = "INSERT OR IGNORE INTO local_wages VALUES (?1)";
-        self.sql.execute_statement(sql, &[&Blob(commitment)])
+        get_local_key(payment).map_or(Ok(()), |key| self.sql.execute_statement(sql, &[&key]))
+    }
+
+    /// Forgets the failed `payment`, because another copy's split can have its id.
+    pub(super) fn delete_local_wage(&self, payment: &Payment) -> Result<()> {
+        let sql = "DELETE FROM local_wages WHERE commitment = ?1";
+        self.sql.execute_statement(sql, &[&get_local_key(payment)])
     }
 
     pub(crate) fn is_local_wage(&self, payment: &Payment) -> Result<bool> {
-        let Some((commitment, _)) = payment.output else {
-            return Ok(false);
-        };
         let sql = "SELECT 1 FROM local_wages WHERE commitment = ?1";
-        let row = (self.sql).query_first_row(sql, &[&Blob(commitment)], |_| Ok(()))?;
-        Ok(row.is_some())
+        self.sql.has_row(sql, &[&get_local_key(payment)])
     }
 
     /// Returns the wage count of the last run of `id` in this directory.
@@ -151,12 +159,18 @@ impl Store<'_> {
     /// Returns the number of wages that `id` must pay, or `None` if this copy cannot know it.
     /// A run in this directory replaces the counts that were saved before it.
     pub fn read_wage_count(&self, id: &PaymentId) -> Result<Option<usize>> {
-        self.sql.query_first_row(
-            "SELECT MAX(IFNULL(accepted_wage_count, 0),
-                 IIF(saved_height > accepted_height, saved_wage_count, 0))
+        let counts = self.sql.query_first_row(
+            "SELECT accepted_height, accepted_wage_count, saved_height, saved_wage_count
              FROM payroll_plans WHERE id = ?1",
             &[&Blob(id)],
-            |row| row.get(0),
-        )
+            |row| Ok([(row.get(0)?, row.get(1)?), (row.get(2)?, row.get(3)?)]),
+        )?;
+        let [(accepted_height, accepted_count), payout]: [(u64, Option<usize>); 2] =
+            counts.unwrap_or_default();
+        let (saved_height, saved_count) = (self.list_splits(id)?.pop())
+            .and_then(|split| Some((split.payment.height?, Some(split.wage_count?))))
+            .filter(|&(height, _)| height > payout.0)
+            .unwrap_or(payout);
+        Ok(accepted_count.max(saved_count.filter(|_| saved_height > accepted_height)))
     }
 }

@@ -11,7 +11,6 @@ pub struct UnverifiedTransfer {
     pub id: PaymentId,
     pub signature: Signature,
     pub height: u64,
-    pub timestamp_ms: u64,
 }
 
 impl Store<'_> {
@@ -68,7 +67,6 @@ impl Store<'_> {
                     id,
                     signature,
                     height,
-                    timestamp_ms: part.timestamp_ms,
                 });
             }
         }

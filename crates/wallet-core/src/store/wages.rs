@@ -191,6 +191,14 @@ impl Store<'_> {
         )
     }
 
+    /// Tells whether an entry after `sequence` is a wage of another payroll than `id`.
+    pub(crate) fn has_other_wage_after(&self, id: &PaymentId, sequence: u64) -> Result<bool> {
+        self.sql.has_row(
+            "SELECT 1 FROM payments WHERE sequence > ?1 AND +id != ?2 AND +part_index >= ?3",
+            &[&sequence, &Blob(id), &FIRST_WAGE_PART_INDEX],
+        )
+    }
+
     /// Returns the wallet's own payments under other ids than `id` that have not failed.
     pub fn list_other_payments(&self, id: &PaymentId) -> Result<Vec<Payment>> {
         self.sql.query_rows(

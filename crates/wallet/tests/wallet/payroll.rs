@@ -54,8 +54,8 @@ async fn interrupted_and_restored_payroll_pays_once_at_quoted_fees() {
     let (workers, _) = harness.create_wallet("workers", 1).await;
     let mut wages = build_wages(&workers, 100..131);
     let total: u64 = (100..131).sum();
-    let employer = harness.create_founder(total + 4 * FEE).await;
-    for _ in 0..2 {
+    let employer = harness.create_founder(total + 5 * FEE).await;
+    for _ in 0..3 {
         let submitted = Arc::new(Notify::new());
         let notifier = Arc::clone(&submitted);
         let options = PaymentOptions {
@@ -95,7 +95,7 @@ async fn payroll_and_sweep_outlast_overloaded_replies() {
     let (workers, _) = harness.create_wallet("workers", 1).await;
     let wages = build_wages(&workers, 100..116);
     let total: u64 = (100..116).sum();
-    let employer = harness.create_founder(total + 3 * FEE).await;
+    let employer = harness.create_founder(total + 4 * FEE).await;
     harness.gateway.set_fault(Some(Fault::RefuseSubmissions));
     assert_eq!(pay_wages(&employer, None, &wages).await, 16);
     assert_eq!(fetch_private_balance(&employer).await, 0);

@@ -59,7 +59,10 @@ fn build_invoice_payment(id: &str, invoice: &PaymentUri) -> PaymentRequest {
 }
 
 /// Runs `call` until it has submitted a transaction, which reaches no shard and is returned.
-async fn poll_until_submitted(device: &Device, mut call: impl Future + Unpin) -> Vec<Transaction> {
+pub async fn poll_until_submitted(
+    device: &Device,
+    mut call: impl Future + Unpin,
+) -> Vec<Transaction> {
     while device.host.lock_state().submitted_transactions.is_empty() {
         assert!(futures::poll!(tokio::task::unconstrained(&mut call)).is_pending());
         device.host.lock_state().time += Duration::from_secs(1);

@@ -2,6 +2,7 @@
 
 mod identity;
 mod model;
+mod other_copies;
 
 use std::collections::BTreeSet;
 

@@ -197,20 +197,9 @@ async fn transaction_with_an_invoice_and_another_payee_is_refused() {
     assert_eq!(result.unwrap_err().code(), "invoice_in_payout");
 }
 
-#[tokio::test]
-async fn upgraded_copy_conflicts_with_a_pending_payment_of_an_earlier_release() {
-    check_conflict_with_earlier_release(true).await;
-}
-
-/// Known issue: only a recently upgraded directory spends the lock that release 0.2.0 spends.
-#[tokio::test]
-#[should_panic(expected = "both releases paid the invoice")]
-async fn restored_copy_conflicts_with_a_pending_payment_of_an_earlier_release() {
-    check_conflict_with_earlier_release(false).await;
-}
-
 /// Rule LOCK-7. A payment of release 0.2.0 has only the lock of its id, as one to a bare address has.
-async fn check_conflict_with_earlier_release(is_upgrade_recent: bool) {
+#[tokio::test]
+async fn restored_copy_conflicts_with_a_pending_payment_of_an_earlier_release() {
     let harness = Harness::start().await;
     let (founder, options) = (harness.create_founder(1000).await, build_saved_options());
     let (shop, _) = harness.create_wallet("shop", 0).await;
@@ -224,15 +213,8 @@ async fn check_conflict_with_earlier_release(is_upgrade_recent: bool) {
     let shield = PaymentRequest::new(Operation::Shield { amount: 20 });
     founder.pay(&shield, &options).await.unwrap();
     let copy = Device::restore(&harness, "upgraded").await;
-    let calls = async {
-        if is_upgrade_recent {
-            let sql = "UPDATE sync_state SET upgraded_at_ms = NULL";
-            let upgrade = copy.context.write_store(|store| store.sql.run_script(sql));
-            upgrade.await.unwrap();
-        }
-        copy.wallet.pay(&request, &options).await.unwrap();
-    };
-    copy.run_to_end(&harness, calls).await;
+    let payment = copy.wallet.pay(&request, &options);
+    copy.run_to_end(&harness, payment).await.unwrap();
     harness.lock_chains().mempool.extend(old_transactions);
     harness.lock_chains().save_mempool();
     assert_eq!(
@@ -240,15 +222,6 @@ async fn check_conflict_with_earlier_release(is_upgrade_recent: bool) {
         12,
         "both releases paid the invoice"
     );
-
-    // After the anchor window, one lock suffices.
-    (harness.lock_chains()).advance_epochs(ANCHOR_WINDOW_EPOCH_COUNT + 2);
-    let invoice = issue_invoice(&shop, build_terms("order-2", 12)).await;
-    let request = prepare_payment(&founder, &invoice).await;
-    copy.update_gateway(&harness);
-    let payment = Box::pin(copy.wallet.pay(&request, &options));
-    let transactions = poll_until_submitted(&copy, payment).await;
-    assert_eq!(transactions[0].effects.nullifiers.len(), 2);
 }
 
 #[tokio::test]

@@ -1,7 +1,12 @@
 //! A payment that shares no lock with its repetition on another copy is not made twice.
 
-use shardnote_protocol::{header::BlockVersion, text::Memo};
-use shardnote_wallet::{Operation, PaymentOptions, PaymentRequest};
+use shardnote_protocol::{
+    header::BlockVersion, pruning::PRUNING_AGE_EPOCHS, text::Memo, transaction::Shape,
+};
+use shardnote_wallet::{
+    Operation, Outcome, PaymentOptions, PaymentRequest, PaymentStatus, Transfer, TransferAmount,
+};
+use shardnote_wallet_core::payment::derive_payment_id;
 
 use super::{build_clear_transfer, poll_until_submitted};
 use crate::{harness::*, simulated_host::Device};
@@ -100,26 +105,178 @@ async fn payment_is_refused_until_the_wallet_has_a_block_of_version_2() {
     assert_eq!(error.code(), "shard_not_upgraded");
 }
 
-/// Known issue: the two payments have neither a common note nor a common lock.
+/// Rule LOCK-9. The two payments have no common note.
 #[tokio::test]
-#[should_panic(expected = "the pending payment and its repetition both settled")]
 async fn pending_payment_without_id_conflicts_with_its_repetition() {
     let harness = Harness::start().await;
-    let (founder, options) = (harness.create_founder(1000).await, build_implicit_options());
+    harness.create_founder(1000).await;
+    let (payee, _) = harness.create_wallet("payee", 0).await;
+    let first = Device::restore(&harness, "first").await;
+    let second = Device::restore(&harness, "second").await;
+    let options = build_implicit_options();
+    for (amount, is_repetition_saved) in [(5, true), (6, false)] {
+        for operation in [
+            Operation::from_payee(payee.address(), amount, Memo::default()),
+            Operation::Unshield { amount },
+        ] {
+            let [request, repetition] = [(); 2].map(|()| PaymentRequest::new(operation.clone()));
+            first.update_gateway(&harness);
+            let killed_call = Box::pin(first.wallet.pay(&request, &options));
+            let mut transactions = poll_until_submitted(&first, killed_call).await;
+            let input_count = transactions[0].effects.nullifiers.len();
+            assert_eq!(input_count, Shape::Pay.input_count());
+            let (amount, id_options) = (amount + FEE, build_saved_options());
+            let shield = PaymentRequest::new(Operation::Shield { amount });
+            let shield = second.wallet.pay(&shield, &id_options);
+            second.run_to_end(&harness, shield).await.unwrap();
+            let transaction_count = harness.count_transactions(0);
+            let mut repeated_call = Box::pin(second.wallet.pay(&repetition, &options));
+            transactions.extend(poll_until_submitted(&second, &mut repeated_call).await);
+            if is_repetition_saved {
+                transactions.reverse();
+            }
+            harness.lock_chains().mempool.extend(transactions);
+            let result = second.run_to_end(&harness, repeated_call).await;
+            assert_eq!(
+                harness.count_transactions(0),
+                transaction_count + 1,
+                "the pending payment and its repetition both settled"
+            );
+            assert_eq!(
+                result.err().map(|error| error.code()),
+                (!is_repetition_saved).then_some("interrupted_payment")
+            );
+        }
+    }
+    assert_eq!(fetch_private_balance(&payee).await, 11);
+}
+
+/// Rule LOCK-9.
+#[tokio::test]
+async fn concurrent_equal_payments_of_one_directory_all_pay() {
+    let harness = Harness::start().await;
+    harness.create_founder(1000).await;
     let (payee, _) = harness.create_wallet("payee", 0).await;
     let copy = Device::restore(&harness, "copy").await;
     let operation = Operation::from_payee(payee.address(), 5, Memo::default());
-    let [request, repetition] = [(); 2].map(|()| PaymentRequest::new(operation.clone()));
-    let killed_call = Box::pin(copy.wallet.pay(&request, &options));
-    let transactions = poll_until_submitted(&copy, killed_call).await;
-    let shield = PaymentRequest::new(Operation::Shield { amount: 20 });
-    founder.pay(&shield, &options).await.unwrap();
-    founder.pay(&repetition, &options).await.unwrap();
+    let requests = [(); 3].map(|()| PaymentRequest::new(operation.clone()));
+    let options = build_implicit_options();
+    let calls = (requests.iter()).map(|request| copy.wallet.pay(request, &options));
+    let calls = futures::future::try_join_all(calls);
+    copy.run_to_end(&harness, calls).await.unwrap();
+    assert_eq!(fetch_private_balance(&payee).await, 15);
+}
+
+#[tokio::test]
+async fn assigned_id_continues_a_payment_of_the_whole_balance() {
+    let harness = Harness::start().await;
+    harness.create_founder(1000).await;
+    let (payee, _) = harness.create_wallet("payee", 0).await;
+    let copy = Device::restore(&harness, "copy").await;
+    let send_all = async |id, options| {
+        let transfer = Transfer {
+            id,
+            payee: payee.address().into(),
+            amount: TransferAmount::All,
+            memo: Memo::default(),
+        };
+        let (request, _) = copy.wallet.prepare_transfer(transfer, &options).await?;
+        copy.wallet.pay(&request, &options).await
+    };
+    let calls = async {
+        let outcome = send_all(None, build_implicit_options()).await.unwrap();
+        let income = PaymentRequest::new(Operation::Shield { amount: 20 });
+        (copy.wallet.pay(&income, &build_saved_options()).await).unwrap();
+        let repetition = send_all(Some(outcome.id.clone()), build_saved_options());
+        assert_eq!(repetition.await.unwrap(), outcome);
+    };
+    copy.run_to_end(&harness, calls).await;
+}
+
+/// Kills the same clear transfer on two copies, and saves that of the first. Returns the copies, and
+/// the request with the id of the transfer.
+async fn interrupt_equal_clear_transfers(harness: &Harness) -> ([Device; 2], PaymentRequest) {
+    harness.create_founder(1000).await;
+    let (payee, _) = harness.create_wallet("payee", 0).await;
+    let copies = [
+        Device::restore(harness, "first").await,
+        Device::restore(harness, "second").await,
+    ];
+    let (mut request, options) = (build_clear_transfer(&payee, 5), build_implicit_options());
+    let mut transactions = Vec::new();
+    for copy in &copies {
+        let killed_call = Box::pin(copy.wallet.pay(&request, &options));
+        transactions.extend(poll_until_submitted(copy, killed_call).await);
+    }
+    request.id = derive_payment_id(&transactions[0].effects.compute_id(payee.genesis().id()).0);
     harness.lock_chains().mempool.extend(transactions);
     harness.lock_chains().save_mempool();
-    assert_eq!(
-        fetch_private_balance(&payee).await,
-        5,
-        "the pending payment and its repetition both settled"
+    (copies, request)
+}
+
+/// Rule PRUNE-1: a block with a transaction is never pruned.
+#[tokio::test]
+async fn late_lookup_of_equal_clear_transfers_is_paid_on_one_copy() {
+    let harness = Harness::start().await;
+    let (copies, request) = interrupt_equal_clear_transfers(&harness).await;
+    let epoch_ms = copies[0].wallet.genesis().timing.epoch_ms;
+    harness.lock_chains().ledger.now_ms += PRUNING_AGE_EPOCHS * epoch_ms;
+    harness.lock_chains().advance_epochs(2);
+    for (copy, expected_outcome) in copies.iter().zip([Outcome::Paid, Outcome::Unpaid]) {
+        copy.run_to_end(&harness, copy.wallet.sync()).await.unwrap();
+        let lookup = copy.run_to_end(&harness, copy.wallet.read_payment(&request.id));
+        assert_eq!(lookup.await.unwrap().0.outcome(), expected_outcome);
+    }
+}
+
+#[tokio::test]
+async fn failed_equal_clear_transfer_refuses_no_repetition() {
+    let harness = Harness::start().await;
+    let ([_, copy], request) = interrupt_equal_clear_transfers(&harness).await;
+    let calls = async {
+        copy.wallet.sync().await.unwrap();
+        let (state, _) = copy.wallet.read_payment(&request.id).await.unwrap();
+        assert_eq!(state.outcome(), Outcome::Unpaid);
+        let repetition = PaymentRequest::new(request.operation.clone());
+        (copy.wallet.pay(&repetition, &build_implicit_options())).await
+    };
+    let outcome = copy.run_to_end(&harness, calls).await.unwrap();
+    assert!(outcome.status == PaymentStatus::Settled && outcome.id != request.id);
+}
+
+/// Neither copy has synced since its call was killed.
+#[tokio::test]
+async fn repetition_of_equal_clear_transfers_is_refused_on_one_copy() {
+    let harness = Harness::start().await;
+    let (copies, request) = interrupt_equal_clear_transfers(&harness).await;
+    let (repetition, options) = (
+        PaymentRequest::new(request.operation),
+        build_implicit_options(),
     );
+    for (copy, expected_code) in copies.iter().zip([Some("interrupted_payment"), None]) {
+        let result = copy.run_to_end(&harness, copy.wallet.pay(&repetition, &options));
+        assert_eq!(result.await.err().map(|error| error.code()), expected_code);
+    }
+}
+
+/// Rule LOCK-8. Both calls have one anchor, as they do while the shard is stalled.
+#[tokio::test]
+async fn pending_clear_transfer_refuses_its_repetition_under_the_same_anchor() {
+    let harness = Harness::start().await;
+    harness.create_founder(1000).await;
+    let (payee, _) = harness.create_wallet("payee", 0).await;
+    let first = Device::restore(&harness, "first").await;
+    let second = Device::restore(&harness, "second").await;
+    let (request, options) = (build_clear_transfer(&payee, 5), build_implicit_options());
+    let killed_call = Box::pin(first.wallet.pay(&request, &options));
+    let transactions = poll_until_submitted(&first, killed_call).await;
+    let mut repeated_call = Box::pin(second.wallet.pay(&request, &options));
+    poll_until_submitted(&second, &mut repeated_call).await;
+    harness.lock_chains().mempool.extend(transactions);
+    let result = second.run_to_end(&harness, repeated_call).await;
+    assert_eq!(fetch_balances(&payee).await, [0, 5, 0]);
+    assert_eq!(result.unwrap_err().code(), "repeated_transfer");
+    let deliberate_call = second.wallet.pay(&request, &options);
+    second.run_to_end(&harness, deliberate_call).await.unwrap();
+    assert_eq!(fetch_balances(&payee).await, [0, 10, 0]);
 }

@@ -32,7 +32,7 @@ pub fn build_delay_options() -> PaymentOptions {
     }
 }
 
-async fn fetch_state(wallet: &shardnote_wallet_core::Wallet) -> String {
+pub async fn fetch_state(wallet: &shardnote_wallet_core::Wallet) -> String {
     wallet.sync().await.unwrap();
     let (state, _) = wallet.read_payment(&ID.parse().unwrap()).await.unwrap();
     format!("{state} {}", state.outcome())
@@ -515,8 +515,7 @@ async fn worker_with_the_same_name_leaves_a_refunded_wage_listed() {
     pay_wages(&payroll.employer, Some(ID), &wages).await;
     assert_eq!(fetch_unpaid_amounts(&payroll.employer).await, [10]);
     wages.extend(build_named_wages(&payroll.workers, "ana", 10));
-    // `--keep-refunded` applies to every row, also to one that no refusal has named.
-    wages[1].identity.origin = WageOrigin::New;
+    wages[1].identity.origin = WageOrigin::Corrects(1);
     pay_wages(&payroll.employer, Some(ID), &wages).await;
     assert_eq!(fetch_state(&payroll.employer).await, "settled paid");
 }
@@ -548,14 +547,15 @@ async fn copy_waits_while_another_one_pays_refunded_wages_again() {
     assert_eq!(fetch_state(&payroll.employer).await, "refunded unpaid");
 }
 
-/// Known issue: nothing in the file tells this row from a corrected address.
+/// Nothing in the file tells this row from a corrected address.
 #[tokio::test]
-#[should_panic(expected = "the refunded wage is no longer listed")]
 async fn worker_with_the_same_name_and_amount_leaves_a_refunded_wage_listed() {
     let payroll =
         RefundedPayroll::start(Some(ID), |workers| build_named_wages(workers, "ana", 10)).await;
     payroll.resume_shard();
     let mut wages = build_named_wages(&payroll.workers, "ana", 10);
+    let code = payroll.fetch_refusal_code(Some(ID), &wages).await;
+    assert_eq!(code, Some("ambiguous_refunded_wage"));
     wages[0].identity.origin = WageOrigin::New;
     pay_wages(&payroll.employer, Some(ID), &wages).await;
     assert_eq!(
@@ -563,6 +563,24 @@ async fn worker_with_the_same_name_and_amount_leaves_a_refunded_wage_listed() {
         [10],
         "the refunded wage is no longer listed"
     );
+}
+
+/// `--keep-refunded` applies to every row, so the refusal must name each that it would decide.
+#[tokio::test]
+async fn refusal_names_the_rows_of_every_ambiguous_wage() {
+    let build_file = |workers: &Wallet| {
+        let mut wages = build_named_wages(workers, "ana", 10);
+        wages.extend(build_named_wages(workers, "bo", 20));
+        wages[1].line_number = 2;
+        wages
+    };
+    let payroll = RefundedPayroll::start(Some(ID), build_file).await;
+    payroll.resume_shard();
+    let wages = build_file(&payroll.workers);
+    for line_number in [1, 2] {
+        let cause = format!("line {line_number} has its name and amount");
+        assert_refusal(&payroll.employer, Some(ID), &wages, &cause).await;
+    }
 }
 
 fn build_named_wages(workers: &Wallet, person: &str, amount: u64) -> Vec<Wage> {

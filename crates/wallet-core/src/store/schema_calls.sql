@@ -1,0 +1,5 @@
+-- Whether the transaction that the call stored under `id` has failed (rule LOCK-9). The history
+-- does not show that once another copy has paid the id.
+ALTER TABLE payment_calls ADD COLUMN has_failed INTEGER NOT NULL DEFAULT 0;
+
+-- `sync_state.upgraded_at_ms` is unused from this version on.
