@@ -3,6 +3,7 @@
 //! [`Wallet`] is the entry point; `docs/wallet.md` describes its behaviour. Its methods must be
 //! called inside a Tokio runtime. Any number of tasks and processes may share one directory.
 
+mod commit_counter;
 mod files;
 mod memory_storage;
 mod platform;

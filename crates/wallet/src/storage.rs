@@ -8,7 +8,8 @@ use std::{
         Mutex, MutexGuard, PoisonError,
         atomic::{AtomicU64, Ordering},
     },
-    time::Duration,
+    thread,
+    time::{Duration, Instant},
 };
 
 use nix::{
@@ -16,7 +17,7 @@ use nix::{
     fcntl::{Flock, FlockArg},
 };
 use rusqlite::{
-    Connection, ErrorCode, OpenFlags,
+    Connection, ErrorCode, OpenFlags, ffi,
     types::{Null, ValueRef},
 };
 use shardnote_wallet_core::{
@@ -26,14 +27,21 @@ use shardnote_wallet_core::{
 };
 use tempfile::NamedTempFile;
 
-use crate::files::{create_private_directory, open_private_file};
+use crate::{
+    commit_counter::{advance_counter, check_log, describe_foreign_log},
+    files::{create_private_directory, open_private_file},
+};
 
 const DATABASE_FILE_NAME: &str = "wallet.sqlite";
+const LOG_FILE_NAME: &str = "wallet.sqlite-wal";
+/// A backup has other pages than its source, so no log of the source may continue it.
+const BACKUP_COUNTER_INCREMENT: i32 = 1 << 27;
 const LOCK_DIRECTORY_NAME: &str = "locks";
 const PAYROLL_LOCK_FILE_NAME: &str = "payroll.lock";
 const WAL_PRAGMA: &str = "PRAGMA journal_mode = WAL;";
 /// How long a write waits for another process's write.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(60);
+const CHECKPOINT_RETRY_INTERVAL: Duration = Duration::from_millis(5);
 
 /// A wallet's directory.
 pub struct DirectoryStorage {
@@ -45,7 +53,8 @@ pub struct DirectoryStorage {
     checkpoint_count: AtomicU64,
 }
 
-struct SqliteTransaction<'a>(MutexGuard<'a, Connection>);
+/// The connection, and its number of changed rows before the transaction.
+struct SqliteTransaction<'a>(MutexGuard<'a, Connection>, u64);
 
 /// A lock whose file is deleted with it.
 struct TemporaryLock {
@@ -109,13 +118,9 @@ impl DirectoryStorage {
     pub fn write_backup(&self, backup_directory: &Path) -> Result<()> {
         create_private_directory(backup_directory)?;
         // SQLite would apply the log of a deleted database to the new one.
-        let log_path = backup_directory.join(format!("{DATABASE_FILE_NAME}-wal"));
+        let log_path = backup_directory.join(LOG_FILE_NAME);
         if log_path.exists() && !backup_directory.join(DATABASE_FILE_NAME).exists() {
-            let cause =
-                "it is the log of another database; move it away, or choose another directory";
-            return Err(WalletError::from_path(&log_path)(std::io::Error::other(
-                cause,
-            )));
+            return Err(describe_foreign_log(&log_path));
         }
         let to_error = WalletError::from_path(backup_directory);
         let file = NamedTempFile::new_in(backup_directory).map_err(&to_error)?;
@@ -128,7 +133,10 @@ impl DirectoryStorage {
             .execute("VACUUM INTO CAST(?1 AS TEXT)", [path_bytes])
             .map_err(convert_error)?;
         Connection::open(file.path())
-            .and_then(|backup| backup.execute_batch(WAL_PRAGMA))
+            .and_then(|backup| {
+                advance_counter(&backup, BACKUP_COUNTER_INCREMENT)?;
+                backup.execute_batch(WAL_PRAGMA)
+            })
             .map_err(convert_error)?;
         file.as_file().sync_all().map_err(&to_error)?;
         match file.persist_noclobber(backup_directory.join(DATABASE_FILE_NAME)) {
@@ -145,6 +153,10 @@ impl DirectoryStorage {
     }
 
     fn connect(directory: &Path, extra_pragmas: &str) -> Result<Self> {
+        check_log(
+            &directory.join(DATABASE_FILE_NAME),
+            &directory.join(LOG_FILE_NAME),
+        )?;
         let connect = || {
             let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
             let connection =
@@ -169,12 +181,33 @@ pub(crate) fn begin_transaction(
     access: Access,
 ) -> Result<Box<dyn SqlTransaction + '_>> {
     // A panic rolls its transaction back, which leaves the connection usable.
-    let transaction = SqliteTransaction(connection.lock().unwrap_or_else(PoisonError::into_inner));
+    let connection = connection.lock().unwrap_or_else(PoisonError::into_inner);
+    let change_count = connection.total_changes();
+    let transaction = SqliteTransaction(connection, change_count);
     transaction.run_script(match access {
         Access::Read => "BEGIN DEFERRED",
         Access::Write => "BEGIN IMMEDIATE",
     })?;
     Ok(Box::new(transaction))
+}
+
+/// Another process's read or checkpoint ends a checkpoint early, which SQLite does not report as an error.
+fn complete_checkpoint(connection: &Connection) -> rusqlite::Result<()> {
+    let deadline = Instant::now() + BUSY_TIMEOUT;
+    while Instant::now() < deadline {
+        let [is_busy, frame_count, copied_count]: [i64; 3] =
+            connection.query_one("PRAGMA wal_checkpoint(PASSIVE)", [], |row| {
+                Ok([row.get(0)?, row.get(1)?, row.get(2)?])
+            })?;
+        if is_busy == 0 && copied_count == frame_count {
+            return Ok(());
+        }
+        thread::sleep(CHECKPOINT_RETRY_INTERVAL);
+    }
+    Err(rusqlite::Error::SqliteFailure(
+        ffi::Error::new(ffi::SQLITE_BUSY),
+        None,
+    ))
 }
 
 impl Storage for DirectoryStorage {
@@ -196,9 +229,7 @@ impl Storage for DirectoryStorage {
             .connection
             .lock()
             .unwrap_or_else(PoisonError::into_inner);
-        connection
-            .execute_batch("PRAGMA wal_checkpoint(PASSIVE)")
-            .map_err(convert_error)?;
+        complete_checkpoint(&connection).map_err(convert_error)?;
         self.checkpoint_count.fetch_add(1, Ordering::SeqCst);
         Ok(())
     }
@@ -254,6 +285,9 @@ impl SqlTransaction for SqliteTransaction<'_> {
     }
 
     fn commit(self: Box<Self>) -> Result<()> {
+        if self.0.total_changes() != self.1 {
+            advance_counter(&self.0, 1).map_err(convert_error)?;
+        }
         self.run_script("COMMIT")
     }
 }
@@ -286,6 +320,78 @@ impl Drop for TemporaryLock {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn commit_script(storage: &DirectoryStorage, sql: &str) {
+        let transaction = storage.begin_transaction(Access::Write).unwrap();
+        transaction.run_script(sql).unwrap();
+        transaction.commit().unwrap();
+    }
+
+    #[test]
+    fn a_checkpoint_is_complete_although_another_process_was_reading() {
+        let root = tempfile::tempdir().unwrap();
+        let [storage, reader] = [(); 2].map(|()| DirectoryStorage::create(root.path()).unwrap());
+        commit_script(&storage, "CREATE TABLE t (n)");
+        let transaction = reader.begin_transaction(Access::Read).unwrap();
+        transaction
+            .run_statement("SELECT n FROM t", &[], 1)
+            .unwrap();
+        commit_script(&storage, "INSERT INTO t VALUES (7)");
+        thread::scope(|scope| {
+            scope.spawn(|| storage.checkpoint_log().unwrap());
+            thread::sleep(Duration::from_millis(300));
+            drop(transaction);
+        });
+        let copy_path = root.path().join("copy");
+        fs::copy(root.path().join(DATABASE_FILE_NAME), &copy_path).unwrap();
+        let copy = Connection::open(copy_path).unwrap();
+        assert_eq!(
+            copy.query_one("SELECT n FROM t", [], |row| row.get(0)),
+            Ok(7)
+        );
+    }
+
+    #[test]
+    fn the_log_of_a_killed_process_is_applied_only_to_its_own_database() {
+        let root = tempfile::tempdir().unwrap();
+        let copy_file = |source: &str, target: &str, name: &str| {
+            let [source, target] = [source, target].map(|path| root.path().join(path));
+            fs::create_dir_all(&target).unwrap();
+            fs::copy(source.join(name), target.join(name)).unwrap();
+        };
+        let storage = DirectoryStorage::create(&root.path().join("wallet")).unwrap();
+        commit_script(&storage, "CREATE TABLE t (n); INSERT INTO t VALUES (1)");
+        storage.checkpoint_log().unwrap();
+        copy_file("wallet", "older copy?", DATABASE_FILE_NAME);
+        commit_script(&storage, "INSERT INTO t VALUES (2)");
+        storage.checkpoint_log().unwrap();
+        storage.write_backup(&root.path().join("backup")).unwrap();
+        commit_script(&storage, "INSERT INTO t VALUES (4)");
+        commit_script(&storage, "INSERT INTO t VALUES (8)");
+        copy_file("wallet", "killed", DATABASE_FILE_NAME);
+        storage.checkpoint_log().unwrap();
+        copy_file("wallet", "checkpointed", DATABASE_FILE_NAME);
+        let open_beside_log = |name| {
+            copy_file("wallet", name, "wallet.sqlite-wal");
+            DirectoryStorage::create(&root.path().join(name))
+        };
+
+        for name in ["killed", "checkpointed"] {
+            let storage = open_beside_log(name).unwrap();
+            let transaction = storage.begin_transaction(Access::Read).unwrap();
+            let rows = transaction
+                .run_statement("SELECT sum(n) FROM t", &[], 1)
+                .unwrap();
+            assert!(matches!(rows[0][0], SqlValue::Integer(15)), "{name}");
+        }
+        for name in ["backup", "older copy?"] {
+            let path = root.path().join(name).join(DATABASE_FILE_NAME);
+            let contents = fs::read(&path).unwrap();
+            let error = open_beside_log(name).err().expect(name).to_string();
+            assert!(error.contains("the log of another database"), "{error}");
+            assert!(fs::read(&path).unwrap() == contents, "{name} was changed");
+        }
+    }
 
     #[test]
     fn a_backup_beside_the_log_of_another_database_is_refused() {

@@ -1,0 +1,16 @@
+# A restored backup was merged with an old log
+
+Found by a model that tested clients. After `serve` was killed, `cp backup/* wallet/` gave a balance of 0.00 for 4.00, with `stale:
+false`.
+
+**Cause.** SQLite applies any write-ahead log beside a database. The killed process's log replaced pages of the backup.
+
+**Fix.** Each commit that changes a row increments a counter in the database's header, so a log's first frame names the state that it
+continues. Opening compares that with the database file alone, and refuses a log that cannot continue it. Both files stay unchanged. A
+rollback journal has the same fault after a kill within a commit, and an empty log in each backup would not cover a copy of the one
+file. A log that 0.2.0 left has no counter, and neither does one whose first transaction exceeded SQLite's page cache; those are still
+applied.
+
+**Test.** `the_log_of_a_killed_process_is_applied_only_to_its_own_database` failed first.
+
+**Cost.** One more page for each commit; not measured.
