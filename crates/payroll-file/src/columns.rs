@@ -3,7 +3,7 @@
 use crate::{
     ReadOptions,
     error::PayrollFileError,
-    headers::{HeaderKind, classify_header},
+    headers::{HeaderKind, classify_header, is_qualified_net_header},
     number::{Number, may_hold_money},
     qualifiers::find_qualifier,
     table::{Cell, CellKind, Row, Table, fold_label},
@@ -55,10 +55,18 @@ impl Columns<'_> {
                 Unknown => rows.iter().any(|row| may_hold_money(row.get_cell(index))),
             })
             .unzip();
+        let has_other_net = |other_count: usize| {
+            let mut labels = (indexes[..other_count].iter())
+                .filter_map(|&index| Some(self.header?.get_cell(index)));
+            labels.any(|label| is_qualified_net_header(&label.text))
+        };
         let amount_index = match kinds.as_slice() {
             [] => return Err(PayrollFileError::NoAmount),
             [Amount | Earning] => indexes[0],
-            [others @ .., Net] if others.iter().all(|kind| matches!(kind, Earning | Unknown)) => {
+            [others @ .., Net]
+                if others.iter().all(|kind| matches!(kind, Earning | Unknown))
+                    && !has_other_net(others.len()) =>
+            {
                 indexes[others.len()]
             }
             _ => return Err(self.describe_ambiguity("amount", &indexes)),

@@ -107,6 +107,10 @@ pub enum RowError {
         "the row is below the title on line {0}, so it may be a deduction or another sum that is not due; delete the section, or the title if its rows are to be paid"
     )]
     AmbiguousSection(u64),
+    #[error(
+        "only one of this row and line {0}, which has the same address, is labelled as net pay; delete the rows that are not due"
+    )]
+    PayslipItem(u64),
     #[error("the row is hidden or filtered out; unhide it to pay it, or delete it")]
     Hidden,
     #[error("the address or the amount is the error {0:?}; correct its formula")]

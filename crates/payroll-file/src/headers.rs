@@ -1,6 +1,6 @@
 //! What the header of a column says about its cells.
 
-use crate::{number::is_currency, table::fold_label};
+use crate::{number::is_currency_label, table::fold_label};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum HeaderKind {
@@ -67,6 +67,19 @@ const HEADERS: [(HeaderKind, &str); 7] = [
     ),
 ];
 
+const OPENING_BRACKETS: [char; 3] = ['(', '（', '['];
+
+/// Tells whether a header names net pay with any remark, as in "Net pay (current)".
+pub(crate) fn is_qualified_net_header(text: &str) -> bool {
+    (text.split_once(OPENING_BRACKETS))
+        .is_some_and(|(name, _)| classify_header(name) == HeaderKind::Net)
+}
+
+/// Finds the sign of a share, a serial number or a difference, which folding would remove.
+pub(crate) fn has_quantity_symbol(text: &str) -> bool {
+    text.contains(['%', '％', '‰', '#', '＃', '+', '±'])
+}
+
 /// Tells whether a column only counts the rows.
 pub(crate) fn is_row_number_header(text: &str) -> bool {
     text == "#"
@@ -75,8 +88,10 @@ pub(crate) fn is_row_number_header(text: &str) -> bool {
 
 /// Ignores a currency, as in "Amount (CNY)", but no other remark, as in "Amount (annual)".
 pub(crate) fn classify_header(text: &str) -> HeaderKind {
-    let name = match text.split_once(['(', '（', '[']) {
-        Some((name, unit)) if is_currency(unit.trim_matches([')', '）', ']', ' ', '.'])) => name,
+    let name = match text.split_once(OPENING_BRACKETS) {
+        Some((name, unit)) if is_currency_label(unit.trim_matches([')', '）', ']', ' ', '.'])) => {
+            name
+        }
         _ if is_row_number_header(text) => return HeaderKind::Detail,
         _ => text,
     };
@@ -84,5 +99,6 @@ pub(crate) fn classify_header(text: &str) -> HeaderKind {
     HEADERS
         .iter()
         .find(|(_, labels)| labels.split(' ').any(|known| known == label))
+        .filter(|(kind, _)| !(kind.is_numeric() && has_quantity_symbol(text)))
         .map_or(HeaderKind::Unknown, |(kind, _)| *kind)
 }

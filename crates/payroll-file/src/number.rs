@@ -1,5 +1,6 @@
 //! Amounts as spreadsheets display them.
 
+use iso_currency::Currency;
 use rust_decimal::Decimal;
 use shardnote_protocol::amount::{Amount, AmountError};
 use unicode_normalization::UnicodeNormalization;
@@ -26,6 +27,9 @@ const CURRENCY_ABBREVIATIONS: [&str; 14] = [
     "Ft",
     "руб",
 ];
+
+/// Common codes that ISO 4217 lacks.
+const INFORMAL_CODES: [&str; 4] = ["RMB", "CNH", "NTD", "KSH"];
 
 /// The character before the decimal places. The other one may group thousands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -96,6 +100,21 @@ impl<'a> Number<'a> {
         }
     }
 
+    /// Counts the digits after `separator` as the cell has them.
+    pub fn count_decimals(&self, separator: DecimalSeparator) -> usize {
+        let mark = match separator {
+            DecimalSeparator::Point => '.',
+            DecimalSeparator::Comma => ',',
+        };
+        let fraction = self
+            .cell
+            .text
+            .nfkc()
+            .skip_while(|&character| character != mark)
+            .skip(1);
+        fraction.take_while(char::is_ascii_digit).count()
+    }
+
     /// Returns the value in minor units.
     pub fn parse(&self, separator: Option<DecimalSeparator>) -> Result<u64, RowError> {
         let text = || self.cell.text.clone();
@@ -161,6 +180,13 @@ pub(crate) fn is_currency(text: &str) -> bool {
         .map_or((text, 3..=3), |country| (country, 0..=2));
     CURRENCY_ABBREVIATIONS.contains(&text)
         || lengths.contains(&letters.len()) && letters.bytes().all(|byte| byte.is_ascii_uppercase())
+}
+
+/// In a label, three capitals are more often an abbreviation such as `YTD`, so a code must exist.
+pub(crate) fn is_currency_label(text: &str) -> bool {
+    let is_code = text.len() == 3 && text.bytes().all(|byte| byte.is_ascii_uppercase());
+    is_currency(text)
+        && (!is_code || INFORMAL_CODES.contains(&text) || Currency::from_code(text).is_some())
 }
 
 /// Turns `kr.150` into `kr150`. Returns `None` if a point follows other letters, as in `USD.50`.

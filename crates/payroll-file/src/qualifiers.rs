@@ -1,8 +1,8 @@
 //! Finds a label in the rows around the header that may change the meaning of a column's header.
 
 use crate::{
-    headers::{HeaderKind, classify_header},
-    number::{Number, is_currency},
+    headers::{HeaderKind, classify_header, has_quantity_symbol},
+    number::{Number, is_currency_label},
     table::{Row, fold_label},
 };
 
@@ -16,10 +16,19 @@ const DEDUCTION_LABELS: [&str; 7] = [
     "扣款",
     "代扣",
 ];
+/// Folded units that change every amount of a table, wherever a title has them.
+const MULTIPLES: [&str; 8] = [
+    "thousands",
+    "lakhs",
+    "cents",
+    "teur",
+    "tsd",
+    "万元",
+    "萬元",
+    "千元",
+];
 /// Folded words that introduce a currency.
 const UNIT_KEYS: [&str; 4] = ["unit", "currency", "单位", "單位"];
-/// These have the form of a currency code.
-const ABBREVIATIONS: [&str; 6] = ["YTD", "QTD", "MTD", "CUM", "TAX", "VAT"];
 
 /// Returns a further label of the column `amount_index`, such as "Year to date" above "Net".
 /// `money_indexes` are the columns that can hold money, in ascending order.
@@ -44,9 +53,22 @@ pub(crate) fn find_qualifier<'a>(
         .map(|rows| rows[1].get_cell(amount_index))
         .filter(|cell| Number::from_cell(cell).is_none());
     let header_text = &header.get_cell(amount_index).text;
+    let title_cells = leading_rows[..header_index]
+        .iter()
+        .flat_map(|row| &row.cells);
     (labels_above.chain(labels_below))
         .map(|cell| cell.text.as_str())
         .find(|label| changes_meaning(header_text, label))
+        .or_else(|| {
+            title_cells
+                .map(|cell| cell.text.as_str())
+                .find(|text| names_multiple(text))
+        })
+}
+
+fn names_multiple(text: &str) -> bool {
+    let mut words = text.split(|character: char| !character.is_alphanumeric());
+    words.any(|word| MULTIPLES.contains(&fold_label(word).as_str()))
 }
 
 pub(crate) fn is_deduction_label(text: &str) -> bool {
@@ -85,9 +107,10 @@ fn changes_meaning(header_text: &str, label: &str) -> bool {
     ]
     .iter()
     .any(|text| matches!(classify_header(text), HeaderKind::Net | HeaderKind::Amount));
-    !(names_amount
-        || fold_label(label) == fold_label(header_text)
-        || fold_label(label).len() <= 1
-        || unit.parse::<u8>().is_ok()
-        || is_currency(unit) && !ABBREVIATIONS.contains(&unit))
+    has_quantity_symbol(label)
+        || !(names_amount
+            || fold_label(label) == fold_label(header_text)
+            || fold_label(label).len() <= 1
+            || unit.parse::<u8>().is_ok()
+            || is_currency_label(unit))
 }

@@ -12,7 +12,7 @@ use crate::{
     columns::{Columns, format_column_letters},
     error::{PayrollFileError, RowError},
     headers::{HeaderKind, classify_header, is_row_number_header},
-    number::{DecimalSeparator, Number},
+    number::{DecimalSeparator, Number, is_currency_label},
     sections::Sections,
     shifts::ShiftDetector,
     table::{Cell, CellKind, Row, Table, fold_label},
@@ -21,6 +21,11 @@ use crate::{
 
 /// What clerks write in place of an amount, folded. A dash folds to the empty text.
 const AMOUNT_PLACEHOLDERS: [&str; 7] = ["", "na", "nil", "none", "tbd", "tbc", "pending"];
+
+/// Folded headers of a column that holds the currency of each wage.
+const CURRENCY_HEADERS: [&str; 7] = [
+    "currency", "ccy", "währung", "devise", "moneda", "币种", "幣種",
+];
 
 /// The most characters that are listed of a skipped row.
 const MAX_SKIPPED_TEXT_LENGTH: usize = 80;
@@ -42,13 +47,16 @@ struct RowReader<'a, P> {
     columns: &'a Columns<'a>,
     shift_detector: Option<ShiftDetector<'a>>,
     separator: Option<DecimalSeparator>,
+    /// Whether the user or a cell has shown that `1.250` can be a number with 3 decimal places.
+    allows_three_decimals: bool,
     currency: String,
+    currency_index: Option<usize>,
     allows_shared_address: bool,
     /// The kind of each column but those of the address, the amount and the memo.
     other_columns: Vec<(usize, HeaderKind)>,
     row_number_index: Option<usize>,
     /// By address, amount and the text of the other cells.
-    first_line_numbers: HashMap<(String, u64, Vec<&'a str>), u64>,
+    first_line_numbers: HashMap<(String, u64, Vec<String>), u64>,
     /// By address.
     address_rows: HashMap<String, Vec<&'a Row>>,
     /// The line of the newest header, if it gives the amount column another name than the first.
@@ -76,11 +84,19 @@ pub(crate) fn read_rows<P>(
             && (row.get_cell(columns.address_index).text.is_empty()
                 || Number::from_cell(row.get_cell(columns.amount_index)).is_none())
     };
-    let implied_separator = table
-        .rows
-        .iter()
-        .filter(|row| !is_title(row))
-        .find_map(|row| Number::from_cell(row.get_cell(columns.amount_index))?.implied_separator());
+    let mut unambiguous_amounts = (table.rows.iter().filter(|row| !is_title(row)))
+        .filter_map(|row| Number::from_cell(row.get_cell(columns.amount_index)))
+        .filter_map(|number| Some((number.implied_separator()?, number)));
+    let has_three_decimals = (unambiguous_amounts.clone())
+        .any(|(separator, number)| number.count_decimals(separator) == 3);
+    let implied_separator = unambiguous_amounts.next().map(|(separator, _)| separator);
+    let find_header = |is_match: fn(&str) -> bool| {
+        columns
+            .header?
+            .cells
+            .iter()
+            .position(|label| is_match(&label.text))
+    };
     let used_indexes = [
         Some(columns.address_index),
         Some(columns.amount_index),
@@ -95,12 +111,9 @@ pub(crate) fn read_rows<P>(
         separator: options.decimal_separator.or(implied_separator),
         allows_shared_address: options.allows_shared_address,
         other_columns: other_columns.collect(),
-        row_number_index: (columns.header).and_then(|header| {
-            header
-                .cells
-                .iter()
-                .position(|label| is_row_number_header(&label.text))
-        }),
+        allows_three_decimals: has_three_decimals || options.decimal_separator.is_some(),
+        row_number_index: find_header(is_row_number_header),
+        currency_index: find_header(|text| CURRENCY_HEADERS.contains(&fold_label(text).as_str())),
         address_rows: HashMap::new(),
         conflicting_header_line_number: None,
         sections: Sections::default(),
@@ -256,7 +269,7 @@ impl<'a, P> RowReader<'a, P> {
                 ![address_index, amount_index].contains(index)
                     && Some(*index) != self.row_number_index
             })
-            .map(|(_, cell)| cell.text.as_str());
+            .map(|(_, cell)| cell.text.to_lowercase().replace(char::is_whitespace, ""));
         let key = (address.text.to_lowercase(), amount, other_texts.collect());
         if let Some(first_line_number) = self.first_line_numbers.insert(key, row.line_number) {
             return Err(RowError::Repeated(first_line_number));
@@ -270,6 +283,12 @@ impl<'a, P> RowReader<'a, P> {
         let first_row = rows[0];
         if !self.allows_shared_address && rows.len() > 1 && self.is_other_person(row, first_row) {
             return Err(RowError::SharedAddress(first_row.line_number));
+        }
+        let is_net = |row: &Row| {
+            (row.cells.iter()).any(|cell| classify_header(&cell.text) == HeaderKind::Net)
+        };
+        if first_row.line_number != row.line_number && is_net(row) != is_net(first_row) {
+            return Err(RowError::PayslipItem(first_row.line_number));
         }
         self.sections.check_wage(first_row.line_number)
     }
@@ -387,6 +406,13 @@ impl<'a, P> RowReader<'a, P> {
         if amount == 0 {
             return Err(RowError::ZeroAmount);
         }
+        if let (Some(index), Some(&(first_row, _))) = (self.currency_index, self.wages.first()) {
+            let [currency, first_currency] =
+                [row, first_row].map(|row| row.get_cell(index).text.to_uppercase());
+            if !currency.is_empty() && currency != first_currency {
+                return Err(RowError::MixedCurrencies(currency, first_currency));
+            }
+        }
         self.check_repetition(row, amount)?;
         let memo = self.read_memo(row)?;
         let total = self.running_totals[self.rows.len()]
@@ -408,8 +434,9 @@ impl<'a, P> RowReader<'a, P> {
         if cell.text.is_empty() {
             return Err(RowError::ZeroAmount);
         }
-        let number =
-            Number::from_cell(cell).ok_or_else(|| AmountError::Malformed(cell.text.clone()))?;
+        let number = Number::from_cell(cell)
+            .filter(|number| number.currency.is_empty() || is_currency_label(&number.currency))
+            .ok_or_else(|| AmountError::Malformed(cell.text.clone()))?;
         if self.currency.is_empty() {
             self.currency.clone_from(&number.currency);
         } else if !number.currency.is_empty() && number.currency != self.currency {
@@ -418,7 +445,15 @@ impl<'a, P> RowReader<'a, P> {
                 self.currency.clone(),
             ));
         }
-        number.parse(self.separator)
+        let amount = number.parse(self.separator)?;
+        // From 1,000 on, the digits before the mark show that it does not group thousands.
+        match self
+            .separator
+            .filter(|_| !self.allows_three_decimals && amount < 100_000)
+        {
+            Some(separator) if number.count_decimals(separator) == 3 => number.parse(None),
+            _ => Ok(amount),
+        }
     }
 
     /// A totals row states the sum of all wages, or with a known label, of those since the last

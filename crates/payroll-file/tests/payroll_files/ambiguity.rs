@@ -7,7 +7,11 @@ use rust_xlsxwriter::FormatScript;
 use super::*;
 
 #[track_caller]
-fn assert_text_result(text: &str, amount_column: Option<&str>, expected_error: Option<&str>) {
+pub(super) fn assert_text_result(
+    text: &str,
+    amount_column: Option<&str>,
+    expected_error: Option<&str>,
+) {
     let options = ReadOptions {
         amount_column: amount_column.map(Into::into),
         ..ReadOptions::default()
@@ -566,5 +570,26 @@ fn refuses_a_worker_without_an_address_whose_wage_is_the_sum_of_the_others() {
     assert_text_result(text, None, Some("line 4: the row has an amount but no"));
     for label in ["", "Gesamtsumme", "2 workers"] {
         assert_text_result(&text.replace("Cy", label), None, None);
+    }
+}
+
+#[test]
+fn only_a_real_currency_leaves_the_meaning_of_a_header() {
+    let build_text = |labels| format!("Account,{labels}\n@1,1300,1234.50\n@2,1000,987");
+    for labels in [
+        "Net pay (Current),Net pay (YTD)",
+        "Paid,Net pay (CUM)",
+        "Paid,Net pay [AVG]",
+        "Paid,Net pay\n,,PTD",
+        "Net pay (Current),Net pay",
+    ] {
+        assert_text_result(&build_text(labels), None, Some("--amount-column"));
+    }
+    for labels in [
+        "Gross,Net pay (KES)",
+        "Gross,Net pay (RMB)",
+        "Gross,Net pay (HK$)",
+    ] {
+        assert_text_result(&build_text(labels), None, None);
     }
 }
