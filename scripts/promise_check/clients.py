@@ -28,17 +28,15 @@ class Wallet:
     history_calls: list[Call] = field(default_factory=list)
     # None selects the recorder's executable.
     executable: Path | None = None
-    # A mnemonic of the earlier release does not encode its shard.
+    # A mnemonic of 0.1.0 does not encode its shard.
     is_shard_required: bool = False
+    # Release 0.1.0 has no command `payment`.
+    has_lookups: bool = True
     # The other directories with these keys that are in use during the faults.
     copies: list["Wallet"] = field(default_factory=list)
 
     def list_devices(self) -> list["Wallet"]:
         return [self, *self.copies]
-
-    def has_lookups(self) -> bool:
-        """Release 0.1.0 has no command `payment`."""
-        return self.executable in (None, self.recorder.executable)
 
     def run_action(self, *arguments: str, kill_prefix: str | None = None) -> Call:
         command = ["wallet", "--dir", self.name, *arguments]
@@ -110,7 +108,7 @@ class Payment:
         return status
 
     def fetch_outcome(self, device: Wallet) -> None:
-        if device.has_lookups():
+        if device.has_lookups:
             self.lookups.append(device.run_action("payment", "--id", self.id))
 
     def select_entries(self, entries: list[Json], direction: str) -> list[Json]:

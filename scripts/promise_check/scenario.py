@@ -316,7 +316,7 @@ class Scenario:
             kill_prefix=kill_prefix,
         )
         wallet.fetch_history()
-        if wallet.has_lookups():
+        if wallet.has_lookups:
             lookup = wallet.run_action("payment", "--id", payroll_id)
             self.payroll_lookups.append((payroll_id, lookup))
         return call

@@ -1,6 +1,7 @@
 """Follows the coordinated restart of CHANGELOG.md, with transfers in flight at each stage."""
 
 import signal
+import subprocess
 from pathlib import Path
 
 from .checks import compare_values
@@ -25,6 +26,9 @@ class UpgradeScenario(Scenario):
     def __init__(self, devnet: Devnet, seed: int, old_executable: Path) -> None:
         super().__init__(devnet, seed)
         self.old_executable, self.new_executable = old_executable, self.recorder.executable
+        version = subprocess.check_output([old_executable, "--version"], text=True).split()[-1]
+        # Its light wallets become scan wallets, and it cannot read later blocks.
+        self._is_first_release = version == "0.1.0"
         self.upgrade_cases: list[str | None] = []
         self._old_light_wallets = [
             Wallet(self.recorder, f"old-light-{shard}", shard, is_light=True) for shard in range(2)
@@ -36,7 +40,9 @@ class UpgradeScenario(Scenario):
         self.employer.opening_balance += LIGHT_FUNDING
         devnet.executable = old_executable
         for wallet in [*self.wallets, self.collector]:
-            wallet.executable, wallet.is_shard_required = old_executable, True
+            wallet.executable = old_executable
+            wallet.is_shard_required = self._is_first_release
+            wallet.has_lookups = not self._is_first_release
 
     def run_phases(self) -> None:
         self._open_accounts()
@@ -103,16 +109,18 @@ class UpgradeScenario(Scenario):
     def _upgrade_wallet(self, wallet: Wallet) -> None:
         """The conversion keeps the balances and the history, and the earlier release refuses it."""
         expected = read_stored_state(wallet)
-        wallet.executable, wallet.is_light = self.new_executable, False
+        wallet.executable, wallet.has_lookups = self.new_executable, True
+        wallet.is_light &= not self._is_first_release
         actual = read_stored_state(wallet)
         old_reply = self.recorder.run_command(
             ["wallet", "--dir", wallet.name, "balance"], executable=self.old_executable
         ).reply
+        error_keys = ["error"] if self._is_first_release else ["error", "error_code"]
         self.upgrade_cases.extend(
             [
                 None if expected else f"the old {wallet.name} printed no state",
                 compare_values(f"{wallet.name} after its conversion", actual, expected),
-                compare_values(f"reply keys of the old {wallet.name}", list(old_reply), ["error"]),
+                compare_values(f"reply keys of the old {wallet.name}", list(old_reply), error_keys),
             ]
         )
 
@@ -129,7 +137,9 @@ class UpgradeScenario(Scenario):
             )
         call = self.devnet.inspect_network("audit", self.old_executable)
         self.upgrade_cases.append(
-            compare_values("exit_status of the old audit", call.exit_status, 1)
+            compare_values(
+                "exit_status of the old audit", call.exit_status, int(self._is_first_release)
+            )
         )
 
     def _open_light_account(self) -> None:
