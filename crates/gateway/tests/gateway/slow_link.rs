@@ -1,28 +1,35 @@
-//! A gateway whose link needs several epochs for one segment.
+//! A gateway whose link or connections are slower than a chain.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use shardnote_protocol::encoding::get_encoded_size;
 use shardnote_protocol::genesis::Timing;
 use tokio::io::{self, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Mutex;
 
 use crate::harness::*;
+use crate::mock_node::Behavior;
+
+#[derive(Default)]
+struct Link {
+    lock: Mutex<()>,
+    /// The most response bytes that one connection has carried.
+    max_connection_byte_count: AtomicUsize,
+}
 
 /// Relays to `target`. All responses that share `link` get at most 640 KiB/s.
-async fn relay_connection(
-    client: TcpStream,
-    target: String,
-    link: Arc<Mutex<()>>,
-) -> io::Result<()> {
+async fn relay_connection(client: TcpStream, target: String, link: Arc<Link>) -> io::Result<()> {
     let (mut requests, mut client) = client.into_split();
     let (mut responses, mut server) = TcpStream::connect(target).await?.into_split();
     tokio::spawn(async move { io::copy(&mut requests, &mut server).await });
-    let mut buffer = vec![0; 32 << 10];
+    let (mut buffer, mut total_byte_count) = (vec![0; 32 << 10], 0);
     while let byte_count @ 1.. = responses.read(&mut buffer).await? {
-        let guard = link.lock().await;
+        total_byte_count += byte_count;
+        (link.max_connection_byte_count).fetch_max(total_byte_count, Ordering::Relaxed);
+        let guard = link.lock.lock().await;
         tokio::time::sleep(Duration::from_secs(1) * byte_count as u32 / (640 << 10)).await;
         drop(guard);
         client.write_all(&buffer[..byte_count]).await?;
@@ -30,14 +37,9 @@ async fn relay_connection(
     Ok(())
 }
 
-#[tokio::test]
-async fn a_slow_download_is_not_repeated_from_every_node() {
-    let mut network = MockNetwork::start_with(1, 1, |parameters| {
-        parameters.timing = Timing::from_epoch_ms(2000)
-    });
-    network.save_payments(SHARD, 2048);
-    network.publish_blocks();
-    let link = Arc::new(Mutex::new(()));
+/// Puts one link before all nodes of the shard.
+async fn insert_link(network: &MockNetwork) -> Arc<Link> {
+    let link = Arc::<Link>::default();
     for node in &network.nodes[&SHARD_CHAIN] {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         network.edit_network_file(|file| {
@@ -51,6 +53,17 @@ async fn a_slow_download_is_not_repeated_from_every_node() {
             }
         });
     }
+    link
+}
+
+#[tokio::test]
+async fn a_slow_download_is_not_repeated_from_every_node() {
+    let mut network = MockNetwork::start_with(1, 1, |parameters| {
+        parameters.timing = Timing::from_epoch_ms(2000)
+    });
+    network.save_payments(SHARD, 2048);
+    network.publish_blocks();
+    insert_link(&network).await;
     let gateway = network.start_gateway().await;
     let wait_for_block = async {
         while !matches!(
@@ -70,4 +83,28 @@ async fn a_slow_download_is_not_repeated_from_every_node() {
     tokio::time::timeout(4 * TIMEOUT, wait_for_block)
         .await
         .unwrap();
+}
+
+/// Packet loss limits each connection, so a chain can be faster than one.
+#[tokio::test]
+async fn late_and_large_blocks_arrive_on_several_connections() {
+    let mut network = MockNetwork::start_with(1, 1, |parameters| {
+        parameters.timing = Timing::from_epoch_ms(2000);
+        parameters.timestamp_ms -= 3_600_000;
+    });
+    for _ in 0..24 {
+        network.save_payments(SHARD, 32);
+        network.publish_blocks();
+    }
+    network.set_chain_behavior(SHARD_CHAIN, Behavior::Dead);
+    network.set_behavior(SHARD_CHAIN, [0], Behavior::Slow);
+    let link = insert_link(&network).await;
+    let gateway = network.start_gateway().await;
+    network.assert_follows(&gateway, SHARD_CHAIN).await;
+    let chain_size = get_encoded_size(&network.ledger.chains[&SHARD_CHAIN].blocks);
+    let byte_count = link.max_connection_byte_count.load(Ordering::Relaxed);
+    assert!(
+        byte_count < chain_size / 2,
+        "byte_count={byte_count}, chain_size={chain_size}"
+    );
 }
