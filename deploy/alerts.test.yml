@@ -153,6 +153,57 @@ tests:
         eval_time: 15m
         exp_samples:
           - { labels: '{severity="page",alertname="NetworkProblem"}', value: 1 }
+  - name: paused settlement beside a gateway that is cut off
+    interval: 15s
+    input_series:
+      - *a
+      - *b
+      - { series: 'shardnote_gateway_network_problem{instance="a",code="settlement_paused"}', values: '1x60' }
+      - { series: 'shardnote_gateway_network_problem{instance="b",code="settlement_paused"}', values: '1x60' }
+      - { series: 'shardnote_gateway_serving{instance="c",operator="c"}', values: '0x60' }
+      - { series: 'shardnote_gateway_batches_in_flight{instance="a",awaiting="decision"}', values: '0+10x60' }
+      - { series: 'shardnote_gateway_decided_batches_total{instance="a"}', values: '0x60' }
+      - { series: 'shardnote_gateway_batches_in_flight{instance="b",awaiting="decision"}', values: '0+10x60' }
+      - { series: 'shardnote_gateway_decided_batches_total{instance="b"}', values: '0x60' }
+      - { series: 'shardnote_gateway_batches_in_flight{instance="c",awaiting="decision"}', values: '0x60' }
+      - { series: 'shardnote_gateway_decided_batches_total{instance="c"}', values: '0x60' }
+      - { series: 'shardnote_gateway_network_problem{instance="c",code="nodes_unreachable"}', values: '1x60' }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{severity="page",alertname="NetworkProblem"}', value: 1 }
+          - { labels: '{severity="page",alertname="DecisionBacklogGrowing"}', value: 1 }
+          - { labels: '{severity="page",alertname="TooFewOperators"}', value: 1 }
+  - name: paused settlement beside a gateway with a full disk
+    interval: 15s
+    input_series:
+      - *a
+      - *b
+      - { series: 'shardnote_gateway_network_problem{instance="a",code="settlement_paused"}', values: '1x60' }
+      - { series: 'shardnote_gateway_network_problem{instance="b",code="settlement_paused"}', values: '1x60' }
+      - { series: 'shardnote_gateway_serving{instance="c",operator="c"}', values: '0x60' }
+      - { series: 'shardnote_gateway_problem{instance="c",code="disk_full"}', values: '1x60' }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{severity="page",alertname="NetworkProblem"}', value: 1 }
+          - { labels: '{severity="ticket",alertname="ServerProblem"}', value: 1 }
+          - { labels: '{severity="page",alertname="TooFewOperators"}', value: 1 }
+  - name: no gateway reaches a node
+    interval: 15s
+    input_series:
+      - *a
+      - *b
+      - { series: 'shardnote_gateway_network_problem{instance="a",code="nodes_unreachable"}', values: '1x60' }
+      - { series: 'shardnote_gateway_network_problem{instance="b",code="nodes_unreachable"}', values: '1x60' }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{severity="page",alertname="NetworkProblem"}', value: 1 }
+          - { labels: '{severity="page",alertname="TooFewOperators"}', value: 1 }
   - name: a root that falls behind
     interval: 15s
     input_series:

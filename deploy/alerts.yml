@@ -36,16 +36,23 @@ groups:
         for: 5m
         labels: { severity: page }
         annotations: { summary: "Only {{ $value }} voting nodes hold the whole history of {{ $labels.chain }}" }
-      # Each gateway judges by its own clock and clients, so all of them must agree.
+      # A gateway that is cut off, or whose disk has failed, knows nothing current of the network.
+      - record: shardnote:gateway_disconnected
+        expr: >-
+          group by (instance) (shardnote_gateway_network_problem{code="nodes_unreachable"}
+          or shardnote_gateway_problem{code=~"disk_full|restarting"})
+      # Each gateway judges by its own clock and clients, so all connected ones must agree.
       - alert: NetworkProblem
         expr: >-
-          count by (code) (shardnote_gateway_network_problem{code=~"future_timestamp|nodes_unreachable|settlement_paused|refusing_payments|too_few_operators"})
-          == scalar(count(shardnote_gateway_serving))
+          count by (code) (shardnote_gateway_network_problem{code=~"future_timestamp|settlement_paused|refusing_payments|too_few_operators"})
+          >= scalar(count(shardnote_gateway_serving unless on (instance) shardnote:gateway_disconnected))
+          or count by (code) (shardnote_gateway_network_problem{code="nodes_unreachable"})
+          unless on () (shardnote_gateway_serving unless on (instance) shardnote:gateway_disconnected)
         for: 1m
         labels: { severity: page }
-        annotations: { summary: "Every gateway reports {{ $labels.code }}" }
+        annotations: { summary: "The gateways report {{ $labels.code }}" }
       - alert: SettlementSlow
-        expr: min(shardnote_gateway_settlement_latency_seconds{percentile="99"}) > 3
+        expr: min(shardnote_gateway_settlement_latency_seconds{percentile="99"} unless on (instance) shardnote:gateway_disconnected) > 3
         for: 2m
         labels: { severity: page }
         annotations: { summary: "Cross-shard settlement takes more than 3 epochs" }
@@ -53,7 +60,8 @@ groups:
       - alert: DecisionBacklogGrowing
         expr: >-
           min(shardnote_gateway_batches_in_flight{awaiting="decision"}
-          - ignoring (awaiting) 10 * rate(shardnote_gateway_decided_batches_total[1m])) > 0
+          - ignoring (awaiting) 10 * rate(shardnote_gateway_decided_batches_total[1m])
+          unless on (instance) shardnote:gateway_disconnected) > 0
         for: 2m
         labels: { severity: page }
         annotations: { summary: "More batches wait for the root than it decides in 10 s" }
