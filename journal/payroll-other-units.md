@@ -10,6 +10,9 @@ number of decimals. Units were read only directly at the header.
 **Fix.** Each is refused with its cause. Multiples and currency columns are recognized by lists of words, so one in another language is
 only shown before the confirmation.
 
+A model that tested this fix found that the stricter headers no longer ended a table, so a second one under "Net pay (YTD)" was paid.
+Every check that refuses now uses the loose match, and only the choice of the amount uses the strict one.
+
 **Test.** The 7 tests of `payroll_files/units.rs` failed first.
 
 **Cost.** Such a file needs `--amount-column`, `--decimal-separator` or an edit.

@@ -3,7 +3,7 @@
 use crate::{
     ReadOptions,
     error::PayrollFileError,
-    headers::{HeaderKind, classify_header, is_qualified_net_header},
+    headers::{HeaderKind, classify_header, classify_header_loosely},
     number::{Number, may_hold_money},
     qualifiers::find_qualifier,
     table::{Cell, CellKind, Row, Table, fold_label},
@@ -58,7 +58,7 @@ impl Columns<'_> {
         let has_other_net = |other_count: usize| {
             let mut labels = (indexes[..other_count].iter())
                 .filter_map(|&index| Some(self.header?.get_cell(index)));
-            labels.any(|label| is_qualified_net_header(&label.text))
+            labels.any(|label| classify_header_loosely(&label.text) == Net)
         };
         let amount_index = match kinds.as_slice() {
             [] => return Err(PayrollFileError::NoAmount),

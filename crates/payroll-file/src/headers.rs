@@ -69,10 +69,21 @@ const HEADERS: [(HeaderKind, &str); 7] = [
 
 const OPENING_BRACKETS: [char; 3] = ['(', '（', '['];
 
-/// Tells whether a header names net pay with any remark, as in "Net pay (current)".
-pub(crate) fn is_qualified_net_header(text: &str) -> bool {
-    (text.split_once(OPENING_BRACKETS))
-        .is_some_and(|(name, _)| classify_header(name) == HeaderKind::Net)
+fn find_kind(name: &str) -> HeaderKind {
+    let label = fold_label(name);
+    HEADERS
+        .iter()
+        .find(|(_, labels)| labels.split(' ').any(|known| known == label))
+        .map_or(HeaderKind::Unknown, |(kind, _)| *kind)
+}
+
+/// Ignores every remark and symbol, as in "Net pay (current)". Such a match is only a reason to refuse.
+pub(crate) fn classify_header_loosely(text: &str) -> HeaderKind {
+    find_kind(
+        text.split_once(OPENING_BRACKETS)
+            .filter(|(name, _)| !name.is_empty())
+            .map_or(text, |(name, _)| name),
+    )
 }
 
 /// Finds the sign of a share, a serial number or a difference, which folding would remove.
@@ -95,10 +106,10 @@ pub(crate) fn classify_header(text: &str) -> HeaderKind {
         _ if is_row_number_header(text) => return HeaderKind::Detail,
         _ => text,
     };
-    let label = fold_label(name);
-    HEADERS
-        .iter()
-        .find(|(_, labels)| labels.split(' ').any(|known| known == label))
-        .filter(|(kind, _)| !(kind.is_numeric() && has_quantity_symbol(text)))
-        .map_or(HeaderKind::Unknown, |(kind, _)| *kind)
+    match find_kind(name) {
+        HeaderKind::Net | HeaderKind::Amount | HeaderKind::Earning if has_quantity_symbol(text) => {
+            HeaderKind::Unknown
+        }
+        kind => kind,
+    }
 }

@@ -11,7 +11,7 @@ use crate::{
     MAX_ROW_COUNT, Payroll, PayrollRow, ReadOptions, Reading, SkippedRow,
     columns::{Columns, format_column_letters},
     error::{PayrollFileError, RowError},
-    headers::{HeaderKind, classify_header, is_row_number_header},
+    headers::{HeaderKind, classify_header, classify_header_loosely, is_row_number_header},
     number::{DecimalSeparator, Number, is_currency_label},
     sections::Sections,
     shifts::ShiftDetector,
@@ -285,7 +285,7 @@ impl<'a, P> RowReader<'a, P> {
             return Err(RowError::SharedAddress(first_row.line_number));
         }
         let is_net = |row: &Row| {
-            (row.cells.iter()).any(|cell| classify_header(&cell.text) == HeaderKind::Net)
+            (row.cells.iter()).any(|cell| classify_header_loosely(&cell.text) == HeaderKind::Net)
         };
         if first_row.line_number != row.line_number && is_net(row) != is_net(first_row) {
             return Err(RowError::PayslipItem(first_row.line_number));
@@ -360,7 +360,7 @@ impl<'a, P> RowReader<'a, P> {
         let [address_label, amount_label] = [self.columns.address_index, self.columns.amount_index]
             .map(|index| fold_label(&row.get_cell(index).text));
         let names_numbers =
-            || (row.cells.iter()).any(|cell| classify_header(&cell.text).is_numeric());
+            || (row.cells.iter()).any(|cell| classify_header_loosely(&cell.text).is_numeric());
         // Above the first wage, labels continue the first header.
         self.repeats_header(row, self.columns.address_index)
             || !self.address_rows.is_empty()

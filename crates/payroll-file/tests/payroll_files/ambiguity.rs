@@ -104,6 +104,10 @@ fn refuses_a_second_table_whatever_its_address_label() {
         "Name;Wallet;Net pay;Hours",
         "Borrower;Address;Months;Loan balance",
         ";;Net pay;Hours",
+        "Year to date;;;Net pay (YTD)",
+        ";;;Amount (annual)",
+        ";;;# Hours",
+        ";;;Bonus %",
     ] {
         let expected = Some("line 4: the row is below a second header, on line 3");
         assert_text_result(&build_text(header), None, expected);

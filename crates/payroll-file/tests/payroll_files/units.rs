@@ -74,3 +74,8 @@ fn refuses_the_items_of_a_payslip() {
     let text = "Account,Item,Amount\n@1,Gross,1600\n@1,Tax,350\n@1,Net pay,1250";
     assert_refusal(text, "line 4: only one of this row and line 2");
 }
+
+#[test]
+fn a_count_of_hours_is_no_candidate_for_the_amount() {
+    assert_text_result("Account,Amount,# Hours\n@1,1234.50,8\n@2,987,8", None, None);
+}
