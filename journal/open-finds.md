@@ -4,22 +4,14 @@ Models that tested or fixed the product found these.
 
 | Find | Shown |
 |---|---|
-| After two copies' equal clear transfers were killed, the loser's repetition is refused once with `status: settled` | On real processes |
 | Two copies issue one id and amount with different memos: the customer gets `invoice_already_paid`, and the shop says `open` | Once |
-| A payment to a light wallet's `address` makes `request --recover` of that amount fail, and 16 calls of `address` make the next standing request linkable | On real processes |
 | A centred title directly above the header of a payroll with several money columns needs `--amount-column` | In a dry run |
-| A shard that is stopped across midnight UTC makes a light wallet's `address` and `request` fail with `shard_misdated` | On real processes |
 | A node exits if a disk error keeps it from removing `node.key.resume` | On real processes |
 | With all gateways paused, a light wallet's `send --timeout 10` took 61 s | Once |
-| The status page counted a paused node as voting for 12 epochs | Once |
 | While the root and the shop's shard are both stalled, a new invoice can expire before it can be paid | By reading |
-| A light wallet's `POST /v1/requests` does not sync before it checks that the id is unpaid | By reading |
 | `serve --sweep-above` below 7 is never reached, and `serve` exits after a database lock of 60 s | By reading |
-| `committee propose` and `approve` ask nodes without the private authority; `--current-view` avoids that | By reading |
-| A proposal that is edited to format version 1 has unsigned addresses, and gets only a warning | By reading |
 | A request for a whole block has the timeout of `Timer::Fetch`, and not the longer one of docs/timing.md | By reading |
 | A resume accepts a cited block below its view without checking that a log has it, and would then stall without naming the cause | By reading |
-| A gateway still acknowledges a payment after one faulty acceptance if fewer than 4 nodes refuse it | By reading |
 | A proxy that takes over 10 s to connect fails a scan wallet's first probe | By reading |
 
 ## Tests that lost strictness
@@ -28,14 +20,10 @@ Models that had not written the changes read them, and found these.
 
 | Test | No longer checks |
 |---|---|
-| The health property of fault runs | A false `refusing_payments` or `too_few_operators`, which now fails `status` |
 | `quota_admits_each_view_of_the_range_once_in_any_order` | Deleted; `BlockExchange::admit_message` has no unit test |
 | `stalled_parent_refuses_nothing_and_its_catch_up_only_what_would_be_late` | That a refusal during the catch-up was needed |
-| `answers_overloaded_only_after_every_asked_node_has_answered` | One outstanding node alone |
 | The test of a root's correction with block version 2 | The voter's verdict; it calls only the helper |
-| `restore_of_scan_wallet_or_till_starts_before_its_first_day` | A created wallet's first day |
 | `payrolls_of_schema_version_8_have_their_true_state` | That a migrated payroll becomes `incomplete` |
-| The light wallet's privacy tests | Syncs on a small table |
 | The simulation's coverage assertion | Its first seeds alone; 8 added runs also count |
 
 Three new tests were eased before they passed: a shared link from 1.7 to 2.5 times the traffic, a view timeout from 100 to 106 ms, and
