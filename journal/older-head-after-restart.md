@@ -6,4 +6,5 @@
 - **Fix.** It also waits for the last views that 6 peers report after its start. With the node itself they share an honest member with the signers of any certificate. It takes the 6 lowest reports, so 3 peers cannot inflate the bound.
 - **Test.** `no_node_answers_from_an_older_head_after_a_power_loss`.
 - **Cost.** A restarted node can wait for one more block before it answers clients. It votes as early as before.
-- **Regression.** A model that tested the fix found that gateways then never got the last blocks of a halted root, so wallets of healthy shards failed. `GetHead` now also answers after 10 epochs if no peer has proved a later block. That head can be below blocks that only logs hold. Test: `restarted_nodes_of_a_stopped_chain_serve_their_head_only_after_a_timeout`.
+- **Regression.** A model that tested the fix found that gateways then never got the last blocks of a halted root, so wallets of healthy shards failed. A first repair let `GetHead` answer after 10 epochs, which brought the older head back on a stopped chain or a node that was cut off. Now gateways read the nodes' histories without a head, and `GetHead` has no exception. Tests: `restarted_nodes_of_a_stopped_chain_serve_their_blocks_but_no_head`, `takes_the_last_blocks_of_a_stopped_chain_from_a_node_that_does_not_vote`.
+- **Its cost.** A gateway sends two more requests in each epoch for a chain that has streamed no block for 2 epochs. A new gateway gets no checkpoint from such nodes, and reads that chain from height 1.

@@ -5,4 +5,5 @@
 - **Cause.** Rule TIME-1 ignored the three slowest peers that answered, although the quorum needed all six. The fast nodes voted to end each view before the slow one had voted, and rule TIME-2 needed many slow views to make up for it.
 - **Fix.** The backoff follows the slowest member of the fastest quorum that answers polls.
 - **Tests.** `a_disk_that_turns_slow_does_not_halt_a_chain_of_7_nodes`, `one_slow_peer_counts_only_while_the_quorum_needs_it`.
-- **Cost.** With 3 nodes down, a fourth can raise everyone's timeouts. If the 3 answer polls but do not vote, the chain still relies on TIME-2.
+- **Cost.** With 3 nodes down, a fourth can raise everyone's timeouts.
+- **Second case.** If the 3 answered polls but did not vote, the gap was still 20.6 s. A peer from which no vote has arrived for 3 epochs is now left out while 6 others vote. Tests: `a_disk_that_turns_slow_does_not_halt_a_chain_with_3_nodes_that_only_answer_polls`, `peers_that_do_not_vote_count_only_while_no_quorum_votes`. Three Byzantine nodes that send only useless votes still leave the chain to TIME-2.

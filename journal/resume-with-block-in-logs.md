@@ -5,4 +5,4 @@
 - **Cause.** The new check against the parent compared its height with the executed head. Only consensus, which needs the resume, finalizes a logged block again.
 - **Fix.** Other chains also report the view of the newest block that they cite. If that is below the resume view, no resumed node can vote against it, so it may be above the head. The heights of logged blocks would not do, because they can belong to an abandoned branch.
 - **Test.** `resumes_when_only_three_logs_have_the_delivered_blocks`.
-- **Cost.** A start reads 64 blocks more. If every node of the citing chains restarts more than 64 blocks after the citation, the view is unknown, and the resume still waits.
+- **Cost.** The first start after an upgrade reads 64 blocks more. [A later fix](resume-without-logged-block.md) stores the view, and checks the logs.

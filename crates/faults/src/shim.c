@@ -32,7 +32,7 @@
 
 /* `Field` in shim.rs describes these, in the same order. */
 struct control {
-    _Atomic int64_t clock_offset_ms, is_disk_full, sync_delay_ms, is_dns_silent;
+    _Atomic int64_t clock_offset_ms, is_disk_full, sync_delay_ms, is_dns_silent, fails_unlink;
     _Atomic int64_t log_sync_countdown, store_sync_countdown, other_sync_countdown;
     _Atomic int64_t skewed_read_count, full_disk_count, slow_sync_count, silent_lookup_count;
     _Atomic int64_t failed_sync_count, memory_syncfs_count, disk_syncfs_count;
@@ -139,6 +139,13 @@ int syncfs(int file) {
     int is_in_memory = fstatfs(file, &volume) == 0 && volume.f_type == TMPFS_MAGIC;
     ++*(is_in_memory ? &control->memory_syncfs_count : &control->disk_syncfs_count);
     return next(file);
+}
+
+int unlink(const char *path) {
+    FIND_NEXT(unlink);
+    if (!control->fails_unlink) return next(path);
+    errno = EIO;
+    return -1;
 }
 
 int statvfs(const char *path, struct statvfs *volume) {

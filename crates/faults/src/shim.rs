@@ -25,6 +25,8 @@ pub enum Field {
     SyncDelayMs,
     /// Unless 0, a lookup logs "silent lookup", blocks until this is 0, and then fails.
     IsDnsSilent,
+    /// Unless 0, the removal of a file fails with EIO.
+    FailsUnlink,
     /// With n > 0, the n-th sync of the write-ahead log from now fails with EIO. With -1, all do.
     LogSyncCountdown,
     /// The same for the journal of the store.

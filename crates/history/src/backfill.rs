@@ -3,9 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
 
+use futures::future::{Either, select};
+use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt};
 use shardnote_protocol::block::Block;
 use shardnote_protocol::certificate::Segment;
@@ -26,6 +29,8 @@ const PASS_CHUNK_COUNT: usize = 64;
 const MAX_FRAGMENTED_RANGE_COUNT: usize = 16;
 /// No measured wait counts for more than this.
 const MAX_WAIT_EPOCH_COUNT: u32 = 60;
+/// A slow frame lengthens the hedge delay of the next one at most by this factor.
+const MAX_HEDGE_FACTOR: u32 = 16;
 /// A source is asked again for heights that it has pruned after this long, in case it was replaced.
 const PRUNED_RETRY_EPOCH_COUNT: u32 = 3600;
 
@@ -45,6 +50,17 @@ pub trait FrameSources: Sync {
         failure_count: u32,
     ) -> impl Future<Output = Vec<Segment<Block>>> + Send;
 
+    /// For sources whose responses cannot be canceled, and which therefore have long timeouts: how long
+    /// the backfill at least waits for one before it also asks the next.
+    fn get_hedge_delay(&self) -> Option<Duration> {
+        None
+    }
+
+    /// Delays the next request for `heights` while more urgent downloads need the link.
+    fn wait_for_link(&self, _heights: &Range<u64>) -> impl Future<Output = ()> + Send {
+        async {}
+    }
+
     /// Is called for each response that fails verification.
     fn report_invalid_frame(&self) {}
 }
@@ -61,8 +77,22 @@ struct Backfill<'a, E, S> {
     busy_sources: Mutex<Vec<usize>>,
     /// For `keep_whole_blocks`: the end of the heights that each source has pruned, and when it sent them.
     pruned_ends: Mutex<BTreeMap<usize, (u64, SystemTime)>>,
+    /// How long the last stored frame took to arrive.
+    last_wait: Mutex<Duration>,
     /// Held while a frame is verified and stored, and during the pause after it.
     insertion_lock: futures::lock::Mutex<()>,
+}
+
+/// Keeps `source` in `busy_sources` until it is dropped.
+struct Reservation<'a> {
+    source: usize,
+    busy_sources: &'a Mutex<Vec<usize>>,
+}
+
+impl Drop for Reservation<'_> {
+    fn drop(&mut self) {
+        lock(self.busy_sources).retain(|busy| *busy != self.source);
+    }
 }
 
 /// Fetches every missing block, newest first, until a write fails.
@@ -86,6 +116,7 @@ pub async fn run_backfill(
         ranking: SourceRanking::new(epoch),
         busy_sources: Mutex::default(),
         pruned_ends: Mutex::default(),
+        last_wait: Mutex::default(),
         insertion_lock: futures::lock::Mutex::default(),
     };
     loop {
@@ -125,6 +156,7 @@ impl<E: Environment, S: FrameSources> Backfill<'_, E, S> {
     async fn fetch_chunk(&self, mut heights: Range<u64>) -> Result<u64, StoreError> {
         let (mut total_count, mut failure_count, mut skip_count) = (0, 0, 1);
         while !heights.is_empty() {
+            self.sources.wait_for_link(&heights).await;
             let block_count = self.fetch_from_any_source(&heights, failure_count).await?;
             total_count += block_count;
             if block_count > 0 {
@@ -140,37 +172,75 @@ impl<E: Environment, S: FrameSources> Backfill<'_, E, S> {
     }
 
     /// Stores the newest blocks of `heights`, and returns their number: 0 if every source has failed.
+    ///
+    /// A late response still counts. Hedges share the link with it, so each doubles the delay of the next.
     async fn fetch_from_any_source(
         &self,
         heights: &Range<u64>,
         failure_count: u32,
     ) -> Result<u64, StoreError> {
         let node_count = self.sources.node_count();
-        for group in [
+        let groups = [
             0..node_count,
             node_count..node_count + self.sources.gateway_count(),
-        ] {
-            let mut candidates =
-                BTreeSet::from_iter(group.filter(|&source| !self.has_pruned(source, heights)));
-            while let Some(source) = self.reserve_source(&candidates) {
-                candidates.remove(&source);
-                let start_time = self.environment.now();
-                let segments = self
-                    .sources
-                    .fetch_frame(source, heights.clone(), failure_count)
-                    .await;
-                let max_wait = self.epoch * MAX_WAIT_EPOCH_COUNT;
-                let wait = measure_elapsed(self.environment, start_time, max_wait);
-                let block_count = self.insert_frame(source, heights.clone(), segments).await?;
-                self.ranking
-                    .record_response(source, wait, block_count, self.environment.now());
-                lock(&self.busy_sources).retain(|busy| *busy != source);
-                if block_count > 0 {
-                    return Ok(block_count);
+        ];
+        let mut groups = groups.map(|group| {
+            BTreeSet::from_iter(group.filter(|&source| !self.has_pruned(source, heights)))
+        });
+        let min_delay = self.sources.get_hedge_delay();
+        let mut hedge_delay = min_delay
+            .map(|delay| (*lock(&self.last_wait) * 2).clamp(delay, delay * MAX_HEDGE_FACTOR));
+        let mut requests = FuturesUnordered::new();
+        loop {
+            let reservation = groups
+                .iter_mut()
+                .find_map(|group| self.reserve_source(group));
+            let new_source = reservation.as_ref().map(|reservation| reservation.source);
+            if let Some(reservation) = reservation {
+                requests.push(async move {
+                    let (source, start_time) = (reservation.source, self.environment.now());
+                    let segments = self
+                        .sources
+                        .fetch_frame(source, heights.clone(), failure_count)
+                        .await;
+                    let max_wait = self.epoch * MAX_WAIT_EPOCH_COUNT;
+                    let wait = measure_elapsed(self.environment, start_time, max_wait);
+                    (reservation, segments, wait)
+                });
+            }
+            let response = match new_source.zip(hedge_delay) {
+                None => requests.next().await,
+                Some((source, delay)) => {
+                    match select(requests.next(), pin!(self.environment.sleep(delay))).await {
+                        Either::Left((response, _)) => response,
+                        Either::Right(_) => {
+                            (self.ranking).record_response(
+                                source,
+                                delay,
+                                0,
+                                self.environment.now(),
+                            );
+                            hedge_delay = Some(delay * 2);
+                            continue;
+                        }
+                    }
                 }
+            };
+            let Some((reservation, segments, wait)) = response else {
+                return Ok(0);
+            };
+            let source = reservation.source;
+            let block_count = self.insert_frame(source, heights.clone(), segments).await?;
+            (self.ranking).record_response(source, wait, block_count, self.environment.now());
+            if block_count > 0 {
+                *lock(&self.last_wait) = wait;
+                // The frame has delayed the votes and blocks on its link, which now need as long.
+                if min_delay.is_some_and(|delay| wait > delay / 2) {
+                    self.environment.sleep(wait * self.pause_ratio).await;
+                }
+                return Ok(block_count);
             }
         }
-        Ok(0)
     }
 
     fn has_pruned(&self, source: usize, heights: &Range<u64>) -> bool {
@@ -180,17 +250,21 @@ impl<E: Environment, S: FrameSources> Backfill<'_, E, S> {
         })
     }
 
-    /// Returns the best of `candidates`, and prefers those without a request in flight.
-    fn reserve_source(&self, candidates: &BTreeSet<usize>) -> Option<usize> {
+    /// Removes the best source from `group`, and prefers those without a request in flight.
+    fn reserve_source(&self, group: &mut BTreeSet<usize>) -> Option<Reservation<'_>> {
         let (mut busy_sources, now) = (lock(&self.busy_sources), self.environment.now());
-        let candidates = candidates.iter().copied();
+        let candidates = group.iter().copied();
         let idle_sources = candidates
             .clone()
             .filter(|source| !busy_sources.contains(source));
         let source = (self.ranking.select_source(idle_sources, now))
             .or_else(|| self.ranking.select_source(candidates, now))?;
         busy_sources.push(source);
-        Some(source)
+        group.remove(&source);
+        Some(Reservation {
+            source,
+            busy_sources: &self.busy_sources,
+        })
     }
 
     async fn insert_frame(

@@ -3,6 +3,7 @@
 use crate::{
     EntrySource, FinalizedChain, NodeError,
     consensus::{ConsensusNetwork, VoteTap},
+    held_votes::HeldVotes,
     log::{Log, LogFiles, derive_checksum_key},
     membership::{Membership, PeerId},
     peers::PeerTable,
@@ -13,6 +14,7 @@ use crate::{
     transport::{Channel, ChannelId, CommitteeChannel, Transport},
 };
 use commonware_runtime::Handle;
+use commonware_utils::sync::Mutex;
 use shardnote_api::GatewayClient;
 use shardnote_history::History;
 use shardnote_protocol::{committee_tracker::CommitteeTracker, genesis::Genesis};
@@ -124,12 +126,13 @@ pub fn start_node<E: Runtime, S, F: Display>(
     }
     compare_log_with_store(&log, &*inputs.store, &membership)?;
     restore_history(&log, &chain)?;
-    chain.load_cited_blocks();
+    chain.load_cited_blocks()?;
     let peers = Arc::new(PeerTable::new(membership.committee.list_peers()));
     peers.set_process_id(local_peer, context.next_u64());
+    let held_votes = Arc::new(Mutex::new(HeldVotes::load(&*inputs.store)?));
     let vote_tap = Arc::new(VoteTap {
         log: log.clone(),
-        peers: peers.clone(),
+        held_votes: held_votes.clone(),
     });
     let committees = CommitteeTracker::new(genesis.clone(), &membership.network_key_changes);
     let committees = Arc::new(committees);
@@ -180,6 +183,7 @@ pub fn start_node<E: Runtime, S, F: Display>(
         staging_directory: inputs.staging_directory,
         source,
         log,
+        held_votes,
         peers: peers.clone(),
         has_free_space: inputs.has_free_space,
         may_resume: inputs.may_resume,

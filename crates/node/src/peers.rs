@@ -38,8 +38,6 @@ struct Contents {
     /// The newest first.
     local_sync_times: [Duration; 3],
     reports: BTreeMap<PeerId, PeerReport>,
-    /// Still encoded and unverified.
-    latest_votes: BTreeMap<PeerId, Vec<u8>>,
     process_ids: [u64; COMMITTEE_SIZE],
 }
 
@@ -56,7 +54,6 @@ impl PeerTable {
         };
         Self(Watch::new(Contents {
             tip: Tip::default(),
-            latest_votes: BTreeMap::new(),
             process_ids: [0; COMMITTEE_SIZE],
             local_sync_times: Default::default(),
             reports: (peers.into_iter().map(|peer| (peer, create_report(peer)))).collect(),
@@ -94,15 +91,6 @@ impl PeerTable {
             timestamp_ms: header.context.timestamp_ms,
         };
         (self.0).update(|contents| contents.tip = contents.tip.max(tip));
-    }
-
-    /// Returns the last vote that the vote channel has received from `peer`.
-    pub(crate) fn get_latest_vote(&self, peer: PeerId) -> Option<Vec<u8>> {
-        (self.0).read(|contents| contents.latest_votes.get(&peer).cloned())
-    }
-
-    pub(crate) fn set_latest_vote(&self, peer: PeerId, vote: Vec<u8>) {
-        (self.0).update(|contents| contents.latest_votes.insert(peer, vote));
     }
 
     /// By seat, the random id of the local process and of those that have answered last, or 0.

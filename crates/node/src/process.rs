@@ -153,7 +153,8 @@ pub fn load_checkpoint(config: &NodeConfig) -> Result<(), NodeError> {
 /// What a process keeps from one start of the node to the next.
 #[derive(Default)]
 struct RestartState {
-    may_resume: Arc<AtomicBool>,
+    /// `None` until a start has removed the file of [`allow_resume`], or found none.
+    may_resume: Option<Arc<AtomicBool>>,
     /// Whether the disk has had free space at any time since the last start.
     has_seen_free_space: Arc<AtomicBool>,
     /// Since when every start has failed at a file outside the store.
@@ -171,10 +172,7 @@ pub fn run(config: NodeConfig) -> Result<(), NodeError> {
     let _lock = lock_key(&config.key_file)?;
     let descriptor_limit = shardnote_api::server::raise_descriptor_limit();
     tracing::info!(node = %membership.local_peer, descriptor_limit, "starting");
-    let mut restart_state = RestartState {
-        may_resume: Arc::new(take_resume_permission(&config)?.into()),
-        ..RestartState::default()
-    };
+    let mut restart_state = RestartState::default();
     loop {
         let attempt = || {
             run_until_failure(
@@ -271,6 +269,11 @@ fn run_until_failure(
             is_free
         })
     };
+    let may_resume = match restart_state.may_resume.clone() {
+        Some(may_resume) => may_resume,
+        None => Arc::new(take_resume_permission(config)?.into()),
+    };
+    restart_state.may_resume = Some(may_resume.clone());
     let directory = &config.data_directory;
     let store = open_store(directory)?;
     let history = open_history(config, membership)?;
@@ -317,7 +320,7 @@ fn run_until_failure(
             transport,
             worker_count: config.worker_thread_count.max(1),
             has_free_space,
-            may_resume: restart_state.may_resume.clone(),
+            may_resume,
             is_state_verified,
         };
         let node = start_node(context.child("node"), inputs, start_services)?;

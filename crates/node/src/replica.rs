@@ -4,12 +4,14 @@ use crate::{
     Divergence, EntrySource, FinalizedChain, NodeError,
     branch::Branch,
     chain::StoredBlock,
+    held_votes::HeldVotes,
     log::{Log, VoteId},
     membership::Membership,
     peers::PeerTable,
     timing::{Timeouts, Timing},
 };
 use commonware_cryptography::Signer;
+use commonware_utils::sync::Mutex;
 use shardnote_api::GatewayClient;
 use shardnote_ledger::ExecutedBlock;
 use shardnote_protocol::{committee_tracker::CommitteeTracker, digest::Digest, encoding::encode};
@@ -28,6 +30,7 @@ pub(crate) struct Replica {
     pub gateways: Vec<GatewayClient>,
     pub source: Arc<dyn EntrySource>,
     pub log: Arc<Log>,
+    pub held_votes: Arc<Mutex<HeldVotes>>,
     pub staging_directory: PathBuf,
     pub peers: Arc<PeerTable>,
     pub has_free_space: Arc<dyn Fn() -> bool + Send + Sync>,
@@ -93,13 +96,15 @@ impl Replica {
         self.completed_change_count.store(count, Ordering::Relaxed);
     }
 
-    /// Rule LOG-3: every batch of blocks records the last vote that the log has synced.
-    fn create_vote_batch(&self) -> WriteBatch {
+    /// Rule LOG-3: every batch of blocks records the last vote that the log has synced, and the peers'
+    /// votes up to `head_view`.
+    fn create_vote_batch(&self, head_view: u64) -> WriteBatch {
         let (mut batch, key) = (WriteBatch::new(), get_last_vote_key(&self.membership));
         match self.log.last_synced_vote() {
             Some(vote) => batch.put(Table::Metadata, key, encode(&vote)),
             None => batch.delete(Table::Metadata, key),
         }
+        self.held_votes.lock().write_votes(head_view, &mut batch);
         batch
     }
 
@@ -107,11 +112,11 @@ impl Replica {
     /// its view the floor of the log.
     pub fn sync_store(&self) -> Result<(), NodeError> {
         self.chain.write_chain(|writer| {
-            let mut batch = self.create_vote_batch();
+            let head_view = self.chain.head().state.header.context.view;
+            let mut batch = self.create_vote_batch(head_view);
             (self.chain).retain_skipped_blocks(|| self.log.list_blocks_after(0), &mut batch)?;
             writer.sync_store(batch)?;
-            self.log
-                .raise_floor(self.chain.head().state.header.context.view);
+            self.log.raise_floor(head_view);
             Ok(())
         })
     }
@@ -145,7 +150,8 @@ impl Replica {
             }
             let certificates = blocks.iter().map(|(_, certificate)| certificate.as_ref());
             let blocks = branch.blocks.iter().map(Arc::as_ref).zip(certificates);
-            writer.append_blocks(blocks, self.create_vote_batch())?;
+            let batch = self.create_vote_batch(branch.state().header.context.view);
+            writer.append_blocks(blocks, batch)?;
             self.update_completed_changes();
             for executed in &branch.blocks {
                 (self.source).observe_finalized(&executed.block, &executed.state);

@@ -206,8 +206,16 @@ impl Adversary {
     /// Replaces a message of delivery or recovery, or returns by how many milliseconds to delay it.
     fn forge_message(&self, state: &mut State, packet: &mut Packet) -> Option<u64> {
         let (tampering, rng) = (self.nodes[&packet.sender].1, &mut state.rng);
-        if tampering.strategy != Strategy::Forging || !rng.random_bool(tampering.attack_probability)
-        {
+        if tampering.strategy != Strategy::Forging {
+            return None;
+        }
+        // Snapshots are rare, so a run forges the first chunk and delays the next response.
+        let is_snapshot = packet.channel == ChannelId::Recovery
+            && get_delay_attack_name(&packet.message) == Some("slow_snapshot");
+        let forced_attack = ["wrong_snapshot", "slow_snapshot"]
+            .into_iter()
+            .find(|name| is_snapshot && !state.attack_counts.contains_key(name));
+        if forced_attack.is_none() && !rng.random_bool(tampering.attack_probability) {
             return None;
         }
         let (forger, bytes) = (state.forgers.get_mut(&packet.sender)?, &packet.message);
@@ -221,7 +229,10 @@ impl Adversary {
                     });
                 forger.forge_delivery_message(bytes, stolen_key, rng)?
             }
-            ChannelId::Recovery if rng.random_ratio(1, 3) => {
+            ChannelId::Recovery
+                if forced_attack
+                    .map_or_else(|| rng.random_ratio(1, 3), |name| name == "slow_snapshot") =>
+            {
                 delay_ms = RESPONSE_DELAYS_MS.choose(rng).copied();
                 (get_delay_attack_name(bytes)?, bytes.to_vec())
             }

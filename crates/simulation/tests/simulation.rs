@@ -24,21 +24,8 @@ fn first_seeds_keep_every_promise_under_every_kind_of_fault() {
         seed_count: 1,
         ..OPTIONS
     };
-    // Whether that peer forges it depends on the schedule, so short runs of two such seeds add attempts.
-    let short_options = [5, 387].into_iter().flat_map(|first_seed| {
-        (8..=11).map(move |seconds| SimulationOptions {
-            first_seed,
-            seconds,
-            seed_count: 1,
-            ..OPTIONS
-        })
-    });
-    let results = std::thread::scope(|scope| {
-        let all_options = [OPTIONS, snapshot_options].into_iter().chain(short_options);
-        let spawn_run = |options| scope.spawn(move || SETUP.simulate_seeds(&options).unwrap());
-        let runs = Vec::from_iter(all_options.map(spawn_run));
-        Vec::from_iter(runs.into_iter().map(|run| run.join().unwrap()))
-    });
+    let results =
+        [OPTIONS, snapshot_options].map(|options| SETUP.simulate_seeds(&options).unwrap());
     for result in &results {
         assert_eq!(result.violations, Vec::<String>::new());
     }

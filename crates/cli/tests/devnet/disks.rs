@@ -142,25 +142,31 @@ impl Scenario {
         shim.install(&mut devnet).unwrap();
         let gateway = devnet.find_process("gateway-0").unwrap();
         let rows = [
-            (gateway, 0, "restarting"),
-            (&self.nodes[0], 0, "restarting"),
-            (&self.nodes[1], 1, "disk_full"),
+            (gateway, &[Field::StoreSyncCountdown][..], "restarting"),
+            (&self.nodes[0], &[Field::StoreSyncCountdown], "restarting"),
+            (
+                &self.nodes[1],
+                &[Field::StoreSyncCountdown, Field::IsDiskFull],
+                "disk_full",
+            ),
+            // The first removal is that of `node.key.resume`.
+            (&self.nodes[2], &[Field::FailsUnlink], "restarting"),
         ];
-        for (process, is_disk_full, expected_code) in rows {
-            let set_faults = |sync_countdown, is_disk_full| {
-                let name = &process.name;
-                (shim.set_field(name, Field::StoreSyncCountdown, sync_countdown)).unwrap();
-                (shim.set_field(name, Field::IsDiskFull, is_disk_full)).unwrap();
+        for (process, fields, expected_code) in rows {
+            let set_faults = |value| {
+                for &field in fields {
+                    shim.set_field(&process.name, field, value).unwrap();
+                }
             };
             self.kill_nodes(std::slice::from_ref(process));
-            set_faults(-1, is_disk_full);
+            set_faults(-1);
             devnet.start_process(process).unwrap();
             self.wait_until(expected_code, || {
                 (process.fetch_page("/serving"))
                     .is_ok_and(|(status, text)| status == 503 && text.contains(expected_code))
             });
             let pid = devnet.get_pid(process).unwrap();
-            set_faults(0, 0);
+            set_faults(0);
             self.wait_until("serving", || {
                 (process.fetch_page("/serving")).is_ok_and(|(status, _)| status == 200)
             });

@@ -52,9 +52,9 @@ pub enum Behavior {
     WithoutHistory,
     /// Streams blocks but sends no head, so that a gateway takes no checkpoint.
     WithoutHead,
-    /// Sends heads and frames but no stream, as a node without a quorum does.
+    /// Sends only frames, as a restarted node without a quorum does.
     NotVoting,
-    /// Like `NotVoting`, and sends no frame.
+    /// Sends heads, but no stream and no frame.
     OnlyHead,
     /// Sends each segment after 150 ms.
     Distant,
@@ -300,7 +300,9 @@ impl NodeHandler for MockNode {
     fn get_head(&self) -> Option<ChainHead> {
         let mut head = self.blocks.head.borrow().clone()?;
         match *self.behavior.borrow() {
-            Behavior::Silent | Behavior::Slow | Behavior::WithoutHead => return None,
+            Behavior::Silent | Behavior::Slow | Behavior::WithoutHead | Behavior::NotVoting => {
+                return None;
+            }
             Behavior::ShortCertificate => drop(head.proof.certificate.signatures.pop()),
             Behavior::AlteredBody => head.frontier = Default::default(),
             _ => {}

@@ -2,9 +2,11 @@
 
 use super::FinalizedChain;
 use borsh::{BorshDeserialize, BorshSerialize};
-use shardnote_protocol::{block::Block, chain::ChainId};
+use shardnote_protocol::{block::Block, chain::ChainId, encoding::encode};
+use shardnote_store::{StoreError, Table, WriteBatch, read_metadata};
 
-/// A start looks for cited blocks in this many of the newest blocks.
+const CITED_BLOCKS_KEY: &[u8] = b"cited_blocks";
+/// A store of release 0.2.0 has no such entry, so a start then inspects this many of the newest blocks.
 const INSPECTED_BLOCK_COUNT: u64 = 64;
 
 /// A final block of another chain. Of two values with one height, that with a view is greater.
@@ -41,10 +43,20 @@ impl FinalizedChain {
         self.0.cited_blocks.lock().extend(list_cited_blocks(block));
     }
 
-    pub(crate) fn load_cited_blocks(&self) {
+    pub(super) fn write_cited_blocks(&self, batch: &mut WriteBatch) {
+        let cited_blocks = self.0.cited_blocks.lock();
+        batch.put(Table::Metadata, CITED_BLOCKS_KEY, encode(&*cited_blocks));
+    }
+
+    pub(crate) fn load_cited_blocks(&self) -> Result<(), StoreError> {
+        if let Some(cited_blocks) = read_metadata(self.store(), CITED_BLOCKS_KEY)? {
+            *self.0.cited_blocks.lock() = cited_blocks;
+            return Ok(());
+        }
         let height = self.head().height();
         (height.saturating_sub(INSPECTED_BLOCK_COUNT) + 1..=height)
             .filter_map(|height| self.read_block(height))
             .for_each(|block| self.record_cited_blocks(&block));
+        Ok(())
     }
 }

@@ -74,7 +74,6 @@ struct Shared {
     participation: Mutex<Participation>,
     /// The node answers clients only from a head of at least this view.
     min_served_view: AtomicU64,
-    is_head_released: AtomicBool,
     failure: Arc<Failure>,
 }
 
@@ -152,7 +151,6 @@ impl FinalizedChain {
             cited_blocks: Mutex::default(),
             participation: Mutex::default(),
             min_served_view: AtomicU64::new(u64::MAX),
-            is_head_released: AtomicBool::new(false),
             store,
             failure,
         })))
@@ -203,15 +201,6 @@ impl FinalizedChain {
     pub(crate) fn has_recovered_head(&self) -> bool {
         let head_view = self.0.head.read(|head| head.state.header.context.view);
         head_view >= self.0.min_served_view.load(Ordering::Relaxed)
-    }
-
-    /// Lets `GetHead` answer before [`Self::has_recovered_head`].
-    pub(crate) fn release_head(&self) {
-        self.0.is_head_released.store(true, Ordering::Relaxed);
-    }
-
-    pub(crate) fn may_serve_head(&self) -> bool {
-        self.has_recovered_head() || self.0.is_head_released.load(Ordering::Relaxed)
     }
 
     /// The phase that clients see. A restarted node votes at once, but counts as catching up until

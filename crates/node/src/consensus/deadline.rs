@@ -6,6 +6,7 @@
 //! does, and from then on allows only the view timeout. No timeout affects safety.
 
 use super::{
+    activity::PeerActivity,
     pacing::Schedule,
     pending::PendingBlocks,
     progress::{Deadline, Position, Progress},
@@ -20,7 +21,8 @@ use commonware_p2p::{Recipients, Sender};
 use shardnote_protocol::genesis::{COMMITTEE_SIZE, MAX_FAULTY_COUNT};
 use std::{future::pending, sync::Arc};
 
-pub(super) struct DeadlineMonitor {
+pub(super) struct DeadlineMonitor<E> {
+    pub activity: Arc<PeerActivity<E>>,
     pub replica: Arc<Replica>,
     pub pending: Arc<PendingBlocks>,
     pub progress: Arc<Watch<Progress>>,
@@ -28,7 +30,7 @@ pub(super) struct DeadlineMonitor {
     pub certificates: CommitteeChannel,
 }
 
-impl DeadlineMonitor {
+impl<E: Runtime> DeadlineMonitor<E> {
     /// Watches one view after another.
     pub async fn run(self, context: impl Runtime) {
         loop {
@@ -131,7 +133,7 @@ impl DeadlineMonitor {
         }
     }
 
-    /// Tells whether the leader of `view` is unreachable, or no quorum is left that can finalize it.
+    /// Tells whether the leader of `view` is unreachable or silent, or no quorum is left that can finalize it.
     fn has_view_failed(&self, view: u64) -> bool {
         let (membership, timing) = (&self.replica.membership, &self.replica.timing);
         let is_unreachable =
@@ -140,8 +142,10 @@ impl DeadlineMonitor {
         let lost_vote_count = (0..COMMITTEE_SIZE as u8)
             .filter(|&index| nullified_views[usize::from(index)] == view || is_unreachable(index))
             .count();
+        let leader_index = get_leader_index(membership.committee_version, view);
         lost_vote_count > MAX_FAULTY_COUNT
-            || is_unreachable(get_leader_index(membership.committee_version, view))
+            || is_unreachable(leader_index)
+            || (self.activity).is_silent(leader_index, self.replica.timeouts().voter_silence)
     }
 
     /// Applies `writer` if the view of `position` is still current and has not expired.

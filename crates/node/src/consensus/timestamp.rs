@@ -18,6 +18,7 @@ use commonware_macros::select;
 use commonware_utils::channel::oneshot;
 use shardnote_ledger::select_block_version;
 use shardnote_protocol::{
+    block::Block,
     genesis::Genesis,
     header::{BlockVersion, Header},
 };
@@ -25,9 +26,65 @@ use std::sync::Arc;
 
 /// Rule BLOCK-5: tells whether `header` is a correction of the root that evades rule MASK-4. Nodes of
 /// release 0.2.0 notarize and finalize one, so it must still pass certification.
-pub(super) fn is_outdated_correction(genesis: &Genesis, parent: &Header, header: &Header) -> bool {
+fn is_outdated_correction(genesis: &Genesis, parent: &Header, header: &Header) -> bool {
     header.version < BlockVersion::V3
         && select_block_version(genesis, parent, header.context.timestamp_ms) == BlockVersion::V3
+}
+
+/// Returns whether the node votes to notarize `block`, and logs it if so. `is_valid` is the result of
+/// the checks of `Deferred`.
+pub(super) async fn decide_notarize_vote(
+    context: &impl Runtime,
+    replica: &Replica,
+    pending: &PendingBlocks,
+    block: &Block,
+    is_valid: bool,
+) -> bool {
+    let timeouts = replica.timeouts();
+    let proposed = block.header.context;
+    let now_ms = get_time_ms(context);
+    let parent = pending.find_branch(replica.chain.head(), block.header.parent);
+    let genesis = &replica.membership.genesis;
+    let is_outdated = parent.as_ref().is_some_and(|branch| {
+        is_outdated_correction(genesis, &branch.state().header, &block.header)
+    });
+    if is_outdated {
+        tracing::warn!(
+            proposed.leader_index,
+            "BLOCK-5: the proposed correction needs block_version=3; upgrade its leader"
+        );
+    }
+    let parent_ms = parent.map(|branch| branch.state().header.context.timestamp_ms);
+    let follows_parent = parent_ms.is_some_and(|time_ms| time_ms < proposed.timestamp_ms);
+    let is_current = timeouts.is_timestamp_current(proposed.timestamp_ms, now_ms, follows_parent);
+    if is_valid {
+        replica
+            .chain
+            .lock_participation()
+            .record_timestamp_check(block.header.height, is_current);
+    }
+    if !is_current {
+        tracing::warn!(
+            proposed.timestamp_ms,
+            proposed.leader_index,
+            now_ms,
+            "BLOCK-2: the proposed timestamp is too far from the local clock"
+        );
+    }
+    let delay = timeouts.get_vote_delay(proposed.timestamp_ms, now_ms);
+    if is_current && !delay.is_zero() {
+        context.sleep(delay).await;
+    }
+    let mut proofs = block.body.list_cited_proofs().into_iter();
+    let signers = proofs.try_for_each(|proof| replica.committees.check_cited_signers(proof));
+    if let Err(error) = &signers {
+        tracing::warn!(proposed.leader_index, %error, "the proposal cites a replaced committee");
+    }
+    let may_vote = is_valid && is_current && !is_outdated && signers.is_ok();
+    if may_vote {
+        replica.log.add_block(block);
+    }
+    may_vote
 }
 
 pub(super) struct TimestampCheck<E, A> {
@@ -65,8 +122,7 @@ impl<E: Runtime, A: Automaton<Context = ViewContext, Digest = Digest>> Automaton
         let block = (self.marshal).subscribe_by_digest(digest, DigestFallback::Wait);
         let verdict = self.automaton.verify(view, digest).await;
         let (mut sender, receiver) = oneshot::channel();
-        let (replica, timeouts) = (self.replica.clone(), self.replica.timeouts());
-        let pending = self.pending.clone();
+        let (replica, pending) = (self.replica.clone(), self.pending.clone());
         let context = self.context.child("timestamp_check");
         context.spawn(move |context| async move {
             let results = select! {
@@ -77,43 +133,9 @@ impl<E: Runtime, A: Automaton<Context = ViewContext, Digest = Digest>> Automaton
                 return;
             };
             let block = &block.inner().block;
-let proposed = block.header.context;
-            let now_ms = get_time_ms(&context);
-            let parent = pending.find_branch(replica.chain.head(), block.header.parent);
-            let genesis = &replica.membership.genesis;
-            let is_outdated = parent.as_ref().is_some_and(|branch| {
-                is_outdated_correction(genesis, &branch.state().header, &block.header)
-            });
-            if is_outdated {
-                tracing::warn!(proposed.leader_index, "BLOCK-5: the proposed correction needs block_version=3; upgrade its leader");
-            }
-            let parent_ms = parent.map(|branch| branch.state().header.context.timestamp_ms);
-            let follows_parent = parent_ms.is_some_and(|time_ms| time_ms < proposed.timestamp_ms);
-            let is_current =
-                timeouts.is_timestamp_current(proposed.timestamp_ms, now_ms, follows_parent);
-            if is_valid {
-                replica.chain.lock_participation().record_timestamp_check(block.header.height, is_current);
-            }
-            if !is_current {
-                tracing::warn!(
-                    proposed.timestamp_ms,
-                    proposed.leader_index,
-                    now_ms,
-                    "BLOCK-2: the proposed timestamp is too far from the local clock"
-                );
-            }
-            let delay = timeouts.get_vote_delay(proposed.timestamp_ms, now_ms);
-            if is_current && !delay.is_zero() {
-                context.sleep(delay).await;
-            }
-            let mut proofs = block.body.list_cited_proofs().into_iter();
-let signers = proofs.try_for_each(|proof| replica.committees.check_cited_signers(proof));
-if let Err(error) = &signers {
-tracing::warn!(proposed.leader_index, %error, "the proposal cites a replaced committee");
-}
-let may_vote = is_valid && is_current && !is_outdated && signers.is_ok();
-if may_vote { replica.log.add_block(block); }
-sender.send(may_vote).ok();
+            let may_vote =
+                decide_notarize_vote(&context, &replica, &pending, block, is_valid).await;
+            sender.send(may_vote).ok();
         });
         receiver
     }

@@ -2,20 +2,18 @@
 
 use super::{Digest, Scheme, Vote};
 use crate::{
+    held_votes::HeldVotes,
     log::{Log, VoteId, VoteKind},
     membership::{Membership, PeerId},
-    peers::PeerTable,
     transport::Tap,
 };
 use bytes::Bytes;
 use commonware_codec::{Copying, DecodeExt};
 use commonware_consensus::{Viewable, simplex::types::Attributable};
 use commonware_parallel::Sequential;
+use commonware_utils::sync::Mutex;
 use rand::CryptoRng;
 use std::sync::Arc;
-
-/// An encoded vote has at most 132 bytes.
-const MAX_VOTE_SIZE: usize = 256;
 
 impl From<&Vote> for VoteId {
     fn from(vote: &Vote) -> Self {
@@ -31,7 +29,7 @@ impl From<&Vote> for VoteId {
 
 pub(crate) struct VoteTap {
     pub log: Arc<Log>,
-    pub peers: Arc<PeerTable>,
+    pub held_votes: Arc<Mutex<HeldVotes>>,
 }
 
 impl Tap for VoteTap {
@@ -50,8 +48,8 @@ impl Tap for VoteTap {
     }
 
     fn observe_inbound(&self, sender: PeerId, message: &Bytes) {
-        if message.len() <= MAX_VOTE_SIZE {
-            self.peers.set_latest_vote(sender, message.to_vec());
+        if let Ok(vote) = Vote::decode(message.clone()) {
+            (self.held_votes.lock()).record_vote(sender, vote.view().get(), message);
         }
     }
 }

@@ -103,8 +103,7 @@ impl<E: Runtime> RecoveryClient<E> {
         };
         let receive_response = async {
             if self.timeout_counts.lock().contains_key(&peer) {
-                let known_height = u64::MAX;
-                (self.repeat_request(peer, Request::Status { known_height })).await;
+                self.probe_peer(peer).await;
             }
             response.insert(self.start_request(peer, request)).await
         };
@@ -122,6 +121,40 @@ impl<E: Runtime> RecoveryClient<E> {
             self.timeout_counts.lock().remove(&peer);
         }
         result
+    }
+
+    /// Returns once `peer` has answered, and so has delivered everything that it sent before.
+    async fn probe_peer(&self, peer: PeerId) {
+        let known_height = u64::MAX;
+        (self.repeat_request(peer, Request::Status { known_height })).await;
+    }
+
+    /// Requests a download, and waits for as long as its response may be in transit. Returns `None` if
+    /// `peer` answers no probe before the request, or answers one after the timeout, which doubles with
+    /// each `failure_count`.
+    pub async fn send_probed_request(
+        &self,
+        peer: PeerId,
+        request: Request,
+        failure_count: u32,
+    ) -> Option<Response> {
+        select! {
+            _ = self.probe_peer(peer) => {},
+            _ = self.timing.sleep(&self.context, |timeouts| timeouts.bulk_fetch / 2) => return None,
+        }
+        let sleep_doubled = |doubling_count: u32| {
+            let factor = 1 << doubling_count.min(MAX_DOUBLING_COUNT);
+            (self.timing).sleep(&self.context, move |timeouts| timeouts.bulk_fetch * factor)
+        };
+        let detect_loss = async {
+            sleep_doubled(failure_count).await;
+            self.probe_peer(peer).await;
+        };
+        select! {
+            result = self.start_request(peer, request) => result.ok(),
+            _ = detect_loss => None,
+            _ = sleep_doubled(MAX_DOUBLING_COUNT) => None,
+        }
     }
 
     /// Like [`Self::send_request`], and also returns how long it waited.

@@ -5,7 +5,7 @@ use super::{
     message::{Request, Response},
 };
 use crate::{
-    NodeError,
+    NodeError, Phase,
     runtime::{Runtime, run_blocking},
 };
 use commonware_macros::select;
@@ -21,6 +21,8 @@ use std::{
 const BACKFILL_PAUSE_RATIO: u32 = 1;
 /// A rewrite takes at most a third of one core.
 const REWRITE_PAUSE_RATIO: u32 = 2;
+/// A catch-up that never ends, as without a quorum, delays each frame only this long.
+const MAX_CATCH_UP_WAIT_EPOCH_COUNT: u32 = 30;
 const MIN_SCRUB_BYTES_PER_EPOCH: u64 = 1 << 20;
 
 impl<E: Runtime> Recovery<E> {
@@ -58,8 +60,29 @@ impl<E: Runtime> FrameSources for Recovery<E> {
         self.replica.gateways.len() + 1
     }
 
-    /// The recovery client backs off its timeout by itself.
-    async fn fetch_frame(&self, source: usize, heights: Range<u64>, _: u32) -> Vec<Segment<Block>> {
+    /// A catch-up goes first, unless it needs the history to rebuild the state.
+    async fn wait_for_link(&self, heights: &Range<u64>) {
+        let (chain, timeouts) = (&self.replica.chain, self.replica.timeouts());
+        let deadline = self.context.current() + timeouts.epoch * MAX_CATCH_UP_WAIT_EPOCH_COUNT;
+        while chain.phase() == Phase::CatchingUp
+            && chain.has_state()
+            && heights.end <= chain.head().height()
+            && self.context.current() < deadline
+        {
+            self.context.sleep(timeouts.recovery_retry).await;
+        }
+    }
+
+    fn get_hedge_delay(&self) -> Option<Duration> {
+        Some(self.replica.timeouts().bulk_fetch)
+    }
+
+    async fn fetch_frame(
+        &self,
+        source: usize,
+        heights: Range<u64>,
+        failure_count: u32,
+    ) -> Vec<Segment<Block>> {
         if !(self.replica.has_free_space)() {
             return Vec::new();
         }
@@ -77,7 +100,7 @@ impl<E: Runtime> FrameSources for Recovery<E> {
         };
         match self
             .client
-            .send_request(peer, Request::Frame { heights })
+            .send_probed_request(peer, Request::Frame { heights }, failure_count)
             .await
         {
             Some(Response::Blocks(segments)) => segments,

@@ -44,6 +44,8 @@ pub(crate) enum Request {
     Frame {
         heights: Range<u64>,
     },
+    /// Asks which blocks above its head the peer has in its log. Release 0.2.0 does not answer.
+    LoggedBlocks,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -59,4 +61,6 @@ pub(crate) enum Response {
     /// The newest block of the requester's chain that a node of its parent holds. From a node of a child
     /// chain: the newest root block that it or a node below it holds.
     ChildHeight(CitedBlock),
+    /// The view of each block, and that of its parent.
+    LoggedBlocks(Vec<(u64, u64)>),
 }

@@ -4,10 +4,16 @@
 //! and other nodes claim are not verified, because a false one can only delay the resume. A false
 //! view counts only if no correct node knows the view at that height.
 
-use super::{Recovery, client::RecoveryClient, message::Response, resume::Obstacle};
+use super::{
+    Recovery,
+    client::RecoveryClient,
+    message::{Request, Response},
+    resume::Obstacle,
+};
 use crate::{
-    NodeError, Phase,
+    FinalizedChain, NodeError, Phase,
     chain::{CitedBlock, list_cited_blocks},
+    log::Log,
     membership::PeerId,
     replica::Replica,
     runtime::Runtime,
@@ -24,6 +30,14 @@ use shardnote_protocol::{
     chain::ChainId,
     genesis::{COMMITTEE_SIZE, QUORUM_SIZE},
 };
+use std::collections::BTreeMap;
+
+/// Returns the contents of [`Response::LoggedBlocks`].
+pub(super) fn list_logged_views(chain: &FinalizedChain, log: &Log) -> Vec<(u64, u64)> {
+    let blocks = log.list_blocks_after(chain.head().state.header.context.view);
+    let contexts = blocks.iter().map(|block| block.header.context);
+    Vec::from_iter(contexts.map(|context| (context.view, context.parent_view)))
+}
 
 /// Returns the newest block of `chain` from `min_height` that is cited by the finalized chain or by
 /// `logged_blocks`.
@@ -125,40 +139,76 @@ impl<E: Runtime> Recovery<E> {
         Ok(heights)
     }
 
+    /// Tells whether the logs of the committee have the block of `view` and its ancestors above the head.
+    async fn is_branch_logged(&self, mut view: u64) -> bool {
+        let poll_peer = async |&peer: &PeerId| match self
+            .client
+            .send_request(peer, Request::LoggedBlocks)
+            .await
+        {
+            Some(Response::LoggedBlocks(views)) => views,
+            _ => Vec::new(),
+        };
+        let mut lists = join_all(self.client.peers.iter().map(poll_peer)).await;
+        lists.push(list_logged_views(&self.replica.chain, &self.replica.log));
+        let mut parent_views = BTreeMap::from_iter(lists.into_iter().flatten());
+        let head_view = self.replica.chain.head().state.header.context.view;
+        while view > head_view
+            && let Some(parent_view) = parent_views.remove(&view)
+        {
+            view = parent_view;
+        }
+        view == head_view
+    }
+
+    fn check_held_height(&self, holder: String, height: u64) -> Result<(), Obstacle> {
+        let head_height = self.replica.chain.head().height();
+        (height <= head_height)
+            .then_some(())
+            .ok_or(Obstacle::MissingBlocks {
+                holder,
+                height,
+                head_height,
+            })
+    }
+
+    /// A block below `resume_view` may be above the head if the logs have it. No resumed node signs
+    /// there, so it is finalized again.
+    async fn check_cited_block(
+        &self,
+        holder: String,
+        block: CitedBlock,
+        resume_view: u64,
+    ) -> Result<(), Obstacle> {
+        let result = self.check_held_height(holder, block.height);
+        match block.view {
+            Some(view)
+                if result.is_err() && view < resume_view && self.is_branch_logged(view).await =>
+            {
+                Ok(())
+            }
+            _ => result,
+        }
+    }
+
     /// Checks that every gateway and a quorum of the parent have answered, and none is above the head. On
     /// the root, a quorum of every other chain takes the place of the parent.
-    ///
-    /// A block below `resume_view` may be above the head. No resumed node signs there, so the voters'
-    /// logs finalize it again.
     pub(super) async fn check_evidence(
         &self,
         gateway_heights: &[Option<u64>],
         resume_view: u64,
     ) -> Result<(), Obstacle> {
-        let check_height = |holder: String, height| {
-            let head_height = self.replica.chain.head().height();
-            (height <= head_height)
-                .then_some(())
-                .ok_or(Obstacle::MissingBlocks {
-                    holder,
-                    height,
-                    head_height,
-                })
-        };
-        let check_block = |holder, block: CitedBlock| match block.view {
-            Some(view) if view < resume_view => Ok(()),
-            _ => check_height(holder, block.height),
-        };
         for (gateway_index, height) in gateway_heights.iter().enumerate() {
             let height = height.ok_or(Obstacle::UnavailableGateway { gateway_index })?;
-            check_height(format!("gateway_index={gateway_index}"), height)?;
+            self.check_held_height(format!("gateway_index={gateway_index}"), height)?;
         }
         let membership = &self.replica.membership;
         let Some(parent) = membership.genesis.get_parent(membership.local_peer.chain) else {
             let result = find_newest_seal(&self.context, &self.replica, &self.client).await;
             let (block, peer) = result
                 .map_err(|(zone, answer_count)| Obstacle::UnavailableZone { zone, answer_count })?;
-            return check_block(format!("peer={peer} or a node of its shards"), block);
+            let holder = format!("peer={peer} or a node of its shards");
+            return self.check_cited_block(holder, block, resume_view).await;
         };
         let poll_parent = async |peer: PeerId| match self.request_progress(peer).await {
             Response::ChildHeight(block) => Some((block, peer)),
@@ -169,7 +219,8 @@ impl<E: Runtime> Recovery<E> {
         let answers = join_all(peers.into_iter().map(poll_parent)).await;
         let answer_count = answers.iter().flatten().count();
         if let Some((block, peer)) = answers.into_iter().flatten().max() {
-            check_block(format!("peer={peer}"), block)?;
+            let holder = format!("peer={peer}");
+            self.check_cited_block(holder, block, resume_view).await?;
         }
         (answer_count >= QUORUM_SIZE)
             .then_some(())

@@ -106,7 +106,7 @@ pub(super) fn answer_status(
             })
         }),
         last_view: replica.log.read_votes(|votes| votes.last_view()),
-        held_vote: replica.peers.get_latest_vote(requester),
+        held_vote: replica.held_votes.lock().get_newest_vote(requester),
         is_voting: chain.phase() == Phase::Voting,
         has_state: chain.has_state(),
         has_full_history: chain.has_full_history(),
@@ -185,6 +185,7 @@ impl<E: Runtime> Recovery<E> {
             peer_index: peer.index,
             round_trip,
             sync_time,
+            vote_count: replica.held_votes.lock().count_received_votes(peer),
         };
         replica.timing.record_poll(sample, self.context.current());
         if let Some(view) = status.last_view {

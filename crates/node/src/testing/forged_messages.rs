@@ -247,6 +247,9 @@ pub fn get_delay_attack_name(bytes: &[u8]) -> Option<&'static str> {
         Response::Status(_) => Some("slow_status"),
         Response::Blocks(_) => Some("slow_blocks"),
         Response::SnapshotHead(..) | Response::SnapshotChunk(_) => Some("slow_snapshot"),
-        Response::Unavailable | Response::Progress(_) | Response::ChildHeight(_) => None,
+        Response::Unavailable
+        | Response::Progress(_)
+        | Response::ChildHeight(_)
+        | Response::LoggedBlocks(_) => None,
     }
 }

@@ -6,7 +6,7 @@ use crate::{
 };
 use rand::RngExt;
 use shardnote_history::{History, SEGMENT_LIMIT};
-use shardnote_node::{Phase, testing::DataImage};
+use shardnote_node::{ChannelId, Phase, testing::DataImage};
 use shardnote_protocol::{encoding::encode, header::Header};
 use std::{ops::Range, sync::Arc};
 
@@ -327,17 +327,26 @@ fn a_snapshot_does_not_drop_the_logged_blocks_that_no_history_has() {
     });
 }
 
-/// Rule LOG-6. A machine is rolled back while its chain is stalled, and all its peers restart.
-#[test]
-#[should_panic(expected = "votes with a restored log")]
-fn a_restored_log_is_noticed_without_a_witness() {
+/// Rolls a machine back while its chain is stalled, and cuts the power of all its peers. Until then its
+/// votes reach only the peers of `witness_indexes`.
+fn check_rollback_without_running_peers(witness_indexes: Range<usize>) {
     run_shard(15, async |shard| {
         let peer = get_peer(NODE);
         shard.run_load(500).await;
         shard.crash_nodes([NODE]).await;
         let disk = &shard.cluster.disks[&peer];
         let (old_image, old_log) = (disk.copy_data(), (*disk.log).clone());
-        shard.start_nodes([NODE]).await;
+        let committee = shard.cluster.network.genesis.get_committee(SHARD).unwrap();
+        let witnesses = committee.members[witness_indexes].to_vec();
+        let start = shard.cluster.start_modified_node(peer, |inputs| {
+            let channel = (inputs.transport.channels.get_mut(&ChannelId::Votes)).unwrap();
+            let send = channel.send.clone();
+            channel.send = Arc::new(move |mut recipients, message, is_priority| {
+                recipients.retain(|key| witnesses.iter().any(|witness| witness.0 == key[..]));
+                send(recipients, message, is_priority);
+            });
+        });
+        start.await;
         shard.run_load(3000).await;
         shard.crash_nodes(6..10).await;
         shard.run_load(1000).await;
@@ -356,5 +365,21 @@ fn a_restored_log_is_noticed_without_a_witness() {
             );
             shard.sleep_ms(1).await;
         }
+        shard.start_nodes(7..10).await;
+        shard.assert_node_votes(NODE).await;
     });
+}
+
+/// Rule LOG-6.
+#[test]
+fn a_restored_log_is_noticed_after_a_power_loss_of_every_witness() {
+    check_rollback_without_running_peers(0..10);
+    check_rollback_without_running_peers(5..6);
+}
+
+/// Rule LOG-6. No peer that answers has ever received a lost vote.
+#[test]
+#[should_panic(expected = "votes with a restored log")]
+fn a_restored_log_is_noticed_without_a_witness() {
+    check_rollback_without_running_peers(7..10);
 }

@@ -1,11 +1,11 @@
 //! Peers that answer every request, but as slowly as the timeouts allow.
 
-use crate::support::{Shard, get_peer, run_customized_shard, run_shard};
+use crate::support::{Shard, get_peer, run_customized_shard, run_shard, run_stopped_shard};
 use commonware_runtime::{Clock, Spawner, Supervisor};
 use shardnote_ledger::create_checkpoint;
 use shardnote_node::{
     ChannelId, NodeInputs, Phase,
-    testing::{DataImage, cap_connections, create_runner},
+    testing::{DataImage, cap_connections, cap_shared_links, create_runner},
 };
 use shardnote_protocol::{chain::ShardId, genesis::NetworkKind};
 use std::{
@@ -180,5 +180,38 @@ fn blocks_that_five_peers_do_not_serve_are_restored_from_the_logs() {
         assert!(shard.get_height(0) > shard.get_height(9) + 8);
         shard.wait_for_progress().await;
         shard.assert_chains_agree().await;
+    });
+}
+
+/// The node receives 60 kB/s on the recovery channel from all peers together, so a frame takes several
+/// times the timeout of a download.
+#[test]
+fn a_backfill_finishes_on_a_link_that_is_too_slow_for_the_timeout() {
+    run_stopped_shard(55, 0, async |shard| {
+        let idle_times = Arc::default();
+        for peer in (0..10).map(get_peer) {
+            let context = shard.cluster.context.child("links");
+            let cap_recovery = |inputs: &mut NodeInputs| {
+                let transport = &mut inputs.transport;
+                let mut channels = std::mem::take(&mut transport.channels);
+                (transport.channels).extend(channels.remove_entry(&ChannelId::Recovery));
+                cap_shared_links(context, transport, 60_000, Arc::clone(&idle_times));
+                transport.channels.extend(channels);
+            };
+            shard.cluster.start_modified_node(peer, cap_recovery).await;
+        }
+        shard.wait_for_progress().await;
+        shard.crash_nodes([NODE]).await;
+        shard.run_load(40_000).await;
+        shard.start_nodes([NODE]).await;
+        shard.wait_until_voting().await;
+        assert!(!shard.get_chain(NODE).has_full_history());
+        let (chain, mut elapsed_seconds) = (shard.get_chain(NODE), 0);
+        while !(chain.has_full_history() && chain.is_caught_up()) {
+            assert!(elapsed_seconds < 60, "phase={:?}", chain.phase());
+            shard.run_load(1000).await;
+            elapsed_seconds += 1;
+        }
+        println!("elapsed_seconds={elapsed_seconds}");
     });
 }

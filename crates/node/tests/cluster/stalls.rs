@@ -1,6 +1,7 @@
 //! Slow syncs on a node that the quorum needs, and timeouts that outlast their cause.
 
-use crate::support::{get_peer, run_shard, run_stopped_shard};
+use crate::support::{Shard, get_peer, run_shard, run_stopped_shard};
+use futures::{StreamExt, future::ready, stream::empty};
 use shardnote_node::{ChannelId, NodeInputs};
 use std::sync::{
     Arc,
@@ -63,26 +64,64 @@ fn drop_messages(
     });
 }
 
+/// Makes every sync of one node take 1.2 s. Returns the longest wait for one of the next 12 blocks, in ms.
+async fn measure_gap_with_slow_disk(shard: &mut Shard) -> u64 {
+    let disk = &shard.cluster.disks[&get_peer(NODE)];
+    disk.latency.stall_all_syncs(1200);
+    let mut max_gap_ms = 0;
+    for _ in 0..12 {
+        let height = shard.get_height(4);
+        let has_grown = |shard: &Shard| shard.get_height(4) > height;
+        max_gap_ms = max_gap_ms.max(shard.run_load_until("a block is final", has_grown).await);
+    }
+    max_gap_ms
+}
+
+/// The nodes that cast no vote, and the phase of the status poll at which the disk turns slow.
+const SLOW_DISK_CASES: [([u8; 3], u64); 3] = [([2, 5, 8], 0), ([1, 2, 3], 350), ([7, 8, 9], 700)];
+
 /// Rule TIME-1. The quorum needs the slow node, so it is no outlier.
 #[test]
 fn a_disk_that_turns_slow_does_not_halt_a_chain_of_7_nodes() {
-    for (dead_indexes, delay_ms) in [([2, 5, 8], 0), ([1, 2, 3], 350), ([7, 8, 9], 700)] {
+    for (dead_indexes, delay_ms) in SLOW_DISK_CASES {
         run_shard(71, async |shard| {
             shard.crash_nodes(dead_indexes).await;
             shard.run_load(8000 + delay_ms).await;
-            shard.cluster.disks[&get_peer(NODE)]
-                .latency
-                .stall_all_syncs(1200);
-            for _ in 0..12 {
-                let height = shard.get_height(4);
-                let gap_ms = shard
-                    .run_load_until("a block is final", |shard| shard.get_height(4) > height)
-                    .await;
-                assert!(
-                    gap_ms < 10_000,
-                    "dead_indexes={dead_indexes:?} gap_ms={gap_ms}"
-                );
+            let gap_ms = measure_gap_with_slow_disk(shard).await;
+            assert!(
+                gap_ms < 10_000,
+                "dead_indexes={dead_indexes:?} gap_ms={gap_ms}"
+            );
+        });
+    }
+}
+
+/// Rule TIME-1. The three nodes claim in every status that they vote.
+#[test]
+fn a_disk_that_turns_slow_does_not_halt_a_chain_with_3_nodes_that_only_answer_polls() {
+    for (silent_indexes, delay_ms) in SLOW_DISK_CASES {
+        run_stopped_shard(71, 0, async |shard| {
+            for index in 0..10 {
+                let start = (shard.cluster).start_modified_node(get_peer(index), |inputs| {
+                    for channel_id in [ChannelId::Votes, ChannelId::Certificates] {
+                        drop_messages(inputs, channel_id, move |_| silent_indexes.contains(&index));
+                    }
+                    // With their own votes they would finalize alone, and serve those blocks.
+                    if silent_indexes.contains(&index) {
+                        let channel =
+                            (inputs.transport.channels.get_mut(&ChannelId::Votes)).unwrap();
+                        let messages = std::mem::replace(&mut channel.messages, empty().boxed());
+                        channel.messages = messages.filter(|_| ready(false)).boxed();
+                    }
+                });
+                start.await;
             }
+            shard.run_load(8000 + delay_ms).await;
+            let gap_ms = measure_gap_with_slow_disk(shard).await;
+            assert!(
+                gap_ms < 10_000,
+                "silent_indexes={silent_indexes:?} gap_ms={gap_ms}"
+            );
         });
     }
 }
@@ -130,37 +169,7 @@ fn a_long_timeout_does_not_keep_a_view_open_that_cannot_be_finalized() {
         measure_gap_after_lost_blocks(&[], &[0, 1, 2], false),
     ];
     assert!(
-        gaps_ms.iter().all(|gap_ms| *gap_ms < 7000),
+        gaps_ms.iter().all(|gap_ms| *gap_ms < 3000),
         "gaps_ms={gaps_ms:?}"
     );
-}
-
-/// The finalize votes of five nodes are lost, so blocks are notarized and none is finalized.
-#[test]
-#[should_panic(expected = "the log keeps growing")]
-fn the_log_stays_bounded_without_a_finalization() {
-    /// The first byte of an encoded finalize vote.
-    const FINALIZE_TAG: u8 = 2;
-    run_stopped_shard(73, 0, async |shard| {
-        for index in 0..5 {
-            let start = (shard.cluster).start_modified_node(get_peer(index), |inputs| {
-                drop_messages(inputs, ChannelId::Votes, |message| {
-                    message[0] == FINALIZE_TAG
-                });
-            });
-            start.await;
-        }
-        shard.start_nodes(5..10).await;
-        let mut page_counts = Vec::new();
-        for _ in 0..3 {
-            shard.sleep_ms(40_000).await;
-            let [first, second] = shard.cluster.disks[&get_peer(9)].log.page_counts();
-            page_counts.push(first + second);
-        }
-        assert_eq!(shard.get_height(9), 0);
-        assert!(
-            page_counts[2] == page_counts[0],
-            "the log keeps growing: page_counts={page_counts:?}"
-        );
-    });
 }

@@ -73,7 +73,7 @@ fn selective_gossip_needs_no_whole_block_and_keeps_views_short() {
         for node in network.cluster.nodes.values() {
             // The bound on settlement allows an honest view 53 ms.
             let timeout = node.timing.timeouts().view;
-            assert!(timeout <= Duration::from_millis(106), "timeout={timeout:?}");
+            assert!(timeout <= Duration::from_millis(100), "timeout={timeout:?}");
         }
     });
 }

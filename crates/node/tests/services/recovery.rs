@@ -1,14 +1,18 @@
 //! What a committee recovers from the records of adjacent chains.
 
 use crate::network::{ALL_CHAINS, Network, SHARD, ZONE, get_shard_peer, run_network};
+use futures::{StreamExt, future::ready, stream::empty};
 use shardnote_api::{NodeHandler, health::HealthSource};
 use shardnote_node::{
-    Membership, NodeInputs, PeerId, Phase,
+    ChannelId, Membership, NodeInputs, PeerId, Phase,
     testing::{DataImage, list_peers},
 };
 use shardnote_protocol::{chain::ChainId, committee_tracker::KnownChange, encoding::encode};
 use shardnote_store::{Durability, Store, Table, WriteBatch};
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
+};
 
 /// Replaces all disks of the stopped `chain`, restores `backup` on node 9, and permits a resume.
 async fn resume_from_backup(network: &mut Network, chain: ChainId, backup: DataImage) {
@@ -20,6 +24,11 @@ async fn resume_from_backup(network: &mut Network, chain: ChainId, backup: DataI
     cluster
         .restore_data(PeerId { chain, index: 9 }, backup)
         .await;
+    start_resuming_nodes(network, chain).await;
+}
+
+async fn start_resuming_nodes(network: &mut Network, chain: ChainId) {
+    let cluster = &mut network.cluster;
     for peer in list_peers(chain) {
         let allow_resume = |inputs: &mut NodeInputs| inputs.may_resume = Arc::new(true.into());
         cluster.start_modified_node(peer, allow_resume).await;
@@ -192,18 +201,100 @@ fn a_node_whose_key_is_replaced_names_that_in_its_health() {
 
 /// Rule LOG-5. Six nodes cannot learn whether their heads are the newest.
 #[test]
-fn restarted_nodes_of_a_stopped_chain_serve_their_head_only_after_a_timeout() {
+fn restarted_nodes_of_a_stopped_chain_serve_their_blocks_but_no_head() {
     run_network(&ALL_CHAINS, async |network| {
         network.settle_batch(0, 5000).await;
         let peers = Vec::from_iter(list_peers(SHARD));
+        let height = network.cluster.nodes[&peers[0]].chain.head().height();
         network.cluster.stop_nodes(&peers).await;
         for &peer in &peers[..6] {
             network.cluster.start_node(peer).await;
         }
-        for expected in [false, true] {
+        for _ in 0..5 {
+            let services = &network.cluster.nodes[&peers[0]].services;
+            assert!(services.get_head().is_none(), "serves an unconfirmed head");
+            assert_eq!(services.read_frame(height..height + 1).len(), 1);
             network.sleep(6000).await;
-            let head = network.cluster.nodes[&peers[0]].services.get_head();
-            assert_eq!(head.is_some(), expected);
         }
+    });
+}
+
+/// Lets the zone cite a block that node 9 has not finalized, because it receives no message for which
+/// `is_lost` holds. Then stops the shard, wipes the other nodes, and returns the block's height.
+async fn lose_nine_logs(network: &mut Network, is_lost: fn(ChannelId, &[u8]) -> bool) -> u64 {
+    let (peer, peers) = (get_shard_peer(9), Vec::from_iter(list_peers(SHARD)));
+    let is_filtered = Arc::new(AtomicBool::new(false));
+    network.cluster.crash_node(peer).await;
+    let start = network.cluster.start_modified_node(peer, |inputs| {
+        for (&id, channel) in &mut inputs.transport.channels {
+            let is_filtered = is_filtered.clone();
+            let messages = std::mem::replace(&mut channel.messages, empty().boxed());
+            let messages = messages.filter(move |(_, message)| {
+                ready(!(is_filtered.load(Ordering::Relaxed) && is_lost(id, message)))
+            });
+            channel.messages = messages.boxed();
+        }
+    });
+    start.await;
+    (network.wait_until(10_000, |n| n.cluster.nodes[&peer].chain.is_caught_up())).await;
+    is_filtered.store(true, Ordering::Relaxed);
+    network.settle_batch(0, 5000).await;
+    network.cluster.crash_nodes(&peers[..9]).await;
+    network.sleep(2000).await;
+    let zone_peer = list_peers(ZONE).next().unwrap();
+    let height = network.cluster.nodes[&zone_peer]
+        .chain
+        .head()
+        .state
+        .children()[0]
+        .height;
+    assert!(network.cluster.nodes[&peer].chain.head().height() < height);
+    network.cluster.crash_node(peer).await;
+    for peer in &peers[..9] {
+        (network.cluster.restore_data(*peer, DataImage::default())).await;
+        network.cluster.disks.get_mut(peer).unwrap().log = Arc::default();
+    }
+    height
+}
+
+/// Rule RESUME-1. Node 9 has voted in later views, but has never received the cited blocks.
+#[test]
+fn does_not_resume_below_a_cited_block_that_no_log_has() {
+    run_network(&ALL_CHAINS, async |network| {
+        use ChannelId::{BlockRequests, Blocks, Recovery};
+        lose_nine_logs(network, |id, _| {
+            matches!(id, Blocks | BlockRequests | Recovery)
+        })
+        .await;
+        start_resuming_nodes(network, SHARD).await;
+        network.sleep(8000).await;
+        for peer in list_peers(SHARD).take(9) {
+            let phase = network.cluster.nodes[&peer].chain.phase();
+            assert_eq!(phase, Phase::Rejoining, "resumed below the zone");
+        }
+    });
+}
+
+/// Rule RESUME-1. The zone restarts 70 blocks after its citation.
+#[test]
+fn resumes_below_a_cited_block_that_one_log_has_after_a_restart_of_the_parent() {
+    /// The first byte of a finalize vote and of a finalization.
+    const FINALIZE_TAG: u8 = 2;
+    run_network(&ALL_CHAINS, async |network| {
+        let cited_height = lose_nine_logs(network, |id, message| match id {
+            ChannelId::Votes | ChannelId::Certificates => message[0] == FINALIZE_TAG,
+            _ => id == ChannelId::Recovery,
+        })
+        .await;
+        let [root_peers, zone_peers] = [ChainId::Root, ZONE].map(|c| Vec::from_iter(list_peers(c)));
+        network.cluster.stop_nodes(&root_peers).await;
+        let height = network.get_header(ZONE).height + 70;
+        (network.wait_until(400_000, |n| n.get_header(ZONE).height > height)).await;
+        network.cluster.stop_nodes(&zone_peers).await;
+        for peer in zone_peers {
+            network.cluster.start_node(peer).await;
+        }
+        start_resuming_nodes(network, SHARD).await;
+        (network.wait_until(20_000, |n| n.get_header(SHARD).height > cited_height + 2)).await;
     });
 }

@@ -1,6 +1,6 @@
 //! A voter's verdict on blocks that no honest leader would build.
 
-use super::{super::timestamp::is_outdated_correction, *};
+use super::{super::timestamp::decide_notarize_vote, *};
 use crate::{
     Backlog, EntrySource, FinalizedChain, Membership, PeerTable,
     log::Log,
@@ -109,6 +109,7 @@ impl Fixture {
             .unwrap(),
             source: Arc::new(AcceptingSource::default()),
             log: Arc::new(Log::open(Arc::new(MemoryLogFiles::default()), [0; 32]).unwrap()),
+            held_votes: Arc::default(),
             peers: Arc::new(PeerTable::new(Vec::new())),
             has_free_space: Arc::new(|| true),
             may_resume: Arc::default(),
@@ -241,7 +242,9 @@ fn a_correction_without_rule_mask_4_loses_only_the_notarize_vote() {
         let parent = ledger.build_block(ChainId::Root, |_| Ok(())).unwrap();
         ledger.finalize_block(parent.clone());
         ledger.now_ms -= 30_000;
-        for (version, expected) in [(BlockVersion::V2, true), (BlockVersion::V3, false)] {
+        let correction_time = std::time::UNIX_EPOCH + Duration::from_millis(ledger.now_ms);
+        fixture.context.sleep_until(correction_time).await;
+        for (version, expected) in [(BlockVersion::V2, false), (BlockVersion::V3, true)] {
             fixture.ledger.block_version = version;
             let correction = fixture
                 .ledger
@@ -250,11 +253,11 @@ fn a_correction_without_rule_mask_4_loses_only_the_notarize_vote() {
             let verdict = fixture
                 .verify_blocks(&voter, &[&correction.block, &parent.block])
                 .await;
-            let genesis = &fixture.ledger.network.genesis;
-            let is_outdated =
-                is_outdated_correction(genesis, &parent.block.header, &correction.block.header);
+            let (context, block) = (&fixture.context, &correction.block);
+            let may_vote =
+                decide_notarize_vote(context, &voter.replica, &voter.pending, block, true).await;
             assert_eq!(
-                (verdict, is_outdated),
+                (verdict, may_vote),
                 (Some(true), expected),
                 "version={version}"
             );
