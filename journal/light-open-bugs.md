@@ -4,5 +4,7 @@ Models that reviewed the wallet found both by reading. Each test requires the fa
 
 | Bug | Test | Options considered |
 |---|---|---|
-| A payment that skips a tag counter is invisible until `recover`. If the skipped counter is paid later, its `recovered` entry is replaced by the payment, so a feed reports the money twice | `sync_finds_payment_that_skips_a_counter`, for the first part | Looking further ahead only moves the limit, and a payer can omit the tag, which only a scan finds. Keeping the `recovered` entry would make a device differ from a restore |
+| A payment that skips a tag counter is invisible until `recover` | `sync_finds_payment_that_skips_a_counter` | No fix is possible: a sync makes a bounded number of lookups, so a payer that ignores rule TAG-2 can always choose a tag outside them, and only a scan finds that. Looking one counter ahead would need 160 lookups in a first query of 128 |
 | Each day to which a shard dates a batch adds a query to every sync | `misdated_batches_add_no_query` | Skipping those tables would hide the heads and payments of an honest shard with a wrong clock. One table for all such days would still need 81 lookups for each day |
+
+Cost: none, because nothing changed.

@@ -10,6 +10,7 @@ Found by models that reviewed and tested light wallets.
 
 **Open.** Devices share only the ledger, which shows no unpaid request, and each must find every request with 80 lookups. So 17
 devices cannot issue distinct standing requests by any rule. Reserving an index on the ledger would cost a transaction, which a
-view-only copy or an empty wallet cannot make. `restored_devices_issue_distinct_tag_keys` requires the collision.
+view-only copy or an empty wallet cannot make. `restored_devices_issue_distinct_tag_keys` requires the collision. For the same reason, the request
+after 16 unpaid ones repeats a key, also if `address` printed them (`standing_request_is_not_linkable_after_16_generated_ones`).
 
 **Cost.** While no index is free, every `request` syncs, instead of one in 16 or 32. Not measured.

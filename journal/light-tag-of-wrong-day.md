@@ -18,6 +18,7 @@ such payments.
 
 **Tests.** `payer_refuses_invoice_that_was_issued_under_a_future_date`, `no_tag_or_invoice_has_the_day_of_a_misdated_shard`,
 `restore_finds_backdated_tag_of_an_index_that_a_later_day_allows`.
+`restore_finds_backdated_tag_of_an_index_that_a_later_manifest_allows` requires the remaining failure.
 
 **Cost.** Members of a misdated shard cannot pay light wallets until its clocks are corrected. No format changes. A sync of several
 days with many payments looks up more indexes in the earlier ones; not measured.

@@ -11,3 +11,6 @@ have ended the syncs of a slow link too.
 **Tests.** `waits_end_while_all_gateways_are_silent`, `wait_on_a_slow_link_outlasts_its_duration`.
 
 **Cost.** Past its deadline, a wallet on a slow link whose first gateway is silent no longer tries the next one.
+
+Another model then saw `send --timeout 10` take 61 s: the submission and the wait each allowed 30 s of silence. The timeout of a single
+payment now counts from its submission (`steps_of_a_payment_share_one_period_of_silence`), so a slow submission shortens the wait.

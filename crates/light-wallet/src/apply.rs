@@ -215,21 +215,43 @@ fn spend_inputs(
         PaymentKind::Recovered,
         unknown_total,
     );
-    store.insert_payment(&mark_saved(store, payment, &hit.batch), None, None)?;
-    let sequence = store
-        .sql
-        .query_total("SELECT MAX(sequence) FROM payments")?;
+    let (payment, height) = (mark_saved(store, payment, &hit.batch), hit.batch.height);
+    let mut is_own_recovery = true;
     for prefix in unknown_prefixes {
-        delete_untagged_note(store, prefix)?;
+        is_own_recovery &= delete_untagged_note(store, prefix)?;
         store.sql.execute_statement(
             "INSERT OR IGNORE INTO light_unknown_inputs VALUES (?1, ?2)",
-            &[&Blob(prefix), &sequence],
+            &[&Blob(prefix), &height],
         )?;
     }
-    Ok(())
+    if is_own_recovery {
+        return store.insert_payment(&payment, None, None);
+    }
+    // A later table can still show these notes as payments, and an incoming entry never changes.
+    store.sql.execute_statement(
+        "INSERT INTO light_pending_recoveries VALUES (?1, ?2, ?3)",
+        &[&height, &Blob(payment), &unknown_total],
+    )
 }
 
-/// Stores a note unless a head has spent it. Returns false if the wallet has applied it before.
+/// Rule LIGHT-7: adds the `recovered` entries of the heads up to `synced_height` to the history.
+pub(crate) fn insert_recovered_entries(store: &Store, synced_height: u64) -> Result<()> {
+    let payments = store.sql.query_rows(
+        "DELETE FROM light_pending_recoveries WHERE head_height <= ?1 RETURNING payment, amount",
+        &[&synced_height],
+        |row| {
+            Ok(Payment {
+                amount: row.get(1)?,
+                ..row.get_blob(0)?
+            })
+        },
+    )?;
+    (payments.iter().filter(|payment| payment.amount > 0))
+        .try_for_each(|payment| store.insert_payment(payment, None, None))
+}
+
+/// Stores a note unless a head has spent it. Returns false if the history counts it already: the
+/// wallet has applied it before, or a `recovered` entry holds its value.
 fn add_note(store: &Store, opening: NoteOpening, batch: &BatchLocation) -> Result<bool> {
     let nullifier = opening
         .note
@@ -243,26 +265,32 @@ fn add_note(store: &Store, opening: NoteOpening, batch: &BatchLocation) -> Resul
         return Ok(false);
     }
     delete_untagged_note(store, prefix)?;
-    let recovered_sequence = store.sql.query_first_row(
-        "DELETE FROM light_unknown_inputs WHERE prefix = ?1 RETURNING payment_sequence",
+    let head_height = store.sql.query_first_row(
+        "DELETE FROM light_unknown_inputs WHERE prefix = ?1 RETURNING head_height",
         &[&Blob(prefix)],
-        |row| row.get(0),
+        |row| row.get::<u64>(0),
     )?;
-    match recovered_sequence {
-        Some(sequence) => store.reduce_payment_amount(sequence, opening.note.value)?,
-        None => store.insert_note(&batch.locate_note(opening))?,
+    if let Some(height) = head_height {
+        return store.sql.has_row(
+            "UPDATE light_pending_recoveries SET amount = MAX(amount - ?2, 0)
+             WHERE head_height = ?1 RETURNING 1",
+            &[&height, &opening.note.value],
+        );
     }
+    store.insert_note(&batch.locate_note(opening))?;
     Ok(true)
 }
 
-/// Deletes the note with `prefix` if a recovery has stored it.
-fn delete_untagged_note(store: &Store, prefix: NullifierPrefix) -> Result<()> {
+/// Deletes the note with `prefix` if a recovery has stored it, and tells whether one has.
+fn delete_untagged_note(store: &Store, prefix: NullifierPrefix) -> Result<bool> {
     let nullifier = store.sql.query_first_row(
         "DELETE FROM light_untagged_notes WHERE prefix = ?1 RETURNING nullifier",
         &[&Blob(prefix)],
         |row| row.get_blob(0),
     )?;
-    nullifier.map_or(Ok(()), |nullifier| store.delete_note(nullifier).map(drop))
+    nullifier.map_or(Ok(false), |nullifier| {
+        store.delete_note(nullifier).map(|_| true)
+    })
 }
 
 fn create_opening(hit: &Hit, opened: &OpenedNote) -> NoteOpening {

@@ -207,6 +207,7 @@ impl Checker {
         };
         pool.commit_findings(checkpoint, move |store| apply_hits(store, &hits))
             .await?;
+        context.record_query(now_ms);
         self.tail_block = tail_block;
         // After slow replies the next check is due at once, and after the last one the process exits.
         pool.wait_for_tick(DECODING_TICKS_PER_EPOCH).await;

@@ -13,7 +13,7 @@ use shardnote_wallet_core::{
 };
 
 use crate::{
-    apply::apply_hits,
+    apply::{apply_hits, insert_recovered_entries},
     blocks::BatchSearcher,
     checkpoint::VerifiedCheckpoint,
     head::Head,
@@ -116,7 +116,9 @@ impl Synchronizer {
             if retry.is_some() {
                 findings.next_position = None;
             } else if manifest.is_complete() {
+                let timestamp_ms = checkpoint.cursor.timestamp_ms();
                 self.finish_sync(checkpoint, findings).await?;
+                pool.context.record_query(timestamp_ms);
                 self.report_progress(*leaves.end(), leaves);
                 return Ok(());
             }
@@ -305,6 +307,7 @@ fn record_complete_sync(store: &Store, block: SyncedBlock) -> Result<()> {
         height: block.height,
         timestamp_ms: block.timestamp_ms,
     })?;
+    insert_recovered_entries(store, block.height)?;
     let previous_height = store.read_synced_block()?.height;
     if previous_height == 0 {
         skip_unpaid_indexes(store)?;

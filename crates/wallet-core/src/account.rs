@@ -20,6 +20,14 @@ use shardnote_protocol::{
 
 use crate::error::{Result, WalletError};
 
+/// When 4 operators confirmed the newest block of the home shard (rule LIGHT-5).
+#[derive(Clone, Copy)]
+pub struct QueryTime {
+    pub block_timestamp_ms: u64,
+    /// By this machine's clock.
+    pub completed_at_ms: u64,
+}
+
 /// What scanning and the store know of the wallet. It cannot spend.
 pub struct Account {
     pub genesis: Arc<Genesis>,
@@ -34,6 +42,8 @@ pub struct Account {
     pub till_key: Option<TillKey>,
     /// The other shards on which this process has seen a note of these keys.
     pub other_shards: Mutex<BTreeSet<ShardId>>,
+    /// The last sync or check of this process that a light wallet's operators have answered.
+    pub last_query: Mutex<Option<QueryTime>>,
     /// Caches [`Self::derive_default_address`].
     pub default_address: OnceLock<Address>,
 }

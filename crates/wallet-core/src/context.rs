@@ -7,7 +7,7 @@ use shardnote_protocol::{
 };
 
 use crate::{
-    account::Account,
+    account::{Account, QueryTime},
     error::{GatewayFault, Result, WalletError},
     gateways::Gateways,
     payment::Payment,
@@ -46,6 +46,14 @@ impl Context {
     /// Returns the length of `epoch_count` epochs.
     pub fn get_epoch_duration(&self, epoch_count: u32) -> Duration {
         Duration::from_millis(self.genesis().timing.epoch_ms) * epoch_count
+    }
+
+    /// Records that queries have read the ledger up to the block with `block_timestamp_ms`.
+    pub fn record_query(&self, block_timestamp_ms: u64) {
+        *self.account.last_query.lock().expect("no holder panics") = Some(QueryTime {
+            block_timestamp_ms,
+            completed_at_ms: self.clock.unix_time_ms(),
+        });
     }
 
     /// Awaits `call`, whose failovers can take minutes. After the monotonic time `deadline` it fails

@@ -2,12 +2,12 @@
 //!
 //! | Bytes of the diversifier | Scan wallet or till | Light wallet |
 //! |---|---|---|
-//! | 0 to 9 | The id, the kind and an invoice's terms | The tag key |
+//! | 0 to 9 | Bytes 10 to 15, the kind and an invoice's terms | The tag key |
 //! | 10 to 13 | The id | The id |
 //! | 14 and 15 | The id | Bytes 10 to 13, the kind and an invoice's terms |
 //!
 //! Release 0.2.0 derived all bytes of a scan wallet's diversifier from the id alone. In a light
-//! wallet, its bytes 10 to 15 were random.
+//! wallet, its bytes 10 to 15 were random. Release 0.1.0 drew all bytes at random.
 
 use std::collections::HashMap;
 
@@ -47,44 +47,51 @@ pub fn derive_order_diversifier(
     id: &PaymentId,
     request: &PaymentUri,
 ) -> Diversifier {
-    let mut diversifier = account.derive_request_diversifier(id);
+    let diversifier = account.derive_request_diversifier(id);
     let terms = match request.kind {
         RequestKind::Invoice => encode(&(request.amount, &request.memo)),
         RequestKind::Standing => Vec::new(),
     };
-    if account.is_light() {
-        let checksum = derive_terms_checksum(account, &diversifier, &terms);
-        diversifier.0[14..].copy_from_slice(&checksum);
+    insert_terms_checksum(account, diversifier, &terms)
+}
+
+/// Sets the bytes of `diversifier` that depend on `terms`. The wallet can verify them without the id.
+fn insert_terms_checksum(
+    account: &Account,
+    mut diversifier: Diversifier,
+    terms: &[u8],
+) -> Diversifier {
+    let (id_range, checksum_range) = if account.is_light() {
+        (10..14, 14..16)
     } else {
-        let digest = derive_secret::<16>("shardnote 2 invoice terms", &[&diversifier.0, &terms]);
-        diversifier.0[..10].copy_from_slice(&digest[..10]);
-    }
+        (10..16, 0..10)
+    };
+    let parts = [
+        &account.viewing_key.diversifier_key[..],
+        &diversifier.0[id_range],
+        terms,
+    ];
+    let digest = derive_secret::<16>("shardnote 2 request terms checksum", &parts);
+    diversifier.0[checksum_range.clone()].copy_from_slice(&digest[checksum_range]);
     diversifier
 }
 
-/// Returns bytes 14 and 15 of a light wallet's `diversifier`. It can verify them without the id.
-fn derive_terms_checksum(account: &Account, diversifier: &Diversifier, terms: &[u8]) -> [u8; 2] {
-    let parts = [
-        &account.viewing_key.diversifier_key[..],
-        &diversifier.0[10..14],
-        terms,
-    ];
-    *derive_secret("shardnote 2 light terms checksum", &parts)
-}
-
-/// Tells whether the address of a light wallet's `payment` may be a random one of release 0.2.0.
+/// Tells whether `payment` is to an address that an earlier release may have drawn for an invoice.
 fn may_have_random_address(account: &Account, payment: &Payment) -> bool {
-    let Some(Address { diversifier, .. }) = payment.address() else {
+    let Some(address) = payment.address() else {
         return false;
     };
-    let (amount, memo) = (Some(payment.amount), Some(payment.memo.clone()));
-    let invoice_terms = [memo, Some(Memo::default()), None]
+    let (diversifier, amount) = (address.diversifier, Some(payment.amount));
+    let invoice_terms = [Some(payment.memo.clone()), Some(Memo::default()), None]
         .into_iter()
         .flat_map(|memo| [amount, None].map(|amount| encode(&(amount, &memo))));
-    // The requests that the wallet shows as its address have the default tag.
-    get_order_tag(diversifier) != OrderTag::default()
-        && (invoice_terms.chain([Vec::new()]))
-            .all(|terms| derive_terms_checksum(account, diversifier, &terms) != diversifier.0[14..])
+    let has_checksum = (invoice_terms.chain([Vec::new()]))
+        .any(|terms| insert_terms_checksum(account, diversifier, &terms) == diversifier);
+    // The requests that a light wallet shows as its address have the default tag.
+    let is_default = get_order_tag(&diversifier) == OrderTag::default()
+        || *address == account.derive_default_address();
+    // A till's addresses have other keys.
+    !has_checksum && !is_default && *address == account.derive_address(diversifier)
 }
 
 /// Whose money an incoming payment is, from the view of one request.
@@ -217,15 +224,16 @@ pub(crate) fn list_id_receipts(store: &Store, id: &PaymentId) -> Result<Vec<Paym
     Ok(payments)
 }
 
-/// Returns the newest payment that may have paid `invoice` at the random address that release 0.2.0
-/// gave it in a light wallet: one of its amount that belongs to no stored request. With
+/// Returns the newest payment that may have paid `invoice` at the random address that release 0.1.0,
+/// or 0.2.0 in a light wallet, gave it: one of its amount that belongs to no stored request. With
 /// `requires_memo`, it also has the memo of `invoice`.
 pub(crate) fn find_unidentified_receipt(
     store: &Store,
     invoice: &PaymentUri,
     requires_memo: bool,
 ) -> Result<Option<Payment>> {
-    if !store.account.is_light() {
+    let account = store.account;
+    if !account.is_light() && (account.profile.is_some() || account.till_key.is_some()) {
         return Ok(None);
     }
     let query = HistoryQuery {
@@ -237,7 +245,7 @@ pub(crate) fn find_unidentified_receipt(
         if request_id.is_none()
             && invoice.amount.is_none_or(|amount| amount == payment.amount)
             && (!requires_memo || payment.memo == invoice.memo.clone().unwrap_or_default())
-            && may_have_random_address(store.account, &payment)
+            && may_have_random_address(account, &payment)
             && finder.find_request_id(&payment)?.is_none()
         {
             return Ok(Some(payment));
@@ -266,7 +274,9 @@ pub(crate) fn list_invoice_payments(
 ) -> Result<Vec<Payment>> {
     let mut payments = list_order_attempts(store, address)?;
     payments.retain(|payment| {
-        payment.status.is_live() && (payment.address() == Some(address) || payment.amount == amount)
+        payment.status.is_live()
+            && payment.amount > 0
+            && (payment.address() == Some(address) || payment.amount == amount)
     });
     Ok(payments)
 }

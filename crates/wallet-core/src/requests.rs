@@ -130,22 +130,29 @@ fn build_entry(store: &Store, id: &PaymentId, uri: &PaymentUri) -> Result<Reques
     })
 }
 
-/// Rule LIGHT-8: only a complete sync shows a light wallet that another device's invoice with the id
-/// of `terms` is paid.
+/// Reads the payments to the id of `terms`, which in a light wallet takes a complete sync (rule LIGHT-8).
+/// Fails if that is impossible for a new invoice, because another copy's sale could count for it.
 pub(crate) async fn sync_before_request(
     context: &Context,
     backend: &dyn Backend,
     terms: &RequestTerms,
 ) -> Result<()> {
     let id = terms.id.clone();
-    if context.account.is_light()
-        && terms.kind == RequestKind::Invoice
-        && (context
-            .read_store(move |store| store.read_request(&id))
-            .await?)
-            .is_none()
-    {
-        backend.sync_before_spend().await?;
+    let is_stored = (context
+        .read_store(move |store| store.read_request(&id))
+        .await?)
+        .is_some();
+    if !is_stored && terms.kind == RequestKind::Standing {
+        return Ok(());
+    }
+    if context.account.is_light() || context.read_sync_state().await?.is_stale {
+        match backend.sync_before_spend().await {
+            Err(error) if !(is_stored && error.is_gateway_failure()) => return Err(error),
+            _ => {}
+        }
+    }
+    if !is_stored {
+        context.read_store(|store| store.check_current()).await?;
     }
     Ok(())
 }
@@ -232,7 +239,11 @@ fn write_request(
     }
     uri.address = old_address.unwrap_or(uri.address);
     store.insert_request(&terms.id, &uri, terms.lifetime)?;
-    build_entry(store, &terms.id, &uri)
+    Ok(RequestEntry {
+        // No block before the cursor holds a payment of a new request.
+        stale: store.read_cursor_lag()?.is_some(),
+        ..build_entry(store, &terms.id, &uri)?
+    })
 }
 
 /// Only the caller knows whether `payments` to an id are of the same order or of another sale.
@@ -251,7 +262,7 @@ fn check_recovery(payments: &[Payment], is_recovery: bool) -> Result<()> {
 fn read_issue_time(store: &Store) -> Result<u64> {
     let shard_ms = store.read_cursor()?.timestamp_ms();
     Ok(match store.read_shard_statuses()? {
-        Some(root) if store.read_sync_state()?.is_stale => {
+        Some(root) if store.read_cursor_lag()?.is_some() => {
             root.timestamp_ms.min(store.now_ms).max(shard_ms)
         }
         _ => shard_ms,
@@ -281,7 +292,10 @@ pub(crate) fn read_request(store: &Store, id: &PaymentId) -> Result<RequestEntry
         return build_entry(store, id, &uri);
     }
     Err(match list_id_receipts(store, id)?.len() {
-        0 => WalletError::UnknownRequest,
+        0 => {
+            store.check_current()?;
+            WalletError::UnknownRequest
+        }
         payment_count => WalletError::RequestTermsMissing { payment_count },
     })
 }

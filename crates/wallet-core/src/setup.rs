@@ -247,6 +247,7 @@ fn create_account(key: ViewOnlyKey, secret: &Secret, committees: CommitteeTracke
         profile: key.profile,
         till_key: secret.till_key().cloned(),
         other_shards: Default::default(),
+        last_query: Default::default(),
         default_address: Default::default(),
     }
 }

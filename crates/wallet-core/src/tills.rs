@@ -154,6 +154,10 @@ impl Tills<'_> {
         let (memo, allow_delay) = (name.clone(), options.allow_delay);
         let job: Job = Arc::new(move |store| {
             let Some(lock) = select_lock(&store.list_tills()?, &memo)? else {
+                // Another copy may have changed the till since a stale wallet's newest block.
+                if !allow_delay {
+                    store.check_current()?;
+                }
                 return Ok(Step::Skip);
             };
             // The value makes the transaction spend a note even if the network has no fee.

@@ -38,7 +38,7 @@ pub(super) struct RequestArguments {
     /// Get back the invoice --id that another copy of the wallet issued, with what it has received
     #[arg(long = "recover", requires = "id")]
     is_recovery: bool,
-    /// State that no copy has used this id, so that a light wallet neither syncs first nor refuses the terms of a sale of release 0.2.0
+    /// State that no copy has used this id, so that the wallet need not rule out an earlier payment to it
     #[arg(long = "new-sale", conflicts_with = "is_recovery")]
     is_new_sale: bool,
     /// Make a request that can be paid any number of times, instead of a one-time invoice

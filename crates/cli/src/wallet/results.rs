@@ -254,7 +254,7 @@ impl LookupResult {
     /// of a stale wallet, so there no answer says that nothing will arrive.
     pub async fn read(wallet: &Wallet, id: &PaymentId) -> Result<Self, WalletError> {
         let state = wallet.read_sync_state().await?;
-        Self::read_with_state(wallet, id, state.is_stale.then_some(state)).await
+        Self::read_with_state(wallet, id, state.is_outdated.then_some(state)).await
     }
 
     /// Like [`Self::read`], for a command that has tried to sync.
@@ -263,9 +263,8 @@ impl LookupResult {
         id: &PaymentId,
         sync: &SyncResult,
     ) -> Result<Self, WalletError> {
-        // A phone's clock is often wrong, and a light wallet has compared several gateways instead.
-        let is_stale = sync.failure.is_some() || (sync.stale && !wallet.is_light());
         let state = wallet.read_sync_state().await?;
+        let is_stale = sync.failure.is_some() || state.is_outdated;
         Self::read_with_state(wallet, id, is_stale.then_some(state)).await
     }
 

@@ -269,7 +269,7 @@ async fn check_restore_of_backdated_tag(earlier_table_count: usize, day_offset: 
     step_all_clocks(&world, day_offset).await;
     world.wait_for_epochs(4).await;
     world.save_income(HOME_SHARD, &request, 5);
-    for day_count in [2, 0, 0] {
+    for day_count in [-day_offset, 2 + day_offset, 0] {
         world.save_traffic(8);
         world.wait_for_epochs(40).await;
         step_all_clocks(&world, day_count).await;
@@ -288,4 +288,36 @@ async fn check_restore_of_backdated_tag(earlier_table_count: usize, day_offset: 
 #[tokio::test(start_paused = true)]
 async fn restore_finds_backdated_tag_of_an_index_that_a_later_day_allows() {
     check_restore_of_backdated_tag(1, -2).await;
+}
+
+/// Rule HEAD-3: a correction across midnight puts a head into an earlier table than its input.
+#[tokio::test(start_paused = true)]
+async fn feed_reports_a_payment_once_whose_head_a_background_sync_finds_first() {
+    let world = World::start().await;
+    let phone = world.create_wallet().await;
+    let invoice = phone.issue_request(Invoice).await;
+    let tablet = phone.copy_database();
+    world.skip_to_midnight(1, 20);
+    world.pay_request(&invoice, 20).await;
+    world.lock_ledger().chains.now_ms -= 60_000;
+    world.wait_for_epochs(4).await;
+    phone.pay_member("rent", HOME_SHARD, 5).await;
+    world.save_traffic(8);
+    world.wait_for_epochs(2).await;
+    world.skip_to_midnight(1, 400);
+    world.save_traffic(8);
+    world.wait_for_epochs(2).await;
+    tablet.sync_closed_days().await.unwrap();
+    assert_eq!(tablet.read_history().await, ["outgoing private 5 settled"]);
+    assert_eq!(tablet.sync_and_verify().await, 14);
+    let entries = tablet.list_requests().await.unwrap();
+    assert_eq!(entries[0].outcome, Some(Outcome::Paid));
+    assert_eq!(tablet.read_history().await, phone.read_history().await);
+}
+
+/// Known issue: the backdated table ends a manifest, so the restore reads the other one too late.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the restore misses the payment")]
+async fn restore_finds_backdated_tag_of_an_index_that_a_later_manifest_allows() {
+    check_restore_of_backdated_tag(2, -1).await;
 }

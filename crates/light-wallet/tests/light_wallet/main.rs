@@ -17,4 +17,5 @@ mod privacy;
 mod properties;
 mod receiving;
 mod spending;
+mod staleness;
 mod waiting;

@@ -17,7 +17,7 @@ use shardnote_wallet_core::{
 
 use crate::harness::{Device, EPOCH, REMOTE_SHARD, World, build_options};
 
-fn build_terms(amount: u64) -> RequestTerms {
+pub fn build_terms(amount: u64) -> RequestTerms {
     RequestTerms {
         id: "order-1".parse().unwrap(),
         kind: RequestKind::Invoice,
@@ -27,7 +27,7 @@ fn build_terms(amount: u64) -> RequestTerms {
     }
 }
 
-async fn issue_invoice(shop: &Device, amount: u64) -> PaymentUri {
+pub async fn issue_invoice(shop: &Device, amount: u64) -> PaymentUri {
     let entry = shop.create_request(build_terms(amount)).await.unwrap();
     PaymentUri::parse_payee(&entry.uri, shop.genesis().id()).unwrap()
 }

@@ -301,20 +301,28 @@ async fn late_hit_of_recovered_note_counts_once() {
     let phone = world.create_wallet().await;
     let request = phone.issue_request(Standing).await;
     let [first, second] = [7, 20].map(|value| world.plan_income(0, &request, value, world.day()));
-    world.save_transactions([world.build_transaction(REMOTE_SHARD, vec![second])]);
+    world.save_hidden_output(REMOTE_SHARD, second);
     world.wait_for_epochs(2).await;
     let recovery = phone
         .recover_notes(world.day()..=world.day(), &PaymentOptions::default())
         .await;
     assert_eq!(recovery.unwrap().total.0, 20);
+    let read_feed = async |cursor| {
+        let page = phone.create_history_feed().read_page(cursor, true).await;
+        let entries = page.unwrap().into_iter();
+        (entries.map(|(cursor, entry)| (cursor, entry.amount.0))).collect::<(Vec<_>, Vec<_>)>()
+    };
+    let (cursors, amounts) = read_feed(0).await;
+    assert_eq!(amounts, [20]);
     world.save_transactions([world.build_transaction(REMOTE_SHARD, vec![first])]);
     world.wait_for_epochs(2).await;
     assert_eq!(phone.sync_and_verify().await, 27 - FEE);
+    assert_eq!(read_feed(cursors[0]).await.1, [7]);
     assert_eq!(
         phone.read_history().await,
         [
-            "incoming private 20 settled",
             "incoming private 7 settled",
+            "incoming recovered 20 settled",
             "internal sweep 19 settled"
         ]
     );

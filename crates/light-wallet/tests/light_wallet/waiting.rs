@@ -187,3 +187,28 @@ async fn wait_without_its_last_sync_is_stale() {
     world.set_all_faults(Some(Fault::Unreachable));
     assert!(wait_for_invoice(&phone, &entry, 2).await.0.unwrap().stale);
 }
+
+#[tokio::test(start_paused = true)]
+async fn steps_of_a_payment_share_one_period_of_silence() {
+    let world = World::start().await;
+    let phone = world.create_funded_wallet(100).await;
+    let options = PaymentOptions {
+        timeout: Some(10 * EPOCH),
+        ..PaymentOptions::default()
+    };
+    let (request, started_at) = (
+        phone.build_payment("rent", REMOTE_SHARD, 10),
+        Instant::now(),
+    );
+    let pause_during_proof = async {
+        tokio::time::sleep(EPOCH / 5).await;
+        world.set_all_faults(Some(Fault::Silent));
+    };
+    let (result, ()) = tokio::join!(phone.pay(&request, &options), pause_during_proof);
+    assert_eq!(result.unwrap_err().code(), "wait_timeout");
+    assert!(
+        started_at.elapsed() <= 33 * EPOCH,
+        "{:?}",
+        started_at.elapsed()
+    );
+}

@@ -11,8 +11,7 @@ use shardnote_protocol::text::PaymentId;
 use super::{
     ConflictCounter, Payer, PaymentEvent, PaymentOptions, ProvenTransaction,
     clear::{is_transfer_of_other_copy, verify_interrupted_transfers, verify_transfers},
-    wait::has_conflict,
-    wait_for_payment,
+    wait::{has_conflict, wait_for_payment_since},
 };
 use crate::{
     error::{ErrorKind, Result, WalletError},
@@ -189,6 +188,7 @@ async fn make_payment(
             true => Some(prove_with_assigned_id(payer, call_id, &mut request, options).await?),
             false => payer.prove_transaction(&request, options).await?,
         };
+        let started_at = context.clock.monotonic_time();
         if let Some(proven) = proven {
             if options.is_id_implicit {
                 let PaymentRequest { id, operation } = request.clone();
@@ -225,7 +225,7 @@ async fn make_payment(
             };
         }
         let id = stored_id.clone().unwrap_or_else(|| request.id.clone());
-        let mut status = wait_for_payment(payer, &id, options).await?;
+        let mut status = wait_for_payment_since(payer, &id, options, started_at).await?;
         // The status may be that of another copy's transaction with the same lock.
         let (owned_request, is_stored) = (request.clone(), stored_id.is_some());
         let check = context.read_store(move |store| {

@@ -4,6 +4,7 @@ use std::{
     collections::{BTreeSet, HashSet},
     mem::discriminant,
     sync::Arc,
+    time::Duration,
 };
 
 use shardnote_protocol::{
@@ -90,11 +91,11 @@ pub(super) async fn report_delays(
 ) -> Result<Vec<ChainLag>> {
     let id = id.cloned();
     let lags = payer.context.read_store(move |store| {
-        let (state, shard) = (store.read_sync_state()?, store.account.shard);
-        if state.is_stale {
+        let shard = store.account.shard;
+        if let Some(lag_ms) = store.read_cursor_lag()? {
             return Ok(vec![ChainLag {
                 chain: ChainId::Shard(shard),
-                lag_ms: state.age_ms,
+                lag_ms,
             }]);
         }
         let is_any_lagging = !store
@@ -159,8 +160,17 @@ pub(crate) async fn wait_for_payment(
     id: &PaymentId,
     options: &PaymentOptions,
 ) -> Result<PaymentStatus> {
-    let clock = &payer.context.clock;
-    let (started_at, timeout) = (clock.monotonic_time(), options.get_timeout(&payer.context));
+    wait_for_payment_since(payer, id, options, payer.context.clock.monotonic_time()).await
+}
+
+/// Like [`wait_for_payment`], with a timeout that counts from the monotonic time `started_at`.
+pub(super) async fn wait_for_payment_since(
+    payer: &Payer,
+    id: &PaymentId,
+    options: &PaymentOptions,
+    started_at: Duration,
+) -> Result<PaymentStatus> {
+    let (clock, timeout) = (&payer.context.clock, options.get_timeout(&payer.context));
     let uniform_epoch_count = payer.backend.uniform_wait_epoch_count();
     let uniform_wait = payer.context.get_epoch_duration(uniform_epoch_count);
     let mut reported_events = HashSet::new();

@@ -271,21 +271,6 @@ impl Store<'_> {
         Ok(())
     }
 
-    /// Subtracts `amount` from the entry with `sequence`, and deletes the entry if nothing remains.
-    pub fn reduce_payment_amount(&self, sequence: i64, amount: u64) -> Result<()> {
-        let sql = "SELECT sequence, payment FROM payments WHERE sequence = ?1";
-        for (sequence, mut payment) in self.select_payments(sql, &[&sequence])? {
-            payment.amount = payment.amount.saturating_sub(amount);
-            match payment.amount {
-                0 => self
-                    .sql
-                    .execute_statement("DELETE FROM payments WHERE sequence = ?1", &[&sequence])?,
-                _ => self.update_payment(sequence, &payment)?,
-            }
-        }
-        Ok(())
-    }
-
     pub fn compute_balance(&self) -> Result<Balance> {
         self.check_restored()?;
         let mut private = self.sql.query_total("SELECT SUM(value) FROM notes")?;

@@ -44,7 +44,10 @@ const MIGRATIONS: &[Migration] = &[
         sql.run_script(include_str!("schema_orders.sql"))?;
         clear_failed_fees(sql)
     },
-    |sql| sql.run_script(include_str!("schema_calls.sql")),
+    |sql| {
+        sql.run_script(include_str!("schema_calls.sql"))?;
+        sql.run_script(include_str!("schema_recoveries.sql"))
+    },
 ];
 const SCHEMA_VERSION: u32 = MIGRATIONS.len() as u32;
 

@@ -9,7 +9,7 @@ use shardnote_protocol::{
     text::Memo,
 };
 use shardnote_wallet::{
-    HistoryQuery, PaymentOptions, PaymentRequest, RequestStatus, RequestTerms, Transfer,
+    HistoryQuery, Operation, PaymentOptions, PaymentRequest, RequestStatus, RequestTerms, Transfer,
     TransferAmount, Wallet, WalletError,
 };
 
@@ -192,4 +192,71 @@ async fn view_only_wallet_sees_everything_and_spends_nothing() {
     let request = build_request("other", payee.address(), 1);
     let result = accountant.pay(&request, &PaymentOptions::default()).await;
     assert!(matches!(result, Err(WalletError::ViewOnly)));
+}
+
+fn build_order(id: &str, amount: u64) -> RequestTerms {
+    RequestTerms {
+        id: id.parse().unwrap(),
+        kind: RequestKind::Invoice,
+        amount: Some(Amount(amount)),
+        memo: None,
+        lifetime: None,
+    }
+}
+
+/// Like those of release 0.1.0, the founder's mnemonic has no profile, and its address is random.
+#[tokio::test]
+async fn restore_refuses_paid_order_id_of_release_0_1_0() {
+    let harness = Harness::start().await;
+    let shop = harness.create_founder(1000).await;
+    let (customer, _) = harness.create_wallet("customer", 0).await;
+    pay_and_settle(&shop, &build_request("wage", customer.address(), 100)).await;
+    let entry = shop.create_request(build_order("new", 5)).await.unwrap();
+    let invoice = PaymentUri::parse_payee(&entry.uri, shop.genesis().id()).unwrap();
+    for (id, address, amount) in [
+        ("old", shop.generate_address(), 4),
+        ("new", invoice.address, 5),
+    ] {
+        pay_and_settle(&customer, &build_request(id, address, amount)).await;
+    }
+    let copy = harness
+        .restore_wallet("copy", 0, &harness.founder_mnemonic)
+        .await;
+    for result in [
+        copy.recover_request(build_order("old", 4)).await,
+        copy.create_request(build_order("old", 4)).await,
+    ] {
+        assert_eq!(result.unwrap_err().code(), "ambiguous_recovery");
+    }
+    let entry = copy.create_request(build_order("next", 5)).await.unwrap();
+    assert_eq!(entry.status, RequestStatus::Open);
+}
+
+/// The genesis is in the past, so the shop is stale by this machine's clock.
+#[tokio::test]
+async fn stale_shop_calls_neither_an_order_new_nor_a_till_in_service() {
+    let harness = Harness::start_with(|parameters| parameters.timestamp_ms = 1 << 40).await;
+    let shop = harness
+        .restore_wallet("shop", 0, &harness.founder_mnemonic)
+        .await;
+    let options = PaymentOptions {
+        allow_delay: true,
+        ..PaymentOptions::default()
+    };
+    let shield = PaymentRequest::new(Operation::Shield { amount: 100 });
+    shop.pay(&shield, &options).await.unwrap();
+    let (tills, name, order) = (shop.tills(), "front".parse().unwrap(), build_order("17", 4));
+    tills.add_till(&name, &options).await.unwrap();
+    let results = [
+        shop.sync_before_request(&order).await,
+        shop.get_request(order.id).await.map(drop),
+        tills
+            .add_till(&name, &PaymentOptions::default())
+            .await
+            .map(drop),
+    ];
+    assert_eq!(
+        results.map(|result| result.map_err(|error| error.code())),
+        [Err("stale"); 3]
+    );
 }

@@ -1,0 +1,78 @@
+//! A wallet that may lack newer blocks says so, and gives no answer that depends on them.
+
+use std::sync::atomic::Ordering;
+
+use shardnote_light_wallet::ReadMethod;
+use shardnote_protocol::request::RequestKind::Invoice;
+use shardnote_wallet_core::Outcome;
+
+use crate::{
+    gateway::Fault,
+    harness::{Device, World},
+    orders::{build_terms, issue_invoice},
+};
+
+/// Returns the result of preparing an invoice that `device` lacks, and the error of its lookup.
+async fn query_missing_order(device: &Device) -> (Result<(), &'static str>, &'static str) {
+    let result = device.sync_before_request(&build_terms(12)).await;
+    let error = device.get_request(build_terms(12).id).await.unwrap_err();
+    (result.map_err(|error| error.code()), error.code())
+}
+
+#[tokio::test(start_paused = true)]
+async fn scanning_copy_whose_gateways_are_behind_does_not_call_an_order_new() {
+    let world = World::start().await;
+    let shop = world.create_wallet().await;
+    let (copy, height) = (
+        shop.restore_mnemonic(ReadMethod::Scan).await,
+        world.home_height(),
+    );
+    world.pay_request(&issue_invoice(&shop, 12).await, 12).await;
+    world.wait_for_epochs(12).await;
+    world.set_all_faults(Some(Fault::Stale { height }));
+    assert_eq!(query_missing_order(&copy).await, (Err("stale"), "stale"));
+    world.set_all_faults(None);
+    assert_eq!(
+        query_missing_order(&copy).await,
+        (Ok(()), "request_terms_missing")
+    );
+}
+
+/// Rule LIGHT-5.
+#[tokio::test(start_paused = true)]
+async fn operators_confirm_the_newest_block_to_a_device_whose_clock_is_ahead() {
+    let world = World::start().await;
+    let shop = world.create_wallet().await;
+    world.clock_offset_ms.store(3_600_000, Ordering::Relaxed);
+    assert_eq!(
+        query_missing_order(&shop).await,
+        (Ok(()), "unknown_request")
+    );
+    world.wait_for_epochs(12).await;
+    let error = shop.get_request(build_terms(12).id).await.unwrap_err();
+    assert_eq!(error.code(), "stale");
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_syncs_and_checks_keep_a_wallet_from_being_stale() {
+    let world = World::start().await;
+    let shop = world.create_wallet().await;
+    let invoice = issue_invoice(&shop, 12).await;
+    for _ in 0..20 {
+        assert!(!shop.poll_chain().await.unwrap().is_stale);
+    }
+    world.pay_request(&invoice, 12).await;
+    world.wait_for_epochs(12).await;
+    assert!(!shop.issue_entry(Invoice, None).await.unwrap().0.stale);
+    assert!(shop.get_request(build_terms(12).id).await.unwrap().stale);
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_request_shows_its_payment() {
+    let world = World::start().await;
+    let shop = world.create_wallet().await;
+    world.pay_request(&issue_invoice(&shop, 12).await, 12).await;
+    shop.sync_before_request(&build_terms(12)).await.unwrap();
+    let entry = shop.create_request(build_terms(12)).await.unwrap();
+    assert_eq!(entry.outcome, Some(Outcome::Paid));
+}
