@@ -2,7 +2,7 @@
 
 use crate::support::{INVALID_PROOF, SHARD, Shard, get_peer, run_shard, run_stopped_shard};
 use commonware_p2p::simulated::Link;
-use commonware_runtime::{Clock, Spawner, Supervisor};
+use commonware_runtime::{Clock, Spawner, Supervisor, deterministic::Context};
 use commonware_utils::{SystemTimeExt, sync::Mutex};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use shardnote_node::{
@@ -329,6 +329,18 @@ fn damaged_messages_of_three_peers_stop_neither_consensus_nor_recovery() {
     });
 }
 
+/// Delays each message of `slot` by the current value of `delay_ms`.
+fn delay_messages(context: Context, slot: &mut SendFunction, delay_ms: Arc<AtomicU64>) {
+    let send = slot.clone();
+    *slot = Arc::new(move |recipients, message, is_priority| {
+        let (send, delay_ms) = (send.clone(), delay_ms.load(Ordering::Relaxed));
+        context.child("message").spawn(move |context| async move {
+            context.sleep(Duration::from_millis(delay_ms)).await;
+            send(recipients, message, is_priority);
+        });
+    });
+}
+
 /// Starts all nodes on a network that drops blocks of `max_size` bytes or more.
 async fn start_with_block_size_limit(shard: &mut Shard, max_size: usize) {
     for index in 0..10 {
@@ -369,15 +381,7 @@ fn assert_timeouts_grow_and_return(channel_id: ChannelId, added_ms: u64, view_ms
             let (context, delay_ms) = (shard.cluster.context.child("delay"), delay_ms.clone());
             let start = (shard.cluster).start_modified_node(get_peer(index), |inputs| {
                 let channel = inputs.transport.channels.get_mut(&channel_id);
-                let slot = &mut channel.unwrap().send;
-                let send = slot.clone();
-                *slot = Arc::new(move |recipients, message, is_priority| {
-                    let (send, delay_ms) = (send.clone(), delay_ms.load(Ordering::Relaxed));
-                    context.child("message").spawn(move |context| async move {
-                        context.sleep(Duration::from_millis(delay_ms)).await;
-                        send(recipients, message, is_priority);
-                    });
-                });
+                delay_messages(context, &mut channel.unwrap().send, delay_ms);
             });
             start.await;
         }
@@ -445,6 +449,35 @@ fn the_resolver_repeats_a_request_when_its_placeholder_sleep_ends() {
         shard
             .run_load_until("an answer is dropped", has_dropped)
             .await;
+        // Recovery would take over only after `max_stall`.
+        let elapsed_ms = shard.wait_for_progress().await;
+        assert!(elapsed_ms < 2000, "elapsed_ms={elapsed_ms}");
+    });
+}
+
+/// Node 0 gets blocks only through Commonware's resolver, whose answers take 400 ms.
+#[test]
+fn the_resolver_waits_longer_for_a_block_than_for_a_certificate() {
+    run_stopped_shard(29, 0, async |shard| {
+        let genesis = &shard.cluster.network.genesis;
+        let victim = genesis.get_committee(SHARD).unwrap().members[0];
+        for index in 0..10 {
+            let context = shard.cluster.context.child("delay");
+            let start = (shard.cluster).start_modified_node(get_peer(index), |inputs| {
+                let channels = &mut inputs.transport.channels;
+                let slot = &mut channels.get_mut(&ChannelId::BlockRequests).unwrap().send;
+                let delay_ms = AtomicU64::new(if index == 0 { 0 } else { 400 });
+                delay_messages(context, slot, Arc::new(delay_ms));
+                let slot = &mut channels.get_mut(&ChannelId::Blocks).unwrap().send;
+                let send = slot.clone();
+                *slot = Arc::new(move |mut recipients, message, is_priority| {
+                    recipients.retain(|key| key[..] != victim.0);
+                    send(recipients, message, is_priority);
+                });
+            });
+            start.await;
+        }
+        shard.wait_until_voting().await;
         // Recovery would take over only after `max_stall`.
         let elapsed_ms = shard.wait_for_progress().await;
         assert!(elapsed_ms < 2000, "elapsed_ms={elapsed_ms}");

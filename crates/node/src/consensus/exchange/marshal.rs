@@ -1,6 +1,6 @@
 //! Connects the exchange of blocks to marshal's public interfaces.
 
-use super::{BlockExchange, message::Message};
+use super::BlockExchange;
 use crate::{
     consensus::{Digest, block::ConsensusBlock},
     runtime::Runtime,
@@ -56,9 +56,8 @@ impl Buffer<Standard<ConsensusBlock>> for BlockBuffer {
     }
 
     fn send(&self, _round: Round, block: MarshalBlock, recipients: Recipients<PublicKey>) {
-        let proposal = self.0.abbreviate_proposal(&block.inner().block);
-        self.0.state.lock().insert_block(block);
-        (self.0).send_message(recipients, Message::Block(proposal.into()));
+        self.0.state.lock().insert_block(block.clone());
+        self.0.send_proposal(&block.inner().block, recipients);
     }
 }
 

@@ -27,6 +27,8 @@ pub(crate) enum Message {
         /// The parts that the answer may leave out. With `None` it is abbreviated like a proposal.
         held_parts: Option<Vec<Digest>>,
     },
+    /// The sender decodes every message, unlike release 0.2.0.
+    Announcement,
 }
 
 /// A block without some of its [`BlockPart`]s. A receiver restores the exact bytes.

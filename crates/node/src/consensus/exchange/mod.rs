@@ -9,8 +9,11 @@
 //! - **A block is certified that this node lacks.** The node asks four signers for the abbreviated
 //!   block, and then for the missing parts. If the view is about to expire, it asks for both at once.
 //! - **All of that fails.** Marshal fetches the whole block, as it does to fill a gap.
+//! - **A member runs release 0.2.0.** It sends no announcement, so it gets a zone's blocks whole, and
+//!   is asked for whole blocks.
 
 mod marshal;
+mod members;
 mod message;
 mod requests;
 pub(crate) mod wire;
@@ -37,10 +40,11 @@ use commonware_cryptography::{
 use commonware_macros::select;
 use commonware_p2p::{Receiver, Recipients, Sender};
 use commonware_utils::{channel::oneshot, futures::OptionFuture, sync::Mutex};
+use members::{Announcements, ViewQuota};
 use message::{AbbreviatedBlock, Message, Parts};
 use requests::{DueRequest, RequestSchedule};
 use shardnote_protocol::{
-    block::{Block, MAX_BLOCK_TRANSACTION_COUNT},
+    block::{Block, Body, MAX_BLOCK_TRANSACTION_COUNT},
     digest,
     encoding::{encode, get_encoded_size},
 };
@@ -57,9 +61,6 @@ const MIN_ABBREVIATED_SIZE: usize = 12 << 10;
 /// How many views before and after its own a node keeps blocks for.
 const PAST_VIEW_COUNT: u64 = 32;
 const FUTURE_VIEW_COUNT: u64 = 16;
-/// A small message can cause much work. For one view, a correct peer sends a proposal and two
-/// answers, or two requests.
-const MAX_MESSAGE_COUNT_PER_VIEW: u8 = 3;
 
 pub(super) struct BlockExchange {
     replica: Arc<Replica>,
@@ -67,6 +68,7 @@ pub(super) struct BlockExchange {
     channel: CommitteeChannel,
     metrics: BlockMetrics,
     state: Mutex<State>,
+    announcements: Mutex<Announcements>,
     /// Notified when a certificate has scheduled a request.
     request_signal: Notify,
 }
@@ -76,8 +78,7 @@ struct State {
     /// For each view, at most the first proposal of its leader and the certified block.
     slots: BTreeMap<Digest, Slot>,
     subscribers: Vec<(Digest, oneshot::Sender<Digested<ConsensusBlock>>)>,
-    /// By view and sender.
-    message_counts: BTreeMap<(u64, u8), u8>,
+    quota: ViewQuota,
     /// By view.
     finalizations: BTreeMap<u64, Finalization>,
 }
@@ -131,6 +132,7 @@ impl BlockExchange {
             channel: channel.clone(),
             metrics: BlockMetrics::register(context),
             state: Mutex::default(),
+            announcements: Mutex::default(),
             request_signal: Notify::new(),
         })
     }
@@ -138,7 +140,13 @@ impl BlockExchange {
     /// Handles messages, new parts and timers until the network stops.
     pub async fn run(self: Arc<Self>, context: impl Runtime, mut marshal: MarshalMailbox) {
         let mut receiver = self.channel.clone();
+        let mut announcement_time = context.current();
         loop {
+            // Every block wakes this loop, so announcements need no timer.
+            if context.current() >= announcement_time {
+                self.send_message(Recipients::All, Message::Announcement);
+                announcement_time = context.current() + self.replica.timeouts().status_interval;
+            }
             let new_part = self.replica.source.part_signal().notified();
             let (blocks, lacks_parts) = self.expand_waiting_blocks();
             for block in blocks {
@@ -154,7 +162,11 @@ impl BlockExchange {
                 _ = OptionFuture::from(lacks_parts.then_some(new_part)) => continue,
                 _ = OptionFuture::from(deadline.map(|time| context.sleep_until(time))) => continue,
             };
-            match wire::decode_message(bytes.as_ref()) {
+            let message = wire::decode_message(bytes.as_ref());
+            let is_announcement = matches!(message, Some(Message::Announcement));
+            self.update_announcements(&peer, is_announcement, context.current());
+            match message {
+                Some(Message::Announcement) => {}
                 Some(Message::Block(block)) => {
                     if let Some(block) = self.receive_block(&peer, *block, context.current()) {
                         self.deliver_block(block, &mut marshal);
@@ -222,15 +234,59 @@ impl BlockExchange {
         let index = self.replica.membership.committee_keys.position(peer)? as u8;
         let (views, mut state) = (self.get_view_range(), self.state.lock());
         state.slots.retain(|_, slot| slot.view >= *views.start());
-        (state.message_counts).retain(|(view, _), _| view >= views.start());
-        views.contains(&view).then_some(())?;
-        let count = state.message_counts.entry((view, index)).or_default();
-        *count = count.saturating_add(1);
-        (*count <= MAX_MESSAGE_COUNT_PER_VIEW).then_some(index)
+        (state.quota.admit_message(index, view, views)).then_some(index)
+    }
+
+    fn update_announcements(&self, peer: &PublicKey, is_announcement: bool, now: SystemTime) {
+        let Some(index) = self.replica.membership.committee_keys.position(peer) else {
+            return;
+        };
+        let expiry_time = now + self.replica.timeouts().peer_silence;
+        let mut announcements = self.announcements.lock();
+        match is_announcement {
+            true => announcements.record_announcement(index, expiry_time),
+            false => announcements.record_other_message(index, now),
+        }
+    }
+
+    /// Returns those of `peers` that have sent an announcement, and the others.
+    fn partition_peers(
+        &self,
+        peers: impl IntoIterator<Item = PublicKey>,
+    ) -> (Vec<PublicKey>, Vec<PublicKey>) {
+        let keys = &self.replica.membership.committee_keys;
+        let announcements = self.announcements.lock();
+        peers.into_iter().partition(|peer| {
+            (keys.position(peer)).is_some_and(|index| announcements.has_announced(index))
+        })
+    }
+
+    fn send_proposal(&self, block: &Block, recipients: Recipients<PublicKey>) {
+        let proposal = self.abbreviate_proposal(block);
+        if proposal.references.is_empty() || !matches!(block.body, Body::Zone(_)) {
+            return self.send_message(recipients, Message::Block(proposal.into()));
+        }
+        let membership = &self.replica.membership;
+        let mut peers = match recipients {
+            Recipients::All => membership.committee_keys.iter().cloned().collect(),
+            Recipients::Some(peers) => peers,
+            Recipients::One(peer) => vec![peer],
+        };
+        let local_key = &membership.committee_keys[usize::from(membership.local_peer.index)];
+        peers.retain(|peer| peer != local_key);
+        let (peers, legacy_peers) = self.partition_peers(peers);
+        self.send_message(Recipients::Some(peers), Message::Block(proposal.into()));
+        if !legacy_peers.is_empty() {
+            let whole = AbbreviatedBlock::new(block, |_| false);
+            self.send_message(Recipients::Some(legacy_peers), Message::Block(whole.into()));
+        }
     }
 
     fn send_message(&self, recipients: Recipients<PublicKey>, message: Message) {
-        let is_priority = matches!(message, Message::Request { .. });
+        if matches!(&recipients, Recipients::Some(peers) if peers.is_empty()) {
+            return;
+        }
+        let is_priority = !matches!(message, Message::Block(_));
         (self.channel.clone()).send(recipients, wire::encode_message(message), is_priority);
     }
 
@@ -370,12 +426,15 @@ impl BlockExchange {
                 let recipients = indexes
                     .iter()
                     .map(|index| keys[usize::from(*index)].clone());
-                let request = Message::Request {
-                    view,
-                    digest,
-                    held_parts,
-                };
-                self.send_message(Recipients::Some(recipients.collect()), request);
+                let (peers, legacy_peers) = self.partition_peers(recipients);
+                for (peers, held_parts) in [(peers, held_parts), (legacy_peers, Some(Vec::new()))] {
+                    let request = Message::Request {
+                        view,
+                        digest,
+                        held_parts,
+                    };
+                    self.send_message(Recipients::Some(peers), request);
+                }
             }
         }
         let slots = state.slots.values();

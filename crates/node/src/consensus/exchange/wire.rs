@@ -1,5 +1,4 @@
-//! The encoding of the channel of blocks. Release 0.2.0 ignores the last two extensions, and then
-//! fetches the whole block.
+//! The encoding of the channel of blocks. Release 0.2.0 ignores all but the first two extensions.
 
 use super::message::{AbbreviatedBlock, Message};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -35,6 +34,7 @@ enum Extension {
         digest: Digest,
         held_parts: Option<Vec<Digest>>,
     },
+    Announcement,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -45,6 +45,7 @@ enum Entry {
 
 pub(crate) fn encode_message(message: Message) -> Bytes {
     let extension = match message {
+        Message::Announcement => Extension::Announcement,
         Message::Request {
             view,
             digest,
@@ -90,6 +91,7 @@ pub(crate) fn decode_message(bytes: &[u8]) -> Option<Message> {
         return Some(wrap_block(decode(&encoding).ok()?, Vec::new()));
     };
     Some(match decode(extension).ok()? {
+        Extension::Announcement => Message::Announcement,
         Extension::WholeBlockRequest { view, digest } => Message::Request {
             view,
             digest,
