@@ -13,4 +13,12 @@
 - **Cause.** All four senders were asked for every part of the backlog. The first test capped each connection by itself.
 - **Fix.** After a full answer only the provider is asked, while it is at least half as fast as another sender was. A faulty provider that sends less than full answers delays no other pull. That alone failed at 1.7 times the traffic, where announcements that were queued behind other answers repeated the pulls. So a full answer also restarts the timeout of every pull.
 - **Test.** `a_backlog_drains_if_all_senders_share_one_link`.
-- **Cost.** On a slow link, a provider that fails during a backlog delays its receiver by up to 10 s. The first part is still downloaded four times.
+- **Cost.** On a slow link, a provider that fails during a backlog delays its receiver by up to 10 s.
+
+## The first and the last part of a backlog
+
+- **Found by** a model that read that test, which had been eased from 1.7 to 2.5 times the traffic. At 1.7 times, the backlog of 12 s first grew from 212 to 300 batches, and had not drained after 40 s.
+- **Cause.** Until the first full answer, and after the last, all four senders were asked.
+- **Fix.** From a pull of more than 8 blocks until 10 s after fewer are missing, the other senders wait for about as long as the provider's answer may need. A first attempt measured that by an old claim, and so asked all four in the middle of the backlog. Its delay depends only on its own claim and its own earlier speed, so no faulty sender can lengthen it.
+- **Test.** `a_backlog_drains_if_all_senders_share_one_link`, at 1.7 times again. It drains within 22 s.
+- **Cost.** A sender that announces a backlog and then stays silent delays its receiver by up to 2.9 s, or 10 s on a slow link.

@@ -13,14 +13,18 @@ use std::{
 
 use commonware_runtime::{Clock, Runner, Spawner, Supervisor};
 use commonware_utils::SystemTimeExt;
-use futures::future::BoxFuture;
+use futures::{
+    StreamExt,
+    future::{BoxFuture, ready},
+};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use shardnote_api::{NodeHandler, SubmitErrorCode, SubmitOrigin};
 use shardnote_ledger::{BlockBuilder, ChainState};
 use shardnote_load::simulator::Simulator;
 use shardnote_node::{
-    Backlog, EntrySource, NodeHandle, NodeInputs, Parent, PeerId, ServiceInputs, start_services,
+    Backlog, ChannelId, EntrySource, NodeHandle, NodeInputs, Parent, PeerId, ServiceInputs,
+    start_services,
     testing::{Cluster, DEFAULT_LINK, NodeContext, cap_connections, create_runner, list_peers},
 };
 use shardnote_proof::ProvingKey;
@@ -31,6 +35,7 @@ use shardnote_protocol::{
     field::FieldElement,
     genesis::CircuitKeys,
     note::Nullifier,
+    settlement::AcceptMask,
     testing::{TestNetwork, generate_output},
     transaction::{Authorization, Effects, Shape, Transaction},
 };
@@ -108,7 +113,12 @@ struct Record {
     save_delay_ms: Option<u64>,
     /// `None` if it was refused or has not been minted.
     mint_delay_ms: Option<u64>,
+    /// `None` if it was refused or has not been decided.
+    accept_mask: Option<AcceptMask>,
 }
+
+/// When a transaction was saved, when its shard minted it, and the mask of its batch.
+type BlockTimes = (u64, Option<u64>, Option<AcceptMask>);
 
 /// The network of a run, and its faults.
 #[derive(Default)]
@@ -121,6 +131,27 @@ struct Conditions {
     /// These nodes have no links during `cut_off_ticks`, and get no submissions.
     cut_off_peers: Vec<PeerId>,
     cut_off_ticks: Range<u64>,
+    /// These nodes exchange only the block messages of release 0.2.0.
+    legacy_peers: Vec<PeerId>,
+    /// Added to the seed of the scheduler.
+    seed_offset: u64,
+}
+
+/// Drops, in both directions, the extensions of the channel of blocks that release 0.2.0 lacks.
+fn drop_new_extensions(inputs: &mut NodeInputs) {
+    // The marker of an extension, the format version and the variant.
+    let is_known = |message: &[u8]| !matches!(message, [0, _, 2..=u8::MAX, ..]);
+    let channels = &mut inputs.transport.channels;
+    let mut channel = channels.remove(&ChannelId::Blocks).unwrap();
+    let send = channel.send;
+    channel.send = Arc::new(move |recipients, message, is_priority| {
+        if is_known(&message) {
+            send(recipients, message, is_priority);
+        }
+    });
+    let messages = (channel.messages).filter(move |(_, message)| ready(is_known(message)));
+    channel.messages = messages.boxed();
+    channels.insert(ChannelId::Blocks, channel);
 }
 
 /// Like [`run_traffic_under`], with two shards in two zones.
@@ -172,13 +203,16 @@ fn run_traffic_under(
         }
         (source, Arc::new(handle))
     };
-    create_runner(1).start(|context| async move {
+    create_runner(1 + conditions.seed_offset).start(|context| async move {
         let factory = Arc::new(start_node_services);
         let mut cluster = Cluster::new(context.child("cluster"), network, factory).await;
         for peer in chains.iter().copied().flat_map(list_peers) {
             let limit_rate = |inputs: &mut NodeInputs| {
                 if let Some(rate) = conditions.connection_bytes_per_second {
                     cap_connections(context.child("cap"), &mut inputs.transport, rate);
+                }
+                if conditions.legacy_peers.contains(&peer) {
+                    drop_new_extensions(inputs);
                 }
             };
             cluster.start_modified_node(peer, limit_rate).await;
@@ -233,9 +267,10 @@ fn run_traffic_under(
                     tick_index,
                     shard: effects.shard,
                     shape: effects.shape().unwrap(),
-                    save_delay_ms: times.map(|(saved_ms, _)| saved_ms - submitted_ms),
+                    save_delay_ms: times.map(|(saved_ms, ..)| saved_ms - submitted_ms),
                     mint_delay_ms: times
-                        .and_then(|(_, minted_ms)| Some((*minted_ms)? - submitted_ms)),
+                        .and_then(|(_, minted_ms, _)| Some((*minted_ms)? - submitted_ms)),
+                    accept_mask: times.and_then(|(.., accept_mask)| *accept_mask),
                 }
             });
         records.collect()
@@ -252,7 +287,7 @@ fn read_blocks(cluster: &Cluster<Arc<NodeHandle>>, chain: ChainId) -> Vec<Block>
 }
 
 /// Returns, by first nullifier, when each transaction was saved and when its shard minted it.
-fn read_block_times(cluster: &Cluster<Arc<NodeHandle>>) -> BTreeMap<[u8; 32], (u64, Option<u64>)> {
+fn read_block_times(cluster: &Cluster<Arc<NodeHandle>>) -> BTreeMap<[u8; 32], BlockTimes> {
     let seals = read_blocks(cluster, ChainId::Root);
     let mut times = BTreeMap::new();
     for shard in cluster.network.genesis.list_shards() {
@@ -266,10 +301,23 @@ fn read_block_times(cluster: &Cluster<Arc<NodeHandle>>) -> BTreeMap<[u8; 32], (u
                     mint.header.shard_status().unwrap().minted_epoch >= seal.header.height
                 })
             });
+            let accept_mask = seal.and_then(|seal| {
+                let (Body::Root(body), batch) = (&seal.body, block.header.batch_header()?) else {
+                    return None;
+                };
+                let decision = body
+                    .decisions
+                    .iter()
+                    .find(|decision| decision.batch == batch);
+                Some(decision?.accept_mask)
+            });
             let get_time_ms = |block: &Block| block.header.context.timestamp_ms;
             for transaction in block.body.transactions() {
                 let key = transaction.effects.nullifiers[0].0.to_bytes();
-                times.insert(key, (get_time_ms(block), mint.map(get_time_ms)));
+                times.insert(
+                    key,
+                    (get_time_ms(block), mint.map(get_time_ms), accept_mask),
+                );
             }
         }
     }
@@ -419,6 +467,20 @@ fn a_zone_settles_more_than_one_connection_carries() {
     assert_eq!(count_refused_and_late(&records, 0), (0, 0));
 }
 
+#[test]
+fn a_partly_upgraded_zone_settles_in_time() {
+    let conditions = Conditions {
+        shard_count: 1,
+        zone_count: 1,
+        legacy_peers: list_peers(ZONE).take(4).collect(),
+        ..Conditions::default()
+    };
+    let records = run_traffic_under(conditions, &list_chains(1), 40, |_| {
+        vec![(SHARD, Shape::Pay, 25)]
+    });
+    assert_eq!(count_refused_and_late(&records, 0), (0, 0));
+}
+
 /// The zone is away for 12 s, and takes twice the shard's traffic.
 #[test]
 fn a_transfer_is_refused_or_settles_in_time_while_a_backlog_drains() {
@@ -442,25 +504,66 @@ fn a_transfer_is_refused_or_settles_in_time_while_a_backlog_drains() {
     );
 }
 
-/// The load rises from a fifth of the zone's capacity to three times that capacity.
-/// Known issue: the shard still accepts more than can settle in time.
+/// The zone is away for 19 s. From 3 s after its return, an idle shard gets transfers.
+/// Known issue: the root knows only old mints of the busy shard, so rule MASK-1 clears its bit.
 #[test]
-#[should_panic(expected = "accepted transfers are late")]
-fn a_transfer_is_refused_or_settles_in_time_after_a_jump_in_load() {
+#[should_panic(expected = "accepted transfers to the busy shard are refunded")]
+fn a_transfer_is_not_refunded_while_the_backlog_of_its_destination_drains() {
+    let conditions = Conditions {
+        shard_count: 2,
+        zone_count: 1,
+        throttle: Some((ZONE, 400)),
+        cut_off_peers: list_peers(ZONE).collect(),
+        cut_off_ticks: 0..380,
+        ..Conditions::default()
+    };
+    let records = run_traffic_under(conditions, &list_chains(2), 450, |tick_index| {
+        let other_count = usize::from(tick_index >= 440);
+        vec![
+            (SHARD, Shape::Pay, 5),
+            (OTHER_SHARD, Shape::Pay, other_count),
+        ]
+    });
+    for record in records.iter().filter(|record| record.shard == OTHER_SHARD) {
+        assert!(
+            record.accept_mask.is_none_or(|mask| mask.accepts(SHARD)),
+            "accepted transfers to the busy shard are refunded: {record:?}"
+        );
+    }
+}
+
+/// The load rises from `initial_count` transfers in each tick to three times the zone's capacity.
+fn assert_jump_makes_no_transfer_late(initial_count: usize, seed_offset: u64) {
     let conditions = Conditions {
         shard_count: 1,
         zone_count: 1,
         throttle: Some((ZONE, 1000)),
+        seed_offset,
         ..Conditions::default()
     };
     let records = run_traffic_under(conditions, &list_chains(1), 100, |tick_index| {
-        vec![(SHARD, Shape::Pay, if tick_index < 60 { 5 } else { 75 })]
+        let count = if tick_index < 60 { initial_count } else { 75 };
+        vec![(SHARD, Shape::Pay, count)]
     });
     let (refused_count, late_count) = count_refused_and_late(&records, 0);
-    assert_eq!(
-        late_count, 0,
-        "accepted transfers are late, with refused_count={refused_count}"
-    );
+    let delay_ms = records
+        .iter()
+        .filter_map(|record| record.mint_delay_ms)
+        .max();
+    println!("seed_offset={seed_offset} refused_count={refused_count} delay_ms={delay_ms:?}");
+    assert_eq!(late_count, 0, "accepted transfers are late");
+}
+
+/// From a fifth of the zone's capacity.
+#[test]
+fn a_transfer_is_refused_or_settles_in_time_after_a_jump_in_load() {
+    (0..3).for_each(|seed_offset| assert_jump_makes_no_transfer_late(5, seed_offset));
+}
+
+/// From three fifths of the zone's capacity.
+#[test]
+fn a_transfer_is_refused_or_settles_in_time_after_a_jump_on_a_busy_zone() {
+    assert_jump_makes_no_transfer_late(15, 0);
 }
 
 #[test]

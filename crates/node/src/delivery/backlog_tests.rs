@@ -27,8 +27,6 @@ const ZONE: ChainId = ChainId::Zone(ZoneId(0));
 const OUTAGE_SECONDS: u64 = 12;
 /// About 1.7 times the rate of the shard's reports.
 const LINK_BYTES_PER_SECOND: u32 = 40_000;
-/// About 2.5 times that rate.
-const SHARED_LINK_BYTES_PER_SECOND: u32 = 60_000;
 
 /// Puts one unproven transfer into every block.
 struct TransferSource {
@@ -99,16 +97,21 @@ fn assert_backlog_drains(shares_links: bool) {
         let mut cluster = Cluster::new(context, network, Arc::new(start_node_services)).await;
         let shared_idle_times = Arc::default();
         for peer in list_peers(SHARD) {
-            let (rate, idle_times) = match shares_links {
-                true => (SHARED_LINK_BYTES_PER_SECOND, Arc::clone(&shared_idle_times)),
-                false => (LINK_BYTES_PER_SECOND, Arc::default()),
+            let idle_times = match shares_links {
+                true => Arc::clone(&shared_idle_times),
+                false => Arc::default(),
             };
             let context = cluster.context.child("links");
             let cap_delivery = |inputs: &mut NodeInputs| {
                 let is_uncapped = |id: &ChannelId, _: &mut _| *id != ChannelId::Delivery;
                 let uncapped =
                     Vec::from_iter(inputs.transport.channels.extract_if(.., is_uncapped));
-                cap_shared_links(context, &mut inputs.transport, rate, idle_times);
+                cap_shared_links(
+                    context,
+                    &mut inputs.transport,
+                    LINK_BYTES_PER_SECOND,
+                    idle_times,
+                );
                 inputs.transport.channels.extend(uncapped);
             };
             cluster.start_modified_node(peer, cap_delivery).await;

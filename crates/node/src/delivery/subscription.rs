@@ -1,6 +1,6 @@
 //! Decides which node of a child chain pushes to this node, and when to pull from the others.
 
-use super::message::{Cursor, Message};
+use super::message::{Cursor, MAX_MESSAGE_REPORT_COUNT, Message};
 use crate::timing::Timing;
 use shardnote_protocol::header::Header;
 use std::{
@@ -10,6 +10,13 @@ use std::{
 
 /// The timeout of a pull doubles at most this often.
 const MAX_DOUBLING_COUNT: u32 = 3;
+/// More missing blocks are a backlog. Three silent senders do not delay a receiver by as many.
+const MAX_USUAL_GAP: u32 = 8;
+
+/// Returns how many of the blocks after `cursor` and up to `height` one answer can hold.
+fn get_gap(cursor: Cursor, height: u64) -> u32 {
+    (height.saturating_sub(cursor.height)).min(MAX_MESSAGE_REPORT_COUNT as u64) as u32
+}
 
 /// What a [`Message::Reports`] did to the buffer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,6 +39,8 @@ struct Pull {
     /// The newest claim.
     head_height: u64,
     rank: u8,
+    /// Whether the timer has been extended for another sender to deliver `awaited_height`.
+    is_extended: bool,
 }
 
 /// A pull that has not been answered.
@@ -53,6 +62,10 @@ pub(super) struct Subscription {
     pulls: BTreeMap<u8, Pull>,
     /// By sender, how long its last answer took.
     answer_durations: BTreeMap<u8, Duration>,
+    /// By sender, how long each block took in its last answer about a backlog.
+    block_durations: BTreeMap<u8, Duration>,
+    /// By sender, until when its timers are extended. Only its own claim of a backlog raises that.
+    backlog_end_times: BTreeMap<u8, SystemTime>,
     /// When an answer last had as many reports as a message allows.
     full_answer_time: SystemTime,
 }
@@ -65,6 +78,8 @@ impl Subscription {
             provider_index: local_index,
             pulls: BTreeMap::new(),
             answer_durations: BTreeMap::new(),
+            block_durations: BTreeMap::new(),
+            backlog_end_times: BTreeMap::new(),
             full_answer_time: SystemTime::UNIX_EPOCH,
         }
     }
@@ -96,7 +111,11 @@ impl Subscription {
         if is_answer {
             let duration = now.duration_since(request.first_time).unwrap_or_default();
             self.answer_durations.insert(sender_index, duration);
-            self.pulls.remove(&sender_index);
+            let (cursor, pull) = (request.cursor, self.pulls.remove(&sender_index));
+            let gap = pull.map_or(0, |pull| get_gap(cursor, pull.awaited_height));
+            if gap > MAX_USUAL_GAP {
+                self.block_durations.insert(sender_index, duration / gap);
+            }
         } else if header.height <= request.cursor.height {
             request.start_time = now;
         }
@@ -142,6 +161,7 @@ impl Subscription {
             awaited_height: head_height,
             head_height,
             rank,
+            is_extended: false,
         });
         pull.head_height = head_height;
         let is_due = match pull.request {
@@ -162,16 +182,35 @@ impl Subscription {
 
     /// Returns the indexes of the senders to ask for the reports after `cursor`. While the cursor
     /// is `None`, the timers are only postponed.
+    ///
+    /// After a pull of a backlog, each timer but the provider's is extended once, by twice the time
+    /// that its sender would need. Without a measurement that is three quarters of the blocks'
+    /// intervals, so a faulty provider cannot keep the backlog from shrinking.
     pub fn take_due_senders(&mut self, cursor: Option<Cursor>, now: SystemTime) -> Vec<u8> {
         let mut sender_indexes = Vec::new();
+        let has_pending_request = self.pulls.values().any(|pull| pull.request.is_some());
+        // The lowest claim counts, so false ones make no backlog.
+        let is_backlog = cursor.is_some_and(|cursor| {
+            let mut gaps = self
+                .pulls
+                .values()
+                .map(|pull| get_gap(cursor, pull.head_height));
+            gaps.all(|gap| gap == 0 || gap > MAX_USUAL_GAP)
+        });
         self.pulls.retain(|sender_index, pull| {
             if cursor.is_some_and(|cursor| cursor.height >= pull.head_height) {
                 return false;
             }
-            if pull.deadline.is_none_or(|deadline| deadline > now) {
+            let is_delivered = pull.is_extended
+                && cursor.is_some_and(|cursor| cursor.height >= pull.awaited_height);
+            if pull
+                .deadline
+                .is_none_or(|deadline| deadline > now && !is_delivered)
+            {
                 return true;
             }
-            let timeouts = self.timing.timeouts();
+            let (timeouts, is_provider) =
+                (self.timing.timeouts(), *sender_index == self.provider_index);
             let duration = self
                 .answer_durations
                 .get(sender_index)
@@ -179,9 +218,31 @@ impl Subscription {
                 .unwrap_or_default();
             let fallback_time =
                 self.full_answer_time + timeouts.max_fallback_delay.min(2 * duration);
+            let backlog_end_time = self
+                .backlog_end_times
+                .entry(*sender_index)
+                .or_insert(SystemTime::UNIX_EPOCH);
+            // On a slow link, the provider's pushes can hold a backlog without any request.
+            let had_backlog =
+                now < *backlog_end_time || self.block_durations.contains_key(sender_index);
+            if is_backlog && (had_backlog || has_pending_request || !sender_indexes.is_empty()) {
+                *backlog_end_time = now + timeouts.max_fallback_delay;
+            }
+            let may_extend = !is_provider
+                && !pull.is_extended
+                && pull.request.is_none()
+                && now < *backlog_end_time;
             pull.deadline = match cursor {
-                _ if *sender_index != self.provider_index && now < fallback_time => {
-                    Some(fallback_time)
+                _ if !is_provider && now < fallback_time => Some(fallback_time),
+                Some(cursor) if cursor.height < pull.awaited_height && may_extend => {
+                    let gap = get_gap(cursor, pull.head_height);
+                    let block_duration = (self.block_durations.get(sender_index))
+                        .map_or(timeouts.block_interval * 3 / 4, |duration| 2 * *duration);
+                    pull.deadline =
+                        Some(now + timeouts.max_fallback_delay.min(block_duration * gap));
+                    pull.awaited_height = pull.awaited_height.min(cursor.height + u64::from(gap));
+                    pull.is_extended = true;
+                    return true;
                 }
                 Some(cursor) if cursor.height < pull.awaited_height => {
                     sender_indexes.push(*sender_index);
@@ -194,7 +255,10 @@ impl Subscription {
                     });
                     None
                 }
-                Some(_) => Some(now + timeouts.get_pull_delay(pull.rank)),
+                Some(_) => {
+                    pull.is_extended = false;
+                    Some(now + timeouts.get_pull_delay(pull.rank))
+                }
                 None => Some(now + timeouts.pull),
             };
             pull.awaited_height = pull.head_height;

@@ -10,7 +10,8 @@
 //!   refused while more outputs are on their way than the parent takes in that delay. The window keeps
 //!   the parent's queue filled, so it costs no throughput, and it grows with the parent's rate.
 //! - **The load jumps.** Those blocks take too long, so a wider window applies from the first high age.
-//!   It has room for all that arrives at the parent's peak rate, so no leader can close it to a steady load.
+//!   It has room for all that arrives at the peak rate with which the parent kept up, so no leader can
+//!   close it to a steady load.
 
 use super::{
     class::ByClass,
@@ -25,7 +26,7 @@ use std::{collections::VecDeque, ops::RangeInclusive, time::Duration};
 const MIN_SAMPLE_COUNT: usize = MAX_FAULTY_COUNT + 2;
 /// Added to every window, so that it can grow from nothing and shards converge to equal shares.
 const WINDOW_BASE_OUTPUT_COUNT: usize = 128;
-/// The base of the window for a jump in load, which must admit the start of traffic on an idle shard.
+/// The least excess over the steady load in the window for a jump. It admits the start of traffic on an idle shard.
 const BURST_OUTPUT_COUNT: usize = 1024;
 /// Older batches are forgotten, which takes minutes of a partition.
 const MAX_BATCH_COUNT: usize = 4096;
@@ -198,22 +199,20 @@ impl Stage {
             let window = self.samples.back()?.outputs_per_second * delay_ms / 1000;
             return Some(WINDOW_BASE_OUTPUT_COUNT + window as usize);
         }
-        // Without a time at which the parent kept up, its rate says nothing about the earlier load.
         let high_age_ms = self.get_duration_ms(|timeouts| timeouts.high_batch_age);
-        if age_ms < high_age_ms
-            || self
-                .samples
-                .iter()
-                .all(|sample| sample.age_ms >= high_age_ms)
-        {
+        if age_ms < high_age_ms {
             return None;
         }
-        let peak_rate = self
-            .samples
-            .iter()
-            .map(|sample| sample.outputs_per_second)
-            .max()?;
-        Some(BURST_OUTPUT_COUNT + (peak_rate * (age_ms + delay_ms) / 1000) as usize)
+        // Without a time at which the parent kept up, its rate says nothing about the earlier load.
+        let steady_count = self.get_peak_rate(high_age_ms)? * age_ms / 1000;
+        let burst_count = self.get_peak_rate(u64::MAX)? * delay_ms / 1000;
+        Some(steady_count as usize + BURST_OUTPUT_COUNT.max(burst_count as usize))
+    }
+
+    /// Returns the highest rate of the samples whose age is below `age_limit_ms`.
+    fn get_peak_rate(&self, age_limit_ms: u64) -> Option<u64> {
+        let samples = (self.samples.iter()).filter(|sample| sample.age_ms < age_limit_ms);
+        samples.map(|sample| sample.outputs_per_second).max()
     }
 }
 

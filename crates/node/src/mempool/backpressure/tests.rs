@@ -151,6 +151,7 @@ fn catch_up_on_forgotten_batches_opens_a_window() {
     assert_eq!(admissions, [true, true, true, true, false]);
 }
 
+/// A refusal needs a stall that makes a batch late, and a backlog beyond the parent's share of 3 epochs.
 #[test]
 fn stalled_parent_refuses_nothing_and_its_catch_up_only_what_would_be_late() {
     for bottleneck in [ZONE, ChainId::Root] {
@@ -163,7 +164,7 @@ fn stalled_parent_refuses_nothing_and_its_catch_up_only_what_would_be_late() {
             };
             let offers = run_model(bottleneck, |_| create_retail_load(70), get_capacity);
             let end_ms = 5000 + stall_ms;
-            let catch_up_ms = if stall_ms < 1000 { 0 } else { 2000 + stall_ms };
+            let catch_up_ms = if stall_ms < 2000 { 0 } else { 2000 + stall_ms };
             let refusal_counts = [0..end_ms, end_ms + catch_up_ms..RUN_MS]
                 .map(|period_ms| count_refusals(&offers, period_ms));
             // Five of these six leaders make a block.
@@ -176,6 +177,15 @@ fn stalled_parent_refuses_nothing_and_its_catch_up_only_what_would_be_late() {
                 refusal_counts == [0, 0] && delay_ms <= 2200,
                 "{bottleneck}, stall_ms={stall_ms}: refusal_counts={refusal_counts:?}, delay_ms={delay_ms}"
             );
+            // The rate that sets the window is a mean, and a failed view lowers it by up to a fifth.
+            let share_ms = if bottleneck == ZONE { 900 } else { 1750 };
+            for offer in offers.iter().filter(|offer| offer.is_refused) {
+                assert!(
+                    offer.delay_ms >= share_ms * 4 / 5,
+                    "{bottleneck}, stall_ms={stall_ms}: refused an offer with delay_ms={}",
+                    offer.delay_ms
+                );
+            }
         }
     }
 }
