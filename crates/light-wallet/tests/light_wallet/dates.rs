@@ -321,3 +321,16 @@ async fn feed_reports_a_payment_once_whose_head_a_background_sync_finds_first() 
 async fn restore_finds_backdated_tag_of_an_index_that_a_later_manifest_allows() {
     check_restore_of_backdated_tag(2, -1).await;
 }
+
+/// Known issue: a payer of 0.2.0 pays an invoice of an interval that no device looks up yet.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the balance is wrong")]
+async fn sync_finds_payment_of_an_invoice_that_was_issued_under_a_future_date() {
+    let world = World::start().await;
+    let phone = world.create_wallet().await;
+    step_all_clocks(&world, 10).await;
+    let invoice = phone.issue_request(Invoice).await;
+    step_all_clocks(&world, -10).await;
+    world.save_income(HOME_SHARD, &invoice, 5);
+    phone.sync_and_verify().await;
+}

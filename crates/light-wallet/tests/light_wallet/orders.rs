@@ -191,3 +191,18 @@ async fn payments_to_other_ids_refuse_no_invoice_of_their_amount() {
         assert_eq!(result.unwrap().outcome, Some(Outcome::Wait));
     }
 }
+
+/// Known issue: only a recovery matches a payment whose payer has replaced the invoice's memo.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the paid order has a new invoice")]
+async fn restore_refuses_order_of_an_earlier_release_that_was_paid_with_another_memo() {
+    let world = World::start().await;
+    let shop = restore_shop_with_old_sale(&world).await;
+    let terms = RequestTerms {
+        memo: "Tea".parse().ok(),
+        ..build_terms(12)
+    };
+    shop.sync_before_request(&terms).await.unwrap();
+    let result = shop.create_request(terms).await;
+    assert!(result.is_err(), "the paid order has a new invoice");
+}

@@ -76,3 +76,21 @@ async fn repeated_request_shows_its_payment() {
     let entry = shop.create_request(build_terms(12)).await.unwrap();
     assert_eq!(entry.outcome, Some(Outcome::Paid));
 }
+
+/// Known issue: a wallet is stale only after 10 epochs.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the paid order is called new")]
+async fn scanning_copy_whose_gateways_are_4_epochs_behind_does_not_call_an_order_new() {
+    let world = World::start().await;
+    let shop = world.create_wallet().await;
+    let copy = shop.restore_mnemonic(ReadMethod::Scan).await;
+    let height = world.home_height();
+    world.pay_request(&issue_invoice(&shop, 12).await, 12).await;
+    world.wait_for_epochs(2).await;
+    world.set_all_faults(Some(Fault::Stale { height }));
+    assert_ne!(
+        query_missing_order(&copy).await,
+        (Ok(()), "unknown_request"),
+        "the paid order is called new"
+    );
+}

@@ -264,3 +264,21 @@ fn a_backdated_page_does_not_shorten_a_restore() {
         assert_eq!(fixture.read_manifest(scope).leaf_range().start, 8);
     }
 }
+
+/// Known issue: the ledger is the same as after a correction of pages that were dated ahead.
+#[test]
+#[should_panic(expected = "the restore starts too late")]
+fn a_backdated_newest_page_does_not_shorten_a_restore() {
+    let mut fixture = Fixture::new(1, SMALL);
+    let (start_ms, first_day) = (fixture.now_ms, fixture.today() + 1);
+    for day_offset in [0, 20, 1] {
+        fixture.now_ms = start_ms + day_offset * DAY_MS;
+        (0..8).for_each(|_| drop(fixture.seal_payment(2)));
+    }
+    let scope = Scope::Sync(Cursor::from_first_day(first_day));
+    assert_eq!(
+        fixture.read_manifest(scope).leaf_range().start,
+        8,
+        "the restore starts too late"
+    );
+}
