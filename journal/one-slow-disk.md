@@ -6,4 +6,4 @@
 - **Fix.** The backoff follows the slowest member of the fastest quorum that answers polls.
 - **Tests.** `a_disk_that_turns_slow_does_not_halt_a_chain_of_7_nodes`, `one_slow_peer_counts_only_while_the_quorum_needs_it`.
 - **Cost.** With 3 nodes down, a fourth can raise everyone's timeouts.
-- **Second case.** If the 3 answered polls but did not vote, the gap was still 20.6 s. A peer from which no vote has arrived for 3 epochs is now left out while 6 others vote. Tests: `a_disk_that_turns_slow_does_not_halt_a_chain_with_3_nodes_that_only_answer_polls`, `peers_that_do_not_vote_count_only_while_no_quorum_votes`. Three Byzantine nodes that send only useless votes still leave the chain to TIME-2.
+- **Second case.** If the 3 answered polls but did not vote, the gap was still 20.6 s. A peer from which no vote has arrived for 3 epochs is now left out while 6 others vote. Tests: `a_disk_that_turns_slow_does_not_halt_a_chain_with_3_nodes_that_only_answer_polls`, `peers_that_do_not_vote_count_only_while_no_quorum_votes`. Three Byzantine nodes that only repeat an old vote still leave the chain to TIME-2, which `a_disk_that_turns_slow_does_not_halt_a_chain_with_3_nodes_that_repeat_an_old_vote` requires: its gap is 14.1 s. Counting only votes for blocks was rejected without a trial: the slow node may cast none until the timeouts have risen.

@@ -4,7 +4,7 @@ use crate::support::{Shard, get_peer, run_shard, run_stopped_shard};
 use futures::{StreamExt, future::ready, stream::empty};
 use shardnote_node::{ChannelId, NodeInputs};
 use std::sync::{
-    Arc,
+    Arc, OnceLock,
     atomic::{AtomicBool, Ordering},
 };
 
@@ -96,18 +96,27 @@ fn a_disk_that_turns_slow_does_not_halt_a_chain_of_7_nodes() {
     }
 }
 
-/// Rule TIME-1. The three nodes claim in every status that they vote.
-#[test]
-fn a_disk_that_turns_slow_does_not_halt_a_chain_with_3_nodes_that_only_answer_polls() {
+/// Three nodes claim in every status that they vote, but send no vote, or repeat their first one.
+fn check_slow_disk_with_withheld_votes(repeats_first_vote: bool) {
     for (silent_indexes, delay_ms) in SLOW_DISK_CASES {
         run_stopped_shard(71, 0, async |shard| {
             for index in 0..10 {
                 let start = (shard.cluster).start_modified_node(get_peer(index), |inputs| {
-                    for channel_id in [ChannelId::Votes, ChannelId::Certificates] {
-                        drop_messages(inputs, channel_id, move |_| silent_indexes.contains(&index));
-                    }
-                    // With their own votes they would finalize alone, and serve those blocks.
                     if silent_indexes.contains(&index) {
+                        let channel =
+                            (inputs.transport.channels.get_mut(&ChannelId::Votes)).unwrap();
+                        let (send, first_vote) = (channel.send.clone(), OnceLock::new());
+                        channel.send = Arc::new(move |recipients, vote, is_priority| {
+                            if repeats_first_vote {
+                                send(
+                                    recipients,
+                                    first_vote.get_or_init(|| vote).clone(),
+                                    is_priority,
+                                );
+                            }
+                        });
+                        drop_messages(inputs, ChannelId::Certificates, |_| true);
+                        // With their own votes they would finalize alone, and serve those blocks.
                         let channel =
                             (inputs.transport.channels.get_mut(&ChannelId::Votes)).unwrap();
                         let messages = std::mem::replace(&mut channel.messages, empty().boxed());
@@ -120,10 +129,23 @@ fn a_disk_that_turns_slow_does_not_halt_a_chain_with_3_nodes_that_only_answer_po
             let gap_ms = measure_gap_with_slow_disk(shard).await;
             assert!(
                 gap_ms < 10_000,
-                "silent_indexes={silent_indexes:?} gap_ms={gap_ms}"
+                "the chain halts: silent_indexes={silent_indexes:?} gap_ms={gap_ms}"
             );
         });
     }
+}
+
+/// Rule TIME-1.
+#[test]
+fn a_disk_that_turns_slow_does_not_halt_a_chain_with_3_nodes_that_only_answer_polls() {
+    check_slow_disk_with_withheld_votes(false);
+}
+
+/// Rule TIME-1 takes the three Byzantine nodes for members of the quorum.
+#[test]
+#[should_panic(expected = "the chain halts")]
+fn a_disk_that_turns_slow_does_not_halt_a_chain_with_3_nodes_that_repeat_an_old_vote() {
+    check_slow_disk_with_withheld_votes(true);
 }
 
 /// Loses all blocks until the view timeout exceeds 10 s, and a view's proposal with them. Then the
