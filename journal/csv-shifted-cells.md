@@ -11,7 +11,8 @@ cell, or if that number does not fit its column and two earlier cells could be o
 pay,Hours` is a valid file, and is read as 980 and 50 hours.
 
 A second model found that phone numbers and codes after the amount were taken for a shifted amount, and that quoting did not help.
-Both are now read.
+Both are now read. So are `1250,0` and `1250,100`
+before an unknown header, which were taken for cents (`reads_whole_amounts_before_numbers_that_are_no_cents`).
 
 **Test.** `refuses_a_row_that_an_unquoted_delimiter_may_have_shifted` and the seeded
 `a_damaged_file_gives_the_same_wages_or_a_refusal`.

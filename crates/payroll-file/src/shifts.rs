@@ -251,11 +251,17 @@ impl<'a> ShiftDetector<'a> {
             return expects_number && is_text(row.get_cell(index - 1));
         }
         let joined = Cell::from_text(&self.join_cells(row, index));
+        // Cents are displayed as `,50` or `,5`, and not as `,500` or `,0`.
+        let is_displayed = |number: &Number, separator| {
+            let has_cents = cell.text != "0" && number.count_decimals(separator) <= 2;
+            (separator == DecimalSeparator::Point || has_cents)
+                && number.parse(Some(separator)).is_ok()
+        };
         let separators = [DecimalSeparator::Point, DecimalSeparator::Comma];
         !row.get_cell(index - 1).text.is_empty()
             && Number::from_cell(&joined).is_some_and(|number| {
                 (separators.iter())
-                    .any(|&other| number.parse(self.separator.or(Some(other))).is_ok())
+                    .any(|&other| is_displayed(&number, self.separator.unwrap_or(other)))
             })
     }
 

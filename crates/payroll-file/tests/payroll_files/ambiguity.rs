@@ -597,3 +597,16 @@ fn only_a_real_currency_leaves_the_meaning_of_a_header() {
         assert_text_result(&build_text(labels), None, None);
     }
 }
+
+#[test]
+fn reads_whole_amounts_before_numbers_that_are_no_cents() {
+    let options = ReadOptions {
+        amount_column: Some("Net pay".into()),
+        ..ReadOptions::default()
+    };
+    for advance in [0, 100] {
+        let text = format!("Account,Net pay,Advance\n@1,1250,{advance}\n@2,1980,{advance}");
+        let result = read_bytes(expand_addresses(&text).as_bytes(), &options);
+        assert_eq!(result, Ok(vec![(1, 125_000), (2, 198_000)]));
+    }
+}
