@@ -72,6 +72,9 @@ pub(super) async fn decide_notarize_vote(
         );
     }
     let delay = timeouts.get_vote_delay(proposed.timestamp_ms, now_ms);
+    let vote_time_ms = now_ms.saturating_add(delay.as_millis() as u64);
+    let is_current =
+        timeouts.is_timestamp_current(proposed.timestamp_ms, vote_time_ms, follows_parent);
     if is_current && !delay.is_zero() {
         context.sleep(delay).await;
     }

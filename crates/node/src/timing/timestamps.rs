@@ -41,10 +41,12 @@ impl Timeouts {
     }
 
     /// Later blocks inherit a timestamp from the future, and the root's seal waits for it, so such a
-    /// proposal should miss the view timeout.
+    /// proposal should miss the view timeout. Two tolerated clocks differ by up to twice
+    /// `max_timestamp_lead`, so a voter also waits that long for a timestamp to become current.
     pub(crate) fn get_vote_delay(&self, timestamp_ms: u64, now_ms: u64) -> Duration {
         let lead = Duration::from_millis(timestamp_ms.saturating_sub(now_ms));
-        (lead.saturating_sub(self.prompt_timestamp_lead)).min(self.max_vote_delay)
+        let delay = (lead.saturating_sub(self.prompt_timestamp_lead)).min(self.max_vote_delay);
+        delay.max((lead.saturating_sub(self.max_timestamp_lead)).min(self.max_timestamp_lead))
     }
 }
 
@@ -74,7 +76,14 @@ mod tests {
 
     #[test]
     fn delays_the_vote_for_a_future_timestamp_up_to_a_limit() {
-        for (timestamp_ms, expected_ms) in [(9000, 0), (10_100, 0), (10_150, 50), (10_500, 120)] {
+        for (timestamp_ms, expected_ms) in [
+            (9000, 0),
+            (10_100, 0),
+            (10_150, 50),
+            (10_500, 120),
+            (10_800, 300),
+            (12_000, 500),
+        ] {
             let delay = Timeouts::new(1000).get_vote_delay(timestamp_ms, 10_000);
             assert_eq!(
                 delay.as_millis(),

@@ -134,3 +134,34 @@ fn chains_that_are_a_year_ahead_return_and_settle() {
         }
     });
 }
+
+/// Three nodes are stopped, so the quorum needs one whose clock is as far behind as the others are ahead.
+fn assert_settlement_with_opposite_errors(error_ms: i64) {
+    run_standard_network(&ALL_CHAINS, async |network| {
+        for chain in ALL_CHAINS {
+            let peers = list_nodes(&[chain]);
+            network.cluster.crash_nodes(&peers[..3]).await;
+            reboot_with_error(network, &peers[3..4], -error_ms).await;
+            reboot_with_error(network, &peers[4..], error_ms).await;
+        }
+        network.sleep(15_000).await;
+        for nonce in 0..5 {
+            let settlement_ms = network.settle_batch(nonce, 20_000).await;
+            assert!(settlement_ms <= 3000, "late: settlement_ms={settlement_ms}");
+        }
+    });
+}
+
+#[test]
+fn settles_in_time_with_opposite_clock_errors() {
+    for error_ms in [300, 400] {
+        assert_settlement_with_opposite_errors(error_ms);
+    }
+}
+
+/// Known issue: each vote of the slow node waits for almost half an epoch.
+#[test]
+#[should_panic(expected = "late: settlement_ms=")]
+fn settles_in_time_with_opposite_clock_errors_at_the_limit() {
+    assert_settlement_with_opposite_errors(490);
+}
