@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use axum::http::StatusCode;
+use axum::http::{StatusCode, header::CONTENT_TYPE};
 use axum::routing::get;
 use borsh::BorshSerialize;
 use prometheus_client::encoding::text::encode_registry;
@@ -28,6 +28,22 @@ use crate::service::require_network_id;
 
 /// The content type of `/metrics`.
 pub const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// The kind of a server.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ServerRole {
+    Node,
+    Gateway,
+}
+
+impl ServerRole {
+    pub const fn get_metrics_prefix(self) -> &'static str {
+        match self {
+            Self::Node => "shardnote_node",
+            Self::Gateway => "shardnote_gateway",
+        }
+    }
+}
 
 /// A server that can assess itself.
 pub trait HealthSource: Send + Sync + 'static {
@@ -58,10 +74,11 @@ impl HealthSource for Health {
     }
 }
 
-/// Stands in for a server that has failed: answers the probes on `address` with `health`, and every
-/// other request with 503. Calls `may_restart`, which may block, after each `interval` until it returns
+/// Stands in for a server that has failed: answers the probes and `/metrics` on `address` with `health`,
+/// and every other request with 503. Calls `may_restart`, which may block, after each `interval` until it returns
 /// true or an error.
 pub async fn serve_probes_until(
+    role: ServerRole,
     address: SocketAddr,
     options: ServerOptions,
     health: Health,
@@ -70,7 +87,19 @@ pub async fn serve_probes_until(
 ) -> io::Result<()> {
     let serve_probes = async {
         let refusal = format_probe("serving", false, &health);
-        let router = add_probe_routes(Router::new(), &Arc::new(health));
+        let metrics =
+            encode_health_metrics(role.get_metrics_prefix(), &health, &RefusalLog::default())
+                + "# EOF\n";
+        let health = Arc::new(health);
+        let mut router = add_probe_routes(Router::new(), &health).route(
+            "/metrics",
+            get(([(CONTENT_TYPE, METRICS_CONTENT_TYPE)], metrics)),
+        );
+        // The report of a node needs its head, which a failed node does not know.
+        if role == ServerRole::Gateway {
+            let service = HealthServer::new(HealthService(health));
+            router = Routes::from(router).add_service(service).into_axum_router();
+        }
         let router = router.fallback(move || std::future::ready(refusal.clone()));
         loop {
             // A task of the failed server may still hold the port.

@@ -20,7 +20,9 @@ use commonware_macros::select;
 use commonware_runtime::{Runner, Supervisor, tokio as runtime};
 use damaged_store::remove_when_replaceable;
 use shardnote_api::{
-    ClientOptions, GatewayClient, health::serve_probes_until, server::ServerOptions,
+    ClientOptions, GatewayClient,
+    health::{ServerRole, serve_probes_until},
+    server::ServerOptions,
 };
 use shardnote_health::Health;
 use shardnote_history::{History, HistoryOptions};
@@ -229,6 +231,7 @@ fn wait_for_restart(
     };
     let health = Health::from_failure(is_full, error);
     let wait = serve_probes_until(
+        ServerRole::Node,
         address,
         ServerOptions::default(),
         health,

@@ -5,7 +5,7 @@ use axum::{Router, extract::State, http::header, response::IntoResponse, routing
 use shardnote_api::{
     ServerId,
     health::{
-        HealthSource, METRICS_CONTENT_TYPE, add_health_routes, encode_health_metrics,
+        HealthSource, METRICS_CONTENT_TYPE, ServerRole, add_health_routes, encode_health_metrics,
         log_health_changes,
     },
     server::{OperatorAuthenticator, ServerOptions},
@@ -58,7 +58,7 @@ async fn get_metrics(State(handle): State<Arc<NodeHandle>>) -> impl IntoResponse
         handle.assess_health().health,
         &handle.server_counters.refusals,
     );
-    let text =
-        encode_health_metrics("shardnote_node", &health, refusals) + &handle.encode_metrics();
+    let text = encode_health_metrics(ServerRole::Node.get_metrics_prefix(), &health, refusals)
+        + &handle.encode_metrics();
     ([(header::CONTENT_TYPE, METRICS_CONTENT_TYPE)], text)
 }

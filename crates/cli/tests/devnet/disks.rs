@@ -165,6 +165,20 @@ impl Scenario {
                 (process.fetch_page("/serving"))
                     .is_ok_and(|(status, text)| status == 503 && text.contains(expected_code))
             });
+            self.wait_until("the problem is a metric", || {
+                let sample = format!("_problem{{code=\"{expected_code}\"");
+                (process.fetch_page("/metrics")).is_ok_and(|(status, text)| {
+                    status == 200 && text.contains(&sample) && text.ends_with("# EOF\n")
+                })
+            });
+            if process.name == gateway.name {
+                self.wait_until("status names the problem", || {
+                    let output = build_command(devnet.directory(), "status --network network.toml")
+                        .output()
+                        .unwrap();
+                    String::from_utf8_lossy(&output.stdout).contains(r#""code":"restarting""#)
+                });
+            }
             let pid = devnet.get_pid(process).unwrap();
             set_faults(0);
             self.wait_until("serving", || {

@@ -8,7 +8,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
-use shardnote_api::health::encode_health_metrics;
+use shardnote_api::health::{ServerRole, encode_health_metrics};
 use shardnote_api::server::ServerCounters;
 use shardnote_api::{SubmitErrorCode, SubmitResult};
 use shardnote_pir::operator::TableMetrics;
@@ -17,7 +17,7 @@ use shardnote_protocol::version::Release;
 
 use super::report::{ChainReport, StatusReport};
 
-const PREFIX: &str = "shardnote_gateway";
+const PREFIX: &str = ServerRole::Gateway.get_metrics_prefix();
 
 type Label = [(&'static str, String); 1];
 
