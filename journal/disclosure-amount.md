@@ -7,3 +7,5 @@ Found by a model that read the wallet. `verify-disclosure --to INVOICE` exited w
 **Fix.** A payment of less than the requested amount fails.
 
 **Test.** `a_disclosure_of_less_than_the_requested_amount_is_refused`.
+
+**Cost.** A partial payment verifies only against the address, not the request.

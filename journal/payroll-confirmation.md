@@ -9,3 +9,5 @@ Found by a model that tested the clients. While `payroll` waited at its prompt, 
 still both pay, because their ids share no lock.
 
 **Test.** `wages_that_another_copy_pays_during_the_confirmation_are_not_paid_again`.
+
+**Cost.** The comparison with the history runs twice; not measured.

@@ -10,3 +10,5 @@ The error advised a new id, which paid the other workers again.
 The refusal of a partly paid file names its own id.
 
 **Test.** `refunded_wage_of_a_derived_id_is_repaid_after_a_later_payroll`.
+
+**Cost.** None.

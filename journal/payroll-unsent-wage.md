@@ -9,3 +9,5 @@ paid it again.
 does not know when that was.
 
 **Test.** `later_payment_to_the_worker_stops_an_interrupted_payroll`.
+
+**Cost.** A repeated payroll reads the wallet's other payments; not measured.

@@ -8,3 +8,5 @@ wage of the same amount. After the upgrade the payroll was `paid`, and the wage 
 **Fix.** The guess is removed. A wage whose address was corrected before the upgrade stays listed until `mark-paid`.
 
 **Test.** `payrolls_of_schema_version_8_have_their_true_state`.
+
+**Cost.** One `mark-paid` and its fee for each wage whose address was corrected before the upgrade.

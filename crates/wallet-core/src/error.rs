@@ -144,6 +144,8 @@ pub enum WalletError {
     DiskFull,
     #[error("the wallet database failed: {0}")]
     Database(HostError),
+    #[error("another process keeps the wallet database locked; it may be paused")]
+    DatabaseLocked,
     #[error("the wallet database has schema_version={schema_version}; expected {expected_version}")]
     UnsupportedSchema {
         schema_version: u32,
@@ -416,6 +418,10 @@ pub enum WalletError {
         "the last run of the payroll in this directory had no wage on line {line_number}, or a later file has another wage there"
     )]
     UnknownLine { line_number: u64 },
+    #[error(
+        "another copy has run the payroll since this directory did, and its file may have another wage on line {line_number}"
+    )]
+    OutdatedLine { line_number: u64 },
     #[error("the address belongs to a light wallet, which finds only payments to its requests")]
     MissingTagKey,
     #[error("line {line_number}: payroll \"{id}\" has already paid this address another amount")]
@@ -493,7 +499,7 @@ impl WalletError {
             Self::WrongPassphrase => (InvalidInput, "wrong_passphrase"),
             Self::Io { .. } => (Internal, "io"),
             Self::DiskFull => (Internal, "disk_full"),
-            Self::Database(_) => (Internal, "database"),
+            Self::Database(_) | Self::DatabaseLocked => (Internal, "database"),
             Self::UnsupportedSchema { .. } => (Internal, "unsupported_schema"),
             Self::Corrupt { .. } => (Internal, "corrupt"),
             Self::Network(_) => (InvalidInput, "invalid_network"),
@@ -575,7 +581,7 @@ impl WalletError {
             Self::AmbiguousRefundedWage { .. } => (Conflict, "ambiguous_refunded_wage"),
             Self::RepeatedWage { .. } => (InvalidInput, "repeated_wage"),
             Self::NoUnpaidWage => (NotFound, "no_unpaid_wage"),
-            Self::UnknownLine { .. } => (NotFound, "unknown_line"),
+            Self::UnknownLine { .. } | Self::OutdatedLine { .. } => (NotFound, "unknown_line"),
             Self::MissingTagKey => (InvalidInput, "missing_tag_key"),
             Self::RepeatedInvoice { .. } => (InvalidInput, "repeated_invoice"),
             Self::PaidWageChanged { .. } => (Conflict, "paid_wage_changed"),

@@ -24,6 +24,8 @@ const FIRST_OVERLOAD_DELAY: Duration = Duration::from_millis(50);
 pub struct Gateway {
     pub client: GatewayClient,
     pub url: String,
+    /// See [`crate::platform::Connector::get_proxy_timeout`].
+    pub proxy_timeout: Duration,
     clock: Arc<dyn Clock>,
     backoff: Duration,
     failed_at: Mutex<Option<Duration>>,
@@ -145,6 +147,7 @@ impl Gateways {
                 client: GatewayClient::from_transport(transport, genesis.id())
                     .with_committees(committees),
                 url,
+                proxy_timeout: platform.connector.get_proxy_timeout(),
                 clock: Arc::clone(&platform.clock),
                 backoff: Duration::from_millis(genesis.timing.epoch_ms * BACKOFF_EPOCH_COUNT),
                 failed_at: Mutex::default(),

@@ -2,7 +2,7 @@
 //!
 //! | Bytes of the diversifier | Scan wallet or till | Light wallet |
 //! |---|---|---|
-//! | 0 to 9 | Bytes 10 to 15, the kind and an invoice's terms | The tag key |
+//! | 0 to 9 | Bytes 10 to 15, the kind and an invoice's terms; 6 to 9 only from the other bytes | The tag key |
 //! | 10 to 13 | The id | The id |
 //! | 14 and 15 | The id | Bytes 10 to 13, the kind and an invoice's terms |
 //!
@@ -73,7 +73,22 @@ fn insert_terms_checksum(
     ];
     let digest = derive_secret::<16>("shardnote 2 request terms checksum", &parts);
     diversifier.0[checksum_range.clone()].copy_from_slice(&digest[checksum_range]);
+    if !account.is_light() {
+        diversifier = insert_terms_marker(diversifier);
+    }
     diversifier
+}
+
+/// Sets bytes 6 to 9 of `diversifier` to a public checksum, which shows a payer that it has terms.
+fn insert_terms_marker(mut diversifier: Diversifier) -> Diversifier {
+    let parts = (&diversifier.0[..6], &diversifier.0[10..]);
+    let digest = Digest::from_value("shardnote 2 request terms marker", &parts);
+    diversifier.0[6..10].copy_from_slice(&digest.0[..4]);
+    diversifier
+}
+
+fn has_terms_marker(address: &Address) -> bool {
+    insert_terms_marker(address.diversifier) == address.diversifier
 }
 
 /// Tells whether `payment` is to an address that an earlier release may have drawn for an invoice.
@@ -274,9 +289,13 @@ pub(crate) fn list_invoice_payments(
 ) -> Result<Vec<Payment>> {
     let mut payments = list_order_attempts(store, address)?;
     payments.retain(|payment| {
+        // The payee takes two addresses with different terms for two sales.
+        let have_both_terms =
+            has_terms_marker(address) && payment.address().is_some_and(has_terms_marker);
         payment.status.is_live()
             && payment.amount > 0
-            && (payment.address() == Some(address) || payment.amount == amount)
+            && (payment.address() == Some(address)
+                || (payment.amount == amount && !have_both_terms))
     });
     Ok(payments)
 }

@@ -41,6 +41,11 @@ pub trait Connector: MaybeSendSync {
         url: &str,
         network_id: &NetworkId,
     ) -> Result<Arc<dyn Transport>, ApiError>;
+
+    /// Returns how long a proxy may take to open a connection, or zero without one.
+    fn get_proxy_timeout(&self) -> Duration {
+        Duration::ZERO
+    }
 }
 
 /// The device's clocks and timers.

@@ -258,15 +258,18 @@ fn check_recovery(payments: &[Payment], is_recovery: bool) -> Result<()> {
 }
 
 /// Returns the time from which a lifetime counts: that of the home shard's newest block. While the
-/// shard is stalled, it is the time that both the root and this machine's clock have reached.
+/// shard is stalled, it is this machine's time. A phone's clock is often wrong, so in a light wallet the
+/// root must have reached that time too.
 fn read_issue_time(store: &Store) -> Result<u64> {
     let shard_ms = store.read_cursor()?.timestamp_ms();
-    Ok(match store.read_shard_statuses()? {
-        Some(root) if store.read_cursor_lag()?.is_some() => {
-            root.timestamp_ms.min(store.now_ms).max(shard_ms)
-        }
-        _ => shard_ms,
-    })
+    if store.read_cursor_lag()?.is_none() {
+        return Ok(shard_ms);
+    }
+    if !store.account.is_light() {
+        return Ok(store.now_ms);
+    }
+    let root_ms = (store.read_shard_statuses()?).map_or(0, |root| root.timestamp_ms);
+    Ok(root_ms.min(store.now_ms).max(shard_ms))
 }
 
 /// Rule TILL-5.
@@ -278,7 +281,8 @@ fn limit_till_invoice(store: &Store, uri: &mut PaymentUri, now_ms: u64) -> Resul
         .expires_at_ms
         .get_or_insert(now_ms + DEFAULT_TILL_LIFETIME_MS);
     if uri.kind != RequestKind::Invoice
-        || expiry_ms > now_ms + MAX_TILL_INVOICE_DAY_COUNT * TAG_PERIOD_MS
+        || expiry_ms
+            > store.read_cursor()?.timestamp_ms() + MAX_TILL_INVOICE_DAY_COUNT * TAG_PERIOD_MS
     {
         return Err(WalletError::TillRequest {
             max_day_count: MAX_TILL_INVOICE_DAY_COUNT,

@@ -56,4 +56,8 @@ impl Connector for GrpcConnector {
     ) -> Result<Arc<dyn Transport>, ApiError> {
         Ok(Arc::new(GrpcTransport::new(url, network_id, &self.0)?))
     }
+
+    fn get_proxy_timeout(&self) -> Duration {
+        (self.0.socks5_proxy.as_ref()).map_or(Duration::ZERO, |_| self.0.request_timeout)
+    }
 }

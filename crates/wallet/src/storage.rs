@@ -65,6 +65,7 @@ struct TemporaryLock {
 pub(crate) fn convert_error(error: rusqlite::Error) -> WalletError {
     match error.sqlite_error_code() {
         Some(ErrorCode::DiskFull) => WalletError::DiskFull,
+        Some(ErrorCode::DatabaseBusy) => WalletError::DatabaseLocked,
         Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase) => WalletError::Corrupt {
             detail: "SQLite cannot read wallet.sqlite",
         },
@@ -391,6 +392,21 @@ mod tests {
             assert!(error.contains("the log of another database"), "{error}");
             assert!(fs::read(&path).unwrap() == contents, "{name} was changed");
         }
+    }
+
+    #[test]
+    fn a_write_reports_the_lock_of_another_process() {
+        let root = tempfile::tempdir().unwrap();
+        let [storage, other] = [(); 2].map(|()| DirectoryStorage::create(root.path()).unwrap());
+        let _transaction = other.begin_transaction(Access::Write).unwrap();
+        (storage
+            .connection
+            .lock()
+            .unwrap()
+            .busy_timeout(Duration::ZERO))
+        .unwrap();
+        let result = storage.begin_transaction(Access::Write);
+        assert!(matches!(result, Err(WalletError::DatabaseLocked)));
     }
 
     #[test]

@@ -43,7 +43,7 @@ pub(super) fn get_advice(error: &WalletError) -> Option<String> {
         AmbiguousPayroll { id, .. } | UnfinishedPayroll { id } => format!(
             "pass --id \"{id}\" if this file corrects that payroll, or a new --id if it is for another period"
         ),
-        UnknownLine { .. } => "select the wage with --to or --part".into(),
+        UnknownLine { .. } | OutdatedLine { .. } => "select the wage with --to or --part".into(),
         PaidMemoChanged { .. } => {
             "pass a new --id for another period, or the memos of the first run to continue it"
                 .into()

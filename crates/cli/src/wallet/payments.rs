@@ -120,6 +120,10 @@ enum WaitArgument {
 
 impl SendArguments {
     pub async fn send_private(self, wallet: &Wallet) -> Result<Report> {
+        let _active = match &self.id {
+            Some(id) if !self.is_dry_run => Some(wallet.begin_payment(id).await?),
+            _ => None,
+        };
         let is_id_implicit = self.id.is_none();
         let transfer = Transfer {
             id: self.id,

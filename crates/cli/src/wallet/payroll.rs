@@ -80,6 +80,10 @@ impl PayrollArguments {
             repay_refunded: self.repay_refunded,
             ..self.common.build_options(printer.to_callback())
         };
+        let _active = match &self.id {
+            Some(id) if !self.is_dry_run => Some(wallet.begin_payment(id).await?),
+            _ => None,
+        };
         let planning = plan_file(
             wallet,
             self.format,

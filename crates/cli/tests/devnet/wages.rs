@@ -216,10 +216,8 @@ fn check_payroll(devnet: &TestDevnet, wage_count: u64) {
         devnet.run_wallet("desktop", PAYROLL, false)["error_code"],
         "wage_paid_separately"
     );
-    assert_eq!(
-        devnet.run_wallet("laptop", "mark-paid --id january --line 3", true)["amount"],
-        "101.00"
-    );
+    let mark = format!("mark-paid --id january --to {}", addresses[1]);
+    assert_eq!(devnet.run_wallet("laptop", &mark, true)["amount"], "101.00");
     for run in ["laptop", "desktop"].map(|name| devnet.start_wallet(name, PAYROLL)) {
         let (is_success, json) = wait_for_result(run);
         assert!(is_success, "{}", json["error"]);

@@ -27,7 +27,6 @@ pub(crate) async fn run_payroll(
     options: &PaymentOptions,
 ) -> Result<()> {
     payer.get_spending_key()?;
-    let _active = payer.active_ids.register(&plan.id);
     match pay_due_wages(payer, plan, options).await {
         Err(cause) => {
             let may_be_stored = cause.kind() == ErrorKind::Internal;
@@ -39,9 +38,7 @@ pub(crate) async fn run_payroll(
 
 async fn pay_due_wages(payer: &Payer, plan: &PayrollPlan, options: &PaymentOptions) -> Result<()> {
     // Between two rounds, only this shows another process that more wages can arrive.
-    let id = plan.id.clone();
-    let call = (payer.context).write_store(move |store| store.begin_call(&id, None));
-    let _call = call.await?;
+    let _active = payer.begin_payment(&plan.id).await?;
     // The confirmation may have taken longer than the anchor window.
     payer.backend.prepare_spend().await?;
     let (id, file) = (plan.id.clone(), Arc::clone(&plan.file));
@@ -87,6 +84,11 @@ fn select_unpaid_wage(
     id: &PaymentId,
     selector: &PartSelector,
 ) -> Result<Option<Payment>> {
+    if let PartSelector::Line(line_number) = *selector
+        && store.has_later_run_elsewhere(id)?
+    {
+        return Err(WalletError::OutdatedLine { line_number });
+    }
     let mut wages = store.list_wages(id)?;
     // Paid wages keep their lines, so that a repeated line never selects an equal wage instead.
     let is_by_line = matches!(selector, PartSelector::Line(_));

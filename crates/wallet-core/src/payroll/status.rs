@@ -41,7 +41,14 @@ pub(crate) fn read_payroll_state(
     id: &PaymentId,
     is_running: bool,
 ) -> Result<PaymentState> {
-    let (wages, wage_count) = (store.list_wages(id)?, store.read_wage_count(id)?);
+    let (wages, mut wage_count) = (store.list_wages(id)?, store.read_wage_count(id)?);
+    if is_running {
+        wage_count = wage_count.max(
+            store
+                .read_accepted_wage_count(id)?
+                .map(|count| count as usize),
+        );
+    }
     let status = PaymentStatus::combine(wages.iter().map(get_wage_status));
     let has_unsent_wage =
         wages.is_empty() || wage_count.is_some_and(|wage_count| wages.len() < wage_count);

@@ -8,7 +8,7 @@ use shardnote_protocol::chain::ChainId;
 
 use crate::{context::Context, error::GatewayFault, gateways::Gateway, store::ShardStatuses};
 
-/// How long a gateway may take to report its tips.
+/// How long a gateway may take to report its tips, unless its proxy may take longer.
 pub(super) const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A gateway's claimed tip of the home shard, and its verified statuses.
@@ -20,13 +20,15 @@ pub(super) async fn probe_gateways(
     gateways: &[Arc<Gateway>],
     grace_period: Duration,
 ) -> Vec<Result<Probe, GatewayFault>> {
+    let timeout =
+        (gateways.iter().map(|gateway| gateway.proxy_timeout)).fold(PROBE_TIMEOUT, Duration::max);
     let mut results = Vec::new();
     let mut probes = FuturesUnordered::new();
     for (index, gateway) in gateways.iter().enumerate() {
-        results.push(Err(GatewayFault::Timeout(PROBE_TIMEOUT)));
+        results.push(Err(GatewayFault::Timeout(timeout)));
         probes.push(async move { (index, probe_gateway(context, gateway).await) });
     }
-    let mut deadline = context.clock.monotonic_time() + PROBE_TIMEOUT;
+    let mut deadline = context.clock.monotonic_time() + timeout;
     while let Some(Some((index, result))) = context.clock.run_until(deadline, probes.next()).await {
         if result.is_ok() {
             deadline = deadline.min(context.clock.monotonic_time() + grace_period);

@@ -37,19 +37,31 @@ pub(crate) struct ActiveIds(Mutex<Vec<PaymentId>>);
 pub struct ActivePayment<'a> {
     ids: &'a ActiveIds,
     id: PaymentId,
+    /// Shows the id to other processes too.
+    _call: Option<PaymentCall>,
 }
 
 impl ActiveIds {
-    pub fn register(&self, id: &PaymentId) -> ActivePayment<'_> {
+    fn register(&self, id: &PaymentId) -> ActivePayment<'_> {
         self.lock().push(id.clone());
         ActivePayment {
             ids: self,
             id: id.clone(),
+            _call: None,
         }
     }
 
     fn lock(&self) -> MutexGuard<'_, Vec<PaymentId>> {
         self.0.lock().expect("no holder panics")
+    }
+}
+
+impl Payer {
+    pub async fn begin_payment(&self, id: &PaymentId) -> Result<ActivePayment<'_>> {
+        let (mut payment, id) = (self.active_ids.register(id), id.clone());
+        let call = (self.context).write_store(move |store| store.begin_call(&id, None));
+        payment._call = Some(call.await?);
+        Ok(payment)
     }
 }
 

@@ -155,7 +155,7 @@ impl Sweeper<'_> {
             .read_store(|store| check_lag(store, std::iter::empty()))
             .await?;
         // After the burst, no payment to one payee needs a sweep.
-        let final_note_count = payer.backend.get_max_input_count(1);
+        let final_note_count = payer.backend.get_max_input_count(1).min(threshold);
         let group_size = rand::random_range(MIN_BACKGROUND_GROUP_SIZE..=SWEEP_INPUT_COUNT);
         loop {
             let groups = group_notes(
@@ -191,6 +191,7 @@ fn group_notes(
     final_note_count: usize,
     fee: u64,
 ) -> Vec<Vec<Nullifier>> {
+    let group_size = group_size.min(notes.len()).max(2);
     notes
         .rchunks_exact(group_size)
         .take(

@@ -43,7 +43,7 @@ pub struct Transfer {
 shardnote_protocol::impl_redacted_debug!(TransferAmount, Transfer);
 
 /// Returns the request that [`crate::Wallet::pay`] takes, and its amount.
-/// It contacts a gateway only for [`TransferAmount::All`].
+/// It contacts a gateway only for [`TransferAmount::All`], and for an invoice with an unsettled payment.
 pub(crate) async fn prepare_transfer(
     payer: &Payer,
     transfer: Transfer,
@@ -75,6 +75,13 @@ pub(crate) async fn prepare_transfer(
         operation: Operation::Private(vec![output.clone()]),
     };
     request.validate(&payer.context.account)?;
+    if payer.is_invoice_in_transit(&request).await? {
+        match payer.refresh_attempts(&request, options).await {
+            // The payment itself then fails, with the state of its id.
+            Err(error) if error.is_gateway_failure() => return Ok((request, Amount(amount))),
+            result => result?,
+        }
+    }
     payer
         .context
         .read_store(move |store| {

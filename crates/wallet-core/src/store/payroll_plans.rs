@@ -31,14 +31,14 @@ pub(super) fn fill_payroll_plans(sql: &dyn SqlTransaction) -> Result<()> {
             |row| row.get_blob::<Digest>(0),
         )?;
         let listed_digests: HashSet<_> = digests.iter().copied().collect();
-        let mut unlisted_marks = read_latest_attempts(sql, &id)?;
-        unlisted_marks.retain(|attempt| {
-            attempt.payment.is_paid_otherwise()
+        let mut unlisted_wages = read_latest_attempts(sql, &id)?;
+        unlisted_wages.retain(|attempt| {
+            (attempt.payment.is_paid_otherwise() || attempt.is_refunded())
                 && (attempt.compute_digest()).is_none_or(|digest| !listed_digests.contains(&digest))
         });
         sql.execute_statement(
             "INSERT INTO payroll_plans (id, accepted_wage_count) VALUES (?1, ?2)",
-            &[&Blob(&id), &(digests.len() + unlisted_marks.len())],
+            &[&Blob(&id), &(digests.len() + unlisted_wages.len())],
         )?;
     }
     Ok(())
@@ -58,7 +58,8 @@ impl Store<'_> {
         self.record_opening_height(id, self.read_cursor()?.height())?;
         self.sql.execute_statement(
             "INSERT INTO payroll_plans (id, accepted_wage_count, accepted_height) VALUES (?1, ?2, ?3)
-             ON CONFLICT DO UPDATE SET accepted_wage_count = ?2, accepted_height = ?3",
+             ON CONFLICT DO UPDATE SET accepted_wage_count = ?2, accepted_height = ?3,
+                 is_published = saved_wage_count IS ?2",
             &[&Blob(id), &wage_count, &self.read_cursor()?.height()],
         )
     }
@@ -85,6 +86,21 @@ impl Store<'_> {
         let sql = "SELECT accepted_wage_count FROM payroll_plans WHERE id = ?1";
         let wage_count = (self.sql).query_first_row(sql, &[&Blob(id)], |row| row.get(0))?;
         Ok(wage_count.flatten())
+    }
+
+    /// Tells whether another copy has paid a wage of `id` since the last run in this directory. That
+    /// is unknown, and so false, if release 0.2.0 made that run.
+    pub(crate) fn has_later_run_elsewhere(&self, id: &PaymentId) -> Result<bool> {
+        let sql = "SELECT accepted_height FROM payroll_plans WHERE id = ?1 AND accepted_height > 0";
+        let Some(height) = (self.sql).query_first_row(sql, &[&Blob(id)], |row| row.get(0))? else {
+            return Ok(false);
+        };
+        for wage in self.list_attempts(id)? {
+            if wage.height > Some(height) && wage.amount > 0 && !self.is_local_wage(&wage)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     fn record_opening_height(&self, id: &PaymentId, height: u64) -> Result<()> {
@@ -149,7 +165,8 @@ impl Store<'_> {
         wage_count.map_or(Ok(()), |wage_count| {
             self.sql.execute_statement(
                 "INSERT INTO payroll_plans (id, saved_wage_count, saved_height) VALUES (?1, ?2, ?3)
-                 ON CONFLICT DO UPDATE SET saved_wage_count = ?2, saved_height = ?3
+                 ON CONFLICT DO UPDATE SET saved_wage_count = ?2, saved_height = ?3,
+                     is_published = is_published OR accepted_wage_count IS ?2
                      WHERE saved_height <= ?3",
                 &[&Blob(&wage.id), &wage_count, &height],
             )
@@ -157,7 +174,8 @@ impl Store<'_> {
     }
 
     /// Returns the number of wages that `id` must pay, or `None` if this copy cannot know it.
-    /// A run in this directory replaces the counts that were saved before it.
+    /// Until a payout holds its count, a run in this directory replaces the counts that were saved
+    /// before it, and later ones can only raise it.
     pub fn read_wage_count(&self, id: &PaymentId) -> Result<Option<usize>> {
         let counts = self.sql.query_first_row(
             "SELECT accepted_height, accepted_wage_count, saved_height, saved_wage_count
@@ -171,6 +189,10 @@ impl Store<'_> {
             .and_then(|split| Some((split.payment.height?, Some(split.wage_count?))))
             .filter(|&(height, _)| height > payout.0)
             .unwrap_or(payout);
+        let sql = "SELECT 1 FROM payroll_plans WHERE id = ?1 AND is_published";
+        if saved_height > accepted_height && self.sql.has_row(sql, &[&Blob(id)])? {
+            return Ok(saved_count);
+        }
         Ok(accepted_count.max(saved_count.filter(|_| saved_height > accepted_height)))
     }
 }

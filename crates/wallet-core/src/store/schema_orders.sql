@@ -27,8 +27,7 @@ ALTER TABLE sync_state ADD COLUMN upgraded_at_ms INTEGER DEFAULT 0;
 UPDATE sync_state SET upgraded_at_ms = NULL;
 
 -- The payments whose result a call in this directory has delivered. An earlier release recorded
--- none, so all of its payments count.
+-- none, so any of its payments may be interrupted.
 CREATE TABLE delivered_payments (
     id BLOB PRIMARY KEY
 ) STRICT, WITHOUT ROWID;
-INSERT OR IGNORE INTO delivered_payments SELECT id FROM payments WHERE id IS NOT NULL AND part_index = 0;

@@ -176,3 +176,30 @@ async fn wallet_leaves_stale_gateway_behind_load_balancer() {
     let polls = async { while wallet.poll_chain().await.unwrap().height == stale_height {} };
     timeout(TEST_TIMEOUT, polls).await.unwrap();
 }
+
+#[tokio::test]
+async fn first_sync_waits_for_a_slow_socks5_proxy() {
+    const CONNECT_DURATION: Duration = Duration::from_secs(11);
+    let harness = Harness::start().await;
+    harness.create_wallet("member", 0).await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut options = harness.build_options(&[]);
+    options.client.socks5_proxy = Some(listener.local_addr().unwrap().to_string());
+    options.client.request_timeout = TEST_TIMEOUT;
+    let address = harness.gateway.url.replace("http://", "");
+    tokio::spawn(async move {
+        let (mut client, _) = listener.accept().await.unwrap();
+        // The greeting without authentication, and the request for an IPv4 address.
+        client.read_exact(&mut [0; 3]).await.unwrap();
+        client.write_all(&[5, 0]).await.unwrap();
+        client.read_exact(&mut [0; 10]).await.unwrap();
+        sleep(CONNECT_DURATION).await;
+        (client.write_all(&[5, 0, 0, 1, 0, 0, 0, 0, 0, 0]).await).unwrap();
+        let server = TcpStream::connect(address).await.unwrap().into_split();
+        let client = client.into_split();
+        tokio::spawn(forward_bytes(client.0, server.1, FAST_LINK));
+        forward_bytes(server.0, client.1, FAST_LINK).await;
+    });
+    let wallet = Wallet::open(harness.get_path("member"), PASSPHRASE, options);
+    assert!(wallet.await.unwrap().sync().await.unwrap().height > 0);
+}

@@ -425,3 +425,19 @@ async fn clear_transfer_with_the_id_of_a_payroll_is_refused() {
     let error = device.run_to_end(&harness, calls).await.unwrap_err();
     assert_eq!(error.code(), "payroll_id_reused");
 }
+
+#[tokio::test]
+async fn other_process_gets_wait_before_the_first_sync_of_a_command() {
+    let harness = Harness::start().await;
+    let (wallet, _) = harness.create_wallet("payer", 0).await;
+    let (observer, id) = (
+        harness.open_wallet("payer", &[]).await,
+        "rent".parse().unwrap(),
+    );
+    let payment = wallet.begin_payment(&id).await.unwrap();
+    let (state, _) = observer.read_payment(&id).await.unwrap();
+    assert_eq!(state.outcome(), Outcome::Wait);
+    drop(payment);
+    let error = observer.read_payment(&id).await.unwrap_err();
+    assert_eq!(error.code(), "unknown_payment");
+}

@@ -197,3 +197,29 @@ async fn background_sweeps_do_not_count_sales() {
         "{thresholds:?}, {removed_counts:?}"
     );
 }
+
+#[tokio::test]
+async fn background_sweeps_reach_a_small_note_count() {
+    let harness = Harness::start().await;
+    let device = Device::restore(&harness, "shop").await;
+    let (sweeper, options) = (device.wallet.sweeper(), build_saved_options());
+    for max_note_count in [1, 2, 6] {
+        let add_notes = async {
+            for _ in 0..7 {
+                let income = PaymentRequest::new(Operation::Shield { amount: 100 });
+                device.wallet.pay(&income, &options).await.unwrap();
+                (device.host.sleep(device.context.get_epoch_duration(40))).await;
+                let note_count = sweeper.count_notes().await.unwrap();
+                assert!(note_count <= max_note_count, "note_count={note_count}");
+            }
+        };
+        let sweeps = sweeper.sweep_in_background(Some(max_note_count), |error| panic!("{error}"));
+        let calls = async {
+            tokio::select! {
+                () = add_notes => {}
+                never = sweeps => match never {},
+            }
+        };
+        device.run_to_end(&harness, calls).await;
+    }
+}

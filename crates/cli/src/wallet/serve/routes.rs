@@ -323,7 +323,7 @@ async fn create_payment(
 ) -> Reply {
     let (Json(body), options) = (body?, query?.build_options());
     let id = service.parse_idempotency_key(&headers).await?;
-    let _active = service.wallet.begin_payment(&id);
+    let _active = service.wallet.begin_payment(&id).await?;
     let transfer = Transfer {
         id: Some(id),
         payee: service.parse_payee(&body.to, "to")?,
@@ -384,7 +384,10 @@ async fn create_payroll(
         });
     let wages = wages.collect::<Result<Vec<_>, HttpError>>()?;
     Wage::check_distinct(&wages)?;
-    let _active = (!body.dry_run).then(|| wallet.begin_payment(&id));
+    let _active = match body.dry_run {
+        true => None,
+        false => Some(wallet.begin_payment(&id).await?),
+    };
     let plan = wallet.plan_payroll(Some(id), wages, &options).await?;
     if body.dry_run {
         return Ok(Json(json!(PayrollResult::read(wallet, &plan).await?)));

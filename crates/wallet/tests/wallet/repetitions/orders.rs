@@ -375,3 +375,56 @@ async fn invoice_of_a_stalled_shard_has_its_whole_lifetime() {
         "the invoice expired before its creation"
     );
 }
+
+#[tokio::test]
+async fn refund_since_the_last_sync_leaves_an_invoice_payable() {
+    let harness = Harness::start().await;
+    let customer = harness.create_founder(1000).await;
+    let (shop, _) = harness.create_wallet("shop", 1).await;
+    let invoice = issue_invoice(&shop, build_terms("order-1", 12)).await;
+    harness.cut_off_shard(1);
+    harness.lock_chains().advance_epochs(12);
+    let options = PaymentOptions {
+        allow_delay: true,
+        ..build_saved_options()
+    };
+    let request = build_invoice_payment("first", &invoice);
+    customer.pay(&request, &options).await.unwrap();
+    harness.lock_chains().advance_epochs(2);
+    harness.lock_chains().cut_off_chains.clear();
+    harness.lock_chains().advance_epochs(2);
+    pay_and_settle(&customer, &prepare_payment(&customer, &invoice).await).await;
+    assert_eq!(fetch_private_balance(&shop).await, 12);
+}
+
+/// Rule REQ-1. The shop takes them for two sales, so the customer must too.
+#[tokio::test]
+async fn invoices_of_one_id_with_other_memos_are_both_payable() {
+    let harness = Harness::start().await;
+    let customer = harness.create_founder(1000).await;
+    let (shop, mnemonic) = harness.create_wallet("shop", 0).await;
+    let shops = [shop, harness.restore_wallet("copy", 0, &mnemonic).await];
+    let invoices = [
+        issue_invoice(&shops[0], build_tea_terms("17")).await,
+        issue_invoice(&shops[1], build_terms("17", 9)).await,
+    ];
+    for (shop, invoice) in shops.iter().zip(&invoices) {
+        pay_and_settle(&customer, &prepare_payment(&customer, invoice).await).await;
+        shop.sync().await.unwrap();
+        let entry = shop.get_request("17".parse().unwrap()).await.unwrap();
+        assert_eq!((entry.outcome, entry.received.0), (Some(Outcome::Paid), 9));
+    }
+}
+
+/// The genesis is in the past, so every chain is stalled by this machine's clock.
+#[tokio::test]
+async fn invoice_has_its_whole_lifetime_while_the_root_is_stalled_too() {
+    let harness = Harness::start_with(|parameters| parameters.timestamp_ms = 1 << 40).await;
+    let (shop, _) = harness.create_wallet("shop", 1).await;
+    let now_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let entry = shop.create_request(build_tea_terms("17")).await.unwrap();
+    assert!(
+        entry.expires_at_ms > Some(now_ms),
+        "the invoice expired before its creation"
+    );
+}

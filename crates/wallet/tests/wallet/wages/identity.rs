@@ -4,6 +4,7 @@
 use std::{pin::pin, task::Poll, time::Duration};
 
 use futures::poll;
+use shardnote_protocol::request::RequestKind;
 use shardnote_wallet::{
     Operation, PartSelector, PaymentOptions, PaymentRequest, Wage, WageOrigin, Wallet, WalletError,
 };
@@ -760,4 +761,30 @@ async fn refusal_of_a_partly_paid_file_names_its_derived_id() {
         matches!(&error, WalletError::AmbiguousPayroll { started_id, .. } if *started_id == Some(derived_id)),
         "{error}"
     );
+}
+
+#[tokio::test]
+async fn mark_is_no_payment_of_its_invoice() {
+    let payroll = RefundedPayroll::start(Some(ID), |workers| {
+        let mut wages = build_wages(workers, [10]);
+        wages[0].payee.kind = RequestKind::Invoice;
+        wages
+    });
+    let payroll = payroll.await;
+    payroll.resume_shard();
+    assert_eq!(payroll.mark_line(1).await, Ok(10));
+    let operation = Operation::Private(vec![payroll.wages[0].payee.plan_output(10)]);
+    pay_and_settle(&payroll.employer, &PaymentRequest::new(operation)).await;
+    assert_eq!(fetch_private_balance(&payroll.workers).await, 10);
+}
+
+#[tokio::test]
+async fn line_marks_no_wage_after_a_later_run_on_another_copy() {
+    let payroll = RefundedPayroll::from_amounts(&[10, 20]).await;
+    let (mut wages, options) = (payroll.wages.clone(), build_delay_options());
+    (wages[0].line_number, wages[1].line_number) = (2, 1);
+    let laptop = restore_employer(&payroll.harness, "laptop").await;
+    let plan = laptop.plan_payroll(ID.parse().ok(), wages, &options).await;
+    laptop.run_payroll(&plan.unwrap(), &options).await.unwrap();
+    assert_eq!(payroll.mark_line(1).await, Err("unknown_line"));
 }

@@ -22,6 +22,8 @@ struct Model {
     wages: Vec<Wage>,
     /// The wages that were paid in cash, and marked.
     cash_amounts: Vec<u64>,
+    /// It includes a refunded wage whose row is removed.
+    wage_count: u64,
 }
 
 impl Model {
@@ -68,6 +70,38 @@ impl Model {
         expire_anchors(&self.harness);
     }
 
+    /// Runs a file with one more worker and without the row of a refunded wage, and then puts that
+    /// row back. Tells whether there was such a wage.
+    async fn replace_row(&mut self) -> bool {
+        let copy_index = self.rng.random_range(..self.copies.len());
+        let list_unpaid_wages = async |device: &Device| {
+            let wages = device.run_to_end(&self.harness, device.wallet.list_unpaid_wages());
+            wages.await.unwrap()
+        };
+        let removed_wage = list_unpaid_wages(&self.copies[copy_index]).await.pop();
+        let is_removed =
+            |row: &mut Wage| removed_wage.iter().any(|wage| wage.amount.0 == row.amount);
+        let removed_rows: Vec<_> = self.wages.extract_if(.., is_removed).collect();
+        self.wage_count += 1;
+        let mut new_row = build_wages(&self.workers, [self.wage_count]).remove(0);
+        new_row.line_number = self.wage_count;
+        self.wages.push(new_row);
+        // `--keep-refunded` applies to every row without a correction.
+        for row in &mut self.wages {
+            if row.identity.origin == WageOrigin::Unknown {
+                row.identity.origin = WageOrigin::New;
+            }
+        }
+        self.run_payroll(copy_index).await;
+        expire_anchors(&self.harness);
+        assert_eq!(self.check_copies().await, removed_wage.is_none());
+        for device in &self.copies {
+            assert_eq!(list_unpaid_wages(device).await, removed_wage.as_slice());
+        }
+        self.wages.extend(removed_rows);
+        removed_wage.is_some()
+    }
+
     async fn run_payroll(&self, copy_index: usize) {
         let device = &self.copies[copy_index];
         interrupt_payroll(&self.harness, device, &self.wages, usize::MAX, false).await;
@@ -86,7 +120,7 @@ impl Model {
         );
         let paid_amounts: BTreeSet<_> = amounts.iter().copied().collect();
         assert_eq!(paid_amounts.len(), amounts.len(), "a wage was paid twice");
-        let is_complete = paid_amounts.into_iter().eq(1..=WAGE_COUNT);
+        let is_complete = paid_amounts.into_iter().eq(1..=self.wage_count);
         for device in &self.copies {
             let wallet = &device.wallet;
             let read_answers = async {
@@ -110,8 +144,9 @@ impl Model {
     }
 }
 
-#[tokio::test]
-async fn lookups_agree_with_what_the_workers_hold() {
+/// Calls [`Model::replace_row`] after each of `edit_step_indexes`, and returns how often it removed a row.
+async fn check_seeds(edit_step_indexes: &[usize]) -> usize {
+    let mut removed_row_count = 0;
     for seed in 0..SEED_COUNT {
         println!("seed={seed}");
         let harness = Harness::start().await;
@@ -125,15 +160,30 @@ async fn lookups_agree_with_what_the_workers_hold() {
             ],
             wages: build_wages(&workers, 1..=WAGE_COUNT),
             cash_amounts: Vec::new(),
+            wage_count: WAGE_COUNT,
             workers,
             harness,
         };
         for step_index in 0..STEP_COUNT {
             model.run_step(step_index).await;
             model.check_copies().await;
+            if edit_step_indexes.contains(&step_index) {
+                removed_row_count += usize::from(model.replace_row().await);
+            }
         }
         model.run_payroll(0).await;
         expire_anchors(&model.harness);
         assert!(model.check_copies().await);
     }
+    removed_row_count
+}
+
+#[tokio::test]
+async fn lookups_agree_with_what_the_workers_hold() {
+    check_seeds(&[]).await;
+}
+
+#[tokio::test]
+async fn lookups_agree_after_added_and_removed_rows() {
+    assert!(check_seeds(&[2, 5, 8]).await > 0, "no seed removed a row");
 }

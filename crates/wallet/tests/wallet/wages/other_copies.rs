@@ -91,3 +91,23 @@ async fn other_copy_knows_of_a_payroll_from_its_opening() {
     expire_anchors(&harness);
     assert_eq!(fetch_state(&employer).await, "incomplete unpaid");
 }
+
+/// Rule LOCK-6.
+#[tokio::test]
+async fn first_copy_learns_that_another_one_removed_an_unsent_row() {
+    let harness = Harness::start().await;
+    harness.create_founder(1000).await;
+    let (workers, _) = harness.create_wallet("workers", 0).await;
+    let mut wages = build_wages(&workers, 1..=20);
+    let laptop = Device::restore(&harness, "laptop").await;
+    interrupt_payroll(&harness, &laptop, &wages, 2, true).await;
+    expire_anchors(&harness);
+    workers.sync().await.unwrap();
+    let payments = workers.list_payments().await.unwrap();
+    let is_unsent = |wage: &Wage| payments.iter().all(|payment| payment.amount != wage.amount);
+    wages.remove(wages.iter().position(is_unsent).unwrap());
+    let office = Device::restore(&harness, "office").await;
+    interrupt_payroll(&harness, &office, &wages, usize::MAX, false).await;
+    let state = laptop.run_to_end(&harness, fetch_state(&laptop.wallet));
+    assert_eq!(state.await, "settled paid");
+}

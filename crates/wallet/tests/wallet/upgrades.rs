@@ -1,0 +1,66 @@
+//! A directory of release 0.2.0 after its migration. No test here sends a request.
+
+use std::{process::Command, sync::Arc};
+
+use shardnote_wallet::{DirectoryStorage, Wallet, WalletOptions};
+use shardnote_wallet_core::{context::Context, setup::UnlockedWallet};
+use tempfile::TempDir;
+
+const ARCHIVE_PATH: &str = concat!(
+    env!("CARGO_MANIFEST_DIR"),
+    "/../cli/tests/fixtures/v4/payroll-wallet.tar.xz"
+);
+const PASSPHRASE: &str = "devnet";
+
+async fn open_employer() -> (TempDir, Wallet, Context) {
+    let root = tempfile::tempdir().unwrap();
+    let status = Command::new("tar")
+        .args([
+            "--extract",
+            "--xz",
+            "--no-same-owner",
+            "--file",
+            ARCHIVE_PATH,
+        ])
+        .current_dir(root.path())
+        .status();
+    assert!(status.unwrap().success(), "tar and xz must be installed");
+    let (directory, options) = (root.path().join("employer"), WalletOptions::default());
+    let storage = Arc::new(DirectoryStorage::open(&directory).unwrap());
+    let unlocked = UnlockedWallet::open(storage, PASSPHRASE, (&options).into(), |_| None);
+    let wallet = Wallet::open(directory, PASSPHRASE, options).await.unwrap();
+    (root, wallet, unlocked.unwrap().context)
+}
+
+#[tokio::test]
+async fn interrupted_payroll_of_schema_version_8_is_incomplete_after_the_anchor_window() {
+    let (_root, wallet, context) = open_employer().await;
+    let skip_anchor_window = context.write_store(|store| {
+        let mut cursor = store.read_cursor()?;
+        cursor.header.as_mut().unwrap().context.timestamp_ms +=
+            store.account.genesis.timing.anchor_window_ms + 1;
+        store.write_cursor(&cursor)
+    });
+    skip_anchor_window.await.unwrap();
+    let id = "interrupted".parse().unwrap();
+    let (state, parts) = wallet.read_payment(&id).await.unwrap();
+    assert_eq!((state.to_string(), parts.len()), ("incomplete".into(), 30));
+}
+
+/// Rule LOCK-6. With a count of 1, a mark of the refunded wage would stand for the other one.
+#[tokio::test]
+async fn migrated_wage_count_includes_a_refunded_wage_without_a_row() {
+    let (_root, _, context) = open_employer().await;
+    let id = "readdressed".parse().unwrap();
+    let wage_count = context.read_store(move |store| store.read_wage_count(&id));
+    assert_eq!(wage_count.await.unwrap(), Some(2));
+}
+
+/// That release did not record which calls were killed, so each payment must refuse an equal one.
+#[tokio::test]
+async fn no_migrated_payment_counts_as_delivered() {
+    let (_root, _, context) = open_employer().await;
+    let sql = "SELECT COUNT(*) FROM delivered_payments";
+    let delivered_count = context.read_store(|store| store.sql.query_total(sql));
+    assert_eq!(delivered_count.await.unwrap(), 0);
+}
