@@ -5,8 +5,8 @@ Found by a model that tested clients. Beside "Net pay (Current)", that column pa
 **Cause.** A header ignored a currency in brackets, and any three capitals counted as one. Labels in other rows had a list of
 exceptions.
 
-**Fix.** A code in a label must be in ISO 4217, or one of four informal ones. A second header of net pay, with any remark, makes the
-column ambiguous. Cells still accept any code, so that a column with an unknown one still counts as money.
+**Fix.** A code in a label must be in ISO 4217, or a common informal one. A second header of net pay, with any remark, makes the
+column ambiguous. A column with an unknown code still counts as money.
 
 **Test.** `only_a_real_currency_leaves_the_meaning_of_a_header` failed first.
 

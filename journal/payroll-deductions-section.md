@@ -8,6 +8,9 @@ Found by a model that tested fixes. The rows below a title "Deductions" were pai
 of an earlier section again, unless the title is a known earning such as "Bonus". A title in unknown words above other workers is read
 as a department.
 
+A model that tested this fix found titles with a second cell or within a repeated header, and refusals of page numbers and notes.
+Both tests have those cases.
+
 **Test.** `refuses_a_section_of_deductions` failed first; `reads_sections_of_other_workers_and_of_further_earnings` is the control.
 
 **Cost.** A file that has one worker in two titled departments needs the second title deleted.

@@ -29,7 +29,7 @@ const CURRENCY_ABBREVIATIONS: [&str; 14] = [
 ];
 
 /// Common codes that ISO 4217 lacks.
-const INFORMAL_CODES: [&str; 4] = ["RMB", "CNH", "NTD", "KSH"];
+const INFORMAL_CODES: [&str; 8] = ["RMB", "CNH", "NTD", "NIS", "CFA", "KSH", "TSH", "USH"];
 
 /// The character before the decimal places. The other one may group thousands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -17,16 +17,7 @@ const DEDUCTION_LABELS: [&str; 7] = [
     "代扣",
 ];
 /// Folded units that change every amount of a table, wherever a title has them.
-const MULTIPLES: [&str; 8] = [
-    "thousands",
-    "lakhs",
-    "cents",
-    "teur",
-    "tsd",
-    "万元",
-    "萬元",
-    "千元",
-];
+const MULTIPLES: [&str; 6] = ["thousands", "lakhs", "teur", "万元", "萬元", "千元"];
 /// Folded words that introduce a currency.
 const UNIT_KEYS: [&str; 4] = ["unit", "currency", "单位", "單位"];
 
@@ -67,8 +58,12 @@ pub(crate) fn find_qualifier<'a>(
 }
 
 fn names_multiple(text: &str) -> bool {
-    let mut words = text.split(|character: char| !character.is_alphanumeric());
-    words.any(|word| MULTIPLES.contains(&fold_label(word).as_str()))
+    let words = text.split(|character: char| !character.is_alphanumeric());
+    let words: Vec<_> = words.map(fold_label).collect();
+    words.iter().any(|word| MULTIPLES.contains(&word.as_str()))
+        || words
+            .windows(2)
+            .any(|pair| pair == ["in", "cents"] || pair == ["in", "tsd"])
 }
 
 pub(crate) fn is_deduction_label(text: &str) -> bool {

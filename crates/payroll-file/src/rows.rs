@@ -11,7 +11,10 @@ use crate::{
     MAX_ROW_COUNT, Payroll, PayrollRow, ReadOptions, Reading, SkippedRow,
     columns::{Columns, format_column_letters},
     error::{PayrollFileError, RowError},
-    headers::{HeaderKind, classify_header, classify_header_loosely, is_row_number_header},
+    headers::{
+        HeaderKind, classify_header, classify_header_loosely, has_quantity_symbol,
+        is_row_number_header,
+    },
     number::{DecimalSeparator, Number, is_currency_label},
     sections::Sections,
     shifts::ShiftDetector,
@@ -51,6 +54,8 @@ struct RowReader<'a, P> {
     allows_three_decimals: bool,
     currency: String,
     currency_index: Option<usize>,
+    /// The first text of the column `currency_index`.
+    listed_currency: Option<String>,
     allows_shared_address: bool,
     /// The kind of each column but those of the address, the amount and the memo.
     other_columns: Vec<(usize, HeaderKind)>,
@@ -119,6 +124,7 @@ pub(crate) fn read_rows<P>(
         sections: Sections::default(),
         skipped_rows: Vec::new(),
         currency: String::new(),
+        listed_currency: None,
         first_line_numbers: HashMap::new(),
         totals_rows: Vec::new(),
         wages: Vec::new(),
@@ -287,7 +293,11 @@ impl<'a, P> RowReader<'a, P> {
         let is_net = |row: &Row| {
             (row.cells.iter()).any(|cell| classify_header_loosely(&cell.text) == HeaderKind::Net)
         };
-        if first_row.line_number != row.line_number && is_net(row) != is_net(first_row) {
+        // Net pay follows its items. Only a smaller sum after it, such as expenses, is due as well.
+        if first_row.line_number != row.line_number
+            && is_net(row) != is_net(first_row)
+            && (is_net(row) || amount >= self.parse_amount(first_row.get_cell(amount_index))?)
+        {
             return Err(RowError::PayslipItem(first_row.line_number));
         }
         self.sections.check_wage(first_row.line_number)
@@ -335,13 +345,20 @@ impl<'a, P> RowReader<'a, P> {
                 }),
             });
         } else {
-            if self.is_second_header(row) {
+            let is_header = self.is_second_header(row);
+            if is_header {
                 let is_conflicting = !self.repeats_header(row, self.columns.amount_index);
                 self.conflicting_header_line_number = is_conflicting.then_some(row.line_number);
-            } else if self.address_rows.is_empty() && row.get_filled_cells().len() > 1 {
+            }
+            let cells = row.get_filled_cells();
+            // Above the first wage, a label that is not in the first column continues the header.
+            if self.address_rows.is_empty() && cells[0].text.is_empty() {
                 self.sections.add_leading_row(row);
-            } else {
-                self.sections.read_title(row);
+            } else if is_header
+                || amount.text.is_empty()
+                || cells.iter().filter(|cell| !cell.text.is_empty()).count() == 1
+            {
+                self.sections.read_title(row, self.columns.header);
             }
             self.skip_row(row);
         }
@@ -349,7 +366,10 @@ impl<'a, P> RowReader<'a, P> {
     }
 
     fn repeats_header(&self, row: &Row, column_index: usize) -> bool {
-        let read_label = |row: &Row| fold_label(&row.get_cell(column_index).text);
+        let read_label = |row: &Row| {
+            let text = &row.get_cell(column_index).text;
+            (fold_label(text), has_quantity_symbol(text))
+        };
         self.columns
             .header
             .is_some_and(|header| read_label(header) == read_label(row))
@@ -406,11 +426,13 @@ impl<'a, P> RowReader<'a, P> {
         if amount == 0 {
             return Err(RowError::ZeroAmount);
         }
-        if let (Some(index), Some(&(first_row, _))) = (self.currency_index, self.wages.first()) {
-            let [currency, first_currency] =
-                [row, first_row].map(|row| row.get_cell(index).text.to_uppercase());
-            if !currency.is_empty() && currency != first_currency {
-                return Err(RowError::MixedCurrencies(currency, first_currency));
+        let currency = self
+            .currency_index
+            .map(|index| row.get_cell(index).text.to_uppercase());
+        if let Some(currency) = currency.filter(|currency| !currency.is_empty()) {
+            let first_currency = self.listed_currency.get_or_insert_with(|| currency.clone());
+            if currency != *first_currency {
+                return Err(RowError::MixedCurrencies(currency, first_currency.clone()));
             }
         }
         self.check_repetition(row, amount)?;

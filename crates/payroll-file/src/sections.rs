@@ -6,8 +6,14 @@ use crate::{
     error::RowError,
     headers::{HeaderKind, classify_header},
     qualifiers::is_deduction_label,
-    table::{Cell, Row},
+    table::{Cell, Row, fold_label},
 };
+
+/// Folded titles of pay that is due, besides the headers of earnings.
+const EARNING_TITLES: [&str; 4] = ["earnings", "bonuses", "overtime", "allowances"];
+const PAGE_LABELS: [&str; 3] = ["page", "seite", "página"];
+/// A later word belongs to a sentence, such as "All amounts are after deductions".
+const MAX_TITLE_WORD_COUNT: usize = 3;
 
 #[derive(Default)]
 pub(crate) struct Sections<'a> {
@@ -24,19 +30,33 @@ impl<'a> Sections<'a> {
         self.leading_rows.insert(row.get_filled_cells());
     }
 
-    /// Starts a section if `row`, which has no address and no amount, is a title.
-    pub fn read_title(&mut self, row: &Row) {
+    /// Starts a section with the first cell of `row`, which is a header or has no amount.
+    pub fn read_title(&mut self, row: &Row, header: Option<&Row>) {
         let cells = row.get_filled_cells();
-        let mut texts = (cells.iter().map(|cell| &cell.text)).filter(|text| !text.is_empty());
-        let Some(text) = texts.next().filter(|_| !self.leading_rows.contains(cells)) else {
+        let index = (cells.iter().position(|cell| !cell.text.is_empty())).expect("no row is blank");
+        let text = &cells[index].text;
+        let words = text.split(|character: char| !character.is_alphabetic());
+        let words: Vec<_> = words.filter(|word| !word.is_empty()).collect();
+        if self.leading_rows.contains(cells)
+            || header
+                .is_some_and(|header| fold_label(&header.get_cell(index).text) == fold_label(text))
+            || words
+                .first()
+                .is_none_or(|word| PAGE_LABELS.contains(&fold_label(word).as_str()))
+        {
             return;
-        };
-        let is_only_cell = texts.next().is_none();
-        if text.split_whitespace().any(is_deduction_label) {
+        }
+        if words
+            .into_iter()
+            .take(MAX_TITLE_WORD_COUNT)
+            .any(is_deduction_label)
+        {
             (self.title_line_number, self.is_deduction) = (Some(row.line_number), true);
-        } else if is_only_cell && classify_header(text) == HeaderKind::Earning {
+        } else if classify_header(text) == HeaderKind::Earning
+            || EARNING_TITLES.contains(&fold_label(text).as_str())
+        {
             (self.title_line_number, self.is_deduction) = (None, false);
-        } else if is_only_cell && !self.is_deduction {
+        } else if !self.is_deduction {
             self.title_line_number = Some(row.line_number);
         }
     }

@@ -108,6 +108,7 @@ fn refuses_a_second_table_whatever_its_address_label() {
         ";;;Amount (annual)",
         ";;;# Hours",
         ";;;Bonus %",
+        "Name;Account;Hours;Net pay (%)",
     ] {
         let expected = Some("line 4: the row is below a second header, on line 3");
         assert_text_result(&build_text(header), None, expected);
@@ -548,11 +549,17 @@ fn refuses_a_section_of_deductions() {
         "Less deductions:,January\ny,@2,50",
         "Deductions\nName,Account,Amount\nx,@1,50",
         "Advances already paid\nx,@1,50",
+        "Advances already paid,January\nx,@1,50",
+        "Deductions/Advances,January\ny,@2,50",
+        "Deductions,Account,Amount\ny,@2,50",
+        "Deductions,,Amount\ny,@2,50",
         "Deductions\nKitchen\ny,@2,50",
     ] {
         let text = format!("Name,Account,Amount\nx,@1,900\n{rows}");
         assert_text_result(&text, None, Some("below the title on line 3"));
     }
+    let text = "Name,Account,Amount\nDeductions,January\nx,@1,50";
+    assert_text_result(text, None, Some("below the title on line 2"));
 }
 
 #[test]
@@ -560,6 +567,11 @@ fn reads_sections_of_other_workers_and_of_further_earnings() {
     for (line, payee) in [
         ("Kitchen", 2),
         ("Bonus", 1),
+        ("Overtime,January", 1),
+        ("Page 2", 1),
+        ("-----", 1),
+        ("Name,Account,Amount", 1),
+        ("All amounts are after deductions", 2),
         ("z,,on leave", 1),
         ("Acme", 1),
     ] {

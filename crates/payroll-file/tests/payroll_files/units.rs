@@ -79,3 +79,16 @@ fn refuses_the_items_of_a_payslip() {
 fn a_count_of_hours_is_no_candidate_for_the_amount() {
     assert_text_result("Account,Amount,# Hours\n@1,1234.50,8\n@2,987,8", None, None);
 }
+
+#[test]
+fn reads_files_that_only_resemble_other_units() {
+    for text in [
+        "Account,Amount,Currency\n@1,1234.50,\n@2,987,EUR",
+        "Account,Amount\n@1,1234.50 NIS\n@2,987 NIS",
+        "TSD Logistics: dollars and cents\nAccount,Amount\n@1,1234.50\n@2,987",
+    ] {
+        assert_text_result(text, None, None);
+    }
+    let text = "Account,Item,Amount\n@1,Net salary,1250\n@1,Travel expenses,80";
+    assert_eq!(read_text(text), Ok(vec![(1, 125_000), (1, 8_000)]));
+}
