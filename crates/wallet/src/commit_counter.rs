@@ -11,7 +11,7 @@ use std::{
 };
 
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
-use rusqlite::{Connection, OpenFlags};
+use rusqlite::{Connection, OpenFlags, TransactionBehavior};
 use shardnote_wallet_core::error::{Result, WalletError};
 
 /// Offsets in the log of fields of its first frame; see <https://sqlite.org/fileformat.html>.
@@ -27,6 +27,17 @@ fn read_counter(connection: &Connection) -> rusqlite::Result<i32> {
 pub(crate) fn advance_counter(connection: &Connection, increment: i32) -> rusqlite::Result<()> {
     let counter = read_counter(connection)?.wrapping_add(increment);
     connection.pragma_update(None, "application_id", counter)
+}
+
+/// Every database of release 0.2.0, and every backup of one, has the counter 0. No later log may continue that.
+pub(crate) fn initialize_counter(connection: &mut Connection) -> rusqlite::Result<()> {
+    if read_counter(connection)? != 0 {
+        return Ok(());
+    }
+    let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
+    advance_counter(&transaction, 1)?;
+    transaction.commit()?;
+    connection.execute_batch("PRAGMA wal_checkpoint(PASSIVE)")
 }
 
 /// Reads the database file alone, and changes no file.

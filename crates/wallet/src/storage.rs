@@ -28,7 +28,7 @@ use shardnote_wallet_core::{
 use tempfile::NamedTempFile;
 
 use crate::{
-    commit_counter::{advance_counter, check_log, describe_foreign_log},
+    commit_counter::{advance_counter, check_log, describe_foreign_log, initialize_counter},
     files::{create_private_directory, open_private_file},
 };
 
@@ -160,12 +160,13 @@ impl DirectoryStorage {
         )?;
         let connect = || {
             let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
-            let connection =
+            let mut connection =
                 Connection::open_with_flags(directory.join(DATABASE_FILE_NAME), flags)?;
             connection.busy_timeout(BUSY_TIMEOUT)?;
             connection.set_prepared_statement_cache_capacity(128);
             connection.execute_batch("PRAGMA synchronous = FULL; PRAGMA foreign_keys = ON;")?;
             connection.execute_batch(extra_pragmas)?;
+            initialize_counter(&mut connection)?;
             Ok(connection)
         };
         Ok(Self {
@@ -193,22 +194,13 @@ pub(crate) fn begin_transaction(
 }
 
 /// Another process's read or checkpoint ends a checkpoint early, which SQLite does not report as an error.
-fn complete_checkpoint(connection: &Connection) -> rusqlite::Result<()> {
-    let deadline = Instant::now() + BUSY_TIMEOUT;
-    while Instant::now() < deadline {
+/// Returns whether this one is complete.
+fn run_checkpoint(connection: &Connection) -> rusqlite::Result<bool> {
+    connection.query_one("PRAGMA wal_checkpoint(PASSIVE)", [], |row| {
         let [is_busy, frame_count, copied_count]: [i64; 3] =
-            connection.query_one("PRAGMA wal_checkpoint(PASSIVE)", [], |row| {
-                Ok([row.get(0)?, row.get(1)?, row.get(2)?])
-            })?;
-        if is_busy == 0 && copied_count == frame_count {
-            return Ok(());
-        }
-        thread::sleep(CHECKPOINT_RETRY_INTERVAL);
-    }
-    Err(rusqlite::Error::SqliteFailure(
-        ffi::Error::new(ffi::SQLITE_BUSY),
-        None,
-    ))
+            [row.get(0)?, row.get(1)?, row.get(2)?];
+        Ok(is_busy == 0 && copied_count == frame_count)
+    })
 }
 
 impl Storage for DirectoryStorage {
@@ -226,13 +218,21 @@ impl Storage for DirectoryStorage {
         if self.checkpoint_count.load(Ordering::SeqCst) != initial_count {
             return Ok(());
         }
-        let connection = self
-            .connection
-            .lock()
-            .unwrap_or_else(PoisonError::into_inner);
-        complete_checkpoint(&connection).map_err(convert_error)?;
-        self.checkpoint_count.fetch_add(1, Ordering::SeqCst);
-        Ok(())
+        let deadline = Instant::now() + BUSY_TIMEOUT;
+        while Instant::now() < deadline {
+            let connection = self
+                .connection
+                .lock()
+                .unwrap_or_else(PoisonError::into_inner);
+            if run_checkpoint(&connection).map_err(convert_error)? {
+                self.checkpoint_count.fetch_add(1, Ordering::SeqCst);
+                return Ok(());
+            }
+            drop(connection);
+            thread::sleep(CHECKPOINT_RETRY_INTERVAL);
+        }
+        let cause = ffi::Error::new(ffi::SQLITE_BUSY);
+        Err(convert_error(rusqlite::Error::SqliteFailure(cause, None)))
     }
 
     fn try_acquire_lease(&self, name: LeaseName) -> Result<Option<Lease>> {
@@ -341,6 +341,7 @@ mod tests {
         thread::scope(|scope| {
             scope.spawn(|| storage.checkpoint_log().unwrap());
             thread::sleep(Duration::from_millis(300));
+            commit_script(&storage, "SELECT 1");
             drop(transaction);
         });
         let copy_path = root.path().join("copy");
@@ -350,6 +351,26 @@ mod tests {
             copy.query_one("SELECT n FROM t", [], |row| row.get(0)),
             Ok(7)
         );
+    }
+
+    #[test]
+    fn the_first_log_after_an_upgrade_is_not_applied_to_an_earlier_backup() {
+        let root = tempfile::tempdir().unwrap();
+        let [wallet, backup] = ["wallet", "backup"].map(|name| root.path().join(name));
+        for directory in [&wallet, &backup] {
+            fs::create_dir(directory).unwrap();
+            let connection = Connection::open(directory.join(DATABASE_FILE_NAME)).unwrap();
+            connection
+                .execute_batch(&format!("{WAL_PRAGMA} CREATE TABLE t (n)"))
+                .unwrap();
+        }
+        let storage = DirectoryStorage::create(&wallet).unwrap();
+        commit_script(&storage, "INSERT INTO t VALUES (1)");
+        fs::copy(wallet.join(LOG_FILE_NAME), backup.join(LOG_FILE_NAME)).unwrap();
+        let error = DirectoryStorage::create(&backup)
+            .err()
+            .expect("the log was applied");
+        assert!(error.to_string().contains("another database"), "{error}");
     }
 
     #[test]
