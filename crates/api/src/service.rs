@@ -14,7 +14,7 @@ use tonic::service::Interceptor;
 use tonic::{Request, Response, Status};
 
 use crate::proto::Payload;
-use crate::server::ClientQuota;
+use crate::server::ConnectionQuota;
 use crate::{
     ApiError, MAX_SUBMIT_COUNT, NETWORK_ID_HEADER, SubmitError, SubmitErrorCode, SubmitResult,
 };
@@ -51,7 +51,7 @@ pub fn require_network_id(network_id: &NetworkId) -> impl Interceptor + Clone + 
 }
 
 /// Returns the quota of the client that sent `request` to [`serve_router`](crate::server::serve_router).
-pub fn get_client_quota<T>(request: &Request<T>) -> Result<Arc<ClientQuota>, Status> {
+pub fn get_client_quota<T>(request: &Request<T>) -> Result<Arc<ConnectionQuota>, Status> {
     request
         .extensions()
         .get()
@@ -85,7 +85,7 @@ where
 
 /// Passes the transactions that `quota` admits to `submit`, and refuses the others.
 pub fn submit_within_quota<F>(
-    quota: Arc<ClientQuota>,
+    quota: Arc<ConnectionQuota>,
     mut transactions: Vec<Transaction>,
     submit: impl FnOnce(Vec<Transaction>) -> F,
 ) -> Result<BoxFuture<'static, Result<Vec<SubmitResult>, Status>>, ApiError>

@@ -27,7 +27,7 @@ pub enum ChainCondition {
     Healthy,
     /// The chain advances, but a node is not ready or the chain refuses payments.
     Degraded,
-    /// The chain has no recent block, or less than a quorum votes.
+    /// The chain has no recent block, or nodes answer and less than a quorum of them votes.
     Stalled,
 }
 
@@ -53,6 +53,13 @@ pub struct CommitteeHealth {
     pub is_refusing: bool,
     /// By signer index.
     pub members: Vec<MemberHealth>,
+}
+
+impl CommitteeHealth {
+    /// Whether no node answers the observer.
+    pub(crate) fn is_unreachable(&self) -> bool {
+        (self.members.iter()).all(|member| member.state == NodeState::Unreachable)
+    }
 }
 
 /// Assesses a committee from its nodes' `reports`, by signer index; `None` is a node that does not
@@ -106,7 +113,10 @@ pub fn assess_committee(
     let refusing =
         (reports.iter().flatten()).filter(|report| report.health.has_problem("refusing_payments"));
     let is_refusing = refusing.count() > MAX_FAULTY_COUNT;
-    let condition = if !is_advancing || voters.len() < QUORUM_SIZE {
+    // A gateway that is cut off from the nodes still gets blocks from other gateways.
+    let condition = if time.is_recent(tip) && reports.iter().all(Option::is_none) {
+        ChainCondition::Degraded
+    } else if !is_advancing || voters.len() < QUORUM_SIZE {
         ChainCondition::Stalled
     } else if is_refusing || ready_voters.len() < reports.len() {
         ChainCondition::Degraded

@@ -10,7 +10,7 @@ use shardnote_protocol::operator::QUERY_OPERATOR_COUNT;
 use shardnote_protocol::tree::TREE_CAPACITY;
 
 use crate::Severity::{Critical, Warning};
-use crate::{ChainCondition, CommitteeHealth, Health, NodeState, ObservationTime, Tip};
+use crate::{ChainCondition, CommitteeHealth, Health, ObservationTime, Tip};
 
 /// A full tree stops private payments until a new release replaces it, which takes months.
 const TREE_WARNING_FILL: f64 = 0.5;
@@ -103,12 +103,11 @@ impl NetworkObservation {
 
     /// Whether the observer has asked nodes and knows nothing recent, from them or from a block.
     fn is_disconnected(&self) -> bool {
-        let mut members = self
-            .committees
-            .values()
-            .flat_map(|committee| &committee.members);
         !self.committees.is_empty()
-            && members.all(|member| member.state == NodeState::Unreachable)
+            && self
+                .committees
+                .values()
+                .all(CommitteeHealth::is_unreachable)
             && (self.ledger.as_ref()).is_none_or(|ledger| self.time.is_old(ledger.root_tip))
     }
 }
@@ -134,8 +133,16 @@ pub fn assess_network(observation: &NetworkObservation) -> Health {
     let rules: [(_, _, _, Condition); _] = [
         (
             Critical,
+            "nodes_unreachable",
+            "this observer has recent blocks, but reaches no node, of",
+            |committee| {
+                committee.is_unreachable() && committee.condition != ChainCondition::Stalled
+            },
+        ),
+        (
+            Critical,
             "chain_stalled",
-            "no quorum advances",
+            "this observer finds no quorum that advances",
             |committee| committee.condition == ChainCondition::Stalled,
         ),
         (
@@ -150,6 +157,7 @@ pub fn assess_network(observation: &NetworkObservation) -> Health {
             "some nodes are not ready in",
             |committee| {
                 committee.condition == ChainCondition::Degraded
+                    && !committee.is_unreachable()
                     && committee.ready_count < committee.members.len()
             },
         ),

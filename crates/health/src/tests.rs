@@ -193,7 +193,9 @@ fn assesses_a_committee_and_what_is_safe_to_stop_or_wipe() {
         ("fff.......", Some(OLD), Degraded, 7, "www-------"),
         ("rrr.......", None, Healthy, 10, "wwwwwwwwww"),
         ("rrrr......", None, Degraded, 10, "wwwwwwwwww"),
-        ("xxxxxxxxxx", Some(CURRENT), Stalled, 0, "----------"),
+        ("xxxxxxxxxx", Some(OLD), Stalled, 0, "----------"),
+        ("xxxxxxxxxx", None, Stalled, 0, "----------"),
+        ("xxxxxxxxxx", Some(CURRENT), Degraded, 0, "----------"),
     ];
     for (kinds, certified_tip, condition, voting_count, expected_safety) in rows {
         let committee = assess_kinds(kinds, certified_tip);

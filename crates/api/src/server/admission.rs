@@ -1,8 +1,9 @@
 //! Applies the limits to each request before a handler sees it, and accounts for its response.
 
+use std::collections::HashMap;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::atomic::Ordering;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use axum::Router;
@@ -19,7 +20,8 @@ use tower::ServiceExt;
 use super::ServerOptions;
 use super::clients::ClientTable;
 use super::connections::{ConnectionHandle, ConnectionTable, SendTimer};
-use super::quota::{ClientQuota, ResponseReservation};
+use super::quota::ClientQuota;
+use super::responses::{ConnectionQuota, ResponseReservation};
 use super::web::{answer_preflight, build_cors_headers};
 use crate::session::{CHALLENGE_PATH, SESSION_HEADER};
 use crate::{ApiError, MAX_REQUEST_BYTES};
@@ -54,6 +56,8 @@ pub(super) struct ConnectionContext {
     peer_address: IpAddr,
     /// The quota against whose `client_max_connections` this connection counts.
     owner: Mutex<Option<(Arc<ClientQuota>, OwnedSemaphorePermit)>>,
+    /// By client id. A proxy's connection carries several clients.
+    quotas: Mutex<HashMap<u64, Weak<ConnectionQuota>>>,
 }
 
 impl ConnectionContext {
@@ -64,6 +68,7 @@ impl ConnectionContext {
             activity: Notify::new(),
             peer_address,
             owner: Mutex::default(),
+            quotas: Mutex::default(),
         }
     }
 
@@ -176,6 +181,17 @@ impl ConnectionContext {
         Ok(())
     }
 
+    fn get_connection_quota(&self, client: &Arc<ClientQuota>) -> Arc<ConnectionQuota> {
+        let mut quotas = self.quotas.lock().expect("no update panics");
+        if let Some(quota) = quotas.get(&client.id()).and_then(Weak::upgrade) {
+            return quota;
+        }
+        let quota = ConnectionQuota::new(client.clone());
+        quotas.retain(|_, quota| quota.strong_count() > 0);
+        quotas.insert(client.id(), Arc::downgrade(&quota));
+        quota
+    }
+
     async fn admit_request(
         &self,
         request: Request<Incoming>,
@@ -212,6 +228,7 @@ impl ConnectionContext {
         .map_err(|_| ApiError::Unreachable {
             detail: format!("the request body took longer than timeout={REQUEST_BODY_TIMEOUT:?}"),
         })??;
+        let quota = self.get_connection_quota(&quota);
         parts.extensions.insert(quota.clone());
         let Ok(mut response) = self
             .server
@@ -300,12 +317,12 @@ async fn read_body(
 /// Response bytes that count against their client until the connection has written and dropped them.
 struct UnsentFrame {
     data: Bytes,
-    quota: Arc<ClientQuota>,
+    quota: Arc<ConnectionQuota>,
     _timer: SendTimer,
 }
 
 impl UnsentFrame {
-    fn new(data: Bytes, quota: Arc<ClientQuota>, connection: &Arc<ConnectionHandle>) -> Self {
+    fn new(data: Bytes, quota: Arc<ConnectionQuota>, connection: &Arc<ConnectionHandle>) -> Self {
         quota.add_unsent_bytes(data.len());
         Self {
             data,

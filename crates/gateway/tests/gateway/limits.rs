@@ -11,9 +11,10 @@ use shardnote_api::proto::{self, Payload};
 use shardnote_api::server::{ServerOptions, serve_router};
 use shardnote_api::{
     ApiError, ClientOptions, Limits, MAX_REQUEST_BYTES, MAX_SUBMIT_COUNT, NETWORK_ID_HEADER,
-    SubmitErrorCode,
+    PROTOCOL_VERSION_HEADER, SubmitErrorCode,
 };
 use shardnote_protocol::encoding::encode;
+use shardnote_protocol::version::PROTOCOL_VERSION;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -334,9 +335,7 @@ async fn default_limits_admit_100_wallets_behind_one_address() {
     }
 }
 
-/// A known issue: the members behind one address share `client_max_buffered_bytes`.
 #[tokio::test]
-#[should_panic(expected = "unread responses block another connection")]
 async fn unread_responses_delay_no_other_connection_of_their_address() {
     let mut network = MockNetwork::start();
     network.save_payments(SHARD, 2048);
@@ -349,11 +348,64 @@ async fn unread_responses_delay_no_other_connection_of_their_address() {
     let _streams =
         futures::future::join_all((0..40).map(|_| gateway.client.stream_blocks(SHARD_CHAIN, 1)))
             .await;
+    wait_until(async || (gateway.get_metric("unsent_bytes").await? >= 1_048_576.0).then_some(()))
+        .await;
     let other_client =
         network.create_client(&format!("http://{}", gateway.address), &Default::default());
-    let read = tokio::time::timeout(Duration::from_secs(3), other_client.get_network());
-    assert!(
-        read.await.is_ok(),
-        "unread responses block another connection"
-    );
+    let read_repeatedly = async {
+        for _ in 0..20 {
+            other_client.get_network().await.unwrap();
+            let segment = other_client.get_blocks(SHARD_CHAIN, 1, Duration::ZERO);
+            assert!(segment.await.unwrap().is_some());
+        }
+    };
+    // The server closes the first connection only after 120 s.
+    (tokio::time::timeout(TIMEOUT, read_repeatedly).await)
+        .expect("unread responses block another connection");
+}
+
+#[tokio::test]
+async fn many_addresses_that_read_nothing_leave_room_for_small_responses() {
+    const MAX_BUFFERED_BYTES: u32 = 16 << 20;
+    let mut network = MockNetwork::start();
+    network.save_payments(SHARD, 2048);
+    network.publish_blocks();
+    let gateway = network.start_gateway_with(|config| {
+        config.behind_tls_proxy = true;
+        config.limits.max_buffered_bytes = MAX_BUFFERED_BYTES;
+    });
+    let gateway = gateway.await;
+    network.assert_follows(&gateway, SHARD_CHAIN).await;
+    let endpoint = tonic::transport::Endpoint::new(format!("http://{}", gateway.address)).unwrap();
+    let channel = endpoint.initial_stream_window_size(1024).connect_lazy();
+    let mut client = proto::gateway_client::GatewayClient::new(channel);
+    let mut unread_responses = Vec::new();
+    for index in 1..=40 {
+        let mut request = tonic::Request::new(proto::SegmentRequest {
+            kind: proto::SegmentKind::Blocks.into(),
+            chain: SHARD_CHAIN.to_string(),
+            start_height: 1,
+            wait_ms: 0,
+        });
+        for (name, value) in [
+            (NETWORK_ID_HEADER, network.genesis.id().to_string()),
+            (PROTOCOL_VERSION_HEADER, PROTOCOL_VERSION.to_string()),
+            ("x-forwarded-for", format!("192.0.2.{index}")),
+        ] {
+            request.metadata_mut().insert(name, value.parse().unwrap());
+        }
+        unread_responses.push(client.stream_segments(request).await.unwrap());
+    }
+    let min_bytes = f64::from(MAX_BUFFERED_BYTES / 2);
+    wait_until(async || (gateway.get_metric("unsent_bytes").await? >= min_bytes).then_some(()))
+        .await;
+    for _ in 0..10 {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        let unsent_bytes = gateway.get_metric("unsent_bytes").await.unwrap();
+        assert!(
+            unsent_bytes <= MAX_BUFFERED_BYTES.into(),
+            "unsent_bytes={unsent_bytes}"
+        );
+        gateway.client.get_network().await.unwrap();
+    }
 }

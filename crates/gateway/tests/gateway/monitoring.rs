@@ -274,6 +274,30 @@ async fn a_gateway_that_reaches_no_node_states_nothing_about_settlement() {
 }
 
 #[tokio::test]
+async fn a_chain_with_a_recent_block_is_not_stalled_because_no_node_answers() {
+    let mut network = start_fresh_network();
+    network.run_epochs(5);
+    let gateway = network.start_gateway().await;
+    network.assert_follows_all(&gateway).await;
+    for chain in network.genesis.list_chains() {
+        network.set_chain_behavior(chain, Behavior::Dead);
+    }
+    let report = wait_until(async || {
+        let report = get_report(&gateway).await;
+        let mut chains = report["chains"].as_array().unwrap().iter();
+        chains
+            .all(|chain| chain["voting_count"] == 0)
+            .then(|| report.clone())
+    })
+    .await;
+    let text = json!([report["problems"], report["chains"]]).to_string();
+    assert!(
+        text.contains("nodes_unreachable") && !text.contains("stalled"),
+        "{text}"
+    );
+}
+
+#[tokio::test]
 async fn reports_that_light_wallets_lack_operators() {
     let mut network = start_fresh_network();
     network.run_epochs(5);

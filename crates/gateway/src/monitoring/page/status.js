@@ -65,7 +65,7 @@ function summarizeHealth({ chains, supply, problems, gateway }) {
   const countChains = (health) => chains.filter((chain) => chain.health === health).length;
   const isCritical = (problem) => problem.severity === "critical";
   if (supply?.is_conserved === false) return ["The supply check failed", "stalled"];
-  if (problems.some((problem) => problem.code === "nodes_unreachable")) return ["This gateway reaches no node", "stalled"];
+  if (chains.every((chain) => chain.nodes.every((state) => state === "unreachable"))) return ["This gateway reaches no node", "stalled"];
   if (countChains("stalled") === 0) {
     if (problems.some(isCritical)) return ["The network has a critical problem", "stalled"];
     if (gateway.problems.some(isCritical)) return ["This gateway has a critical problem", "stalled"];
