@@ -7,3 +7,5 @@ Found by a model that tested the operator's tools. Half of the audits reported a
 **Fix.** A chain is stale only after a round of requests that began after the timeout. A failing audit takes one round longer.
 
 **Test.** `a_chain_is_stale_only_if_no_source_extends_it_after_the_timeout`.
+
+**Cost.** One more round of requests before a chain is reported as stale.

@@ -12,3 +12,5 @@ A second model found that a gateway which failed that one request still shortene
 chain without a proven tip is stale.
 
 **Test.** `a_block_before_a_small_correction_does_not_end_the_audit`.
+
+**Cost.** One more request to each gateway, and the blocks up to its tip. Not measured.

@@ -8,3 +8,5 @@ history unverifiable. It also replaced an approved proposal, a node key or the n
 **Fix.** An unknown view requires `--current-view`. Only a proposal without approvals, or an applied one, is replaced.
 
 **Test.** `a_proposal_needs_the_current_view_and_replaces_no_other_file`.
+
+**Cost.** A machine that reaches no node needs `--current-view`.

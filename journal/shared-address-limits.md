@@ -10,6 +10,4 @@
 - **Tests.** `default_limits_admit_100_wallets_behind_one_address`, `many_large_clients_leave_room_for_a_small_request`,
   `only_an_unsent_frame_times_out`.
 - **Cost.** One address can cause 20 times as many requests. Not measured.
-- **Still open.** Unread responses delay the other members at their address (`unread_responses_delay_no_other_connection_of_their_address`),
-  and some dozens of addresses can still fill the buffer of responses, because a read's size is known only afterwards. Closing the oldest
-  reader of a full buffer was considered and rejected: with more slow phones than the buffer holds, none would ever finish.
+- **Follow-up.** [unread-responses.md](unread-responses.md).

@@ -12,3 +12,5 @@ problems, and a report that is 2 epochs late is hidden. An observer that reaches
 `nodes_unreachable`. `status-without-light-wallets.md` and `miscounted-voters.md` have its two other cases.
 
 **Test.** The tests of `monitoring.rs` in the gateway, and `status_page_follows_payments_and_faults`.
+
+**Cost.** Not measured.

@@ -135,7 +135,7 @@ pub fn start_node<E: Runtime, S, F: Display>(
         held_votes: held_votes.clone(),
     });
     let committees = CommitteeTracker::new(genesis.clone(), &membership.network_key_changes);
-    let committees = Arc::new(committees);
+    let committees = Arc::new(committees.require_confirmation());
     committees.restore_changes(&chain.read_key_changes()?);
     membership.replace_neighbor_keys(&committees.list_changes());
 

@@ -5,6 +5,10 @@
 //! have abandoned it. It becomes *known* once its key has signed a certificate. Whoever holds 7 replaced
 //! keys chooses a certificate's view freely, so the tracker records the height at which each new key has
 //! signed.
+//!
+//! The holder of an abandoned key can add its signature to a real certificate. A node has better
+//! evidence in its peers' announcements, and its chain would record the change for good, so its tracker
+//! [requires a confirmation](CommitteeTracker::require_confirmation).
 
 use std::{
     collections::BTreeMap,
@@ -44,6 +48,7 @@ pub struct KnownChange {
 pub struct CommitteeTracker {
     genesis: Arc<Genesis>,
     histories: Arc<BTreeMap<ChainId, Mutex<History>>>,
+    requires_confirmation: bool,
 }
 
 /// The changes of one committee. All their approvals have been verified.
@@ -81,7 +86,21 @@ impl CommitteeTracker {
             (chain, Mutex::new(history))
         });
         let histories = Arc::new(histories.collect());
-        Self { genesis, histories }
+        Self {
+            genesis,
+            histories,
+            requires_confirmation: false,
+        }
+    }
+
+    /// Rule SEAT-7: makes a certificate fail with `UnknownKeyChange` until [`Self::confirm_change`]
+    /// has covered its last change. A change with an approved successor needs no confirmation, because
+    /// those approvers have applied it. So a node that knows too few keys for 4 announcers catches up.
+    pub fn require_confirmation(self) -> Self {
+        Self {
+            requires_confirmation: true,
+            ..self
+        }
     }
 
     /// Returns the genesis of the tracked network.
@@ -215,8 +234,8 @@ impl CommitteeTracker {
         }
     }
 
-    /// Rules SEAT-4 and SEAT-6 for a `proof` inside a block. It verifies no signature and learns
-    /// nothing. Three faulty members cannot make it fail, whatever changes the tracker knows.
+    /// Rules SEAT-4, SEAT-6 and SEAT-7 for a `proof` inside a block. It verifies no signature and
+    /// learns nothing.
     pub fn check_cited_signers(&self, proof: &HeaderProof) -> Result<(), CertificateError> {
         let (chain, certificate) = (proof.header.chain, &proof.certificate);
         let changes = certificate.list_applied_changes();
@@ -224,7 +243,26 @@ impl CommitteeTracker {
         let history = self.lock_history(chain)?;
         let first_index = (change_count - changes.len()).min(history.known.len());
         history.check_conflict(chain, first_index, changes)?;
+        if !changes.is_empty() {
+            self.check_confirmation(&history, chain, change_count)?;
+        }
         history.check_replaced_count(certificate, change_count, proof.get_position(chain))
+    }
+
+    fn check_confirmation(
+        &self,
+        history: &History,
+        chain: ChainId,
+        change_count: usize,
+    ) -> Result<(), CertificateError> {
+        if self.requires_confirmation && change_count > history.known.len() {
+            let change_count = change_count as u32;
+            return Err(CertificateError::UnknownKeyChange {
+                chain,
+                change_count,
+            });
+        }
+        Ok(())
     }
 
     fn find_seats(
@@ -264,7 +302,15 @@ impl CertificateVerifier for CommitteeTracker {
         let change_count = first_index + changes.len();
         history.check_transitions(certificate, change_count, height)?;
         history.check_replaced_count(certificate, change_count, position)?;
+        let confirmation = match self.check_confirmation(&history, chain, change_count) {
+            Err(_) if history.has_successor(first_index, &changes) => Ok(()),
+            result => result,
+        };
+        if confirmation.is_err() {
+            changes.pop();
+        }
         history.merge_changes(first_index, changes.iter().map(|change| (change, None)));
+        confirmation?;
         history.record_height(change_count, height);
         Ok(())
     }
@@ -296,6 +342,13 @@ impl History {
         }
         changes.reverse();
         Ok((count_changes(last_change), changes))
+    }
+
+    /// Tells whether a candidate follows `changes`, which start at `first_index`.
+    fn has_successor(&self, first_index: usize, changes: &[KeyChange]) -> bool {
+        let previous = self.seats[first_index].last_change();
+        let id = (changes.iter()).fold(previous, |id, change| Some(change.compute_id(id)));
+        (self.candidates.values()).any(|candidate| candidate.previous == id)
     }
 
     /// Rule SEAT-4: `changes`, from `first_index`, agree with the known ones.

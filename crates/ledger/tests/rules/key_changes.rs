@@ -250,6 +250,37 @@ fn an_abandoned_change_does_not_block_the_next_one() {
     proof.verify(&tracker, ChainId::Root).unwrap();
 }
 
+/// Rule SEAT-7.
+#[test]
+fn an_abandoned_change_does_not_block_the_next_one_on_a_node() {
+    let versions = list_root_versions();
+    let tracker = versions[0].create_tracker().require_confirmation();
+    (tracker.add_candidates(ChainId::Root, None, &versions[1].key_changes)).unwrap();
+    let forged_proof = certify_position(&versions[1], 50, 200);
+    assert_breaks_rule(forged_proof.verify(&tracker, ChainId::Root), "SEAT-1");
+
+    let mut active = versions[0].clone();
+    active.replace_key(ChainId::Root, 0, [99; 32], 201);
+    let id = tracker.add_candidates(ChainId::Root, None, &active.key_changes);
+    (tracker.confirm_change(ChainId::Root, id.unwrap().unwrap())).unwrap();
+    let proof = certify_position(&active, 51, 201);
+    proof.verify(&tracker, ChainId::Root).unwrap();
+}
+
+/// Rule SEAT-7. The node has missed 7 changes, so only 3 members can announce them.
+#[test]
+fn a_node_learns_all_but_the_last_change_from_certificates() {
+    let versions = list_root_versions();
+    let tracker = versions[0].create_tracker().require_confirmation();
+    (tracker.add_candidates(ChainId::Root, None, &versions[7].key_changes)).unwrap();
+    for (change_count, expected_count) in [(1, 1), (3, 3), (7, 6)] {
+        let proof = certify_position(&versions[change_count], 50, 200);
+        let is_valid = proof.verify(&tracker, ChainId::Root).is_ok();
+        assert_eq!(is_valid, change_count == expected_count);
+        assert_eq!(tracker.list_changes().len(), expected_count);
+    }
+}
+
 /// Rule SEAT-5. The new key has signed with 6 others, so 7 nodes have applied its change.
 #[test]
 #[should_panic(expected = "the replaced key still counts")]

@@ -105,7 +105,7 @@ async fn serve_pulls(
 }
 
 /// The faulty nodes push `faulty_reports`. The others announce `honest_reports` and serve pulls.
-/// The zone has fetched the key changes of `network`, but has seen no certificate with them.
+/// The zone has adopted the key changes of `network`, but has seen no certificate with them.
 /// Returns the size of the zone's largest block once it has certified all batches.
 fn run_zone(
     mut network: TestNetwork,
@@ -117,7 +117,10 @@ fn run_zone(
     let key_changes = std::mem::take(&mut network.key_changes);
     let start_node_services = move |context: NodeContext, inputs: ServiceInputs| {
         if inputs.local_peer.chain == ZONE {
-            (inputs.committees.add_candidates(SHARD, None, &key_changes)).unwrap();
+            if let Some(id) = (inputs.committees.add_candidates(SHARD, None, &key_changes)).unwrap()
+            {
+                inputs.committees.confirm_change(SHARD, id).unwrap();
+            }
             return (start_services(context, inputs).unwrap().0, None);
         }
         let buffer = ReportBuffer::new(&inputs.chain.head().state, &inputs.timing.timeouts());

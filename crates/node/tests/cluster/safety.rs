@@ -374,6 +374,11 @@ fn a_parent_votes_for_no_report_of_a_replaced_committee_that_its_state_still_acc
                 outputs: Vec::new(),
             });
             let factory = Arc::new(move |_, inputs: ServiceInputs| {
+                let id = (inputs.committees).add_candidates(SHARD, None, &current.key_changes);
+                (inputs
+                    .committees
+                    .confirm_change(SHARD, id.unwrap().unwrap()))
+                .unwrap();
                 seen_proof.verify(&inputs.committees, SHARD).unwrap();
                 let source: Arc<dyn EntrySource> = Arc::new(ReportSource {
                     report: (inputs.local_peer.index < 3).then(|| forged_report.clone()),
@@ -391,6 +396,63 @@ fn a_parent_votes_for_no_report_of_a_replaced_committee_that_its_state_still_acc
                 assert!(head.height() >= 2, "the zone is live");
                 let height = head.state.children()[0].height;
                 assert_eq!(height, expected_height, "change_count={change_count}");
+            }
+        });
+    }
+}
+
+/// Rule SEAT-7. Every node of the zone receives a certificate with the key of an approved change, and
+/// three leaders propose it in either format. The control is a change that 4 nodes have applied.
+#[test]
+fn a_parent_records_no_change_that_only_three_nodes_have_applied() {
+    for (has_format_1, applied_count) in [(false, 3), (true, 3), (false, 4)] {
+        create_runner(86).start(|context| async move {
+            let network = TestNetwork::new(86, 1, 1);
+            let mut signers = network.clone();
+            signers.replace_key(SHARD, 6, [1; 32], 90);
+            let mut header = create_genesis_block(&network.genesis, SHARD).block.header;
+            (header.height, header.context.view) = (51, 100);
+            let mut proof = signers.certify_header(&header);
+            let seen_proof = proof.clone();
+            proof.certificate.last_change.take_if(|_| has_format_1);
+            proof.certificate.key_changes = signers.key_changes.clone();
+            let outputs = Vec::new();
+            let report = Arc::new(ShardReport { proof, outputs });
+            let factory = Arc::new(move |_, inputs: ServiceInputs| {
+                let (committees, peer) = (&inputs.committees, inputs.local_peer);
+                (committees.add_candidates(SHARD, None, &signers.key_changes)).unwrap();
+                let proof = if has_format_1 {
+                    &report.proof
+                } else {
+                    &seen_proof
+                };
+                proof.verify(committees, SHARD).ok();
+                let source: Arc<dyn EntrySource> = Arc::new(ReportSource {
+                    report: (peer.chain != SHARD && peer.index < 3).then(|| report.clone()),
+                    change_signal: Notify::new(),
+                });
+                (source, ())
+            });
+            let mut cluster = Cluster::new(context, network, factory).await;
+            let zone_peers = Vec::from_iter(list_peers(ChainId::Zone(ZoneId(0))));
+            for peer in &zone_peers {
+                cluster.start_node(*peer).await;
+            }
+            cluster.install_key_change(get_peer(6), [1; 32], 90);
+            for peer in list_peers(SHARD).take(applied_count) {
+                cluster.start_node(peer).await;
+            }
+            cluster.context.sleep(Duration::from_secs(10)).await;
+            for node in zone_peers.iter().map(|peer| &cluster.nodes[peer]) {
+                let head = node.chain.head();
+                assert!(head.height() >= 2, "the zone is live");
+                let is_recorded = head.state.list_cited_seats().next().is_some();
+                let is_connected = node.find_neighbor(&[1; 32]).is_some();
+                assert_eq!(
+                    [is_recorded, is_connected],
+                    [applied_count == 4; 2],
+                    "has_format_1={has_format_1}, applied_count={applied_count}"
+                );
             }
         });
     }
