@@ -70,6 +70,27 @@ impl KeyChangeFetcher {
         }))
     }
 
+    /// Returns the unverified changes of `chain` that the server knows, from `first_index`.
+    pub async fn fetch_page(
+        &self,
+        chain: ChainId,
+        first_index: usize,
+    ) -> Result<Vec<KeyChange>, ApiError> {
+        let request = KeyChangesRequest {
+            chain: chain.to_string(),
+            first_index: first_index as u32,
+        };
+        let (method, request) = (
+            "/shardnote.v1.Committees/ListKeyChanges",
+            request.encode_to_vec(),
+        );
+        let response = self
+            .transport
+            .call(method, request.into(), Duration::ZERO)
+            .await?;
+        decode_response(decode_message(response)?)
+    }
+
     async fn fetch_changes(
         &self,
         committees: &CommitteeTracker,
@@ -78,19 +99,7 @@ impl KeyChangeFetcher {
     ) -> Result<(), ApiError> {
         let mut cursor = committees.get_last_change(chain);
         while count_changes(cursor) < id.change_count as usize {
-            let request = KeyChangesRequest {
-                chain: chain.to_string(),
-                first_index: count_changes(cursor) as u32,
-            };
-            let (method, request) = (
-                "/shardnote.v1.Committees/ListKeyChanges",
-                request.encode_to_vec(),
-            );
-            let response = self
-                .transport
-                .call(method, request.into(), Duration::ZERO)
-                .await?;
-            let page: Vec<KeyChange> = decode_response(decode_message(response)?)?;
+            let page = self.fetch_page(chain, count_changes(cursor)).await?;
             if page.is_empty() {
                 break;
             }

@@ -8,7 +8,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use shardnote_api::ClientOptions;
-use shardnote_command::probe::fetch_node_status;
+use shardnote_command::probe::{connect_to_node, fetch_node_status};
 use shardnote_command::{
     block_on,
     files::{read_network, read_toml, write_bytes, write_toml},
@@ -18,7 +18,7 @@ use shardnote_protocol::{
     chain::ChainId,
     encoding::encode,
     genesis::{MAX_FAULTY_COUNT, QUORUM_SIZE},
-    key_change::{KeyChange, Seats},
+    key_change::{KeyChange, Seats, count_changes},
     network::{Network, NodeEndpoint},
     peer_address::PeerAddress,
     signature::{PublicKey, Signature, SigningKey},
@@ -175,6 +175,7 @@ impl Propose {
         };
         proposal.check_terms(&network)?;
         self.view.check_first_view(&network, &proposal.change)?;
+        block_on(self.view.check_running_nodes(&network, chain))?;
         self.files.check_replaceable(&network)?;
         write_toml(&self.files.proposal_file, &proposal)?;
         proposal.describe_change(&network, "Proposed")
@@ -249,6 +250,27 @@ impl ViewSource {
             "first_view={first_view} is not above current_view={current_view} of chain={chain}, so the old key may have voted in it"
         );
         Ok(first_view)
+    }
+
+    /// Fails if a quorum runs without the last 3 changes of `network`. After one more change, it could
+    /// sign certificates with 4 replaced keys, which rule SEAT-6 makes every verifier refuse for good.
+    async fn check_running_nodes(&self, network: &Network, chain: ChainId) -> Result<()> {
+        let change_count = count_changes(network.get_seats(chain)?.last_change());
+        let Some(change_index) = change_count.checked_sub(MAX_FAULTY_COUNT) else {
+            return Ok(());
+        };
+        let options = ClientOptions::from_ca_certificate_file(self.ca_certificate.as_deref())?;
+        let requests = (network.list_endpoints(chain).into_iter()).map(async |endpoint| {
+            let client = connect_to_node(network, &endpoint.api_url, &options)?;
+            client.has_key_change(chain, change_index).await
+        });
+        let answers = join_all(requests).await.into_iter();
+        let node_count = answers.filter(|answer| *answer == Ok(false)).count();
+        ensure!(
+            node_count < QUORUM_SIZE,
+            "node_count={node_count} nodes of chain={chain} run without the last {MAX_FAULTY_COUNT} key changes of the network file; restart them with it first, because SEAT-6 refuses blocks with 4 replaced keys"
+        );
+        Ok(())
     }
 
     /// A seat cannot vote before its `first_view`, so a mistyped one costs the committee a member.
@@ -419,6 +441,7 @@ impl Files {
         let seats = network.get_seats(chain)?;
         proposal.check_terms(&network)?;
         view.check_first_view(&network, &proposal.change)?;
+        block_on(view.check_running_nodes(&network, chain))?;
         let index = (seats.approve_change(&network.genesis, &mut proposal.change, key))
             .with_context(|| format!("this key has no seat in the committee of chain={chain}"))?;
         if proposal.has_signed_addresses() {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use shardnote_api::{ApiError, ClientOptions, GatewayClient, NodeClient, NodeStatus};
+use shardnote_api::{ApiError, ChainTip, ClientOptions, GatewayClient, NodeClient, NodeStatus};
 use shardnote_health::{Health, NodeHealth};
 use shardnote_protocol::{
     chain::ChainId, committee_tracker::CommitteeTracker, compact::NetworkStatus, network::Network,
@@ -32,8 +32,9 @@ pub fn connect_to_gateway(network: &Network, url: &str) -> Result<GatewayClient,
     )
 }
 
-/// Nodes are on their operators' own networks, so no proxy of `options` applies.
-fn connect_to_node(
+/// Returns a client of the node at `url`. Nodes are on their operators' own networks, so no proxy of
+/// `options` applies.
+pub fn connect_to_node(
     network: &Network,
     url: &str,
     options: &ClientOptions,
@@ -92,6 +93,16 @@ pub async fn fetch_gateway_health(
 ) -> Result<Health, ApiError> {
     let client = GatewayClient::new(url, network.genesis.id(), &shorten_timeouts(options))?;
     client.get_health().await
+}
+
+/// Returns the newest block of each chain that the gateway at `url` claims to have.
+pub async fn fetch_chain_tips(
+    network: &Network,
+    url: &str,
+    options: ClientOptions,
+) -> Result<Vec<ChainTip>, ApiError> {
+    let client = GatewayClient::new(url, network.genesis.id(), &shorten_timeouts(options))?;
+    client.list_chain_tips().await
 }
 
 /// Returns the gateway's newest seal, verified.

@@ -1,6 +1,6 @@
 //! The health of the whole network, as its members experience it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use shardnote_protocol::chain::ChainId;
 use shardnote_protocol::compact::NetworkStatus;
@@ -88,6 +88,8 @@ pub struct NetworkObservation {
     /// For each public operator, the health of its gateways that have answered. `None` unless the
     /// observer has asked all of them.
     pub operators: Option<Vec<Vec<Health>>>,
+    /// The chains of which some gateway has a recent block. `None` unless the observer has asked all.
+    pub served_chains: Option<BTreeSet<ChainId>>,
 }
 
 impl NetworkObservation {
@@ -182,6 +184,18 @@ pub fn assess_network(observation: &NetworkObservation) -> Health {
             "refusing_payments",
             "payments are refused through",
             refusing.map(|(name, _)| name),
+        );
+    }
+    if let (Some(ledger), Some(served_chains)) = (&observation.ledger, &observation.served_chains) {
+        let shards = (ledger.shards.iter()).filter(|shard| {
+            observation.time.is_recent(shard.tip) && !served_chains.contains(&shard.chain)
+        });
+        let description = "members cannot pay, because no gateway has a recent block of";
+        health.add_listed_problem(
+            Critical,
+            "shard_not_served",
+            description,
+            shards.map(|shard| shard.chain),
         );
     }
     add_operator_problem(&mut health, observation);

@@ -388,6 +388,10 @@ fn assesses_a_network() {
             |network| network.operators = Some(vec![vec![Health::default()]; 3]),
             "warning:too_few_operators",
         ),
+        (
+            |network| network.served_chains = Some([ChainId::Root].into()),
+            "critical:shard_not_served",
+        ),
         (|network| network.ledger = None, "critical:no_status"),
         (
             |network| get_ledger(network).root_tip = OLD,
@@ -440,6 +444,7 @@ fn assesses_a_network() {
             }),
             committees: Default::default(),
             gateways: Vec::new(),
+            served_chains: Some([shard.chain].into()),
             operators: Some(vec![vec![Health::default()]; 4]),
         };
         edit(&mut observation);

@@ -164,6 +164,17 @@ impl Membership {
         })
     }
 
+    /// Rule SEAT-3: returns the number of seats whose current key can only nullify `view`.
+    pub(crate) fn count_future_keys(&self, view: u64) -> usize {
+        let mut first_views = [0; COMMITTEE_SIZE];
+        self.key_changes.read(|changes| {
+            for change in changes {
+                first_views[usize::from(change.member_index)] = change.first_view;
+            }
+        });
+        first_views.iter().filter(|first| **first > view).count()
+    }
+
     /// Returns the current key of the peer whose seat has `genesis_key`.
     pub(crate) fn find_connection_key(&self, genesis_key: &PublicKey) -> Option<PublicKey> {
         let index = self.committee_keys.position(genesis_key)? as u8;

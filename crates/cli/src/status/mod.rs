@@ -8,15 +8,15 @@ use anyhow::{Context, Result};
 use clap::Args;
 use futures::{StreamExt, future::join_all, join, stream};
 use serde::Serialize;
-use shardnote_api::{ApiError, ClientOptions};
+use shardnote_api::{ApiError, ChainTip, ClientOptions};
 use shardnote_command::{
     block_on,
     files::read_network,
     get_unix_time_ms,
     output::Report,
     probe::{
-        STATUS_CONCURRENCY, fetch_gateway_health, fetch_network_status, fetch_node_health,
-        sample_node_history,
+        STATUS_CONCURRENCY, fetch_chain_tips, fetch_gateway_health, fetch_network_status,
+        fetch_node_health, sample_node_history,
     },
 };
 use shardnote_health::{
@@ -91,6 +91,9 @@ struct GatewayRow {
     /// With the time of its arrival, so that ages exclude the timeout of another gateway.
     #[serde(skip)]
     ledger: Option<(ObservationTime, LedgerObservation)>,
+    /// The chains of which it has a recent block.
+    #[serde(skip)]
+    served_chains: Vec<ChainId>,
 }
 
 #[derive(Serialize)]
@@ -166,6 +169,7 @@ impl StatusCommand {
                 .collect()
         });
         let answered = gateways.iter().filter(|row| row.error.is_none());
+        let served_chains = gateways.iter().flat_map(|row| &row.served_chains);
         let observation = NetworkObservation {
             time,
             ledger,
@@ -174,6 +178,8 @@ impl StatusCommand {
                 .map(|row| (row.url.clone(), row.health.clone()))
                 .collect(),
             operators: (self.connection.gateways.is_empty()).then(|| operators.collect()),
+            served_chains: (self.connection.gateways.is_empty())
+                .then(|| served_chains.copied().collect()),
         };
         let health = assess_network(&observation);
         let status = Status {
@@ -228,6 +234,26 @@ async fn observe_ledger(
     }
 }
 
+async fn list_served_chains(network: &Network, url: &str, options: &ClientOptions) -> Vec<ChainId> {
+    let time = get_time(network);
+    let tips = fetch_chain_tips(network, url, options.clone()).await;
+    (tips.into_iter().flatten())
+        .filter(
+            |&ChainTip {
+                 height,
+                 timestamp_ms,
+                 ..
+             }| {
+                time.is_recent(Tip {
+                    height,
+                    timestamp_ms,
+                })
+            },
+        )
+        .map(|tip| tip.chain)
+        .collect()
+}
+
 async fn ask_gateway(network: &Network, url: &String, options: &ClientOptions) -> GatewayRow {
     let (ledger, health) = join!(
         observe_ledger(network, url, options),
@@ -236,6 +262,11 @@ async fn ask_gateway(network: &Network, url: &String, options: &ClientOptions) -
     let error = (ledger.as_ref().err().map(ToString::to_string))
         .or(health.as_ref().err().map(ToString::to_string));
     let ledger = ledger.ok();
+    // After the ledger, so that a shard which has just resumed is not recent only in that.
+    let served_chains = match ledger {
+        Some(_) => list_served_chains(network, url, options).await,
+        None => Vec::new(),
+    };
     let operator = (network.operators.iter()).find(|operator| operator.urls.contains(url));
     GatewayRow {
         url: url.clone(),
@@ -248,6 +279,7 @@ async fn ask_gateway(network: &Network, url: &String, options: &ClientOptions) -
                 .is_some_and(|(time, ledger)| time.is_recent(ledger.root_tip)),
         health: health.unwrap_or_default(),
         ledger,
+        served_chains,
     }
 }
 

@@ -323,3 +323,34 @@ fn only_current_approvals_of_the_same_addresses_count() {
         devnet.run(&apply);
     }
 }
+
+/// Rule SEAT-6. No node restarts, so all old keys keep signing.
+#[test]
+fn a_fourth_change_waits_until_no_quorum_runs_without_the_first() {
+    let devnet = TestDevnet::start_with_options("--shards 1 --gateways 1");
+    let root = devnet.root.path();
+    fs::copy(root.join("net/network.toml"), root.join("changed.toml")).unwrap();
+    let files = "--network changed.toml change.toml";
+    let mut key_files =
+        Vec::from_iter((0..7).map(|seat| format!("net/processes/root-{seat}/node.key")));
+    for seat in 0..4 {
+        let old_key = devnet.open().network().genesis.root.members[seat];
+        let node = devnet.run(&format!(
+            "genesis init-node --dir new-{seat} --chain root --operator new --host 127.0.0.1"
+        ));
+        let new_key = node["public_key"].as_str().unwrap();
+        let propose = format!(
+            "committee propose {files} --old-key {old_key:?} --new-key {new_key} --first-view 5000{seat} --current-view 1"
+        );
+        if seat == 3 {
+            assert_error(root, &propose, "restart them with it first");
+            kill_root_nodes(&devnet, &[0, 1, 2, 3]);
+        }
+        devnet.run(&propose);
+        for key_file in &key_files {
+            devnet.run(&format!("committee approve {files} --key-file {key_file}"));
+        }
+        devnet.run(&format!("committee apply {files}"));
+        key_files[seat] = format!("new-{seat}/node.key");
+    }
+}

@@ -123,6 +123,7 @@ impl StatusReport {
             gateways.push(("this gateway".into(), gateway.clone()));
         }
         let health = assess_network(&NetworkObservation {
+            served_chains: None,
             time: monitor.get_time(),
             ledger,
             committees,

@@ -388,6 +388,26 @@ fn ten_nodes_with_intact_logs_and_empty_data_import_the_blocks_of_a_gateway() {
     });
 }
 
+/// Rule SEAT-3. With a timeout for each view, the resume would take an hour.
+#[test]
+fn resumes_soon_although_the_first_views_of_four_keys_are_far_ahead() {
+    run_shard(52, async |shard| {
+        let saved = lose_finalizing_nodes(shard, 5).await;
+        for index in 0..4 {
+            let first_view = saved.context.view + 300 + u64::from(index);
+            let cluster = &mut shard.cluster;
+            (cluster.replace_key(get_peer(index), [index; 32], first_view)).await;
+        }
+        start_resuming_nodes(shard, 0..10).await;
+        let has_advanced = |shard: &Shard| (0..10).all(|i| shard.get_height(i) > saved.height + 10);
+        shard.run_load_until("resumed", has_advanced).await;
+        assert_eq!(
+            shard.get_chain(0).read_block(saved.height).unwrap().header,
+            saved
+        );
+    });
+}
+
 /// The stopped chain is below the first view of each new key. One operator misses the first attempt.
 #[test]
 fn resumes_after_four_keys_of_the_stopped_chain_are_replaced() {
