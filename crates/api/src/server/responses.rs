@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, watch};
+use tokio::task::{JoinError, JoinSet, spawn_blocking};
 use tokio::time::sleep;
 
 use super::quota::ClientQuota;
@@ -76,31 +77,48 @@ impl ConnectionQuota {
         self: &Arc<Self>,
         read: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
     ) -> Result<T, ApiError> {
-        let reservation = self.reserve_bytes(&self.read_queue, &self.reads, 0).await?;
-        let permit = self.pool.reads.clone().acquire_owned().await;
-        self.check_response_size(0)?;
-        // The closure owns both permits, because a cancelled request does not stop a blocking task.
-        let task = tokio::task::spawn_blocking(move || {
-            let _permits = (reservation, permit);
-            read()
-        });
-        task.await.map_err(|error| ApiError::Unreachable {
-            detail: format!("the read failed: {error}"),
-        })?
+        self.run_sized_read(read, |_| 0).await
     }
 
-    /// Like [`Self::run_read`], for a response that may be too large for the pool.
+    /// Like [`Self::run_read`]. The result's bytes, by `get_size`, must fit the pool, and count as
+    /// unsent until the caller has it.
+    pub async fn run_sized_read<T: Send + 'static>(
+        self: &Arc<Self>,
+        read: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
+        get_size: fn(&T) -> usize,
+    ) -> Result<T, ApiError> {
+        let convert_error = |error: JoinError| ApiError::Unreachable {
+            detail: format!("the read failed: {error}"),
+        };
+        // A task of its own, because a stream whose client does not receive is not polled, and would
+        // keep its position in the queues.
+        let (quota, mut tasks) = (self.clone(), JoinSet::new());
+        tasks.spawn(async move {
+            let reservation = (quota.reserve_bytes(&quota.read_queue, &quota.reads, 0)).await?;
+            let permit = quota.pool.reads.clone().acquire_owned().await;
+            quota.check_response_size(0)?;
+            // The closure owns both permits, because a cancelled request does not stop a blocking task.
+            let task = spawn_blocking(move || {
+                let _permits = (reservation, permit);
+                let value = read()?;
+                (quota.count_pending_response(get_size(&value))).map(|pending| (value, pending))
+            });
+            task.await.map_err(convert_error)?
+        });
+        let result = tasks.join_next().await.expect("the set has one task");
+        Ok(result.map_err(convert_error)??.0)
+    }
+
+    /// Like [`Self::run_sized_read`], for an encoded response.
     pub async fn read_response<T: prost::Message + 'static>(
         self: &Arc<Self>,
         read: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
     ) -> Result<T, ApiError> {
-        let response = self.run_read(read).await?;
-        self.check_response_size(response.encoded_len())?;
-        Ok(response)
+        self.run_sized_read(read, T::encoded_len).await
     }
 
     /// Fails unless `max_buffered_bytes` has room for `byte_count` more bytes of this client.
-    pub fn check_response_size(&self, byte_count: usize) -> Result<(), ApiError> {
+    fn check_response_size(&self, byte_count: usize) -> Result<(), ApiError> {
         // An empty pool takes a response of any size.
         let counted_bytes = byte_count.min(self.pool.limits.max_buffered_bytes as usize / 2);
         let client_bytes = *self.client.unsent_bytes.borrow() + byte_count;
@@ -242,7 +260,8 @@ mod tests {
             let (blocker, receiver) = std::sync::mpsc::channel::<()>();
             blockers.push(blocker);
             let read = quota.run_read(move || Ok(receiver.recv()));
-            assert!(read.now_or_never().is_none());
+            let result = tokio::time::timeout(Duration::from_millis(5), read).await;
+            assert!(result.is_err());
         }
         let running_count = CONCURRENT_READS - quota.pool.reads.available_permits();
         assert_eq!(running_count, CONCURRENT_READS_PER_CLIENT);
