@@ -10,5 +10,5 @@
   repetition of that id by 0.2.0.
 - Test: `pending_payment_without_id_conflicts_with_its_repetition`, `concurrent_equal_payments_of_one_directory_all_pay`,
   `pending_clear_transfer_refuses_its_repetition_under_the_same_anchor`.
-- Cost: wallet schema 11, and two more database commits for such a payment; speed was not measured. An equal payment after a failed one
-  gets the same id. Two deliberate equal payments at once on two copies need a repetition. A copy on 0.2.0 still draws random ids.
+- Cost: wallet schema 11, and two more database commits for such a payment; speed was not measured.
+  Two deliberate equal payments at once on two copies need a repetition. A copy on 0.2.0 still draws random ids.

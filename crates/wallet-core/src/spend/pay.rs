@@ -220,8 +220,7 @@ async fn make_payment(
                     .await?;
             } else if assigns_id {
                 let id = proven.id.clone();
-                (context.write_store(move |store| store.insert_call_payment(call_id, &id, None)))
-                    .await?;
+                (context.write_store(move |store| store.record_assigned_id(call_id, &id))).await?;
             }
             if options.is_id_implicit {
                 options.report_event(PaymentEvent::IdAssigned(proven.id.clone()));

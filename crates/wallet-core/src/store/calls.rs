@@ -119,8 +119,8 @@ impl Store<'_> {
         Err(build_interruption_error(payment))
     }
 
-    /// Rule LOCK-9: moves `call` from the id of `request` to the first id of its terms that is unused
-    /// and has no other running call, and returns that id.
+    /// Rule LOCK-9: moves `call` from the id of `request` to the first id of its terms that is unused,
+    /// was never shown in this directory and has no other running call, and returns that id.
     pub(crate) fn assign_payment_id(
         &self,
         call: CallId,
@@ -133,7 +133,11 @@ impl Store<'_> {
         let id = loop {
             let digest = Digest::from_value("shardnote 2 payment id", &(secret, terms, index));
             let id = derive_payment_id(&digest.0);
-            if self.is_id_unused(&id, terms)? && !self.has_running_call(&id)? {
+            let sql = "SELECT 1 FROM assigned_ids WHERE id = ?1";
+            if !self.sql.has_row(sql, &[&Blob(&id)])?
+                && self.is_id_unused(&id, terms)?
+                && !self.has_running_call(&id)?
+            {
                 break id;
             }
             index += 1;
@@ -151,6 +155,13 @@ impl Store<'_> {
             None,
         )?;
         Ok(id)
+    }
+
+    /// Records that `call` shows `id` to the user, and may store its payment.
+    pub(crate) fn record_assigned_id(&self, call: CallId, id: &PaymentId) -> Result<()> {
+        let sql = "INSERT OR IGNORE INTO assigned_ids VALUES (?1)";
+        self.sql.execute_statement(sql, &[&Blob(id)])?;
+        self.insert_call_payment(call, id, None)
     }
 
     /// Tells whether the history of `id` holds at most failed payments of `terms`.

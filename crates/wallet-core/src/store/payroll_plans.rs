@@ -113,7 +113,8 @@ impl Store<'_> {
         let read_height = |sql| (self.sql).query_first_row(sql, &[&Blob(id)], |row| row.get(0));
         let opening_height = read_height("SELECT height FROM payroll_openings WHERE id = ?1")?;
         let last_height = read_height("SELECT accepted_height FROM payroll_plans WHERE id = ?1")?;
-        let attempts = self.list_attempts(id)?;
+        let mut attempts = self.list_attempts(id)?;
+        attempts.extend(self.list_splits(id)?.into_iter().map(|split| split.payment));
         let heights = attempts.iter().filter_map(|attempt| attempt.height);
         Ok(heights.chain(opening_height).min().or(last_height))
     }

@@ -2,6 +2,9 @@
 -- does not show that once another copy has paid the id.
 ALTER TABLE payment_calls ADD COLUMN has_failed INTEGER NOT NULL DEFAULT 0;
 
+-- The ids that calls in this directory have shown to the user (rule LOCK-9).
+CREATE TABLE assigned_ids (id BLOB PRIMARY KEY) STRICT, WITHOUT ROWID;
+
 -- Whether a saved payout has held the count of this directory's last run (rule LOCK-6).
 ALTER TABLE payroll_plans ADD COLUMN is_published INTEGER NOT NULL DEFAULT 0;
 

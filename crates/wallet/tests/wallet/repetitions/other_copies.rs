@@ -280,3 +280,66 @@ async fn pending_clear_transfer_refuses_its_repetition_under_the_same_anchor() {
     second.run_to_end(&harness, deliberate_call).await.unwrap();
     assert_eq!(fetch_balances(&payee).await, [0, 10, 0]);
 }
+
+/// Makes a payment of `operation` without an id fail on `device`, and returns its request with that id.
+async fn fail_payment(harness: &Harness, device: &Device, operation: &Operation) -> PaymentRequest {
+    let (mut request, options) = (
+        PaymentRequest::new(operation.clone()),
+        build_implicit_options(),
+    );
+    poll_until_submitted(device, Box::pin(device.wallet.pay(&request, &options))).await;
+    (harness.lock_chains()).advance_epochs(ANCHOR_WINDOW_EPOCH_COUNT + 2);
+    device
+        .run_to_end(harness, device.wallet.sync())
+        .await
+        .unwrap();
+    let payments = device.run_to_end(harness, device.wallet.list_payments());
+    let payment = payments.await.unwrap().pop().unwrap();
+    assert_eq!(payment.status, PaymentStatus::Failed);
+    request.id = payment.id;
+    request
+}
+
+/// Rule LOCK-9.
+#[tokio::test]
+async fn equal_payment_does_not_take_the_id_of_a_failed_one() {
+    let harness = Harness::start().await;
+    harness.create_founder(1000).await;
+    let (payee, _) = harness.create_wallet("payee", 0).await;
+    let copy = Device::restore(&harness, "copy").await;
+    let operation = Operation::from_payee(payee.address(), 5, Memo::default());
+    let failed_request = fail_payment(&harness, &copy, &operation).await;
+    for (request, options) in [
+        (PaymentRequest::new(operation), build_implicit_options()),
+        (failed_request, build_saved_options()),
+    ] {
+        let payment = copy.wallet.pay(&request, &options);
+        copy.run_to_end(&harness, payment).await.unwrap();
+    }
+    assert_eq!(fetch_private_balance(&payee).await, 10);
+}
+
+/// Known issue: the ledger does not show the failure, so the copies take different ids.
+#[tokio::test]
+#[should_panic(expected = "the pending payment and its repetition both settled")]
+async fn pending_payment_after_an_equal_failure_conflicts_with_its_repetition() {
+    let harness = Harness::start().await;
+    let (founder, options) = (harness.create_founder(1000).await, build_implicit_options());
+    let (payee, _) = harness.create_wallet("payee", 0).await;
+    let copy = Device::restore(&harness, "copy").await;
+    let operation = Operation::from_payee(payee.address(), 5, Memo::default());
+    fail_payment(&harness, &copy, &operation).await;
+    let [request, repetition] = [(); 2].map(|()| PaymentRequest::new(operation.clone()));
+    let killed_call = Box::pin(copy.wallet.pay(&request, &options));
+    let transactions = poll_until_submitted(&copy, killed_call).await;
+    let shield = PaymentRequest::new(Operation::Shield { amount: 20 });
+    founder.pay(&shield, &options).await.unwrap();
+    founder.pay(&repetition, &options).await.unwrap();
+    harness.lock_chains().mempool.extend(transactions);
+    harness.lock_chains().save_mempool();
+    assert_eq!(
+        fetch_private_balance(&payee).await,
+        5,
+        "the pending payment and its repetition both settled"
+    );
+}

@@ -111,3 +111,23 @@ async fn first_copy_learns_that_another_one_removed_an_unsent_row() {
     let state = laptop.run_to_end(&harness, fetch_state(&laptop.wallet));
     assert_eq!(state.await, "settled paid");
 }
+
+#[tokio::test]
+async fn payment_after_a_registration_stops_its_payroll_on_another_copy() {
+    let harness = Harness::start().await;
+    harness.create_founder(1000).await;
+    let wages = build_wages(&harness.create_wallet("workers", 0).await.0, [10, 20]);
+    let laptop = Device::restore(&harness, "laptop").await;
+    let registration =
+        poll_until_submitted(&laptop, Box::pin(run_without_id(&laptop, &wages))).await;
+    harness.lock_chains().mempool.extend(registration);
+    harness.lock_chains().save_mempool();
+    let office = Device::restore(&harness, "office").await;
+    let calls = async {
+        let request = build_request("urgent", wages[0].payee.address.clone(), 10);
+        office.wallet.pay(&request, &build_saved_options()).await?;
+        run_without_id(&office, &wages).await
+    };
+    let error = office.run_to_end(&harness, calls).await.unwrap_err();
+    assert_eq!(error.code(), "wage_paid_separately");
+}
