@@ -11,6 +11,7 @@ use shardnote_pir::{
 };
 use shardnote_protocol::chain::ChainId;
 use shardnote_protocol::encryption::Output;
+use shardnote_protocol::genesis::Timing;
 use shardnote_protocol::operator::OperatorKey;
 use shardnote_protocol::tree::Frontier;
 use tokio::io::copy_bidirectional;
@@ -21,6 +22,8 @@ use tokio::task::JoinSet;
 use crate::harness::*;
 
 const OPERATOR_COUNT: usize = 5;
+/// A peer must answer within 2 epochs, although all gateways share one thread of a busy machine.
+pub const QUERY_EPOCH_MS: u64 = 4000;
 pub const DEFAULT_PEERS: [usize; 3] = [1, 2, 3];
 
 #[derive(Debug, PartialEq, Eq)]
@@ -35,6 +38,15 @@ pub struct OperatorNetwork {
     /// Where each proxy forwards to. Without a target, it accepts connections and stays silent.
     pub proxy_targets: [watch::Sender<Option<SocketAddr>>; OPERATOR_COUNT],
     _proxies: JoinSet<()>,
+}
+
+/// Returns a ledger of 20 epochs, each of [`QUERY_EPOCH_MS`].
+pub fn start_query_network() -> MockNetwork {
+    let mut network = MockNetwork::start_with(2, 1, |parameters| {
+        parameters.timing = Timing::from_epoch_ms(QUERY_EPOCH_MS)
+    });
+    network.run_epochs(20);
+    network
 }
 
 pub fn derive_operator_key(index: usize) -> OperatorKey {
@@ -87,9 +99,7 @@ impl OperatorNetwork {
 
     /// Starts the first 4 operators on a ledger of 12 note rows or more.
     pub async fn start() -> Self {
-        let mut network = MockNetwork::start();
-        network.run_epochs(20);
-        let mut operators = Self::create(network).await;
+        let mut operators = Self::create(start_query_network()).await;
         operators.start_gateways(0..4).await;
         operators
     }

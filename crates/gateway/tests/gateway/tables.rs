@@ -13,7 +13,8 @@ use shardnote_pir::{Capacity, Cursor, Geometry, Method, QueryError, Scope};
 
 use crate::harness::*;
 use crate::operator_network::{
-    DEFAULT_PEERS, OperatorNetwork, ReadError, derive_operator_key, wait_for_metric,
+    DEFAULT_PEERS, OperatorNetwork, ReadError, derive_operator_key, start_query_network,
+    wait_for_metric,
 };
 
 /// Each epoch has this many batches, so one epoch straddles the end of the first page.
@@ -230,9 +231,7 @@ async fn reaches_peers_whose_certificates_come_from_a_private_authority() {
 
 #[tokio::test]
 async fn serves_with_unusable_urls_in_the_network_file() {
-    let mut network = MockNetwork::start();
-    network.run_epochs(20);
-    let mut operators = OperatorNetwork::create(network).await;
+    let mut operators = OperatorNetwork::create(start_query_network()).await;
     operators.network.edit_network_file(|network| {
         let mut entries = network.operators.clone();
         entries[2].urls.insert(0, "https://127.0.0.1:1/path".into());

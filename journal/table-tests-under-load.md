@@ -1,0 +1,8 @@
+# The gateway's table tests failed on a busy machine
+
+- **Found by** two models that ran the tests at a load average above 250.
+- **Symptom.** A query of correct peers failed with `PeerUnreachable`.
+- **Cause.** The tests' epoch of 400 ms gave a peer 800 ms, and all gateways share one thread. With pauses of 0.9 s, 4 of 6 runs of `forwarded_calls_are_exempt_from_the_limits_of_a_client` failed that way.
+- **Fix.** Those tests have an epoch of 4 s, and the same assertions. All 6 runs passed with the same pauses.
+- **Cost.** The test with a silent peer waits 8 s.
+- **Still open.** `serves_pages_after_failed_writes_damage_and_restarts` keeps the short epoch, because it waits for the scrub.
