@@ -1,8 +1,21 @@
 //! The light wallet behind the interface that it shares with the scan wallet.
 
-use std::{ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{
+    ops::RangeInclusive,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
-use futures::{StreamExt, channel::mpsc, stream};
+use futures::{
+    StreamExt,
+    channel::mpsc,
+    future::{Either, select},
+    stream,
+};
 use shardnote_api::portable::BoxStream;
 use shardnote_protocol::{
     address::Address,
@@ -38,6 +51,8 @@ use crate::{
 const SYNC_INTERVAL_EPOCH_COUNT: u32 = 30;
 /// After a longer time without a check, outputs may have left the window of 30 epochs unread.
 const MAX_CHECK_GAP_EPOCH_COUNT: u32 = 8;
+/// A wallet that keeps checking has little to scan, so it starts that beside a sync that takes longer.
+const SCAN_DELAY_EPOCH_COUNT: u32 = 2;
 
 /// Yields an item for each event of a followed transaction.
 type ProgressStream = BoxStream<'static, Result<()>>;
@@ -45,8 +60,13 @@ type ProgressStream = BoxStream<'static, Result<()>>;
 /// The [`Backend`] of a light wallet.
 pub struct LightBackend {
     synchronizer: Synchronizer,
+    /// Runs the scans that replace a sync.
+    scan_synchronizer: Synchronizer,
     /// The start of the last complete sync. Tasks that called before it share its result.
     last_sync_start: Mutex<Option<Duration>>,
+    /// The same for the last complete scan that has replaced a sync.
+    last_scan_start: Mutex<Option<Duration>>,
+    is_checking: AtomicBool,
     registry: FollowerRegistry,
     new_followers: mpsc::UnboundedSender<ProgressStream>,
     progress: Mutex<Progress>,
@@ -81,12 +101,19 @@ impl LightBackend {
                 .sort_by_urls(&list_gateway_urls(network, &context.account.viewing_key));
         }
         let (new_followers, followers) = mpsc::unbounded::<ProgressStream>();
+        let create_pool = || OperatorPool::new(context.clone(), network);
         Self {
+            scan_synchronizer: Synchronizer {
+                pool: create_pool().with_affinity(),
+                on_progress: on_progress.clone(),
+            },
             synchronizer: Synchronizer {
-                pool: OperatorPool::new(context.clone(), network),
+                pool: create_pool(),
                 on_progress,
             },
             last_sync_start: Mutex::default(),
+            last_scan_start: Mutex::default(),
+            is_checking: AtomicBool::default(),
             registry: FollowerRegistry::default(),
             new_followers,
             progress: Mutex::new(Progress {
@@ -118,6 +145,20 @@ impl LightBackend {
             *last_sync_start = Some(start);
         }
         Ok(())
+    }
+
+    /// Scans the ledger since the last sync, unless a scan has started after `min_start`. Tells whether
+    /// that scan is complete.
+    async fn scan_since(&self, min_start: Duration) -> Result<bool> {
+        let mut last_scan_start = self.last_scan_start.lock().await;
+        if last_scan_start.is_none_or(|start| start <= min_start) {
+            let start = self.monotonic_time();
+            if !self.scan_synchronizer.scan_since_last_sync().await? {
+                return Ok(false);
+            }
+            *last_scan_start = Some(start);
+        }
+        Ok(true)
     }
 
     async fn update_cursor(&self) -> Result<()> {
@@ -214,6 +255,7 @@ impl LightBackend {
     /// Waits for the next multiple of the check interval, and then runs a check or a sync.
     async fn run_next_check(&self, target: CheckTarget) -> Result<SyncState> {
         let (context, called_at) = (self.context(), self.monotonic_time());
+        self.is_checking.store(true, Ordering::Relaxed);
         let mut watch = self.watch.lock().await;
         if watch.last_success_at.is_some_and(|time| time > called_at) {
             return context.read_sync_state().await;
@@ -263,13 +305,26 @@ impl Backend for LightBackend {
 
     fn sync_before_spend(&self) -> BoxFuture<'_, Result<SyncState>> {
         Box::pin(async {
-            let result = self.sync().await;
+            let (context, called_at) = (self.context(), self.monotonic_time());
+            let early_scan = async {
+                if !self.is_checking.load(Ordering::Relaxed) {
+                    return Ok(false);
+                }
+                let delay = context.get_epoch_duration(SCAN_DELAY_EPOCH_COUNT);
+                context.clock.sleep(delay).await;
+                self.scan_since(called_at).await
+            };
+            let result = match select(self.sync(), pin!(early_scan)).await {
+                Either::Left((result, _)) => result,
+                Either::Right((Ok(true), _)) => context.read_sync_state().await,
+                Either::Right((_, sync)) => sync.await,
+            };
             if result
                 .as_ref()
                 .is_err_and(|error| error.is_gateway_failure())
-                && self.synchronizer.scan_since_last_sync().await?
+                && self.scan_since(called_at).await?
             {
-                return self.context().read_sync_state().await;
+                return context.read_sync_state().await;
             }
             result
         })

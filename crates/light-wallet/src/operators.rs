@@ -35,6 +35,8 @@ pub(crate) const DECODING_TICKS_PER_EPOCH: u32 = 10;
 pub(crate) struct OperatorPool {
     pub context: Context,
     state: Arc<Mutex<PoolState>>,
+    /// With affinity, the URL of the gateway that answered last.
+    affinity_url: Option<Arc<Mutex<String>>>,
 }
 
 struct PoolState {
@@ -117,6 +119,16 @@ impl OperatorPool {
         Self {
             context,
             state: Arc::new(Mutex::new(state)),
+            affinity_url: None,
+        }
+    }
+
+    /// Returns a pool that first asks the gateway that answered it last. A query marks a gateway as
+    /// failed also for its peers, which a scan does not need.
+    pub fn with_affinity(self) -> Self {
+        Self {
+            affinity_url: Some(Arc::default()),
+            ..self
         }
     }
 
@@ -136,7 +148,20 @@ impl OperatorPool {
         F: Future<Output = Result<T, AttemptError>>,
     {
         let fast_timeout = self.context.get_epoch_duration(TIMEOUT_EPOCH_COUNT);
-        let run_attempts = || fail_over(self.context.gateways.list_by_preference(), &attempt);
+        let attempt = &attempt;
+        let run_attempts = || {
+            let mut gateways = self.context.gateways.list_by_preference();
+            if let Some(url) = self.lock_affinity_url() {
+                gateways.sort_by_key(|gateway| gateway.url != *url);
+            }
+            fail_over(gateways, move |gateway| async move {
+                let value = attempt(Arc::clone(&gateway)).await?;
+                if let Some(mut url) = self.lock_affinity_url() {
+                    url.clone_from(&gateway.url);
+                }
+                Ok(value)
+            })
+        };
         let mut result = run_attempts().await;
         if self.timeout() == fast_timeout && result.as_ref().is_err_and(have_most_timed_out) {
             self.lock_state().timeout = fast_timeout * SLOW_LINK_TIMEOUT_FACTOR;
@@ -290,6 +315,15 @@ impl OperatorPool {
         self.lock_state()
             .operators
             .sort_by_key(|other| Arc::ptr_eq(other, operator));
+    }
+
+    fn lock_affinity_url(&self) -> Option<MutexGuard<'_, String>> {
+        Some(
+            self.affinity_url
+                .as_ref()?
+                .lock()
+                .expect("no holder panics"),
+        )
     }
 
     fn lock_state(&self) -> MutexGuard<'_, PoolState> {

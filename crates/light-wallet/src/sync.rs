@@ -74,6 +74,8 @@ impl Synchronizer {
         else {
             return Ok(false);
         };
+        // A small request finds an answering gateway within a shorter timeout than a download.
+        self.pool.fetch_checkpoint(None).await?;
         let blocks = self
             .pool
             .fetch_blocks(read_block.height, read_block.height)

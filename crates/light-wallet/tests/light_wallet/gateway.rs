@@ -43,6 +43,8 @@ pub enum Fault {
     Unreachable,
     /// It accepts calls and never answers.
     Silent,
+    /// It answers no call that needs its peers.
+    SilentPeers,
     /// It answers after 4 epochs.
     Slow,
     /// Each reply counts as 16 MiB, like a segment of a busy ledger.
@@ -101,6 +103,11 @@ impl MemoryGateway {
                 detail: "connection refused".into(),
             }),
             Some(Fault::Silent) => std::future::pending().await,
+            Some(Fault::SilentPeers)
+                if [Method::GetManifest.path(), Method::Query.path()].contains(&method) =>
+            {
+                std::future::pending().await
+            }
             _ => Ok(fault),
         }
     }

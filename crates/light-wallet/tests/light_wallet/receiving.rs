@@ -1,12 +1,14 @@
 //! What a wallet finds, and what its queries reveal.
 
+use std::sync::Arc;
+
 use shardnote_light_wallet::ReadMethod;
 use shardnote_protocol::{
     builder::PlannedOutput,
     chain::ChainId,
     encryption::{OutputRole, OutputScanner},
     genesis::Timing,
-    keys::WalletKind,
+    keys::{Mnemonic, WalletKind, WalletProfile},
     note::Nullifier,
     request::RequestKind::{Invoice, Standing},
     request::TAG_PERIOD_MS,
@@ -355,14 +357,50 @@ async fn restore_of_scan_wallet_or_till_starts_before_its_first_day() {
             shard: HOME_SHARD,
         })
         .await;
+    verify_restore_height(
+        &world,
+        created.mnemonic.unwrap(),
+        first_day,
+        expected_height,
+    )
+    .await;
+}
+
+/// The first day of a till key, or of a mnemonic of 0.2.0, ignores the root's downtime.
+#[tokio::test(start_paused = true)]
+async fn restore_after_a_downtime_of_the_root_starts_before_its_first_day() {
+    let world = World::start().await;
+    world.save_traffic(21);
+    world.wait_for_epochs(3).await;
+    let expected_height = world.home_height();
+    world.skip_to_midnight(10, 400);
+    world.save_traffic(30);
+    world.skip_to_midnight(1, 400);
+    let profile = WalletProfile {
+        kind: WalletKind::Scan,
+        shard: HOME_SHARD,
+        first_day: world.day() as u16 - 1,
+    };
+    let mnemonic = Mnemonic::generate_with_profile(profile, &mut rand::rng());
+    verify_restore_height(&world, mnemonic, world.day() - 1, expected_height).await;
+}
+
+/// Checks where the restores of `mnemonic` and of a till key with `first_day` start.
+async fn verify_restore_height(
+    world: &Arc<World>,
+    mnemonic: Mnemonic,
+    first_day: u64,
+    expected_height: u64,
+) {
+    let shop = world.create_wallet().await;
     let till_key = TillKey {
         shard: HOME_SHARD,
-        secret: TillSecret::derive(&created.account.viewing_key, 0),
+        secret: TillSecret::derive(shop.viewing_key(), 0),
         start_timestamp_ms: first_day * TAG_PERIOD_MS,
         retirement_nullifier: Nullifier(1u64.into()),
     };
     let mnemonic = KeySource::Mnemonic {
-        mnemonic: created.mnemonic.unwrap(),
+        mnemonic,
         shard: None,
     };
     for keys in [mnemonic, KeySource::Till(till_key)] {

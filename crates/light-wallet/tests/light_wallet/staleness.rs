@@ -5,10 +5,12 @@ use std::sync::atomic::Ordering;
 use shardnote_light_wallet::ReadMethod;
 use shardnote_protocol::request::RequestKind::Invoice;
 use shardnote_wallet_core::Outcome;
+use tokio::time::Instant;
 
 use crate::{
     gateway::Fault,
-    harness::{Device, World},
+    harness::{Device, EPOCH, World},
+    ledger::OPERATOR_COUNT,
     orders::{build_terms, issue_invoice},
 };
 
@@ -93,4 +95,30 @@ async fn scanning_copy_whose_gateways_are_4_epochs_behind_does_not_call_an_order
         (Ok(()), "unknown_request"),
         "the paid order is called new"
     );
+}
+
+/// The limit allows 2 epochs for the queries, and 3 for each silent gateway.
+#[tokio::test(start_paused = true)]
+async fn polling_shop_checks_an_order_id_without_waiting_for_silent_operators() {
+    let world = World::start().await;
+    let shop = world.create_wallet().await;
+    let invoice = issue_invoice(&shop.copy_database(), 12).await;
+    shop.poll_chain().await.unwrap();
+    (0..2).for_each(|index| world.set_fault(index, Some(Fault::Silent)));
+    (2..OPERATOR_COUNT).for_each(|index| world.set_fault(index, Some(Fault::SilentPeers)));
+    let check_order = async {
+        world.pay_request(&invoice, 12).await;
+        let started_at = Instant::now();
+        assert_eq!(
+            query_missing_order(&shop).await,
+            (Ok(()), "request_terms_missing")
+        );
+        assert!(
+            started_at.elapsed() <= 10 * EPOCH,
+            "{:?}",
+            started_at.elapsed()
+        );
+    };
+    let (poll, ()) = tokio::join!(shop.poll_chain(), check_order);
+    assert!(poll.unwrap_err().is_gateway_failure());
 }
