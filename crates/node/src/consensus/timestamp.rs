@@ -56,7 +56,10 @@ pub(super) async fn decide_notarize_vote(
     }
     let parent_ms = parent.map(|branch| branch.state().header.context.timestamp_ms);
     let follows_parent = parent_ms.is_some_and(|time_ms| time_ms < proposed.timestamp_ms);
-    let is_current = timeouts.is_timestamp_current(proposed.timestamp_ms, now_ms, follows_parent);
+    let delay = timeouts.get_vote_delay(proposed.timestamp_ms, now_ms);
+    let vote_time_ms = now_ms.saturating_add(delay.as_millis() as u64);
+    let is_current =
+        timeouts.is_timestamp_current(proposed.timestamp_ms, vote_time_ms, follows_parent);
     if is_valid {
         replica
             .chain
@@ -71,10 +74,6 @@ pub(super) async fn decide_notarize_vote(
             "BLOCK-2: the proposed timestamp is too far from the local clock"
         );
     }
-    let delay = timeouts.get_vote_delay(proposed.timestamp_ms, now_ms);
-    let vote_time_ms = now_ms.saturating_add(delay.as_millis() as u64);
-    let is_current =
-        timeouts.is_timestamp_current(proposed.timestamp_ms, vote_time_ms, follows_parent);
     if is_current && !delay.is_zero() {
         context.sleep(delay).await;
     }

@@ -41,12 +41,14 @@ impl Timeouts {
     }
 
     /// Later blocks inherit a timestamp from the future, and the root's seal waits for it, so such a
-    /// proposal should miss the view timeout. Two tolerated clocks differ by up to twice
-    /// `max_timestamp_lead`, so a voter also waits that long for a timestamp to become current.
+    /// proposal should miss the view timeout. Two tolerated clocks can differ by more than
+    /// `max_timestamp_lead`, so a voter also waits for a timestamp to become current.
     pub(crate) fn get_vote_delay(&self, timestamp_ms: u64, now_ms: u64) -> Duration {
         let lead = Duration::from_millis(timestamp_ms.saturating_sub(now_ms));
         let delay = (lead.saturating_sub(self.prompt_timestamp_lead)).min(self.max_vote_delay);
-        delay.max((lead.saturating_sub(self.max_timestamp_lead)).min(self.max_timestamp_lead))
+        // With a longer wait for each of its blocks, a transfer would miss 3 epochs.
+        let max_wait = self.max_timestamp_lead - self.prompt_timestamp_lead;
+        delay.max((lead.saturating_sub(self.max_timestamp_lead)).min(max_wait))
     }
 }
 
@@ -82,7 +84,7 @@ mod tests {
             (10_150, 50),
             (10_500, 120),
             (10_800, 300),
-            (12_000, 500),
+            (12_000, 400),
         ] {
             let delay = Timeouts::new(1000).get_vote_delay(timestamp_ms, 10_000);
             assert_eq!(

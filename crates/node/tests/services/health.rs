@@ -74,6 +74,17 @@ fn nodes_that_only_claim_to_vote_do_not_count() {
 }
 
 #[test]
+fn nodes_that_vote_after_a_wait_for_the_timestamp_count_as_voting() {
+    run_standard_network(&[SHARD], async |network| {
+        let peers = Vec::from_iter(list_peers(SHARD));
+        reboot_with_error(network, &peers[..4], -300).await;
+        reboot_with_error(network, &peers[4..], 300).await;
+        network.sleep(15_000).await;
+        assert_assessment_holds(network, (10, true)).await;
+    });
+}
+
+#[test]
 fn nodes_with_wrong_clocks_do_not_count_as_voting() {
     for error_ms in [-3000, -1000, 3300] {
         run_standard_network(&[SHARD], async |network| {
