@@ -9,7 +9,8 @@ of an earlier section again, unless the title is a known earning such as "Bonus"
 as a department.
 
 A model that tested this fix found titles with a second cell or within a repeated header, and refusals of page numbers and notes.
-Both tests have those cases.
+Both tests have those cases. A further model found that accepting such files had let deductions, cents and a tax after "Net pay"
+through again. "Net salary" beside "Travel expenses" cannot be told from that tax, so it stays refused.
 
 **Test.** `refuses_a_section_of_deductions` failed first; `reads_sections_of_other_workers_and_of_further_earnings` is the control.
 

@@ -108,7 +108,7 @@ pub enum RowError {
     )]
     AmbiguousSection(u64),
     #[error(
-        "only one of this row and line {0}, which has the same address, is labelled as net pay; delete the rows that are not due"
+        "only one of this row and line {0}, which has the same address, is labelled as net pay; delete the rows that are not due, or that label if all are"
     )]
     PayslipItem(u64),
     #[error("the row is hidden or filtered out; unhide it to pay it, or delete it")]

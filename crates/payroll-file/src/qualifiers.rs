@@ -17,7 +17,15 @@ const DEDUCTION_LABELS: [&str; 7] = [
     "代扣",
 ];
 /// Folded units that change every amount of a table, wherever a title has them.
-const MULTIPLES: [&str; 6] = ["thousands", "lakhs", "teur", "万元", "萬元", "千元"];
+const MULTIPLES: [&str; 7] = [
+    "cents",
+    "thousands",
+    "lakhs",
+    "teur",
+    "万元",
+    "萬元",
+    "千元",
+];
 /// Folded words that introduce a currency.
 const UNIT_KEYS: [&str; 4] = ["unit", "currency", "单位", "單位"];
 
@@ -60,10 +68,10 @@ pub(crate) fn find_qualifier<'a>(
 fn names_multiple(text: &str) -> bool {
     let words = text.split(|character: char| !character.is_alphanumeric());
     let words: Vec<_> = words.map(fold_label).collect();
-    words.iter().any(|word| MULTIPLES.contains(&word.as_str()))
-        || words
-            .windows(2)
-            .any(|pair| pair == ["in", "cents"] || pair == ["in", "tsd"])
+    // "Dollars and cents" is the ordinary unit, and "TSD" may be a name.
+    let is_ordinary = words.windows(2).any(|pair| pair == ["and", "cents"]);
+    !is_ordinary && words.iter().any(|word| MULTIPLES.contains(&word.as_str()))
+        || text.contains("Tsd")
 }
 
 pub(crate) fn is_deduction_label(text: &str) -> bool {

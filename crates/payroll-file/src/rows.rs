@@ -293,11 +293,7 @@ impl<'a, P> RowReader<'a, P> {
         let is_net = |row: &Row| {
             (row.cells.iter()).any(|cell| classify_header_loosely(&cell.text) == HeaderKind::Net)
         };
-        // Net pay follows its items. Only a smaller sum after it, such as expenses, is due as well.
-        if first_row.line_number != row.line_number
-            && is_net(row) != is_net(first_row)
-            && (is_net(row) || amount >= self.parse_amount(first_row.get_cell(amount_index))?)
-        {
+        if first_row.line_number != row.line_number && is_net(row) != is_net(first_row) {
             return Err(RowError::PayslipItem(first_row.line_number));
         }
         self.sections.check_wage(first_row.line_number)
@@ -351,8 +347,13 @@ impl<'a, P> RowReader<'a, P> {
                 self.conflicting_header_line_number = is_conflicting.then_some(row.line_number);
             }
             let cells = row.get_filled_cells();
-            // Above the first wage, a label that is not in the first column continues the header.
-            if self.address_rows.is_empty() && cells[0].text.is_empty() {
+            // Above the first wage, a label to the right of the addresses continues the header.
+            if self.address_rows.is_empty()
+                && cells
+                    .iter()
+                    .take(self.columns.address_index + 1)
+                    .all(|cell| cell.text.is_empty())
+            {
                 self.sections.add_leading_row(row);
             } else if is_header
                 || amount.text.is_empty()

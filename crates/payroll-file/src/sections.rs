@@ -12,8 +12,6 @@ use crate::{
 /// Folded titles of pay that is due, besides the headers of earnings.
 const EARNING_TITLES: [&str; 4] = ["earnings", "bonuses", "overtime", "allowances"];
 const PAGE_LABELS: [&str; 3] = ["page", "seite", "página"];
-/// A later word belongs to a sentence, such as "All amounts are after deductions".
-const MAX_TITLE_WORD_COUNT: usize = 3;
 
 #[derive(Default)]
 pub(crate) struct Sections<'a> {
@@ -40,17 +38,16 @@ impl<'a> Sections<'a> {
         if self.leading_rows.contains(cells)
             || header
                 .is_some_and(|header| fold_label(&header.get_cell(index).text) == fold_label(text))
-            || words
-                .first()
-                .is_none_or(|word| PAGE_LABELS.contains(&fold_label(word).as_str()))
+            || !text.contains(char::is_alphanumeric)
+            || matches!(words[..], [word] if PAGE_LABELS.contains(&fold_label(word).as_str()))
         {
             return;
         }
-        if words
+        // "All amounts are after deductions" is a note.
+        let mut words = words
             .into_iter()
-            .take(MAX_TITLE_WORD_COUNT)
-            .any(is_deduction_label)
-        {
+            .take_while(|word| fold_label(word) != "after");
+        if words.any(is_deduction_label) {
             (self.title_line_number, self.is_deduction) = (Some(row.line_number), true);
         } else if classify_header(text) == HeaderKind::Earning
             || EARNING_TITLES.contains(&fold_label(text).as_str())

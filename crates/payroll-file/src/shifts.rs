@@ -132,7 +132,17 @@ impl<'a> ShiftDetector<'a> {
             .collect();
         let has_decimals =
             |index| (whole_wages.iter()).any(|row| row.get_cell(index).text.contains('.'));
-        detector.is_every_amount_joinable = whole_wages.is_empty();
+        // Cents are displayed as `,50` or `,5`, so `1250,0` and `1250,100` show a column of numbers.
+        let shows_number = |row: &&Row| {
+            let next = row.get_cell(next_index);
+            next.text == "0"
+                || is_integer(next)
+                    && next.text.len() == 3
+                    && row.get_cell(columns.amount_index).text.len() > 3
+                    && is_integer(row.get_cell(columns.amount_index))
+        };
+        detector.is_every_amount_joinable =
+            whole_wages.is_empty() && !wages.iter().any(shows_number);
         detector.has_decimals_only_in_amount =
             has_decimals(columns.amount_index) && !has_decimals(next_index);
         Some(detector)
@@ -251,17 +261,11 @@ impl<'a> ShiftDetector<'a> {
             return expects_number && is_text(row.get_cell(index - 1));
         }
         let joined = Cell::from_text(&self.join_cells(row, index));
-        // Cents are displayed as `,50` or `,5`, and not as `,500` or `,0`.
-        let is_displayed = |number: &Number, separator| {
-            let has_cents = cell.text != "0" && number.count_decimals(separator) <= 2;
-            (separator == DecimalSeparator::Point || has_cents)
-                && number.parse(Some(separator)).is_ok()
-        };
         let separators = [DecimalSeparator::Point, DecimalSeparator::Comma];
         !row.get_cell(index - 1).text.is_empty()
             && Number::from_cell(&joined).is_some_and(|number| {
                 (separators.iter())
-                    .any(|&other| is_displayed(&number, self.separator.unwrap_or(other)))
+                    .any(|&other| number.parse(self.separator.or(Some(other))).is_ok())
             })
     }
 

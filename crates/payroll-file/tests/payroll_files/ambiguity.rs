@@ -41,6 +41,9 @@ fn refuses_a_row_that_an_unquoted_delimiter_may_have_shifted() {
         "Name,Account,Net pay,Note\nx,@1,980,50",
         "Name,Account,Net pay,Hours\nx,@1,1,250.00\ny,@2,980.50",
         "Name,Account,Net pay,Reference\nx,@1,1,250.00",
+        "Account,Days,Gross,Net pay,Note\n@1,20,0,1600,1250\n@2,20,2500,1980,ok",
+        "Account,FTE,Net pay,Note\n@1,0,750,1250\n@2,1,1980",
+        "Account,Net pay,Note\n@1,1250,500",
     ] {
         assert_text_result(text, None, Some("line 2: the row"));
     }
@@ -553,13 +556,18 @@ fn refuses_a_section_of_deductions() {
         "Deductions/Advances,January\ny,@2,50",
         "Deductions,Account,Amount\ny,@2,50",
         "Deductions,,Amount\ny,@2,50",
+        "Page 2 - Deductions\ny,@2,50",
+        "Tax and pension deductions\ny,@2,50",
+        "12/2026\nx,@1,50",
         "Deductions\nKitchen\ny,@2,50",
     ] {
         let text = format!("Name,Account,Amount\nx,@1,900\n{rows}");
         assert_text_result(&text, None, Some("below the title on line 3"));
     }
-    let text = "Name,Account,Amount\nDeductions,January\nx,@1,50";
-    assert_text_result(text, None, Some("below the title on line 2"));
+    for title in ["Deductions,January", ",Deductions,"] {
+        let text = format!("Name,Account,Amount\n{title}\nx,@1,50");
+        assert_text_result(&text, None, Some("below the title on line 2"));
+    }
 }
 
 #[test]

@@ -48,6 +48,9 @@ fn refuses_a_title_that_names_a_multiple() {
         ",,单位：万元",
         "单位:千元",
         "Wages (in thousands)",
+        "Amounts in euro cents",
+        "Unit: cents",
+        "Lohn (Tsd. EUR)",
         "Beträge in TEUR\n",
     ] {
         assert_refusal(
@@ -73,6 +76,8 @@ fn refuses_a_column_with_two_currencies() {
 fn refuses_the_items_of_a_payslip() {
     let text = "Account,Item,Amount\n@1,Gross,1600\n@1,Tax,350\n@1,Net pay,1250";
     assert_refusal(text, "line 4: only one of this row and line 2");
+    let text = "Account,Item,Amount\n@1,Net pay,1250\n@1,Income tax,350";
+    assert_refusal(text, "line 3: only one of this row and line 2");
 }
 
 #[test]
@@ -89,6 +94,4 @@ fn reads_files_that_only_resemble_other_units() {
     ] {
         assert_text_result(text, None, None);
     }
-    let text = "Account,Item,Amount\n@1,Net salary,1250\n@1,Travel expenses,80";
-    assert_eq!(read_text(text), Ok(vec![(1, 125_000), (1, 8_000)]));
 }
