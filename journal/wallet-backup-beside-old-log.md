@@ -12,7 +12,7 @@ file. A log that 0.2.0 left has no counter, and neither does one whose first tra
 applied.
 
 A model that tested this fix found that the first log after an upgrade continued every backup of 0.2.0. Opening now moves the counter
-from 0 first (`the_first_log_after_an_upgrade_is_not_applied_to_an_earlier_backup`).
+from 0 to a random origin first (`the_first_log_after_an_upgrade_is_not_applied_to_an_earlier_backup`).
 
 **Test.** `the_log_of_a_killed_process_is_applied_only_to_its_own_database` failed first.
 

@@ -19,6 +19,8 @@ const PAGE_NUMBER_OFFSET: usize = 32;
 const COUNTER_OFFSET: usize = PAGE_NUMBER_OFFSET + 24 + 68;
 const PREFIX_SIZE: usize = COUNTER_OFFSET + 4;
 const PAGE_SIZE_OFFSET: usize = 8;
+/// The counter 0 stands for any multiple of this, until a first commit selects one.
+const ORIGIN_SPACING: i32 = 1 << 16;
 
 fn read_counter(connection: &Connection) -> rusqlite::Result<i32> {
     connection.pragma_query_value(None, "application_id", |row| row.get(0))
@@ -29,13 +31,19 @@ pub(crate) fn advance_counter(connection: &Connection, increment: i32) -> rusqli
     connection.pragma_update(None, "application_id", counter)
 }
 
-/// Every database of release 0.2.0, and every backup of one, has the counter 0. No later log may continue that.
+/// Every database of release 0.2.0, and every backup of one, has the counter 0. Each starts
+/// at its own value, so that no later log continues another.
 pub(crate) fn initialize_counter(connection: &mut Connection) -> rusqlite::Result<()> {
     if read_counter(connection)? != 0 {
         return Ok(());
     }
     let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
-    advance_counter(&transaction, 1)?;
+    if read_counter(&transaction)? == 0 {
+        advance_counter(
+            &transaction,
+            i32::from(rand::random::<i16>()) * ORIGIN_SPACING + 1,
+        )?;
+    }
     transaction.commit()?;
     connection.execute_batch("PRAGMA wal_checkpoint(PASSIVE)")
 }
@@ -67,7 +75,10 @@ fn is_foreign_log(database_path: &Path, log_path: &Path) -> Option<bool> {
     let (prefix, _) = read_log_prefix(log_path)?;
     let read_field = |offset: usize| i32::from_be_bytes(prefix.as_chunks().0[offset / 4]);
     let initial_counter = read_field(COUNTER_OFFSET).wrapping_sub(1);
-    let commit_count = read_checkpointed_counter(database_path)?.wrapping_sub(initial_counter);
+    let commit_count = match read_checkpointed_counter(database_path)? {
+        0 if initial_counter % ORIGIN_SPACING == 0 => 0,
+        counter => counter.wrapping_sub(initial_counter),
+    };
     // Another process may have extended or restarted the log meanwhile.
     let (current_prefix, log_size) = read_log_prefix(log_path)?;
     let max_commit_count = log_size.checked_div(read_field(PAGE_SIZE_OFFSET).try_into().ok()?)?;

@@ -355,22 +355,37 @@ mod tests {
 
     #[test]
     fn the_first_log_after_an_upgrade_is_not_applied_to_an_earlier_backup() {
-        let root = tempfile::tempdir().unwrap();
-        let [wallet, backup] = ["wallet", "backup"].map(|name| root.path().join(name));
-        for directory in [&wallet, &backup] {
-            fs::create_dir(directory).unwrap();
-            let connection = Connection::open(directory.join(DATABASE_FILE_NAME)).unwrap();
-            connection
-                .execute_batch(&format!("{WAL_PRAGMA} CREATE TABLE t (n)"))
-                .unwrap();
+        for was_opened in [false, true] {
+            let root = tempfile::tempdir().unwrap();
+            let [wallet, backup] = ["wallet", "backup"].map(|name| root.path().join(name));
+            for directory in [&wallet, &backup] {
+                fs::create_dir(directory).unwrap();
+                let connection = Connection::open(directory.join(DATABASE_FILE_NAME)).unwrap();
+                connection
+                    .execute_batch(&format!("{WAL_PRAGMA} CREATE TABLE t (n)"))
+                    .unwrap();
+            }
+            let storage = DirectoryStorage::create(&wallet).unwrap();
+            if was_opened {
+                drop(DirectoryStorage::create(&backup).unwrap());
+            }
+            commit_script(&storage, "INSERT INTO t VALUES (1)");
+            fs::copy(wallet.join(LOG_FILE_NAME), backup.join(LOG_FILE_NAME)).unwrap();
+            let error = DirectoryStorage::create(&backup)
+                .err()
+                .expect("the log was applied");
+            assert!(error.to_string().contains("another database"), "{error}");
         }
-        let storage = DirectoryStorage::create(&wallet).unwrap();
-        commit_script(&storage, "INSERT INTO t VALUES (1)");
-        fs::copy(wallet.join(LOG_FILE_NAME), backup.join(LOG_FILE_NAME)).unwrap();
-        let error = DirectoryStorage::create(&backup)
-            .err()
-            .expect("the log was applied");
-        assert!(error.to_string().contains("another database"), "{error}");
+    }
+
+    #[test]
+    fn an_upgraded_database_opens_before_its_first_checkpoint() {
+        let root = tempfile::tempdir().unwrap();
+        let reader = Connection::open(root.path().join(DATABASE_FILE_NAME)).unwrap();
+        let script = format!("CREATE TABLE t (n); {WAL_PRAGMA} BEGIN; SELECT n FROM t");
+        reader.execute_batch(&script).unwrap();
+        let _first = DirectoryStorage::create(root.path()).unwrap();
+        assert!(DirectoryStorage::create(root.path()).is_ok());
     }
 
     #[test]
