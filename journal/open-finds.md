@@ -4,7 +4,6 @@ Models that tested or fixed the product found these.
 
 | Find | Shown |
 |---|---|
-| Two copies issue one id and amount with different memos: the customer gets `invoice_already_paid`, and the shop says `open` | Once |
 | A centred title directly above the header of a payroll with several money columns needs `--amount-column` | In a dry run |
 | With all gateways paused, a light wallet's payroll can exceed `--timeout` by two request timeouts | By reading |
 | The end of a zone's catch-up refuses some transfers that would have waited only 0.8 to 2 s | In simulated time |
@@ -12,15 +11,8 @@ Models that tested or fixed the product found these.
 | `GET /v1/payments?after=` does not report that a `saved` entry was refunded | By reading |
 | A resume passes every view before the first views of key changes: 1,000 took under 10 s, and 100,000 was not run | On real processes |
 | A gateway that reaches 1 to 6 nodes of an advancing chain calls it stalled | By reading |
+| `request --recover` skips the check for a stale wallet; repeating a light request takes over 25 s with 1 of 4 gateways paused | Once each |
+| A new gateway cannot read a stopped zone's pruned blocks, because its restarted nodes serve no head | By reading |
+| A failed gateway's `GetHealth` does not check the network id, and a node that waits to restart is `unreachable` | By reading |
 | A view-only copy cannot clear the `unknown` of an earlier release's payroll | By reading |
-| While the root and the shop's shard are both stalled, a new invoice can expire before it can be paid | By reading |
-| `serve --sweep-above` below 7 is never reached, and `serve` exits after a database lock of 60 s | By reading |
-| A proxy that takes over 10 s to connect fails a scan wallet's first probe | By reading |
-
-## Tests that lost strictness
-
-Models that had not written the changes read them, and found these.
-
-| Test | No longer checks |
-|---|---|
-| `payrolls_of_schema_version_8_have_their_true_state` | That a migrated payroll becomes `incomplete` |
+| While the root and the shop's shard are both stalled, a light wallet's new invoice can expire before it can be paid | By reading |
