@@ -14,5 +14,7 @@ Models that tested or fixed the product found these.
 | `request --recover` skips the check for a stale wallet; repeating a light request takes over 25 s with 1 of 4 gateways paused | Once each |
 | A new gateway cannot read a stopped zone's pruned blocks, because its restarted nodes serve no head | By reading |
 | A failed gateway's `GetHealth` does not check the network id, and a node that waits to restart is `unreachable` | By reading |
+| A worker's second row is refused below a footer or a row without an amount, which counts as a title | On real processes |
+| No test of the command line runs `mark-paid --line`; library tests do | By reading |
 | A view-only copy cannot clear the `unknown` of an earlier release's payroll | By reading |
 | While the root and the shop's shard are both stalled, a light wallet's new invoice can expire before it can be paid | By reading |
