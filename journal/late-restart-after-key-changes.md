@@ -7,4 +7,4 @@
 - **Rejected.** Accepting such blocks: a verifier cannot tell them from those of a thief with the old keys.
 - **Test.** `a_fourth_change_waits_until_no_quorum_runs_without_the_first`.
 - **Cost.** From the fourth change on, both commands wait up to 3 s for silent nodes.
-- **Still open.** Nothing refuses the change if neither the proposer nor any approver reaches the nodes, and blocks that were signed that way stay invalid.
+- **Still open.** Nothing refuses the change if neither the proposer nor any approver reaches 7 old nodes (a model that tested the fix showed it with new addresses and one stopped node), and blocks that were signed that way stay invalid.
