@@ -146,8 +146,14 @@ impl NodeHandler for ChainReplay {
         Ok(network.certify_blocks(vec![block]))
     }
 
-    fn read_frame(&self, _: Range<u64>) -> Vec<Segment<Block>> {
-        Vec::new()
+    /// Serves only single blocks, which is how a striped stream reads.
+    fn read_frame(&self, heights: Range<u64>) -> Vec<Segment<Block>> {
+        if !(1..=self.get_status().height).contains(&heights.start)
+            || heights.end != heights.start + 1
+        {
+            return Vec::new();
+        }
+        Vec::from_iter(self.read_segment(heights.start))
     }
 
     /// Without a head, the gateway reads every block from the stream.

@@ -16,26 +16,37 @@ use crate::monitoring::get_age_ms;
 const MIN_STRIPED_BLOCK_SIZE: usize = 16 << 10;
 /// Striping ends after this many epochs without a large block.
 const STRIPING_EPOCHS: u32 = 10;
+/// Older blocks are a backlog, which one connection reads in whole segments. On a link that is itself
+/// the limit, stripes of single blocks do not catch up.
+const MAX_STRIPED_AGE_EPOCHS: u32 = 3;
 
 /// Whether the streams of one chain are striped. Clones share that state.
 #[derive(Clone)]
 pub struct Striping {
     epoch: Duration,
-    end_time: watch::Sender<Instant>,
+    state: watch::Sender<State>,
+}
+
+struct State {
+    end_time: Instant,
+    /// The lowest age of a block since the last backlog. Striping starts only if the age grows again.
+    min_age: Duration,
 }
 
 impl Striping {
     pub fn new(epoch: Duration) -> Self {
-        let end_time = watch::Sender::new(Instant::now());
-        Self { epoch, end_time }
+        let state = watch::Sender::new(State {
+            end_time: Instant::now(),
+            min_age: Duration::ZERO,
+        });
+        Self { epoch, state }
     }
 
     pub fn is_active(&self) -> bool {
-        Instant::now() < *self.end_time.borrow()
+        Instant::now() < self.state.borrow().end_time
     }
 
-    /// Streams the blocks of one node. A stream on one connection continues striped once a large
-    /// block has been late.
+    /// Streams the blocks of one node. The stream is reopened whenever striping starts or ends.
     pub fn stream_blocks(
         self,
         client: NodeClient,
@@ -57,7 +68,7 @@ impl Striping {
                     };
                     striping.record_blocks(&segment.blocks);
                     let next_height = height + segment.blocks.len() as u64;
-                    let is_kept = was_active || !striping.is_active();
+                    let is_kept = was_active == striping.is_active();
                     Ok(Some((
                         segment,
                         (next_height, is_kept.then_some((stream, was_active))),
@@ -86,13 +97,20 @@ impl Striping {
     }
 
     fn record_blocks(&self, blocks: &[Block]) {
-        let needs_stripes = |block: &Block| {
-            let age = Duration::from_millis(get_age_ms(block.header.context.timestamp_ms));
-            (self.is_active() || age > self.epoch / 2)
-                && get_encoded_size(block) >= MIN_STRIPED_BLOCK_SIZE
-        };
-        if blocks.iter().any(needs_stripes) {
-            (self.end_time).send_replace(Instant::now() + self.epoch * STRIPING_EPOCHS);
-        }
+        let Some(block) = blocks.last() else { return };
+        let age = Duration::from_millis(get_age_ms(block.header.context.timestamp_ms));
+        let (now, epoch, is_active) = (Instant::now(), self.epoch, self.is_active());
+        let is_large = |block| get_encoded_size(block) >= MIN_STRIPED_BLOCK_SIZE;
+        self.state.send_modify(|state| {
+            if age > epoch * MAX_STRIPED_AGE_EPOCHS {
+                (state.end_time, state.min_age) = (now, age);
+                return;
+            }
+            state.min_age = state.min_age.min(age);
+            let is_falling_behind = age > (epoch / 2).max(state.min_age + epoch / 4);
+            if (is_active || is_falling_behind) && blocks.iter().any(is_large) {
+                state.end_time = now + epoch * STRIPING_EPOCHS;
+            }
+        });
     }
 }

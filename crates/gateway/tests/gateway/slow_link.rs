@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use shardnote_protocol::encoding::get_encoded_size;
 use shardnote_protocol::genesis::Timing;
@@ -85,12 +85,12 @@ async fn a_slow_download_is_not_repeated_from_every_node() {
         .unwrap();
 }
 
-/// Packet loss limits each connection, so a chain can be faster than one.
-#[tokio::test]
-async fn late_and_large_blocks_arrive_on_several_connections() {
+/// Follows large blocks of `age_ms`. Returns the most bytes on one connection, and the chain's size.
+async fn follow_large_blocks(timing: Timing, age_ms: u64) -> (usize, usize) {
     let mut network = MockNetwork::start_with(1, 1, |parameters| {
-        parameters.timing = Timing::from_epoch_ms(2000);
-        parameters.timestamp_ms -= 3_600_000;
+        parameters.timing = timing;
+        parameters.timestamp_ms =
+            SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 - age_ms;
     });
     for _ in 0..24 {
         network.save_payments(SHARD, 32);
@@ -103,6 +103,22 @@ async fn late_and_large_blocks_arrive_on_several_connections() {
     network.assert_follows(&gateway, SHARD_CHAIN).await;
     let chain_size = get_encoded_size(&network.ledger.chains[&SHARD_CHAIN].blocks);
     let byte_count = link.max_connection_byte_count.load(Ordering::Relaxed);
+    (byte_count, chain_size)
+}
+
+#[tokio::test]
+async fn a_backlog_arrives_on_one_connection() {
+    let (byte_count, chain_size) = follow_large_blocks(Timing::from_epoch_ms(2000), 8000).await;
+    assert!(
+        byte_count > chain_size * 9 / 10,
+        "byte_count={byte_count}, chain_size={chain_size}"
+    );
+}
+
+/// Packet loss limits each connection, so a chain can be faster than one.
+#[tokio::test]
+async fn late_and_large_blocks_arrive_on_several_connections() {
+    let (byte_count, chain_size) = follow_large_blocks(Timing::from_epoch_ms(30_000), 16_000).await;
     assert!(
         byte_count < chain_size / 2,
         "byte_count={byte_count}, chain_size={chain_size}"
