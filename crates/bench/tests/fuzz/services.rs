@@ -223,8 +223,21 @@ fn create_key_change_target(fixture: &Fixture) -> Target {
         let network_file = directory.path().join("network.toml");
         fs::write(&network_file, &network_text).unwrap();
         let paths = [&network_file, path].map(|path| path.to_str().unwrap());
-        let arguments = "shardnote committee apply --peer-address 127.0.0.1:1 --api-url http://127.0.0.1:1 --network";
-        let command = Command::try_parse_from(arguments.split(' ').chain(paths));
+        // The options repeat the input's addresses, because the command refuses any others.
+        let text = fs::read_to_string(path).unwrap_or_default();
+        let fields: toml::Table = text.parse().unwrap_or_default();
+        let options = ["peer_address", "api_url"].map(|key| {
+            let address = fields.get(key).and_then(toml::Value::as_str);
+            format!(
+                "--{}={}",
+                key.replace('_', "-"),
+                address.unwrap_or_default()
+            )
+        });
+        let arguments = "shardnote committee apply --network"
+            .split(' ')
+            .chain(paths);
+        let command = Command::try_parse_from(arguments.chain(options.iter().map(String::as_str)));
         let is_accepted = command.unwrap().run().is_ok();
         assert_eq!(
             fs::read_to_string(&network_file).unwrap() != network_text,
