@@ -140,25 +140,33 @@ impl<E: Runtime> Recovery<E> {
     }
 
     /// Tells whether the logs of the committee have the block of `view` and its ancestors above the head.
-    async fn is_branch_logged(&self, mut view: u64) -> bool {
+    /// Fails with a peer that has not answered, if the other logs do not have them.
+    async fn is_branch_logged(&self, mut view: u64) -> Result<bool, PeerId> {
         let poll_peer = async |&peer: &PeerId| match self
             .client
             .send_request(peer, Request::LoggedBlocks)
             .await
         {
-            Some(Response::LoggedBlocks(views)) => views,
-            _ => Vec::new(),
+            Some(Response::LoggedBlocks(views)) => Ok(views),
+            _ => Err(peer),
         };
         let mut lists = join_all(self.client.peers.iter().map(poll_peer)).await;
-        lists.push(list_logged_views(&self.replica.chain, &self.replica.log));
-        let mut parent_views = BTreeMap::from_iter(lists.into_iter().flatten());
+        let silent_peer = lists.iter().find_map(|list| list.as_ref().err().copied());
+        lists.push(Ok(list_logged_views(
+            &self.replica.chain,
+            &self.replica.log,
+        )));
+        let mut parent_views = BTreeMap::from_iter(lists.into_iter().flatten().flatten());
         let head_view = self.replica.chain.head().state.header.context.view;
         while view > head_view
             && let Some(parent_view) = parent_views.remove(&view)
         {
             view = parent_view;
         }
-        view == head_view
+        match silent_peer {
+            Some(peer) if view != head_view => Err(peer),
+            _ => Ok(view == head_view),
+        }
     }
 
     fn check_held_height(&self, holder: String, height: u64) -> Result<(), Obstacle> {
@@ -182,10 +190,15 @@ impl<E: Runtime> Recovery<E> {
     ) -> Result<(), Obstacle> {
         let result = self.check_held_height(holder, block.height);
         match block.view {
-            Some(view)
-                if result.is_err() && view < resume_view && self.is_branch_logged(view).await =>
-            {
-                Ok(())
+            Some(view) if result.is_err() && view < resume_view => {
+                match self.is_branch_logged(view).await {
+                    Ok(true) => Ok(()),
+                    Ok(false) => result,
+                    Err(peer) => Err(Obstacle::UnknownLog {
+                        peer,
+                        height: block.height,
+                    }),
+                }
             }
             _ => result,
         }
