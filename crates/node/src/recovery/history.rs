@@ -10,7 +10,7 @@ use crate::{
 };
 use commonware_macros::select;
 use shardnote_history::{Environment, FrameSources, run_backfill, run_maintenance};
-use shardnote_protocol::{block::Block, certificate::Segment};
+use shardnote_protocol::{block::Block, certificate::Segment, genesis::QUORUM_SIZE};
 use std::{
     convert::Infallible,
     ops::Range,
@@ -21,8 +21,10 @@ use std::{
 const BACKFILL_PAUSE_RATIO: u32 = 1;
 /// A rewrite takes at most a third of one core.
 const REWRITE_PAUSE_RATIO: u32 = 2;
-/// A catch-up that never ends, as without a quorum, delays each frame only this long.
+/// A catch-up that never ends delays each frame only this long.
 const MAX_CATCH_UP_WAIT_EPOCH_COUNT: u32 = 30;
+/// The same limit until a quorum has answered, before which a catch-up downloads nothing.
+const MAX_QUORUM_WAIT_EPOCH_COUNT: u32 = 2;
 const MIN_SCRUB_BYTES_PER_EPOCH: u64 = 1 << 20;
 
 impl<E: Runtime> Recovery<E> {
@@ -63,11 +65,23 @@ impl<E: Runtime> FrameSources for Recovery<E> {
     /// A catch-up goes first, unless it needs the history to rebuild the state.
     async fn wait_for_link(&self, heights: &Range<u64>) {
         let (chain, timeouts) = (&self.replica.chain, self.replica.timeouts());
-        let deadline = self.context.current() + timeouts.epoch * MAX_CATCH_UP_WAIT_EPOCH_COUNT;
+        let start_time = self.context.current();
+        let get_max_wait = || {
+            let reports = self.replica.peers.list_peers();
+            let reply_count = reports
+                .iter()
+                .filter_map(|report| report.reply_time)
+                .count();
+            if reply_count + 1 >= QUORUM_SIZE {
+                timeouts.epoch * MAX_CATCH_UP_WAIT_EPOCH_COUNT
+            } else {
+                timeouts.epoch * MAX_QUORUM_WAIT_EPOCH_COUNT
+            }
+        };
         while chain.phase() == Phase::CatchingUp
             && chain.has_state()
             && heights.end <= chain.head().height()
-            && self.context.current() < deadline
+            && self.context.current() < start_time + get_max_wait()
         {
             self.context.sleep(timeouts.recovery_retry).await;
         }

@@ -215,3 +215,19 @@ fn a_backfill_finishes_on_a_link_that_is_too_slow_for_the_timeout() {
         println!("elapsed_seconds={elapsed_seconds}");
     });
 }
+
+#[test]
+fn a_backfill_does_not_wait_for_a_catch_up_that_lacks_a_quorum() {
+    run_shard(56, async |shard| {
+        shard.run_load(20_000).await;
+        let peers = Vec::from_iter((0..10).map(get_peer));
+        shard.cluster.stop_nodes(&peers).await;
+        let disk = shard.cluster.disks.get_mut(&get_peer(NODE)).unwrap();
+        disk.history = Arc::default();
+        shard.start_nodes(0..6).await;
+        assert!(!shard.get_chain(NODE).has_full_history());
+        shard.sleep_ms(15_000).await;
+        assert_eq!(shard.get_chain(NODE).phase(), Phase::CatchingUp);
+        assert!(shard.get_chain(NODE).has_full_history());
+    });
+}
