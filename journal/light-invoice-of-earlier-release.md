@@ -17,5 +17,5 @@
   payments; not measured.
 
 A second model that tested the clients showed the same for a scan shop's invoice of 0.1.0. The check now covers the scan wallets whose mnemonic
-has no profile, and their new addresses have the checksum too, in 10 bytes. Such a wallet cannot tell its addresses of 0.2.0, or of
-`address --new`, from those of 0.1.0. The test is `restore_refuses_paid_order_id_of_release_0_1_0`.
+has no profile, and their new addresses have the checksum too, in 10 bytes. Such a wallet cannot tell its addresses of 0.2.0
+from those of 0.1.0. The test is `restore_refuses_paid_order_id_of_release_0_1_0`.

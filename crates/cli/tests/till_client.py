@@ -184,6 +184,8 @@ def check_waiting_payments(payer):
         readable_sockets, _, _ = select.select(connections, [], [], TIMEOUT_SECONDS)
         assert b"max_concurrent_request_count" in connections[readable_sockets[0]].getresponse().read()
         assert payer.call("GET", "/v1/balance")["pending"] == "12.50"
+        refusal = payer.call("POST", "/v1/requests", TERMS, "beside-payments", expected_status=503)
+        assert refusal["error_code"] == "stale", refusal
         payer.call("POST", "/v1/requests", {**TERMS, "new_sale": True}, "beside-payments")
 
 

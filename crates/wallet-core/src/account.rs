@@ -10,7 +10,6 @@ use shardnote_protocol::{
     address::{Address, ClearAddress},
     chain::ShardId,
     committee_tracker::CommitteeTracker,
-    digest::derive_secret,
     genesis::Genesis,
     keys::{Diversifier, ViewingKey, WalletKind, WalletProfile},
     signature::PublicKey,
@@ -18,7 +17,10 @@ use shardnote_protocol::{
     till::TillKey,
 };
 
-use crate::error::{Result, WalletError};
+use crate::{
+    error::{Result, WalletError},
+    orders::{derive_id_diversifier, insert_terms_checksum},
+};
 
 /// When 4 operators confirmed the newest block of the home shard (rule LIGHT-5).
 #[derive(Clone, Copy)]
@@ -88,17 +90,14 @@ impl Account {
 
     /// Rule REQ-1: returns the diversifier that every copy derives from a request's `id` alone.
     pub fn derive_request_diversifier(&self, id: &PaymentId) -> Diversifier {
-        let parts: [&[u8]; 3] = [
-            &self.viewing_key.diversifier_key,
-            &self.genesis.id().0,
-            id.as_bytes(),
-        ];
-        Diversifier(*derive_secret("shardnote 2 request diversifier", &parts))
+        derive_id_diversifier(&self.viewing_key, self.genesis.id(), id)
     }
 
-    /// Returns a fresh address that nobody can link to the wallet's others.
+    /// Returns a fresh address that nobody can link to the wallet's others. Its checksum tells it
+    /// from that of an invoice of release 0.1.0.
     pub fn generate_address(&self) -> Address {
-        self.derive_address(Diversifier(rand::rng().random()))
+        let diversifier = Diversifier(rand::rng().random());
+        self.derive_address(insert_terms_checksum(self, diversifier, &[]))
     }
 
     pub fn clear_address(&self) -> ClearAddress {

@@ -7,15 +7,18 @@
 //! | 14 and 15 | The id | Bytes 10 to 13, the kind and an invoice's terms |
 //!
 //! Release 0.2.0 derived all bytes of a scan wallet's diversifier from the id alone. In a light
-//! wallet, its bytes 10 to 15 were random. Release 0.1.0 drew all bytes at random.
+//! wallet, its bytes 10 to 15 were random. Release 0.1.0 drew all bytes at random. Builds between
+//! 0.2.0 and 0.3.0 issued the addresses of [`derive_legacy_diversifier`].
 
 use std::collections::HashMap;
 
 use shardnote_protocol::{
     address::Address,
+    builder::PlannedOutput,
+    chain::NetworkId,
     digest::{Digest, derive_secret},
     encoding::encode,
-    keys::Diversifier,
+    keys::{Diversifier, ViewingKey},
     request::{PaymentUri, RequestKind},
     text::{Memo, PaymentId},
 };
@@ -48,15 +51,55 @@ pub fn derive_order_diversifier(
     request: &PaymentUri,
 ) -> Diversifier {
     let diversifier = account.derive_request_diversifier(id);
-    let terms = match request.kind {
+    insert_terms_checksum(account, diversifier, &encode_terms(request))
+}
+
+/// Returns the diversifier that builds between 0.2.0 and 0.3.0 derived for the request `id`.
+pub fn derive_legacy_diversifier(
+    key: &ViewingKey,
+    network_id: &NetworkId,
+    id: &PaymentId,
+    request: &PaymentUri,
+) -> Diversifier {
+    let mut diversifier = derive_id_diversifier(key, network_id, id);
+    let terms = encode_terms(request);
+    let digest = derive_secret::<16>("shardnote 2 invoice terms", &[&diversifier.0, &terms]);
+    let is_light = request.address.diversifier.is_light();
+    let range = if is_light { 14..16 } else { 0..10 };
+    diversifier.0[range.clone()].copy_from_slice(&digest[range]);
+    diversifier
+}
+
+pub(crate) fn derive_id_diversifier(
+    key: &ViewingKey,
+    network_id: &NetworkId,
+    id: &PaymentId,
+) -> Diversifier {
+    let parts: [&[u8]; 3] = [&key.diversifier_key, &network_id.0, id.as_bytes()];
+    Diversifier(*derive_secret("shardnote 2 request diversifier", &parts))
+}
+
+/// Returns every diversifier that encodes both `id` and the terms of `request`.
+fn list_order_diversifiers(
+    account: &Account,
+    id: &PaymentId,
+    request: &PaymentUri,
+) -> [Diversifier; 2] {
+    [
+        derive_order_diversifier(account, id, request),
+        derive_legacy_diversifier(&account.viewing_key, account.genesis.id(), id, request),
+    ]
+}
+
+fn encode_terms(request: &PaymentUri) -> Vec<u8> {
+    match request.kind {
         RequestKind::Invoice => encode(&(request.amount, &request.memo)),
         RequestKind::Standing => Vec::new(),
-    };
-    insert_terms_checksum(account, diversifier, &terms)
+    }
 }
 
 /// Sets the bytes of `diversifier` that depend on `terms`. The wallet can verify them without the id.
-fn insert_terms_checksum(
+pub(crate) fn insert_terms_checksum(
     account: &Account,
     mut diversifier: Diversifier,
     terms: &[u8],
@@ -127,11 +170,12 @@ fn attribute_receipt(
     let Some(address) = payment.address() else {
         return Attribution::OtherOrder;
     };
-    let diversifier = derive_order_diversifier(account, id, request);
+    let diversifiers = list_order_diversifiers(account, id, request);
     let is_same_order = if account.is_light() {
-        get_order_tag(&address.diversifier) == get_order_tag(&diversifier)
+        (diversifiers.iter().map(get_order_tag))
+            .any(|tag| tag == get_order_tag(&address.diversifier))
     } else {
-        address.diversifier == diversifier
+        diversifiers.contains(&address.diversifier)
     };
     if is_same_order || *address == request.address {
         return Attribution::SameOrder;
@@ -210,9 +254,10 @@ impl<'a> RequestFinder<'a> {
             Some(requests) => requests,
             None => {
                 let requests = store.list_unindexed_requests()?.into_iter();
-                let requests = requests.map(|(id, request)| {
-                    let tag = get_order_tag(&derive_order_diversifier(account, &id, &request));
-                    (tag, (id, request))
+                let requests = requests.flat_map(|(id, request)| {
+                    list_order_diversifiers(account, &id, &request).map(|diversifier| {
+                        (get_order_tag(&diversifier), (id.clone(), request.clone()))
+                    })
                 });
                 self.unindexed_requests.insert(requests.collect())
             }
@@ -280,22 +325,34 @@ pub(crate) fn list_order_attempts(store: &Store, address: &Address) -> Result<Ve
     Ok(payments)
 }
 
-/// Returns the wallet's live payments of the invoice with `address`, and those of `amount` to
+/// Returns the wallet's live payments to the address of `invoice`, and those of its value to
 /// another address of the same order.
 pub(crate) fn list_invoice_payments(
     store: &Store,
-    address: &Address,
-    amount: u64,
+    invoice: &PlannedOutput,
 ) -> Result<Vec<Payment>> {
-    let mut payments = list_order_attempts(store, address)?;
+    let address = &invoice.address;
+    let is_same_order = |paid_address: &Address, memo: &Memo| {
+        if compute_order_digest(paid_address) == compute_order_digest(address) {
+            // The payee takes two addresses with different terms for two sales.
+            return !(has_terms_marker(address) && has_terms_marker(paid_address));
+        }
+        // The two derivations of a light wallet's order tag share only the 4 bytes of the id.
+        address.diversifier.is_light()
+            && paid_address.diversifier.is_light()
+            && paid_address.shard == address.shard
+            && *memo == invoice.memo
+    };
+    let tag = get_order_tag(&address.diversifier);
+    let mut payments = store.list_order_payments(tag, Direction::Outgoing)?;
     payments.retain(|payment| {
-        // The payee takes two addresses with different terms for two sales.
-        let have_both_terms =
-            has_terms_marker(address) && payment.address().is_some_and(has_terms_marker);
         payment.status.is_live()
             && payment.amount > 0
-            && (payment.address() == Some(address)
-                || (payment.amount == amount && !have_both_terms))
+            && payment.address().is_some_and(|paid_address| {
+                paid_address == address
+                    || (payment.amount == invoice.value
+                        && is_same_order(paid_address, &payment.memo))
+            })
     });
     Ok(payments)
 }

@@ -236,6 +236,10 @@ impl Member<'_> {
             self.receive_payment(&get_text(&invoice, "uri"));
             let reply = call_with_key("requests", "order", Some(json!({ "amount": "2.00" })));
             assert_eq!(reply["error_code"], "request_id_paid", "{reply}");
+            let invoice = self.run("office", "request --id lookup --amount 2");
+            self.receive_payment(&get_text(&invoice, "uri"));
+            let reply = call("requests/lookup", None);
+            assert_eq!(reply["error_code"], "request_terms_missing", "{reply}");
             self.pay_shop(&[("office", "bill")]);
             self.add_to_balance(-100 - FEE as i64);
             assert_eq!(call("payments/bill", None)["outcome"], "paid");

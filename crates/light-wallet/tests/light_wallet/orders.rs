@@ -13,6 +13,7 @@ use shardnote_protocol::{
 };
 use shardnote_wallet_core::{
     Operation, Outcome, PaymentRequest, PaymentStatus, RequestTerms, WaitTarget,
+    orders::derive_legacy_diversifier,
 };
 
 use crate::harness::{Device, EPOCH, REMOTE_SHARD, World, build_options};
@@ -119,15 +120,63 @@ async fn invoices_of_two_devices_for_one_order_are_paid_once() {
 /// Returns a restored shop whose order was paid 12 at an address of release 0.2.0, whose nonce is random.
 async fn restore_shop_with_old_sale(world: &Arc<World>) -> Device {
     let shop = world.create_wallet().await;
-    let mut invoice = issue_invoice(&shop, 12).await;
+    let invoice = replace_nonce(&shop, issue_invoice(&shop, 12).await, [7; 6]);
+    world.pay_request(&invoice, 12).await;
+    shop.restore_mnemonic(ReadMethod::Query).await
+}
+
+/// Returns `invoice`, which is the first of `shop`, with `nonce` as its order tag.
+fn replace_nonce(shop: &Device, mut invoice: PaymentUri, nonce: [u8; 6]) -> PaymentUri {
     let interval = get_expiry_interval(get_tag_period(invoice.expires_at_ms.unwrap()));
-    let (key, nonce, key_id) = (shop.viewing_key(), [7; 6], encode(&(2u8, interval, 0u64)));
+    let (key, key_id) = (shop.viewing_key(), encode(&(2u8, interval, 0u64)));
     let parts = [&key.diversifier_key[..], &nonce, &key_id];
     let mut suffix = *derive_secret::<10>("shardnote 2 light diversifier", &parts);
     suffix[4..].copy_from_slice(&nonce);
     invoice.address = key.derive_address(shop.shard(), Diversifier::from_light_suffix(suffix));
-    world.pay_request(&invoice, 12).await;
-    shop.restore_mnemonic(ReadMethod::Query).await
+    invoice
+}
+
+#[tokio::test(start_paused = true)]
+async fn order_with_a_legacy_tag_is_recognized_and_paid_once() {
+    let world = World::start().await;
+    let shop = world.create_wallet().await;
+    let customer = world.create_funded_wallet(100).await;
+    let other_terms = RequestTerms {
+        memo: "Tea".parse().ok(),
+        ..build_terms(12)
+    };
+    let other_sale = shop
+        .copy_database()
+        .create_request(other_terms)
+        .await
+        .unwrap();
+    let (id, network_id) = (build_terms(12).id, shop.genesis().id());
+    let invoice = issue_invoice(&shop, 12).await;
+    let diversifier = derive_legacy_diversifier(shop.viewing_key(), network_id, &id, &invoice);
+    let legacy_invoice =
+        replace_nonce(&shop, invoice.clone(), *diversifier.0.last_chunk().unwrap());
+    let pay_invoice = async |id: &str, invoice: &PaymentUri| {
+        let request = build_payment(id, invoice.plan_output(12));
+        let result = customer
+            .pay(&request, &build_options(WaitTarget::Settled))
+            .await;
+        result.map(drop).map_err(|error| error.code())
+    };
+    assert_eq!(pay_invoice("first", &legacy_invoice).await, Ok(()));
+    assert_eq!(
+        pay_invoice("second", &invoice).await,
+        Err("invoice_already_paid")
+    );
+    shop.sync().await.unwrap();
+    let restored = shop.restore_mnemonic(ReadMethod::Query).await;
+    for result in [
+        shop.get_request(id).await,
+        restored.recover_request(build_terms(12)).await,
+    ] {
+        assert_eq!(result.unwrap().outcome, Some(Outcome::Paid));
+    }
+    let other_invoice = PaymentUri::parse_payee(&other_sale.uri, network_id).unwrap();
+    assert_eq!(pay_invoice("third", &other_invoice).await, Ok(()));
 }
 
 #[tokio::test(start_paused = true)]

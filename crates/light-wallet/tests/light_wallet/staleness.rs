@@ -122,3 +122,22 @@ async fn polling_shop_checks_an_order_id_without_waiting_for_silent_operators() 
     let (poll, ()) = tokio::join!(shop.poll_chain(), check_order);
     assert!(poll.unwrap_err().is_gateway_failure());
 }
+
+#[tokio::test(start_paused = true)]
+async fn polling_copy_does_not_call_a_paid_order_unknown() {
+    let world = World::start().await;
+    let shop = world.create_wallet().await;
+    let copy = shop.copy_database();
+    let invoice = issue_invoice(&shop, 12).await;
+    copy.sync().await.unwrap();
+    world.pay_request(&invoice, 12).await;
+    let error = copy.get_request(build_terms(12).id).await.unwrap_err();
+    assert_eq!(error.code(), "unknown_request");
+    for (id, expected_code) in [
+        ("order-1", "request_terms_missing"),
+        ("order-2", "unknown_request"),
+    ] {
+        let result = copy.get_request_while_polling(id.parse().unwrap()).await;
+        assert_eq!(result.unwrap_err().code(), expected_code);
+    }
+}

@@ -181,7 +181,7 @@ pub fn check_invoice(store: &Store, output: &PlannedOutput, id: &PaymentId) -> R
     {
         return Err(WalletError::OwnInvoice);
     }
-    let payments = list_invoice_payments(store, &output.address, output.value)?;
+    let payments = list_invoice_payments(store, output)?;
     let is_other_payment =
         |payment: &Payment| payment.id != *id || payment.address() != Some(&output.address);
     match payments.into_iter().find(is_other_payment) {

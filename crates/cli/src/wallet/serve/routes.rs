@@ -432,8 +432,10 @@ async fn get_request(
     State(service): State<Service>,
     id: Result<Path<String>, PathRejection>,
 ) -> Reply {
-    let id = id?.parse().map_err(HttpError::from_field("id"))?;
-    Ok(Json(json!(service.wallet.get_request(id).await?)))
+    let id: PaymentId = id?.parse().map_err(HttpError::from_field("id"))?;
+    Ok(Json(json!(
+        service.wallet.get_request_while_polling(id).await?
+    )))
 }
 
 /// Reads the store as the client consumes events, so a slow client loses none and buffers a page.
