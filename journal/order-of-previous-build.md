@@ -6,8 +6,9 @@
 - Fix: a payee accepts both derivations. A payer pays two light addresses with the same 4 bytes of the id once for each amount and memo.
   Issuing the old order tag again would have removed the checksum, and every light shop with two devices would refuse repeated prices.
 - Not covered, by reading: both URIs of a light shop can be paid by a payer of 95183a9, by one who gives them different memos, or by two
-  payments that start before either is stored. The shop then shows `overpaid`. Without its id, an address of 95183a9 looks random, so a copy that lacks
-  its request refuses a new id with the same terms as `ambiguous_recovery`, unless it has `--new-sale`.
+  copies of a payer at once. The shop then shows `overpaid`. Without its id, an address of 95183a9 looks random, so a copy that lacks
+  its request refuses a new id with the same terms as `ambiguous_recovery`, unless it has `--new-sale`:
+  `payment_to_a_legacy_tag_refuses_no_other_id` is expected to fail.
 - Tests: `legacy_diversifiers_match_recorded_requests`, `order_with_a_legacy_address_is_recognized_and_paid_once`,
   `order_with_a_legacy_tag_is_recognized_and_paid_once`.
 - Cost: two more hashes for each comparison; not measured. A payer refuses a light shop's second sale with the same id, amount and memo.

@@ -44,6 +44,20 @@ pub fn compute_order_digest(address: &Address) -> Digest {
     Digest::from_value("shardnote 2 order", &order)
 }
 
+/// Identifies a light wallet's order under both derivations of its order tag, which share only the
+/// 4 bytes of the id. Returns `None` for any other `address`.
+fn compute_light_order_digest(address: &Address, amount: u64, memo: &Memo) -> Option<Digest> {
+    let order = (address.shard, &address.diversifier.0[10..14], amount, memo);
+    (address.diversifier.is_light()).then(|| Digest::from_value("shardnote 2 light order", &order))
+}
+
+/// Returns the digests of which `invoice` shares at least one with every invoice of its order.
+pub(crate) fn list_order_digests(invoice: &PlannedOutput) -> impl Iterator<Item = Digest> {
+    compute_light_order_digest(&invoice.address, invoice.value, &invoice.memo)
+        .into_iter()
+        .chain([compute_order_digest(&invoice.address)])
+}
+
 /// Returns the diversifier of the request `id`. A light wallet uses only its order tag.
 pub fn derive_order_diversifier(
     account: &Account,
@@ -337,11 +351,8 @@ pub(crate) fn list_invoice_payments(
             // The payee takes two addresses with different terms for two sales.
             return !(has_terms_marker(address) && has_terms_marker(paid_address));
         }
-        // The two derivations of a light wallet's order tag share only the 4 bytes of the id.
-        address.diversifier.is_light()
-            && paid_address.diversifier.is_light()
-            && paid_address.shard == address.shard
-            && *memo == invoice.memo
+        let digest = compute_light_order_digest(address, invoice.value, &invoice.memo);
+        digest.is_some() && digest == compute_light_order_digest(paid_address, invoice.value, memo)
     };
     let tag = get_order_tag(&address.diversifier);
     let mut payments = store.list_order_payments(tag, Direction::Outgoing)?;

@@ -152,9 +152,7 @@ async fn order_with_a_legacy_tag_is_recognized_and_paid_once() {
         .unwrap();
     let (id, network_id) = (build_terms(12).id, shop.genesis().id());
     let invoice = issue_invoice(&shop, 12).await;
-    let diversifier = derive_legacy_diversifier(shop.viewing_key(), network_id, &id, &invoice);
-    let legacy_invoice =
-        replace_nonce(&shop, invoice.clone(), *diversifier.0.last_chunk().unwrap());
+    let legacy_invoice = build_legacy_invoice(&shop, invoice.clone());
     let pay_invoice = async |id: &str, invoice: &PaymentUri| {
         let request = build_payment(id, invoice.plan_output(12));
         let result = customer
@@ -254,4 +252,52 @@ async fn restore_refuses_order_of_an_earlier_release_that_was_paid_with_another_
     shop.sync_before_request(&terms).await.unwrap();
     let result = shop.create_request(terms).await;
     assert!(result.is_err(), "the paid order has a new invoice");
+}
+
+fn build_legacy_invoice(shop: &Device, invoice: PaymentUri) -> PaymentUri {
+    let (id, network_id) = (build_terms(12).id, shop.genesis().id());
+    let diversifier = derive_legacy_diversifier(shop.viewing_key(), network_id, &id, &invoice);
+    replace_nonce(shop, invoice, *diversifier.0.last_chunk().unwrap())
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_payments_of_a_legacy_and_a_current_tag_pay_once() {
+    let world = World::start().await;
+    let shop = world.create_wallet().await;
+    let (copy, customer) = (shop.copy_database(), world.create_funded_wallet(100).await);
+    copy.issue_request(RequestKind::Invoice).await;
+    let [first, second] = [
+        (
+            "first",
+            build_legacy_invoice(&shop, issue_invoice(&shop, 12).await),
+        ),
+        ("second", issue_invoice(&copy, 12).await),
+    ]
+    .map(|(id, invoice)| build_payment(id, invoice.plan_output(12)));
+    let options = build_options(WaitTarget::Settled);
+    let results = tokio::join!(
+        customer.pay(&first, &options),
+        customer.pay(&second, &options)
+    );
+    let mut results =
+        [results.0, results.1].map(|result| result.map(drop).map_err(|error| error.code()));
+    results.sort_unstable();
+    assert_eq!(results, [Ok(()), Err("invoice_already_paid")]);
+}
+
+/// Known issue: without its id, a legacy order tag looks like a random one of release 0.2.0.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "ambiguous_recovery")]
+async fn payment_to_a_legacy_tag_refuses_no_other_id() {
+    let world = World::start().await;
+    let shop = world.create_wallet().await;
+    let invoice = build_legacy_invoice(&shop, issue_invoice(&shop.copy_database(), 12).await);
+    world.pay_request(&invoice, 12).await;
+    shop.sync().await.unwrap();
+    let terms = RequestTerms {
+        id: "order-2".parse().unwrap(),
+        ..build_terms(12)
+    };
+    let result = shop.create_request(terms).await;
+    assert_eq!(result.map(drop).map_err(|error| error.code()), Ok(()));
 }

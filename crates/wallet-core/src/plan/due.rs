@@ -12,7 +12,7 @@ use shardnote_protocol::{
 use super::{Operation, PaymentRequest, Step};
 use crate::{
     error::{Result, WalletError},
-    orders::{compute_order_digest, list_invoice_payments},
+    orders::{list_invoice_payments, list_order_digests},
     payment::{Payee, Payment},
     status::{PaymentKind, PaymentStatus},
     store::{ChainLag, Resource, Store, SyncState},
@@ -158,7 +158,7 @@ fn remove_paid_parts(
         let mut invoices = BTreeSet::new();
         for output in outputs.iter().filter(|output| output.is_invoice) {
             check_invoice(store, output, id)?;
-            invoices.insert(compute_order_digest(&output.address));
+            invoices.extend(list_order_digests(output));
         }
         resources.extend(invoices.into_iter().map(Resource::Invoice));
     }

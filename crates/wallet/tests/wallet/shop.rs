@@ -6,7 +6,7 @@ use futures::future::join_all;
 use shardnote_protocol::{
     amount::Amount,
     digest::Digest,
-    keys::{Diversifier, Mnemonic, SpendingKey},
+    keys::{Diversifier, Mnemonic},
     request::{PaymentUri, RequestKind},
     text::Memo,
 };
@@ -285,7 +285,7 @@ fn legacy_diversifiers_match_recorded_requests() {
         let network_id = Digest(std::array::from_fn(|index| {
             u8::from_str_radix(&network_hex[2 * index..][..2], 16).unwrap()
         }));
-        let key = SpendingKey::from_seed(&Mnemonic::parse(phrase).unwrap().to_seed());
+        let key = Mnemonic::parse(phrase).unwrap().derive_spending_key();
         let request = PaymentUri::parse_payee(uri, &network_id).unwrap();
         let id = id.parse().unwrap();
         let actual = derive_legacy_diversifier(key.viewing_key(), &network_id, &id, &request);
