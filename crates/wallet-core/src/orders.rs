@@ -65,7 +65,8 @@ pub fn derive_order_diversifier(
     request: &PaymentUri,
 ) -> Diversifier {
     let diversifier = account.derive_request_diversifier(id);
-    insert_terms_checksum(account, diversifier, &encode_terms(request))
+    let [request, _] = list_equivalent_requests(request);
+    insert_terms_checksum(account, diversifier, &encode_terms(&request))
 }
 
 /// Returns the diversifier that builds between 0.2.0 and 0.3.0 derived for the request `id`.
@@ -98,11 +99,24 @@ fn list_order_diversifiers(
     account: &Account,
     id: &PaymentId,
     request: &PaymentUri,
-) -> [Diversifier; 2] {
+) -> [Diversifier; 3] {
+    let [first, second] = list_equivalent_requests(request).map(|request| {
+        derive_legacy_diversifier(&account.viewing_key, account.genesis.id(), id, &request)
+    });
     [
         derive_order_diversifier(account, id, request),
-        derive_legacy_diversifier(&account.viewing_key, account.genesis.id(), id, request),
+        first,
+        second,
     ]
+}
+
+/// Returns `request` twice: a missing or empty memo is `None` in the first, and empty in the second.
+fn list_equivalent_requests(request: &PaymentUri) -> [PaymentUri; 2] {
+    let memo = request.memo.clone().unwrap_or_default();
+    [(memo != Memo::default()).then(|| memo.clone()), Some(memo)].map(|memo| PaymentUri {
+        memo,
+        ..request.clone()
+    })
 }
 
 fn encode_terms(request: &PaymentUri) -> Vec<u8> {

@@ -330,3 +330,25 @@ async fn order_with_a_legacy_address_is_recognized_and_paid_once() {
         assert_eq!(result.unwrap().status, RequestStatus::Paid);
     }
 }
+
+#[tokio::test]
+async fn empty_memo_derives_the_same_address_as_no_memo() {
+    let harness = Harness::start().await;
+    let mut addresses = Vec::new();
+    for (name, memo) in [("shop", None), ("copy", Some(Memo::default()))] {
+        let shop = harness
+            .restore_wallet(name, 0, &harness.founder_mnemonic)
+            .await;
+        let terms = RequestTerms {
+            memo,
+            ..build_order("order", 3)
+        };
+        let entry = shop.create_request(terms).await.unwrap();
+        addresses.push(
+            PaymentUri::parse_payee(&entry.uri, shop.genesis().id())
+                .unwrap()
+                .address,
+        );
+    }
+    assert_eq!(addresses[0], addresses[1]);
+}
