@@ -8,3 +8,5 @@ the copy did not open.
 **Fix.** The backup is refused, and the error names the log.
 
 **Test.** `a_backup_beside_the_log_of_another_database_is_refused`.
+
+**Cost.** Such a directory must be cleared first.

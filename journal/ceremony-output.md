@@ -7,3 +7,5 @@ Found by a model that tested the operator's tools. Two runs with one `--output` 
 **Fix.** The rename itself fails if the path exists.
 
 **Test.** `a_file_that_appears_while_a_command_runs_is_kept`.
+
+**Cost.** An existing output must be moved away first.

@@ -7,3 +7,5 @@ Found by a model that tested payroll files. A row under the header labelled colu
 **Fix.** Both are candidates, and two candidates are a refusal.
 
 **Test.** `refuses_a_column_name_that_is_a_letter_and_another_label`.
+
+**Cost.** Such a column must be named by its header.

@@ -8,3 +8,5 @@ paid.
 **Fix.** Covered cells are cleared, so the row is listed as skipped.
 
 **Test.** `ignores_the_cells_that_a_merged_cell_covers`.
+
+**Cost.** None known.

@@ -8,3 +8,5 @@ paid nor listed.
 **Fix.** The check reads the untrimmed field.
 
 **Test.** `refuses_a_quote_that_encloses_the_next_wage`.
+
+**Cost.** Such a file needs an edit.

@@ -9,3 +9,5 @@ Found by a model that tested payroll files. 125000 under `0\.00` paid 125,000.00
 Only ASCII and full-width digits form an amount, and a raised run of rich text becomes superscripts.
 
 **Test.** `refuses_a_format_or_a_footnote_that_changes_the_displayed_amount`.
+
+**Cost.** Such a cell needs another format.

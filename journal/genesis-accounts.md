@@ -8,3 +8,5 @@ account is part of the network id, so no edit helped.
 **Fix.** Only `genesis assemble` checks the accounts.
 
 **Test.** `reads_a_genesis_with_a_mistyped_account`.
+
+**Cost.** None known.

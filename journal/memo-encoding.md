@@ -9,3 +9,5 @@ repetition could correct.
 confirms. Otherwise the file is refused, and the error shows the memo. Files without such memos are read as before.
 
 **Test.** `refuses_a_memo_that_depends_on_a_guessed_encoding`.
+
+**Cost.** Such a file needs `--encoding`.

@@ -17,5 +17,6 @@ Models that tested or fixed the product found these.
 | A worker's second row is refused below a footer or a row without an amount, which counts as a title | On real processes |
 | No test of the command line runs `mark-paid --line`; library tests do | By reading |
 | A resume of 6 or 7 wiped nodes waits if their network file predates a key change, and a wiped node whose file lacks changes of all 9 other seats finds no peer. The current file ends both | On real processes |
+| A resume waits until the nodes whose logs have a cited block are upgraded from 0.2.0 | On real processes |
 | A view-only copy cannot clear the `unknown` of an earlier release's payroll | By reading |
 | While the root and the shop's shard are both stalled, a light wallet's new invoice can expire before it can be paid | By reading |

@@ -10,3 +10,5 @@ fixed.
 agree, and the package's relationships name the main part.
 
 **Test.** `reads_template_rows_named_subtotals_and_grouping_formats` and `reads_a_workbook_whose_main_part_has_another_name`.
+
+**Cost.** None known.

@@ -9,3 +9,5 @@ CSV file, and exited with 0.
 regular file.
 
 **Test.** `output_replaces_no_wallet_file_link_or_pipe`.
+
+**Cost.** A link, a pipe or a device is not replaced, so a script that relied on that needs another path.

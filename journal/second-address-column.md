@@ -8,3 +8,5 @@ new one.
 **Fix.** They come from all wages.
 
 **Test.** `a_second_address_in_any_row_makes_the_column_ambiguous`.
+
+**Cost.** Such a file needs `--address-column`.

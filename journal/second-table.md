@@ -9,3 +9,5 @@ any numeric column. A worker's row with words in both cells is therefore refused
 such as `n/a`.
 
 **Test.** `refuses_a_second_table_whatever_its_address_label`.
+
+**Cost.** Each table needs its own file.

@@ -9,3 +9,5 @@ columns, paid the salary.
 and percentages became a kind of their own, so that they make no file ambiguous.
 
 **Test.** `an_unreadable_column_of_money_makes_the_amount_ambiguous`.
+
+**Cost.** Such a file needs `--amount-column`.
