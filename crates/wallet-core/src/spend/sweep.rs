@@ -131,7 +131,7 @@ impl Sweeper<'_> {
         let draw_threshold = || rand::random_range(max_note_count.div_ceil(2)..=max_note_count);
         let mut threshold = draw_threshold();
         loop {
-            match self.sweep_above(threshold).await {
+            match self.sweep_above(threshold, max_note_count).await {
                 Ok(true) => threshold = draw_threshold(),
                 Ok(false) | Err(WalletError::PayrollInProgress) => {}
                 Err(error) => on_error(error),
@@ -144,7 +144,7 @@ impl Sweeper<'_> {
     }
 
     /// Runs one burst of sweeps if there are more than `threshold` notes, and tells whether there were.
-    async fn sweep_above(&self, threshold: usize) -> Result<bool> {
+    async fn sweep_above(&self, threshold: usize, max_note_count: usize) -> Result<bool> {
         if self.count_notes().await? <= threshold {
             return Ok(false);
         }
@@ -155,7 +155,7 @@ impl Sweeper<'_> {
             .read_store(|store| check_lag(store, std::iter::empty()))
             .await?;
         // After the burst, no payment to one payee needs a sweep.
-        let final_note_count = payer.backend.get_max_input_count(1).min(threshold);
+        let final_note_count = payer.backend.get_max_input_count(1).min(max_note_count);
         let group_size = rand::random_range(MIN_BACKGROUND_GROUP_SIZE..=SWEEP_INPUT_COUNT);
         loop {
             let groups = group_notes(
