@@ -4,7 +4,6 @@ Models that tested or fixed the product found these.
 
 | Find | Shown |
 |---|---|
-| A centred title directly above the header of a payroll with several money columns needs `--amount-column` | In a dry run |
 | With all gateways paused, a light wallet's payroll can exceed `--timeout` by two request timeouts | By reading |
 | The end of a zone's catch-up refuses some transfers that would have waited only 0.8 to 2 s | In simulated time |
 | A node's memory grows by about 0.5 MiB with each restart within its process | Twice, with a preloaded library |
@@ -14,7 +13,6 @@ Models that tested or fixed the product found these.
 | `request --recover` skips the check for a stale wallet; repeating a light request takes over 25 s with 1 of 4 gateways paused | Once each |
 | A new gateway cannot read a stopped zone's pruned blocks, because its restarted nodes serve no head | By reading |
 | A failed gateway's `GetHealth` does not check the network id, and a node that waits to restart is `unreachable` | By reading |
-| A worker's second row is refused below a footer or a row without an amount, which counts as a title | On real processes |
 | No test of the command line runs `mark-paid --line`; library tests do | By reading |
 | A resume of 6 or 7 wiped nodes waits if their network file predates a key change, and a wiped node whose file lacks changes of all 9 other seats finds no peer. The current file ends both | On real processes |
 | A resume waits until the nodes whose logs have a cited block are upgraded from 0.2.0 | On real processes |

@@ -17,8 +17,9 @@ const DEDUCTION_LABELS: [&str; 7] = [
     "代扣",
 ];
 /// Folded units that change every amount of a table, wherever a title has them.
-const MULTIPLES: [&str; 7] = [
+const MULTIPLES: [&str; 8] = [
     "cents",
+    "000s",
     "thousands",
     "lakhs",
     "teur",
@@ -68,10 +69,29 @@ pub(crate) fn find_qualifier<'a>(
 fn names_multiple(text: &str) -> bool {
     let words = text.split(|character: char| !character.is_alphanumeric());
     let words: Vec<_> = words.map(fold_label).collect();
-    // "Dollars and cents" is the ordinary unit, and "TSD" may be a name.
+    // "Dollars and cents" is the ordinary unit.
     let is_ordinary = words.windows(2).any(|pair| pair == ["and", "cents"]);
     !is_ordinary && words.iter().any(|word| MULTIPLES.contains(&word.as_str()))
-        || text.contains("Tsd")
+        || abbreviates_thousands(text)
+}
+
+/// Finds `$000`, `KES'000`, `Tsd.` and `in TSD`, but not the number `1'000` or the name "TSD Logistics".
+fn abbreviates_thousands(text: &str) -> bool {
+    let words =
+        text.split(|character: char| character.is_whitespace() || "().:".contains(character));
+    let words: Vec<_> = words.filter(|word| !word.is_empty()).collect();
+    let is_unit = |word: &str| !word.is_empty() && is_currency_label(word);
+    let is_tsd = |word: &str| word.eq_ignore_ascii_case("tsd");
+    let mut prefixes = words.iter().filter_map(|word| word.strip_suffix("000"));
+    text.contains("Tsd")
+        || prefixes.any(|prefix| {
+            let unit = prefix.trim_end_matches(['\'', '’']);
+            is_unit(unit) || unit.is_empty() && !prefix.is_empty()
+        })
+        || words.windows(2).any(|pair| {
+            pair[0].eq_ignore_ascii_case("in") && is_tsd(pair[1])
+                || is_tsd(pair[0]) && is_unit(pair[1])
+        })
 }
 
 pub(crate) fn is_deduction_label(text: &str) -> bool {

@@ -16,7 +16,7 @@ use crate::{
         is_row_number_header,
     },
     number::{DecimalSeparator, Number, is_currency_label},
-    sections::Sections,
+    sections::{Sections, get_title},
     shifts::ShiftDetector,
     table::{Cell, CellKind, Row, Table, fold_label},
     totals::{is_totals_label, list_totals_with_address},
@@ -137,7 +137,7 @@ pub(crate) fn read_rows<P>(
             || Number::from_cell(row.get_cell(columns.amount_index)).is_some()
     }) {
         if is_title(row) {
-            reader.sections.add_leading_row(row);
+            reader.read_leading_row(row);
             reader.skip_row(row);
         } else if let Err(cause) = reader.read_row(row, &parse_payee) {
             errors.push((row.line_number, cause));
@@ -326,6 +326,7 @@ impl<'a, P> RowReader<'a, P> {
         if Number::from_cell(amount).is_some() {
             let stated = self.parse_amount(amount)?;
             if stated == 0 && !is_labelled {
+                self.sections.read_deduction_title(row);
                 self.skip_row(row);
                 return Ok(());
             }
@@ -354,16 +355,38 @@ impl<'a, P> RowReader<'a, P> {
                     .take(self.columns.address_index + 1)
                     .all(|cell| cell.text.is_empty())
             {
-                self.sections.add_leading_row(row);
+                self.read_leading_row(row);
             } else if is_header
                 || amount.text.is_empty()
                 || cells.iter().filter(|cell| !cell.text.is_empty()).count() == 1
             {
                 self.sections.read_title(row, self.columns.header);
+            } else {
+                self.sections.read_deduction_title(row);
             }
             self.skip_row(row);
         }
         Ok(())
+    }
+
+    /// Reads a row above the first wage, which is the title of the table or labels some columns.
+    fn read_leading_row(&mut self, row: &'a Row) {
+        let columns = self.columns;
+        let (index, _) = get_title(row);
+        let labels_other_column = ![0, columns.address_index, columns.amount_index]
+            .contains(&index)
+            && columns.classify_column(index) != HeaderKind::Person;
+        // A header such as "Net pay" is more specific than a title such as "Earnings and deductions".
+        let precedes_wage_header = (columns.header)
+            .is_some_and(|header| row.line_number < header.line_number)
+            && [HeaderKind::Net, HeaderKind::Earning]
+                .contains(&columns.classify_column(columns.amount_index));
+        let is_summary =
+            (row.cells.iter().skip(index + 1)).any(|cell| Number::from_cell(cell).is_some());
+        if !(labels_other_column || precedes_wage_header || is_summary) {
+            self.sections.read_deduction_title(row);
+        }
+        self.sections.add_leading_row(row);
     }
 
     fn repeats_header(&self, row: &Row, column_index: usize) -> bool {

@@ -13,6 +13,33 @@ use crate::{
 const EARNING_TITLES: [&str; 4] = ["earnings", "bonuses", "overtime", "allowances"];
 const PAGE_LABELS: [&str; 3] = ["page", "seite", "página"];
 
+/// Returns the index and the text of the first cell that is not empty.
+pub(crate) fn get_title(row: &Row) -> (usize, &str) {
+    let mut texts = row.cells.iter().map(|cell| cell.text.as_str()).enumerate();
+    texts.find(|(_, text)| !text.is_empty()).unwrap_or_default()
+}
+
+fn list_words(text: &str) -> Vec<String> {
+    let words = text.split(|character: char| !character.is_alphabetic());
+    words
+        .filter(|word| !word.is_empty())
+        .map(fold_label)
+        .collect()
+}
+
+/// "After-tax deductions" names them, but "All amounts are after deductions" is a note.
+fn names_deductions(text: &str) -> bool {
+    let words = list_words(text);
+    let Some(index) = words.iter().position(|word| is_deduction_label(word)) else {
+        return false;
+    };
+    match &words[..index] {
+        [.., first, second] if [first, second] == ["after", "tax"] => true,
+        [.., first, second] if [first, second] == ["net", "of"] => false,
+        preceding_words => preceding_words.iter().all(|word| word != "after"),
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Sections<'a> {
     /// The rows before the first section, which each page of a report may repeat.
@@ -31,30 +58,30 @@ impl<'a> Sections<'a> {
     /// Starts a section with the first cell of `row`, which is a header or has no amount.
     pub fn read_title(&mut self, row: &Row, header: Option<&Row>) {
         let cells = row.get_filled_cells();
-        let index = (cells.iter().position(|cell| !cell.text.is_empty())).expect("no row is blank");
-        let text = &cells[index].text;
-        let words = text.split(|character: char| !character.is_alphabetic());
-        let words: Vec<_> = words.filter(|word| !word.is_empty()).collect();
+        let (index, text) = get_title(row);
+        let words = list_words(text);
         if self.leading_rows.contains(cells)
             || header
                 .is_some_and(|header| fold_label(&header.get_cell(index).text) == fold_label(text))
             || !text.contains(char::is_alphanumeric)
-            || matches!(words[..], [word] if PAGE_LABELS.contains(&fold_label(word).as_str()))
+            || matches!(&words[..], [word] if PAGE_LABELS.contains(&word.as_str()))
         {
             return;
         }
-        // "All amounts are after deductions" is a note.
-        let mut words = words
-            .into_iter()
-            .take_while(|word| fold_label(word) != "after");
-        if words.any(is_deduction_label) {
-            (self.title_line_number, self.is_deduction) = (Some(row.line_number), true);
-        } else if classify_header(text) == HeaderKind::Earning
+        self.read_deduction_title(row);
+        if classify_header(text) == HeaderKind::Earning
             || EARNING_TITLES.contains(&fold_label(text).as_str())
         {
             (self.title_line_number, self.is_deduction) = (None, false);
         } else if !self.is_deduction {
             self.title_line_number = Some(row.line_number);
+        }
+    }
+
+    /// Starts a section only if the first cell of `row`, which is no wage, names deductions.
+    pub fn read_deduction_title(&mut self, row: &Row) {
+        if names_deductions(get_title(row).1) {
+            (self.title_line_number, self.is_deduction) = (Some(row.line_number), true);
         }
     }
 

@@ -571,6 +571,40 @@ fn refuses_a_section_of_deductions() {
 }
 
 #[test]
+fn refuses_deductions_below_any_kind_of_row_that_names_them() {
+    let texts = [
+        "Name,Account,Amount\nAfter-tax deductions\nx,@1,50",
+        "Name,Account,Amount\nOther after tax deductions\nx,@1,50",
+        "Name,Account,Amount\nx,@1,900\nDeductions,,EUR\nx,@1,50",
+        "Name,Account,Amount\nx,@1,900\nDeductions,,-\nx,@1,50",
+        "Name,Account,Amount\nx,@1,900\nDeductions,,0.00\nx,@1,50",
+        "Deductions\nName,Account,Amount\nx,@1,50",
+        "Deductions 2027\nName,Account,Amount\nx,@1,50",
+        ",,Deductions\nName,Account,Amount\nx,@1,50",
+        "Account,Name,Amount\n,Deductions,\n@1,x,50",
+    ];
+    let paid_texts = Vec::from_iter(texts.iter().filter(|text| {
+        !read_text(text).is_err_and(|error| error.to_string().contains("below the title"))
+    }));
+    assert!(paid_texts.is_empty(), "{paid_texts:#?}");
+}
+
+#[test]
+fn reads_wages_below_notes_and_column_groups_that_name_deductions() {
+    for rows in [
+        "Earnings and deductions\nAccount,Net pay",
+        "Total deductions,,350\n\nAccount,Amount",
+        "Amounts are net of deductions\nAccount,Amount",
+        "Wages after tax and deductions\nAccount,Amount",
+        "Account,Amount\nAfter all deductions",
+    ] {
+        assert_text_result(&format!("{rows}\n@1,1234.50\n@2,987"), None, None);
+    }
+    let text = ",,Deductions,\nName,Account,Tax,Amount\nx,@1,10.50,1234.50\ny,@2,9.50,987";
+    assert_text_result(text, Some("Amount"), None);
+}
+
+#[test]
 fn reads_sections_of_other_workers_and_of_further_earnings() {
     for (line, payee) in [
         ("Kitchen", 2),
@@ -629,4 +663,20 @@ fn reads_whole_amounts_before_numbers_that_are_no_cents() {
         let result = read_bytes(expand_addresses(&text).as_bytes(), &options);
         assert_eq!(result, Ok(vec![(1, 125_000), (2, 198_000)]));
     }
+}
+
+/// Known issue: a name alone cannot be told from a title such as "Advances".
+#[test]
+#[should_panic(expected = "(4, AmbiguousSection(3))")]
+fn reads_a_second_wage_below_a_worker_without_an_amount() {
+    let text = "Name,Account,Amount\nx,@1,900\nz,,\nx,@1,50";
+    assert_eq!(read_text(text), Ok(vec![(1, 90_000), (1, 5_000)]));
+}
+
+/// Known issue: the title cannot be told from a label such as "Year to date".
+#[test]
+#[should_panic(expected = "--amount-column")]
+fn reads_net_pay_directly_below_a_centred_title() {
+    let text = ",,January payroll\nAccount,Gross,Net pay\n@1,1300,1234.50\n@2,1000,987";
+    assert_text_result(text, None, None);
 }

@@ -51,6 +51,12 @@ fn refuses_a_title_that_names_a_multiple() {
         "Amounts in euro cents",
         "Unit: cents",
         "Lohn (Tsd. EUR)",
+        "in TSD",
+        "tsd. EUR",
+        "TSD €",
+        "Amounts in $000",
+        "KES'000",
+        "In 000s",
         "Beträge in TEUR\n",
     ] {
         assert_refusal(
@@ -90,8 +96,18 @@ fn reads_files_that_only_resemble_other_units() {
     for text in [
         "Account,Amount,Currency\n@1,1234.50,\n@2,987,EUR",
         "Account,Amount\n@1,1234.50 NIS\n@2,987 NIS",
+        "TSD Ltd, site B000\nAccount,Amount\n@1,1234.50\n@2,987",
+        "Capital CHF 100'000\nAccount,Amount\n@1,1234.50\n@2,987",
         "TSD Logistics: dollars and cents\nAccount,Amount\n@1,1234.50\n@2,987",
     ] {
         assert_text_result(text, None, None);
     }
+}
+
+/// Known issue: the second row cannot be told from an item that the net pay includes.
+#[test]
+#[should_panic(expected = "(3, PayslipItem(2))")]
+fn reads_expenses_beside_a_net_salary() {
+    let text = "Account,Item,Amount\n@1,Net salary,1250\n@1,Travel expenses,80";
+    assert_eq!(read_text(text), Ok(vec![(1, 125_000), (1, 8_000)]));
 }
