@@ -17,8 +17,8 @@ use shardnote_command::{
 use shardnote_protocol::{
     chain::ChainId,
     encoding::encode,
-    genesis::{MAX_FAULTY_COUNT, QUORUM_SIZE},
-    key_change::{KeyChange, Seats, count_changes},
+    genesis::{MAX_FAULTY_COUNT, QUORUM_SIZE, WEAK_QUORUM_SIZE},
+    key_change::{KeyChange, Seats},
     network::{Network, NodeEndpoint},
     peer_address::PeerAddress,
     signature::{PublicKey, Signature, SigningKey},
@@ -99,12 +99,15 @@ pub struct Propose {
     view: ViewSource,
 }
 
-/// Where a step gets the view against which it checks `first_view`.
+/// Where a step gets the view against which it checks `first_view`, and the changes that the nodes have.
 #[derive(Args)]
 pub struct ViewSource {
     /// The chain's current view, for a machine that cannot reach its nodes [default: ask the nodes]
     #[arg(long, value_name = "VIEW")]
     current_view: Option<u64>,
+    /// Declare that every node of the chain is stopped or has restarted with the network file, for a machine that cannot reach them
+    #[arg(long)]
+    assume_restarted: bool,
     /// Trust only the certificate authorities in this PEM file for https nodes
     #[arg(long, value_name = "FILE", env = "SHARDNOTE_CA_CERTIFICATE")]
     ca_certificate: Option<PathBuf>,
@@ -252,23 +255,41 @@ impl ViewSource {
         Ok(first_view)
     }
 
-    /// Fails if a quorum runs without the last 3 changes of `network`. After one more change, it could
+    /// Fails if a quorum may run without the last 3 changes of `network`. After one more change, it could
     /// sign certificates with 4 replaced keys, which rule SEAT-6 makes every verifier refuse for good.
+    ///
+    /// Four nodes with the first of those changes rule that out. A silent node proves nothing, and neither
+    /// does the node of a changed seat, whose predecessor may still run at another address.
     async fn check_running_nodes(&self, network: &Network, chain: ChainId) -> Result<()> {
-        let change_count = count_changes(network.get_seats(chain)?.last_change());
-        let Some(change_index) = change_count.checked_sub(MAX_FAULTY_COUNT) else {
+        let changes = Vec::from_iter(network.key_changes.iter().filter(|c| c.chain == chain));
+        let Some(change_index) = changes.len().checked_sub(MAX_FAULTY_COUNT) else {
             return Ok(());
         };
+        let is_unchanged =
+            |index| (changes[change_index..].iter()).all(|c| c.member_index != index);
         let options = ClientOptions::from_ca_certificate_file(self.ca_certificate.as_deref())?;
         let requests = (network.list_endpoints(chain).into_iter()).map(async |endpoint| {
             let client = connect_to_node(network, &endpoint.api_url, &options)?;
             client.has_key_change(chain, change_index).await
         });
-        let answers = join_all(requests).await.into_iter();
-        let node_count = answers.filter(|answer| *answer == Ok(false)).count();
+        let answers = join_all(requests).await;
+        let stale_count = answers
+            .iter()
+            .filter(|answer| **answer == Ok(false))
+            .count();
+        let updated_count = ((0..).zip(&answers))
+            .filter(|(index, answer)| **answer == Ok(true) && is_unchanged(*index))
+            .count();
+        if updated_count >= WEAK_QUORUM_SIZE {
+            return Ok(());
+        }
         ensure!(
-            node_count < QUORUM_SIZE,
-            "node_count={node_count} nodes of chain={chain} run without the last {MAX_FAULTY_COUNT} key changes of the network file; restart them with it first, because SEAT-6 refuses blocks with 4 replaced keys"
+            stale_count < WEAK_QUORUM_SIZE,
+            "node_count={stale_count} nodes of chain={chain} run without the last {MAX_FAULTY_COUNT} key changes of the network file; restart them with it first, because SEAT-6 refuses blocks with 4 replaced keys"
+        );
+        ensure!(
+            self.assume_restarted,
+            "only node_count={updated_count} nodes of chain={chain} show that they have one of the last {MAX_FAULTY_COUNT} key changes of the network file, and {WEAK_QUORUM_SIZE} of other seats must, because SEAT-6 refuses blocks with 4 replaced keys for good. Start the nodes with this file. If this machine cannot reach them, make sure that each is stopped or has restarted with it, and pass --assume-restarted"
         );
         Ok(())
     }

@@ -3,7 +3,7 @@
 use std::{
     fs,
     io::{Read, Write},
-    net::TcpStream,
+    net::{TcpListener, TcpStream},
     path::Path,
     thread,
     time::Duration,
@@ -86,6 +86,14 @@ fn replace_key_with_correction(devnet: &TestDevnet, chain: &str, seed: [u8; 32])
     }
     start_voting_node(devnet, &name);
     kill_nodes(devnet, chain, &[0, 3, 6]);
+}
+
+/// No network file has the new address, so every connection of the node is one that it dials.
+fn move_peer_address(devnet: &TestDevnet, name: &str) {
+    let old_address = read_node_config(devnet, name).peer_listen_address;
+    let path = (devnet.root.path()).join(format!("net/processes/{name}/config.toml"));
+    let text = fs::read_to_string(&path).unwrap();
+    fs::write(path, text.replace(&old_address.to_string(), "127.0.0.1:0")).unwrap();
 }
 
 fn install_key(node_directory: &Path, seed: [u8; 32]) {
@@ -171,15 +179,7 @@ fn replaced_keys_on_each_tier_settle_a_payment_that_everyone_accepts() {
     }
     let node_directory = root.join("net/processes/root-9");
     install_key(&node_directory, NEW_SEED);
-    // No network file has the new address, so every connection of this node is one that it dials.
-    let old_address = read_node_config(&devnet, "root-9").peer_listen_address;
-    let config_path = node_directory.join("config.toml");
-    let config_text = fs::read_to_string(&config_path).unwrap();
-    fs::write(
-        config_path,
-        config_text.replace(&old_address.to_string(), "127.0.0.1:0"),
-    )
-    .unwrap();
+    move_peer_address(&devnet, "root-9");
     start_root_node(&devnet, 9);
     let is_followed = (0..600).any(|_| {
         thread::sleep(Duration::from_millis(200));
@@ -324,7 +324,7 @@ fn only_current_approvals_of_the_same_addresses_count() {
     }
 }
 
-/// Rule SEAT-6. No node restarts, so all old keys keep signing.
+/// Rule SEAT-6. The changed seats move, so the old nodes that keep signing for them are not asked.
 #[test]
 fn a_fourth_change_waits_until_no_quorum_runs_without_the_first() {
     let devnet = TestDevnet::start_with_options("--shards 1 --gateways 1");
@@ -333,24 +333,74 @@ fn a_fourth_change_waits_until_no_quorum_runs_without_the_first() {
     let files = "--network changed.toml change.toml";
     let mut key_files =
         Vec::from_iter((0..7).map(|seat| format!("net/processes/root-{seat}/node.key")));
-    for seat in 0..4 {
+    let silent_listeners = [(); 4].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let build_propose_command = |seat: usize| {
         let old_key = devnet.open().network().genesis.root.members[seat];
         let node = devnet.run(&format!(
             "genesis init-node --dir new-{seat} --chain root --operator new --host 127.0.0.1"
         ));
         let new_key = node["public_key"].as_str().unwrap();
-        let propose = format!(
-            "committee propose {files} --old-key {old_key:?} --new-key {new_key} --first-view 5000{seat} --current-view 1"
-        );
-        if seat == 3 {
-            assert_error(root, &propose, "restart them with it first");
-            kill_root_nodes(&devnet, &[0, 1, 2, 3]);
-        }
-        devnet.run(&propose);
+        let address = silent_listeners[seat].local_addr().unwrap();
+        format!(
+            "committee propose {files} --old-key {old_key:?} --new-key {new_key} --first-view 5000{seat} --current-view 1 --api-url http://{address}"
+        )
+    };
+    for seat in 0..3 {
+        devnet.run(&build_propose_command(seat));
         for key_file in &key_files {
             devnet.run(&format!("committee approve {files} --key-file {key_file}"));
         }
         devnet.run(&format!("committee apply {files}"));
         key_files[seat] = format!("new-{seat}/node.key");
     }
+
+    let propose = build_propose_command(3);
+    let approve = format!("committee approve {files} --key-file new-0/node.key");
+    let assume_restart = |command: &str| format!("{command} --assume-restarted");
+    assert_error(root, &propose, "restart them with it first");
+    kill_root_nodes(&devnet, &[9]);
+    for command in [&propose, &assume_restart(&propose)] {
+        assert_error(root, command, "restart them with it first");
+    }
+
+    // A stopped node cannot be told from one that this machine does not reach.
+    kill_root_nodes(&devnet, &[0, 1, 2, 3, 4, 5, 6, 7, 8]);
+    for command in [&propose, &approve] {
+        assert_error(root, command, "pass --assume-restarted");
+        devnet.run(&assume_restart(command));
+    }
+
+    // The chain stays halted.
+    fs::remove_file(root.join("change.toml")).unwrap();
+    fs::copy(root.join("changed.toml"), root.join("net/network.toml")).unwrap();
+    for index in 6..10 {
+        assert_error(root, &propose, "pass --assume-restarted");
+        devnet.run(&format!("devnet start-node --dir net root-{index}"));
+    }
+    devnet.run(&propose);
+    devnet.run(&approve);
+}
+
+/// Known issue: no node announces its address, so each of the two dials the other's old one.
+#[test]
+#[should_panic(expected = "the moved nodes are not connected")]
+fn two_moved_nodes_connect_without_a_current_network_file() {
+    let devnet = TestDevnet::start_with_options("--shards 1 --gateways 1");
+    kill_root_nodes(&devnet, &[0, 1]);
+    for index in [0, 1] {
+        move_peer_address(&devnet, &format!("root-{index}"));
+        start_root_node(&devnet, index);
+    }
+    let key = devnet.open().network().genesis.root.members[1];
+    let wait_for_connection = |name, attempt_count| {
+        (0..attempt_count).any(|_| {
+            thread::sleep(Duration::from_millis(200));
+            is_connected(&devnet, name, &key)
+        })
+    };
+    assert!(wait_for_connection("root-2", 600), "root-1 does not dial");
+    assert!(
+        wait_for_connection("root-0", 25),
+        "the moved nodes are not connected"
+    );
 }
