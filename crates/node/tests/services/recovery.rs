@@ -275,17 +275,20 @@ fn does_not_resume_below_a_cited_block_that_no_log_has() {
     });
 }
 
+fn reveals_finalization(channel_id: ChannelId, message: &[u8]) -> bool {
+    /// The first byte of a finalize vote and of a finalization.
+    const FINALIZE_TAG: u8 = 2;
+    match channel_id {
+        ChannelId::Votes | ChannelId::Certificates => message[0] == FINALIZE_TAG,
+        _ => channel_id == ChannelId::Recovery,
+    }
+}
+
 /// Rule RESUME-1. The zone restarts 70 blocks after its citation.
 #[test]
 fn resumes_below_a_cited_block_that_one_log_has_after_a_restart_of_the_parent() {
-    /// The first byte of a finalize vote and of a finalization.
-    const FINALIZE_TAG: u8 = 2;
     run_network(&ALL_CHAINS, async |network| {
-        let cited_height = lose_nine_logs(network, |id, message| match id {
-            ChannelId::Votes | ChannelId::Certificates => message[0] == FINALIZE_TAG,
-            _ => id == ChannelId::Recovery,
-        })
-        .await;
+        let cited_height = lose_nine_logs(network, reveals_finalization).await;
         let [root_peers, zone_peers] = [ChainId::Root, ZONE].map(|c| Vec::from_iter(list_peers(c)));
         network.cluster.stop_nodes(&root_peers).await;
         let height = network.get_header(ZONE).height + 70;
@@ -296,5 +299,136 @@ fn resumes_below_a_cited_block_that_one_log_has_after_a_restart_of_the_parent() 
         }
         start_resuming_nodes(network, SHARD).await;
         (network.wait_until(20_000, |n| n.get_header(SHARD).height > cited_height + 2)).await;
+    });
+}
+
+/// Starts a resume whose cited block is only in the log of node 9, which ignores `LoggedBlocks` as
+/// release 0.2.0 does. Returns the block's height after 20 s.
+async fn resume_with_unlisted_log(network: &mut Network) -> u64 {
+    let cited_height = lose_nine_logs(network, reveals_finalization).await;
+    for peer in list_peers(SHARD) {
+        let start = network.cluster.start_modified_node(peer, |inputs| {
+            inputs.may_resume = Arc::new(true.into());
+            let channel = (inputs.transport.channels.get_mut(&ChannelId::Recovery)).unwrap();
+            let messages = std::mem::replace(&mut channel.messages, empty().boxed());
+            let messages = messages.filter(move |(_, message)| {
+                // The format version, the tag of a request, its id, and the tag of `LoggedBlocks`.
+                let asks_for_log = matches!(message[..], [1, 0, _, _, _, _, _, _, _, _, 6]);
+                ready(!(peer.index == 9 && asks_for_log))
+            });
+            channel.messages = messages.boxed();
+        });
+        start.await;
+    }
+    network.sleep(20_000).await;
+    cited_height
+}
+
+/// Rule RESUME-1.
+#[test]
+fn a_waiting_resume_names_the_peer_that_does_not_list_its_log() {
+    let log_file = tempfile::NamedTempFile::new().unwrap();
+    let subscriber = (tracing_subscriber::fmt().with_max_level(tracing::Level::WARN))
+        .with_writer(log_file.reopen().unwrap());
+    let _guard = tracing::subscriber::set_default(subscriber.finish());
+    run_network(&ALL_CHAINS, async |network| {
+        resume_with_unlisted_log(network).await;
+    });
+    let log = std::fs::read_to_string(log_file.path()).unwrap();
+    assert!(
+        log.contains("may be in the log of peer=shard-0-9") && !log.contains("Restore a newer"),
+        "log={log}"
+    );
+}
+
+/// Known issue: nothing shows the other nodes that the cited block has survived.
+#[test]
+#[should_panic(expected = "the resume waits")]
+fn resumes_below_a_cited_block_in_the_log_of_an_earlier_release() {
+    run_network(&ALL_CHAINS, async |network| {
+        let cited_height = resume_with_unlisted_log(network).await;
+        let height = network.get_header(SHARD).height;
+        assert!(height > cited_height, "the resume waits");
+    });
+}
+
+/// Gives the first `seat_count` seats of `chain` new keys, and restarts all nodes with those changes.
+async fn replace_keys(network: &mut Network, chain: ChainId, seat_count: usize) {
+    for seat in list_peers(chain).take(seat_count) {
+        let peers = Vec::from_iter(network.cluster.nodes.keys().copied());
+        let first_view = network.get_header(chain).context.view + 3;
+        network.cluster.stop_nodes(&peers).await;
+        (network
+            .cluster
+            .replace_key(seat, [33 + seat.index; 32], first_view))
+        .await;
+        for peer in peers {
+            network.cluster.start_node(peer).await;
+        }
+        (network.wait_until(30_000, |n| count_voting_nodes(n, chain) == 10)).await;
+    }
+}
+
+/// Starts the stopped `peer` for a resume, with empty disks and the network file of the genesis.
+async fn start_with_genesis_file(network: &mut Network, peer: PeerId) {
+    let cluster = &mut network.cluster;
+    cluster.restore_data(peer, DataImage::default()).await;
+    cluster.disks.get_mut(&peer).unwrap().log = Arc::default();
+    let seed = &cluster.network.node_seeds[&peer.chain][usize::from(peer.index)];
+    let membership = Membership::new(cluster.network.genesis.clone(), &[], seed).unwrap();
+    let start = cluster.start_modified_node(peer, |inputs| {
+        inputs.membership = Arc::new(membership);
+        inputs.may_resume = Arc::new(true.into());
+    });
+    start.await;
+}
+
+/// The 7 wiped nodes accept only 3 members that know the change.
+fn assert_resume_with_genesis_file(chain: ChainId) {
+    run_network(&ALL_CHAINS, async |network| {
+        replace_keys(network, chain, 1).await;
+        network.sleep(5000).await;
+        let peers = Vec::from_iter(list_peers(chain));
+        let header = network.get_header(chain);
+        network.cluster.stop_nodes(&peers).await;
+        network
+            .cluster
+            .votes
+            .forget_votes_after(header.context.view);
+        for &peer in &peers[..3] {
+            network.cluster.start_node(peer).await;
+        }
+        for &peer in &peers[3..] {
+            start_with_genesis_file(network, peer).await;
+        }
+        network.sleep(20_000).await;
+        assert_eq!(count_voting_nodes(network, chain), 10, "the resume waits");
+        assert!(network.get_header(chain).height > header.height + 2);
+    });
+}
+
+/// Rule SEAT-7.
+#[test]
+fn a_shard_and_a_zone_resume_with_a_network_file_that_lacks_their_key_change() {
+    assert_resume_with_genesis_file(SHARD);
+    assert_resume_with_genesis_file(ZONE);
+}
+
+/// Known issue: the root has no parent, and takes no child's word for its own keys.
+#[test]
+#[should_panic(expected = "the resume waits")]
+fn the_root_resumes_with_a_network_file_that_lacks_its_key_change() {
+    assert_resume_with_genesis_file(ChainId::Root);
+}
+
+/// Rule SEAT-7.
+#[test]
+fn a_wiped_node_that_knows_no_key_of_its_committee_learns_them_from_the_parent() {
+    run_network(&[ZONE, SHARD], async |network| {
+        replace_keys(network, SHARD, 9).await;
+        network.cluster.crash_node(get_shard_peer(9)).await;
+        start_with_genesis_file(network, get_shard_peer(9)).await;
+        network.sleep(20_000).await;
+        assert_eq!(count_voting_nodes(network, SHARD), 10, "finds no peer");
     });
 }
