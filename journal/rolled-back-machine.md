@@ -16,3 +16,9 @@ failures would halt the chain. Only storage outside the machine's snapshot could
 
 A rollback also goes unnoticed if all witnesses restart and have stored none of the lost votes: those above their heads, which a power
 loss lowers by up to 32 blocks. The node then counts as one of the 3 Byzantine members.
+
+That second case is the first one again. A peer cannot sync a vote at the instant of its arrival, so whatever it stores, a power loss can
+erase the last vote from every witness, and one vote is enough for a conflict. Syncing more often would only narrow the window. Nor can a
+restarted node skip the views that it may have voted in: with 3 nodes down, the current view cannot end without its vote.
+
+Two conflicting certificates need 4 members that vote twice, so up to 3 such nodes, Byzantine ones included, cannot fork a chain.

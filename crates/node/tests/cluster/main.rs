@@ -13,3 +13,4 @@ mod stalls;
 mod state;
 mod status;
 mod support;
+mod upgrade;

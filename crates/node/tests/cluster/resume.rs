@@ -435,3 +435,19 @@ fn resumes_after_four_keys_of_the_stopped_chain_are_replaced() {
         }
     });
 }
+
+/// Known issue: rule LOG-6 needs the reports of 7 peers with intact logs.
+#[test]
+#[should_panic(expected = "the chain stays halted")]
+fn a_chain_continues_without_its_operators_after_four_lost_logs() {
+    run_shard(40, async |shard| {
+        shard.wait_for_progress().await;
+        shard.crash_nodes(0..4).await;
+        wipe_nodes(shard, 0..4).await;
+        shard.start_nodes(0..4).await;
+        shard.sleep_ms(2000).await;
+        let height = shard.get_height(9);
+        shard.sleep_ms(60_000).await;
+        assert!(shard.get_height(9) > height, "the chain stays halted");
+    });
+}
