@@ -62,6 +62,8 @@ impl ChainState {
 struct FollowedChain {
     state: watch::Sender<Arc<ChainState>>,
     history: Arc<History>,
+    /// The newest block of `history` at the start, if the state was lost or behind it then.
+    stored_header: Option<Header>,
 }
 
 /// Verified blocks of every followed chain. Heights below the newest one may be missing for a while.
@@ -142,8 +144,16 @@ impl Archive {
                     .header
                     .iter()
                     .for_each(|header| history.raise_head(header));
+                let stored_header = read_newest_header(&history, state.height() + 1);
                 let state = watch::Sender::new(Arc::new(state));
-                chains.insert(chain, FollowedChain { state, history });
+                chains.insert(
+                    chain,
+                    FollowedChain {
+                        state,
+                        history,
+                        stored_header,
+                    },
+                );
             }
         }
         migrate_archive(
@@ -196,18 +206,34 @@ impl Archive {
         self.chains[&chain].state.borrow().clone()
     }
 
-    /// Returns the newest block of `chain`, which must be followed.
-    pub fn get_tip(&self, chain: ChainId) -> ChainTip {
+    /// Returns the newest header that the archive holds of `chain`, which must be followed. After a loss
+    /// of the store it is ahead of the state.
+    pub fn get_newest_header(&self, chain: ChainId) -> Option<Header> {
         let state = self.get_state(chain);
-        let timestamp_ms = state
+        let headers = state
             .header
-            .as_ref()
-            .map_or(self.genesis.timestamp_ms, |header| {
-                header.context.timestamp_ms
-            });
+            .iter()
+            .chain(&self.chains[&chain].stored_header);
+        headers.max_by_key(|header| header.height).cloned()
+    }
+
+    /// Returns the block of the state of `chain`, which must be followed.
+    pub fn get_tip(&self, chain: ChainId) -> ChainTip {
+        self.build_tip(chain, self.get_state(chain).header.as_ref())
+    }
+
+    /// Rule RESUME-1: returns the block of [`Self::get_newest_header`], below which no node may resume.
+    pub fn get_stored_tip(&self, chain: ChainId) -> ChainTip {
+        self.build_tip(chain, self.get_newest_header(chain).as_ref())
+    }
+
+    fn build_tip(&self, chain: ChainId, header: Option<&Header>) -> ChainTip {
+        let (height, timestamp_ms) = header.map_or((0, self.genesis.timestamp_ms), |header| {
+            (header.height, header.context.timestamp_ms)
+        });
         ChainTip {
             chain,
-            height: state.height(),
+            height,
             timestamp_ms,
         }
     }
@@ -271,6 +297,21 @@ impl Archive {
         self.chains[&chain].state.send_replace(Arc::new(state));
         Ok(())
     }
+}
+
+/// Returns the header of the newest readable block from `min_height`.
+fn read_newest_header(history: &History, min_height: u64) -> Option<Header> {
+    let mut end = u64::MAX;
+    while end > min_height {
+        match history.list_gaps(min_height..end).pop() {
+            Some(gap) if gap.end == end => end = gap.start,
+            _ => match history.read_block(end - 1) {
+                Some(block) => return Some(block.header),
+                None => end -= 1,
+            },
+        }
+    }
+    None
 }
 
 fn write_metadata(

@@ -41,7 +41,7 @@ pub async fn has_conflicting_head(
 ) -> bool {
     let (header, chain) = (&head.proof.header, committee.chain);
     let (history, height) = (archive.get_history(chain).clone(), header.height);
-    let archived = match archive.get_state(chain).header.clone() {
+    let archived = match archive.get_newest_header(chain) {
         Some(newest) if newest.height > height => {
             let block = spawn_blocking(move || history.read_block(height)).await;
             block.ok().flatten().map(|block| block.header)
@@ -56,7 +56,7 @@ pub async fn has_conflicting_head(
 /// show a conflict.
 pub async fn check_continuity(archive: &Archive, committee: &Committee) -> Continuity {
     let chain = committee.chain;
-    let Some(archived) = archive.get_state(chain).header.clone() else {
+    let Some(archived) = archive.get_newest_header(chain) else {
         return Continuity::Confirmed;
     };
     let (height, timeout) = (archived.height, committee.epoch * FRAME_TIMEOUT_EPOCHS);

@@ -59,6 +59,27 @@ async fn serves_from_a_checkpoint_before_it_has_any_old_block() {
     network.assert_follows_all(&gateway).await;
 }
 
+/// Rule RESUME-1: nodes take the first answer to `ListChainTips` for all that the gateway holds.
+#[tokio::test]
+async fn claims_and_serves_a_long_history_without_its_store_or_any_node() {
+    let mut network = create_long_network();
+    (network.assert_follows_all(&network.start_gateway().await)).await;
+    corrupt_store(&network).await;
+    set_all_behaviors(&mut network, Behavior::Dead);
+    let gateway = network.start_gateway().await;
+    for tip in gateway.client.list_chain_tips().await.unwrap() {
+        assert_eq!(tip.height, network.get_height(tip.chain));
+    }
+    network.assert_follows_all(&gateway).await;
+}
+
+/// Damages the store of chain states, once the gateway of `network` has stopped.
+pub async fn corrupt_store(network: &MockNetwork) {
+    let config = network.build_config();
+    drop(open_gateway(config.clone()).await.unwrap());
+    fs::write(config.data_directory.join("archive/version"), "garbage").unwrap();
+}
+
 #[tokio::test]
 async fn installs_no_forged_checkpoint() {
     for fault in [Behavior::ShortCertificate, Behavior::AlteredBody] {

@@ -11,6 +11,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 
 use crate::harness::*;
+use crate::history::corrupt_store;
 use crate::mock_node::Behavior;
 use crate::operator_network::OperatorNetwork;
 
@@ -208,6 +209,21 @@ async fn a_replaced_history_is_reported_and_leaves_the_archive_unchanged() {
         wait_for_problem(&gateway, 503, "archive_conflict").await;
         old_network.assert_follows(&gateway, SHARD_CHAIN).await;
         assert_eq!(gateway.client.list_chain_tips().await.unwrap()[2].height, 3);
+    }
+}
+
+#[tokio::test]
+async fn a_replaced_history_is_reported_after_the_loss_of_the_store() {
+    for block_count in [2, 305, 600] {
+        let old_network = start_branch(300, 1);
+        (old_network.assert_follows(&old_network.start_gateway().await, SHARD_CHAIN)).await;
+        corrupt_store(&old_network).await;
+        let new_network = start_branch(block_count, 2);
+        let data_directory = old_network.build_config().data_directory;
+        let gateway =
+            (new_network.start_gateway_with(|config| config.data_directory = data_directory)).await;
+        wait_for_problem(&gateway, 503, "archive_conflict").await;
+        old_network.assert_follows(&gateway, SHARD_CHAIN).await;
     }
 }
 
