@@ -19,3 +19,10 @@
 A second model that tested the clients showed the same for a scan shop's invoice of 0.1.0. The check now covers the scan wallets whose mnemonic
 has no profile, and their new addresses have the checksum too, in 10 bytes. Such a wallet cannot tell its addresses of 0.2.0
 from those of 0.1.0. The test is `restore_refuses_paid_order_id_of_release_0_1_0`.
+
+**What has no fix.** A restored shop holds a payment of 12.00 with the memo "Ana" to a random address, and is asked for an invoice of
+12.00 with the memo "Order 17". Either Ana paid order 17 and replaced its memo, or she paid another sale and order 17 is new. The old
+address encodes neither id nor terms, and the restore lacks the old requests, so the keys, the ledger and the command are the same in
+both cases. A refusal would therefore hit every new order at a price that the shop ever charged before the upgrade, for good, and
+0.2.0's programs pass no `--new-sale`. Only the caller knows that an order is old, and says so with `--recover`, which is refused.
+`restore_refuses_order_of_an_earlier_release_that_was_paid_with_another_memo` stays an expected failure.

@@ -16,7 +16,8 @@ use crate::{
     account::Account,
     error::Result,
     orders::{compute_order_digest, list_order_attempts},
-    payment::{Payment, is_opening_output},
+    payment::{Payment, is_derived_id, is_opening_output},
+    plan::Operation,
     status::PaymentKind,
     store::{Lanes, Store},
 };
@@ -62,6 +63,25 @@ impl Lock {
         let sequence = saved_attempts.count() as u64;
         let label = encode(&("order lock", compute_order_digest(address), sequence));
         Ok(Self::from_label(store.account, &label))
+    }
+
+    /// Rule LOCK-9: returns the first lock of the id that another copy would give `operation`, if the
+    /// payment `id` has skipped that id.
+    pub fn derive_for_skipped_id(
+        store: &Store,
+        id: &PaymentId,
+        operation: &Operation,
+    ) -> Result<Option<Self>> {
+        if !is_derived_id(id) {
+            return Ok(None);
+        }
+        let series = store.read_id_series(operation.compute_terms_digest())?;
+        Ok(match series.find_skipped_id(id) {
+            Some(skipped_id) if !store.read_lanes(skipped_id)?.is_open() => {
+                Some(Self::derive(store.account, skipped_id, 0, 0))
+            }
+            _ => None,
+        })
     }
 
     fn from_label(account: &Account, label: &[u8]) -> Self {
@@ -120,7 +140,7 @@ fn decode_opening(account: &Account, effects: &Effects) -> Option<(PaymentId, La
     Some((id?, Lanes::new(boundaries)))
 }
 
-/// Records the lock of its own id that the wallet's saved transaction `effects` spends.
+/// Records the locks of payment ids that the wallet's saved transaction `effects` spends.
 /// `payment` is any of its history entries.
 pub(super) fn record_spent_locks(
     store: &Store,
@@ -128,7 +148,7 @@ pub(super) fn record_spent_locks(
     payment: &Payment,
 ) -> Result<()> {
     let account = store.account;
-    let (id, mut lanes) = match payment.kind {
+    let (id, lanes) = match payment.kind {
         PaymentKind::Sweep => match decode_opening(account, effects) {
             Some(opening) => opening,
             None => return Ok(()),
@@ -138,10 +158,33 @@ pub(super) fn record_spent_locks(
     let lane = payment.address().map_or(0, |address| {
         lanes.find_lane(compute_address_key(account, &id, address))
     });
-    let lock = Lock::derive(account, &id, lane, lanes.sequences[lane]);
+    record_lane_lock(store, effects, &id, lanes, lane)?;
+    if effects.nullifiers.len() == Shape::Sweep.input_count()
+        && is_derived_id(&id)
+        && let Some(operation) = Operation::from_payment(payment)
+    {
+        let series = store.read_id_series(operation.compute_terms_digest())?;
+        for skipped_id in series.list_preceding_ids(&id) {
+            let lanes = store.read_lanes(skipped_id)?;
+            if !lanes.is_open() {
+                record_lane_lock(store, effects, skipped_id, lanes, 0)?;
+            }
+        }
+    }
+    Ok(())
+}
+
+fn record_lane_lock(
+    store: &Store,
+    effects: &Effects,
+    id: &PaymentId,
+    mut lanes: Lanes,
+    lane: usize,
+) -> Result<()> {
+    let lock = Lock::derive(store.account, id, lane, lanes.sequences[lane]);
     if effects.nullifiers.contains(&lock.nullifier) {
         lanes.sequences[lane] += 1;
-        store.write_lanes(&id, &lanes)?;
+        store.write_lanes(id, &lanes)?;
     }
     Ok(())
 }

@@ -29,6 +29,8 @@ pub(super) struct Planner<'a> {
     anchor_opening: AnchorOpening,
     /// The locks that the transaction spends.
     locks: Vec<Lock>,
+    /// Rule LOCK-9: a further lock, which takes only an input that the notes leave free.
+    skipped_id_lock: Option<Lock>,
     /// Set if the transaction opens these lanes.
     opened_lanes: Option<&'a Lanes>,
 }
@@ -50,12 +52,13 @@ impl<'a> Planner<'a> {
             cursor,
             anchor_opening,
             locks: Vec::new(),
+            skipped_id_lock: None,
             opened_lanes: None,
         })
     }
 
     /// Plans a transaction that is not part of a payroll run.
-    pub fn plan_transaction(self, request: DueRequest) -> Result<Step> {
+    pub fn plan_transaction(mut self, request: DueRequest) -> Result<Step> {
         if !request.operation.needs_lock() {
             return self.plan_operation(request);
         }
@@ -65,6 +68,8 @@ impl<'a> Planner<'a> {
         {
             return Err(WalletError::InvoiceInPayout);
         }
+        self.skipped_id_lock =
+            Lock::derive_for_skipped_id(self.store, &request.id, &request.operation)?;
         match self.store.read_lanes(&request.id)?.sequences[..] {
             [sequence] => self.plan_in_lane(request, 0, sequence),
             _ => Err(WalletError::PayrollIdReused),
@@ -81,18 +86,17 @@ impl<'a> Planner<'a> {
     }
 
     /// Plans `request` with `lock` besides the locks that the planner has.
-    pub fn plan_with_lock(mut self, mut request: DueRequest, lock: Lock) -> Result<Step> {
+    pub fn plan_with_lock(mut self, request: DueRequest, lock: Lock) -> Result<Step> {
         // Rule LOCK-1: a payment of release 0.1.0 has no lock, and can follow any block of version 1.
         if (self.cursor.header.as_ref()).is_some_and(|header| header.version < BlockVersion::V2) {
             return Err(WalletError::ShardNotUpgraded);
         }
         self.locks.push(lock);
-        for lock in &self.locks {
+        for lock in self.locks.iter().chain(&self.skipped_id_lock) {
             let resource = Resource::Note(lock.nullifier);
             if self.store.find_lock_holder(&resource)?.is_some() {
                 return Ok(Step::Wait);
             }
-            request.resources.push(resource);
         }
         self.plan_operation(request)
     }
@@ -103,7 +107,7 @@ impl<'a> Planner<'a> {
         self.plan_in_lane(request, 0, 0)
     }
 
-    fn plan_operation(&self, request: DueRequest) -> Result<Step> {
+    fn plan_operation(self, request: DueRequest) -> Result<Step> {
         let DueRequest {
             id,
             operation,
@@ -171,7 +175,7 @@ impl<'a> Planner<'a> {
     }
 
     fn reserve_notes(
-        &self,
+        mut self,
         id: PaymentId,
         mut resources: Vec<Resource>,
         mut outputs: Vec<PlannedOutput>,
@@ -195,14 +199,15 @@ impl<'a> Planner<'a> {
                 total,
             )
         };
-        match select_notes(
-            &values,
-            required_total,
-            get_max_input_count(outputs.len()) - self.locks.len().saturating_sub(1),
-            fee.0,
-        ) {
+        let max_note_count =
+            get_max_input_count(outputs.len()) - self.locks.len().saturating_sub(1);
+        match select_notes(&values, required_total, max_note_count, fee.0) {
             Some(Selection::Inputs(indexes)) => {
                 let (inputs, input_total) = resolve_notes(&indexes);
+                if inputs.len() < max_note_count {
+                    self.locks.extend(self.skipped_id_lock.take());
+                }
+                resources.extend(self.locks.iter().map(|lock| Resource::Note(lock.nullifier)));
                 let change = input_total - required_total as u64;
                 if let Some(lanes) = self.opened_lanes {
                     self.add_boundaries(&mut outputs, change, lanes);

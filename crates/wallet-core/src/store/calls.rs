@@ -6,7 +6,7 @@ use shardnote_protocol::{digest::Digest, signature::Signature, text::PaymentId};
 use super::{Store, sql::Blob};
 use crate::{
     error::{Result, WalletError},
-    payment::{Payment, derive_payment_id, is_derived_id},
+    payment::{Payment, is_derived_id},
     plan::{Operation, PaymentRequest},
     status::PaymentStatus,
     storage::{Lease, LeaseName},
@@ -119,8 +119,9 @@ impl Store<'_> {
         Err(build_interruption_error(payment))
     }
 
-    /// Rule LOCK-9: moves `call` from the id of `request` to the first id of its terms that is unused,
-    /// was never shown in this directory and has no other running call, and returns that id.
+    /// Rule LOCK-9: moves `call` from the id of `request` to the first id of its terms that follows
+    /// the saved ones, is unused, was never shown in this directory and has no other running call.
+    /// Returns that id.
     pub(crate) fn assign_payment_id(
         &self,
         call: CallId,
@@ -128,11 +129,10 @@ impl Store<'_> {
     ) -> Result<PaymentId> {
         let sql = "DELETE FROM payment_calls WHERE lease_id = ?1";
         self.sql.execute_statement(sql, &[&call.lease_id])?;
-        let secret = &self.account.viewing_key.outgoing_key;
-        let (terms, mut index) = (request.operation.compute_terms_digest(), 0u64);
+        let terms = request.operation.compute_terms_digest();
+        let mut index = self.read_id_series(terms)?.next_index;
         let id = loop {
-            let digest = Digest::from_value("shardnote 2 payment id", &(secret, terms, index));
-            let id = derive_payment_id(&digest.0);
+            let id = self.derive_series_id(terms, index);
             let sql = "SELECT 1 FROM assigned_ids WHERE id = ?1";
             if !self.sql.has_row(sql, &[&Blob(&id)])?
                 && self.is_id_unused(&id, terms)?

@@ -3,6 +3,7 @@
 mod calls;
 mod cursor;
 mod finality;
+mod id_series;
 mod key_changes;
 mod lag;
 mod lanes;

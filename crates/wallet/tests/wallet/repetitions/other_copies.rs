@@ -319,9 +319,8 @@ async fn equal_payment_does_not_take_the_id_of_a_failed_one() {
     assert_eq!(fetch_private_balance(&payee).await, 10);
 }
 
-/// Known issue: the ledger does not show the failure, so the copies take different ids.
+/// Rule LOCK-9. The ledger does not show the failure, so the copies take different ids.
 #[tokio::test]
-#[should_panic(expected = "the pending payment and its repetition both settled")]
 async fn pending_payment_after_an_equal_failure_conflicts_with_its_repetition() {
     let harness = Harness::start().await;
     let (founder, options) = (harness.create_founder(1000).await, build_implicit_options());
@@ -342,4 +341,71 @@ async fn pending_payment_after_an_equal_failure_conflicts_with_its_repetition() 
         5,
         "the pending payment and its repetition both settled"
     );
+}
+
+/// Rule LOCK-9. The second round starts with two unpaid ids before a paid one.
+#[tokio::test]
+async fn payments_after_equal_failures_refuse_their_repetitions_and_keep_the_failed_ids() {
+    let harness = Harness::start().await;
+    harness.create_founder(1000).await;
+    let (payee, _) = harness.create_wallet("payee", 0).await;
+    let first = Device::restore(&harness, "first").await;
+    let second = Device::restore(&harness, "second").await;
+    let (options, id_options) = (build_implicit_options(), build_saved_options());
+    for operation in [
+        Operation::from_payee(payee.address(), 5, Memo::default()),
+        Operation::Unshield { amount: 5 },
+    ] {
+        first.update_gateway(&harness);
+        let failed_requests = [
+            fail_payment(&harness, &first, &operation).await,
+            fail_payment(&harness, &first, &operation).await,
+        ];
+        for expected_shape in [Shape::Sweep, Shape::Pay] {
+            let [mut request, repetition] =
+                [(); 2].map(|()| PaymentRequest::new(operation.clone()));
+            first.update_gateway(&harness);
+            let killed_call = Box::pin(first.wallet.pay(&request, &options));
+            let mut transactions = poll_until_submitted(&first, killed_call).await;
+            let input_count = transactions[0].effects.nullifiers.len();
+            let shield = PaymentRequest::new(Operation::Shield { amount: 5 + FEE });
+            let shield = second.wallet.pay(&shield, &id_options);
+            second.run_to_end(&harness, shield).await.unwrap();
+            let mut repeated_call = Box::pin(second.wallet.pay(&repetition, &options));
+            transactions.extend(poll_until_submitted(&second, &mut repeated_call).await);
+            harness.lock_chains().mempool.extend(transactions);
+            let result = second.run_to_end(&harness, repeated_call).await;
+            let error = result.expect_err("the repetition paid again");
+            assert_eq!(error.code(), "interrupted_payment");
+            assert_eq!(input_count, expected_shape.input_count());
+            request.id = error.unfinished_payment().unwrap().0.clone();
+            for copy in [&first, &second] {
+                let delivery = copy.wallet.pay(&request, &id_options);
+                copy.run_to_end(&harness, delivery).await.unwrap();
+            }
+        }
+        for (copy, request) in [&second, &first].into_iter().zip(failed_requests) {
+            let payment = copy.run_to_end(&harness, copy.wallet.pay(&request, &id_options));
+            assert_eq!(payment.await.unwrap().status, PaymentStatus::Settled);
+        }
+    }
+    assert_eq!(fetch_private_balance(&payee).await, 20);
+}
+
+/// Known issue: the ledger does not show the failure, so the other copy takes the failed payment's id.
+#[tokio::test]
+#[should_panic(expected = "two purchases were paid once")]
+async fn equal_payment_of_another_copy_does_not_take_the_id_of_a_failed_one() {
+    let harness = Harness::start().await;
+    let (founder, options) = (harness.create_founder(1000).await, build_implicit_options());
+    let (payee, _) = harness.create_wallet("payee", 0).await;
+    let copy = Device::restore(&harness, "copy").await;
+    let operation = Operation::from_payee(payee.address(), 5, Memo::default());
+    let failed_request = fail_payment(&harness, &copy, &operation).await;
+    let (request, id_options) = (PaymentRequest::new(operation), build_saved_options());
+    founder.pay(&request, &options).await.unwrap();
+    let repetition = copy.wallet.pay(&failed_request, &id_options);
+    copy.run_to_end(&harness, repetition).await.unwrap();
+    let balance = fetch_private_balance(&payee).await;
+    assert_eq!(balance, 10, "two purchases were paid once");
 }
