@@ -110,7 +110,7 @@ impl PayrollArguments {
         );
         let planning = planning.await.and_then(|(plan, result, reading)| {
             print_progress(describe_plan(&result, &reading).trim_end());
-            if !self.is_confirmed && plan.due_count > 0 {
+            if !self.is_confirmed && plan.quote.transaction_count > 0 {
                 ask_for_confirmation()?;
             }
             Ok((plan, result, reading))
@@ -250,6 +250,9 @@ fn describe_plan(plan: &PayrollResult, reading: &Reading) -> String {
         text += &format!(
             "Paid:    {paid_count} wages by an earlier run; for a new pay period, pass a new --id\n"
         );
+    }
+    if plan.due_count == 0 && plan.quote.transaction_count > 0 {
+        text += "Note:    the ledger holds another number of wages for this id, which this run replaces\n";
     }
     if plan.recurring_count > 0 {
         let count = plan.recurring_count;

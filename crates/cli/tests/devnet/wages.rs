@@ -321,3 +321,35 @@ fn each_wage_is_paid_once_and_interrupted_payments_are_named() {
     check_payroll(&devnet, wage_count);
     check_interruptions(&devnet);
 }
+
+#[test]
+fn mark_paid_selects_the_wage_of_a_line() {
+    let devnet = TestDevnet::start();
+    let employer = devnet.create_wallet("laptop", 0);
+    devnet.run(&format!(
+        "devnet fund --dir net --to {employer} --amount 1000"
+    ));
+    write_payroll(&devnet, &list_addresses(&devnet, 4), "January");
+    devnet.signal_chain("shard-1", Signal::SIGSTOP);
+    thread::sleep(devnet.open().epoch() * 14);
+    let payroll = devnet.run_wallet("laptop", PAYROLL, false);
+    assert_eq!(payroll["error_code"], "wages_unpaid", "{payroll}");
+
+    let mark_line = |line_number: u64, expects_success| {
+        let arguments = format!("mark-paid --id january --line {line_number}");
+        devnet.run_wallet("laptop", &arguments, expects_success)
+    };
+    assert_eq!(mark_line(5, true)["amount"], "103.00");
+    // A settled wage, and the marked one.
+    for line_number in [4, 5] {
+        let refusal = mark_line(line_number, false);
+        assert_eq!(refusal["error_code"], "no_unpaid_wage");
+    }
+    let balance = devnet.run_wallet("laptop", "balance", true);
+    let wages = balance["unpaid_wages"].as_array().unwrap().iter();
+    assert_eq!(
+        Vec::from_iter(wages.map(|wage| &wage["amount"])),
+        ["101.00"]
+    );
+    devnet.signal_chain("shard-1", Signal::SIGCONT);
+}

@@ -147,3 +147,45 @@ async fn payroll_needs_one_gateway_after_much_traffic() {
     let due_count = run_payroll_through_one_gateway(&phone, "May", 50).await;
     assert_eq!(due_count.unwrap(), 1);
 }
+
+/// Rule LOCK-6.
+#[tokio::test(start_paused = true)]
+async fn other_device_learns_that_the_last_unsent_row_was_removed() {
+    let world = World::start().await;
+    let phone = world.create_funded_wallet(100).await;
+    let (tablet, id) = (phone.copy_database(), "May".parse().unwrap());
+    let wages = (1..=16).map(|line_number| Wage {
+        line_number,
+        payee: world.create_payee(REMOTE_SHARD),
+        amount: 2,
+        memo: Default::default(),
+        identity: Default::default(),
+    });
+    let (mut wages, options) = (Vec::from_iter(wages), build_options(WaitTarget::Settled));
+    let plan = phone.plan_payroll("May".parse().ok(), wages.clone(), &options);
+    let plan = plan.await.unwrap();
+    let first_payout = async {
+        while phone.list_payment_parts(&id).await.unwrap().is_empty() {
+            tokio::time::sleep(EPOCH / 1000).await;
+        }
+    };
+    tokio::select! {
+        result = phone.run_payroll(&plan, &options) => panic!("the run ended with {result:?}"),
+        () = first_payout => {}
+    }
+    world.wait_for_epochs(1).await;
+    let phone = phone.open_again();
+    phone.wait_for_payment(&id, &options).await.unwrap();
+    let mut results = phone.list_wage_results(&plan).await.unwrap().into_iter();
+    wages.retain(|_| results.next().unwrap().status.is_some());
+    drop(plan);
+    assert_eq!(wages.len(), 15);
+
+    let plan = phone.plan_payroll("May".parse().ok(), wages, &options);
+    (phone.run_payroll(&plan.await.unwrap(), &options).await).unwrap();
+    world.wait_for_epochs(4).await;
+    tablet.sync().await.unwrap();
+    let (state, _) = tablet.read_payment(&id).await.unwrap();
+    assert_eq!(state.to_string(), "settled");
+    assert_eq!(tablet.sync_and_verify().await, 70 - 2 * FEE);
+}

@@ -5,6 +5,7 @@
 //! and the backend turns the due ones into transactions.
 
 mod corrections;
+mod count_update;
 mod matching;
 mod plan;
 mod replacements;

@@ -12,6 +12,7 @@ use shardnote_protocol::{
 
 use super::{
     corrections::WageIdentity,
+    count_update::find_outdated_count,
     matching::{Matching, Row, Rows, list_wage_lines},
     replacements::check_earlier_payments,
 };
@@ -48,6 +49,8 @@ pub struct PayrollPlan {
     pub recurring_count: usize,
     pub(super) file: Arc<Rows>,
     pub(super) is_id_derived: bool,
+    /// The height and the value of the ledger's wage count, if only a count update can replace it.
+    pub(super) outdated_count: Option<(u64, usize)>,
     _lease: Lease,
 }
 
@@ -99,6 +102,7 @@ pub(crate) async fn plan_payroll(
     let id = id.unwrap_or_else(|| derive_payroll_id(&file.rows));
     let (repay_refunded, planned_id, planned_file) =
         (options.repay_refunded, id.clone(), Arc::clone(&file));
+    let is_view_only = payer.spending_key.is_none();
     let plan = payer.context.write_store(move |store| {
         let (id, file) = (planned_id, planned_file);
         let (matching, rows) = (Matching::new(store, &id, &file)?, &file.rows);
@@ -109,6 +113,13 @@ pub(crate) async fn plan_payroll(
             errors,
         )?;
         check_earlier_payments(store, &id, &file, &matching, is_id_derived, repay_refunded)?;
+        // Rule LOCK-6: a view-only copy cannot run the file of a payroll that has no count.
+        if is_view_only
+            && store.read_saved_wage_count(&id)?.is_none()
+            && matching.attempts.iter().any(Option::is_some)
+        {
+            store.write_fallback_wage_count(&id, matching.count_wages())?;
+        }
         let mut recurring_count = 0;
         for (row, _) in matching.list_due_rows(rows) {
             let wages = store.list_wages_to_address(&row.1.address)?;
@@ -119,7 +130,13 @@ pub(crate) async fn plan_payroll(
         }
         let due_outputs = matching.list_due_outputs(store, &id, rows, |_| true);
         let transaction_count = backend.count_payroll_transactions(store, &id, &due_outputs)?;
-        let quote = Quote::new(transaction_count.ok_or_else(insufficient_funds)?, fee);
+        let transaction_count = transaction_count.ok_or_else(insufficient_funds)?;
+        let outdated_count = match due_outputs.is_empty() {
+            true => find_outdated_count(store, &*backend, &id, matching.count_wages())?,
+            false => None,
+        };
+        let update_count = usize::from(outdated_count.is_some());
+        let quote = Quote::new(transaction_count + update_count, fee);
         if !allow_delay && !due_outputs.is_empty() {
             check_lag(store, due_outputs.iter().map(|output| output.address.shard))?;
         }
@@ -132,6 +149,7 @@ pub(crate) async fn plan_payroll(
             recurring_count,
             file,
             is_id_derived,
+            outdated_count,
             _lease: lease,
         })
     });

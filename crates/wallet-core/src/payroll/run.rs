@@ -6,6 +6,7 @@ use shardnote_protocol::{builder::PlannedOutput, encryption::OutputRole, text::P
 
 use super::{
     PayrollPlan,
+    count_update::update_wage_count,
     matching::{Matching, list_wage_lines},
     replacements::{check_earlier_payments, check_other_payrolls},
 };
@@ -75,6 +76,9 @@ async fn pay_due_wages(payer: &Payer, plan: &PayrollPlan, options: &PaymentOptio
     let payout_count = plan.due_count.div_ceil(Operation::MAX_OUTPUT_COUNT);
     let split_count = plan.quote.transaction_count.saturating_sub(payout_count);
     run_rounds(payer, &plan.id, list_due_outputs, split_count, options).await?;
+    if let Some(outdated_count) = plan.outdated_count {
+        update_wage_count(payer, &plan.id, outdated_count, options).await?;
+    }
     wait_for_payment(payer, &plan.id, options).await.map(drop)
 }
 

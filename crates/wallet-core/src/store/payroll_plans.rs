@@ -55,12 +55,15 @@ fn get_local_key(payment: &Payment) -> Option<Vec<u8>> {
 impl Store<'_> {
     /// Records that a run of `id` with `wage_count` wages starts in this directory.
     pub fn write_accepted_wage_count(&self, id: &PaymentId, wage_count: usize) -> Result<()> {
-        self.record_opening_height(id, self.read_cursor()?.height())?;
+        let height = self.read_cursor()?.height();
+        self.record_opening_height(id, height)?;
+        let saved_count = self.read_saved_wage_count(id)?.map(|(_, count)| count);
         self.sql.execute_statement(
-            "INSERT INTO payroll_plans (id, accepted_wage_count, accepted_height) VALUES (?1, ?2, ?3)
+            "INSERT INTO payroll_plans (id, accepted_wage_count, accepted_height, is_published)
+             VALUES (?1, ?2, ?3, ?4 IS ?2)
              ON CONFLICT DO UPDATE SET accepted_wage_count = ?2, accepted_height = ?3,
-                 is_published = saved_wage_count IS ?2",
-            &[&Blob(id), &wage_count, &self.read_cursor()?.height()],
+                 is_published = ?4 IS ?2",
+            &[&Blob(id), &wage_count, &height, &saved_count],
         )
     }
 
@@ -174,26 +177,52 @@ impl Store<'_> {
         })
     }
 
-    /// Returns the number of wages that `id` must pay, or `None` if this copy cannot know it.
-    /// Until a payout holds its count, a run in this directory replaces the counts that were saved
-    /// before it, and later ones can only raise it.
-    pub fn read_wage_count(&self, id: &PaymentId) -> Result<Option<usize>> {
-        let counts = self.sql.query_first_row(
-            "SELECT accepted_height, accepted_wage_count, saved_height, saved_wage_count
-             FROM payroll_plans WHERE id = ?1",
+    /// Returns the newest wage count of `id` on the ledger, after the height of its block.
+    pub(crate) fn read_saved_wage_count(&self, id: &PaymentId) -> Result<Option<(u64, usize)>> {
+        let payout = self.sql.query_first_row(
+            "SELECT saved_height, saved_wage_count FROM payroll_plans
+             WHERE id = ?1 AND saved_wage_count IS NOT NULL",
             &[&Blob(id)],
-            |row| Ok([(row.get(0)?, row.get(1)?), (row.get(2)?, row.get(3)?)]),
+            |row| Ok((row.get(0)?, row.get(1)?)),
         )?;
-        let [(accepted_height, accepted_count), payout]: [(u64, Option<usize>); 2] =
-            counts.unwrap_or_default();
-        let (saved_height, saved_count) = (self.list_splits(id)?.pop())
-            .and_then(|split| Some((split.payment.height?, Some(split.wage_count?))))
-            .filter(|&(height, _)| height > payout.0)
-            .unwrap_or(payout);
+        let split = (self.list_splits(id)?.pop())
+            .and_then(|split| Some((split.payment.height?, split.wage_count?)));
+        Ok((split.into_iter().chain(payout)).max_by_key(|&(height, _)| height))
+    }
+
+    /// Makes `wage_count` apply to `id` for as long as the ledger holds no count.
+    pub(crate) fn write_fallback_wage_count(
+        &self,
+        id: &PaymentId,
+        wage_count: usize,
+    ) -> Result<()> {
+        self.sql.execute_statement(
+            "INSERT INTO payroll_plans (id, accepted_wage_count, is_published) VALUES (?1, ?2, 1)
+             ON CONFLICT DO UPDATE SET accepted_wage_count = ?2, is_published = 1",
+            &[&Blob(id), &wage_count],
+        )
+    }
+
+    /// Returns the number of wages that `id` must pay, or `None` if this copy cannot know it.
+    /// Until a transaction holds its count, a run in this directory replaces the counts that were
+    /// saved before it, and later ones can only raise it.
+    pub fn read_wage_count(&self, id: &PaymentId) -> Result<Option<usize>> {
+        let run = self.sql.query_first_row(
+            "SELECT accepted_height, accepted_wage_count FROM payroll_plans WHERE id = ?1",
+            &[&Blob(id)],
+            |row| Ok((row.get(0)?, row.get(1)?)),
+        )?;
+        let (accepted_height, accepted_count): (u64, Option<usize>) = run.unwrap_or_default();
+        let Some((_, saved_count)) =
+            (self.read_saved_wage_count(id)?).filter(|&(height, _)| height > accepted_height)
+        else {
+            return Ok(accepted_count);
+        };
         let sql = "SELECT 1 FROM payroll_plans WHERE id = ?1 AND is_published";
-        if saved_height > accepted_height && self.sql.has_row(sql, &[&Blob(id)])? {
-            return Ok(saved_count);
-        }
-        Ok(accepted_count.max(saved_count.filter(|_| saved_height > accepted_height)))
+        let is_published = self.sql.has_row(sql, &[&Blob(id)])?
+            || self.list_splits(id)?.iter().any(|split| {
+                split.payment.height > Some(accepted_height) && split.wage_count == accepted_count
+            });
+        Ok(Some(saved_count).max(accepted_count.filter(|_| !is_published)))
     }
 }

@@ -131,3 +131,39 @@ async fn payment_after_a_registration_stops_its_payroll_on_another_copy() {
     let error = office.run_to_end(&harness, calls).await.unwrap_err();
     assert_eq!(error.code(), "wage_paid_separately");
 }
+
+/// Rule LOCK-6. No payout follows the removal.
+#[tokio::test]
+async fn other_copies_learn_that_the_last_unsent_rows_were_removed() {
+    for saved_count in 1..3 {
+        let harness = Harness::start().await;
+        let employer = harness.create_founder(1000).await;
+        let (workers, _) = harness.create_wallet("workers", 0).await;
+        let mut wages = build_wages(&workers, 1..=20);
+        pay_wages(&employer, Some(ID), &wages[..1]).await;
+        let laptop = Device::restore(&harness, "laptop").await;
+        interrupt_payroll(&harness, &laptop, &wages, saved_count, true).await;
+        expire_anchors(&harness);
+        workers.sync().await.unwrap();
+        let payments = workers.list_payments().await.unwrap();
+        wages.retain(|wage| payments.iter().any(|payment| payment.amount == wage.amount));
+        assert_eq!(fetch_state(&employer).await, "incomplete unpaid");
+
+        let (balance, options) = (
+            fetch_private_balance(&employer).await,
+            build_delay_options(),
+        );
+        for expected_fees in [FEE, 0] {
+            let plan = employer.plan_payroll(ID.parse().ok(), wages.clone(), &options);
+            let plan = plan.await.unwrap();
+            employer.run_payroll(&plan, &options).await.unwrap();
+            let restored = Device::restore(&harness, &format!("restored-{expected_fees}")).await;
+            for device in [&restored, &laptop] {
+                let state = device.run_to_end(&harness, fetch_state(&device.wallet));
+                assert_eq!(state.await, "settled paid", "saved_count={saved_count}");
+            }
+            assert_eq!(plan.quote.fees.0, expected_fees);
+            assert_eq!(fetch_private_balance(&employer).await, balance - FEE);
+        }
+    }
+}
