@@ -4,6 +4,8 @@ use std::fs::{self, Permissions};
 use std::net::SocketAddr;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
 
 use shardnote_api::{ApiError, GatewayClient};
 use shardnote_pir::{
@@ -37,6 +39,7 @@ pub struct OperatorNetwork {
     pub gateways: [Option<RunningGateway>; OPERATOR_COUNT],
     /// Where each proxy forwards to. Without a target, it accepts connections and stays silent.
     pub proxy_targets: [watch::Sender<Option<SocketAddr>>; OPERATOR_COUNT],
+    last_call_duration: Mutex<Duration>,
     _proxies: JoinSet<()>,
 }
 
@@ -93,6 +96,7 @@ impl OperatorNetwork {
             network,
             gateways: Default::default(),
             proxy_targets,
+            last_call_duration: Mutex::default(),
             _proxies: proxies,
         }
     }
@@ -164,7 +168,9 @@ impl OperatorNetwork {
             .create_call(&operators, &mut rand::rng())
             .map_err(ReadError::Query)?
         {
+            let start_time = Instant::now();
             let reply = client.call_tables(&call).await.map_err(ReadError::Call)?;
+            *self.last_call_duration.lock().unwrap() = start_time.elapsed();
             exchange.accept_reply(&reply).map_err(ReadError::Query)?;
         }
         exchange.finish().map_err(ReadError::Query)
@@ -178,6 +184,38 @@ impl OperatorNetwork {
         peers: [usize; 3],
         transaction_indexes: &[usize],
     ) {
+        (self.check_queries(client, peers, transaction_indexes).await).unwrap();
+    }
+
+    /// Like [`Self::assert_finds`] through the entry gateway, but repeats the queries after a call that
+    /// has lasted for the peer timeout of 2 epochs, as one does when this process stalls.
+    pub async fn assert_finds_despite_stalls(&self, transaction_indexes: &[usize]) {
+        let client = &self.entry_gateway().client;
+        let peer_timeout = Duration::from_millis(2 * self.network.genesis.timing.epoch_ms);
+        wait_until(async || {
+            match self
+                .check_queries(client, DEFAULT_PEERS, transaction_indexes)
+                .await
+            {
+                Err(ReadError::Query(QueryError::PeerUnreachable { .. }))
+                    if *self.last_call_duration.lock().unwrap() >= peer_timeout =>
+                {
+                    None
+                }
+                result => Some(result),
+            }
+        })
+        .await
+        .unwrap();
+    }
+
+    /// Returns the error of a failed query, and panics on a wrong answer.
+    async fn check_queries(
+        &self,
+        client: &GatewayClient,
+        peers: [usize; 3],
+        transaction_indexes: &[usize],
+    ) -> Result<(), ReadError> {
         let blocks = self.network.ledger.chains[&SHARD_CHAIN].blocks.iter();
         let transactions: Vec<_> = blocks.flat_map(|block| block.body.transactions()).collect();
         let outputs: Vec<&Output> = transaction_indexes
@@ -186,8 +224,7 @@ impl OperatorNetwork {
             .collect();
         let manifest = self
             .run_exchange(client, peers, self.request_manifest())
-            .await
-            .unwrap();
+            .await?;
         let mut row_indexes = Vec::new();
         for (table_index, table) in manifest.tag_tables().iter().enumerate() {
             let keys = outputs
@@ -201,11 +238,11 @@ impl OperatorNetwork {
             });
             let exchange =
                 manifest.look_up_tags(table_index, &Vec::from_iter(lookups), Capacity::Batch(8));
-            let results = self.run_exchange(client, peers, exchange).await.unwrap();
+            let results = self.run_exchange(client, peers, exchange).await?;
             row_indexes.extend(results.into_iter().flat_map(|matches| matches.row_indexes));
         }
         let exchange = manifest.fetch_note_rows(&row_indexes, Capacity::Plain(4));
-        let rows = self.run_exchange(client, peers, exchange).await.unwrap();
+        let rows = self.run_exchange(client, peers, exchange).await?;
         let find_record_id = |output: &&Output| {
             rows.values().flatten().find_map(|slice| {
                 let index = slice
@@ -218,14 +255,15 @@ impl OperatorNetwork {
         let ids: Option<Vec<_>> = outputs.iter().map(find_record_id).collect();
         let exchange =
             manifest.fetch_payer_records(&ids.expect("every output is found"), Capacity::Batch(8));
-        let expected_records = outputs
+        let expected_records: Vec<_> = outputs
             .iter()
             .map(|output| output.payer_ciphertext)
             .collect();
         assert_eq!(
-            self.run_exchange(client, peers, exchange).await,
-            Ok(expected_records)
+            self.run_exchange(client, peers, exchange).await?,
+            expected_records
         );
+        Ok(())
     }
 }
 

@@ -83,11 +83,7 @@ async fn serves_pages_after_failed_writes_damage_and_restarts() {
     }
     assert!(!obsolete_path.exists());
     operators
-        .assert_finds(
-            &operators.entry_gateway().client,
-            DEFAULT_PEERS,
-            &[0, 4095, 4096, 4499],
-        )
+        .assert_finds_despite_stalls(&[0, 4095, 4096, 4499])
         .await;
 }
 
