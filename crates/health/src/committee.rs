@@ -27,7 +27,7 @@ pub enum ChainCondition {
     Healthy,
     /// The chain advances, but a node is not ready or the chain refuses payments.
     Degraded,
-    /// The chain has no recent block, or nodes answer and less than a quorum of them votes.
+    /// The chain has no recent block, or the answers of its nodes show that less than a quorum votes.
     Stalled,
 }
 
@@ -113,8 +113,15 @@ pub fn assess_committee(
     let refusing =
         (reports.iter().flatten()).filter(|report| report.health.has_problem("refusing_payments"));
     let is_refusing = refusing.count() > MAX_FAULTY_COUNT;
-    // A gateway that is cut off from the nodes still gets blocks from other gateways.
-    let condition = if time.is_recent(tip) && reports.iter().all(Option::is_none) {
+    // An observer without a quorum of answers still gets blocks from one node or another gateway.
+    // A recent block then counts until more nodes contradict it than can be faulty.
+    let answer_count = reports.iter().flatten().count();
+    let connected_voters =
+        (voters.iter()).filter(|(_, report)| !report.health.has_problem("no_quorum"));
+    let condition = if answer_count < QUORUM_SIZE
+        && certified_tip.is_some_and(|tip| time.is_recent(tip))
+        && answer_count - connected_voters.count() <= MAX_FAULTY_COUNT
+    {
         ChainCondition::Degraded
     } else if !is_advancing || voters.len() < QUORUM_SIZE {
         ChainCondition::Stalled

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use shardnote_protocol::chain::ChainId;
 use shardnote_protocol::compact::NetworkStatus;
-use shardnote_protocol::genesis::Genesis;
+use shardnote_protocol::genesis::{Genesis, QUORUM_SIZE};
 use shardnote_protocol::header::compute_private_pool;
 use shardnote_protocol::operator::QUERY_OPERATOR_COUNT;
 use shardnote_protocol::tree::TREE_CAPACITY;
@@ -136,9 +136,10 @@ pub fn assess_network(observation: &NetworkObservation) -> Health {
         (
             Critical,
             "nodes_unreachable",
-            "this observer has recent blocks, but reaches no node, of",
+            "this observer has recent blocks, but reaches no quorum of the nodes, of",
             |committee| {
-                committee.is_unreachable() && committee.condition != ChainCondition::Stalled
+                committee.voting_count < QUORUM_SIZE
+                    && committee.condition != ChainCondition::Stalled
             },
         ),
         (
@@ -159,7 +160,7 @@ pub fn assess_network(observation: &NetworkObservation) -> Health {
             "some nodes are not ready in",
             |committee| {
                 committee.condition == ChainCondition::Degraded
-                    && !committee.is_unreachable()
+                    && committee.voting_count >= QUORUM_SIZE
                     && committee.ready_count < committee.members.len()
             },
         ),

@@ -8,7 +8,7 @@ use std::time::Duration;
 use shardnote_api::health::{HealthSource, add_health_routes};
 use shardnote_api::server::{OperatorAuthenticator, ServerOptions};
 use shardnote_api::*;
-use shardnote_health::{NodeHealth, NodePhase, Tip};
+use shardnote_health::{Health, NodeHealth, NodePhase, Problem, Severity, Tip};
 use shardnote_history::{History, SEGMENT_LIMIT};
 use shardnote_protocol::block::{Block, Body};
 use shardnote_protocol::certificate::Segment;
@@ -54,6 +54,8 @@ pub enum Behavior {
     WithoutHead,
     /// Sends only frames, as a restarted node without a quorum does.
     NotVoting,
+    /// Reports the problem `no_quorum`.
+    WithoutQuorum,
     /// Sends heads, but no stream and no frame.
     OnlyHead,
     /// Sends each segment after 150 ms.
@@ -193,8 +195,16 @@ impl HealthSource for MockNode {
             timestamp_ms,
             ..
         } = self.get_status();
+        let mut health = Health::default();
+        if *self.behavior.borrow() == Behavior::WithoutQuorum {
+            health.problems.push(Problem {
+                code: "no_quorum".into(),
+                severity: Severity::Critical,
+                detail: "the mock node reaches no quorum".into(),
+            });
+        }
         NodeHealth {
-            health: Default::default(),
+            health,
             version: Release::current(),
             phase: NodePhase::Voting,
             head: Tip {

@@ -68,6 +68,7 @@ async fn reports_health_throughput_latency_and_supply() {
     let mut network = start_fresh_network();
     network.set_behavior(SHARD_CHAIN, 0..3, Behavior::Dead);
     network.set_behavior(ZONE_CHAIN, 0..4, Behavior::Dead);
+    network.set_behavior(ZONE_CHAIN, 4..10, Behavior::WithoutQuorum);
     network.run_epochs(5);
     let gateway = network.start_gateway().await;
     network.assert_follows_all(&gateway).await;
@@ -311,6 +312,33 @@ async fn a_chain_with_a_recent_block_is_not_stalled_because_no_node_answers() {
         text.contains("nodes_unreachable") && !text.contains("stalled"),
         "{text}"
     );
+}
+
+#[tokio::test]
+async fn a_chain_with_a_recent_block_is_not_stalled_because_few_nodes_answer() {
+    for answer_count in [1, 6] {
+        let mut network = start_fresh_network();
+        network.run_epochs(5);
+        network.set_behavior(SHARD_CHAIN, answer_count..10, Behavior::Dead);
+        let gateway = network.start_gateway().await;
+        network.assert_follows_all(&gateway).await;
+        let report = wait_until(async || {
+            let report = get_report(&gateway).await;
+            let mut chains = report["chains"].as_array().unwrap().iter();
+            let is_complete = |chain: &Value| {
+                let is_shard = chain["chain"] == SHARD_CHAIN.to_string();
+                chain["voting_count"] == if is_shard { answer_count } else { 10 }
+                    && chain["height"].as_u64() > Some(0)
+            };
+            chains.all(is_complete).then(|| report.clone())
+        })
+        .await;
+        let text = json!([report["problems"], report["chains"]]).to_string();
+        assert!(
+            text.contains("nodes_unreachable") && !text.contains("stalled"),
+            "{text}"
+        );
+    }
 }
 
 #[tokio::test]
