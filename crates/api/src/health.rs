@@ -76,9 +76,11 @@ impl HealthSource for Health {
 
 /// Stands in for a server that has failed: answers the probes and `/metrics` on `address` with `health`,
 /// and every other request with 503. Calls `may_restart`, which may block, after each `interval` until it returns
-/// true or an error.
+/// true or an error. Also answers `GetHealth` for `network_id`, if given; a node passes none, because its
+/// report needs a head.
 pub async fn serve_probes_until(
     role: ServerRole,
+    network_id: Option<NetworkId>,
     address: SocketAddr,
     options: ServerOptions,
     health: Health,
@@ -95,9 +97,11 @@ pub async fn serve_probes_until(
             "/metrics",
             get(([(CONTENT_TYPE, METRICS_CONTENT_TYPE)], metrics)),
         );
-        // The report of a node needs its head, which a failed node does not know.
-        if role == ServerRole::Gateway {
-            let service = HealthServer::new(HealthService(health));
+        if let Some(network_id) = &network_id {
+            let service = HealthServer::with_interceptor(
+                HealthService(health),
+                require_network_id(network_id),
+            );
             router = Routes::from(router).add_service(service).into_axum_router();
         }
         let router = router.fallback(move || std::future::ready(refusal.clone()));

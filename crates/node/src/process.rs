@@ -232,6 +232,7 @@ fn wait_for_restart(
     let health = Health::from_failure(is_full, error);
     let wait = serve_probes_until(
         ServerRole::Node,
+        None,
         address,
         ServerOptions::default(),
         health,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use nix::libc::SIGXFSZ;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
-use shardnote_api::ClientOptions;
+use shardnote_api::{ApiError, ClientOptions};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::harness::*;
@@ -34,6 +34,8 @@ async fn resumes_after_a_full_disk() {
     .unwrap();
     config.listen_address = address;
     let client = network.create_client(&format!("http://{address}"), &ClientOptions::default());
+    let foreign_client = MockNetwork::start_with(1, 1, |parameters| parameters.timestamp_ms -= 1)
+        .create_client(&format!("http://{address}"), &ClientOptions::default());
     let gateway = std::thread::spawn(|| shardnote_gateway::run(config));
     let read_block = async |height| {
         assert!(!gateway.is_finished(), "the gateway has exited");
@@ -51,6 +53,20 @@ async fn resumes_after_a_full_disk() {
     wait_until(async || read_block(height).await.err()).await;
     // The first restart also happens on the full disk.
     tokio::time::sleep(Duration::from_secs(3)).await;
+    wait_until(async || {
+        let health = client.get_health().await.ok()?;
+        (health.has_problem("disk_full") || health.has_problem("restarting")).then_some(())
+    })
+    .await;
+    let foreign_result = wait_until(async || match foreign_client.get_health().await {
+        Err(ApiError::Unreachable { .. }) => None,
+        result => Some(result),
+    });
+    let foreign_result = foreign_result.await;
+    assert!(
+        matches!(&foreign_result, Err(error) if error.to_string().contains("another network")),
+        "{foreign_result:?}"
+    );
 
     setrlimit(Resource::RLIMIT_FSIZE, soft_limit, hard_limit).unwrap();
     let segment = wait_until(async || read_block(height).await.ok()?).await;
