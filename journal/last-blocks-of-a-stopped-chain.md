@@ -13,3 +13,6 @@
 - **Still open.** If no gateway has a root block that the shards have minted, and no root node answers, wallets wait for one root node
   (`root_outage_blocks_wallets`). A shard block holds only the seal, not the decisions that give the receipt tree its leaves, so the block
   cannot be rebuilt. Serving an older checkpoint would help only until its anchor expires.
+  The wallet's verifier cannot avoid this: an anchor commits to the minted receipt root (TREE-3), and a path from a received note to
+  that root needs the missing leaves. Two partial remedies were not built: a sync that continues over missing seals that add no leaf,
+  and a gateway that derives the leaves from the zones' blocks and checks them against the minted seal.

@@ -6,3 +6,5 @@
 - **Fix.** Both call `History::check_outputs`, the follower with the newest certified head.
 - **Test.** `archives_no_streamed_zone_block_that_is_pruned_before_its_outputs_may_go`.
 - **Cost.** A new gateway takes a zone's pruned batches only once one node of that zone has shown its head.
+- **Still open.** The restarted nodes of a stopped zone serve no head, so `takes_the_pruned_blocks_of_a_stopped_zone` is expected to
+  fail. A fix would take the newest certified header from their histories or from another gateway; it was not tried.

@@ -9,3 +9,4 @@
 - **Tests.** `unread_responses_delay_no_other_connection_of_their_address`, `many_addresses_that_read_nothing_leave_room_for_small_responses`, `many_connections_exceed_their_clients_limit_only_in_the_spare_buffer`.
 - **Cost.** An address with many connections can hold a quarter of an otherwise empty pool, in place of 8 MiB. A refused response has already been read. Not measured.
 - **Still open.** A member whose unread connections hold that whole quarter still delays its address, and some dozens of such addresses make a gateway refuse responses above 64 KiB. A server cannot tell those from as many slow members.
+  `many_unread_connections_delay_no_other_connection_of_their_address` and `many_addresses_that_read_nothing_leave_room_for_large_responses` are expected to fail.

@@ -376,25 +376,10 @@ async fn many_addresses_that_read_nothing_leave_room_for_small_responses() {
     });
     let gateway = gateway.await;
     network.assert_follows(&gateway, SHARD_CHAIN).await;
-    let endpoint = tonic::transport::Endpoint::new(format!("http://{}", gateway.address)).unwrap();
-    let channel = endpoint.initial_stream_window_size(1024).connect_lazy();
-    let mut client = proto::gateway_client::GatewayClient::new(channel);
     let mut unread_responses = Vec::new();
     for index in 1..=40 {
-        let mut request = tonic::Request::new(proto::SegmentRequest {
-            kind: proto::SegmentKind::Blocks.into(),
-            chain: SHARD_CHAIN.to_string(),
-            start_height: 1,
-            wait_ms: 0,
-        });
-        for (name, value) in [
-            (NETWORK_ID_HEADER, network.genesis.id().to_string()),
-            (PROTOCOL_VERSION_HEADER, PROTOCOL_VERSION.to_string()),
-            ("x-forwarded-for", format!("192.0.2.{index}")),
-        ] {
-            request.metadata_mut().insert(name, value.parse().unwrap());
-        }
-        unread_responses.push(client.stream_segments(request).await.unwrap());
+        let address = format!("192.0.2.{index}");
+        unread_responses.push(open_unread_stream(&network, &gateway, address).await);
     }
     let min_bytes = f64::from(MAX_BUFFERED_BYTES / 2);
     wait_until(async || (gateway.get_metric("unsent_bytes").await? >= min_bytes).then_some(()))
@@ -408,4 +393,86 @@ async fn many_addresses_that_read_nothing_leave_room_for_small_responses() {
         );
         gateway.client.get_network().await.unwrap();
     }
+}
+
+/// Requests the shard's blocks on a new connection, with `address` as its `x-forwarded-for` header.
+async fn open_unread_stream(
+    network: &MockNetwork,
+    gateway: &RunningGateway,
+    address: String,
+) -> impl Sized + use<> {
+    let endpoint = tonic::transport::Endpoint::new(format!("http://{}", gateway.address)).unwrap();
+    let channel = endpoint.initial_stream_window_size(1024).connect_lazy();
+    let mut client = proto::gateway_client::GatewayClient::new(channel);
+    let mut request = tonic::Request::new(proto::SegmentRequest {
+        kind: proto::SegmentKind::Blocks.into(),
+        chain: SHARD_CHAIN.to_string(),
+        start_height: 1,
+        wait_ms: 0,
+    });
+    for (name, value) in [
+        (NETWORK_ID_HEADER, network.genesis.id().to_string()),
+        (PROTOCOL_VERSION_HEADER, PROTOCOL_VERSION.to_string()),
+        ("x-forwarded-for", address),
+    ] {
+        request.metadata_mut().insert(name, value.parse().unwrap());
+    }
+    (client.stream_segments(request).await.unwrap(), client)
+}
+
+#[tokio::test]
+#[should_panic(expected = "unread responses cause the refusal of a large response")]
+async fn many_addresses_that_read_nothing_leave_room_for_large_responses() {
+    let mut network = MockNetwork::start();
+    network.save_payments(SHARD, 2048);
+    network.publish_blocks();
+    let gateway = network.start_gateway_with(|config| {
+        config.behind_tls_proxy = true;
+        config.limits.max_buffered_bytes = 16 << 20;
+        config.limits.client_bytes_per_second = 1 << 30;
+    });
+    let gateway = gateway.await;
+    network.assert_follows(&gateway, SHARD_CHAIN).await;
+    let mut unread_responses = Vec::new();
+    for index in 1..=200 {
+        let address = format!("192.0.2.{index}");
+        unread_responses.push(open_unread_stream(&network, &gateway, address).await);
+        match (gateway.client.get_blocks(SHARD_CHAIN, 1, Duration::ZERO)).await {
+            Err(ApiError::Overloaded { detail }) if detail.contains("max_buffered_bytes") => {
+                panic!("unread responses cause the refusal of a large response: {detail}")
+            }
+            result => assert!(result.unwrap().is_some()),
+        }
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "unread connections block their address")]
+async fn many_unread_connections_delay_no_other_connection_of_their_address() {
+    const MAX_BUFFERED_BYTES: u32 = 64 << 20;
+    let mut network = MockNetwork::start();
+    network.save_payments(SHARD, 2048);
+    network.publish_blocks();
+    let gateway = network.start_gateway_with(|config| {
+        config.limits.max_buffered_bytes = MAX_BUFFERED_BYTES;
+        config.limits.client_bytes_per_second = 1 << 30;
+    });
+    let gateway = gateway.await;
+    network.assert_follows(&gateway, SHARD_CHAIN).await;
+    let mut unread_responses = Vec::new();
+    for _ in 0..40 {
+        unread_responses.push(open_unread_stream(&network, &gateway, "127.0.0.1".into()).await);
+    }
+    let min_bytes = f64::from(MAX_BUFFERED_BYTES / 4);
+    wait_until(async || (gateway.get_metric("unsent_bytes").await? >= min_bytes).then_some(()))
+        .await;
+    let read_repeatedly = async {
+        for _ in 0..5 {
+            let segment = gateway.client.get_blocks(SHARD_CHAIN, 1, Duration::ZERO);
+            assert!(segment.await.unwrap().is_some());
+        }
+    };
+    // The server closes the unread connections only after 120 s.
+    (tokio::time::timeout(Duration::from_secs(3), read_repeatedly).await)
+        .expect("unread connections block their address");
 }

@@ -165,6 +165,30 @@ async fn archives_no_streamed_zone_block_that_is_pruned_before_its_outputs_may_g
     assert_eq!(gateway.get_metric(metric).await.unwrap_or(0.0), 0.0);
 }
 
+/// Only a head justifies a zone's pruned batches, and the restarted nodes of a stopped chain serve none.
+#[tokio::test]
+#[should_panic(expected = "the gateway refuses the pruned batch of a stopped zone")]
+async fn takes_the_pruned_blocks_of_a_stopped_zone() {
+    let mut network = create_network_with(PRUNING_AGE_MS, PRUNING_AGE_MS);
+    prune_nodes(&network, &[ZONE_CHAIN]);
+    network.set_chain_behavior(ZONE_CHAIN, Behavior::NotVoting);
+    let gateway = network.start_gateway().await;
+    wait_until(async || {
+        let nodes = network.nodes[&ZONE_CHAIN].iter();
+        let frame_count: u64 = nodes
+            .map(|node| node.pruned_frame_count.load(Ordering::Relaxed))
+            .sum();
+        let segment = (gateway.client.get_blocks(ZONE_CHAIN, 11, Duration::ZERO)).await;
+        let segment = segment.ok().flatten();
+        assert!(
+            segment.is_some() || frame_count < 25,
+            "the gateway refuses the pruned batch of a stopped zone"
+        );
+        segment
+    })
+    .await;
+}
+
 /// The clock and the newest timestamp both say two days, but the root has run for 200 s.
 #[tokio::test]
 async fn a_jump_of_the_time_prunes_nothing() {

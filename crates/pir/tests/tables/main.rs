@@ -1,5 +1,7 @@
 //! Reads synthetic ledgers through the client API and operators in memory.
 
+#[path = "../../../bench/tests/fuzz/allocator.rs"]
+mod allocator;
 mod faults;
 mod fixture;
 mod queries;

@@ -14,6 +14,7 @@ use shardnote_pir::{
 use shardnote_protocol::encoding::decode;
 use tempfile::TempDir;
 
+use crate::allocator::measure_peak_size;
 use crate::fixture::{DAY_MS, FROM_GENESIS, Fixture, GENESIS, SMALL};
 
 const GEOMETRY: Geometry = Geometry {
@@ -218,6 +219,26 @@ fn the_cache_holds_the_open_page_and_stays_within_its_limit() {
         let tables = ledger.start_tables(max_bytes);
         ledger.assert_right_answers(&tables);
         assert!(tables.metrics().cache_bytes <= max_bytes);
+    }
+}
+
+/// A query of cached tables measures its sums and its answer. Any further memory holds tables.
+#[test]
+#[should_panic(expected = "a query holds tables beyond the cache's limit")]
+fn tables_that_a_query_reads_stay_within_the_limit_of_the_cache() {
+    const MAX_BYTES: usize = 4096;
+    let ledger = StoredLedger::new();
+    let warm_tables = ledger.start_tables(CACHE_BYTES);
+    ledger.assert_right_answers(&warm_tables);
+    let limited_tables = ledger.start_tables(MAX_BYTES as u64);
+    for query in &ledger.queries {
+        let [working_bytes, peak_bytes] = [&warm_tables, &limited_tables].map(|tables| {
+            measure_peak_size(|| tables.answer_jobs(vec![query.clone().split().0])).1
+        });
+        assert!(
+            peak_bytes <= working_bytes + MAX_BYTES,
+            "a query holds tables beyond the cache's limit: peak_bytes={peak_bytes} working_bytes={working_bytes}"
+        );
     }
 }
 
