@@ -298,6 +298,13 @@ async fn note_keeps_its_path_if_cursor_moves_during_its_sync() {
 /// The phone's payout is planned again after its key download, under the head of the tablet's payout.
 #[tokio::test(start_paused = true)]
 async fn files_without_an_id_on_two_devices_pay_a_worker_once() {
+    for syncs_during_download in [false, true] {
+        run_overlapping_payrolls(syncs_during_download).await;
+    }
+}
+
+/// After a sync, the phone's payout no longer conflicts with the tablet's on the ledger.
+async fn run_overlapping_payrolls(syncs_during_download: bool) {
     let world = World::start().await;
     let phone = world.create_funded_wallet(1000).await;
     let (tablet, worker) = (phone.copy_database(), world.create_wallet().await);
@@ -317,7 +324,11 @@ async fn files_without_an_id_on_two_devices_pay_a_worker_once() {
     *world.key_download_time.lock().unwrap() = Some(30 * EPOCH);
     let (phone_result, tablet_result) = tokio::join!(run_payroll(&phone, 10), async {
         world.wait_for_epochs(10).await;
-        run_payroll(&tablet, 11).await
+        let result = run_payroll(&tablet, 11).await;
+        if syncs_during_download {
+            phone.sync().await.unwrap();
+        }
+        result
     });
     tablet_result.unwrap();
     assert_eq!(worker.sync_and_verify().await, 11);

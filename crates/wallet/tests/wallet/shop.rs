@@ -7,14 +7,14 @@ use shardnote_protocol::{
     amount::Amount,
     digest::Digest,
     keys::{Diversifier, Mnemonic},
-    request::{PaymentUri, RequestKind},
+    request::{PaymentUri, RequestKind, TagKey},
     text::Memo,
 };
 use shardnote_wallet::{
     HistoryQuery, Operation, PaymentOptions, PaymentRequest, RequestStatus, RequestTerms, Transfer,
     TransferAmount, Wallet, WalletError,
 };
-use shardnote_wallet_core::orders::derive_legacy_diversifier;
+use shardnote_wallet_core::{Wage, orders::derive_legacy_diversifier};
 
 use crate::harness::*;
 
@@ -108,15 +108,67 @@ async fn invoice_is_paid_once_and_identified() {
 
 #[tokio::test]
 async fn concurrent_payments_of_one_invoice_pay_it_once() {
+    assert_concurrent_payments_pay_once(|payee| {
+        let invoice = PaymentUri {
+            kind: RequestKind::Invoice,
+            ..PaymentUri::from_address(payee.generate_address())
+        };
+        [invoice.clone(), invoice]
+    })
+    .await;
+}
+
+/// Returns two light invoices of one order. Like a legacy and a current order tag, they share only
+/// the 4 bytes of the id.
+fn build_light_invoices(payee: &Wallet) -> [PaymentUri; 2] {
+    [1, 2].map(|byte| {
+        let mut suffix = [byte; 10];
+        suffix[4..8].fill(7);
+        let diversifier = Diversifier::from_light_suffix(suffix);
+        let address = payee
+            .viewing_key()
+            .derive_address(payee.shard(), diversifier);
+        PaymentUri {
+            kind: RequestKind::Invoice,
+            tag_key: Some(TagKey([byte; 16])),
+            ..PaymentUri::from_address(address)
+        }
+    })
+}
+
+/// Unlike a light wallet, a scan wallet has no head that serializes its payments.
+#[tokio::test]
+async fn concurrent_payments_of_both_tags_of_a_light_order_pay_it_once() {
+    assert_concurrent_payments_pay_once(build_light_invoices).await;
+}
+
+#[tokio::test]
+async fn payroll_with_both_tags_of_a_light_order_is_refused() {
+    let harness = Harness::start().await;
+    let founder = harness.create_founder(1000).await;
+    let invoices = build_light_invoices(&harness.create_wallet("payee", 0).await.0);
+    let wages = (1..).zip(invoices).map(|(line_number, payee)| Wage {
+        line_number,
+        payee,
+        amount: 5,
+        memo: Memo::default(),
+        identity: Default::default(),
+    });
+    let options = PaymentOptions::default();
+    let result = founder.plan_payroll(None, wages.collect(), &options).await;
+    let error = result.map(drop).expect_err("both rows are planned");
+    assert!(error.to_string().contains("also on line 1"), "{error}");
+}
+
+async fn assert_concurrent_payments_pay_once(build_invoices: fn(&Wallet) -> [PaymentUri; 2]) {
     let harness = Harness::start().await;
     let founder = harness.create_founder(1000).await;
     let payer = create_shop(&harness, &founder, 4).await;
-    let invoice = PaymentUri {
-        kind: RequestKind::Invoice,
-        ..PaymentUri::from_address(founder.generate_address())
-    };
     let mut requests = Vec::new();
-    for id in ["first", "second"] {
+    for (id, invoice) in ["first", "second"]
+        .into_iter()
+        .zip(build_invoices(&founder))
+    {
         let result = prepare_transfer(&payer, Some(id), &invoice, TransferAmount::Exact(5)).await;
         requests.push(result.unwrap().0);
     }
