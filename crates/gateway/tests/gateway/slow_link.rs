@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, SystemTime};
 
+use futures::future::OptionFuture;
 use shardnote_protocol::encoding::get_encoded_size;
 use shardnote_protocol::genesis::Timing;
 use tokio::io::{self, AsyncReadExt, AsyncWriteExt};
@@ -15,12 +16,18 @@ use crate::mock_node::Behavior;
 
 #[derive(Default)]
 struct Link {
-    lock: Mutex<()>,
+    /// Shares the rate among all connections. With `None`, each one has the whole rate.
+    lock: Option<Mutex<()>>,
     /// The most response bytes that one connection has carried.
     max_connection_byte_count: AtomicUsize,
 }
 
-/// Relays to `target`. All responses that share `link` get at most 640 KiB/s.
+enum RateLimit {
+    Shared,
+    PerConnection,
+}
+
+/// Relays to `target`. The rate of responses on `link` is 640 KiB/s.
 async fn relay_connection(client: TcpStream, target: String, link: Arc<Link>) -> io::Result<()> {
     let (mut requests, mut client) = client.into_split();
     let (mut responses, mut server) = TcpStream::connect(target).await?.into_split();
@@ -29,7 +36,7 @@ async fn relay_connection(client: TcpStream, target: String, link: Arc<Link>) ->
     while let byte_count @ 1.. = responses.read(&mut buffer).await? {
         total_byte_count += byte_count;
         (link.max_connection_byte_count).fetch_max(total_byte_count, Ordering::Relaxed);
-        let guard = link.lock.lock().await;
+        let guard = OptionFuture::from(link.lock.as_ref().map(Mutex::lock)).await;
         tokio::time::sleep(Duration::from_secs(1) * byte_count as u32 / (640 << 10)).await;
         drop(guard);
         client.write_all(&buffer[..byte_count]).await?;
@@ -38,8 +45,11 @@ async fn relay_connection(client: TcpStream, target: String, link: Arc<Link>) ->
 }
 
 /// Puts one link before all nodes of the shard.
-async fn insert_link(network: &MockNetwork) -> Arc<Link> {
-    let link = Arc::<Link>::default();
+async fn insert_link(network: &MockNetwork, limit: RateLimit) -> Arc<Link> {
+    let link = Arc::new(Link {
+        lock: matches!(limit, RateLimit::Shared).then(Mutex::default),
+        ..Link::default()
+    });
     for node in &network.nodes[&SHARD_CHAIN] {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         network.edit_network_file(|file| {
@@ -63,7 +73,7 @@ async fn a_slow_download_is_not_repeated_from_every_node() {
     });
     network.save_payments(SHARD, 2048);
     network.publish_blocks();
-    insert_link(&network).await;
+    insert_link(&network, RateLimit::Shared).await;
     let gateway = network.start_gateway().await;
     let wait_for_block = async {
         while !matches!(
@@ -86,7 +96,7 @@ async fn a_slow_download_is_not_repeated_from_every_node() {
 }
 
 /// Follows large blocks of `age_ms`. Returns the most bytes on one connection, and the chain's size.
-async fn follow_large_blocks(timing: Timing, age_ms: u64) -> (usize, usize) {
+async fn follow_large_blocks(timing: Timing, age_ms: u64, limit: RateLimit) -> (usize, usize) {
     let mut network = MockNetwork::start_with(1, 1, |parameters| {
         parameters.timing = timing;
         parameters.timestamp_ms =
@@ -98,7 +108,7 @@ async fn follow_large_blocks(timing: Timing, age_ms: u64) -> (usize, usize) {
     }
     network.set_chain_behavior(SHARD_CHAIN, Behavior::Dead);
     network.set_behavior(SHARD_CHAIN, [0], Behavior::Slow);
-    let link = insert_link(&network).await;
+    let link = insert_link(&network, limit).await;
     let gateway = network.start_gateway().await;
     network.assert_follows(&gateway, SHARD_CHAIN).await;
     let chain_size = get_encoded_size(&network.ledger.chains[&SHARD_CHAIN].blocks);
@@ -108,7 +118,8 @@ async fn follow_large_blocks(timing: Timing, age_ms: u64) -> (usize, usize) {
 
 #[tokio::test]
 async fn a_backlog_arrives_on_one_connection() {
-    let (byte_count, chain_size) = follow_large_blocks(Timing::from_epoch_ms(2000), 8000).await;
+    let (byte_count, chain_size) =
+        follow_large_blocks(Timing::from_epoch_ms(2000), 8000, RateLimit::Shared).await;
     assert!(
         byte_count > chain_size * 9 / 10,
         "byte_count={byte_count}, chain_size={chain_size}"
@@ -118,9 +129,27 @@ async fn a_backlog_arrives_on_one_connection() {
 /// Packet loss limits each connection, so a chain can be faster than one.
 #[tokio::test]
 async fn late_and_large_blocks_arrive_on_several_connections() {
-    let (byte_count, chain_size) = follow_large_blocks(Timing::from_epoch_ms(30_000), 16_000).await;
+    for age_ms in [16_000, 46_000] {
+        assert_striping(Timing::from_epoch_ms(30_000), age_ms, RateLimit::Shared).await;
+    }
+}
+
+/// Known issue: the gateway cannot tell a limit on each connection from one on the whole link.
+#[tokio::test]
+#[should_panic(expected = "one connection carried most blocks")]
+async fn a_backlog_arrives_on_several_connections_if_each_is_limited() {
+    assert_striping(
+        Timing::from_epoch_ms(2000),
+        3_600_000,
+        RateLimit::PerConnection,
+    )
+    .await;
+}
+
+async fn assert_striping(timing: Timing, age_ms: u64, limit: RateLimit) {
+    let (byte_count, chain_size) = follow_large_blocks(timing, age_ms, limit).await;
     assert!(
         byte_count < chain_size / 2,
-        "byte_count={byte_count}, chain_size={chain_size}"
+        "one connection carried most blocks: age_ms={age_ms}, byte_count={byte_count}, chain_size={chain_size}"
     );
 }

@@ -87,6 +87,16 @@ fn refuses_the_items_of_a_payslip() {
 }
 
 #[test]
+fn reads_expenses_beside_a_salary_once_the_net_label_is_deleted() {
+    let text = "Account,Item,Amount\n@1,Net salary,1250\n@1,Travel expenses,80";
+    assert_refusal(text, "or that label if all are");
+    assert_eq!(
+        read_text(&text.replace("Net salary", "")),
+        Ok(vec![(1, 125_000), (1, 8_000)])
+    );
+}
+
+#[test]
 fn a_count_of_hours_is_no_candidate_for_the_amount() {
     assert_text_result("Account,Amount,# Hours\n@1,1234.50,8\n@2,987,8", None, None);
 }
