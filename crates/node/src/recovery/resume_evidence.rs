@@ -8,7 +8,7 @@ use super::{
     Recovery,
     client::RecoveryClient,
     message::{Request, Response},
-    resume::Obstacle,
+    resume::{Obstacle, check_held_height},
 };
 use crate::{
     FinalizedChain, NodeError, Phase,
@@ -169,17 +169,6 @@ impl<E: Runtime> Recovery<E> {
         }
     }
 
-    fn check_held_height(&self, holder: String, height: u64) -> Result<(), Obstacle> {
-        let head_height = self.replica.chain.head().height();
-        (height <= head_height)
-            .then_some(())
-            .ok_or(Obstacle::MissingBlocks {
-                holder,
-                height,
-                head_height,
-            })
-    }
-
     /// A block below `resume_view` may be above the head if the logs have it. No resumed node signs
     /// there, so it is finalized again.
     async fn check_cited_block(
@@ -188,7 +177,7 @@ impl<E: Runtime> Recovery<E> {
         block: CitedBlock,
         resume_view: u64,
     ) -> Result<(), Obstacle> {
-        let result = self.check_held_height(holder, block.height);
+        let result = check_held_height(&self.replica, holder, block.height);
         match block.view {
             Some(view) if result.is_err() && view < resume_view => {
                 match self.is_branch_logged(view).await {
@@ -213,7 +202,11 @@ impl<E: Runtime> Recovery<E> {
     ) -> Result<(), Obstacle> {
         for (gateway_index, height) in gateway_heights.iter().enumerate() {
             let height = height.ok_or(Obstacle::UnavailableGateway { gateway_index })?;
-            self.check_held_height(format!("gateway_index={gateway_index}"), height)?;
+            check_held_height(
+                &self.replica,
+                format!("gateway_index={gateway_index}"),
+                height,
+            )?;
         }
         let membership = &self.replica.membership;
         let Some(parent) = membership.genesis.get_parent(membership.local_peer.chain) else {

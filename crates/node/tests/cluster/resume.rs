@@ -388,13 +388,11 @@ fn ten_nodes_with_intact_logs_and_empty_data_import_the_blocks_of_a_gateway() {
     });
 }
 
-/// Rule SEAT-3. With a timeout for each view, the resume would take an hour.
-#[test]
-fn resumes_soon_although_the_first_views_of_four_keys_are_far_ahead() {
+fn assert_resumes_soon(lead_view_count: u64) {
     run_shard(52, async |shard| {
         let saved = lose_finalizing_nodes(shard, 5).await;
         for index in 0..4 {
-            let first_view = saved.context.view + 300 + u64::from(index);
+            let first_view = saved.context.view + lead_view_count + u64::from(index);
             let cluster = &mut shard.cluster;
             (cluster.replace_key(get_peer(index), [index; 32], first_view)).await;
         }
@@ -406,6 +404,19 @@ fn resumes_soon_although_the_first_views_of_four_keys_are_far_ahead() {
             saved
         );
     });
+}
+
+/// Rule SEAT-3. With a timeout for each view, the resume would take an hour.
+#[test]
+fn resumes_soon_although_the_first_views_of_four_keys_are_far_ahead() {
+    assert_resumes_soon(300);
+}
+
+/// Known issue: the resumed nodes nullify every view before the first views.
+#[test]
+#[should_panic(expected = "condition=\"resumed\" did not hold")]
+fn resumes_soon_although_the_first_views_of_four_keys_have_the_greatest_lead() {
+    assert_resumes_soon(100_000);
 }
 
 /// The stopped chain is below the first view of each new key. One operator misses the first attempt.
@@ -449,5 +460,40 @@ fn a_chain_continues_without_its_operators_after_four_lost_logs() {
         let height = shard.get_height(9);
         shard.sleep_ms(60_000).await;
         assert!(shard.get_height(9) > height, "the chain stays halted");
+    });
+}
+
+/// Node 9 has lost its store, and heights 65 to 128 of its history. No one else has any block.
+#[test]
+fn does_not_resume_below_stored_blocks_that_a_node_cannot_execute() {
+    run_shard(53, async |shard| {
+        (shard.run_load_until("a third range", |shard| shard.get_height(9) > 140)).await;
+        shard.sleep_ms(500).await;
+        let saved = shard.get_chain(9).head().state.header.clone();
+        let backup = shard.cluster.disks[&get_peer(9)].copy_data();
+        shard.crash_nodes(0..10).await;
+        shard.cluster.votes.forget_votes_after(saved.context.view);
+        wipe_nodes(shard, 0..10).await;
+        let (store, history) = (Default::default(), backup.history.clone());
+        history.modify_files(|name, bytes| {
+            if name.starts_with("000000000065-") {
+                bytes.fill(0);
+            }
+        });
+        (shard
+            .cluster
+            .restore_data(get_peer(9), DataImage { store, history }))
+        .await;
+        start_resuming_nodes(shard, 0..10).await;
+        start_zone(shard).await;
+        shard.sleep_ms(6000).await;
+        assert_rejoining(shard, 0..10).await;
+
+        shard.crash_nodes([0]).await;
+        shard.cluster.restore_data(get_peer(0), backup).await;
+        start_resuming_nodes(shard, 0..1).await;
+        shard.sleep_ms(6000).await;
+        (shard.cluster.crash_nodes(&Vec::from_iter(list_peers(ZONE)))).await;
+        assert_resumes_with_block(shard, &saved).await;
     });
 }
