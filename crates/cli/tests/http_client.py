@@ -118,7 +118,10 @@ def check_invoice(customer, shop):
     """Returns the cursor of the payment's event."""
     terms = {"amount": "12.50", "memo": "Tea"}
     invoice = shop.call("POST", "/v1/requests", terms, "order-1")
-    assert invoice["status"] == "open" and shop.call("POST", "/v1/requests", terms, "order-1") == invoice
+    repetition = shop.call("POST", "/v1/requests", terms, "order-1")
+    # These describe the chains at the time of each call, and not the invoice.
+    chain_state = {name: repetition[name] for name in ["lagging_chains", "stale"]}
+    assert invoice["status"] == "open" and repetition == {**invoice, **chain_state}, (invoice, repetition)
     shop.call("POST", "/v1/requests", {"amount": "1"}, "order-1", expected_status=409)
     events = shop.open_stream()
     with ThreadPoolExecutor() as pool:
