@@ -17,6 +17,8 @@ pub(super) struct Node {
     /// The outputs and the fee.
     cost: u64,
     pub output_values: Vec<u64>,
+    /// The most notes that it can spend.
+    pub max_input_count: usize,
 }
 
 pub(super) struct Funding {
@@ -36,6 +38,7 @@ impl Node {
             // No balance covers a saturated cost.
             cost: output_values.iter().copied().fold(fee, u64::saturating_add),
             output_values,
+            max_input_count: get_max_input_count(Operation::MAX_OUTPUT_COUNT),
         }
     }
 }
@@ -58,6 +61,8 @@ impl Funding {
                     fee,
                 };
             }
+            // A note funds any node of its cost, so the groups must depend on the costs alone.
+            level.sort_by_key(|node| node.cost);
             let parents =
                 level
                     .chunks(Operation::MAX_OUTPUT_COUNT)
@@ -97,11 +102,10 @@ impl Funding {
     /// Counts the payouts, splits and sweeps. Returns `None` if the notes do not cover them.
     pub fn count_transactions(&self) -> Option<usize> {
         let sweep_count = self.root.as_ref().map_or(Some(0), |root| {
-            let max_input_count = get_max_input_count(Operation::MAX_OUTPUT_COUNT);
             count_required_sweeps(
                 &self.spare_values,
                 root.cost.into(),
-                max_input_count,
+                root.max_input_count,
                 self.fee,
             )
         })?;
@@ -124,13 +128,22 @@ mod tests {
 
     use super::*;
 
-    /// A wallet that holds exactly the quoted total completes, however its rounds are interrupted.
     #[test]
     fn interruptions_add_no_transaction() {
+        check_transaction_counts(&[1_000, 1_000_000_000]);
+    }
+
+    #[test]
+    fn equal_costs_add_no_transaction() {
+        check_transaction_counts(&[1_001, 1_004, 1_100]);
+    }
+
+    /// A wallet that holds exactly the quoted total completes, however its rounds are interrupted.
+    fn check_transaction_counts(max_values: &[u64]) {
         const FEE: u64 = 3;
         let mut rng = StdRng::seed_from_u64(1);
         for (payout_count, expected_count) in [(1, 1), (2, 3), (16, 18), (226, 243), (667, 716)] {
-            for max_value in [1_000, 1_000_000_000] {
+            for &max_value in max_values {
                 let mut payouts: Vec<_> = (0..payout_count)
                     .map(|index| {
                         Node::new(Some(index), vec![rng.random_range(1_000..=max_value)], FEE)

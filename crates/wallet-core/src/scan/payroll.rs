@@ -14,6 +14,7 @@ use crate::{
     payment::{FIRST_WAGE_PART_INDEX, find_next_part_index},
     plan::{
         DueRequest, Job, Operation, PaymentRequest, RoundOptions, Step, check_lag, plan_request,
+        selection::get_max_input_count,
     },
     status::PaymentStatus,
     store::{Lanes, Resource, Store, derive_registration_id},
@@ -118,7 +119,7 @@ impl Layout {
         for (lane, lane_payouts) in payouts_by_lane.iter().enumerate() {
             payouts.extend((0..lane_payouts.len()).map(|position| Payout { lane, position }));
         }
-        // Counting the saved payouts too keeps the order, on which the splits depend, after an interruption.
+        // Counting the saved payouts too keeps the order after an interruption.
         payouts.sort_by_key(|&Payout { lane, position }| {
             lanes.sequences[lane].saturating_sub(u64::from(lane == 0)) + position as u64
         });
@@ -149,8 +150,14 @@ impl Layout {
 
     fn list_payout_nodes(&self, fee: u64) -> Vec<Node> {
         let nodes = self.payouts.iter().enumerate().map(|(index, &payout)| {
-            let values = self.split_lane(payout).1.iter().map(|output| output.value);
-            Node::new(Some(index), values.collect(), fee)
+            let outputs = self.split_lane(payout).1;
+            let values = outputs.iter().map(|output| output.value);
+            let mut node = Node::new(Some(index), values.collect(), fee);
+            if outputs[0].is_invoice {
+                // Rule LOCK-7 takes one input.
+                node.max_input_count = get_max_input_count(outputs.len()) - 1;
+            }
+            node
         });
         nodes.collect()
     }

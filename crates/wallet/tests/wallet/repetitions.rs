@@ -441,3 +441,60 @@ async fn other_process_gets_wait_before_the_first_sync_of_a_command() {
     let error = observer.read_payment(&id).await.unwrap_err();
     assert_eq!(error.code(), "unknown_payment");
 }
+
+#[tokio::test]
+async fn payroll_pays_one_invoice_from_several_notes_for_one_fee() {
+    let harness = Harness::start().await;
+    let (employer, options) = (harness.create_founder(100).await, build_delay_options());
+    for _ in 0..2 {
+        pay_and_settle(
+            &employer,
+            &PaymentRequest::new(Operation::Shield { amount: 100 }),
+        )
+        .await;
+    }
+    let ((shop, _), amount) = (harness.create_wallet("shop", 0).await, 300 - FEE);
+    let mut wages = build_wages(&shop, [amount]);
+    wages[0].payee = issue_invoice(&shop, build_terms("order", amount)).await;
+    let plan = employer.plan_payroll("may".parse().ok(), wages, &options);
+    let plan = plan.await.unwrap();
+    assert_eq!(plan.quote.fees.0, FEE);
+    employer.run_payroll(&plan, &options).await.unwrap();
+    assert_eq!(fetch_private_balance(&shop).await, amount);
+}
+
+/// Known issue: an entry keeps its sequence number once it is saved.
+#[tokio::test]
+#[should_panic(expected = "the feed has no entry for the refund")]
+async fn history_feed_lists_a_saved_payment_again_once_it_is_refunded() {
+    let harness = Harness::start().await;
+    harness.create_founder(1000).await;
+    let (payee, _) = harness.create_wallet("payee", 1).await;
+    harness.cut_off_shard(1);
+    harness.lock_chains().advance_epochs(12);
+    let device = Device::restore(&harness, "copy").await;
+    let (request, options) = (
+        build_request("rent", payee.address(), 5),
+        build_delay_options(),
+    );
+    let call = Box::pin(device.wallet.pay(&request, &options));
+    let transactions = poll_until_submitted(&device, call).await;
+    harness.lock_chains().mempool.extend(transactions);
+    harness.lock_chains().save_mempool();
+    let feed = device.wallet.create_history_feed();
+    let fetch_last_entry = async |cursor| {
+        device.wallet.sync().await.unwrap();
+        feed.read_page(cursor, false).await.unwrap().pop()
+    };
+    let (cursor, entry) = device
+        .run_to_end(&harness, fetch_last_entry(0))
+        .await
+        .unwrap();
+    assert_eq!(entry.status, PaymentStatus::Saved);
+    harness.lock_chains().advance_epochs(4);
+    let wait = device.wallet.wait_for_payment(&request.id, &options);
+    let status = device.run_to_end(&harness, wait).await.unwrap();
+    assert_eq!(status, PaymentStatus::Refunded);
+    let entry = device.run_to_end(&harness, fetch_last_entry(cursor)).await;
+    entry.expect("the feed has no entry for the refund");
+}
