@@ -16,4 +16,6 @@ Found by a model that tested the clients, with a gateway that was cut off, and w
 **Cost.** While its shard is stalled, or its clock is over 10 epochs ahead, a shop or a till needs `--new-sale` for a chosen id. Repeating a light
 wallet's request takes a sync. Not measured.
 
-**Still possible.** A gateway that is less than 10 epochs behind hides a payment of that time.
+**Still possible.** A gateway that is less than 10 epochs behind hides a payment of that time. No limit excludes it: gateways that
+all lag by some time show the wallet exactly what a clock that is that far ahead does, and a payment from another shard can be in
+transit, where no gateway of the shop's shard shows it, for 10 epochs too. The customer's wallet refuses to pay the order again.

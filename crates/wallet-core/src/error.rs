@@ -302,6 +302,10 @@ pub enum WalletError {
     #[error("the invoice is one-time, and this wallet has already paid it with id=\"{id}\"")]
     InvoiceAlreadyPaid { id: PaymentId },
     #[error(
+        "the payment with id=\"{id}\" has this invoice's order id and amount, and the memo that you chose, so it may have paid it; if this is another sale, choose another memo or none"
+    )]
+    AmbiguousInvoice { id: PaymentId },
+    #[error(
         "a transaction that pays an invoice must have no other output; use a payroll or one payment for each invoice"
     )]
     InvoiceInPayout,
@@ -553,6 +557,7 @@ impl WalletError {
             Self::MissingAmount => (InvalidInput, "missing_amount"),
             Self::AmountMismatch => (InvalidInput, "amount_mismatch"),
             Self::InvoiceAlreadyPaid { .. } => (Conflict, "invoice_already_paid"),
+            Self::AmbiguousInvoice { .. } => (Conflict, "ambiguous_invoice"),
             Self::InvoiceInPayout => (InvalidInput, "invoice_in_payout"),
             Self::RequestIdReused => (Conflict, "request_id_reused"),
             Self::UnknownRequest => (NotFound, "unknown_request"),

@@ -6,7 +6,7 @@ use std::{sync::Arc, time::Duration};
 use serde::Serialize;
 use shardnote_protocol::{
     amount::Amount,
-    request::{PaymentUri, RequestKind, TAG_PERIOD_MS},
+    request::{MAX_INVOICE_DAY_COUNT, PaymentUri, RequestKind, TAG_PERIOD_MS},
     text::{Memo, PaymentId},
 };
 
@@ -24,6 +24,8 @@ use crate::{
 const MAX_TILL_INVOICE_DAY_COUNT: u64 = 7;
 /// It is short, because an unpaid invoice has no final outcome before it expires.
 const DEFAULT_TILL_LIFETIME_MS: u64 = 120_000;
+/// A running shard has a block in every epoch.
+const STALL_CHECK_EPOCH_COUNT: u32 = 2;
 
 /// What a payee asks for.
 #[derive(Clone, Debug)]
@@ -164,8 +166,9 @@ pub(crate) async fn create_request(
     terms: RequestTerms,
     origin: IdOrigin,
 ) -> Result<RequestEntry> {
+    let is_stalled = detect_stall(context, &*backend, &terms).await?;
     let entry = context
-        .write_store(move |store| write_request(store, &*backend, terms, origin))
+        .write_store(move |store| write_request(store, &*backend, terms, origin, is_stalled))
         .await?;
     // The ledger does not hold the terms, so a copy of the database file must.
     let storage = Arc::clone(&context.storage);
@@ -176,11 +179,38 @@ pub(crate) async fn create_request(
     Ok(entry)
 }
 
+/// Tells whether a light wallet's shard and root are both stalled, if the expiry of `terms` depends
+/// on that. Only a new block distinguishes a clock that is ahead from such a stall.
+async fn detect_stall(
+    context: &Context,
+    backend: &dyn Backend,
+    terms: &RequestTerms,
+) -> Result<bool> {
+    if !context.account.is_light() || !matches!(terms.lifetime, Some(Lifetime::Relative { .. })) {
+        return Ok(false);
+    }
+    let id = terms.id.clone();
+    let old_height = context.read_store(move |store| {
+        let age_ms = store.now_ms.saturating_sub(read_issue_time(store)?);
+        let may_be_stalled = age_ms > store.account.genesis.timing.refund_timeout_ms
+            && store.read_request(&id)?.is_none();
+        Ok(may_be_stalled.then_some(store.read_cursor()?.height()))
+    });
+    let Some(old_height) = old_height.await? else {
+        return Ok(false);
+    };
+    let delay = context.get_epoch_duration(STALL_CHECK_EPOCH_COUNT);
+    context.clock.sleep(delay).await;
+    backend.prepare_spend().await?;
+    Ok(context.read_cursor().await?.height() == old_height)
+}
+
 fn write_request(
     store: &Store,
     backend: &dyn Backend,
     terms: RequestTerms,
     origin: IdOrigin,
+    is_stalled: bool,
 ) -> Result<RequestEntry> {
     let is_recovery = origin == IdOrigin::Recovery;
     if terms.id == PaymentId::default() {
@@ -191,7 +221,8 @@ fn write_request(
     }
     let amount = terms.amount.map(|amount| amount.0);
     if let Some(mut stored) = store.read_request(&terms.id)? {
-        if (stored.kind, stored.amount, &stored.memo) != (terms.kind, amount, &terms.memo)
+        if (stored.kind, stored.amount) != (terms.kind, amount)
+            || stored.memo.clone().unwrap_or_default() != terms.memo.unwrap_or_default()
             || store.has_other_lifetime(&terms.id, terms.lifetime)?
         {
             return Err(WalletError::RequestIdReused);
@@ -212,6 +243,12 @@ fn write_request(
         amount,
         memo: terms.memo,
         expires_at_ms: terms.lifetime.map(|lifetime| match lifetime {
+            Lifetime::Relative { duration_ms } if is_stalled => {
+                // Rule TAG-3 limits the lifetime by the time of the chains.
+                let max_stall_ms =
+                    (MAX_INVOICE_DAY_COUNT * TAG_PERIOD_MS).saturating_sub(duration_ms);
+                (store.now_ms.clamp(now_ms, now_ms + max_stall_ms)).saturating_add(duration_ms)
+            }
             Lifetime::Relative { duration_ms } => now_ms.saturating_add(duration_ms),
             Lifetime::Absolute { expires_at_ms } => expires_at_ms,
         }),
@@ -227,6 +264,9 @@ fn write_request(
         let id_payments = list_id_receipts(store, &terms.id)?;
         check_recovery(&id_payments, is_recovery)?;
         if id_payments.is_empty() {
+            if is_recovery {
+                store.check_current()?;
+            }
             if origin != IdOrigin::NewSale
                 && let Some(payment) = find_unidentified_receipt(store, &uri, !is_recovery)?
             {

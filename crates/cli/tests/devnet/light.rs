@@ -6,7 +6,7 @@ use std::{
     fs,
     io::{BufRead, BufReader},
     panic::{AssertUnwindSafe, catch_unwind},
-    process::{Command, Stdio},
+    process::{Child, Command, Stdio},
     sync::mpsc::{self, TryRecvError},
     thread,
     time::{Duration, Instant},
@@ -44,6 +44,58 @@ fn get_text(result: &Value, key: &str) -> String {
         .as_str()
         .unwrap_or_else(|| panic!("{result} lacks {key}"))
         .into()
+}
+
+fn signal_processes(devnet: &TestDevnet, is_selected: impl Fn(&Value) -> bool, signal: Signal) {
+    let mut processes = devnet.list_processes();
+    processes.retain(is_selected);
+    assert!(!processes.is_empty());
+    for process in processes {
+        kill(
+            Pid::from_raw(process["pid"].as_i64().unwrap() as i32),
+            signal,
+        )
+        .unwrap();
+    }
+}
+
+/// Serves the wallet `phone`. Returns the process, and a function that takes a path, an idempotency
+/// key and a body.
+fn start_server(devnet: &TestDevnet) -> (Child, impl Fn(&str, &str, Option<Value>) -> Value) {
+    let root = devnet.root.path();
+    let mut server = build_command(root, "wallet --dir phone serve --listen 127.0.0.1:0")
+        .stderr(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let mut lines = BufReader::new(server.stderr.take().unwrap())
+        .lines()
+        .map_while(Result::ok);
+    let url = lines
+        .find_map(|line| Some(line.strip_prefix("Listening on ")?.to_owned()))
+        .unwrap();
+    thread::spawn(move || lines.count());
+    let token = fs::read_to_string(root.join("phone/api-token")).unwrap();
+    let call_with_key = move |path: &str, key: &str, body: Option<Value>| -> Value {
+        let mut curl = Command::new("curl");
+        curl.args([
+            "--silent",
+            "--noproxy",
+            "*",
+            "--oauth2-bearer",
+            token.trim(),
+            &format!("{url}/v1/{path}"),
+        ]);
+        if let Some(body) = body {
+            curl.args([
+                "--header",
+                &format!("Idempotency-Key: {key}"),
+                "--json",
+                &body.to_string(),
+            ]);
+        }
+        serde_json::from_slice(&curl.output().unwrap().stdout).unwrap()
+    };
+    (server, call_with_key)
 }
 
 impl Member<'_> {
@@ -100,19 +152,6 @@ impl Member<'_> {
                 });
             }
         });
-    }
-
-    fn signal_processes(&self, is_selected: impl Fn(&Value) -> bool, signal: Signal) {
-        let mut processes = self.devnet.list_processes();
-        processes.retain(is_selected);
-        assert!(!processes.is_empty());
-        for process in processes {
-            kill(
-                Pid::from_raw(process["pid"].as_i64().unwrap() as i32),
-                signal,
-            )
-            .unwrap();
-        }
     }
 
     fn pay_from_copies(&self) {
@@ -191,38 +230,7 @@ impl Member<'_> {
 
     fn serve_invoice_and_payment(&self) {
         set_up_wallet(self.devnet, "office", "restore", &self.mnemonic);
-        let root = self.devnet.root.path();
-        let mut server = build_command(root, "wallet --dir phone serve --listen 127.0.0.1:0")
-            .stderr(Stdio::piped())
-            .spawn()
-            .unwrap();
-        let mut lines = BufReader::new(server.stderr.take().unwrap())
-            .lines()
-            .map_while(Result::ok);
-        let url = lines
-            .find_map(|line| Some(line.strip_prefix("Listening on ")?.to_owned()))
-            .unwrap();
-        let token = fs::read_to_string(root.join("phone/api-token")).unwrap();
-        let call_with_key = |path: &str, key: &str, body: Option<Value>| -> Value {
-            let mut curl = Command::new("curl");
-            curl.args([
-                "--silent",
-                "--noproxy",
-                "*",
-                "--oauth2-bearer",
-                token.trim(),
-                &format!("{url}/v1/{path}"),
-            ]);
-            if let Some(body) = body {
-                curl.args([
-                    "--header",
-                    &format!("Idempotency-Key: {key}"),
-                    "--json",
-                    &body.to_string(),
-                ]);
-            }
-            serde_json::from_slice(&curl.output().unwrap().stdout).unwrap()
-        };
+        let (mut server, call_with_key) = start_server(self.devnet);
         let call = |path: &str, body| call_with_key(path, "http", body);
         let result = catch_unwind(AssertUnwindSafe(|| {
             self.receive_payment(&get_text(
@@ -342,15 +350,27 @@ impl Member<'_> {
     fn pay_while_operator_is_paused(&self) {
         // At least one of two operators is among the wallet's first 4.
         for name in ["gateway-0", "gateway-1"] {
-            self.signal_processes(|process| process["name"] == name, Signal::SIGSTOP);
+            signal_processes(
+                self.devnet,
+                |process| process["name"] == name,
+                Signal::SIGSTOP,
+            );
             self.exchange_with_neighbor();
-            self.signal_processes(|process| process["name"] == name, Signal::SIGCONT);
+            signal_processes(
+                self.devnet,
+                |process| process["name"] == name,
+                Signal::SIGCONT,
+            );
         }
     }
 
     fn pay_while_chain_is_down(&self, chain: &str) {
         let root = self.devnet.root.path();
-        self.signal_processes(|process| process["chain"] == chain, Signal::SIGKILL);
+        signal_processes(
+            self.devnet,
+            |process| process["chain"] == chain,
+            Signal::SIGKILL,
+        );
         thread::sleep(5 * self.devnet.open().epoch());
         self.exchange_with_neighbor();
         let refusal = run_command(
@@ -454,4 +474,34 @@ fn light_wallet_is_exact_on_every_device() {
             > 10
     );
     member.sync_with_replaced_history();
+}
+
+/// 48 of the lookups wait for a sync, and the other 22 are refused.
+#[test]
+fn light_server_answers_beside_lookups_that_wait_for_gateways() {
+    let devnet = TestDevnet::start_with_gateways(4);
+    devnet.run("wallet --dir phone create --light --network net/network.toml --shard 1");
+    devnet.run("wallet --dir phone request --id stored --amount 1 --new-sale");
+    let (mut server, call) = start_server(&devnet);
+    let is_gateway = |process: &Value| get_text(process, "name").starts_with("gateway");
+    signal_processes(&devnet, is_gateway, Signal::SIGSTOP);
+    let (sender, receiver) = mpsc::channel();
+    let result = thread::scope(|scope| {
+        for _ in 0..70 {
+            let look_up_payment = AssertUnwindSafe(|| call("payments/other", "", None));
+            scope.spawn(|| sender.send(catch_unwind(look_up_payment).ok()));
+        }
+        let result = catch_unwind(AssertUnwindSafe(|| {
+            for _ in 0..22 {
+                let reply = receiver.recv_timeout(WAIT_TIMEOUT).unwrap().unwrap();
+                assert_eq!(reply["error_code"], "unavailable", "{reply}");
+            }
+            call("requests/stored", "", None)
+        }));
+        server.kill().unwrap();
+        server.wait().unwrap();
+        result
+    });
+    signal_processes(&devnet, is_gateway, Signal::SIGCONT);
+    assert_eq!(result.unwrap()["status"], "open");
 }

@@ -12,8 +12,8 @@ use shardnote_protocol::{
     request::{PaymentUri, RequestKind, get_expiry_interval, get_tag_period},
 };
 use shardnote_wallet_core::{
-    Operation, Outcome, PaymentRequest, PaymentStatus, RequestTerms, WaitTarget,
-    orders::derive_legacy_diversifier,
+    Operation, Outcome, PaymentRequest, PaymentStatus, RequestTerms, Transfer, TransferAmount,
+    WaitTarget, orders::derive_legacy_diversifier,
 };
 
 use crate::harness::{Device, EPOCH, REMOTE_SHARD, World, build_options};
@@ -300,4 +300,126 @@ async fn payment_to_a_legacy_tag_refuses_no_other_id() {
     };
     let result = shop.create_request(terms).await;
     assert_eq!(result.map(drop).map_err(|error| error.code()), Ok(()));
+}
+
+/// Pays `invoice` with its default id. Unless `memo` is empty, it replaces the invoice's.
+async fn pay_with_memo(
+    customer: &Device,
+    invoice: &PaymentUri,
+    memo: &str,
+) -> Result<(), &'static str> {
+    let options = build_options(WaitTarget::Settled);
+    let transfer = Transfer {
+        id: None,
+        payee: invoice.clone(),
+        amount: TransferAmount::Requested,
+        memo: memo.parse().unwrap(),
+    };
+    let prepared = customer.prepare_transfer(transfer, &options).await;
+    let (request, _) = prepared.map_err(|error| error.code())?;
+    let result = customer.pay(&request, &options).await;
+    result.map(drop).map_err(|error| error.code())
+}
+
+#[tokio::test(start_paused = true)]
+async fn payers_memo_does_not_make_another_sale_paid() {
+    let world = World::start().await;
+    let shop = world.create_wallet().await;
+    let customer = world.create_funded_wallet(100).await;
+    let mut invoices = Vec::new();
+    for memo in ["Coffee", "Tea"] {
+        let terms = RequestTerms {
+            memo: memo.parse().ok(),
+            ..build_terms(12)
+        };
+        let entry = shop.copy_database().create_request(terms).await.unwrap();
+        invoices.push(PaymentUri::parse_payee(&entry.uri, shop.genesis().id()).unwrap());
+    }
+    for (index, memo, expected_result) in [
+        (0, "Ana", Ok(())),
+        (1, "Ana", Err("ambiguous_invoice")),
+        (1, "", Ok(())),
+    ] {
+        let result = pay_with_memo(&customer, &invoices[index], memo).await;
+        assert_eq!(result, expected_result);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn payers_memo_does_not_pay_an_order_with_a_legacy_tag_again() {
+    let world = World::start().await;
+    let shop = world.create_wallet().await;
+    let customer = world.create_funded_wallet(100).await;
+    let invoice = issue_invoice(&shop, 12).await;
+    let legacy_invoice = build_legacy_invoice(&shop, invoice.clone());
+    assert_eq!(pay_with_memo(&customer, &legacy_invoice, "").await, Ok(()));
+    assert_eq!(
+        pay_with_memo(&customer, &invoice, "Ana").await,
+        Err("invoice_already_paid")
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn request_with_an_empty_memo_repeats_one_without_a_memo() {
+    let world = World::start().await;
+    let shop = world.create_wallet().await;
+    let entry = shop.create_request(build_terms(12)).await.unwrap();
+    let terms = RequestTerms {
+        memo: Some(Default::default()),
+        ..build_terms(12)
+    };
+    assert_eq!(shop.create_request(terms).await.unwrap().uri, entry.uri);
+}
+
+/// Known issue: a copy does not know the later expiry that another copy has given its order.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the unpaid order is paid")]
+async fn unpaid_order_is_not_paid_through_a_later_invoice_of_another_copy() {
+    let world = World::start().await;
+    let shop = world.create_wallet().await;
+    let copy = shop.copy_database();
+    let terms = RequestTerms {
+        lifetime: Some((200 * EPOCH).into()),
+        ..build_terms(12)
+    };
+    let fetch_outcome = async || {
+        shop.sync().await.unwrap();
+        shop.get_request(terms.id.clone()).await.unwrap().outcome
+    };
+    shop.create_request(terms.clone()).await.unwrap();
+    world.wait_for_epochs(180).await;
+    let entry = copy.create_request(terms.clone()).await.unwrap();
+    world.wait_for_epochs(160).await;
+    let first_outcome = fetch_outcome().await;
+    let invoice = PaymentUri::parse_payee(&entry.uri, shop.genesis().id()).unwrap();
+    world.pay_request(&invoice, 12).await;
+    assert_ne!(
+        (first_outcome, fetch_outcome().await),
+        (Some(Outcome::Unpaid), Some(Outcome::Paid)),
+        "the unpaid order is paid"
+    );
+}
+
+/// Known issue: a quote does not check the expiry.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the expired invoice has a quote")]
+async fn quote_refuses_an_expired_invoice_unless_it_is_paid() {
+    let world = World::start().await;
+    let phone = world.create_funded_wallet(100).await;
+    let expires_at_ms = phone.sync().await.unwrap().timestamp_ms + 5 * EPOCH.as_millis() as u64;
+    let output = PlannedOutput {
+        expires_at_ms: Some(expires_at_ms),
+        ..world.create_payee(REMOTE_SHARD).plan_output(10)
+    };
+    let [paid, unpaid] = ["lunch", "dinner"].map(|id| build_payment(id, output.clone()));
+    let options = build_options(WaitTarget::Settled);
+    phone.pay(&paid, &options).await.unwrap();
+    world.wait_for_epochs(10).await;
+    let quote = phone.quote_request(&paid, Amount(10), &options).await;
+    assert_eq!(quote.unwrap().transaction_count, 0);
+    let result = phone.quote_request(&unpaid, Amount(10), &options).await;
+    let error = result
+        .map(drop)
+        .expect_err("the expired invoice has a quote");
+    assert_eq!(error.code(), "request_expired");
 }

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering;
 
 use shardnote_light_wallet::ReadMethod;
-use shardnote_protocol::request::RequestKind::Invoice;
+use shardnote_protocol::{chain::ChainId, request::RequestKind::Invoice};
 use shardnote_wallet_core::Outcome;
 use tokio::time::Instant;
 
@@ -140,4 +140,70 @@ async fn polling_copy_does_not_call_a_paid_order_unknown() {
         let result = copy.get_request_while_polling(id.parse().unwrap()).await;
         assert_eq!(result.unwrap_err().code(), expected_code);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn stale_copy_recovers_only_an_order_whose_payment_it_has() {
+    let world = World::start().await;
+    let shop = world.create_wallet().await;
+    let copy = shop.restore_mnemonic(ReadMethod::Scan).await;
+    let unpaid_height = world.home_height();
+    world.pay_request(&issue_invoice(&shop, 12).await, 12).await;
+    let recover_order = async || {
+        let result = copy.recover_request(build_terms(12)).await;
+        (result.map(|entry| (entry.outcome, entry.stale))).map_err(|error| error.code())
+    };
+    world.wait_for_epochs(12).await;
+    world.set_all_faults(Some(Fault::Stale {
+        height: unpaid_height,
+    }));
+    assert_eq!(recover_order().await, Err("stale"));
+    world.set_all_faults(None);
+    world.clock_offset_ms.store(3_600_000, Ordering::Relaxed);
+    assert_eq!(recover_order().await, Ok((Some(Outcome::Paid), true)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn lookup_of_an_unknown_order_ends_while_all_gateways_are_silent() {
+    let world = World::start().await;
+    let shop = world.create_wallet().await;
+    shop.poll_chain().await.unwrap();
+    world.set_all_faults(Some(Fault::Silent));
+    let started_at = Instant::now();
+    let result = shop.get_request_while_polling(build_terms(12).id).await;
+    assert!(result.unwrap_err().is_gateway_failure());
+    let duration = started_at.elapsed();
+    assert!(duration <= 32 * EPOCH, "{duration:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn invoice_has_its_whole_lifetime_while_the_root_and_the_shard_are_stalled() {
+    let world = World::start().await;
+    let shop = world.create_wallet().await;
+    world.cut_off_chains(&[ChainId::Root]);
+    let height = world.home_height();
+    world.set_all_faults(Some(Fault::Stale { height }));
+    world.wait_for_epochs(60).await;
+    let now_ms = world.lock_ledger().chains.now_ms;
+    let (_, invoice) = shop.issue_entry(Invoice, Some(30 * EPOCH)).await.unwrap();
+    let lifetime_ms = invoice.expires_at_ms.unwrap().saturating_sub(now_ms);
+    let epoch_count = u128::from(lifetime_ms) / EPOCH.as_millis();
+    assert!(
+        (29..=35).contains(&epoch_count),
+        "epoch_count={epoch_count}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn clock_that_is_ahead_does_not_lengthen_an_invoice() {
+    let world = World::start().await;
+    let shop = world.create_wallet().await;
+    world.clock_offset_ms.store(3_600_000, Ordering::Relaxed);
+    let (_, invoice) = shop.issue_entry(Invoice, Some(30 * EPOCH)).await.unwrap();
+    let lifetime_ms = invoice.expires_at_ms.unwrap() - world.lock_ledger().chains.now_ms;
+    let epoch_count = u128::from(lifetime_ms) / EPOCH.as_millis();
+    assert!(
+        (28..=30).contains(&epoch_count),
+        "epoch_count={epoch_count}"
+    );
 }

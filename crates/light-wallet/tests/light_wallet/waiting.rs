@@ -4,7 +4,7 @@ use shardnote_protocol::{
     chain::ChainId,
     request::RequestKind::{Invoice, Standing},
 };
-use shardnote_wallet_core::{Outcome, PaymentOptions, RequestEntry, error::Result};
+use shardnote_wallet_core::{Outcome, PaymentOptions, RequestEntry, Wage, error::Result};
 use tokio::time::Instant;
 
 use crate::{
@@ -210,5 +210,42 @@ async fn steps_of_a_payment_share_one_period_of_silence() {
         started_at.elapsed() <= 33 * EPOCH,
         "{:?}",
         started_at.elapsed()
+    );
+}
+
+/// Known issue: each step of a payroll has its own timeout.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the payroll exceeds its timeout")]
+async fn steps_of_a_payroll_share_one_period_of_silence() {
+    let mut durations = Vec::new();
+    for pause_delay in [0, 1].map(|count| count * EPOCH / 5) {
+        let world = World::start().await;
+        let phone = world.create_funded_wallet(100).await;
+        let options = PaymentOptions {
+            timeout: Some(10 * EPOCH),
+            ..PaymentOptions::default()
+        };
+        let wage = Wage {
+            line_number: 1,
+            payee: world.create_payee(REMOTE_SHARD),
+            amount: 10,
+            memo: Default::default(),
+            identity: Default::default(),
+        };
+        let plan = phone.plan_payroll("May".parse().ok(), vec![wage], &options);
+        let (plan, started_at) = (plan.await.unwrap(), Instant::now());
+        let pause_gateways = async {
+            if !pause_delay.is_zero() {
+                tokio::time::sleep(pause_delay).await;
+            }
+            world.set_all_faults(Some(Fault::Silent));
+        };
+        let ((), result) = tokio::join!(pause_gateways, phone.run_payroll(&plan, &options));
+        assert!(result.is_err());
+        durations.push(started_at.elapsed());
+    }
+    assert!(
+        durations.iter().all(|&duration| duration <= 33 * EPOCH),
+        "the payroll exceeds its timeout: {durations:?}"
     );
 }

@@ -75,17 +75,29 @@ pub(crate) async fn prepare_transfer(
         operation: Operation::Private(vec![output.clone()]),
     };
     request.validate(&payer.context.account)?;
+    // Rule REQ-1: the invoice's own memo identifies its order, but the history has only the payer's.
+    let invoice = payee.plan_output(amount);
+    let invoice_request = PaymentRequest {
+        id: id.clone(),
+        operation: Operation::Private(vec![invoice.clone()]),
+    };
     if payer.is_invoice_in_transit(&request).await? {
         match payer.refresh_attempts(&request, options).await {
             // The payment itself then fails, with the state of its id.
             Err(error) if error.is_gateway_failure() => return Ok((request, Amount(amount))),
             result => result?,
         }
+    } else if payer.is_invoice_in_transit(&invoice_request).await? {
+        payer.refresh_attempts(&invoice_request, options).await?;
     }
     payer
         .context
         .read_store(move |store| {
-            check_invoice(store, &output, &id)?;
+            check_invoice(store, &invoice, &id)?;
+            check_invoice(store, &output, &id).map_err(|error| match error {
+                WalletError::InvoiceAlreadyPaid { id } => WalletError::AmbiguousInvoice { id },
+                error => error,
+            })?;
             // After a refund, the whole balance is one fee less than before.
             match store.read_part(&id, 0)? {
                 Some(attempt) if is_amount_fixed && attempt.amount != amount => {

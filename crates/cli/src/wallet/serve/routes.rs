@@ -31,7 +31,7 @@ use shardnote_wallet::{
     HistoryFeed, Outcome, PaymentOptions, PaymentState, RequestTerms, Transfer, TransferAmount,
     Wage, WageIdentity, WageOrigin, WaitTarget, Wallet, WalletError,
 };
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, watch};
 
 use super::error::HttpError;
 use crate::wallet::{
@@ -45,6 +45,9 @@ const MAX_BODY_SIZE: usize = 16 << 10;
 const MAX_PAYROLL_BODY_SIZE: usize = 32 << 20;
 /// The limit of each of: payments and payrolls in progress, other requests, and open streams.
 const MAX_CONCURRENT_REQUEST_COUNT: usize = 64;
+/// The limit of those other requests that wait for a light wallet's gateways. The remaining permits
+/// serve stored data while no gateway answers.
+const MAX_SYNCING_REQUEST_COUNT: usize = 48;
 
 type Reply = Result<Json<Value>, HttpError>;
 
@@ -58,6 +61,7 @@ struct Service {
     payment_permits: Arc<Semaphore>,
     request_permits: Arc<Semaphore>,
     stream_permits: Arc<Semaphore>,
+    sync_permits: Arc<Semaphore>,
 }
 
 #[derive(Deserialize)]
@@ -139,6 +143,7 @@ pub(super) fn build_router(
         poll_receiver,
         request_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_REQUEST_COUNT)),
         stream_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_REQUEST_COUNT)),
+        sync_permits: Arc::new(Semaphore::new(MAX_SYNCING_REQUEST_COUNT)),
     };
     let document = (
         [(header::CONTENT_TYPE, "application/json")],
@@ -227,6 +232,16 @@ fn parse_memo(memo: Option<String>, name: &str) -> Result<Option<Memo>, HttpErro
 }
 
 impl Service {
+    /// Returns `None` in a scan wallet or a till.
+    fn acquire_sync_permit(&self) -> Result<Option<SemaphorePermit<'_>>, HttpError> {
+        let permit = (self.wallet.is_light()).then(|| self.sync_permits.try_acquire());
+        permit.transpose().map_err(|_| {
+            let message =
+                format!("max_syncing_request_count={MAX_SYNCING_REQUEST_COUNT} is reached");
+            HttpError::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message)
+        })
+    }
+
     /// Accepts the key bare, or as the quoted string of RFC 9651.
     async fn parse_idempotency_key(&self, headers: &HeaderMap) -> Result<PaymentId, HttpError> {
         const NAME: &str = "Idempotency-Key";
@@ -309,6 +324,7 @@ async fn get_payment(
     // Rule LIGHT-8: only a sync shows that no other device has paid `id`.
     let may_arrive = matches!(&lookup, Ok(result) if result.outcome != Outcome::Unpaid);
     if wallet.is_light() && !may_arrive {
+        let _permit = service.acquire_sync_permit()?;
         let sync = sync_or_read_stored_state(wallet).await?;
         lookup = LookupResult::read_after_sync(wallet, &id, &sync).await;
     }
@@ -418,6 +434,7 @@ async fn create_request(
         memo: parse_memo(body.memo, "memo")?,
         lifetime: select_lifetime(body.expires_in_seconds, body.expires_at_ms),
     };
+    let _permit = service.acquire_sync_permit()?;
     Ok(Json(json!(if body.recover {
         service.wallet.recover_request(terms).await?
     } else if body.new_sale {
@@ -434,7 +451,13 @@ async fn get_request(
 ) -> Reply {
     let id: PaymentId = id?.parse().map_err(HttpError::from_field("id"))?;
     Ok(Json(json!(
-        service.wallet.get_request_while_polling(id).await?
+        match service.wallet.get_request(id.clone()).await {
+            Err(WalletError::UnknownRequest) => {
+                let _permit = service.acquire_sync_permit()?;
+                service.wallet.get_request_while_polling(id).await?
+            }
+            result => result?,
+        }
     )))
 }
 
