@@ -20,8 +20,8 @@ use crate::{geometry::Geometry, manifest::PageInfo};
 const CLOSING_DELAY_EPOCHS: u64 = 300;
 /// A tag table closes early with this many outputs, which bounds the memory that building it takes.
 const MAX_TAG_TABLE_OUTPUT_COUNT: u64 = 1 << 26;
-/// The first page that ends on a day is backdated if an earlier page ends at most this much later,
-/// or by the day of the newest page.
+/// The first page that ends on a day is backdated if an earlier page ends at most this much after
+/// that day or the one that the epochs have reached, or by the day of the newest page.
 const BACKDATING_CHECK_DAY_COUNT: u64 = 8;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -70,7 +70,7 @@ struct CatalogPage {
 /// A function of the page summaries, which takes about 300 bytes for each page.
 pub(super) struct Catalog {
     geometry: Geometry,
-    closing_delay_ms: u64,
+    epoch_ms: u64,
     pages: Vec<CatalogPage>,
     /// For each day, the first page that ends on it.
     first_pages_by_day: BTreeMap<u64, u64>,
@@ -84,7 +84,7 @@ impl Catalog {
     pub fn new(geometry: Geometry, timing: &Timing) -> Self {
         Self {
             geometry,
-            closing_delay_ms: CLOSING_DELAY_EPOCHS * timing.epoch_ms,
+            epoch_ms: timing.epoch_ms,
             pages: Vec::new(),
             first_pages_by_day: BTreeMap::new(),
             closed_tables: Vec::new(),
@@ -132,8 +132,9 @@ impl Catalog {
         }
         // A later day comes from a shard with a wrong clock, and must not hold every cursor back.
         let end_ms = summary.end_timestamp_ms;
-        let current_days = get_tag_period(end_ms.saturating_sub(self.closing_delay_ms))
-            ..=get_tag_period(end_ms) + 1;
+        let current_days =
+            get_tag_period(end_ms.saturating_sub(CLOSING_DELAY_EPOCHS * self.epoch_ms))
+                ..=get_tag_period(end_ms) + 1;
         open_days.retain_mut(|open_day| {
             let new_output_count = open_day.output_count - open_day.rebuilt_output_count;
             if new_output_count >= self.geometry.rebuild_output_count.into() {
@@ -173,12 +174,25 @@ impl Catalog {
             .filter(|&page_index| page_index < page_count)
             .map(|page_index| {
                 let newest_ms = pages.last().map_or(0, |page| page.summary.end_timestamp_ms);
-                let last_day = day.saturating_add(BACKDATING_CHECK_DAY_COUNT);
+                let last_day = (day.max(self.estimate_day_from_epochs(pages)))
+                    .saturating_add(BACKDATING_CHECK_DAY_COUNT);
                 let days = day..=last_day.max(get_tag_period(newest_ms));
                 let first_pages = self.first_pages_by_day.range(days);
                 first_pages.fold(page_index, |min_index, (_, &index)| min_index.min(index))
             })
             .unwrap_or_else(|| pages.partition_point(|page| page.max_day < day) as u64)
+    }
+
+    /// Returns the day on which `pages` end if the root never stalled after the first of them.
+    fn estimate_day_from_epochs(&self, pages: &[CatalogPage]) -> u64 {
+        pages.first().zip(pages.last()).map_or(0, |(first, last)| {
+            let epoch_count = last
+                .summary
+                .last_epoch
+                .saturating_sub(first.summary.last_epoch);
+            let elapsed_ms = epoch_count.saturating_mul(self.epoch_ms);
+            get_tag_period(first.summary.end_timestamp_ms.saturating_add(elapsed_ms))
+        })
     }
 
     /// Returns the start of the run of pages before `end_page` that all end within `timestamps_ms`.

@@ -3,8 +3,13 @@
 use std::collections::BTreeSet;
 
 use rand::{RngExt, seq::IndexedRandom};
-use shardnote_pir::{Cursor, Geometry, ManifestExchange, Scope, testing::SyntheticBatch};
-use shardnote_protocol::{request::get_tag_period, tag::Tag, tree::Frontier};
+use shardnote_pir::{
+    Cursor, Geometry, ManifestExchange, Scope,
+    testing::{SyntheticBatch, SyntheticLedger},
+};
+use shardnote_protocol::{
+    genesis::Timing, request::get_tag_period, tag::Tag, testing::TestNetwork, tree::Frontier,
+};
 
 use crate::fixture::{DAY_MS, FROM_GENESIS, Fixture, GENESIS, HOME_SHARD, OutputId, SMALL};
 
@@ -263,6 +268,30 @@ fn a_backdated_page_does_not_shorten_a_restore() {
         let scope = Scope::Sync(Cursor::from_first_day(first_day));
         assert_eq!(fixture.read_manifest(scope).leaf_range().start, 8);
     }
+}
+
+#[test]
+fn a_backdated_newest_page_does_not_hide_the_days_on_which_the_root_ran() {
+    let timing = Timing::from_epoch_ms(DAY_MS / 24);
+    let network = TestNetwork::with_parameters(1, 2, 1, |parameters| {
+        parameters.timing = Timing {
+            anchor_window_ms: DAY_MS,
+            ..timing
+        };
+    });
+    let mut fixture = Fixture::new(1, SMALL);
+    fixture.ledger = SyntheticLedger::new(&network.genesis, SMALL);
+    let (start_ms, first_day) = (fixture.now_ms, fixture.today() + 1);
+    (0..8).for_each(|_| drop(fixture.seal_payment(2)));
+    while fixture.today() < first_day + 19 {
+        fixture.now_ms += timing.epoch_ms;
+        fixture.seal_batches(Vec::new());
+    }
+    (0..8).for_each(|_| drop(fixture.seal_payment(2)));
+    fixture.now_ms = start_ms + DAY_MS;
+    (0..8).for_each(|_| drop(fixture.seal_payment(2)));
+    let scope = Scope::Sync(Cursor::from_first_day(first_day));
+    assert_eq!(fixture.read_manifest(scope).leaf_range().start, 8);
 }
 
 /// Known issue: the ledger is the same as after a correction of pages that were dated ahead.
