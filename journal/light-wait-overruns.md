@@ -14,3 +14,6 @@ have ended the syncs of a slow link too.
 
 Another model then saw `send --timeout 10` take 61 s: the submission and the wait each allowed 30 s of silence. The timeout of a single
 payment now counts from its submission (`steps_of_a_payment_share_one_period_of_silence`), so a slow submission shortens the wait.
+A payroll took 62 s likewise, or 165 s if the gateways fell silent before its first request, which had no deadline. That request has one
+now, and the wait for payouts counts from the round's last submission (`steps_of_a_payroll_share_one_period_of_silence`). The wait for a
+sweep still has its own timeout.

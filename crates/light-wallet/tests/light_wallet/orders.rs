@@ -400,9 +400,7 @@ async fn unpaid_order_is_not_paid_through_a_later_invoice_of_another_copy() {
     );
 }
 
-/// Known issue: a quote does not check the expiry.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the expired invoice has a quote")]
 async fn quote_refuses_an_expired_invoice_unless_it_is_paid() {
     let world = World::start().await;
     let phone = world.create_funded_wallet(100).await;

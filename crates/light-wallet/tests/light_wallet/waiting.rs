@@ -213,9 +213,7 @@ async fn steps_of_a_payment_share_one_period_of_silence() {
     );
 }
 
-/// Known issue: each step of a payroll has its own timeout.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the payroll exceeds its timeout")]
 async fn steps_of_a_payroll_share_one_period_of_silence() {
     let mut durations = Vec::new();
     for pause_delay in [0, 1].map(|count| count * EPOCH / 5) {

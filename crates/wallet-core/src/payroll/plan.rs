@@ -19,7 +19,9 @@ use super::{
 use crate::{
     error::{Result, RowError, WalletError},
     orders::list_order_digests,
-    plan::{Operation, PaymentRequest, check_invoice, check_lag, plan_payment_output},
+    plan::{
+        Operation, PaymentRequest, check_invoice, check_lag, check_unexpired, plan_payment_output,
+    },
     spend::{Payer, PaymentOptions, Quote, finish_pending_transactions},
     storage::Lease,
     store::{Store, format_payroll_id},
@@ -206,14 +208,7 @@ fn check_due_rows<'a>(
             operation: Operation::Private(vec![output.clone()]),
         };
         request.validate(store.account)?;
-        if output
-            .expires_at_ms
-            .is_some_and(|expiry_ms| now_ms > expiry_ms)
-        {
-            return Err(WalletError::RequestExpired {
-                part_index: output.part_index,
-            });
-        }
+        check_unexpired(output, now_ms)?;
         check_invoice(store, output, id)
     };
     errors.extend(due_rows.filter_map(|(line_number, output)| {

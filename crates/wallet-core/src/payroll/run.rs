@@ -17,7 +17,7 @@ use crate::{
     platform::MaybeSendSync,
     spend::{
         ConflictCounter, Payer, PaymentOptions, add_payment_state, finish_pending_transactions,
-        run_batch, wait_for_payment, wait_for_sweeps, wait_until_saved,
+        run_batch, wait_for_payment, wait_for_sweeps, wait_until_saved_since,
     },
     store::{PartSelector, Store, derive_registration_id},
 };
@@ -41,7 +41,7 @@ async fn pay_due_wages(payer: &Payer, plan: &PayrollPlan, options: &PaymentOptio
     // Between two rounds, only this shows another process that more wages can arrive.
     let _active = payer.begin_payment(&plan.id).await?;
     // The confirmation may have taken longer than the anchor window.
-    payer.backend.prepare_spend().await?;
+    (payer.await_backend(payer.backend.prepare_spend(), options)).await?;
     let (id, file) = (plan.id.clone(), Arc::clone(&plan.file));
     let (is_id_derived, repay_refunded) = (plan.is_id_derived, options.repay_refunded);
     let earlier_refunds = payer.context.write_store(move |store| {
@@ -223,12 +223,13 @@ async fn run_rounds(
         } else if timestamp_ms.abs_diff(progress_timestamp_ms) > timing.anchor_window_ms {
             return Err(WalletError::PayrollStalled);
         }
-        let ids = run_batch(payer, jobs, options).await?.into_iter();
-        let (payout_ids, split_ids): (Vec<_>, Vec<_>) = ids.partition(|other| other == id);
+        let (ids, submitted_at) = run_batch(payer, jobs, options).await?;
+        let (payout_ids, split_ids): (Vec<_>, Vec<_>) =
+            ids.into_iter().partition(|other| other == id);
         let saved_count = wait_for_sweeps(payer, &split_ids, options).await?;
         remaining_split_count = remaining_split_count.saturating_sub(saved_count);
         if !payout_ids.is_empty() {
-            wait_until_saved(payer, id, options).await?;
+            wait_until_saved_since(payer, id, options, submitted_at).await?;
         }
     }
 }

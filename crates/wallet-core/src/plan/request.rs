@@ -70,6 +70,16 @@ pub fn plan_payment_output(payee: &PaymentUri, amount: u64, memo: &Memo) -> Resu
     Ok(output)
 }
 
+/// Rule TAG-3: fails if the request that `output` pays has expired at `timestamp_ms`.
+pub fn check_unexpired(output: &PlannedOutput, timestamp_ms: u64) -> Result<()> {
+    match output.expires_at_ms {
+        Some(expiry_ms) if timestamp_ms > expiry_ms => Err(WalletError::RequestExpired {
+            part_index: output.part_index,
+        }),
+        _ => Ok(()),
+    }
+}
+
 impl Operation {
     /// The most outputs of one transaction, which leaves one for change.
     pub const MAX_OUTPUT_COUNT: usize = Shape::Payout.output_count() - 1;

@@ -1,6 +1,6 @@
 //! Proves and submits many independent transactions on all cores.
 
-use std::{convert::Infallible, pin::pin};
+use std::{convert::Infallible, pin::pin, sync::Mutex, time::Duration};
 
 use futures::{
     StreamExt, TryStreamExt,
@@ -19,21 +19,27 @@ use crate::{
     status::PaymentStatus,
 };
 
-/// Proves and submits `jobs`, and returns the payment ids of those that were not skipped.
+/// Proves and submits `jobs`, and returns the payment ids of those that were not skipped,
+/// and the monotonic time at which the last submission started.
 /// A job reserves its notes only when it starts, so no anchor expires in the queue.
 pub(crate) async fn run_batch(
     payer: &Payer,
     jobs: Vec<Job>,
     options: &PaymentOptions,
-) -> Result<Vec<PaymentId>> {
-    let batch_size = jobs.len();
+) -> Result<(Vec<PaymentId>, Duration)> {
+    let (batch_size, clock) = (jobs.len(), &payer.context.clock);
+    let submitted_at = &Mutex::new(clock.monotonic_time());
     let submissions = jobs.into_iter().map(|job| async move {
         match payer.prove_job(&job, options, Some(batch_size)).await? {
-            Some(proven) => payer.submit_transaction(proven, options).await.map(Some),
+            Some(proven) => {
+                *submitted_at.lock().expect("no holder panics") = clock.monotonic_time();
+                payer.submit_transaction(proven, options).await.map(Some)
+            }
             None => Ok(None),
         }
     });
-    run_concurrently(payer, submissions.collect()).await
+    let ids = run_concurrently(payer, submissions.collect()).await?;
+    Ok((ids, *submitted_at.lock().expect("no holder panics")))
 }
 
 pub(super) async fn run_concurrently(

@@ -19,7 +19,7 @@ pub(crate) use self::{
     pay::{ActiveIds, add_payment_state, pay, read_payment},
     recover::recover_notes,
     transfer::{prepare_transfer, quote_transfer},
-    wait::{wait_for_payment, wait_until_saved},
+    wait::{wait_for_payment, wait_until_saved, wait_until_saved_since},
 };
 pub use self::{
     options::{PaymentEvent, PaymentOptions, WaitTarget},
@@ -85,7 +85,7 @@ impl Payer {
     }
 
     /// Awaits `call` of the backend within the timeout of `options`.
-    async fn await_backend<T>(
+    pub async fn await_backend<T>(
         &self,
         call: impl Future<Output = Result<T>>,
         options: &PaymentOptions,

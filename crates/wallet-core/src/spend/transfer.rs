@@ -12,8 +12,8 @@ use super::{Payer, PaymentOptions, Quote, finish_pending_transactions};
 use crate::{
     error::{Result, WalletError},
     plan::{
-        Operation, PaymentRequest, check_invoice, check_parts, derive_invoice_payment_id,
-        generate_payment_id, plan_payment_output,
+        Operation, PaymentRequest, check_invoice, check_parts, check_unexpired,
+        derive_invoice_payment_id, generate_payment_id, plan_payment_output,
         selection::{compute_max_total, count_required_sweeps},
     },
 };
@@ -139,6 +139,10 @@ pub(crate) async fn quote_transfer(
     let fee = payer.context.genesis().fee;
     if (payer.context.list_parts(id).await?.iter()).any(|part| part.status.is_live()) {
         return Ok(Quote::new(0, fee));
+    }
+    if let Some(Operation::Private(outputs)) = operation {
+        let timestamp_ms = payer.context.read_cursor().await?.timestamp_ms();
+        (outputs.iter()).try_for_each(|output| check_unexpired(output, timestamp_ms))?;
     }
     let required_total = u128::from(amount.0) + u128::from(fee.0);
     count_required_sweeps(

@@ -126,6 +126,16 @@ pub(crate) async fn wait_until_saved(
     id: &PaymentId,
     options: &PaymentOptions,
 ) -> Result<PaymentStatus> {
+    wait_until_saved_since(payer, id, options, payer.context.clock.monotonic_time()).await
+}
+
+/// Like [`wait_until_saved`], with a timeout that counts from the monotonic time `started_at`.
+pub(crate) async fn wait_until_saved_since(
+    payer: &Payer,
+    id: &PaymentId,
+    options: &PaymentOptions,
+    started_at: Duration,
+) -> Result<PaymentStatus> {
     let outer_options = options.clone();
     let options = PaymentOptions {
         wait_target: WaitTarget::Saved,
@@ -136,7 +146,7 @@ pub(crate) async fn wait_until_saved(
         })),
         ..options.clone()
     };
-    wait_for_payment(payer, id, &options).await
+    wait_for_payment_since(payer, id, &options, started_at).await
 }
 
 /// Tells whether a part of `id` has failed within its anchor window, which means that another copy

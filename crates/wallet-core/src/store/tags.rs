@@ -11,7 +11,10 @@ use shardnote_protocol::{
 };
 
 use super::{Store, sql::Blob};
-use crate::error::{Result, WalletError};
+use crate::{
+    error::{Result, WalletError},
+    plan::check_unexpired,
+};
 
 /// For this long after midnight, a payer on any shard may still use the previous day's tags.
 const DAY_OVERLAP_EPOCH_COUNT: u64 = 300;
@@ -56,14 +59,7 @@ impl Store<'_> {
     pub fn assign_tags(&self, outputs: &mut [PlannedOutput], anchor: &Header) -> Result<()> {
         let mut next_counters = BTreeMap::new();
         for output in outputs {
-            if output
-                .expires_at_ms
-                .is_some_and(|expires_at_ms| anchor.context.timestamp_ms > expires_at_ms)
-            {
-                return Err(WalletError::RequestExpired {
-                    part_index: output.part_index,
-                });
-            }
+            check_unexpired(output, anchor.context.timestamp_ms)?;
             let Some(tag_key) = output.tag_key else {
                 continue;
             };
