@@ -1,10 +1,14 @@
 //! Rule LIGHT-8: waits and checks find every settled payment, and a wait ends on time.
 
+use std::{pin::pin, sync::Arc};
+
 use shardnote_protocol::{
     chain::ChainId,
     request::RequestKind::{Invoice, Standing},
 };
-use shardnote_wallet_core::{Outcome, PaymentOptions, RequestEntry, Wage, error::Result};
+use shardnote_wallet_core::{
+    Outcome, PaymentEvent, PaymentOptions, RequestEntry, Wage, error::Result,
+};
 use tokio::time::Instant;
 
 use crate::{
@@ -246,4 +250,24 @@ async fn steps_of_a_payroll_share_one_period_of_silence() {
         durations.iter().all(|&duration| duration <= 33 * EPOCH),
         "the payroll exceeds its timeout: {durations:?}"
     );
+}
+
+/// Known issue: a wait judges the shard by the block that the wallet read before its proof.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a healthy chain is called behind")]
+async fn wait_after_a_slow_proof_names_no_healthy_chain() {
+    let world = World::start().await;
+    let phone = world.create_funded_wallet(100).await;
+    let options = PaymentOptions {
+        on_event: Some(Arc::new(|event| {
+            let is_delayed = matches!(event, PaymentEvent::Delayed(_));
+            assert!(!is_delayed, "a healthy chain is called behind");
+        })),
+        ..PaymentOptions::default()
+    };
+    let request = phone.build_payment("rent", REMOTE_SHARD, 10);
+    let mut payment = pin!(phone.pay(&request, &options));
+    assert!(tokio::time::timeout(EPOCH / 5, &mut payment).await.is_err());
+    world.wait_for_epochs(13).await;
+    payment.await.unwrap();
 }
