@@ -56,6 +56,8 @@ pub struct GatewayObservation {
     pub has_operator_key: bool,
     /// The gateway answers the queries of light wallets.
     pub has_tables: bool,
+    /// The file of some proving key cannot be opened.
+    pub lacks_proving_key: bool,
 }
 
 /// Returns the health of the gateway that has made `observation`.
@@ -68,6 +70,7 @@ pub fn assess_gateway(observation: &GatewayObservation) -> Health {
         ref peer_reachability,
         has_operator_key,
         has_tables,
+        lacks_proving_key,
     } = *observation;
     // A stalled chain affects every gateway alike, so it must not take them all out of service.
     // A gateway that is cut off sees most chains as stalled.
@@ -180,6 +183,10 @@ pub fn assess_gateway(observation: &GatewayObservation) -> Health {
             "damaged_table_count={damaged_table_count} tables for light wallets are not rebuilt yet"
         );
         health.add_problem(Incomplete, "tables_damaged", detail);
+    }
+    if lacks_proving_key {
+        let detail = "a proving key in parameters/ beside network_file cannot be opened, so new wallets need another gateway to pay";
+        health.add_problem(Warning, "no_proving_key", detail);
     }
     if !has_operator_key {
         let detail = "key_file is not set, so the gateway shares the nodes' quota for unauthenticated clients";

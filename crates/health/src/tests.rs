@@ -320,6 +320,7 @@ fn assesses_a_gateway() {
             peer_reachability: ["a", "b", "c"].map(|name| (name.into(), true)).into(),
             has_operator_key: true,
             has_tables: true,
+            lacks_proving_key: false,
         };
         edit(&mut observation);
         let problems = describe_problems(&assess_gateway(&observation));

@@ -9,6 +9,10 @@ mod operator_probe;
 mod report;
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::fs::File;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, SystemTime};
 
@@ -25,16 +29,20 @@ use shardnote_health::{
     assess_gateway,
 };
 use shardnote_pir::operator::{TableMetrics, Tables};
+use shardnote_proof::{KEY_DIRECTORY_NAME, get_key_path};
 use shardnote_protocol::block::Block;
 use shardnote_protocol::chain::ChainId;
 use shardnote_protocol::header::Header;
-use tokio::time::Instant;
+use shardnote_protocol::transaction::Shape;
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep};
 
 use self::activity::RecentActivity;
 use self::metrics::Counters;
 use self::node_probe::NodeProbe;
 use self::operator_probe::OperatorProbes;
 use self::report::StatusReport;
+use crate::GatewayError;
 use crate::archive::Archive;
 use crate::committee::Committees;
 
@@ -46,6 +54,7 @@ pub struct Monitor {
     chains: BTreeMap<ChainId, ChainMonitor>,
     operators: OperatorProbes,
     has_operator_key: bool,
+    lacks_proving_key: AtomicBool,
     counters: Counters,
     /// Unset if the gateway serves no light wallet.
     tables: OnceLock<Arc<Tables>>,
@@ -117,6 +126,7 @@ impl Monitor {
                 .map(create_chain_monitor)
                 .collect(),
             has_operator_key,
+            lacks_proving_key: AtomicBool::new(false),
             activity: Mutex::new(RecentActivity::new(archive.genesis.timing.epoch_ms)),
             counters: Counters::new(server_counters),
             cached_report: Default::default(),
@@ -260,6 +270,20 @@ impl Monitor {
         add_health_routes(router, self.archive.genesis.id(), self.clone())
     }
 
+    /// Checks once in each epoch that the proving keys beside `network_file` can be opened.
+    pub async fn watch_proving_keys(
+        self: Arc<Self>,
+        network_file: PathBuf,
+    ) -> Result<Infallible, GatewayError> {
+        loop {
+            let directory = network_file.with_file_name(KEY_DIRECTORY_NAME);
+            let is_missing = move |shape| File::open(get_key_path(&directory, shape)).is_err();
+            let lacks_key = spawn_blocking(|| Shape::ALL.into_iter().any(is_missing)).await?;
+            self.lacks_proving_key.store(lacks_key, Ordering::Relaxed);
+            sleep(Duration::from_millis(self.archive.genesis.timing.epoch_ms)).await;
+        }
+    }
+
     async fn get_report(self: Arc<Self>) -> Arc<StatusReport> {
         // A task of its own, so that a cancelled request cannot make the next one query all nodes again.
         let refresh_report = async move {
@@ -296,6 +320,7 @@ impl HealthSource for Monitor {
             table_lag_ms: self.measure_table_lag().as_millis() as u64,
             peer_reachability: self.operators.get_peer_reachability(),
             has_operator_key: self.has_operator_key,
+            lacks_proving_key: self.lacks_proving_key.load(Ordering::Relaxed),
             has_tables: self.tables.get().is_some(),
         })
     }

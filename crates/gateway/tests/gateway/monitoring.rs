@@ -4,8 +4,10 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use serde_json::{Value, json};
+use shardnote_proof::{KEY_DIRECTORY_NAME, get_key_path};
 use shardnote_protocol::chain::ChainId;
 use shardnote_protocol::genesis::Timing;
+use shardnote_protocol::transaction::Shape;
 use tokio::io::copy_bidirectional;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
@@ -489,4 +491,27 @@ async fn the_first_report_after_a_pause_does_not_use_an_old_answer() {
         tokio::time::sleep(Duration::from_millis(EPOCH_MS)).await;
     }
     assert_eq!(get_state().await, "unreachable");
+}
+
+#[tokio::test]
+async fn reports_a_proving_key_while_it_is_missing() {
+    let network = MockNetwork::start();
+    let gateway = network.start_gateway().await;
+    let wait_for_warning = async |expected: bool| {
+        wait_until(async || {
+            let health = gateway.client.get_health().await.ok()?;
+            (health.has_problem("no_proving_key") == expected).then_some(())
+        })
+        .await
+    };
+    wait_for_warning(true).await;
+    let directory = (network.build_config().network_file).with_file_name(KEY_DIRECTORY_NAME);
+    let paths = Shape::ALL.map(|shape| get_key_path(&directory, shape));
+    std::fs::create_dir_all(&directory).unwrap();
+    for path in &paths {
+        std::fs::write(path, "a proving key").unwrap();
+    }
+    wait_for_warning(false).await;
+    std::fs::remove_file(&paths[2]).unwrap();
+    wait_for_warning(true).await;
 }
