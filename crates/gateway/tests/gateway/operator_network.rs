@@ -4,7 +4,7 @@ use std::fs::{self, Permissions};
 use std::net::SocketAddr;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
-use std::sync::Mutex;
+use std::sync::{Mutex, mpsc};
 use std::time::{Duration, Instant};
 
 use shardnote_api::{ApiError, GatewayClient};
@@ -188,21 +188,20 @@ impl OperatorNetwork {
     }
 
     /// Like [`Self::assert_finds`] through the entry gateway, but repeats the queries after a call that
-    /// has lasted for the peer timeout of 2 epochs, as one does when this process stalls.
+    /// has lasted for the peer timeout of 2 epochs, if this process has stalled for half of that.
     pub async fn assert_finds_despite_stalls(&self, transaction_indexes: &[usize]) {
         let client = &self.entry_gateway().client;
         let peer_timeout = Duration::from_millis(2 * self.network.genesis.timing.epoch_ms);
         wait_until(async || {
-            match self
-                .check_queries(client, DEFAULT_PEERS, transaction_indexes)
-                .await
-            {
-                Err(ReadError::Query(QueryError::PeerUnreachable { .. }))
-                    if *self.last_call_duration.lock().unwrap() >= peer_timeout =>
+            let queries = self.check_queries(client, DEFAULT_PEERS, transaction_indexes);
+            match measure_stall_duration(queries).await {
+                (Err(ReadError::Query(QueryError::PeerUnreachable { .. })), stall_duration)
+                    if stall_duration >= peer_timeout / 2
+                        && *self.last_call_duration.lock().unwrap() >= peer_timeout =>
                 {
                     None
                 }
-                result => Some(result),
+                (result, _) => Some(result),
             }
         })
         .await
@@ -270,4 +269,21 @@ impl OperatorNetwork {
 pub async fn wait_for_metric(gateway: &RunningGateway, name: &str, expected: u64) {
     wait_until(async || (gateway.get_metric(name).await == Some(expected as f64)).then_some(()))
         .await;
+}
+
+/// Returns the result of `work`, and for how long an idle thread of this process could not run meanwhile.
+async fn measure_stall_duration<T>(work: impl Future<Output = T>) -> (T, Duration) {
+    const INTERVAL: Duration = Duration::from_millis(20);
+    let (sender, receiver) = mpsc::channel::<()>();
+    let start_time = Instant::now();
+    let watchdog = std::thread::spawn(move || {
+        let mut tick_count = 1;
+        while receiver.recv_timeout(INTERVAL) == Err(mpsc::RecvTimeoutError::Timeout) {
+            tick_count += 1;
+        }
+        start_time.elapsed().saturating_sub(INTERVAL * tick_count)
+    });
+    let result = work.await;
+    drop(sender);
+    (result, watchdog.join().unwrap())
 }
