@@ -8,9 +8,9 @@ mod damaged_store;
 use crate::{
     FinalizedChain, LogError, NodeConfig, NodeError, NodeInputs,
     clock::{SteadyClock, SteadyContext, SystemClocks},
+    legacy::vote_files::{ReadErrorPolicy, get_mark_path, migrate_votes},
     log::{Bounds, JournalFiles, KeyLogFiles, Log, derive_checksum_key, list_log_paths},
     membership::Membership,
-    migration::{ReadErrorPolicy, get_mark_path, migrate_votes},
     server::serve_api,
     start_node, start_services,
     timing::{CONNECTION_TIMEOUT, MAX_TRANSIENT_DISK_FAILURE, RESTART_DELAY},
@@ -294,11 +294,11 @@ fn run_until_failure(
         .with_storage_directory(runtime_directory.path());
     runtime::Runner::new(runtime_config).start(|context| async move {
         drop(runtime_directory);
-        let log_files = migrate_votes(
+        migrate_votes(
             context.child("migration"),
             config,
             membership,
-            log_files,
+            log_files.clone(),
             read_error_policy,
         )
         .await?;

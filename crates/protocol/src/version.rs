@@ -8,8 +8,6 @@ use serde::{Deserialize, Serialize};
 /// The version of all messages between nodes and of the API. It increases with every change that a
 /// running peer cannot ignore, such as a new block version.
 pub const PROTOCOL_VERSION: u32 = 2;
-/// The protocol version of release 0.1.0, which states none.
-pub const UNSTATED_PROTOCOL_VERSION: u32 = 1;
 
 /// The version of a program, as `--version` prints it.
 #[derive(

@@ -7,7 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use commonware_codec::{Decode, DecodeExt, Encode};
+use commonware_codec::{DecodeExt, Encode};
 use commonware_consensus::{
     Viewable,
     simplex::types::{Finalize, Notarize, Proposal},
@@ -23,6 +23,7 @@ use rand_chacha::ChaCha20Rng;
 use shardnote_node::{
     ChannelId, FinalizedChain, PeerId,
     testing::{
+        block_messages::{decode_whole_block, encode_whole_block},
         forged_messages::{MessageForger, StolenKey, get_delay_attack_name, remove_held_vote},
         list_peers,
     },
@@ -30,7 +31,6 @@ use shardnote_node::{
 use shardnote_protocol::{
     block::Block,
     chain::ChainId,
-    encoding::{decode, encode},
     genesis::{COMMITTEE_SIZE, Genesis},
     testing::TestNetwork,
 };
@@ -315,7 +315,7 @@ impl Adversary {
     }
 
     pub(crate) fn send_block(&self, leader: PeerId, block: &Block, recipients: &[PeerId]) {
-        let message = Bytes::from(encode(block)).encode();
+        let message = encode_whole_block(block);
         self.send_message(leader, ChannelId::Blocks, message, recipients);
     }
 
@@ -360,6 +360,5 @@ impl Adversary {
 /// Returns the block in `packet`. The channel of blocks also carries requests.
 fn decode_block(packet: &Packet) -> Option<Block> {
     let message = (packet.channel == ChannelId::Blocks).then(|| packet.message.clone())?;
-    let encoding = Bytes::decode_cfg(message, &(..).into()).ok()?;
-    Some(decode(&encoding).expect("the node sends valid blocks"))
+    decode_whole_block(&message)
 }

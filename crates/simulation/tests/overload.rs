@@ -13,18 +13,14 @@ use std::{
 
 use commonware_runtime::{Clock, Runner, Spawner, Supervisor};
 use commonware_utils::SystemTimeExt;
-use futures::{
-    StreamExt,
-    future::{BoxFuture, ready},
-};
+use futures::future::BoxFuture;
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use shardnote_api::{NodeHandler, SubmitErrorCode, SubmitOrigin};
 use shardnote_ledger::{BlockBuilder, ChainState};
 use shardnote_load::simulator::Simulator;
 use shardnote_node::{
-    Backlog, ChannelId, EntrySource, NodeHandle, NodeInputs, Parent, PeerId, ServiceInputs,
-    start_services,
+    Backlog, EntrySource, NodeHandle, NodeInputs, Parent, PeerId, ServiceInputs, start_services,
     testing::{Cluster, DEFAULT_LINK, NodeContext, cap_connections, create_runner, list_peers},
 };
 use shardnote_proof::ProvingKey;
@@ -131,27 +127,8 @@ struct Conditions {
     /// These nodes have no links during `cut_off_ticks`, and get no submissions.
     cut_off_peers: Vec<PeerId>,
     cut_off_ticks: Range<u64>,
-    /// These nodes exchange only the block messages of release 0.2.0.
-    legacy_peers: Vec<PeerId>,
     /// Added to the seed of the scheduler.
     seed_offset: u64,
-}
-
-/// Drops, in both directions, the extensions of the channel of blocks that release 0.2.0 lacks.
-fn drop_new_extensions(inputs: &mut NodeInputs) {
-    // The marker of an extension, the format version and the variant.
-    let is_known = |message: &[u8]| !matches!(message, [0, _, 2..=u8::MAX, ..]);
-    let channels = &mut inputs.transport.channels;
-    let mut channel = channels.remove(&ChannelId::Blocks).unwrap();
-    let send = channel.send;
-    channel.send = Arc::new(move |recipients, message, is_priority| {
-        if is_known(&message) {
-            send(recipients, message, is_priority);
-        }
-    });
-    let messages = (channel.messages).filter(move |(_, message)| ready(is_known(message)));
-    channel.messages = messages.boxed();
-    channels.insert(ChannelId::Blocks, channel);
 }
 
 /// Like [`run_traffic_under`], with two shards in two zones.
@@ -210,9 +187,6 @@ fn run_traffic_under(
             let limit_rate = |inputs: &mut NodeInputs| {
                 if let Some(rate) = conditions.connection_bytes_per_second {
                     cap_connections(context.child("cap"), &mut inputs.transport, rate);
-                }
-                if conditions.legacy_peers.contains(&peer) {
-                    drop_new_extensions(inputs);
                 }
             };
             cluster.start_modified_node(peer, limit_rate).await;
@@ -463,20 +437,6 @@ fn a_zone_settles_more_than_one_connection_carries() {
     };
     let records = run_traffic_under(conditions, &list_chains(4), 160, |_| {
         Vec::from_iter((0..4).map(|index| (ShardId(index), Shape::Pay, 4)))
-    });
-    assert_eq!(count_refused_and_late(&records, 0), (0, 0));
-}
-
-#[test]
-fn a_partly_upgraded_zone_settles_in_time() {
-    let conditions = Conditions {
-        shard_count: 1,
-        zone_count: 1,
-        legacy_peers: list_peers(ZONE).take(4).collect(),
-        ..Conditions::default()
-    };
-    let records = run_traffic_under(conditions, &list_chains(1), 40, |_| {
-        vec![(SHARD, Shape::Pay, 25)]
     });
     assert_eq!(count_refused_and_late(&records, 0), (0, 0));
 }

@@ -296,13 +296,12 @@ fn list_node_targets(fixture: &'static Fixture) -> Vec<Target> {
         .blocks
         .iter()
         .map(|block| commonware_codec::Encode::encode(&encode(block)).to_vec());
-    let (header, transactions) = (&fixture.blocks[2].header, &fixture.transactions);
-    let entries = ((0u8, header.parent), (1u8, &transactions[0]));
-    let extensions = [
-        encode(&(0u8, 7u64, header.parent)),
-        encode(&(1u8, header, None::<u8>, 2u32, entries)),
-    ];
-    let blocks = blocks.chain(extensions.map(|extension| [vec![0], extension].concat()));
+    let digest = fixture.blocks[2].header.parent;
+    // An abbreviated block and a request.
+    let blocks = blocks.chain([
+        encode(&(0u8, &fixture.blocks[2], vec![(0u16, digest)])),
+        encode(&(1u8, 7u64, digest, Some(vec![digest]))),
+    ]);
     let (bounds, files) = (
         (0u8, 4u64, 3u64, Some(4u64)),
         vec![(vec![2u8], Some(vec![3u8; 40]))],

@@ -3,14 +3,14 @@
 
 use super::MemoryLogFiles;
 use crate::{
-    consensus::{block::ConsensusBlock, exchange::wire::decode_message},
+    consensus::{block::ConsensusBlock, exchange::message as exchange},
     delivery::message::{self as delivery, Cursor},
+    legacy::vote_files::{decode_mark, replay_records},
     log::{
         Log, LogFiles,
         page::{PAGE_SIZE, append_frame, seal_page},
     },
     membership::convert_key,
-    migration::{decode_mark, replay_records},
     recovery::message::{self as recovery, Response},
 };
 use commonware_codec::{Copying, Decode};
@@ -71,7 +71,7 @@ pub fn check_recovery_message(genesis: &Arc<Genesis>, bytes: &[u8]) -> bool {
 pub fn check_consensus_block(genesis: &Genesis, bytes: &[u8]) -> bool {
     let committee = Set::from_iter_dedup(genesis.root.members.iter().map(convert_key));
     ConsensusBlock::decode_cfg(Copying(bytes), &Arc::new(committee)).is_ok()
-        | decode_message(bytes).is_some()
+        | decode::<exchange::Message>(bytes).is_ok()
 }
 
 /// Loads `payload` as a vote mark, without and then with a valid checksum.

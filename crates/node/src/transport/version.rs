@@ -7,9 +7,7 @@ use commonware_runtime::{Clock, Sink, Stream};
 use commonware_stream::{Receiver, Sender, Upgrader};
 use commonware_utils::sync::Mutex;
 use rand::CryptoRng;
-use shardnote_protocol::version::{
-    PROTOCOL_VERSION, UNSTATED_PROTOCOL_VERSION, VersionMismatch, check_protocol_version,
-};
+use shardnote_protocol::version::{PROTOCOL_VERSION, VersionMismatch, check_protocol_version};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// Precedes the version, which has 4 little-endian bytes. Later versions may append further bytes.
@@ -32,10 +30,10 @@ struct RefusalLog {
 pub(super) enum GreetingError {
     #[error(transparent)]
     Mismatch(#[from] VersionMismatch),
-    #[error(
-        "VERSION-1: the peer closed the connection before it stated a protocol version; it has stopped, or runs release 0.1.0"
-    )]
+    #[error("VERSION-1: the peer closed the connection before it stated a protocol version")]
     Closed,
+    #[error("VERSION-1: the peer's first frame states no protocol version; upgrade the peer")]
+    Malformed,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -84,10 +82,8 @@ async fn exchange_greetings(
     let version = (frame
         .strip_prefix(GREETING_PREFIX)
         .and_then(<[u8]>::first_chunk))
-    .map_or(UNSTATED_PROTOCOL_VERSION, |bytes| {
-        u32::from_le_bytes(*bytes)
-    });
-    check_protocol_version(version, "local node", "peer")?;
+    .ok_or(GreetingError::Malformed)?;
+    check_protocol_version(u32::from_le_bytes(*version), "local node", "peer")?;
     sent.map_err(|_| GreetingError::Closed)
 }
 
@@ -172,15 +168,24 @@ mod tests {
 
     #[test]
     fn accepts_only_its_own_version_and_names_the_side_to_upgrade() {
-        let rows: [(Option<&[u8]>, &str); 4] = [
-            (None, "runs release 0.1.0"),
-            (Some(b"\x01"), "upgrade the peer"),
-            (Some(b"shardnote\x02"), "upgrade the peer"),
-            (Some(b"shardnote\x03\0\0\0more"), "upgrade the local node"),
+        let create_greeting =
+            |version: u32| [b"shardnote", &version.to_le_bytes()[..], b"more"].concat();
+        let rows = [
+            (None, "before it stated a protocol version"),
+            (Some(b"\x01".to_vec()), "upgrade the peer"),
+            (Some(b"shardnote\x02".to_vec()), "upgrade the peer"),
+            (
+                Some(create_greeting(PROTOCOL_VERSION - 1)),
+                "upgrade the peer",
+            ),
+            (
+                Some(create_greeting(PROTOCOL_VERSION + 1)),
+                "upgrade the local node",
+            ),
         ];
         let mut sent = Pipe::default();
         for (frame, expected) in rows {
-            let mut received = Pipe(frame.map(|frame| Bytes::from_static(frame).into()));
+            let mut received = Pipe(frame.map(|frame| Bytes::from(frame).into()));
             let error = block_on(exchange_greetings(&mut sent, &mut received)).unwrap_err();
             assert!(error.to_string().ends_with(expected), "{error}");
         }

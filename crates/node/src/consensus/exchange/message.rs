@@ -17,7 +17,7 @@ use std::{
 
 pub(super) type Parts = BTreeMap<Digest, BlockPart>;
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Message {
     /// A proposal, or the answer to a request.
     Block(Box<AbbreviatedBlock>),
@@ -27,8 +27,6 @@ pub(crate) enum Message {
         /// The parts that the answer may leave out. With `None` it is abbreviated like a proposal.
         held_parts: Option<Vec<Digest>>,
     },
-    /// The sender decodes every message, unlike release 0.2.0.
-    Announcement,
 }
 
 /// A block without some of its [`BlockPart`]s. A receiver restores the exact bytes.
@@ -141,16 +139,14 @@ impl AbbreviatedBlock {
 
 #[cfg(test)]
 mod tests {
-    use super::{
-        super::wire::{decode_message, encode_message},
-        *,
-    };
+    use super::*;
     use rand_chacha::{ChaCha20Rng, rand_core::SeedableRng};
     use shardnote_ledger::testing::TestLedger;
     use shardnote_proof::testing::generate_transaction;
     use shardnote_protocol::{
         block::ShardBody,
         chain::{ChainId, ShardId},
+        encoding::{decode, encode},
         header::Summary,
         settlement::{BatchContents, compute_outputs_digest},
         testing::TestNetwork,
@@ -218,10 +214,7 @@ mod tests {
             for block in &blocks {
                 let abbreviated = AbbreviatedBlock::new(block, |digest| held.contains_key(digest));
                 let message = Message::Block(abbreviated.clone().into());
-                assert_eq!(
-                    decode_message(&encode_message(message.clone())),
-                    Some(message)
-                );
+                assert_eq!(decode::<Message>(&encode(&message)), Ok(message));
                 reference_count += abbreviated.references.len() as u32;
                 assert_eq!(
                     abbreviated

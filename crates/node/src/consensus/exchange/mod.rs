@@ -9,14 +9,11 @@
 //! - **A block is certified that this node lacks.** The node asks four signers for the abbreviated
 //!   block, and then for the missing parts. If the view is about to expire, it asks for both at once.
 //! - **All of that fails.** Marshal fetches the whole block, as it does to fill a gap.
-//! - **A member runs release 0.2.0.** It sends no announcement, so it gets a zone's blocks whole, and
-//!   is asked for whole blocks.
 
 mod marshal;
-mod members;
-mod message;
+pub(crate) mod message;
+mod quota;
 mod requests;
-pub(crate) mod wire;
 
 pub(super) use marshal::{BlockBuffer, DelayedResolver};
 
@@ -29,6 +26,7 @@ use crate::{
     membership::get_leader_index, metrics::BlockMetrics, replica::Replica, runtime::Runtime,
     transport::CommitteeChannel, watch::Watch,
 };
+use bytes::Bytes;
 use commonware_consensus::{
     Reporter,
     simplex::types::{Activity, Proposal},
@@ -40,13 +38,13 @@ use commonware_cryptography::{
 use commonware_macros::select;
 use commonware_p2p::{Receiver, Recipients, Sender};
 use commonware_utils::{channel::oneshot, futures::OptionFuture, sync::Mutex};
-use members::{Announcements, ViewQuota};
 use message::{AbbreviatedBlock, Message, Parts};
+use quota::ViewQuota;
 use requests::{DueRequest, RequestSchedule};
 use shardnote_protocol::{
-    block::{Block, Body, MAX_BLOCK_TRANSACTION_COUNT},
+    block::{Block, MAX_BLOCK_TRANSACTION_COUNT},
     digest,
-    encoding::{encode, get_encoded_size},
+    encoding::{decode, encode, get_encoded_size},
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -68,7 +66,6 @@ pub(super) struct BlockExchange {
     channel: CommitteeChannel,
     metrics: BlockMetrics,
     state: Mutex<State>,
-    announcements: Mutex<Announcements>,
     /// Notified when a certificate has scheduled a request.
     request_signal: Notify,
 }
@@ -132,7 +129,6 @@ impl BlockExchange {
             channel: channel.clone(),
             metrics: BlockMetrics::register(context),
             state: Mutex::default(),
-            announcements: Mutex::default(),
             request_signal: Notify::new(),
         })
     }
@@ -140,13 +136,7 @@ impl BlockExchange {
     /// Handles messages, new parts and timers until the network stops.
     pub async fn run(self: Arc<Self>, context: impl Runtime, mut marshal: MarshalMailbox) {
         let mut receiver = self.channel.clone();
-        let mut announcement_time = context.current();
         loop {
-            // Every block wakes this loop, so announcements need no timer.
-            if context.current() >= announcement_time {
-                self.send_message(Recipients::All, Message::Announcement);
-                announcement_time = context.current() + self.replica.timeouts().status_interval;
-            }
             let new_part = self.replica.source.part_signal().notified();
             let (blocks, lacks_parts) = self.expand_waiting_blocks();
             for block in blocks {
@@ -162,17 +152,13 @@ impl BlockExchange {
                 _ = OptionFuture::from(lacks_parts.then_some(new_part)) => continue,
                 _ = OptionFuture::from(deadline.map(|time| context.sleep_until(time))) => continue,
             };
-            let message = wire::decode_message(bytes.as_ref());
-            let is_announcement = matches!(message, Some(Message::Announcement));
-            self.update_announcements(&peer, is_announcement, context.current());
-            match message {
-                Some(Message::Announcement) => {}
-                Some(Message::Block(block)) => {
+            match decode(bytes.as_ref()) {
+                Ok(Message::Block(block)) => {
                     if let Some(block) = self.receive_block(&peer, *block, context.current()) {
                         self.deliver_block(block, &mut marshal);
                     }
                 }
-                Some(Message::Request {
+                Ok(Message::Request {
                     view,
                     digest,
                     held_parts,
@@ -181,7 +167,7 @@ impl BlockExchange {
                         self.send_message(Recipients::One(peer), Message::Block(block.into()));
                     }
                 }
-                None => tracing::debug!("dropped a malformed block message"),
+                Err(error) => tracing::debug!(%error, "dropped a malformed block message"),
             }
         }
     }
@@ -237,57 +223,14 @@ impl BlockExchange {
         (state.quota.admit_message(index, view, views)).then_some(index)
     }
 
-    fn update_announcements(&self, peer: &PublicKey, is_announcement: bool, now: SystemTime) {
-        let Some(index) = self.replica.membership.committee_keys.position(peer) else {
-            return;
-        };
-        let expiry_time = now + self.replica.timeouts().peer_silence;
-        let mut announcements = self.announcements.lock();
-        match is_announcement {
-            true => announcements.record_announcement(index, expiry_time),
-            false => announcements.record_other_message(index, now),
-        }
-    }
-
-    /// Returns those of `peers` that have sent an announcement, and the others.
-    fn partition_peers(
-        &self,
-        peers: impl IntoIterator<Item = PublicKey>,
-    ) -> (Vec<PublicKey>, Vec<PublicKey>) {
-        let keys = &self.replica.membership.committee_keys;
-        let announcements = self.announcements.lock();
-        peers.into_iter().partition(|peer| {
-            (keys.position(peer)).is_some_and(|index| announcements.has_announced(index))
-        })
-    }
-
     fn send_proposal(&self, block: &Block, recipients: Recipients<PublicKey>) {
         let proposal = self.abbreviate_proposal(block);
-        if proposal.references.is_empty() || !matches!(block.body, Body::Zone(_)) {
-            return self.send_message(recipients, Message::Block(proposal.into()));
-        }
-        let membership = &self.replica.membership;
-        let mut peers = match recipients {
-            Recipients::All => membership.committee_keys.iter().cloned().collect(),
-            Recipients::Some(peers) => peers,
-            Recipients::One(peer) => vec![peer],
-        };
-        let local_key = &membership.committee_keys[usize::from(membership.local_peer.index)];
-        peers.retain(|peer| peer != local_key);
-        let (peers, legacy_peers) = self.partition_peers(peers);
-        self.send_message(Recipients::Some(peers), Message::Block(proposal.into()));
-        if !legacy_peers.is_empty() {
-            let whole = AbbreviatedBlock::new(block, |_| false);
-            self.send_message(Recipients::Some(legacy_peers), Message::Block(whole.into()));
-        }
+        self.send_message(recipients, Message::Block(proposal.into()));
     }
 
     fn send_message(&self, recipients: Recipients<PublicKey>, message: Message) {
-        if matches!(&recipients, Recipients::Some(peers) if peers.is_empty()) {
-            return;
-        }
         let is_priority = !matches!(message, Message::Block(_));
-        (self.channel.clone()).send(recipients, wire::encode_message(message), is_priority);
+        (self.channel.clone()).send(recipients, Bytes::from(encode(&message)), is_priority);
     }
 
     fn abbreviate_proposal(&self, block: &Block) -> AbbreviatedBlock {
@@ -426,15 +369,12 @@ impl BlockExchange {
                 let recipients = indexes
                     .iter()
                     .map(|index| keys[usize::from(*index)].clone());
-                let (peers, legacy_peers) = self.partition_peers(recipients);
-                for (peers, held_parts) in [(peers, held_parts), (legacy_peers, Some(Vec::new()))] {
-                    let request = Message::Request {
-                        view,
-                        digest,
-                        held_parts,
-                    };
-                    self.send_message(Recipients::Some(peers), request);
-                }
+                let request = Message::Request {
+                    view,
+                    digest,
+                    held_parts,
+                };
+                self.send_message(Recipients::Some(recipients.collect()), request);
             }
         }
         let slots = state.slots.values();

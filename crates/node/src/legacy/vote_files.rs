@@ -1,9 +1,8 @@
 //! Moves the votes and blocks of a release without the log into the log.
 //!
 //! Such a release kept a *vote mark* beside the key, and its vote journal and block cache in the data
-//! directory. The mark tells whether the journal is current. The journal and the cache are deleted once
-//! the log is durable, so a crash at any point repeats or completes the migration. The mark stays until
-//! the node changes the log: until then the earlier release can continue from a copy of the directory.
+//! directory. The mark tells whether the journal is current. All three are deleted once the log is
+//! durable, so a crash at any point repeats or completes the migration.
 
 use crate::{
     NodeConfig, NodeError,
@@ -31,10 +30,7 @@ use std::{
     fs::{self, File},
     io,
     path::{Path, PathBuf},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
+    sync::Arc,
 };
 
 const MARK_VERSION: u8 = 1;
@@ -218,114 +214,60 @@ fn import_blocks(
     Ok(())
 }
 
-/// Whether `journal` is intact and has every vote of `log`, as after a return to the earlier release.
-fn supersedes_log(journal: &Votes, log: &Votes) -> bool {
-    journal.bounds.integrity == Integrity::Intact
-        && journal.last_view() >= Some(log.bounds.floor_view)
-        && log.ids.iter().all(|vote| journal.covers_vote(*vote))
+/// Durably removes the vote mark. Otherwise a node that loses its log would import stale votes.
+fn remove_mark(mark_path: &Path) -> io::Result<()> {
+    fs::remove_file(mark_path)?;
+    File::open(std::path::absolute(mark_path)?.with_file_name(""))?.sync_all()
 }
 
-/// Removes the vote mark before the first write to the log, which precedes every new vote. With a
-/// stale mark and journal, an earlier release would vote twice.
-struct MarkedLogFiles {
-    files: Arc<dyn LogFiles>,
-    mark_path: PathBuf,
-    is_mark_removed: AtomicBool,
-}
-
-impl MarkedLogFiles {
-    fn remove_mark(&self) -> io::Result<()> {
-        if !self.is_mark_removed.load(Ordering::Relaxed) {
-            match fs::remove_file(&self.mark_path) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                result => result?,
-            }
-            File::open(std::path::absolute(&self.mark_path)?.with_file_name(""))?.sync_all()?;
-            self.is_mark_removed.store(true, Ordering::Relaxed);
-        }
-        Ok(())
-    }
-}
-
-impl LogFiles for MarkedLogFiles {
-    fn prepare_read(&self, file_index: usize) -> io::Result<u64> {
-        self.files.prepare_read(file_index)
-    }
-
-    fn read_at(&self, file_index: usize, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.files.read_at(file_index, offset, buffer)
-    }
-
-    fn write_at(&self, file_index: usize, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.remove_mark()?;
-        self.files.write_at(file_index, offset, bytes)
-    }
-
-    fn sync_file(&self, file_index: usize) -> io::Result<()> {
-        self.files.sync_file(file_index)
-    }
-
-    fn clear_file(&self, file_index: usize) -> io::Result<()> {
-        self.remove_mark()?;
-        self.files.clear_file(file_index)
-    }
-}
-
-/// Returns the files through which the node must use its log. Without a vote mark, it only removes
-/// the files that a written log has replaced.
+/// Fills an unwritten log from the vote files, and removes the files that a written log has replaced.
 pub(crate) async fn migrate_votes(
     context: impl Runtime,
     config: &NodeConfig,
     membership: &Membership,
     log_files: Arc<dyn LogFiles>,
     policy: ReadErrorPolicy,
-) -> Result<Arc<dyn LogFiles>, NodeError> {
+) -> Result<(), NodeError> {
     let (mark_path, directory) = (
         get_mark_path(&config.key_file),
         config.data_directory.join("consensus"),
     );
     let mark_bytes = read_file(&mark_path, policy)?;
     if mark_bytes.is_none() && !directory.exists() {
-        return Ok(log_files);
+        return Ok(());
     }
-    let log = Log::open_despite_read_errors(log_files.clone(), derive_checksum_key(membership))?;
-    let log_files = Arc::new(MarkedLogFiles {
-        files: log_files,
-        mark_path: mark_path.clone(),
-        is_mark_removed: AtomicBool::new(mark_bytes.is_none()),
-    });
-    // Rule LOG-6: the node rejoins, or restarts and migrates once the log is readable.
-    if log.read_error().is_some() {
-        return Ok(log_files);
-    }
-    if let Some(bytes) = mark_bytes {
-        let mark = decode_mark(&bytes);
-        if log.is_unwritten() || directory.exists() {
+    let log = Log::open_despite_read_errors(log_files, derive_checksum_key(membership))?;
+    match mark_bytes.map(|bytes| decode_mark(&bytes)) {
+        // Rule LOG-6: an unreadable log has been written, and counts as lost until it is readable.
+        _ if log.read_error().is_some() => {}
+        Some(mark) if log.is_unwritten() => {
             let files = read_journal_files(&directory, policy)?;
             let journal = read_votes(context, files.clone()).await;
             let journal =
                 journal.inspect_err(|error| tracing::warn!(%error, "cannot read the vote journal"));
-            let mut votes = assess_votes(mark.as_ref(), journal.ok());
-            if log.is_unwritten() || log.read_votes(|logged| supersedes_log(&votes, logged)) {
-                votes.bounds.floor_view = votes.bounds.floor_view.max(log.bounds().floor_view);
-                tracing::info!(?votes.bounds, "moving the vote journal and the block cache to the log");
-                import_blocks(&directory, membership, &log, policy)?;
-                log.replace_votes(votes, files)?;
+            let votes = assess_votes(mark.as_ref(), journal.ok());
+            tracing::info!(?votes.bounds, "moving the vote journal and the block cache to the log");
+            import_blocks(&directory, membership, &log, policy)?;
+            log.replace_votes(votes, files)?;
+        }
+        // The mark may be newer than the log.
+        Some(mark) => {
+            for vote in mark.iter().flat_map(|mark| &mark.recent_votes) {
+                log.reject_unless_covered(*vote)?;
             }
         }
-        // An earlier release may have run after the log was written.
-        for vote in mark.iter().flat_map(|mark| &mark.recent_votes) {
-            log.reject_unless_covered(*vote)?;
+        None if log.is_unwritten() => {
+            tracing::warn!(
+                ?mark_path,
+                "the vote mark is missing, so the votes count as lost. To keep them, move the mark there and restart the node"
+            );
+            return Ok(());
         }
-    } else if log.is_unwritten() {
-        tracing::warn!(
-            ?mark_path,
-            "the vote mark is missing, so the votes count as lost. To keep them, move the mark there and restart the node"
-        );
-        return Ok(log_files);
+        None => {}
     }
+    access_path(&mark_path, remove_mark)?;
     access_path(&directory, fs::remove_dir_all)?;
-    Ok(log_files)
+    Ok(())
 }
 
 #[cfg(test)]
@@ -340,7 +282,7 @@ mod tests {
 
     #[test]
     fn reads_a_mark_that_the_first_release_wrote_and_detects_any_damaged_byte() {
-        let record = include_bytes!("../../cli/tests/fixtures/v1/node.key.votes");
+        let record = include_bytes!("../../../cli/tests/fixtures/v1/node.key.votes");
         let mark = decode_mark(record).unwrap();
         let views = [mark.marked_view, mark.evicted_view, mark.resume_view];
         assert_eq!((views, mark.recent_votes.len()), ([51, 8, 0], 48));
@@ -401,7 +343,7 @@ mod tests {
             };
             let error = run_migration(ReadErrorPolicy::Fail).err().unwrap();
             assert!(error.is_recoverable() && directory.exists(), "{error}");
-            let files = run_migration(ReadErrorPolicy::SkipFile).unwrap();
+            run_migration(ReadErrorPolicy::SkipFile).unwrap();
             let log = Log::open(files, derive_checksum_key(&membership)).unwrap();
             assert_eq!(log.is_intact(), expects_intact_log, "names={names:?}");
         }
@@ -410,8 +352,7 @@ mod tests {
     /// One bit of the block cache's header is flipped, which made those releases panic at each start.
     #[test]
     fn migrates_the_votes_and_blocks_of_each_release() {
-        // In the last row an abandoned upgrade has left a log, and the earlier release has voted since.
-        for (version, has_old_log) in [("v1", false), ("v3", false), ("v1", true)] {
+        for version in ["v1", "v3"] {
             let (root, config, membership) = extract_fixture(version);
             let (mark_path, directory) = (
                 get_mark_path(&config.key_file),
@@ -444,26 +385,12 @@ mod tests {
             run_migration();
             assert!(directory.exists(), "the only copy of the votes must stay");
             fs::rename(old_mark_path, &mark_path).unwrap();
-            let key = derive_checksum_key(&membership);
-            if has_old_log {
-                let old_log = Log::open(files.clone(), key).unwrap();
-                (old_log.replace_votes(Bounds::new(0).into(), JournalFiles::new())).unwrap();
-                (0..2).for_each(|page_index| files.make_unreadable((0, page_index)));
-                run_migration();
-                assert!(
-                    mark_path.exists() && directory.exists(),
-                    "the errors may be transient"
-                );
-                files.make_readable();
-            }
             run_migration();
+            assert!(!mark_path.exists() && !directory.exists());
             // A restart before the first vote changes nothing.
-            let log = Log::open(run_migration(), key).unwrap();
-            assert!(log.is_intact(), "the newer journal must replace the log");
-            assert!(mark_path.exists(), "the way back needs the mark");
-            assert!(!directory.exists());
-            log.sync_changes().unwrap();
-            assert!(!mark_path.exists(), "the mark must not outlive a new vote");
+            run_migration();
+            let log = Log::open(files.clone(), derive_checksum_key(&membership)).unwrap();
+            assert!(log.is_intact(), "version={version}");
             let blocks = log.list_blocks_after(0);
             assert!(!mark.recent_votes.is_empty() && !blocks.is_empty());
             for vote in mark.recent_votes {
@@ -477,6 +404,23 @@ mod tests {
                 assert!(has_block || vote.kind != Finalize, "vote={vote:?}");
             }
         }
+    }
+
+    #[test]
+    fn a_log_that_lacks_a_vote_of_the_mark_counts_as_lost() {
+        let (_root, config, membership) = extract_fixture("v1");
+        let (files, key) = (
+            Arc::<MemoryLogFiles>::default(),
+            derive_checksum_key(&membership),
+        );
+        let old_log = Log::open(files.clone(), key).unwrap();
+        (old_log.replace_votes(Bounds::new(0).into(), JournalFiles::new())).unwrap();
+        let policy = ReadErrorPolicy::Fail;
+        create_runner(0)
+            .start(|context| migrate_votes(context, &config, &membership, files.clone(), policy))
+            .unwrap();
+        assert!(!Log::open(files, key).unwrap().is_intact());
+        assert!(!get_mark_path(&config.key_file).exists());
     }
 
     #[test]

@@ -1,0 +1,3 @@
+//! Reads the files that earlier releases wrote.
+
+pub(crate) mod vote_files;
