@@ -1,39 +1,35 @@
 //! Connections over gRPC and HTTP/2.
 
 use std::path::Path;
-use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use axum::http::Uri;
 use axum::http::uri::PathAndQuery;
-use bytes::{Buf, BufMut, Bytes};
-use futures::TryStreamExt;
-use http_body_util::BodyExt;
+use bytes::Bytes;
 use hyper_util::client::legacy::connect::{HttpConnector, dns::Name};
 use hyper_util::rt::TokioIo;
 use shardnote_protocol::chain::NetworkId;
-use shardnote_protocol::version::PROTOCOL_VERSION;
+use tokio::time::sleep;
 use tokio_socks::tcp::Socks5Stream;
 use tonic::body::Body;
-use tonic::client::{Grpc, GrpcService};
-use tonic::codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
-use tonic::metadata::AsciiMetadataValue;
-use tonic::service::Interceptor;
-use tonic::service::interceptor::{InterceptedService, ResponseBody};
+use tonic::service::interceptor::InterceptedService;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
-use tonic::{Request, Response, Status, Streaming};
+use tonic::{Request, Response, Status};
 use tower::util::{MapResponse, MapResult};
 
+use crate::calls::{
+    BytesCodec, NetworkIdInterceptor, await_slow_response, build_timeout_error, convert_stream,
+    count_response_bytes, create_ready_client,
+};
 use crate::error::describe_root_cause;
 use crate::portable::BoxFuture;
 use crate::resolver::Resolver;
 use crate::server::{TlsError, read_ca_certificates};
 use crate::session::{AuthenticatedChannel, Credentials};
 use crate::{
-    ApiError, CONNECTION_WINDOW_BYTES, KEEPALIVE_INTERVAL, KEEPALIVE_TIMEOUT, MAX_RESPONSE_BYTES,
-    MIN_RESPONSE_BYTES_PER_SECOND, NETWORK_ID_HEADER, PROTOCOL_VERSION_HEADER, ResponseStream,
+    ApiError, CONNECTION_WINDOW_BYTES, KEEPALIVE_INTERVAL, KEEPALIVE_TIMEOUT, ResponseStream,
     Transport,
 };
 
@@ -43,7 +39,7 @@ pub struct ClientOptions {
     /// The time for the TCP and TLS handshakes. Through a proxy they have `request_timeout`.
     pub connect_timeout: Duration,
     /// The time for one request, in addition to the wait of a long poll. For a gateway it
-    /// starts again while the response arrives at [`MIN_RESPONSE_BYTES_PER_SECOND`].
+    /// starts again while the response arrives at [`crate::MIN_RESPONSE_BYTES_PER_SECOND`].
     pub request_timeout: Duration,
     /// The only certificate authorities to trust for `https`, in PEM. The default is the system's.
     pub ca_certificate_pem: Option<String>,
@@ -79,20 +75,6 @@ pub(crate) type Connection =
     InterceptedService<MapResult<AuthenticatedChannel, ResponseCheck>, NetworkIdInterceptor>;
 type HttpResult = Result<axum::http::Response<Body>, Status>;
 type ResponseCheck = fn(HttpResult) -> HttpResult;
-
-/// Adds the network id and the protocol version to every request.
-#[derive(Clone)]
-pub(crate) struct NetworkIdInterceptor(AsciiMetadataValue);
-
-impl Interceptor for NetworkIdInterceptor {
-    fn call(&mut self, mut request: Request<()>) -> Result<Request<()>, Status> {
-        request
-            .metadata_mut()
-            .insert(NETWORK_ID_HEADER, self.0.clone());
-        (request.metadata_mut()).insert(PROTOCOL_VERSION_HEADER, PROTOCOL_VERSION.into());
-        Ok(request)
-    }
-}
 
 /// Refuses the parts of a URL that gRPC would ignore. The error omits them, as they may be secret.
 fn check_url_parts(url: &str) -> Result<(), ApiError> {
@@ -219,16 +201,12 @@ fn wrap_channel(
     network_id: &NetworkId,
     credentials: Option<Credentials>,
 ) -> Connection {
-    let header_value = network_id
-        .to_string()
-        .parse()
-        .expect("hexadecimal digits are a valid header value");
     InterceptedService::new(
         MapResult::new(
             AuthenticatedChannel::new(channel, *network_id, credentials),
             crate::version::check_server,
         ),
-        NetworkIdInterceptor(header_value),
+        NetworkIdInterceptor::new(network_id),
     )
 }
 
@@ -261,16 +239,6 @@ pub(crate) async fn await_response<T>(
         Ok(response) => Ok(response?.into_inner()),
         Err(_) => Err(build_timeout_error(timeout)),
     }
-}
-
-fn build_timeout_error(timeout: Duration) -> ApiError {
-    ApiError::Unreachable {
-        detail: format!("no response within timeout={timeout:?}"),
-    }
-}
-
-pub(crate) fn convert_stream<T: Send + 'static>(messages: Streaming<T>) -> ResponseStream<T> {
-    Box::pin(messages.map_err(ApiError::from))
 }
 
 /// The [`Transport`] of native programs.
@@ -309,13 +277,6 @@ impl GrpcTransport {
     }
 }
 
-async fn create_ready_client<S: GrpcService<Body>>(service: S) -> Result<Grpc<S>, Status> {
-    let mut client = Grpc::new(service).max_decoding_message_size(MAX_RESPONSE_BYTES);
-    let readiness = client.ready().await;
-    readiness.map_err(|error| Status::from_error(error.into()))?;
-    Ok(client)
-}
-
 impl Transport for GrpcTransport {
     fn call(
         &self,
@@ -327,41 +288,18 @@ impl Transport for GrpcTransport {
         let counters = [&new_byte_count, &self.received_byte_count].map(Arc::clone);
         let service = MapResponse::new(
             self.clone_connection(),
-            move |response: axum::http::Response<ResponseBody<Body>>| {
-                response.map(|body| {
-                    body.map_frame(move |frame| {
-                        for counter in &counters {
-                            counter.fetch_add(
-                                frame.data_ref().map_or(0, Bytes::len) as u64,
-                                Ordering::Relaxed,
-                            );
-                        }
-                        frame
-                    })
-                })
-            },
+            move |response: axum::http::Response<_>| count_response_bytes(response, counters),
         );
+        let call = async move {
+            let (mut client, path) = (
+                create_ready_client(service).await?,
+                PathAndQuery::from_static(method),
+            );
+            client.unary(Request::new(request), path, BytesCodec).await
+        };
+        let request_timeout = self.options.request_timeout;
         Box::pin(async move {
-            let mut call = pin!(async {
-                let mut client = create_ready_client(service).await?;
-                client
-                    .unary(
-                        Request::new(request),
-                        PathAndQuery::from_static(method),
-                        BytesCodec,
-                    )
-                    .await
-            });
-            let min_byte_count =
-                MIN_RESPONSE_BYTES_PER_SECOND * self.options.request_timeout.as_secs().max(1);
-            let timeout = self.options.request_timeout + wait;
-            loop {
-                match tokio::time::timeout(timeout, &mut call).await {
-                    Ok(response) => return Ok(response?.into_inner()),
-                    Err(_) if new_byte_count.swap(0, Ordering::Relaxed) >= min_byte_count => {}
-                    Err(_) => return Err(build_timeout_error(timeout)),
-                }
-            }
+            await_slow_response(call, &new_byte_count, request_timeout, wait, sleep).await
         })
     }
 
@@ -396,42 +334,5 @@ impl Transport for GrpcTransport {
                 .await
                 .map(convert_stream)
         })
-    }
-}
-
-/// Passes encoded messages through unchanged.
-struct BytesCodec;
-
-impl Codec for BytesCodec {
-    type Encode = Bytes;
-    type Decode = Bytes;
-    type Encoder = Self;
-    type Decoder = Self;
-
-    fn encoder(&mut self) -> Self {
-        Self
-    }
-
-    fn decoder(&mut self) -> Self {
-        Self
-    }
-}
-
-impl Encoder for BytesCodec {
-    type Item = Bytes;
-    type Error = Status;
-
-    fn encode(&mut self, message: Bytes, buffer: &mut EncodeBuf<'_>) -> Result<(), Status> {
-        buffer.put(message);
-        Ok(())
-    }
-}
-
-impl Decoder for BytesCodec {
-    type Item = Bytes;
-    type Error = Status;
-
-    fn decode(&mut self, buffer: &mut DecodeBuf<'_>) -> Result<Option<Bytes>, Status> {
-        Ok(Some(buffer.copy_to_bytes(buffer.remaining())))
     }
 }

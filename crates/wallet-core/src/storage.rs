@@ -38,6 +38,7 @@ pub trait Storage: MaybeSendSync {
     fn begin_transaction(&self, access: Access) -> Result<Box<dyn SqlTransaction + '_>>;
 
     /// Copies the committed writes from a write-ahead log, if there is one, into the database file.
+    /// It leaves them in the log while another program keeps a read transaction open.
     fn checkpoint_log(&self) -> Result<()> {
         Ok(())
     }

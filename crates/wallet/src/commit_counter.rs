@@ -1,24 +1,20 @@
 //! Ties a write-ahead log to its database. SQLite applies any log that it finds beside a database,
 //! so it would damage a backup that is copied into the directory of a killed process.
 //!
-//! Each commit increments the header field `application_id`. A log thus starts with the header page,
-//! whose counter identifies the state of the database that the log continues.
+//! Each commit increments the header field `application_id`. The header pages in a log thus
+//! identify the states of the database that the log continues.
 
-use std::{
-    fs::File,
-    io::{self, Read},
-    path::Path,
-};
+use std::{fs::File, io, os::unix::fs::FileExt, path::Path};
 
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
 use rusqlite::{Connection, OpenFlags, TransactionBehavior};
 use shardnote_wallet_core::error::{Result, WalletError};
 
-/// Offsets in the log of fields of its first frame; see <https://sqlite.org/fileformat.html>.
-const PAGE_NUMBER_OFFSET: usize = 32;
-const COUNTER_OFFSET: usize = PAGE_NUMBER_OFFSET + 24 + 68;
-const PREFIX_SIZE: usize = COUNTER_OFFSET + 4;
-const PAGE_SIZE_OFFSET: usize = 8;
+// The layout of the log; see <https://sqlite.org/fileformat.html>.
+const LOG_HEADER_SIZE: usize = 32;
+const FRAME_HEADER_SIZE: usize = 24;
+/// A frame's header, and its page up to the end of `application_id`.
+const FRAME_PREFIX_SIZE: usize = FRAME_HEADER_SIZE + 72;
 /// The counter 0 stands for any multiple of this, until a first commit selects one.
 const ORIGIN_SPACING: i32 = 1 << 16;
 
@@ -63,27 +59,55 @@ fn read_checkpointed_counter(database_path: &Path) -> Option<i32> {
     read_counter(&Connection::open_with_flags(format!("file:{path}?immutable=1"), flags).ok()?).ok()
 }
 
-/// Returns the start and the size of the log.
-fn read_log_prefix(log_path: &Path) -> Option<([u8; PREFIX_SIZE], u64)> {
-    let (mut file, mut prefix) = (File::open(log_path).ok()?, [0; PREFIX_SIZE]);
-    file.read_exact(&mut prefix).ok()?;
-    Some((prefix, file.metadata().ok()?.len()))
+/// Returns `None` at the end of `log`.
+fn read_words<const SIZE: usize>(log: &File, offset: u64) -> Option<Vec<u32>> {
+    let mut bytes = [0; SIZE];
+    log.read_exact_at(&mut bytes, offset).ok()?;
+    let words = bytes.as_chunks().0.iter();
+    Some(words.copied().map(u32::from_be_bytes).collect())
 }
 
-/// Returns `None` if either file has no readable counter. Opening the database reports such an error.
+/// Returns the counters of the header pages in the committed frames of `log`, or `None` if it has
+/// no commit. Frames with other salts than `log_header` remain from before a restart of the log.
+fn list_logged_counters(log: &File, log_header: &[u32]) -> Option<Vec<i32>> {
+    let frame_size = u64::from(log_header[2]) + FRAME_HEADER_SIZE as u64;
+    let frames = (0..)
+        .map(|index| LOG_HEADER_SIZE as u64 + index * frame_size)
+        .map_while(|offset| read_words::<FRAME_PREFIX_SIZE>(log, offset))
+        .take_while(|frame| frame[2..4] == log_header[4..6]);
+    let (mut counters, mut committed_count) = (Vec::new(), None);
+    for frame in frames {
+        let (page_number, is_commit) = (frame[0], frame[1] != 0);
+        if page_number == 1 {
+            counters.push(frame[FRAME_PREFIX_SIZE / 4 - 1].cast_signed());
+        }
+        if is_commit {
+            committed_count = Some(counters.len());
+        }
+    }
+    counters.truncate(committed_count?);
+    Some(counters)
+}
+
+/// Returns `None` if the log has no commit or either file is unreadable. Opening the database reports
+/// such an error.
 fn is_foreign_log(database_path: &Path, log_path: &Path) -> Option<bool> {
-    let (prefix, _) = read_log_prefix(log_path)?;
-    let read_field = |offset: usize| i32::from_be_bytes(prefix.as_chunks().0[offset / 4]);
-    let initial_counter = read_field(COUNTER_OFFSET).wrapping_sub(1);
-    let commit_count = match read_checkpointed_counter(database_path)? {
-        0 if initial_counter % ORIGIN_SPACING == 0 => 0,
-        counter => counter.wrapping_sub(initial_counter),
+    let log = File::open(log_path).ok()?;
+    let log_header = read_words::<LOG_HEADER_SIZE>(&log, 0)?;
+    // Another process may extend the log and copy it to the database, so the database is read first.
+    let counter = read_checkpointed_counter(database_path)?;
+    let counters = list_logged_counters(&log, &log_header)?;
+    let is_continuation = match counters.first().map(|first| first.wrapping_sub(1)) {
+        Some(initial_counter) => {
+            counter == initial_counter
+                || counters.contains(&counter)
+                || (counter == 0 && initial_counter % ORIGIN_SPACING == 0)
+        }
+        // Release 0.2.0 wrote no counter.
+        None => counter == 0,
     };
-    // Another process may have extended or restarted the log meanwhile.
-    let (current_prefix, log_size) = read_log_prefix(log_path)?;
-    let max_commit_count = log_size.checked_div(read_field(PAGE_SIZE_OFFSET).try_into().ok()?)?;
-    (current_prefix == prefix && read_field(PAGE_NUMBER_OFFSET) == 1)
-        .then_some(u64::from(commit_count.cast_unsigned()) > max_commit_count)
+    // A restart of the log shows that another process is using it.
+    (read_words::<LOG_HEADER_SIZE>(&log, 0)? == log_header).then_some(!is_continuation)
 }
 
 pub(crate) fn check_log(database_path: &Path, log_path: &Path) -> Result<()> {

@@ -5,16 +5,15 @@
 
 mod commit_counter;
 mod files;
-mod memory_storage;
 mod platform;
 mod prover;
 mod storage;
 mod wallet;
 
-pub use memory_storage::MemoryStorage;
 pub use platform::TokioRuntime;
 pub use prover::ProvingKeyCache;
 pub use shardnote_light_wallet::{ReadMethod, verify_request_tag};
 pub use shardnote_wallet_core::types::*;
+pub use shardnote_wallet_sqlite::MemoryStorage;
 pub use storage::DirectoryStorage;
 pub use wallet::{Wallet, WalletOptions, WalletSetup};

@@ -5,7 +5,7 @@ use std::{
     io::ErrorKind,
     path::{Path, PathBuf},
     sync::{
-        Mutex, MutexGuard, PoisonError,
+        Mutex, PoisonError,
         atomic::{AtomicU64, Ordering},
     },
     thread,
@@ -16,15 +16,13 @@ use nix::{
     errno::Errno,
     fcntl::{Flock, FlockArg},
 };
-use rusqlite::{
-    Connection, ErrorCode, OpenFlags, ffi,
-    types::{Null, ValueRef},
-};
+use rusqlite::{Connection, OpenFlags};
 use shardnote_wallet_core::{
     error::{Result, WalletError},
-    storage::{Access, Lease, LeaseName, SqlTransaction, SqlValue, Storage},
+    storage::{Access, Lease, LeaseName, SqlTransaction, Storage},
     store::has_wallet,
 };
+use shardnote_wallet_sqlite::{begin_transaction, convert_error};
 use tempfile::NamedTempFile;
 
 use crate::{
@@ -41,6 +39,8 @@ const PAYROLL_LOCK_FILE_NAME: &str = "payroll.lock";
 const WAL_PRAGMA: &str = "PRAGMA journal_mode = WAL;";
 /// How long a write waits for another process's write.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long a checkpoint waits for other processes' reads. The wallet's own reads are shorter.
+const CHECKPOINT_TIMEOUT: Duration = Duration::from_millis(500);
 const CHECKPOINT_RETRY_INTERVAL: Duration = Duration::from_millis(5);
 
 /// A wallet's directory.
@@ -49,28 +49,14 @@ pub struct DirectoryStorage {
     connection: Mutex<Connection>,
     /// Only its holder competes with writers for `connection`, so commits share a checkpoint.
     checkpoint_lock: Mutex<()>,
-    /// Each successful checkpoint increments it before releasing `connection`.
+    /// Each finished checkpoint increments it before releasing `connection`.
     checkpoint_count: AtomicU64,
 }
-
-/// The connection, and its number of changed rows before the transaction.
-struct SqliteTransaction<'a>(MutexGuard<'a, Connection>, u64);
 
 /// A lock whose file is deleted with it.
 struct TemporaryLock {
     path: PathBuf,
     _lock: Flock<File>,
-}
-
-pub(crate) fn convert_error(error: rusqlite::Error) -> WalletError {
-    match error.sqlite_error_code() {
-        Some(ErrorCode::DiskFull) => WalletError::DiskFull,
-        Some(ErrorCode::DatabaseBusy) => WalletError::DatabaseLocked,
-        Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase) => WalletError::Corrupt {
-            detail: "SQLite cannot read wallet.sqlite",
-        },
-        _ => WalletError::Database(error.into()),
-    }
 }
 
 /// Returns `None` if `path` is locked. `File::try_lock` is not supported on Android.
@@ -178,21 +164,6 @@ impl DirectoryStorage {
     }
 }
 
-pub(crate) fn begin_transaction(
-    connection: &Mutex<Connection>,
-    access: Access,
-) -> Result<Box<dyn SqlTransaction + '_>> {
-    // A panic rolls its transaction back, which leaves the connection usable.
-    let connection = connection.lock().unwrap_or_else(PoisonError::into_inner);
-    let change_count = connection.total_changes();
-    let transaction = SqliteTransaction(connection, change_count);
-    transaction.run_script(match access {
-        Access::Read => "BEGIN DEFERRED",
-        Access::Write => "BEGIN IMMEDIATE",
-    })?;
-    Ok(Box::new(transaction))
-}
-
 /// Another process's read or checkpoint ends a checkpoint early, which SQLite does not report as an error.
 /// Returns whether this one is complete.
 fn run_checkpoint(connection: &Connection) -> rusqlite::Result<bool> {
@@ -205,7 +176,9 @@ fn run_checkpoint(connection: &Connection) -> rusqlite::Result<bool> {
 
 impl Storage for DirectoryStorage {
     fn begin_transaction(&self, access: Access) -> Result<Box<dyn SqlTransaction + '_>> {
-        begin_transaction(&self.connection, access)
+        begin_transaction(&self.connection, access, |connection| {
+            advance_counter(connection, 1)
+        })
     }
 
     fn checkpoint_log(&self) -> Result<()> {
@@ -218,21 +191,20 @@ impl Storage for DirectoryStorage {
         if self.checkpoint_count.load(Ordering::SeqCst) != initial_count {
             return Ok(());
         }
-        let deadline = Instant::now() + BUSY_TIMEOUT;
-        while Instant::now() < deadline {
+        let deadline = Instant::now() + CHECKPOINT_TIMEOUT;
+        loop {
             let connection = self
                 .connection
                 .lock()
                 .unwrap_or_else(PoisonError::into_inner);
-            if run_checkpoint(&connection).map_err(convert_error)? {
+            // The commits are durable in the log, so a long read of another program only postpones this.
+            if run_checkpoint(&connection).map_err(convert_error)? || Instant::now() >= deadline {
                 self.checkpoint_count.fetch_add(1, Ordering::SeqCst);
                 return Ok(());
             }
             drop(connection);
             thread::sleep(CHECKPOINT_RETRY_INTERVAL);
         }
-        let cause = ffi::Error::new(ffi::SQLITE_BUSY);
-        Err(convert_error(rusqlite::Error::SqliteFailure(cause, None)))
     }
 
     fn try_acquire_lease(&self, name: LeaseName) -> Result<Option<Lease>> {
@@ -252,65 +224,6 @@ impl Storage for DirectoryStorage {
     }
 }
 
-impl SqlTransaction for SqliteTransaction<'_> {
-    fn run_statement(
-        &self,
-        sql: &str,
-        parameters: &[SqlValue],
-        max_row_count: usize,
-    ) -> Result<Vec<Vec<SqlValue>>> {
-        let run = || {
-            let mut statement = self.0.prepare_cached(sql)?;
-            assert_eq!(statement.parameter_count(), parameters.len(), "{sql}");
-            for (parameter, index) in parameters.iter().zip(1usize..) {
-                match parameter {
-                    SqlValue::Null => statement.raw_bind_parameter(index, Null),
-                    SqlValue::Integer(integer) => statement.raw_bind_parameter(index, integer),
-                    SqlValue::Text(text) => statement.raw_bind_parameter(index, text),
-                    SqlValue::Blob(bytes) => statement.raw_bind_parameter(index, bytes),
-                }?;
-            }
-            let column_count = statement.column_count();
-            let rows = statement.raw_query().mapped(|row| {
-                (0..column_count)
-                    .map(|index| read_column(row, index))
-                    .collect()
-            });
-            rows.take(max_row_count).collect::<rusqlite::Result<_>>()
-        };
-        run().map_err(convert_error)
-    }
-
-    fn run_script(&self, sql: &str) -> Result<()> {
-        self.0.execute_batch(sql).map_err(convert_error)
-    }
-
-    fn commit(self: Box<Self>) -> Result<()> {
-        if self.0.total_changes() != self.1 {
-            advance_counter(&self.0, 1).map_err(convert_error)?;
-        }
-        self.run_script("COMMIT")
-    }
-}
-
-fn read_column(row: &rusqlite::Row, index: usize) -> rusqlite::Result<SqlValue> {
-    Ok(match row.get_ref(index)? {
-        ValueRef::Null => SqlValue::Null,
-        ValueRef::Integer(_) | ValueRef::Real(_) => SqlValue::Integer(row.get(index)?),
-        ValueRef::Text(_) => SqlValue::Text(row.get(index)?),
-        ValueRef::Blob(bytes) => SqlValue::Blob(bytes.into()),
-    })
-}
-
-impl Drop for SqliteTransaction<'_> {
-    fn drop(&mut self) {
-        // If the rollback fails, the next transaction reports it.
-        if !self.0.is_autocommit() {
-            let _ = self.run_script("ROLLBACK");
-        }
-    }
-}
-
 impl Drop for TemporaryLock {
     fn drop(&mut self) {
         // If this fails, closing the file still releases the lock.
@@ -320,6 +233,8 @@ impl Drop for TemporaryLock {
 
 #[cfg(test)]
 mod tests {
+    use shardnote_wallet_core::storage::SqlValue;
+
     use super::*;
 
     fn commit_script(storage: &DirectoryStorage, sql: &str) {
@@ -351,6 +266,54 @@ mod tests {
             copy.query_one("SELECT n FROM t", [], |row| row.get(0)),
             Ok(7)
         );
+    }
+
+    #[test]
+    fn a_reader_that_stays_open_fails_no_checkpoint_and_loses_no_commit() {
+        let root = tempfile::tempdir().unwrap();
+        let storage = DirectoryStorage::create(root.path()).unwrap();
+        commit_script(&storage, "CREATE TABLE t (n)");
+        let reader = Connection::open(root.path().join(DATABASE_FILE_NAME)).unwrap();
+        reader.execute_batch("BEGIN; SELECT n FROM t").unwrap();
+        commit_script(&storage, "INSERT INTO t VALUES (7)");
+        storage.checkpoint_log().unwrap();
+        storage.write_backup(&root.path().join("backup")).unwrap();
+        let backup = Connection::open(root.path().join("backup").join(DATABASE_FILE_NAME));
+        let value = (backup.unwrap()).query_one("SELECT n FROM t", [], |row| row.get(0));
+        assert_eq!(value, Ok(7));
+    }
+
+    /// A transaction that exceeds SQLite's page cache writes other pages before the header page.
+    #[test]
+    fn a_log_that_starts_with_a_large_transaction_is_applied_only_to_its_own_database() {
+        let root = tempfile::tempdir().unwrap();
+        let [wallet, backup, killed] =
+            ["wallet", "backup", "killed"].map(|name| root.path().join(name));
+        let storage = DirectoryStorage::create(&wallet).unwrap();
+        commit_script(&storage, "CREATE TABLE t (n); INSERT INTO t VALUES (1)");
+        storage.write_backup(&backup).unwrap();
+        storage.checkpoint_log().unwrap();
+        fs::create_dir(&killed).unwrap();
+        fs::copy(
+            wallet.join(DATABASE_FILE_NAME),
+            killed.join(DATABASE_FILE_NAME),
+        )
+        .unwrap();
+        commit_script(&storage, "INSERT INTO t VALUES (zeroblob(3000000))");
+        let log = fs::read(wallet.join(LOG_FILE_NAME)).unwrap();
+        assert_ne!(
+            log[32..36],
+            1u32.to_be_bytes(),
+            "the first frame is the header page"
+        );
+        for directory in [&backup, &killed] {
+            fs::write(directory.join(LOG_FILE_NAME), &log).unwrap();
+        }
+        assert!(DirectoryStorage::create(&killed).is_ok());
+        let error = DirectoryStorage::create(&backup)
+            .err()
+            .expect("the log was applied");
+        assert!(error.to_string().contains("another database"), "{error}");
     }
 
     #[test]
