@@ -13,6 +13,7 @@ use shardnote_protocol::chain::{ChainId, NetworkId, ShardId};
 use shardnote_protocol::committee_tracker::CommitteeTracker;
 use shardnote_protocol::compact::{Checkpoint, CompactBlock, CompactEpoch, NetworkStatus};
 use shardnote_protocol::digest::Digest;
+use shardnote_protocol::fence::{Fence, FenceRequest};
 use shardnote_protocol::genesis::Genesis;
 use shardnote_protocol::header::Header;
 use shardnote_protocol::network::Network;
@@ -292,6 +293,16 @@ impl GatewayClient {
             )
             .await?;
         self.complete_response(response).await
+    }
+
+    /// Returns an unverified read fence. The gateway holds the call while it collects votes.
+    pub async fn get_fence(
+        &self,
+        request: &FenceRequest,
+        wait: Duration,
+    ) -> Result<Fence, ApiError> {
+        let call = self.call_with_payload("/shardnote.v1.Gateway/GetFence", request, wait);
+        self.complete_response(call.await?).await
     }
 
     /// Submits a transaction, also one that is already saved, and streams its progress.

@@ -9,6 +9,7 @@ use shardnote_protocol::certificate::{Certificate, HeaderProof, Linked, Segment}
 use shardnote_protocol::chain::ChainId;
 use shardnote_protocol::committee_tracker::CommitteeTracker;
 use shardnote_protocol::compact::{ChainHead, Checkpoint, NetworkStatus};
+use shardnote_protocol::fence::Fence;
 use shardnote_protocol::key_change::{ChangeId, KeyChange, count_changes};
 use shardnote_protocol::spend_context::SpendContext;
 
@@ -153,6 +154,12 @@ impl CertifiedResponse for ChainHead {
 impl CertifiedResponse for Checkpoint {
     fn list_certificates(&self) -> Vec<(ChainId, &Certificate)> {
         list_certificates([&self.proof])
+    }
+}
+
+impl CertifiedResponse for Fence {
+    fn list_certificates(&self) -> Vec<(ChainId, &Certificate)> {
+        list_certificates([&self.block.proof])
     }
 }
 

@@ -15,7 +15,9 @@ use shardnote_protocol::{
     certificate::Segment,
     chain::{ChainId, ShardId},
     compact::ChainHead,
+    digest::Digest,
     encryption::{CompactOutput, Output},
+    fence::FenceVote,
     network::{NETWORK_FILE_VERSION, Network, NodeEndpoint},
     note::Nullifier,
     tag::Tag,
@@ -28,10 +30,11 @@ use tokio::{net::TcpListener, sync::watch};
 #[derive(Clone)]
 pub struct ReplayedLedger(watch::Sender<TestLedger>);
 
-/// Stands in for all nodes of one chain.
+/// Stands in for one node.
 struct ChainReplay {
     ledger: ReplayedLedger,
     chain: ChainId,
+    signer_index: u8,
 }
 
 impl ReplayedLedger {
@@ -46,25 +49,32 @@ impl ReplayedLedger {
         result.expect("send_modify calls its argument")
     }
 
-    /// Serves each chain on a loopback port until the runtime ends. The result lists no gateway.
+    /// Serves each seat on a loopback port until the runtime ends. The result lists no gateway.
     pub async fn serve_chains(&self) -> Result<Network> {
         let genesis = self.0.borrow().network.genesis.clone();
         let mut nodes = Vec::new();
-        for chain in genesis.list_chains() {
-            let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
-            let api_url = format!("http://{}", listener.local_addr()?);
+        let list_seats = |chain| {
             let members = genesis
                 .get_committee(chain)
                 .into_iter()
                 .flat_map(|committee| &committee.members);
-            nodes.extend(members.map(|&public_key| NodeEndpoint {
+            (0..)
+                .zip(members)
+                .map(move |(signer_index, key)| (chain, signer_index, *key))
+        };
+        for (chain, signer_index, public_key) in
+            Vec::from_iter(genesis.list_chains().flat_map(list_seats))
+        {
+            let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
+            nodes.push(NodeEndpoint {
                 public_key,
                 peer_address: String::new(),
-                api_url: api_url.clone(),
-            }));
+                api_url: format!("http://{}", listener.local_addr()?),
+            });
             let replay = Arc::new(ChainReplay {
                 ledger: self.clone(),
                 chain,
+                signer_index,
             });
             tokio::spawn(serve_node(
                 listener,
@@ -154,6 +164,17 @@ impl NodeHandler for ChainReplay {
             return Vec::new();
         }
         Vec::from_iter(self.read_segment(heights.start))
+    }
+
+    fn sign_fence(&self, root: &Digest) -> Result<FenceVote, ApiError> {
+        let ChainId::Shard(shard) = self.chain else {
+            let detail = format!("chain={} is not a shard", self.chain);
+            return Err(ApiError::Rejected { detail });
+        };
+        let (view, ledger) = (self.get_status().view, self.ledger.0.borrow());
+        Ok(ledger
+            .network
+            .sign_fence(shard, self.signer_index, root, view))
     }
 
     /// Without a head, the gateway reads every block from the stream.

@@ -1,7 +1,7 @@
 //! Assembles a node from its parts, on any runtime, network and store.
 
 use crate::{
-    EntrySource, FinalizedChain, NodeError,
+    EntrySource, FenceSigner, FinalizedChain, NodeError,
     consensus::{ConsensusNetwork, VoteTap},
     held_votes::HeldVotes,
     log::{Log, LogFiles, derive_checksum_key},
@@ -63,6 +63,7 @@ pub struct ServiceInputs {
     pub gossip: Channel,
     /// Reaches the own, the parent and the child committees.
     pub delivery: Channel,
+    pub fence_signer: FenceSigner,
 }
 
 /// A started node. It stops when the task that owns its context ends.
@@ -158,6 +159,11 @@ pub fn start_node<E: Runtime, S, F: Display>(
         worker_count: inputs.worker_count,
         gossip: open_channel(ChannelId::Gossip, committee),
         delivery: open_channel(ChannelId::Delivery, &membership.neighbors),
+        fence_signer: FenceSigner {
+            membership: membership.clone(),
+            chain: chain.clone(),
+            log: log.clone(),
+        },
     };
     let blocker = (transport.blocker.clone()).address_seats(membership.clone());
     let mut open_channel =

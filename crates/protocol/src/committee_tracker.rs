@@ -141,6 +141,11 @@ impl CommitteeTracker {
         self.lock_history(chain).ok()?.seats.last()?.last_change()
     }
 
+    /// Returns the seats of `chain` after all known changes.
+    pub fn get_newest_seats(&self, chain: ChainId) -> Result<Arc<Seats>, CertificateError> {
+        self.find_seats(chain, self.get_last_change(chain))
+    }
+
     /// Tells whether the change `id` of `chain` is known or a candidate.
     pub fn has_change(&self, chain: ChainId, id: ChangeId) -> bool {
         self.find_seats(chain, Some(id)).is_ok()

@@ -12,6 +12,7 @@ use crate::{
     digest::{Digest, derive_secret},
     encoding::encode,
     encryption::{CompactOutput, Output},
+    fence::{Fence, FenceVote, FencedBlock, NonceTree},
     field::FieldElement,
     genesis::{
         COMMITTEE_SIZE, CircuitKeys, Committee, Genesis, GenesisAccount, GenesisParameters,
@@ -201,6 +202,40 @@ impl TestNetwork {
             header: header.clone(),
             descendants: Vec::new(),
             certificate: self.sign_header(header, 0..QUORUM_SIZE as u8),
+        }
+    }
+
+    /// Returns the vote of the member of `shard` at `signer_index` for the fence with `root`.
+    pub fn sign_fence(
+        &self,
+        shard: ShardId,
+        signer_index: u8,
+        root: &Digest,
+        view: u64,
+    ) -> FenceVote {
+        let seeds = &self.node_seeds[&ChainId::Shard(shard)];
+        let key = SigningKey::from_seed(&seeds[usize::from(signer_index)]);
+        FenceVote::new(&self.genesis, shard, root, view, |namespace, message| {
+            key.sign(namespace, message)
+        })
+    }
+
+    /// Returns a fence for `nonce` with the shard's `header`, whose signers have last voted in `view`.
+    pub fn build_fence(&self, nonce: &[u8; 32], view: u64, header: &Header) -> Fence {
+        let (shard, _) = header.shard_summary().expect("the header is a shard's");
+        let tree = NonceTree::new([nonce]);
+        let sign = |index| {
+            (
+                index as u8,
+                self.sign_fence(shard, index as u8, &tree.root(), view),
+            )
+        };
+        Fence {
+            path: tree.get_path(0),
+            block: FencedBlock {
+                votes: std::array::from_fn(sign),
+                proof: self.certify_header(header),
+            },
         }
     }
 

@@ -63,7 +63,7 @@ pub mod types {
             Recovery, Sweeper, Transfer, TransferAmount, WaitTarget,
         },
         status::{Direction, Outcome, PaymentKind, PaymentState, PaymentStatus, RequestStatus},
-        store::{ChainLag, HistoryQuery, Lifetime, PartSelector, SyncState},
+        store::{ChainLag, Finality, HistoryQuery, Lifetime, PartSelector, SyncState},
         tills::{TillEntry, Tills},
     };
 }

@@ -196,6 +196,7 @@ async fn a_browser_queries_submits_and_streams() {
         .await;
 
     let network = &mut operators.network;
+    crate::fences::wait_for_fence(network, &client).await;
     let payment = network.generate_payment(SHARD);
     assert_eq!(
         client.submit_transactions(&[payment]).await,

@@ -81,6 +81,7 @@ impl MockNetwork {
             };
             let files = Arc::new(MemoryFiles::default());
             let blocks = Arc::new(MockChain {
+                network: ledger.network.clone().into(),
                 history: History::open(files, genesis.clone(), chain, options).unwrap(),
                 head: watch::Sender::new(None),
             });

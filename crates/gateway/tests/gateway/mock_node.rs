@@ -15,7 +15,10 @@ use shardnote_protocol::certificate::Segment;
 use shardnote_protocol::chain::ChainId;
 use shardnote_protocol::committee_tracker::CommitteeTracker;
 use shardnote_protocol::compact::ChainHead;
+use shardnote_protocol::digest::Digest;
+use shardnote_protocol::fence::FenceVote;
 use shardnote_protocol::operator::{Operator, OperatorKey};
+use shardnote_protocol::testing::TestNetwork;
 use shardnote_protocol::transaction::Transaction;
 use shardnote_protocol::version::Release;
 use tokio::net::TcpSocket;
@@ -60,10 +63,14 @@ pub enum Behavior {
     OnlyHead,
     /// Sends each segment after 150 ms.
     Distant,
+    /// Signs each fence with this view.
+    ClaimingView(u64),
 }
 
 /// What all nodes of one chain serve.
 pub struct MockChain {
+    /// Has the keys with which the nodes sign fences.
+    pub network: Mutex<TestNetwork>,
     pub history: Arc<History>,
     /// The nodes stream blocks up to this one.
     pub head: watch::Sender<Option<ChainHead>>,
@@ -88,6 +95,7 @@ pub struct MockNode {
     /// Bound but not listening, so that no other process takes the port of a dead node.
     reserved_socket: TcpSocket,
     pub read_count: AtomicU64,
+    pub fence_count: AtomicU64,
     /// The frames with a pruned block that the node has sent.
     pub pruned_frame_count: AtomicU64,
     pub submissions: Mutex<Vec<(SubmitOrigin, Vec<Transaction>)>>,
@@ -109,6 +117,7 @@ impl MockNode {
             behavior: watch::Sender::new(Behavior::Dead),
             reserved_socket: reserve_port(),
             read_count: AtomicU64::new(0),
+            fence_count: AtomicU64::new(0),
             pruned_frame_count: AtomicU64::new(0),
             submissions: Mutex::default(),
         }
@@ -305,6 +314,23 @@ impl NodeHandler for MockNode {
             .iter_mut()
             .for_each(|segment| self.forge_segment(segment));
         segments
+    }
+
+    fn sign_fence(&self, root: &Digest) -> Result<FenceVote, ApiError> {
+        self.fence_count.fetch_add(1, Ordering::Relaxed);
+        let view = match (*self.behavior.borrow(), &*self.blocks.head.borrow()) {
+            (Behavior::ClaimingView(view), _) => view,
+            (Behavior::NotVoting | Behavior::Silent, _) | (_, None) => {
+                let detail = "the mock node does not vote".into();
+                return Err(ApiError::Unreachable { detail });
+            }
+            (_, Some(head)) => head.proof.header.context.view,
+        };
+        let ChainId::Shard(shard) = self.chain else {
+            panic!("a gateway asked chain={} for a fence", self.chain);
+        };
+        let network = self.blocks.network.lock().unwrap();
+        Ok(network.sign_fence(shard, self.signer_index, root, view))
     }
 
     fn get_head(&self) -> Option<ChainHead> {

@@ -3,6 +3,7 @@
 mod blocks;
 mod clocks;
 mod delivery;
+mod fences;
 mod health;
 mod mempool;
 mod network;

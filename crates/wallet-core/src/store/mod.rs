@@ -3,6 +3,7 @@
 mod calls;
 mod cursor;
 mod finality;
+mod freshness;
 mod id_series;
 mod key_changes;
 mod lag;
@@ -25,6 +26,7 @@ pub(crate) use self::payroll_splits::{derive_registration_id, format_payroll_id}
 pub use self::{
     calls::{CallId, PaymentCall},
     cursor::{Cursor, ShardStatuses, SyncState, SyncedBlock},
+    freshness::Finality,
     lag::ChainLag,
     lanes::Lanes,
     notes::{NoteOpening, OwnedNote},

@@ -160,7 +160,7 @@ impl Harness {
     /// Starts a gateway that serves the present state forever.
     pub async fn start_stale_gateway(&self) -> MockGateway {
         let ledger = self.lock_chains().ledger.clone();
-        MockGateway::start(share_ledger(ledger, true)).await
+        MockGateway::start_behind(share_ledger(ledger, true), Arc::clone(&self.chains)).await
     }
 
     pub fn build_setup(&self, name: &str, shard: u8) -> WalletSetup {

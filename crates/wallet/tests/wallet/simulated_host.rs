@@ -238,6 +238,11 @@ impl Transport for SimulatedHost {
             let response = match method.rsplit('/').next().unwrap() {
                 "ListChainTips" => gateway.list_chain_tips(empty).await?,
                 "GetNetworkStatus" => gateway.get_network_status(empty).await?,
+                "GetFence" => {
+                    gateway
+                        .get_fence(Request::new(Payload::decode(request).unwrap()))
+                        .await?
+                }
                 "GetSegment" => {
                     let request = SegmentRequest {
                         wait_ms: 0,
