@@ -130,9 +130,12 @@ pub struct NodeStatus {
 )]
 pub struct ChainTip {
     pub chain: ChainId,
-    /// 0 until the first block arrives.
+    /// The newest readable block; 0 until the first one arrives.
     pub height: u64,
     pub timestamp_ms: u64,
+    /// Rule HISTORY-1: the gateway holds no block above this height, not even a damaged one. It is
+    /// `None` while a file of unknown heights cannot be read.
+    pub claimed_height: Option<u64>,
 }
 
 /// Asks for the newest blocks of `heights` that fit one message. The response is empty if the server

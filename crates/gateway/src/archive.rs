@@ -62,7 +62,7 @@ impl ChainState {
 struct FollowedChain {
     state: watch::Sender<Arc<ChainState>>,
     history: Arc<History>,
-    /// The newest block of `history` at the start, if the state was lost or behind it then.
+    /// The newest readable block of `history` at the start. It is ahead of a lost state.
     stored_header: Option<Header>,
 }
 
@@ -144,7 +144,7 @@ impl Archive {
                     .header
                     .iter()
                     .for_each(|header| history.raise_head(header));
-                let stored_header = read_newest_header(&history, state.height() + 1);
+                let stored_header = history.head();
                 let state = watch::Sender::new(Arc::new(state));
                 chains.insert(
                     chain,
@@ -222,7 +222,7 @@ impl Archive {
         self.build_tip(chain, self.get_state(chain).header.as_ref())
     }
 
-    /// Rule RESUME-1: returns the block of [`Self::get_newest_header`], below which no node may resume.
+    /// Returns the block of [`Self::get_newest_header`].
     pub fn get_stored_tip(&self, chain: ChainId) -> ChainTip {
         self.build_tip(chain, self.get_newest_header(chain).as_ref())
     }
@@ -235,6 +235,7 @@ impl Archive {
             chain,
             height,
             timestamp_ms,
+            claimed_height: self.get_history(chain).get_claimed_height().ok(),
         }
     }
 
@@ -297,21 +298,6 @@ impl Archive {
         self.chains[&chain].state.send_replace(Arc::new(state));
         Ok(())
     }
-}
-
-/// Returns the header of the newest readable block from `min_height`.
-fn read_newest_header(history: &History, min_height: u64) -> Option<Header> {
-    let mut end = u64::MAX;
-    while end > min_height {
-        match history.list_gaps(min_height..end).pop() {
-            Some(gap) if gap.end == end => end = gap.start,
-            _ => match history.read_block(end - 1) {
-                Some(block) => return Some(block.header),
-                None => end -= 1,
-            },
-        }
-    }
-    None
 }
 
 fn write_metadata(

@@ -7,7 +7,7 @@ use rangemap::RangeMap;
 use shardnote_protocol::header::Header;
 
 use crate::file_name::{FileKind, FileName};
-use crate::frame_file::FrameEntry;
+use crate::frame_file::{FileFault, FrameEntry};
 
 /// How much of a chain's history can be read.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -45,6 +45,10 @@ pub(crate) struct Catalog {
     /// The files of each range, by its first height.
     pub files: BTreeMap<u64, Vec<FileName>>,
     pub damaged_frame_total: u64,
+    /// The highest height that a file's name, an index or a frame header has stated.
+    pub claimed_height: u64,
+    /// The log files that may hold more than their readable frame headers state.
+    pub faulty_logs: BTreeMap<FileName, FileFault>,
     next_sequence: u64,
 }
 
@@ -81,6 +85,7 @@ impl Catalog {
 
     pub fn add_location(&mut self, heights: Range<u64>, location: Location) {
         if !heights.is_empty() {
+            self.claimed_height = self.claimed_height.max(heights.end - 1);
             self.damaged.remove(heights.clone());
             self.locations.insert(heights, location);
         }

@@ -33,6 +33,35 @@ impl FrameEntry {
     }
 }
 
+/// Why the heights in a file are not all known.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FileFault {
+    #[error("a read has failed")]
+    Unreadable,
+    #[error("it is empty, or has bytes that no frame header describes")]
+    Damaged,
+}
+
+/// What a file without an index holds.
+#[derive(Default)]
+pub(crate) struct Scan {
+    /// The frames whose checksums match.
+    pub entries: Vec<FrameEntry>,
+    /// The highest height in a frame header, even if that frame's payload is damaged.
+    pub claimed_height: u64,
+    pub fault: Option<FileFault>,
+}
+
+impl Scan {
+    /// An error without a code is a failed checksum or the end of the file, and a retry cannot help.
+    fn record_read<T>(&mut self, result: io::Result<T>) -> Option<T> {
+        if (result.as_ref()).is_err_and(|error| error.raw_os_error().is_some()) {
+            self.fault = Some(FileFault::Unreadable);
+        }
+        result.ok()
+    }
+}
+
 /// One file of a history.
 #[derive(Clone, Copy)]
 pub(crate) struct FrameFile<'a> {
@@ -125,28 +154,45 @@ impl FrameFile<'_> {
         borsh::from_slice(is_intact.then_some(&payload.bytes)?).ok()
     }
 
-    /// Reads the whole file, and returns the frames whose checksums match.
-    pub fn scan_frames(&self) -> Vec<FrameEntry> {
-        let file_size = self.read_size().unwrap_or(0);
-        let (mut entries, mut offset) = (Vec::new(), 0);
+    /// Reads the whole file, and returns its intact frames with what the other bytes may hold.
+    pub fn scan_frames(&self) -> Scan {
+        let mut scan = Scan::default();
+        let file_size = scan.record_read(self.read_size()).unwrap_or(0);
+        // Frame headers account for all bytes below `described_size`.
+        let (mut offset, mut described_size) = (0, 0);
         while offset < file_size {
-            let entry = self.read_header(offset).map(|(entry, _)| entry);
-            match entry.filter(|entry| entry.offset == offset && self.read_payload(entry).is_ok()) {
-                Some(entry) => {
-                    offset += u64::from(entry.size);
-                    entries.extend((entry.block_count > 0).then_some(entry));
+            let header = scan.record_read(self.read_at(offset, HEADER_SIZE));
+            let entry = (header.and_then(|bytes| self.decode_header(&bytes)))
+                .map(|(entry, _)| entry)
+                .filter(|entry| entry.offset == offset);
+            if let Some(entry) = entry {
+                let end = offset + u64::from(entry.size);
+                if offset <= described_size {
+                    let is_index = entry.block_count == 0;
+                    described_size = described_size.max(if is_index { file_size } else { end });
                 }
-                None => offset = self.find_salt(offset + 1..file_size).unwrap_or(file_size),
+                scan.claimed_height =
+                    (scan.claimed_height).max(entry.heights().end.saturating_sub(1));
+                if scan.record_read(self.read_payload(&entry)).is_some() {
+                    scan.entries
+                        .extend((entry.block_count > 0).then_some(entry));
+                    offset = end;
+                    continue;
+                }
             }
+            offset = (self.find_salt(offset + 1..file_size, &mut scan)).unwrap_or(file_size);
         }
-        entries
+        if described_size < file_size.max(1) {
+            scan.fault.get_or_insert(FileFault::Damaged);
+        }
+        scan
     }
 
-    fn find_salt(&self, offsets: Range<u64>) -> Option<u64> {
+    fn find_salt(&self, offsets: Range<u64>, scan: &mut Scan) -> Option<u64> {
         let (salt, end) = (self.name.salt.to_le_bytes(), offsets.end);
         (offsets.step_by(SEARCH_WINDOW_SIZE as usize)).find_map(|start| {
             let size = (end - start).min(SEARCH_WINDOW_SIZE + salt.len() as u64);
-            let window = self.read_at(start, size as usize).ok()?;
+            let window = scan.record_read(self.read_at(start, size as usize))?;
             Some(start + memchr::memmem::find(&window, &salt)? as u64)
         })
     }

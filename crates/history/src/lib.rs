@@ -31,7 +31,8 @@ pub use catalog::Coverage;
 pub use environment::Environment;
 pub use files::HistoryFiles;
 pub use frame::{compress_frame, decode_frame};
-pub use history::{History, HistoryOptions};
+pub use frame_file::FileFault;
+pub use history::{History, HistoryOptions, UnknownHeight};
 pub use maintenance::run_maintenance;
 #[cfg(feature = "test-support")]
 pub use memory_files::MemoryFiles;

@@ -15,6 +15,7 @@ pub struct MemoryFiles(Mutex<Directory>);
 struct Directory {
     files: BTreeMap<String, MemoryFile>,
     is_full: bool,
+    is_unreadable: bool,
 }
 
 #[derive(Clone, Default)]
@@ -42,6 +43,11 @@ impl MemoryFiles {
     /// While `is_full`, every write fails.
     pub fn set_disk_full(&self, is_full: bool) {
         lock(&self.0).is_full = is_full;
+    }
+
+    /// While `is_unreadable`, every read of a file's contents fails with `EIO`.
+    pub fn set_unreadable(&self, is_unreadable: bool) {
+        lock(&self.0).is_unreadable = is_unreadable;
     }
 
     /// Lets `modify` change the contents of each non-empty file, in the order of their heights.
@@ -73,6 +79,9 @@ impl HistoryFiles for MemoryFiles {
     }
 
     fn read_at(&self, name: &str, offset: u64, size: usize) -> io::Result<Vec<u8>> {
+        if lock(&self.0).is_unreadable {
+            return Err(nix::errno::Errno::EIO.into());
+        }
         let range = offset as usize..offset as usize + size;
         let bytes = self.access_file(name, |file| file.bytes.get(range).map(Vec::from))?;
         bytes.ok_or_else(|| ErrorKind::UnexpectedEof.into())

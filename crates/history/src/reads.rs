@@ -212,7 +212,7 @@ impl History {
         }
         let file = self.get_file(name);
         let entries = Arc::new(file.read_index().unwrap_or_else(|| {
-            let entries = file.scan_frames();
+            let entries = file.scan_frames().entries;
             // A rewrite may just have deleted the file.
             if !entries.is_empty() {
                 tracing::warn!(chain = %self.chain, file = %name, "rebuilt a damaged index");

@@ -77,8 +77,9 @@ impl History {
         }
     }
 
-    /// Reads the damaged frames again, and serves those whose failure was transient.
+    /// Reads the damaged frames and unreadable files again, and serves those whose failure was transient.
     pub fn retry_damaged_frames(&self) {
+        self.reload_unreadable_logs();
         let damaged = lock(&self.catalog).damaged.clone();
         let mut previous_file = None;
         for (span, location) in damaged {
@@ -97,6 +98,7 @@ impl History {
                 height = entry.map_or_else(|gap| gap.end, |entry| entry.heights().end);
             }
         }
+        self.raise_head_to_stored_block();
     }
 
     /// Checks the frame at the cursor, or skips a gap. Returns the numbers of heights and bytes read.

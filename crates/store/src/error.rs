@@ -2,8 +2,7 @@
 
 use std::io::ErrorKind;
 
-/// The error code of a failed device.
-const EIO: i32 = 5;
+use nix::errno::Errno;
 
 /// A failed store operation.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -14,7 +13,7 @@ pub enum StoreError {
     /// Stored bytes are missing, fail a checksum or cannot be decoded.
     #[error("the store is corrupt: {detail}")]
     Corrupt { detail: String },
-    /// The device has returned `EIO`. That may be transient, and proves no damage.
+    /// The device or the file system has reported damage, which may be transient.
     #[error("the disk has failed a request: {detail}")]
     Device { detail: String },
     /// An earlier write or a background flush failed. The store refuses writes until it is reopened.
@@ -56,20 +55,20 @@ pub fn is_disk_fault(error: &std::io::Error) -> bool {
     )
 }
 
+/// The only classification of disk errors, for stores, histories and logs.
 impl From<std::io::Error> for StoreError {
     fn from(error: std::io::Error) -> Self {
         let detail = error.to_string();
-        match error.kind() {
-            ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge => {
+        match (error.kind(), error.raw_os_error().map(Errno::from_raw)) {
+            (ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge, _) => {
                 Self::DiskFull
             }
             // fjall takes a store without its version or manifest pointer for a new one.
-            ErrorKind::NotFound | ErrorKind::AlreadyExists | ErrorKind::InvalidInput => {
-                Self::Corrupt { detail }
-            }
+            (ErrorKind::NotFound | ErrorKind::AlreadyExists, _) => Self::Corrupt { detail },
             // Without an error code, a decoder has made the error.
-            _ if error.raw_os_error().is_none() => Self::Corrupt { detail },
-            _ if error.raw_os_error() == Some(EIO) => Self::Device { detail },
+            (_, None) => Self::Corrupt { detail },
+            // ext4 and XFS report a failed checksum as `EBADMSG`, and broken metadata as `EUCLEAN`.
+            (_, Some(Errno::EIO | Errno::EBADMSG | Errno::EUCLEAN)) => Self::Device { detail },
             _ => Self::Io { detail },
         }
     }

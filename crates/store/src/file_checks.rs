@@ -3,9 +3,11 @@
 //! - It does not verify a manifest's checksum, so a flipped bit can hide a file of entries.
 //! - It drops the rest of a journal after most kinds of damage, even if those batches were synced.
 //! - It refuses a journal in which a power loss has left a hole inside a value.
+//! - It reports a truncated file of entries, or a damaged offset in its trailer, only as `EINVAL`.
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, BufRead, BufReader, ErrorKind, Read, Seek, SeekFrom};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -26,6 +28,8 @@ const END_MAGIC: &[u8] = b"FJL\x03";
 const START_SIZE: usize = 13;
 /// The tag, the value type, the compression, the keyspace id and three lengths.
 const ITEM_HEADER_SIZE: usize = 21;
+/// The trailer of a file of entries. It ends with the offset and the size of the table of contents.
+const TRAILER_SIZE: u64 = 38;
 /// How long a process that is exiting may keep the store's lock.
 const LOCK_TIMEOUT: Duration = Duration::from_millis(200);
 
@@ -60,6 +64,35 @@ pub(crate) fn check_and_read_links(directory: &Path) -> Result<Vec<Link>, StoreE
     // Closing the file would not release the lock while a forked child shares it.
     lock_file.unlock()?;
     result
+}
+
+/// Classifies a failure to open the store in `directory`. `EINVAL` is damage only if a file shows it.
+pub(crate) fn classify_open_error(directory: &Path, error: fjall::Error) -> StoreError {
+    if let fjall::Error::Io(cause) | fjall::Error::Storage(fjall::LsmError::Io(cause)) = &error
+        && cause.kind() == ErrorKind::InvalidInput
+        && let Err(error) = check_trailers(directory)
+    {
+        return error;
+    }
+    error.into()
+}
+
+fn check_trailers(directory: &Path) -> Result<(), StoreError> {
+    for keyspace_directory in list_keyspaces(directory)? {
+        let [tables, blobs] = ["tables", "blobs"].map(|name| keyspace_directory.join(name));
+        for path in [list_directory(&tables)?, list_directory(&blobs)?].concat() {
+            let (file, mut offset) = (File::open(&path)?, [0xff; 8]);
+            let size = file.metadata()?.len();
+            if size >= TRAILER_SIZE {
+                file.read_exact_at(&mut offset, size - 16)?;
+            }
+            if u64::from_le_bytes(offset) > size {
+                let detail = format!("the file at path={path:?} has no valid trailer");
+                return Err(StoreError::Corrupt { detail });
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Fails unless the current manifest of each keyspace has the checksum that fjall recorded.
@@ -138,7 +171,9 @@ fn has_flushed_batch(directory: &Path, seqno: SeqNo) -> Result<bool, StoreError>
                 .open()
         };
         // A copy of a store may lack the directory `blobs` if that was empty.
-        let tree = open_tree(path.join("blobs").try_exists()?).or_else(|_| open_tree(true))?;
+        let tree = open_tree(path.join("blobs").try_exists()?)
+            .or_else(|_| open_tree(true))
+            .map_err(|error| classify_open_error(directory, error.into()))?;
         if tree.get_highest_persisted_seqno() >= Some(seqno) {
             return Ok(true);
         }
@@ -147,9 +182,13 @@ fn has_flushed_batch(directory: &Path, seqno: SeqNo) -> Result<bool, StoreError>
 }
 
 fn list_keyspaces(directory: &Path) -> io::Result<Vec<PathBuf>> {
-    let mut paths = list_directory(&directory.join("keyspaces"))?;
-    // A crash during the creation of a keyspace leaves it without a manifest.
-    paths.retain(|path| path.join("current").is_file());
+    let mut paths = Vec::new();
+    for path in list_directory(&directory.join("keyspaces"))? {
+        // A crash during the creation of a keyspace leaves it without a manifest.
+        if fs::metadata(&path)?.is_dir() && path.join("current").try_exists()? {
+            paths.push(path);
+        }
+    }
     Ok(paths)
 }
 

@@ -18,7 +18,7 @@ use crate::absence_cache::AbsenceCache;
 use crate::background::BackgroundThreads;
 use crate::compaction::{Compactor, PacingFilterFactory, build_fallback_strategy, list_levels};
 use crate::continuity::{Link, Seqnos, UNVERIFIED_STATE_KEY, is_continuous};
-use crate::file_checks::check_and_read_links;
+use crate::file_checks::{check_and_read_links, classify_open_error};
 use crate::ingestion::{ingest_aged_entries, ingest_entries};
 use crate::key_value::is_range_empty;
 use crate::sync_marker::SyncMarker;
@@ -79,7 +79,8 @@ impl FjallStore {
             .worker_threads(1)
             .max_journaling_size(MAX_JOURNAL_BYTES)
             .journal_compression(CompressionType::None)
-            .open()?;
+            .open()
+            .map_err(|error| classify_open_error(directory, error))?;
         // The state is created first. fjall would replace a lost keyspace with an empty one.
         let has_table = |table| database.keyspace_exists(get_keyspace_name(table));
         if has_table(Table::Metadata) && !has_table(Table::State) {

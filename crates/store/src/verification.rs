@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use crate::{FjallStore, StoreError, StoreReader, Table, quarantine_store};
 
-/// A store whose every read ends in `EIO` for this long has an unreadable sector.
+/// A store whose every read ends in a device error for this long has an unreadable sector.
 const MAX_TRANSIENT_DISK_FAILURE: Duration = Duration::from_secs(60);
 
 /// Opens the store in `directory`, and reads all of it.
@@ -26,7 +26,7 @@ fn read_store(directory: &Path) -> Result<(), StoreError> {
 /// Verifies a store after one failure. Its owner must not reopen the store before the verdict.
 pub struct StoreVerifier {
     directory: PathBuf,
-    /// Since when every attempt has ended in `EIO`.
+    /// Since when every attempt has ended in a device error.
     unreadable_since: Option<Instant>,
 }
 
@@ -40,7 +40,7 @@ impl StoreVerifier {
     }
 
     /// Reads the store, and renames it only if that shows damage. Returns false if the caller must
-    /// repeat the call, because the reads have ended in `EIO` for less than a minute.
+    /// repeat the call, because the reads have ended in device errors for less than a minute.
     pub fn quarantine_if_damaged(&mut self) -> io::Result<bool> {
         let result = read_store(&self.directory);
         self.apply_result(result, Instant::now())
@@ -72,7 +72,7 @@ mod tests {
     use nix::errno::Errno;
 
     #[test]
-    fn only_a_missing_file_or_a_minute_of_eio_is_damage() {
+    fn only_a_missing_file_or_a_minute_of_device_errors_is_damage() {
         let (root, start_time) = (tempfile::tempdir().unwrap(), Instant::now());
         let directory = root.path().join("store");
         let mut verifier = StoreVerifier::new(directory.clone());
@@ -87,6 +87,11 @@ mod tests {
             (300, Some(Errno::EACCES), (true, true)),
             (400, Some(Errno::ENOSPC), (true, true)),
             (401, Some(Errno::ENOENT), (true, false)),
+            (500, Some(Errno::EINVAL), (true, true)),
+            (600, Some(Errno::EBADMSG), (false, true)),
+            (660, Some(Errno::EBADMSG), (true, false)),
+            (700, Some(Errno::EUCLEAN), (false, true)),
+            (760, Some(Errno::EUCLEAN), (true, false)),
         ];
         for (seconds, errno, expected) in rows {
             std::fs::create_dir_all(&directory).unwrap();

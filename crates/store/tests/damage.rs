@@ -394,3 +394,17 @@ fn a_missing_file_of_the_state_is_corruption() {
         assert!(check_reads(directory.path(), &entries), "path={path:?}");
     }
 }
+
+/// fjall seeks before the start of such a file, which fails with `EINVAL`.
+#[test]
+fn a_file_of_the_state_that_is_shorter_than_its_trailer_is_corruption() {
+    let (image, entries) = capture_state();
+    let mut paths = Vec::from_iter(image.0.iter().map(|(path, _)| path));
+    paths.retain(|path| path.starts_with("keyspaces/1/tables"));
+    assert_eq!(paths.len(), 2);
+    for path in paths {
+        let directory = image.restore_with(path, 0, &[]);
+        fs::write(directory.path().join(path), [0; 10]).unwrap();
+        assert!(check_reads(directory.path(), &entries), "path={path:?}");
+    }
+}

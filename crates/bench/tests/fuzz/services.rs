@@ -88,6 +88,7 @@ pub fn list_targets(fixture: &'static Fixture) -> Vec<Target> {
                 chain,
                 height: 1,
                 timestamp_ms: 2,
+                claimed_height: Some(1),
             }]],
             |_| true,
         ),

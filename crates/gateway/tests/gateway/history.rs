@@ -59,7 +59,7 @@ async fn serves_from_a_checkpoint_before_it_has_any_old_block() {
     network.assert_follows_all(&gateway).await;
 }
 
-/// Rule RESUME-1: nodes take the first answer to `ListChainTips` for all that the gateway holds.
+/// Rule HISTORY-1: the first answer to `ListChainTips` covers all that the gateway holds.
 #[tokio::test]
 async fn claims_and_serves_a_long_history_without_its_store_or_any_node() {
     let mut network = create_long_network();
@@ -71,6 +71,25 @@ async fn claims_and_serves_a_long_history_without_its_store_or_any_node() {
         assert_eq!(tip.height, network.get_height(tip.chain));
     }
     network.assert_follows_all(&gateway).await;
+}
+
+/// Rule HISTORY-1.
+#[tokio::test]
+async fn reports_an_unknown_height_for_a_damaged_history_without_its_store() {
+    let mut network = create_long_network();
+    (network.assert_follows_all(&network.start_gateway().await)).await;
+    corrupt_store(&network).await;
+    let directory = network.build_config().data_directory;
+    for entry in fs::read_dir(directory.join(format!("history/{SHARD_CHAIN}"))).unwrap() {
+        let path = entry.unwrap().path();
+        fs::write(&path, vec![0; fs::read(&path).unwrap().len()]).unwrap();
+    }
+    set_all_behaviors(&mut network, Behavior::Dead);
+    let gateway = network.start_gateway().await;
+    for tip in gateway.client.list_chain_tips().await.unwrap() {
+        let expected = (tip.chain != SHARD_CHAIN).then(|| network.get_height(tip.chain));
+        assert_eq!(tip.claimed_height, expected, "chain={}", tip.chain);
+    }
 }
 
 /// Damages the store of chain states, once the gateway of `network` has stopped.

@@ -1,6 +1,7 @@
 //! Damage affects only its frame, and deletes nothing.
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
+use shardnote_history::FileFault;
 
 use crate::support::*;
 
@@ -106,5 +107,73 @@ fn any_overwritten_run_loses_at_most_two_frames_and_alters_no_block() {
             lost_count <= [300, 300, 14][file_index],
             "round={round} lost_count={lost_count}"
         );
+    }
+}
+
+/// Rule HISTORY-1.
+#[test]
+fn unreadable_files_give_an_unknown_height_until_a_retry_reads_them() {
+    let mut copy = create_copy();
+    let height = copy.history.head_height();
+    copy.files.set_unreadable(true);
+    copy.reopen();
+    let error = copy.history.get_claimed_height().unwrap_err();
+    assert_eq!(
+        (error.fault, error.min_height),
+        (FileFault::Unreadable, 2 * RANGE_SIZE)
+    );
+    assert!(error.file_name.ends_with(".log"), "{error}");
+
+    copy.files.set_unreadable(false);
+    copy.history.retry_damaged_frames();
+    assert_eq!(copy.history.get_claimed_height(), Ok(height));
+    assert_eq!(copy.history.head_height(), height);
+    assert!(copy.read_blocks() == list_whole_blocks(SHARD));
+}
+
+/// Rule HISTORY-1.
+#[test]
+fn damage_to_the_newest_frames_never_lowers_the_claimed_height() {
+    type Damage = fn(&mut Vec<u8>);
+    let damage_payload: Damage = |contents| {
+        let offset = contents.len() - 300;
+        contents[offset..][..16].fill(0xa5);
+    };
+    let erase_frames: Damage = |contents| {
+        let offset = contents.len() / 2;
+        contents[offset..].fill(0);
+    };
+    let tear_write: Damage = |contents| contents.truncate(contents.len() - 100);
+    // Each row has whether the file has an index, and whether the height stays known.
+    let rows = [
+        (damage_payload, true, true),
+        (damage_payload, false, true),
+        (tear_write, false, true),
+        (erase_frames, false, false),
+        (Vec::clear, false, false),
+    ];
+    for (row_index, (damage, has_index, is_known)) in rows.into_iter().enumerate() {
+        let mut copy = TestHistory::from_ledger(&LEDGER, SHARD);
+        let (height, mut frames_size) = (copy.history.head_height(), 0);
+        copy.modify_file(2, |contents| frames_size = contents.len());
+        if has_index {
+            copy.reopen();
+        }
+        copy.modify_file(2, |contents| {
+            let index = contents.split_off(frames_size);
+            damage(contents);
+            contents.extend(index);
+        });
+        for _ in 0..2 {
+            copy.reopen();
+            let claimed_height = copy.history.get_claimed_height();
+            assert_eq!(
+                claimed_height.map_err(|error| error.fault),
+                is_known.then_some(height).ok_or(FileFault::Damaged),
+                "row_index={row_index}"
+            );
+            // The intact blocks below the damage stay usable.
+            assert!((2 * RANGE_SIZE..height).contains(&copy.history.head_height()));
+        }
     }
 }

@@ -17,7 +17,9 @@ pub(super) async fn remove_when_replaceable<T>(
         let mut holders = peers.list_peers();
         holders.retain(|peer| peer.has_state && peer.has_full_history && peer.height > 0);
         if holders.len() >= WEAK_QUORUM_SIZE
-            || chain.has_full_history() && chain.history().head_height() > 0
+            || chain.has_full_history()
+                && (chain.history().get_claimed_height())
+                    .is_ok_and(|height| height > 0 && height == chain.history().head_height())
         {
             let result = tokio::task::spawn_blocking(|| fs::remove_dir_all(path)).await;
             tracing::info!(?result, "deleting the damaged store, which has a copy");

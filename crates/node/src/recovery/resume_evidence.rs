@@ -130,7 +130,7 @@ impl<E: Runtime> Recovery<E> {
                 _ = self.context.sleep(self.replica.timeouts().bulk_fetch) => return None,
             };
             let tip = tips.iter().find(|tip| tip.chain == chain);
-            Some(tip.map_or(0, |tip| tip.height))
+            tip.map_or(Some(0), |tip| tip.claimed_height)
         };
         let heights = join_all(self.replica.gateways.iter().map(poll_gateway)).await;
         for (gateway, height) in self.replica.gateways.iter().zip(&heights) {

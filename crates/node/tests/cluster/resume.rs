@@ -278,6 +278,7 @@ impl MockGateway {
                 chain: self.segments[0].blocks[0].header.chain,
                 height: self.segments.len() as u64,
                 timestamp_ms: 0,
+                claimed_height: Some(self.segments.len() as u64),
             }])
         } else if method.ends_with("/ListKeyChanges") {
             Payload::from_value(&self.key_changes)
