@@ -191,6 +191,24 @@ tests:
           - { labels: '{severity="page",alertname="NetworkProblem"}', value: 1 }
           - { labels: '{severity="ticket",alertname="ServerProblem"}', value: 1 }
           - { labels: '{severity="page",alertname="TooFewOperators"}', value: 1 }
+  - name: three partly disconnected gateways beside two healthy ones
+    interval: 15s
+    input_series:
+      - *a
+      - *b
+      - *c
+      - *d
+      - *e
+      - { series: 'shardnote_gateway_network_problem{instance="c",code="nodes_unreachable"}', values: '1x60' }
+      - { series: 'shardnote_gateway_network_problem{instance="c",code="settlement_paused"}', values: '1x60' }
+      - { series: 'shardnote_gateway_network_problem{instance="d",code="nodes_unreachable"}', values: '1x60' }
+      - { series: 'shardnote_gateway_network_problem{instance="d",code="settlement_paused"}', values: '1x60' }
+      - { series: 'shardnote_gateway_network_problem{instance="e",code="nodes_unreachable"}', values: '1x60' }
+      - { series: 'shardnote_gateway_network_problem{instance="e",code="settlement_paused"}', values: '1x60' }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 15m
+        exp_samples: []
   - name: no gateway reaches a node
     interval: 15s
     input_series:

@@ -44,7 +44,8 @@ groups:
       # Each gateway judges by its own clock and clients, so all connected ones must agree.
       - alert: NetworkProblem
         expr: >-
-          count by (code) (shardnote_gateway_network_problem{code=~"future_timestamp|settlement_paused|refusing_payments|too_few_operators"})
+          count by (code) (shardnote_gateway_network_problem{code=~"future_timestamp|settlement_paused|refusing_payments|too_few_operators"}
+          unless on (instance) shardnote:gateway_disconnected)
           >= scalar(count(shardnote_gateway_serving unless on (instance) shardnote:gateway_disconnected))
           or count by (code) (shardnote_gateway_network_problem{code="nodes_unreachable"})
           unless on () (shardnote_gateway_serving unless on (instance) shardnote:gateway_disconnected)

@@ -9,10 +9,8 @@ Models that tested or fixed the product found these.
 | A node's memory grows by about 0.5 MiB with each restart within its process | Twice, with a preloaded library |
 | `GET /v1/payments?after=` does not report that a `saved` entry was refunded | By reading |
 | A resume passes every view before the first views of key changes: 1,000 took under 10 s, and 100,000 was not run | On real processes |
-| A gateway that reaches 1 to 6 nodes of an advancing chain calls it stalled | By reading |
 | `request --recover` skips the check for a stale wallet; repeating a light request takes over 25 s with 1 of 4 gateways paused | Once each |
 | A new gateway cannot read a stopped zone's pruned blocks, because its restarted nodes serve no head | By reading |
-| A failed gateway's `GetHealth` does not check the network id, and a node that waits to restart is `unreachable` | By reading |
 | No test of the command line runs `mark-paid --line`; library tests do | By reading |
 | A resume of 6 or 7 wiped nodes waits if their network file predates a key change, and a wiped node whose file lacks changes of all 9 other seats finds no peer. The current file ends both | On real processes |
 | A resume waits until the nodes whose logs have a cited block are upgraded from 0.2.0 | On real processes |

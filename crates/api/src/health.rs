@@ -66,33 +66,39 @@ pub fn add_health_routes(
     Routes::from(router).add_service(service).into_axum_router()
 }
 
-impl HealthSource for Health {
-    type Report = Self;
+/// The report of a server that has failed.
+struct FixedReport<R>(R);
 
-    fn assess_health(&self) -> Self {
-        self.clone()
+impl<R: AsRef<Health> + BorshSerialize + Clone + Send + Sync + 'static> HealthSource
+    for FixedReport<R>
+{
+    type Report = R;
+
+    fn assess_health(&self) -> R {
+        self.0.clone()
     }
 }
 
-/// Stands in for a server that has failed: answers the probes and `/metrics` on `address` with `health`,
+/// Stands in for a server that has failed: answers the probes and `/metrics` on `address` with `report`,
 /// and every other request with 503. Calls `may_restart`, which may block, after each `interval` until it returns
-/// true or an error. Also answers `GetHealth` for `network_id`, if given; a node passes none, because its
-/// report needs a head.
+/// true or an error. Also answers `GetHealth` for `network_id`, if that is known.
 pub async fn serve_probes_until(
     role: ServerRole,
     network_id: Option<NetworkId>,
     address: SocketAddr,
     options: ServerOptions,
-    health: Health,
+    report: impl AsRef<Health> + BorshSerialize + Clone + Send + Sync + 'static,
     interval: Duration,
     mut may_restart: impl FnMut() -> io::Result<bool> + Send + 'static,
 ) -> io::Result<()> {
     let serve_probes = async {
-        let refusal = format_probe("serving", false, &health);
-        let metrics =
-            encode_health_metrics(role.get_metrics_prefix(), &health, &RefusalLog::default())
-                + "# EOF\n";
-        let health = Arc::new(health);
+        let refusal = format_probe("serving", false, report.as_ref());
+        let metrics = encode_health_metrics(
+            role.get_metrics_prefix(),
+            report.as_ref(),
+            &RefusalLog::default(),
+        ) + "# EOF\n";
+        let health = Arc::new(FixedReport(report));
         let mut router = add_probe_routes(Router::new(), &health).route(
             "/metrics",
             get(([(CONTENT_TYPE, METRICS_CONTENT_TYPE)], metrics)),

@@ -16,6 +16,8 @@ pub enum NodeState {
     /// The node reaches no quorum, or its peers receive no votes of it, although its chain advances.
     Isolated,
     DiskFull,
+    /// The node has failed, and waits to start again.
+    Restarting,
     Unreachable,
 }
 
@@ -29,6 +31,8 @@ pub enum ChainCondition {
     Degraded,
     /// The chain has no recent block, or the answers of its nodes show that less than a quorum votes.
     Stalled,
+    /// The chain appears to advance, but less than a quorum of its nodes answers the observer.
+    Unreachable,
 }
 
 /// The assessment of one seat.
@@ -80,7 +84,8 @@ pub fn assess_committee(
     let is_advancing = time.is_recent(tip) && connected.count() >= QUORUM_SIZE;
 
     let classify_claim = |report: &NodeHealth| match report.phase {
-        NodePhase::DiskFull => NodeState::DiskFull,
+        _ if report.health.has_problem("disk_full") => NodeState::DiskFull,
+        NodePhase::Restarting => NodeState::Restarting,
         _ if is_advancing && report.health.has_problem("no_quorum") => NodeState::Isolated,
         _ if report.health.has_problem("wrong_clock") => NodeState::Behind,
         _ if is_advancing && !report.health.is_serving() => NodeState::Behind,
@@ -114,15 +119,21 @@ pub fn assess_committee(
         (reports.iter().flatten()).filter(|report| report.health.has_problem("refusing_payments"));
     let is_refusing = refusing.count() > MAX_FAULTY_COUNT;
     // An observer without a quorum of answers still gets blocks from one node or another gateway.
-    // A recent block then counts until more nodes contradict it than can be faulty.
+    // A recent block then counts until more nodes contradict it than can be faulty. So does the
+    // progress of fewer nodes than prove a block, if none of the answering nodes contradicts it.
     let answer_count = reports.iter().flatten().count();
     let connected_voters =
         (voters.iter()).filter(|(_, report)| !report.health.has_problem("no_quorum"));
+    let is_claimed = answer_count > 0
+        && (reports.iter().flatten())
+            .all(|report| report.health.is_serving() && time.is_recent(report.head));
+    let has_recent_block =
+        time.is_recent(tip) || certified_tip.is_some_and(|tip| time.is_recent(tip));
     let condition = if answer_count < QUORUM_SIZE
-        && certified_tip.is_some_and(|tip| time.is_recent(tip))
+        && (has_recent_block || is_claimed)
         && answer_count - connected_voters.count() <= MAX_FAULTY_COUNT
     {
-        ChainCondition::Degraded
+        ChainCondition::Unreachable
     } else if !is_advancing || voters.len() < QUORUM_SIZE {
         ChainCondition::Stalled
     } else if is_refusing || ready_voters.len() < reports.len() {

@@ -6,6 +6,7 @@ use shardnote_protocol::chain::ChainId;
 use shardnote_protocol::operator::QUERY_OPERATOR_COUNT;
 
 use crate::Severity::{Critical, Incomplete, Warning};
+use crate::text::format_duration;
 use crate::{Health, ObservationTime, SubmissionCounts, Tip};
 
 /// What a gateway knows about one chain that it follows.
@@ -164,8 +165,10 @@ pub fn assess_gateway(observation: &GatewayObservation) -> Health {
         );
     }
     if table_lag_ms > time.max_age_ms() {
-        let detail =
-            format!("the tables for light wallets are table_lag_ms={table_lag_ms} behind the root");
+        let detail = format!(
+            "the tables for light wallets are {} behind the root",
+            format_duration(table_lag_ms)
+        );
         health.add_problem(Incomplete, "tables_behind", detail);
     }
     let unreachable = (peer_reachability.iter()).filter(|(_, is_reachable)| !**is_reachable);
@@ -179,9 +182,8 @@ pub fn assess_gateway(observation: &GatewayObservation) -> Health {
         );
     }
     if damaged_table_count > 0 {
-        let detail = format!(
-            "damaged_table_count={damaged_table_count} tables for light wallets are not rebuilt yet"
-        );
+        let detail =
+            format!("{damaged_table_count} damaged tables for light wallets are not rebuilt yet");
         health.add_problem(Incomplete, "tables_damaged", detail);
     }
     if lacks_proving_key {
@@ -196,12 +198,4 @@ pub fn assess_gateway(observation: &GatewayObservation) -> Health {
         health.add_problem(Warning, "no_tables", detail);
     }
     health
-}
-
-impl Health {
-    /// Whether the gateway with this health can answer its part of a light wallet's query.
-    pub(crate) fn serves_tables(&self) -> bool {
-        let obstacles = ["no_operator_key", "no_tables", "tables_behind"];
-        self.is_serving() && !obstacles.iter().any(|code| self.has_problem(code))
-    }
 }

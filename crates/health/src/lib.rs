@@ -7,18 +7,24 @@ mod committee;
 mod gateway;
 mod network;
 mod node;
+mod observation;
 mod progress;
+mod shard;
 mod submissions;
+mod summary;
+mod text;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
 pub use committee::{ChainCondition, CommitteeHealth, MemberHealth, NodeState, assess_committee};
 pub use gateway::{FollowedChain, GatewayObservation, assess_gateway};
-pub use network::{LedgerObservation, NetworkObservation, ShardObservation, assess_network};
+pub use network::assess_network;
 pub use node::{NodeHealth, NodeObservation, NodePhase, assess_node};
+pub use observation::{LedgerObservation, NetworkObservation, ShardObservation};
 pub use progress::{ObservationTime, Tip};
 pub use submissions::{SubmissionCounts, SubmissionWindow};
+pub use summary::{Summary, SummaryLevel, summarize_chain, summarize_network};
 
 /// How serious a problem is, from least to most.
 #[derive(
@@ -103,6 +109,13 @@ impl Health {
         );
     }
 
+    /// Whether [`Self::add_listed_problem`] has listed `subject` in the problem with `code`.
+    fn lists_subject(&self, code: &str, subject: impl ToString) -> bool {
+        let name = subject.to_string();
+        (self.problems.iter().filter(|problem| problem.code == code))
+            .any(|problem| problem.detail.split([' ', ',']).any(|word| word == name))
+    }
+
     /// Adds one problem that lists `subjects` after `description`, unless there are none.
     fn add_listed_problem(
         &mut self,
@@ -128,5 +141,7 @@ impl AsRef<Health> for Health {
     }
 }
 
+#[cfg(test)]
+mod summary_tests;
 #[cfg(test)]
 mod tests;

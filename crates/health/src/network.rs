@@ -1,118 +1,18 @@
 //! The health of the whole network, as its members experience it.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use shardnote_protocol::chain::ChainId;
-use shardnote_protocol::compact::NetworkStatus;
-use shardnote_protocol::genesis::{Genesis, QUORUM_SIZE};
-use shardnote_protocol::header::compute_private_pool;
 use shardnote_protocol::operator::QUERY_OPERATOR_COUNT;
-use shardnote_protocol::tree::TREE_CAPACITY;
 
 use crate::Severity::{Critical, Warning};
-use crate::{ChainCondition, CommitteeHealth, Health, ObservationTime, Tip};
+use crate::text::{format_amount, format_duration};
+use crate::{
+    ChainCondition, CommitteeHealth, Health, LedgerObservation, NetworkObservation,
+    ShardObservation,
+};
 
 /// A full tree stops private payments until a new release replaces it, which takes months.
 const TREE_WARNING_FILL: f64 = 0.5;
 const TREE_CRITICAL_FILL: f64 = 0.95;
-
-/// What the root has certified about one shard.
-#[derive(Clone, Copy, Debug)]
-pub struct ShardObservation {
-    pub chain: ChainId,
-    pub tip: Tip,
-    pub mint_lag_ms: u64,
-}
-
-/// The contents of the newest verified root block.
-#[derive(Clone, Debug)]
-pub struct LedgerObservation {
-    pub root_tip: Tip,
-    pub shards: Vec<ShardObservation>,
-    pub genesis_supply: u64,
-    pub clear_total: i128,
-    /// Negative only if a shard has released more than was ever shielded.
-    pub private_pool: i128,
-    /// The leaves of the receipt tree. It has one for each batch of every shard, so it fills first.
-    pub receipt_leaf_count: u64,
-}
-
-impl LedgerObservation {
-    /// Summarizes `status`, which must be verified. Returns `None` if its header is not the root's.
-    pub fn new(genesis: &Genesis, status: &NetworkStatus) -> Option<Self> {
-        let seal = status.proof.header.seal()?;
-        let shards = status.shards.iter().map(|shard| ShardObservation {
-            chain: ChainId::Shard(shard.shard),
-            tip: Tip {
-                height: shard.height,
-                timestamp_ms: shard.timestamp_ms,
-            },
-            mint_lag_ms: shard.get_mint_lag_ms(seal.active_time_ms),
-        });
-        Some(Self {
-            root_tip: Tip::from(&status.proof.header),
-            shards: shards.collect(),
-            genesis_supply: genesis.supply(),
-            clear_total: status
-                .shards
-                .iter()
-                .map(|shard| i128::from(shard.clear_total))
-                .sum(),
-            private_pool: compute_private_pool(&status.shards),
-            receipt_leaf_count: seal.leaf_count,
-        })
-    }
-
-    /// Whether the shards account for exactly the genesis supply.
-    pub fn is_supply_conserved(&self) -> bool {
-        self.private_pool >= 0 && self.clear_total + self.private_pool == self.genesis_supply.into()
-    }
-
-    /// Returns the used part of the receipt tree, from 0 to 1.
-    pub fn tree_fill(&self) -> f64 {
-        self.receipt_leaf_count as f64 / TREE_CAPACITY as f64
-    }
-}
-
-/// What an observer has learned about a network.
-#[derive(Clone, Debug)]
-pub struct NetworkObservation {
-    /// When `ledger` arrived.
-    pub time: ObservationTime,
-    /// `None` if no gateway has provided a verified root block.
-    pub ledger: Option<LedgerObservation>,
-    /// The committees whose nodes the observer has asked.
-    pub committees: BTreeMap<ChainId, CommitteeHealth>,
-    /// The name and health of each gateway that has answered.
-    pub gateways: Vec<(String, Health)>,
-    /// For each public operator, the health of its gateways that have answered. `None` unless the
-    /// observer has asked all of them.
-    pub operators: Option<Vec<Vec<Health>>>,
-    /// The chains of which some gateway has a recent block. `None` unless the observer has asked all.
-    pub served_chains: Option<BTreeSet<ChainId>>,
-}
-
-impl NetworkObservation {
-    /// Returns the number of operators with a gateway that serves current tables.
-    pub fn count_serving_operators(&self) -> Option<usize> {
-        let operators = self.operators.as_ref()?.iter();
-        Some(
-            operators
-                .filter(|gateways| gateways.iter().any(Health::serves_tables))
-                .count(),
-        )
-    }
-
-    /// Whether the observer has asked nodes and knows nothing recent, from them or from a block.
-    fn is_disconnected(&self) -> bool {
-        !self.committees.is_empty()
-            && self
-                .committees
-                .values()
-                .all(CommitteeHealth::is_unreachable)
-            && (self.ledger.as_ref()).is_none_or(|ledger| self.time.is_old(ledger.root_tip))
-    }
-}
 
 /// Returns the health of the network. A critical problem means that some members cannot pay or sync.
 pub fn assess_network(observation: &NetworkObservation) -> Health {
@@ -124,7 +24,10 @@ pub fn assess_network(observation: &NetworkObservation) -> Health {
         return health;
     }
     match &observation.ledger {
-        Some(ledger) => add_ledger_problems(&mut health, observation.time, ledger),
+        Some(ledger) => {
+            add_ledger_problems(&mut health, observation, ledger);
+            add_settlement_problems(&mut health, observation, ledger);
+        }
         None => health.add_problem(
             Critical,
             "no_status",
@@ -136,16 +39,13 @@ pub fn assess_network(observation: &NetworkObservation) -> Health {
         (
             Critical,
             "nodes_unreachable",
-            "this observer has recent blocks, but reaches no quorum of the nodes, of",
-            |committee| {
-                committee.voting_count < QUORUM_SIZE
-                    && committee.condition != ChainCondition::Stalled
-            },
+            "fewer than 7 nodes answer, although blocks still arrive, in",
+            |committee| committee.condition == ChainCondition::Unreachable,
         ),
         (
             Critical,
             "chain_stalled",
-            "this observer finds no quorum that advances",
+            "no new blocks are finalized on",
             |committee| committee.condition == ChainCondition::Stalled,
         ),
         (
@@ -160,7 +60,6 @@ pub fn assess_network(observation: &NetworkObservation) -> Health {
             "some nodes are not ready in",
             |committee| {
                 committee.condition == ChainCondition::Degraded
-                    && committee.voting_count >= QUORUM_SIZE
                     && committee.ready_count < committee.members.len()
             },
         ),
@@ -187,18 +86,6 @@ pub fn assess_network(observation: &NetworkObservation) -> Health {
             refusing.map(|(name, _)| name),
         );
     }
-    if let (Some(ledger), Some(served_chains)) = (&observation.ledger, &observation.served_chains) {
-        let shards = (ledger.shards.iter()).filter(|shard| {
-            observation.time.is_recent(shard.tip) && !served_chains.contains(&shard.chain)
-        });
-        let description = "members cannot pay, because no gateway has a recent block of";
-        health.add_listed_problem(
-            Critical,
-            "shard_not_served",
-            description,
-            shards.map(|shard| shard.chain),
-        );
-    }
     add_operator_problem(&mut health, observation);
     health
 }
@@ -210,10 +97,16 @@ fn add_operator_problem(health: &mut Health, observation: &NetworkObservation) {
     ) else {
         return;
     };
-    let has_entry_gateway = (operators.iter().flatten())
-        .any(|gateway| gateway.serves_tables() && !gateway.has_problem("too_few_peers"));
+    let has_entry_gateway = (operators.values().flatten())
+        .any(|gateway| observation.serves_tables(gateway) && !gateway.has_problem("too_few_peers"));
+    health.add_listed_problem(
+        Warning,
+        "operators_not_serving",
+        "no gateway serves light wallets for operator",
+        observation.list_failed_operators(),
+    );
     let cause = if operator_count < QUERY_OPERATOR_COUNT {
-        format!("this observer finds operator_count={operator_count} serving")
+        format!("only {operator_count} of {} are serving", operators.len())
     } else if !has_entry_gateway {
         "no gateway reaches enough others; check their certificates".into()
     } else {
@@ -228,7 +121,55 @@ fn add_operator_problem(health: &mut Health, observation: &NetworkObservation) {
     health.add_problem(severity, "too_few_operators", detail);
 }
 
-fn add_ledger_problems(health: &mut Health, time: ObservationTime, ledger: &LedgerObservation) {
+fn add_settlement_problems(
+    health: &mut Health,
+    observation: &NetworkObservation,
+    ledger: &LedgerObservation,
+) {
+    let time = observation.time;
+    let join_shards = |is_affected: &dyn Fn(&ShardObservation) -> bool| {
+        let shards = ledger.shards.iter().filter(|shard| is_affected(shard));
+        let names = Vec::from_iter(shards.map(|shard| shard.chain().to_string()));
+        (!names.is_empty()).then(|| names.join(", "))
+    };
+    let is_stalled = |shard: &_| observation.check_shard_advances(shard) == Some(false);
+    let is_paused =
+        |shard: &ShardObservation| time.is_old(shard.tip) || shard.mint_lag_ms > time.max_age_ms();
+    let is_root_old = observation.is_root_old();
+    let stall = join_shards(&|shard| (is_root_old || is_paused(shard)) && is_stalled(shard))
+        .map(|names| format!("no payment at all is saved or received on {names}"));
+    let pause = match is_root_old {
+        true => Some(format!(
+            "the newest root block is {} old, so no payment between shards settles",
+            format_duration(time.compute_age_ms(ledger.root_tip))
+        )),
+        false => join_shards(&|shard| is_paused(shard) && !is_stalled(shard))
+            .map(|names| format!("payments between shards are paused to and from {names}")),
+    };
+    let details = Vec::from_iter(stall.into_iter().chain(pause));
+    if !details.is_empty() {
+        health.add_problem(Critical, "settlement_paused", details.join("; "));
+    }
+    let is_slow =
+        |shard: &_| !is_root_old && !is_paused(shard) && observation.is_minting_late(shard);
+    if let Some(names) = join_shards(&is_slow) {
+        let detail = format!(
+            "settlement is late, so wallets refuse payments between shards to and from {names}"
+        );
+        health.add_problem(Warning, "settlement_late", detail);
+    }
+    if let Some(names) = join_shards(&|shard| observation.lacks_gateway(shard)) {
+        let detail =
+            format!("members cannot pay, because no gateway has a recent block of {names}");
+        health.add_problem(Critical, "shard_not_served", detail);
+    }
+}
+
+fn add_ledger_problems(
+    health: &mut Health,
+    observation: &NetworkObservation,
+    ledger: &LedgerObservation,
+) {
     let LedgerObservation {
         root_tip,
         genesis_supply,
@@ -236,39 +177,22 @@ fn add_ledger_problems(health: &mut Health, time: ObservationTime, ledger: &Ledg
         private_pool,
         ..
     } = *ledger;
+    let [clear_text, private_text, supply_text] =
+        [clear_total, private_pool, genesis_supply.into()].map(format_amount);
     if private_pool < 0 {
-        let detail = format!(
-            "private_pool={private_pool} minor units is negative, so a shard has created money"
-        );
+        let detail = format!("the private pool is {private_text}, so a shard has created money");
         health.add_problem(Critical, "negative_pool", detail);
     } else if !ledger.is_supply_conserved() {
         let detail = format!(
-            "clear_total={clear_total} and private_pool={private_pool} do not add up to genesis_supply={genesis_supply}"
+            "{clear_text} clear and {private_text} private do not add up to the genesis supply of {supply_text}"
         );
         health.add_problem(Critical, "supply_mismatch", detail);
     }
-    let shard_tips = ledger.shards.iter().map(|shard| (shard.chain, shard.tip));
+    let shard_tips = ledger.shards.iter().map(|shard| (shard.chain(), shard.tip));
     let future_chains = ([(ChainId::Root, root_tip)].into_iter().chain(shard_tips))
-        .filter_map(|(chain, tip)| time.is_future(tip).then_some(chain));
+        .filter_map(|(chain, tip)| observation.time.is_future(tip).then_some(chain));
     let description = "the local clock is far behind the newest block of";
     health.add_listed_problem(Critical, "future_timestamp", description, future_chains);
-    if time.is_old(root_tip) {
-        let detail = format!(
-            "no gateway has a root block from the last age_ms={}, so no payment between shards settles",
-            time.compute_age_ms(root_tip)
-        );
-        health.add_problem(Critical, "settlement_paused", detail);
-    } else {
-        let paused_shards = (ledger.shards.iter())
-            .filter(|shard| time.is_old(shard.tip) || shard.mint_lag_ms > time.max_age_ms())
-            .map(|shard| shard.chain);
-        health.add_listed_problem(
-            Critical,
-            "settlement_paused",
-            "payments between shards are paused to and from",
-            paused_shards,
-        );
-    }
     let fill = ledger.tree_fill();
     if fill >= TREE_WARNING_FILL {
         let severity = if fill >= TREE_CRITICAL_FILL {

@@ -7,6 +7,7 @@ use shardnote_protocol::genesis::QUORUM_SIZE;
 use shardnote_protocol::version::Release;
 
 use crate::Severity::{Critical, Incomplete, Warning};
+use crate::text::format_duration;
 use crate::{Health, ObservationTime, SubmissionCounts, Tip};
 
 /// What a node is doing.
@@ -19,6 +20,8 @@ pub enum NodePhase {
     DiskFull,
     /// Its intact state cannot execute a certified block.
     Diverged,
+    /// It has failed, and serves only its probes until it starts again.
+    Restarting,
 }
 
 /// What a node knows about itself.
@@ -58,6 +61,17 @@ pub struct NodeHealth {
 }
 
 impl NodeHealth {
+    /// Returns the report of a node that waits to restart after `cause`.
+    pub fn from_failure(is_disk_full: bool, cause: impl std::fmt::Display) -> Self {
+        Self {
+            health: Health::from_failure(is_disk_full, cause),
+            version: Release::current(),
+            phase: NodePhase::Restarting,
+            head: Tip::default(),
+            connected_peers: BTreeSet::new(),
+        }
+    }
+
     /// Returns what `/ready` says about the history of a node that is serving.
     pub fn get_history_claim(&self) -> Option<bool> {
         let mut health = self.health.clone();
@@ -112,6 +126,7 @@ pub fn assess_node(observation: NodeObservation) -> NodeHealth {
             "the chain has not passed the votes that it lost",
         )),
         NodePhase::DiskFull => Some(("disk_full", "its disk is full")),
+        NodePhase::Restarting => Some(("restarting", "it waits to restart")),
         NodePhase::Diverged => Some(("diverged", "its state cannot execute a certified block")),
     };
     if let Some((code, cause)) = phase_problem {
@@ -124,7 +139,7 @@ pub fn assess_node(observation: NodeObservation) -> NodeHealth {
     let (peer_count, height) = (connected_peers.len(), head.height);
     if !has_quorum(peer_count) {
         let detail = format!(
-            "only peer_count={peer_count} other members answer; a quorum needs {}",
+            "only {peer_count} other members answer; a quorum needs {}",
             QUORUM_SIZE - 1
         );
         health.add_problem(Critical, "no_quorum", detail);
@@ -132,12 +147,15 @@ pub fn assess_node(observation: NodeObservation) -> NodeHealth {
     let (age_ms, lead_ms) = (time.compute_age_ms(head), time.compute_lead_ms(head));
     if time.is_behind(head, certified_tip) {
         let detail = format!(
-            "height={height} is far behind certified_height={}",
+            "its height {height} is far behind the certified height {}",
             certified_tip.height
         );
         health.add_problem(Critical, "behind", detail);
     } else if time.is_old(head) {
-        let detail = format!("no block has followed height={height} for age_ms={age_ms}");
+        let detail = format!(
+            "no block has followed height {height} for {}",
+            format_duration(age_ms)
+        );
         health.add_problem(Critical, "stalled", detail);
     } else if phase == NodePhase::Voting
         && !time.is_future(head)
@@ -145,7 +163,7 @@ pub fn assess_node(observation: NodeObservation) -> NodeHealth {
     {
         // The head looks recent if the node only downloads blocks, or if its clock is behind.
         let period = idle_ms.map_or("since the node started".into(), |idle_ms| {
-            format!("for idle_ms={idle_ms}")
+            format!("for {}", format_duration(idle_ms))
         });
         let detail = format!("the node's consensus has finalized no block {period}");
         health.add_problem(Critical, "consensus_stalled", detail);
@@ -155,23 +173,25 @@ pub fn assess_node(observation: NodeObservation) -> NodeHealth {
         } else {
             Warning
         };
-        let detail =
-            format!("the block at height={height} is lead_ms={lead_ms} ahead of the node's clock");
+        let detail = format!(
+            "the block at height {height} is {} ahead of the node's clock",
+            format_duration(lead_ms)
+        );
         health.add_problem(severity, "future_timestamp", detail);
     }
     if missing_height_count > 0 {
-        let detail =
-            format!("the history lacks missing_height_count={missing_height_count} blocks");
+        let detail = format!("the history lacks {missing_height_count} blocks");
         health.add_problem(Incomplete, "history_incomplete", detail);
     }
     if damaged_height_count > 0 {
-        let detail =
-            format!("damaged_height_count={damaged_height_count} blocks are not repaired yet");
+        let detail = format!("{damaged_height_count} damaged blocks are not repaired yet");
         health.add_problem(Incomplete, "history_damaged", detail);
     }
     if let Some(step_ms) = clock_step_ms {
         let detail = format!(
-            "the system clock has stepped by step_ms={step_ms}, which the node ignores for now"
+            "the system clock has stepped {} by {}, which the node ignores for now",
+            if step_ms < 0 { "back" } else { "forward" },
+            format_duration(step_ms.unsigned_abs())
         );
         health.add_problem(Warning, "clock_stepped", detail);
     }
@@ -181,7 +201,7 @@ pub fn assess_node(observation: NodeObservation) -> NodeHealth {
             refused_count,
         } = submissions;
         let detail = format!(
-            "the node has recently refused refused_count={refused_count} payments and accepted {accepted_count}"
+            "the node has recently refused {refused_count} payments and accepted {accepted_count}"
         );
         health.add_problem(Warning, "refusing_payments", detail);
     }

@@ -1,15 +1,17 @@
-use shardnote_protocol::chain::{ChainId, ShardId};
+use std::collections::BTreeMap;
+
+use shardnote_protocol::chain::{ChainId, ShardId, ZoneId};
 use shardnote_protocol::tree::TREE_CAPACITY;
 
 use super::*;
 
-const TIME: ObservationTime = ObservationTime {
+pub(crate) const TIME: ObservationTime = ObservationTime {
     now_ms: 1_000_000,
     epoch_ms: 1000,
 };
-const CURRENT: Tip = create_tip(100, -500);
-const OLD: Tip = create_tip(70, -30_000);
-const FUTURE: Tip = create_tip(101, 3_600_000);
+pub(crate) const CURRENT: Tip = create_tip(100, -500);
+pub(crate) const OLD: Tip = create_tip(70, -30_000);
+pub(crate) const FUTURE: Tip = create_tip(101, 3_600_000);
 const REFUSING: SubmissionCounts = SubmissionCounts {
     accepted_count: 30,
     refused_count: 70,
@@ -138,11 +140,12 @@ fn assesses_a_node() {
 /// Returns a node's report. `kind` is: `.` healthy, `x` unreachable, `i` isolated, `o` without a recent
 /// block, `h` without its whole history, `r` refusing, `f` ahead in time, `p` cut off from nodes 7 to 9,
 /// `v` without the votes of nodes 7 to 9, `n` without any vote yet, `l` with a stalled log, `c` with a wrong clock,
-/// `q` without a quorum since its recent block.
+/// `q` without a quorum since its recent block, `w` waiting to restart.
 fn create_report(kind: char, signer_index: u8) -> Option<NodeHealth> {
     let mut node = observe_node(signer_index);
     match kind {
         'x' => return None,
+        'w' => return Some(NodeHealth::from_failure(false, "a disk error")),
         'i' => (node.head, node.certified_tip, node.connected_peers) = (OLD, OLD, [].into()),
         'o' => (node.head, node.certified_tip) = (OLD, OLD),
         'q' => node.connected_peers.retain(|&index| index > 3),
@@ -159,7 +162,7 @@ fn create_report(kind: char, signer_index: u8) -> Option<NodeHealth> {
     Some(assess_node(node))
 }
 
-fn assess_kinds(kinds: &str, certified_tip: Option<Tip>) -> CommitteeHealth {
+pub(crate) fn assess_kinds(kinds: &str, certified_tip: Option<Tip>) -> CommitteeHealth {
     let reports = kinds
         .chars()
         .zip(0..)
@@ -185,7 +188,12 @@ fn assesses_a_committee_and_what_is_safe_to_stop_or_wipe() {
         ("nnnn......", None, Healthy, 10, "----------"),
         ("lll.......", None, Degraded, 7, "www-------"),
         ("ccc.......", None, Degraded, 7, "www-------"),
-        ("xxxx......", None, Stalled, 6, "----------"),
+        ("xxxx......", None, Unreachable, 6, "----------"),
+        // The observer's own copy of the chain is old, but each node that answers advances.
+        ("xxxx......", Some(OLD), Unreachable, 6, "----------"),
+        ("xxxxxxxxx.", Some(OLD), Unreachable, 1, "----------"),
+        ("xxxxxxxoo.", Some(OLD), Stalled, 3, "----------"),
+        ("wwww......", None, Stalled, 6, "----------"),
         ("xxxxqqqqq.", None, Stalled, 6, "----------"),
         ("oooooooooo", None, Stalled, 10, "----------"),
         ("oooooooooo", Some(CURRENT), Stalled, 0, "----------"),
@@ -195,7 +203,7 @@ fn assesses_a_committee_and_what_is_safe_to_stop_or_wipe() {
         ("rrrr......", None, Degraded, 10, "wwwwwwwwww"),
         ("xxxxxxxxxx", Some(OLD), Stalled, 0, "----------"),
         ("xxxxxxxxxx", None, Stalled, 0, "----------"),
-        ("xxxxxxxxxx", Some(CURRENT), Degraded, 0, "----------"),
+        ("xxxxxxxxxx", Some(CURRENT), Unreachable, 0, "----------"),
     ];
     for (kinds, certified_tip, condition, voting_count, expected_safety) in rows {
         let committee = assess_kinds(kinds, certified_tip);
@@ -214,6 +222,10 @@ fn assesses_a_committee_and_what_is_safe_to_stop_or_wipe() {
         );
     }
     let members = assess_kinds("xio.......", None).members;
+    assert_eq!(
+        assess_kinds("w.........", None).members[0].state,
+        NodeState::Restarting
+    );
     let states = [0, 1, 2, 3].map(|index| members[index].state);
     assert_eq!(
         states,
@@ -328,6 +340,13 @@ fn assesses_a_gateway() {
     }
 }
 
+/// Returns one operator for each of `gateways`.
+pub(crate) fn list_operators(gateways: &[Health]) -> Option<BTreeMap<String, Vec<Health>>> {
+    let create_operator =
+        |(index, health): (usize, &Health)| (format!("operator-{index}"), vec![health.clone()]);
+    Some(gateways.iter().enumerate().map(create_operator).collect())
+}
+
 #[test]
 fn assesses_a_network() {
     fn get_ledger(network: &mut NetworkObservation) -> &mut LedgerObservation {
@@ -344,7 +363,7 @@ fn assesses_a_network() {
         for health in &mut gateways[..count] {
             health.add_problem(Severity::Warning, code, "");
         }
-        network.operators = Some(gateways.iter().map(|health| vec![health.clone()]).collect());
+        network.operators = list_operators(&gateways);
         network.gateways = gateways
             .into_iter()
             .map(|health| ("north".into(), health))
@@ -374,11 +393,11 @@ fn assesses_a_network() {
         ),
         (
             |network| set_gateways(network, 1, "no_tables"),
-            "critical:too_few_operators",
+            "critical:too_few_operators warning:operators_not_serving",
         ),
         (
             |network| set_gateways(network, 1, "tables_behind"),
-            "critical:too_few_operators",
+            "critical:too_few_operators warning:operators_not_serving",
         ),
         (|network| set_gateways(network, 3, "too_few_peers"), ""),
         (
@@ -386,11 +405,11 @@ fn assesses_a_network() {
             "critical:too_few_operators",
         ),
         (
-            |network| network.operators = Some(vec![vec![Health::default()]; 3]),
+            |network| network.operators = list_operators(&vec![Health::default(); 3]),
             "warning:too_few_operators",
         ),
         (
-            |network| network.served_chains = Some([ChainId::Root].into()),
+            |network| network.gateway_progress.clear(),
             "critical:shard_not_served",
         ),
         (|network| network.ledger = None, "critical:no_status"),
@@ -405,6 +424,10 @@ fn assesses_a_network() {
         (
             |network| get_ledger(network).shards[0].mint_lag_ms = 5001,
             "critical:settlement_paused",
+        ),
+        (
+            |network| get_ledger(network).shards[0].mint_lag_ms = 3001,
+            "warning:settlement_late",
         ),
         (
             |network| get_ledger(network).shards[0].tip = FUTURE,
@@ -429,7 +452,8 @@ fn assesses_a_network() {
     ];
     for (row_index, (edit, expected)) in rows.iter().enumerate() {
         let shard = ShardObservation {
-            chain: ChainId::Shard(ShardId(0)),
+            id: ShardId(0),
+            zone: ChainId::Zone(ZoneId(0)),
             tip: CURRENT,
             mint_lag_ms: 1000,
         };
@@ -445,8 +469,9 @@ fn assesses_a_network() {
             }),
             committees: Default::default(),
             gateways: Vec::new(),
-            served_chains: Some([shard.chain].into()),
-            operators: Some(vec![vec![Health::default()]; 4]),
+            gateway_progress: [(shard.chain(), true)].into(),
+            has_asked_all_gateways: true,
+            operators: list_operators(&vec![Health::default(); 4]),
         };
         edit(&mut observation);
         let problems = describe_problems(&assess_network(&observation));

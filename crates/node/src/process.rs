@@ -24,7 +24,7 @@ use shardnote_api::{
     health::{ServerRole, serve_probes_until},
     server::ServerOptions,
 };
-use shardnote_health::Health;
+use shardnote_health::NodeHealth;
 use shardnote_history::{History, HistoryOptions};
 use shardnote_ledger::list_checkpoint_entries;
 use shardnote_protocol::network::Network;
@@ -197,7 +197,7 @@ pub fn run(config: NodeConfig) -> Result<(), NodeError> {
             continue;
         }
         let may_start_full = restart_state.has_seen_free_space.load(Ordering::Relaxed);
-        if let Err(error) = wait_for_restart(&config, &error, may_start_full) {
+        if let Err(error) = wait_for_restart(&config, &network, &error, may_start_full) {
             if !error.is_recoverable() {
                 return Err(error);
             }
@@ -210,6 +210,7 @@ pub fn run(config: NodeConfig) -> Result<(), NodeError> {
 /// start on the full disk `may_start_full`, so that it serves its peers.
 fn wait_for_restart(
     config: &NodeConfig,
+    network: &Network,
     error: &NodeError,
     may_start_full: bool,
 ) -> Result<(), NodeError> {
@@ -229,10 +230,10 @@ fn wait_for_restart(
         false if is_store_suspect => verifier.quarantine_if_damaged(),
         false => Ok(true),
     };
-    let health = Health::from_failure(is_full, error);
+    let health = NodeHealth::from_failure(is_full, error);
     let wait = serve_probes_until(
         ServerRole::Node,
-        None,
+        Some(*network.genesis.id()),
         address,
         ServerOptions::default(),
         health,

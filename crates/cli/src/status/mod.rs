@@ -21,7 +21,7 @@ use shardnote_command::{
 };
 use shardnote_health::{
     CommitteeHealth, Health, LedgerObservation, MemberHealth, NetworkObservation, NodeHealth,
-    ObservationTime, Problem, Tip, assess_committee, assess_network,
+    ObservationTime, Problem, Summary, Tip, assess_committee, assess_network, summarize_network,
 };
 use shardnote_protocol::{
     chain::{ChainId, NetworkId},
@@ -58,6 +58,7 @@ pub struct StatusCommand {
 #[derive(Serialize)]
 struct Status {
     ok: bool,
+    summary: Summary,
     network_id: NetworkId,
     problems: Vec<Problem>,
     /// `None` if `--gateway` replaces the gateways of the network file.
@@ -91,9 +92,9 @@ struct GatewayRow {
     /// With the time of its arrival, so that ages exclude the timeout of another gateway.
     #[serde(skip)]
     ledger: Option<(ObservationTime, LedgerObservation)>,
-    /// The chains of which it has a recent block.
+    /// For each chain that it follows, whether it has a recent block.
     #[serde(skip)]
-    served_chains: Vec<ChainId>,
+    progress: Vec<(ChainId, bool)>,
 }
 
 #[derive(Serialize)]
@@ -135,7 +136,7 @@ impl StatusCommand {
 
         let (mut committees, mut nodes) = (BTreeMap::new(), Vec::new());
         let asked_chains = network.genesis.list_chains().filter(|_| self.asks_nodes);
-        let find_tip = |chain| Some(find_progress(ledger.as_ref()?, chain)?.0);
+        let find_tip = |chain| ledger.as_ref()?.find_tip(chain);
         let answers: Vec<_> = stream::iter(asked_chains)
             .map(async |chain| {
                 (
@@ -150,26 +151,38 @@ impl StatusCommand {
             committees.insert(chain, committee);
             nodes.extend(rows);
         }
+        // The root's block does not have a zone's height.
+        let find_tip = |chain| find_tip(chain).filter(|_| !matches!(chain, ChainId::Zone(_)));
+        let shards = ledger.iter().flat_map(|ledger| &ledger.shards);
         let build_row = |chain| ChainRow {
             chain,
             height: find_tip(chain).map(|tip| tip.height),
             age_ms: find_tip(chain).map(|tip| time.compute_age_ms(tip)),
-            mint_lag_ms: ledger
-                .as_ref()
-                .and_then(|ledger| find_progress(ledger, chain)?.1),
+            mint_lag_ms: (shards.clone().find(|shard| shard.chain() == chain))
+                .map(|shard| shard.mint_lag_ms),
             voting_node_count: committees.get(&chain).map(|entry| entry.voting_count),
             ready_node_count: committees.get(&chain).map(|entry| entry.ready_count),
         };
         let chains = network.genesis.list_chains().map(build_row).collect();
 
-        let operators = network.list_public_operators().map(|operator| {
-            (gateways.iter())
-                .filter(|row| row.is_serving && operator.urls.contains(&row.url))
-                .map(|row| row.health.clone())
-                .collect()
-        });
+        // While the root is stalled, no gateway can show a recent block of it.
+        let is_root_stalled = find_tip(ChainId::Root).is_some_and(|tip| !time.is_recent(tip));
         let answered = gateways.iter().filter(|row| row.error.is_none());
-        let served_chains = gateways.iter().flat_map(|row| &row.served_chains);
+        let operators = network.list_public_operators().map(|operator| {
+            let rows = (answered.clone()).filter(|row| {
+                (row.is_serving || is_root_stalled) && operator.urls.contains(&row.url)
+            });
+            (
+                operator.name.clone(),
+                rows.map(|row| row.health.clone()).collect(),
+            )
+        });
+        let has_asked_all_gateways = self.connection.gateways.is_empty();
+        let operators = has_asked_all_gateways.then(|| operators.collect());
+        let mut gateway_progress = BTreeMap::new();
+        for (chain, is_recent) in gateways.iter().flat_map(|row| &row.progress) {
+            *gateway_progress.entry(*chain).or_default() |= *is_recent;
+        }
         let observation = NetworkObservation {
             time,
             ledger,
@@ -177,13 +190,14 @@ impl StatusCommand {
             gateways: answered
                 .map(|row| (row.url.clone(), row.health.clone()))
                 .collect(),
-            operators: (self.connection.gateways.is_empty()).then(|| operators.collect()),
-            served_chains: (self.connection.gateways.is_empty())
-                .then(|| served_chains.copied().collect()),
+            operators,
+            gateway_progress,
+            has_asked_all_gateways,
         };
         let health = assess_network(&observation);
         let status = Status {
             ok: health.is_serving(),
+            summary: summarize_network(&observation, &health),
             network_id: *network.genesis.id(),
             problems: health.problems,
             serving_operator_count: observation.count_serving_operators(),
@@ -203,15 +217,6 @@ fn get_time(network: &Network) -> ObservationTime {
         now_ms: get_unix_time_ms(),
         epoch_ms: network.genesis.timing.epoch_ms,
     }
-}
-
-/// Returns the tip of `chain` that the root has certified, and a shard's mint lag.
-fn find_progress(ledger: &LedgerObservation, chain: ChainId) -> Option<(Tip, Option<u64>)> {
-    if chain == ChainId::Root {
-        return Some((ledger.root_tip, None));
-    }
-    let shard = ledger.shards.iter().find(|shard| shard.chain == chain)?;
-    Some((shard.tip, Some(shard.mint_lag_ms)))
 }
 
 /// Returns the gateway's newest root block, once it has advanced or is not recent. One block alone
@@ -234,24 +239,24 @@ async fn observe_ledger(
     }
 }
 
-async fn list_served_chains(network: &Network, url: &str, options: &ClientOptions) -> Vec<ChainId> {
+async fn fetch_progress(
+    network: &Network,
+    url: &str,
+    options: &ClientOptions,
+) -> Vec<(ChainId, bool)> {
     let time = get_time(network);
     let tips = fetch_chain_tips(network, url, options.clone()).await;
-    (tips.into_iter().flatten())
-        .filter(
-            |&ChainTip {
-                 height,
-                 timestamp_ms,
-                 ..
-             }| {
-                time.is_recent(Tip {
-                    height,
-                    timestamp_ms,
-                })
-            },
+    let assess_tip = |tip: ChainTip| {
+        let (height, timestamp_ms) = (tip.height, tip.timestamp_ms);
+        (
+            tip.chain,
+            time.is_recent(Tip {
+                height,
+                timestamp_ms,
+            }),
         )
-        .map(|tip| tip.chain)
-        .collect()
+    };
+    tips.into_iter().flatten().map(assess_tip).collect()
 }
 
 async fn ask_gateway(network: &Network, url: &String, options: &ClientOptions) -> GatewayRow {
@@ -263,8 +268,8 @@ async fn ask_gateway(network: &Network, url: &String, options: &ClientOptions) -
         .or(health.as_ref().err().map(ToString::to_string));
     let ledger = ledger.ok();
     // After the ledger, so that a shard which has just resumed is not recent only in that.
-    let served_chains = match ledger {
-        Some(_) => list_served_chains(network, url, options).await,
+    let progress = match ledger {
+        Some(_) => fetch_progress(network, url, options).await,
         None => Vec::new(),
     };
     let operator = (network.operators.iter()).find(|operator| operator.urls.contains(url));
@@ -279,7 +284,7 @@ async fn ask_gateway(network: &Network, url: &String, options: &ClientOptions) -
                 .is_some_and(|(time, ledger)| time.is_recent(ledger.root_tip)),
         health: health.unwrap_or_default(),
         ledger,
-        served_chains,
+        progress,
     }
 }
 

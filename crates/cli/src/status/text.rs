@@ -26,11 +26,7 @@ pub(super) fn format_status(status: &Status) -> String {
         text += &format!("\nNodes with release {version}: {node_count}");
     }
     text += &format_node_problems(&status.nodes);
-    text += match status.ok {
-        true if status.problems.is_empty() => "\n\nThe network is healthy.",
-        true => "\n\nThe network is degraded, but payments settle:",
-        false => "\n\nThe network is NOT healthy:",
-    };
+    text += &format!("\n\n{}.", status.summary.text);
     text + &format_problems(&status.problems)
 }
 

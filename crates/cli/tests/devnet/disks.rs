@@ -179,6 +179,15 @@ impl Scenario {
                     String::from_utf8_lossy(&output.stdout).contains(r#""code":"restarting""#)
                 });
             }
+            if process.name == self.nodes[0].name {
+                self.wait_until("status shows the node as restarting", || {
+                    let arguments = "status --nodes --network network.toml";
+                    let output = build_command(devnet.directory(), arguments)
+                        .output()
+                        .unwrap();
+                    String::from_utf8_lossy(&output.stdout).contains(r#""state":"restarting""#)
+                });
+            }
             let pid = devnet.get_pid(process).unwrap();
             set_faults(0);
             self.wait_until("serving", || {

@@ -263,7 +263,7 @@ fn check_isolated_nodes(devnet: &Devnet, proxy: &Proxy) {
         is_isolated(sender) || is_isolated(receiver)
     });
     for (node, path) in nodes.iter().zip(["/ready", "/serving", "/ready"]) {
-        wait_for_page(devnet, node, path, 503, "no_quorum: only peer_count=0");
+        wait_for_page(devnet, node, path, 503, "no_quorum: only 0 other members");
     }
     wait_until(devnet, || {
         read_log(devnet, nodes[0])[log_size..].contains("not serving")

@@ -75,6 +75,14 @@ impl Browser {
         );
     }
 
+    pub fn set_offline(&self, is_offline: bool) {
+        let conditions = json!({"offline": is_offline, "latency": 0, "throughput": -1});
+        self.send_command(
+            "/chromium/network_conditions",
+            json!({"network_conditions": conditions}),
+        );
+    }
+
     pub fn open_page(&self, url: &str) {
         self.send_command("/url", json!({"url": url}));
     }

@@ -264,6 +264,10 @@ impl Monitor {
                 "/status.js",
                 serve_file("text/javascript", include_str!("page/status.js")),
             )
+            .route(
+                "/dom.js",
+                serve_file("text/javascript", include_str!("page/dom.js")),
+            )
             .route("/status.json", get(serve_report))
             .route("/metrics", get(serve_metrics))
             .with_state(self.clone());

@@ -7,11 +7,11 @@ use serde::Serialize;
 use shardnote_api::health::HealthSource;
 use shardnote_health::{
     ChainCondition, CommitteeHealth, Health, LedgerObservation, NetworkObservation, NodeState,
-    Problem, assess_committee, assess_network,
+    Problem, Summary, assess_committee, assess_network, summarize_chain, summarize_network,
 };
 use shardnote_protocol::amount::Amount;
 use shardnote_protocol::chain::{ChainId, NetworkId};
-use shardnote_protocol::header::Summary;
+use shardnote_protocol::header::Summary as BlockSummary;
 
 use super::activity::{RecentActivity, SettlementLatency};
 use super::node_probe::NodeProbe;
@@ -22,6 +22,8 @@ use crate::reads::read_network_status;
 /// The body of `/status.json`.
 #[derive(Serialize)]
 pub struct StatusReport {
+    /// What members can do now.
+    pub summary: Summary,
     pub network_name: String,
     pub network_id: NetworkId,
     pub network_kind: &'static str,
@@ -32,6 +34,8 @@ pub struct StatusReport {
     pub problems: Vec<Problem>,
     /// The problems of this gateway.
     pub gateway: Health,
+    /// The public operators. `None` until each has answered or failed.
+    pub operators: Option<Vec<OperatorReport>>,
     /// The number of chains in the network, of which `chains` has the followed ones.
     pub chain_count: usize,
     pub chains: Vec<ChainReport>,
@@ -43,11 +47,21 @@ pub struct StatusReport {
 }
 
 #[derive(Serialize)]
+pub struct OperatorReport {
+    pub name: String,
+    /// One of its gateways serves light wallets.
+    pub is_serving: bool,
+}
+
+#[derive(Serialize)]
 pub struct ChainReport {
     pub chain: ChainId,
     /// The nearest followed ancestor.
     pub parent: Option<ChainId>,
     pub health: ChainCondition,
+    pub summary: Summary,
+    /// The chain is a shard whose payments to and from other shards settle.
+    pub is_settling: bool,
     pub height: u64,
     pub block_age_ms: u64,
     pub transaction_count: u64,
@@ -87,15 +101,9 @@ pub struct SupplyReport {
 impl StatusReport {
     pub(super) async fn collect(monitor: &Monitor) -> Self {
         let genesis = &monitor.archive.genesis;
-        let assessments = (monitor.archive.list_chains()).map(|chain| assess_chain(monitor, chain));
-        let committees: BTreeMap<_, _> = join_all(assessments).await.into_iter().collect();
         let activity = monitor.activity.lock().expect("no update panics").clone();
-        let chains: Vec<_> = monitor
-            .archive
-            .list_chains()
-            .map(|chain| ChainReport::new(monitor, &activity, chain, &committees[&chain]))
-            .collect();
-        let (archive, now_ms) = (monitor.archive.clone(), monitor.get_time().now_ms);
+        let (archive, time) = (monitor.archive.clone(), monitor.get_time());
+        let now_ms = time.now_ms;
         let window_ms = activity.measure_window_ms(now_ms);
         let compute = move || {
             let has_root_block = archive.get_state(ChainId::Root).height() > 0;
@@ -105,11 +113,18 @@ impl StatusReport {
             (
                 status.and_then(|status| LedgerObservation::new(&archive.genesis, &status)),
                 activity.compute_settlement_latency(now_ms),
+                activity,
             )
         };
-        let (ledger, settlement_latency) = tokio::task::spawn_blocking(compute)
+        let (ledger, settlement_latency, activity) = tokio::task::spawn_blocking(compute)
             .await
-            .unwrap_or_default();
+            .unwrap_or_else(|_| (None, None, RecentActivity::new(time.epoch_ms)));
+        let gateway_progress = (monitor.archive.list_chains())
+            .map(|chain| (chain, time.is_recent(monitor.observe_chain(chain).head)))
+            .collect();
+        let assessments = (monitor.archive.list_chains())
+            .map(|chain| assess_chain(monitor, ledger.as_ref(), chain));
+        let committees: BTreeMap<_, _> = join_all(assessments).await.into_iter().collect();
         let (supply, gateway) = (
             ledger.as_ref().map(SupplyReport::new),
             monitor.assess_health(),
@@ -122,15 +137,29 @@ impl StatusReport {
         if gateways.is_empty() {
             gateways.push(("this gateway".into(), gateway.clone()));
         }
-        let health = assess_network(&NetworkObservation {
-            served_chains: None,
-            time: monitor.get_time(),
+        let observation = NetworkObservation {
+            time,
             ledger,
             committees,
             gateways,
-            operators: operators.map(|operators| operators.into_values().collect()),
-        });
+            operators,
+            gateway_progress,
+            has_asked_all_gateways: false,
+        };
+        let health = assess_network(&observation);
+        let chains: Vec<_> = (monitor.archive.list_chains())
+            .map(|chain| ChainReport::new(monitor, &activity, chain, &observation, &health))
+            .collect();
+        let report_operator = |name: &String| OperatorReport {
+            name: name.clone(),
+            is_serving: observation
+                .list_failed_operators()
+                .all(|failed| failed != name),
+        };
         Self {
+            summary: summarize_network(&observation, &health),
+            operators: (observation.operators.as_ref())
+                .map(|operators| operators.keys().map(report_operator).collect()),
             problems: health.problems,
             gateway,
             network_name: genesis.name.clone(),
@@ -151,11 +180,23 @@ impl StatusReport {
     }
 }
 
-async fn assess_chain(monitor: &Monitor, chain: ChainId) -> (ChainId, CommitteeHealth) {
-    let (time, head) = (monitor.get_time(), monitor.observe_chain(chain).head);
+async fn assess_chain(
+    monitor: &Monitor,
+    ledger: Option<&LedgerObservation>,
+    chain: ChainId,
+) -> (ChainId, CommitteeHealth) {
+    let (time, followed) = (monitor.get_time(), monitor.observe_chain(chain));
+    // The archive can be behind, because it may reach too few nodes of a chain that advances.
+    let own_tip = followed.head.max(followed.certified_tip);
+    let cited_tip = ledger.and_then(|ledger| ledger.find_tip(chain));
+    let tip =
+        cited_tip.filter(|tip| time.is_recent(*tip) && tip.timestamp_ms > own_tip.timestamp_ms);
     let probes = monitor.chains[&chain].probes.iter().cloned();
     let reports = join_all(probes.map(NodeProbe::fetch_health)).await;
-    (chain, assess_committee(time, Some(head), &reports))
+    (
+        chain,
+        assess_committee(time, tip.or(Some(own_tip)), &reports),
+    )
 }
 
 impl ChainReport {
@@ -163,8 +204,11 @@ impl ChainReport {
         monitor: &Monitor,
         activity: &RecentActivity,
         chain: ChainId,
-        committee: &CommitteeHealth,
+        observation: &NetworkObservation,
+        network_health: &Health,
     ) -> Self {
+        let committee = &observation.committees[&chain];
+        let (health, summary) = summarize_chain(observation, network_health, chain);
         let tip = monitor.archive.get_tip(chain);
         let block_age_ms = get_age_ms(tip.timestamp_ms);
         Self {
@@ -176,7 +220,9 @@ impl ChainReport {
                     ChainId::Root
                 }
             }),
-            health: committee.condition,
+            health,
+            summary,
+            is_settling: observation.is_settling(chain),
             height: tip.height,
             block_age_ms,
             transaction_count: monitor.archive.get_state(chain).transaction_count,
@@ -205,12 +251,12 @@ impl BatchReport {
                     .as_ref()
                     .map(|header| &header.summary),
             ) {
-                (_, Some(Summary::Shard(summary))) => {
+                (_, Some(BlockSummary::Shard(summary))) => {
                     burned_count += summary.batch_count;
                     minted_count = minted_count.min(summary.minted_seal.leaf_count);
                 }
                 (ChainId::Shard(_), _) => minted_count = 0,
-                (_, Some(Summary::Zone(summary))) => certified_count += summary.batch_count,
+                (_, Some(BlockSummary::Zone(summary))) => certified_count += summary.batch_count,
                 _ => {}
             }
         }

@@ -91,9 +91,18 @@ async fn reports_health_throughput_latency_and_supply() {
         ["root", null, "healthy", 10],
         ["zone-0", "root", "stalled", 6],
         ["shard-0", "zone-0", "degraded", 7],
-        ["shard-1", "zone-0", "healthy", 10]
+        ["shard-1", "zone-0", "degraded", 10]
     ]);
     assert_eq!(json!(healths), expected);
+    let summary = report["summary"]["text"].as_str().unwrap();
+    assert!(
+        summary.starts_with("Members can pay only within their own shard"),
+        "{summary}"
+    );
+    assert_eq!(
+        chains[3]["summary"]["text"],
+        "Members can pay only within this shard"
+    );
     // After its first block, each shard saves 12 payments in 50 s. Each mint is one epoch after its burn.
     assert!(
         (report["transactions_per_second"].as_f64().unwrap() - 0.48).abs() < 0.001,
@@ -311,8 +320,25 @@ async fn a_chain_with_a_recent_block_is_not_stalled_because_no_node_answers() {
     .await;
     let text = json!([report["problems"], report["chains"]]).to_string();
     assert!(
-        text.contains("nodes_unreachable") && !text.contains("stalled"),
+        text.contains("nodes_unreachable")
+            && !text.contains("stalled")
+            && !text.contains("degraded"),
         "{text}"
+    );
+}
+
+#[tokio::test]
+async fn a_shard_that_the_root_cites_is_not_stalled_because_the_archive_lacks_its_blocks() {
+    let mut network = start_fresh_network();
+    network.run_epochs(5);
+    network.set_chain_behavior(SHARD_CHAIN, Behavior::Dead);
+    let gateway = network.start_gateway().await;
+    network.assert_follows(&gateway, ChainId::Root).await;
+    let report = get_report(&gateway).await;
+    let shard = &report["chains"][2];
+    assert_eq!(
+        json!([shard["height"], shard["health"]]),
+        json!([0, "unreachable"])
     );
 }
 

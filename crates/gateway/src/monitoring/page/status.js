@@ -1,53 +1,59 @@
-// Renders status.json, and polls it for as long as the page is open.
+// Renders status.json, and polls it for as long as the page is open. The health crate decides every verdict.
+
+import { createElement, setText, updateChildren } from "./dom.js";
 
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 15000;
 // A gateway needs up to one epoch for a report, which may then be one epoch old.
 const MAX_REPORT_AGE_EPOCHS = 2;
 
+const FAILURE_TEXTS = {
+  unreachable: "No answer",
+  restarting: "Restarting after a failure",
+  disk_full: "Disk full",
+  isolated: "Cut off from the other nodes",
+  behind: "Not voting or behind",
+};
+
+let hasReport = false;
 let reportTimeMs = performance.now();
-let maxReportAgeMs = REQUEST_TIMEOUT_MS;
+let maxReportDelayMs = REQUEST_TIMEOUT_MS;
 
 const formatCount = (count) => count.toLocaleString("en-US");
 const formatRate = (rate) => rate.toLocaleString("en-US", rate < 10 ? { maximumSignificantDigits: 2 } : { maximumFractionDigits: rate < 100 ? 1 : 0 });
 const formatSeconds = (milliseconds) => `${(milliseconds / 1000).toFixed(2)} s`;
+const formatAge = (milliseconds) => {
+  const units = [[86_400_000, "days"], [3_600_000, "h"], [60_000, "min"], [1000, "s"]];
+  const [unitMs, name] = units.find(([unitMs]) => milliseconds >= 2 * unitMs) ?? [];
+  return name ? `${Math.floor(milliseconds / unitMs)} ${name}` : formatSeconds(milliseconds);
+};
 // Amounts are decimal strings that can exceed the precision of a number.
 const formatAmount = (amount) => amount.replace(/\B(?=(\d{3})+\.)/g, ",");
 
-function createElement(tagName, className, ...children) {
-  const element = document.createElement(tagName);
-  element.className = className;
-  element.append(...children);
-  return element;
-}
-
-function setText(id, text) {
-  const element = document.getElementById(id);
-  // An unchanged live region must not be announced again.
-  if (element.textContent !== text) element.textContent = text;
-  return element;
-}
-
-function setFigure(id, value, detail) {
+function setFigure(id, value, detail, level = "") {
   setText(`${id}-detail`, detail);
-  return setText(id, value);
+  setText(id, value).className = `value ${level}`;
+}
+
+// Returns one line for each kind of failure, with the names that `shardnote status --nodes` uses.
+function describeFailures({ chain, nodes }) {
+  const lines = Object.entries(FAILURE_TEXTS).map(([state, text]) => {
+    const names = nodes.flatMap((nodeState, index) => (nodeState === state ? [`${chain}-${index}`] : []));
+    return names.length > 0 && `${text}: ${names.length === nodes.length ? "all nodes" : names.join(", ")}`;
+  });
+  return lines.filter(Boolean).join("\n");
 }
 
 function createChainCard(chain) {
-  const nodes = chain.nodes.map((state, index) => {
-    const node = createElement("i", `node ${state}`);
-    node.role = "img";
-    node.title = `node ${index}: ${state.replace("_", " ")}`;
-    return node;
-  });
-  const details = [`height ${formatCount(chain.height)}`, `${formatSeconds(chain.block_age_ms)} old`];
+  const nodes = chain.nodes.map((state) => createElement("i", `node ${state}`));
+  const details = chain.height > 0 ? [`height ${formatCount(chain.height)}`, `${formatAge(chain.block_age_ms)} old`] : ["no block yet"];
   if (chain.chain.startsWith("shard")) details.push(`${formatRate(chain.transactions_per_second)}/s`);
-  const health = createElement("span", chain.health, `${chain.health}, ${chain.voting_count}/${nodes.length} voting`);
   const card = createElement(
     "article",
     "chain",
-    createElement("div", "title", createElement("h3", "", chain.chain), health),
-    createElement("div", "nodes", ...nodes),
+    createElement("div", "title", createElement("h3", "", chain.chain), createElement("span", chain.summary.level, chain.summary.text)),
+    createElement("div", "nodes", ...nodes, createElement("span", "", `${chain.voting_count} of ${nodes.length} nodes vote`)),
+    createElement("p", "failures", ...[describeFailures(chain)].filter(Boolean)),
     createElement("p", "detail", details.join(" · ")),
   );
   card.id = chain.chain;
@@ -61,41 +67,51 @@ function createSubtree(chain, chains) {
   return subtree;
 }
 
-function summarizeHealth({ chains, supply, problems, gateway }) {
-  const countChains = (health) => chains.filter((chain) => chain.health === health).length;
-  const isCritical = (problem) => problem.severity === "critical";
-  if (supply?.is_conserved === false) return ["The supply check failed", "stalled"];
-  if (chains.every((chain) => chain.nodes.every((state) => state === "unreachable"))) return ["This gateway reaches no node", "stalled"];
-  if (countChains("stalled") === 0) {
-    if (problems.some(isCritical)) return ["The network has a critical problem", "stalled"];
-    if (gateway.problems.some(isCritical)) return ["This gateway has a critical problem", "stalled"];
-  }
-  const health = ["stalled", "degraded"].find(countChains) ?? "healthy";
-  return [`${countChains(health)} of ${chains.length} chains ${health}`, health];
-}
-
-function renderSummary(report) {
-  const [text, className] = summarizeHealth(report);
-  const scope = report.chains.length < report.chain_count ? `; this gateway follows ${report.chains.length} of ${report.chain_count} chains` : "";
-  setText("summary", text + scope).className = className;
+function renderSummary(text, level, note) {
+  setText("summary", text).className = level;
+  setText("summary-note", note);
 }
 
 function renderProblems({ problems, gateway }) {
   const createItem = (prefix) => (problem) =>
-    createElement("li", problem.severity === "critical" ? "stalled" : "degraded", prefix + problem.detail);
+    createElement("li", problem.severity === "critical" ? "critical" : "warning", prefix + problem.detail);
   const items = [...problems.map(createItem("")), ...gateway.problems.map(createItem("This gateway: "))];
-  document.getElementById("problems").replaceChildren(...items);
+  updateChildren(document.getElementById("problems"), items);
 }
 
-function renderFigures({ chains, batches, supply, settlement_latency: latency, transactions_per_second, window_ms }) {
+function renderOperators({ operators, problems }) {
+  if (!operators) {
+    setFigure("operators", "no data", "not all have been asked yet");
+    return;
+  }
+  const failedNames = operators.filter((operator) => !operator.is_serving).map((operator) => operator.name);
+  const shortage = problems.find((problem) => problem.code === "too_few_operators");
+  const level = shortage?.severity ?? (failedNames.length > 0 ? "warning" : "ok");
+  const failures = failedNames.length > 0 ? `\nnot serving: ${failedNames.join(", ")}` : "";
+  setFigure("operators", `${operators.length - failedNames.length} of ${operators.length}`, `serve phones, which need 4${failures}`, level);
+}
+
+// The latency covers only the payments that have settled, so it must not hide those that wait.
+function renderLatency({ chains, problems, settlement_latency: latency }, period) {
+  const pause = problems.find((problem) => ["settlement_paused", "chain_stalled"].includes(problem.code));
+  if (pause) {
+    const settlingShards = chains.filter((chain) => chain.is_settling);
+    const detail = latency ? `p99 ${formatSeconds(latency.p99_ms)} of those that settled, ${period}` : `none settled in the ${period}`;
+    setFigure("latency", settlingShards.length > 1 ? "partly paused" : "paused", detail, "critical");
+  } else if (latency) {
+    setFigure("latency", formatSeconds(latency.p99_ms), `p99, ${period}\nmedian ${formatSeconds(latency.p50_ms)}\nfrom burn to mint`);
+  } else {
+    setFigure("latency", "no data", `no batch was minted in the ${period}`);
+  }
+}
+
+function renderFigures(report) {
+  const { chains, batches, supply, transactions_per_second, window_ms } = report;
   const period = `last ${Math.round(window_ms / 1000)} s`;
   const transactionCount = chains.reduce((count, chain) => count + chain.transaction_count, 0);
   setFigure("throughput", `${formatRate(transactions_per_second)}/s`, `transactions, ${period}\n${formatCount(transactionCount)} seen by this gateway`);
-  setFigure(
-    "latency",
-    latency ? formatSeconds(latency.p99_ms) : "no data",
-    latency ? `p99, ${period}\nmedian ${formatSeconds(latency.p50_ms)}\nfrom burn to mint` : `no batch was minted in the ${period}`,
-  );
+  renderLatency(report, period);
+  renderOperators(report);
   const stages = ["certification", "decision", "mint"].map((stage) => [stage, batches[`awaiting_${stage}`]]);
   setFigure(
     "batches",
@@ -104,43 +120,54 @@ function renderFigures({ chains, batches, supply, settlement_latency: latency, t
   );
   setFigure("refunds", formatCount(batches.refunded_total), `excluded a lagging shard,\nas seen by this gateway\n${formatCount(batches.decided_total)} decided since genesis`);
   if (!supply) {
-    setFigure("supply", "no data", "no root block yet").className = "value";
+    setFigure("supply", "no data", "no root block yet");
     return;
   }
   const amounts = `${formatAmount(supply.clear_total)} clear\n${formatAmount(supply.private_total)} private\n${formatAmount(supply.genesis_supply)} at genesis`;
-  setFigure("supply", supply.is_conserved ? "conserved" : "violated", amounts).className = `value ${supply.is_conserved ? "healthy" : "stalled"}`;
+  setFigure("supply", supply.is_conserved ? "conserved" : "violated", amounts, supply.is_conserved ? "ok" : "critical");
 }
 
 function renderReport(report) {
   setText("network-name", report.network_name);
   setText("network", `${report.network_kind} network ${report.network_id} · epoch ${formatSeconds(report.epoch_ms)}`);
-  renderSummary(report);
+  const isPartial = report.chains.length < report.chain_count;
+  renderSummary(report.summary.text, report.summary.level, isPartial ? `This gateway follows ${report.chains.length} of ${report.chain_count} chains.` : "");
   renderProblems(report);
   renderFigures(report);
   const root = report.chains.find((chain) => chain.parent === null);
-  document.getElementById("hierarchy").replaceChildren(createSubtree(root, report.chains));
+  updateChildren(document.getElementById("hierarchy"), [createSubtree(root, report.chains)]);
 }
 
-function hideReport() {
-  const ageSeconds = Math.round((performance.now() - reportTimeMs) / 1000);
-  setText("summary", `The gateway does not answer; its last report is ${ageSeconds} s old`).className = "stalled";
+// Without a response, the page cannot tell a failed gateway from a failed connection.
+function hideReport(httpStatus) {
+  let [text, note] = ["This page cannot reach the gateway", "Either this device's connection or the gateway is down."];
+  if (httpStatus) [text, note] = ["The gateway sends no report", `It answers with HTTP status ${httpStatus}.`];
+  else if (!navigator.onLine) [text, note] = ["This device is offline", "The page updates when it reconnects."];
+  const age = hasReport ? ` The last report is ${formatAge(performance.now() - reportTimeMs)} old.` : "";
+  renderSummary(text, "unknown", note + age);
   document.body.className = "outdated";
 }
 
 async function pollReport() {
+  let httpStatus;
+  // Hides a late report while the request is still pending.
+  const hideTimer = setTimeout(hideReport, maxReportDelayMs);
   try {
     const response = await fetch("status.json", { cache: "no-store", signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-    if (!response.ok) throw new Error(`HTTP status ${response.status}`);
+    if (!response.ok) {
+      httpStatus = response.status;
+      throw new Error(`HTTP status ${httpStatus}`);
+    }
     const report = await response.json();
     renderReport(report);
-    reportTimeMs = performance.now();
-    maxReportAgeMs = POLL_INTERVAL_MS + MAX_REPORT_AGE_EPOCHS * report.epoch_ms;
+    [hasReport, reportTimeMs] = [true, performance.now()];
+    maxReportDelayMs = MAX_REPORT_AGE_EPOCHS * report.epoch_ms;
     document.body.className = "";
   } catch {
-    hideReport();
+    hideReport(httpStatus);
   }
+  clearTimeout(hideTimer);
   setTimeout(pollReport, POLL_INTERVAL_MS);
 }
 
-setInterval(() => performance.now() - reportTimeMs > maxReportAgeMs && hideReport(), POLL_INTERVAL_MS);
 pollReport();

@@ -1,0 +1,287 @@
+use shardnote_protocol::chain::{ChainId, ShardId, ZoneId};
+
+use crate::SummaryLevel::{Critical, Ok, Unknown, Warning};
+use crate::tests::{CURRENT, FUTURE, OLD, TIME, assess_kinds, list_operators};
+use crate::*;
+
+const ZONE: ChainId = ChainId::Zone(ZoneId(0));
+const SHARD: ChainId = ChainId::Shard(ShardId(0));
+
+/// Returns a healthy network of 6 shards, 2 in each zone, and 5 operators.
+fn observe_network() -> NetworkObservation {
+    let shards = Vec::from_iter((0..6).map(|index| ShardObservation {
+        id: ShardId(index),
+        zone: ChainId::Zone(ZoneId(index / 2)),
+        tip: CURRENT,
+        mint_lag_ms: 1000,
+    }));
+    let chains =
+        (shards.iter().flat_map(|shard| [shard.chain(), shard.zone])).chain([ChainId::Root]);
+    NetworkObservation {
+        time: TIME,
+        committees: (chains.clone())
+            .map(|chain| (chain, assess_kinds("..........", None)))
+            .collect(),
+        gateway_progress: chains.map(|chain| (chain, true)).collect(),
+        has_asked_all_gateways: true,
+        gateways: vec![("north".into(), Health::default())],
+        operators: list_operators(&vec![Health::default(); 5]),
+        ledger: Some(LedgerObservation {
+            root_tip: CURRENT,
+            shards,
+            genesis_supply: 100,
+            clear_total: 60,
+            private_pool: 40,
+            receipt_leaf_count: 1,
+        }),
+    }
+}
+
+fn get_ledger(network: &mut NetworkObservation) -> &mut LedgerObservation {
+    network.ledger.as_mut().unwrap()
+}
+
+/// Records what an observer sees 30 s after 4 nodes of `chain` have stopped.
+fn stall_chain(network: &mut NetworkObservation, chain: ChainId) {
+    (network.committees).insert(chain, assess_kinds("xxxxiiiiii", Some(OLD)));
+    network.gateway_progress.insert(chain, false);
+    let ledger = get_ledger(network);
+    if chain == ChainId::Root {
+        ledger.root_tip = OLD;
+    }
+    for shard in &mut ledger.shards {
+        if [ChainId::Root, shard.zone, shard.chain()].contains(&chain) {
+            shard.tip = OLD;
+        }
+    }
+}
+
+fn stall_shards(network: &mut NetworkObservation, shard_count: u8) {
+    (0..shard_count).for_each(|index| stall_chain(network, ChainId::Shard(ShardId(index))));
+}
+
+fn stop_operators(network: &mut NetworkObservation, operator_count: usize) {
+    let operators = network.operators.as_mut().unwrap().values_mut();
+    operators.take(operator_count).for_each(Vec::clear);
+}
+
+fn add_gateway_problem(network: &mut NetworkObservation, code: &str) {
+    (network.gateways[0].1).add_listed_problem(Severity::Warning, code, "on", [SHARD].into_iter());
+}
+
+fn summarize_observation(network: &NetworkObservation) -> Summary {
+    summarize_network(network, &assess_network(network))
+}
+
+#[test]
+fn says_what_members_can_do_with_and_without_the_answers_of_nodes() {
+    let rows: &[(fn(&mut NetworkObservation), _, _)] = &[
+        (|_| {}, Ok, "Payments work"),
+        (
+            |network| stop_operators(network, 1),
+            Warning,
+            "Payments work",
+        ),
+        (
+            |network| stop_operators(network, 2),
+            Critical,
+            "You can pay, but phones cannot see new payments",
+        ),
+        (
+            |network| stall_shards(network, 1),
+            Critical,
+            "Members of shard 0 cannot pay",
+        ),
+        (
+            |network| stall_shards(network, 3),
+            Critical,
+            "Members of shards 0, 1 and 2 cannot pay",
+        ),
+        (
+            |network| stall_shards(network, 5),
+            Critical,
+            "Members of 5 shards cannot pay",
+        ),
+        (
+            |network| stall_shards(network, 6),
+            Critical,
+            "Nobody can pay",
+        ),
+        (
+            |network| stall_chain(network, ZONE),
+            Critical,
+            "Members of shards 0 and 1 can pay only within their own shard",
+        ),
+        (
+            |network| stall_chain(network, ChainId::Root),
+            Critical,
+            "Members can pay only within their own shard",
+        ),
+        (
+            |network| {
+                stall_chain(network, ChainId::Root);
+                stall_shards(network, 1);
+                stop_operators(network, 2);
+            },
+            Critical,
+            "Members of shard 0 cannot pay, and the others can pay only within their own shard, and phones cannot see new payments",
+        ),
+        (
+            |network| get_ledger(network).shards[0].mint_lag_ms = 3001,
+            Warning,
+            "Members of shard 0 can pay only within their own shard",
+        ),
+        (
+            |network| network.gateway_progress.extend([(SHARD, false)]),
+            Critical,
+            "Members of shard 0 cannot pay",
+        ),
+        (
+            |network| {
+                stall_chain(network, ChainId::Root);
+                add_gateway_problem(network, "seal_missing");
+            },
+            Critical,
+            "Members of shard 0 cannot pay, and the others can pay only within their own shard",
+        ),
+        (
+            |network| add_gateway_problem(network, "refusing_payments"),
+            Critical,
+            "Members of shard 0 have some payments refused",
+        ),
+        (
+            |network| get_ledger(network).receipt_leaf_count = u64::MAX,
+            Critical,
+            "Payments work, but an operator must act",
+        ),
+        (
+            |network| get_ledger(network).private_pool = -1,
+            Critical,
+            "The money supply is wrong, so new payments cannot be trusted",
+        ),
+        (
+            |network| get_ledger(network).root_tip = FUTURE,
+            Unknown,
+            "It is not known whether payments work, because a clock is wrong",
+        ),
+        (
+            |network| (network.ledger, network.gateways) = (None, Vec::new()),
+            Unknown,
+            "It is not known whether payments work, because no gateway answers",
+        ),
+    ];
+    for (edit, level, text) in rows {
+        let mut network = observe_network();
+        edit(&mut network);
+        for _ in 0..2 {
+            let summary = summarize_observation(&network);
+            assert_eq!((summary.level, &*summary.text), (*level, *text));
+            network.committees.clear();
+        }
+    }
+}
+
+#[test]
+fn a_stalled_root_alone_does_not_count_against_the_operators() {
+    let mut gateway = Health::default();
+    gateway.add_problem(Severity::Critical, "stalled", "");
+    let mut network = observe_network();
+    network.operators = list_operators(&vec![gateway; 5]);
+    assert_eq!(network.count_serving_operators(), Some(0));
+    stall_chain(&mut network, ChainId::Root);
+    assert_eq!(network.count_serving_operators(), Some(5));
+}
+
+#[test]
+fn claims_nothing_about_a_shard_that_it_cannot_observe() {
+    let mut network = observe_network();
+    (network.committees).insert(SHARD, assess_kinds("xxxxxxxxxx", Some(CURRENT)));
+    let summary = summarize_observation(&network);
+    let expected = "It is not known whether members of shard 0 can pay";
+    assert_eq!((summary.level, &*summary.text), (Unknown, expected));
+
+    // A gateway that does not follow the shard knows only that the root has no recent report of it.
+    let mut network = observe_network();
+    stall_shards(&mut network, 1);
+    network.has_asked_all_gateways = false;
+    network.committees.remove(&SHARD);
+    network.gateway_progress.remove(&SHARD);
+    assert_eq!(summarize_observation(&network).text, expected);
+}
+
+#[test]
+fn each_chain_agrees_with_the_summary() {
+    use ChainCondition::{Degraded, Healthy, Stalled, Unreachable};
+    let rows: &[(fn(&mut NetworkObservation), _)] = &[
+        (|_| {}, [(Healthy, "Running"), (Healthy, "Members can pay")]),
+        (
+            |network| stall_chain(network, ZONE),
+            [
+                (Stalled, "Stalled"),
+                (Degraded, "Members can pay only within this shard"),
+            ],
+        ),
+        (
+            |network| stall_chain(network, ChainId::Root),
+            [
+                (Degraded, "Waits for the root"),
+                (Degraded, "Members can pay only within this shard"),
+            ],
+        ),
+        (
+            |network| stall_shards(network, 1),
+            [
+                (Healthy, "Running"),
+                (Stalled, "Members cannot pay or be paid"),
+            ],
+        ),
+        (
+            |network| {
+                network
+                    .committees
+                    .extend([(SHARD, assess_kinds("xxxxxxxxxx", Some(CURRENT)))])
+            },
+            [(Healthy, "Running"), (Unreachable, "Not known")],
+        ),
+    ];
+    for (edit, expected) in rows {
+        let mut network = observe_network();
+        edit(&mut network);
+        let health = assess_network(&network);
+        let results = [ZONE, SHARD].map(|chain| summarize_chain(&network, &health, chain));
+        assert_eq!(
+            results
+                .each_ref()
+                .map(|(condition, summary)| (*condition, &*summary.text)),
+            *expected
+        );
+    }
+}
+
+#[test]
+fn a_stalled_shard_is_not_said_to_pause_only_payments_between_shards() {
+    let mut network = observe_network();
+    stall_shards(&mut network, 1);
+    stall_chain(&mut network, ChainId::Zone(ZoneId(1)));
+    assert_eq!(
+        assess_network(&network).problems[0].detail,
+        "no payment at all is saved or received on shard-0; \
+        payments between shards are paused to and from shard-2, shard-3"
+    );
+    stall_chain(&mut network, ChainId::Root);
+    let detail = &assess_network(&network).problems[0].detail;
+    assert!(
+        detail.contains("the newest root block is 30 s old"),
+        "{detail}"
+    );
+}
+
+#[test]
+fn a_recent_report_of_a_shard_proves_that_its_zone_advances() {
+    let mut network = observe_network();
+    stall_chain(&mut network, ChainId::Zone(ZoneId(1)));
+    stall_shards(&mut network, 1);
+    let ledger = get_ledger(&mut network);
+    let is_recent = |index| TIME.is_recent(ledger.find_tip(ChainId::Zone(ZoneId(index))).unwrap());
+    assert_eq!([0, 1, 2].map(is_recent), [true, false, true]);
+}
