@@ -124,6 +124,8 @@ impl Follower {
         let mut subscription = match self.subscription.take() {
             Some(subscription) => subscription,
             None if !self.prepare_submission().await? => return Ok(false),
+            // The syncs of `prepare_submission` find whether it is saved or has expired.
+            None if self.is_withdrawn().await? => return Ok(true),
             None => match self.subscribe().await {
                 Err(error) if error.is_gateway_failure() => return Ok(self.record_error(error)),
                 result => result?,
@@ -151,6 +153,14 @@ impl Follower {
 
     fn context(&self) -> &Context {
         &self.synchronizer.pool.context
+    }
+
+    async fn is_withdrawn(&mut self) -> Result<bool> {
+        let id = self.id;
+        (self
+            .context()
+            .read_store(move |store| store.is_transaction_withdrawn(&id)))
+        .await
     }
 
     fn head_commitment(&self) -> FieldElement {

@@ -9,7 +9,8 @@ use shardnote_protocol::{
 };
 use shardnote_wallet_core::{
     error::{Result, WalletError},
-    orders::{derive_order_diversifier, get_order_tag},
+    order_tag::get_order_tag,
+    orders::derive_order_diversifier,
     store::{Store, sql::Blob},
 };
 

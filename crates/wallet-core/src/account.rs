@@ -19,7 +19,7 @@ use shardnote_protocol::{
 
 use crate::{
     error::{Result, WalletError},
-    orders::{derive_id_diversifier, insert_terms_checksum},
+    order_tag::{derive_id_diversifier, insert_terms_checksum},
 };
 
 /// When 4 operators confirmed the newest block of the home shard (rule LIGHT-5).
@@ -97,7 +97,16 @@ impl Account {
     /// from that of an invoice of release 0.1.0.
     pub fn generate_address(&self) -> Address {
         let diversifier = Diversifier(rand::rng().random());
-        self.derive_address(insert_terms_checksum(self, diversifier, &[]))
+        self.derive_address(self.insert_terms_checksum(diversifier, &[]))
+    }
+
+    /// Sets the bytes of `diversifier` that depend on `terms`.
+    pub(crate) fn insert_terms_checksum(
+        &self,
+        diversifier: Diversifier,
+        terms: &[u8],
+    ) -> Diversifier {
+        insert_terms_checksum(&self.viewing_key, self.is_light(), diversifier, terms)
     }
 
     pub fn clear_address(&self) -> ClearAddress {

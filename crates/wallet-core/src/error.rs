@@ -288,9 +288,15 @@ pub enum WalletError {
         timestamp_ms: u64,
     },
     #[error(
-        "another copy of this wallet made an equal clear transfer in the same moment; this call has paid nothing"
+        "the payment id is cancelled, so no copy of this wallet can pay it; a new payment needs another id"
     )]
-    RepeatedTransfer,
+    PaymentCancelled,
+    #[error("the payment with id=\"{id}\" has reached its payee, so it cannot be cancelled")]
+    AlreadyPaid { id: PaymentId },
+    #[error(
+        "the id is not cancelled after timeout={timeout:?}, and may still be paid; repeating the call continues the cancellation"
+    )]
+    CancellationPending { timeout: Duration },
     #[error("the call was interrupted")]
     Interrupted,
     #[error("the wallet is view-only; spending needs the wallet that has the mnemonic")]
@@ -301,10 +307,6 @@ pub enum WalletError {
     AmountMismatch,
     #[error("the invoice is one-time, and this wallet has already paid it with id=\"{id}\"")]
     InvoiceAlreadyPaid { id: PaymentId },
-    #[error(
-        "the payment with id=\"{id}\" has this invoice's order id and amount, and the memo that you chose, so it may have paid it; if this is another sale, choose another memo or none"
-    )]
-    AmbiguousInvoice { id: PaymentId },
     #[error(
         "a transaction that pays an invoice must have no other output; use a payroll or one payment for each invoice"
     )]
@@ -549,7 +551,9 @@ impl WalletError {
             Self::WaitTimeout { .. } => (Unavailable, "wait_timeout"),
             Self::PaymentIncomplete { cause, .. } => (cause.kind(), "payment_incomplete"),
             Self::InterruptedPayment { .. } => (Conflict, "interrupted_payment"),
-            Self::RepeatedTransfer => (Conflict, "repeated_transfer"),
+            Self::PaymentCancelled => (Conflict, "payment_cancelled"),
+            Self::AlreadyPaid { .. } => (Conflict, "already_paid"),
+            Self::CancellationPending { .. } => (Unavailable, "cancellation_pending"),
             Self::RequestIdPaid { .. } => (Conflict, "request_id_paid"),
             Self::AmbiguousRecovery { .. } => (Conflict, "ambiguous_recovery"),
             Self::Interrupted => (Unavailable, "interrupted"),
@@ -557,7 +561,6 @@ impl WalletError {
             Self::MissingAmount => (InvalidInput, "missing_amount"),
             Self::AmountMismatch => (InvalidInput, "amount_mismatch"),
             Self::InvoiceAlreadyPaid { .. } => (Conflict, "invoice_already_paid"),
-            Self::AmbiguousInvoice { .. } => (Conflict, "ambiguous_invoice"),
             Self::InvoiceInPayout => (InvalidInput, "invoice_in_payout"),
             Self::RequestIdReused => (Conflict, "request_id_reused"),
             Self::UnknownRequest => (NotFound, "unknown_request"),

@@ -6,16 +6,19 @@
 //! | Module | Job |
 //! |---|---|
 //! | `store` | The tables: notes with their tree paths, payments, reservations |
+//! | `intent` | The state of one part of a payment id, as a pure function of the history |
 //! | `plan` | Compares a payment with the history, and selects notes |
 //! | `backend` | The interface that a scan wallet and a light wallet implement |
 //! | `scan` | The scan wallet: fills the store from certified blocks and epochs |
 //! | `spend` | Proves, stores, submits and waits |
 //! | `payroll` | Pays many wages, each exactly once |
+//! | `lookup`, `cancel` | Reads the state of an id, and makes an unpaid one final |
 //! | `requests`, `orders`, `tills` | Invoices, and the keys of a shop's tills |
 //! | `history`, `feed`, `disclosure` | Exports, cursors and proofs of payment |
 
 pub mod account;
 pub mod backend;
+mod cancel;
 pub mod context;
 mod disclosure;
 pub mod error;
@@ -23,7 +26,11 @@ mod feed;
 pub mod gateways;
 pub mod headers;
 mod history;
+pub mod intent;
 pub mod keystore;
+mod legacy;
+mod lookup;
+pub mod order_tag;
 pub mod orders;
 pub mod payment;
 mod payroll;

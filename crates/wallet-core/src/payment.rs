@@ -30,6 +30,8 @@ const ABBREVIATION_END_LENGTH: usize = 16;
 pub const FIRST_WAGE_PART_INDEX: u32 = 1;
 /// The part index in the payer records of the split that opens a payroll's lanes (rule LOCK-2).
 pub const OPENING_PART_INDEX: u32 = u32::MAX;
+/// The part index in the payer record of the output that cancels its payment id (rule LOCK-9).
+pub const CANCELLATION_PART_INDEX: u32 = u32::MAX - 1;
 
 /// The address that a payment pays; for an incoming one, an address of this wallet.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -148,7 +150,32 @@ pub fn derive_opening_id(payroll_id: &PaymentId) -> PaymentId {
     derive_payment_id(&Digest::from_value("shardnote 1 payroll opening id", payroll_id).0)
 }
 
+/// Returns the id under which the history lists the cancellation of `id`.
+pub fn derive_cancellation_id(id: &PaymentId) -> PaymentId {
+    derive_payment_id(&Digest::from_value("shardnote 3 cancellation id", id).0)
+}
+
 impl Payment {
+    /// Returns the pending entry of the transaction that cancels `id`. Its memo is that id.
+    fn from_cancelled_id(id: &PaymentId) -> Self {
+        let get_byte = |index| id.as_bytes().get(index).copied().unwrap_or(0);
+        Self {
+            memo: Memo::from_bytes(std::array::from_fn(get_byte)),
+            ..Self::new(
+                derive_cancellation_id(id),
+                Direction::Internal,
+                PaymentKind::Cancellation,
+                0,
+            )
+        }
+    }
+
+    /// Returns the id that this entry cancels, if it is a cancellation.
+    pub fn cancelled_id(&self) -> Option<PaymentId> {
+        let bytes = self.memo.as_bytes().first_chunk()?;
+        (self.kind == PaymentKind::Cancellation).then(|| PaymentId::from_bytes(*bytes))
+    }
+
     /// The only function that changes a status. It ignores an event that is repeated or out of order.
     pub fn apply_event(&mut self, home_shard: ShardId, event: StatusEvent) {
         use PaymentStatus::{Failed, Pending, Refunded, Saved, Settled};
@@ -287,6 +314,9 @@ pub fn derive_own_payments(
         Some((_, sent)) => sent.record.payment_id.clone(),
         None => derive_payment_id(&effects.compute_id(account.genesis.id()).0),
     };
+    let is_cancellation = sent_notes.iter().any(|(_, sent)| {
+        sent.record.role != OutputRole::Payment && sent.record.part_index == CANCELLATION_PART_INDEX
+    });
     let mut payments = Vec::new();
     let mut change_total = 0u64;
     for (index, sent) in sent_notes {
@@ -313,6 +343,7 @@ pub fn derive_own_payments(
             ..create_internal(PaymentKind::Clear, credit.amount)
         }),
         (Some(_), None) => Some(create_internal(PaymentKind::Shield, change_total)),
+        (None, None) if is_cancellation => Some(Payment::from_cancelled_id(&id)),
         (None, None) => {
             (payments.is_empty()).then(|| create_internal(PaymentKind::Sweep, change_total))
         }

@@ -59,6 +59,8 @@ define_named_enum! {
         Sweep = "sweep",
         /// The value of untagged notes that a light wallet has spent.
         Recovered = "recovered",
+        /// Cancels the payment id in its memo.
+        Cancellation = "cancellation",
     }
 }
 
@@ -101,6 +103,8 @@ pub enum PaymentState {
     /// Every stored wage of a payroll is paid, and only a repeated run pays the others.
     Incomplete,
     Stored(PaymentStatus),
+    /// What is unpaid of the id stays unpaid: no copy of the wallet can pay it (rule LOCK-9).
+    Cancelled,
 }
 
 impl PaymentState {
@@ -108,9 +112,14 @@ impl PaymentState {
         match self {
             Self::Stored(PaymentStatus::Settled) => Outcome::Paid,
             Self::Stored(status) if !status.is_live() => Outcome::Unpaid,
-            Self::Incomplete => Outcome::Unpaid,
+            Self::Incomplete | Self::Cancelled => Outcome::Unpaid,
             _ => Outcome::Wait,
         }
+    }
+
+    /// Tells whether the ledger prevents any change of the state.
+    pub fn is_final(self) -> bool {
+        matches!(self, Self::Stored(PaymentStatus::Settled) | Self::Cancelled)
     }
 }
 
@@ -120,6 +129,7 @@ impl fmt::Display for PaymentState {
             Self::Preparing => formatter.pad("preparing"),
             Self::Unknown => formatter.pad("unknown"),
             Self::Incomplete => formatter.pad("incomplete"),
+            Self::Cancelled => formatter.pad("cancelled"),
             Self::Stored(status) => status.fmt(formatter),
         }
     }

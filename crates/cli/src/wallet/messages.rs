@@ -25,7 +25,7 @@ pub(super) fn get_advice(error: &WalletError) -> Option<String> {
             )
         }
         InterruptedPayment { id, .. } => format!(
-            "repeat the command with --id \"{id}\", which pays once and shows the result; after that, the command without --id makes a second payment"
+            "repeat the command with --id \"{id}\", which pays once and shows the result; for another purchase, pass a new --id"
         ),
         RequestIdPaid { .. } => {
             "pass a new --id for a new sale, or --recover if this is the same order".into()
@@ -57,7 +57,7 @@ pub(super) fn get_advice(error: &WalletError) -> Option<String> {
         AmbiguousRefundedWage { .. } => {
             "pass --correction LINE=PART for each row that corrects such a wage, and --keep-refunded if the other new rows are other wages".into()
         }
-        RepeatedTransfer => "repeat the command only to make a second transfer".into(),
+        PaymentCancelled => "pass a new --id to pay all the same".into(),
         AlreadyExists { .. } => "`sync` continues an interrupted restore".into(),
         _ => return None,
     })

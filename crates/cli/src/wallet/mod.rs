@@ -86,6 +86,8 @@ enum Action {
     Send(payments::SendArguments),
     /// Sync and print the status of one of the wallet's payments
     Payment(payments::LookupArguments),
+    /// Make it final, for one fee, that no copy of the wallet pays an id
+    Cancel(payments::CancelArguments),
     /// Move a public amount from the clear to the private balance
     Shield(payments::MoveArguments),
     /// Move a public amount from the private to the clear balance
@@ -142,6 +144,7 @@ impl WalletCommand {
                 }
                 Action::Send(arguments) => arguments.send_private(&open_wallet().await?).await,
                 Action::Payment(arguments) => arguments.report_payment(&open_wallet().await?).await,
+                Action::Cancel(arguments) => arguments.cancel_payment(&open_wallet().await?).await,
                 Action::Shield(arguments) => arguments.shield_amount(&open_wallet().await?).await,
                 Action::Unshield(arguments) => {
                     arguments.unshield_amount(&open_wallet().await?).await

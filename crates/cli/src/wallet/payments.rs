@@ -1,4 +1,4 @@
-//! `send`, `shield`, `unshield`, `send-clear` and `sweep`.
+//! `send`, `shield`, `unshield`, `send-clear`, `sweep`, `payment` and `cancel`.
 
 use std::{num::NonZeroUsize, time::Duration};
 
@@ -56,6 +56,16 @@ pub(super) struct LookupArguments {
     /// The id of a payment or a payroll
     #[arg(long, value_name = "KEY")]
     id: PaymentId,
+}
+
+#[derive(Args)]
+pub(super) struct CancelArguments {
+    /// The id of a payment or a payroll. This copy of the wallet need not know it
+    #[arg(long, value_name = "KEY")]
+    id: PaymentId,
+    /// Stop waiting after this many seconds [default: 150 epochs]
+    #[arg(long = "timeout", value_name = "SECONDS")]
+    timeout_seconds: Option<u64>,
 }
 
 #[derive(Args)]
@@ -125,9 +135,13 @@ impl SendArguments {
             _ => None,
         };
         let is_id_implicit = self.id.is_none();
+        let payee = PaymentUri::parse_payee(&self.to, wallet.genesis().id())?;
         let transfer = Transfer {
-            id: self.id,
-            payee: PaymentUri::parse_payee(&self.to, wallet.genesis().id())?,
+            id: match self.id {
+                Some(id) => id,
+                None => wallet.select_payment_id(&payee).await?,
+            },
+            payee,
             amount: match self.amount {
                 Some(amount) => TransferAmount::Exact(amount.0),
                 None if self.sends_all => TransferAmount::All,
@@ -297,6 +311,18 @@ fn build_payment_report(PaymentOutcome { id, status }: &PaymentOutcome) -> Repor
     build_report(&failure, text, Some(&failure))
 }
 
+impl CancelArguments {
+    pub async fn cancel_payment(self, wallet: &Wallet) -> Result<Report> {
+        let options = PaymentOptions {
+            timeout: self.timeout_seconds.map(Duration::from_secs),
+            on_event: Some(ProgressPrinter::default().to_callback()),
+            ..PaymentOptions::default()
+        };
+        wallet.cancel_payment(&self.id, &options).await?;
+        LookupArguments { id: self.id }.report_payment(wallet).await
+    }
+}
+
 impl LookupArguments {
     pub async fn report_payment(self, wallet: &Wallet) -> Result<Report> {
         let sync = sync_or_read_stored_state(wallet).await?;
@@ -319,10 +345,13 @@ impl LookupArguments {
             _ if status == PaymentState::Unknown => {
                 "Unknown: this copy cannot tell whether all is paid. Repeating this id pays nothing twice."
             }
+            _ if status == PaymentState::Cancelled => {
+                "Cancelled: no copy of the wallet can pay what is unpaid of this id."
+            }
             Outcome::Paid => "Paid: the payee has the money.",
             Outcome::Wait => "Wait: the payment can still arrive, so do not pay in another way.",
             Outcome::Unpaid => {
-                "Unpaid: what was refunded or failed cannot arrive, unless you repeat the payment."
+                "Unpaid so far. Any copy of the wallet can still pay this id; `cancel` it before paying another way."
             }
         });
         Ok(build_report(

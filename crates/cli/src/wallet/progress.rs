@@ -24,6 +24,7 @@ struct Progress {
     expected_count: usize,
     download_step: Option<u64>,
     reported_chains: HashSet<ChainId>,
+    has_reported_attempt: bool,
 }
 
 impl ProgressPrinter {
@@ -71,6 +72,10 @@ impl Progress {
             _ if self.is_payroll => return None,
             PaymentEvent::WaitingForFunds => {
                 "Waiting for another payment of this wallet, or for a chain that is behind".into()
+            }
+            PaymentEvent::WaitingForAttempt if !self.has_reported_attempt => {
+                self.has_reported_attempt = true;
+                "Waiting until no transaction that may pay this id is in transit".into()
             }
             PaymentEvent::Sweeping { transaction_count } => {
                 (self.submitted_count, self.expected_count) = (0, transaction_count);

@@ -13,7 +13,7 @@ use shardnote_protocol::{
 };
 use shardnote_wallet_core::{
     Operation, Outcome, PaymentRequest, PaymentStatus, RequestTerms, Transfer, TransferAmount,
-    WaitTarget, orders::derive_legacy_diversifier,
+    WaitTarget,
 };
 
 use crate::harness::{Device, EPOCH, REMOTE_SHARD, World, build_options};
@@ -137,47 +137,6 @@ fn replace_nonce(shop: &Device, mut invoice: PaymentUri, nonce: [u8; 6]) -> Paym
 }
 
 #[tokio::test(start_paused = true)]
-async fn order_with_a_legacy_tag_is_recognized_and_paid_once() {
-    let world = World::start().await;
-    let shop = world.create_wallet().await;
-    let customer = world.create_funded_wallet(100).await;
-    let other_terms = RequestTerms {
-        memo: "Tea".parse().ok(),
-        ..build_terms(12)
-    };
-    let other_sale = shop
-        .copy_database()
-        .create_request(other_terms)
-        .await
-        .unwrap();
-    let (id, network_id) = (build_terms(12).id, shop.genesis().id());
-    let invoice = issue_invoice(&shop, 12).await;
-    let legacy_invoice = build_legacy_invoice(&shop, invoice.clone());
-    let pay_invoice = async |id: &str, invoice: &PaymentUri| {
-        let request = build_payment(id, invoice.plan_output(12));
-        let result = customer
-            .pay(&request, &build_options(WaitTarget::Settled))
-            .await;
-        result.map(drop).map_err(|error| error.code())
-    };
-    assert_eq!(pay_invoice("first", &legacy_invoice).await, Ok(()));
-    assert_eq!(
-        pay_invoice("second", &invoice).await,
-        Err("invoice_already_paid")
-    );
-    shop.sync().await.unwrap();
-    let restored = shop.restore_mnemonic(ReadMethod::Query).await;
-    for result in [
-        shop.get_request(id).await,
-        restored.recover_request(build_terms(12)).await,
-    ] {
-        assert_eq!(result.unwrap().outcome, Some(Outcome::Paid));
-    }
-    let other_invoice = PaymentUri::parse_payee(&other_sale.uri, network_id).unwrap();
-    assert_eq!(pay_invoice("third", &other_invoice).await, Ok(()));
-}
-
-#[tokio::test(start_paused = true)]
 async fn recovery_is_refused_while_an_unidentified_payment_has_its_amount() {
     let world = World::start().await;
     let shop = restore_shop_with_old_sale(&world).await;
@@ -254,23 +213,14 @@ async fn restore_refuses_order_of_an_earlier_release_that_was_paid_with_another_
     assert!(result.is_err(), "the paid order has a new invoice");
 }
 
-fn build_legacy_invoice(shop: &Device, invoice: PaymentUri) -> PaymentUri {
-    let (id, network_id) = (build_terms(12).id, shop.genesis().id());
-    let diversifier = derive_legacy_diversifier(shop.viewing_key(), network_id, &id, &invoice);
-    replace_nonce(shop, invoice, *diversifier.0.last_chunk().unwrap())
-}
-
 #[tokio::test(start_paused = true)]
-async fn concurrent_payments_of_a_legacy_and_a_current_tag_pay_once() {
+async fn concurrent_payments_of_two_addresses_of_one_order_pay_once() {
     let world = World::start().await;
     let shop = world.create_wallet().await;
     let (copy, customer) = (shop.copy_database(), world.create_funded_wallet(100).await);
     copy.issue_request(RequestKind::Invoice).await;
     let [first, second] = [
-        (
-            "first",
-            build_legacy_invoice(&shop, issue_invoice(&shop, 12).await),
-        ),
+        ("first", issue_invoice(&shop, 12).await),
         ("second", issue_invoice(&copy, 12).await),
     ]
     .map(|(id, invoice)| build_payment(id, invoice.plan_output(12)));
@@ -285,23 +235,6 @@ async fn concurrent_payments_of_a_legacy_and_a_current_tag_pay_once() {
     assert_eq!(results, [Ok(()), Err("invoice_already_paid")]);
 }
 
-/// Known issue: without its id, a legacy order tag looks like a random one of release 0.2.0.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "ambiguous_recovery")]
-async fn payment_to_a_legacy_tag_refuses_no_other_id() {
-    let world = World::start().await;
-    let shop = world.create_wallet().await;
-    let invoice = build_legacy_invoice(&shop, issue_invoice(&shop.copy_database(), 12).await);
-    world.pay_request(&invoice, 12).await;
-    shop.sync().await.unwrap();
-    let terms = RequestTerms {
-        id: "order-2".parse().unwrap(),
-        ..build_terms(12)
-    };
-    let result = shop.create_request(terms).await;
-    assert_eq!(result.map(drop).map_err(|error| error.code()), Ok(()));
-}
-
 /// Pays `invoice` with its default id. Unless `memo` is empty, it replaces the invoice's.
 async fn pay_with_memo(
     customer: &Device,
@@ -310,7 +243,7 @@ async fn pay_with_memo(
 ) -> Result<(), &'static str> {
     let options = build_options(WaitTarget::Settled);
     let transfer = Transfer {
-        id: None,
+        id: customer.select_payment_id(invoice).await.unwrap(),
         payee: invoice.clone(),
         amount: TransferAmount::Requested,
         memo: memo.parse().unwrap(),
@@ -335,26 +268,24 @@ async fn payers_memo_does_not_make_another_sale_paid() {
         let entry = shop.copy_database().create_request(terms).await.unwrap();
         invoices.push(PaymentUri::parse_payee(&entry.uri, shop.genesis().id()).unwrap());
     }
-    for (index, memo, expected_result) in [
-        (0, "Ana", Ok(())),
-        (1, "Ana", Err("ambiguous_invoice")),
-        (1, "", Ok(())),
-    ] {
-        let result = pay_with_memo(&customer, &invoices[index], memo).await;
-        assert_eq!(result, expected_result);
+    for invoice in &invoices {
+        assert_eq!(pay_with_memo(&customer, invoice, "Ana").await, Ok(()));
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn payers_memo_does_not_pay_an_order_with_a_legacy_tag_again() {
+async fn payers_memo_does_not_pay_another_address_of_an_order() {
     let world = World::start().await;
     let shop = world.create_wallet().await;
-    let customer = world.create_funded_wallet(100).await;
-    let invoice = issue_invoice(&shop, 12).await;
-    let legacy_invoice = build_legacy_invoice(&shop, invoice.clone());
-    assert_eq!(pay_with_memo(&customer, &legacy_invoice, "").await, Ok(()));
+    let (copy, customer) = (shop.copy_database(), world.create_funded_wallet(100).await);
+    copy.issue_request(RequestKind::Invoice).await;
+    let invoices = [
+        issue_invoice(&shop, 12).await,
+        issue_invoice(&copy, 12).await,
+    ];
+    assert_eq!(pay_with_memo(&customer, &invoices[0], "").await, Ok(()));
     assert_eq!(
-        pay_with_memo(&customer, &invoice, "Ana").await,
+        pay_with_memo(&customer, &invoices[1], "Ana").await,
         Err("invoice_already_paid")
     );
 }

@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     error::{Result, RowError, WalletError},
-    orders::list_order_digests,
+    order_tag::compute_order_digest,
     plan::{
         Operation, PaymentRequest, check_invoice, check_lag, check_unexpired, plan_payment_output,
     },
@@ -176,8 +176,8 @@ fn plan_rows(wages: &[Wage]) -> (Rows, Vec<RowError>) {
         let line_number = wage.line_number;
         let output = plan_payment_output(&wage.payee, wage.amount, &wage.memo).and_then(|output| {
             if output.is_invoice
-                && let Some(other_line_number) = list_order_digests(&output)
-                    .find_map(|digest| invoice_lines.insert(digest, line_number))
+                && let Some(other_line_number) =
+                    invoice_lines.insert(compute_order_digest(&output.address), line_number)
             {
                 return Err(WalletError::RepeatedInvoice { other_line_number });
             }

@@ -12,8 +12,10 @@ use shardnote_protocol::{
 use super::{Operation, PaymentRequest, Step};
 use crate::{
     error::{Result, WalletError},
-    orders::{list_invoice_payments, list_order_digests},
-    payment::{Payee, Payment},
+    intent::IntentState,
+    order_tag::compute_order_digest,
+    orders::list_invoice_payments,
+    payment::Payment,
     status::{PaymentKind, PaymentStatus},
     store::{ChainLag, Resource, Store, SyncState},
 };
@@ -105,17 +107,18 @@ fn remove_paid_parts(
     operation: &mut Operation,
 ) -> Result<Option<Vec<Resource>>> {
     let mut resources = Vec::new();
-    let mut claim_part = |part_index, is_same_payment: &dyn Fn(&Payment) -> bool| match store
-        .read_part(id, part_index)?
-    {
-        Some(attempt) if !is_same_payment(&attempt) => {
-            Err(WalletError::PaymentIdReused { part_index })
+    let mut claim_part = |part_index, is_same_payment: &dyn Fn(&Payment) -> bool| {
+        let state = store.read_intent_state(id, part_index)?;
+        if state == IntentState::Cancelled {
+            return Err(WalletError::PaymentCancelled);
         }
-        Some(attempt) if attempt.status.is_live() => Ok(false),
-        _ => {
+        if (store.read_part(id, part_index)?).is_some_and(|attempt| !is_same_payment(&attempt)) {
+            return Err(WalletError::PaymentIdReused { part_index });
+        }
+        if state.is_due() {
             resources.push(Resource::Part(id.clone(), part_index));
-            Ok(true)
         }
+        Ok(state.is_due())
     };
     let is_payment = |output: &PlannedOutput| output.role == OutputRole::Payment;
     let is_unpaid = match operation {
@@ -129,21 +132,14 @@ fn remove_paid_parts(
             outputs.iter().any(is_payment)
         }
         Operation::Private(_) => claim_part(0, &|attempt| attempt.kind == PaymentKind::Sweep)?,
-        Operation::Shield { amount } => claim_part(0, &|attempt| {
-            (attempt.kind, attempt.amount) == (PaymentKind::Shield, *amount)
-        })?,
-        Operation::Unshield { amount } => claim_part(0, &|attempt| {
-            (attempt.kind, attempt.amount) == (PaymentKind::Unshield, *amount)
-        })?,
+        Operation::Shield { .. } | Operation::Unshield { .. } => {
+            claim_part(0, &|attempt| operation.has_terms_of(attempt))?
+        }
         // Another attempt would have another id, so even a failed transfer is not paid again.
-        Operation::Clear { payee, amount } => match store.read_part(id, 0)? {
-            Some(attempt)
-                if attempt.payee != Some(Payee::Clear(*payee)) || attempt.amount != *amount =>
-            {
-                return Err(WalletError::PaymentIdReused { part_index: 0 });
-            }
-            attempt => attempt.is_none(),
-        },
+        Operation::Clear { .. } => {
+            claim_part(0, &|attempt| operation.has_terms_of(attempt))?
+                && store.read_part(id, 0)?.is_none()
+        }
     };
     if matches!(
         operation,
@@ -158,7 +154,7 @@ fn remove_paid_parts(
         let mut invoices = BTreeSet::new();
         for output in outputs.iter().filter(|output| output.is_invoice) {
             check_invoice(store, output, id)?;
-            invoices.extend(list_order_digests(output));
+            invoices.insert(compute_order_digest(&output.address));
         }
         resources.extend(invoices.into_iter().map(Resource::Invoice));
     }

@@ -19,8 +19,7 @@ use shardnote_protocol::{
 pub use self::{
     due::{DueRequest, check_invoice, check_lag, check_parts, plan_request},
     request::{
-        Operation, PaymentRequest, check_unexpired, derive_invoice_payment_id, generate_payment_id,
-        plan_payment_output,
+        Operation, PaymentRequest, check_unexpired, generate_payment_id, plan_payment_output,
     },
 };
 use crate::{

@@ -6,8 +6,6 @@ use rand::RngExt;
 use shardnote_protocol::{
     address::{Address, ClearAddress},
     builder::PlannedOutput,
-    digest::Digest,
-    encoding::encode,
     encryption::OutputRole,
     request::PaymentUri,
     text::{Memo, PaymentId},
@@ -17,7 +15,8 @@ use shardnote_protocol::{
 use crate::{
     account::{Account, check_shard},
     error::{Result, WalletError},
-    payment::{Payee, Payment, derive_payment_id},
+    order_tag::{derive_order_id, find_lock_id},
+    payment::{CANCELLATION_PART_INDEX, Payee, Payment, derive_payment_id},
     status::PaymentKind,
 };
 
@@ -48,14 +47,9 @@ pub struct PaymentRequest {
 
 shardnote_protocol::impl_redacted_debug!(Operation, PaymentRequest);
 
-/// Draws an id for a payment that the caller will not repeat.
+/// Draws a random id. A payment under it is a new payment, however much it resembles another.
 pub fn generate_payment_id() -> PaymentId {
     derive_payment_id(&rand::rng().random())
-}
-
-/// Returns the default id of the payment of the invoice with `address`.
-pub fn derive_invoice_payment_id(address: &Address) -> PaymentId {
-    derive_payment_id(&Digest::from_value("shardnote 1 invoice payment id", address).0)
 }
 
 /// Plans a payment of `amount` to `payee`. Unless `memo` is empty, it replaces the request's.
@@ -84,46 +78,59 @@ impl Operation {
     /// The most outputs of one transaction, which leaves one for change.
     pub const MAX_OUTPUT_COUNT: usize = Shape::Payout.output_count() - 1;
 
-    /// Returns a digest of the kind, the payees, the amounts and the memos.
-    pub(crate) fn compute_terms_digest(&self) -> Digest {
-        let terms = match self {
+    /// Tells whether `payment` has this operation's kind, payee, amount and memo.
+    pub(crate) fn has_terms_of(&self, payment: &Payment) -> bool {
+        let (kind, payee, amount, memo) = match self {
             Self::Private(outputs) => {
-                let terms = outputs
-                    .iter()
-                    .map(|output| (&output.address, output.value, &output.memo));
-                encode(&("private", terms.collect::<Vec<_>>()))
+                let [output] = &outputs[..] else { return false };
+                let payee = Payee::Private(output.address.clone());
+                (
+                    PaymentKind::Private,
+                    Some(payee),
+                    output.value,
+                    &output.memo,
+                )
             }
-            Self::Shield { amount } => encode(&("shield", amount)),
-            Self::Unshield { amount } => encode(&("unshield", amount)),
-            Self::Clear { payee, amount } => encode(&("clear", payee, amount)),
+            Self::Shield { amount } => (PaymentKind::Shield, None, *amount, &payment.memo),
+            Self::Unshield { amount } => (PaymentKind::Unshield, None, *amount, &payment.memo),
+            Self::Clear { payee, amount } => (
+                PaymentKind::Clear,
+                Some(Payee::Clear(*payee)),
+                *amount,
+                &payment.memo,
+            ),
         };
-        Digest::from_value("shardnote 2 payment terms", &terms)
+        (kind, &payee, amount, memo)
+            == (payment.kind, &payment.payee, payment.amount, &payment.memo)
     }
 
-    /// Returns the operation that has made `payment`, unless that is a sweep.
-    pub(crate) fn from_payment(payment: &Payment) -> Option<Self> {
-        let amount = payment.amount;
-        match (payment.kind, payment.payee.clone()) {
-            (PaymentKind::Private, Some(Payee::Private(address))) => {
-                Some(Self::from_payee(address, amount, payment.memo.clone()))
-            }
-            (PaymentKind::Clear, Some(Payee::Clear(payee))) => Some(Self::Clear { payee, amount }),
-            (PaymentKind::Shield, _) => Some(Self::Shield { amount }),
-            (PaymentKind::Unshield, _) => Some(Self::Unshield { amount }),
+    /// Returns the address of the first output.
+    pub(crate) fn find_address(&self) -> Option<&Address> {
+        match self {
+            Self::Private(outputs) => outputs.first().map(|output| &output.address),
             _ => None,
         }
     }
 
-    /// Rule LOCK-1: tells whether a scan wallet spends a lock. The clear nonce orders the transactions
-    /// that debit the clear account.
-    pub(crate) fn needs_lock(&self) -> bool {
-        match self {
-            Self::Private(outputs) => {
-                (outputs.iter()).any(|output| output.role == OutputRole::Payment)
-            }
-            Self::Unshield { .. } => true,
-            Self::Shield { .. } | Self::Clear { .. } => false,
-        }
+    /// Rules LOCK-1 and LOCK-7: returns the ids of which a scan wallet spends the next lock when it
+    /// makes this operation under `id`. A clear transfer has no input, and a split pays nobody.
+    pub(crate) fn list_lock_ids(&self, id: &PaymentId) -> Vec<PaymentId> {
+        let needs_lock = match self {
+            Self::Private(outputs) => outputs.iter().any(|output| {
+                output.role == OutputRole::Payment || output.part_index == CANCELLATION_PART_INDEX
+            }),
+            Self::Shield { .. } | Self::Unshield { .. } => true,
+            Self::Clear { .. } => false,
+        };
+        let mut ids = Vec::from_iter(needs_lock.then(|| find_lock_id(id)));
+        ids.extend((self.find_invoice()).map(|invoice| derive_order_id(&invoice.address)));
+        ids.dedup();
+        ids
+    }
+
+    /// Rule LOCK-8: tells whether the id of the operation derives from its only transaction.
+    pub(crate) fn is_clear_transfer(&self) -> bool {
+        matches!(self, Self::Clear { .. })
     }
 
     /// Returns the first output that pays an invoice.

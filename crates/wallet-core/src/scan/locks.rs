@@ -15,9 +15,8 @@ use shardnote_protocol::{
 use crate::{
     account::Account,
     error::Result,
-    orders::{compute_order_digest, list_order_attempts},
-    payment::{Payment, is_derived_id, is_opening_output},
-    plan::Operation,
+    order_tag::{derive_order_id, find_lock_id},
+    payment::{Payment, is_opening_output},
     status::PaymentKind,
     store::{Lanes, Store},
 };
@@ -55,33 +54,10 @@ impl Lock {
         Self::from_label(account, &encode(&("registration lock", sequence as u64)))
     }
 
-    /// Rule LOCK-7: returns the next lock of the order of the invoice with `address`. Its sequence
-    /// counts the saved payments in the history, which every release records.
-    pub fn derive_for_order(store: &Store, address: &Address) -> Result<Self> {
-        let attempts = list_order_attempts(store, address)?;
-        let saved_attempts = attempts.iter().filter(|attempt| attempt.height.is_some());
-        let sequence = saved_attempts.count() as u64;
-        let label = encode(&("order lock", compute_order_digest(address), sequence));
-        Ok(Self::from_label(store.account, &label))
-    }
-
-    /// Rule LOCK-9: returns the first lock of the id that another copy would give `operation`, if the
-    /// payment `id` has skipped that id.
-    pub fn derive_for_skipped_id(
-        store: &Store,
-        id: &PaymentId,
-        operation: &Operation,
-    ) -> Result<Option<Self>> {
-        if !is_derived_id(id) {
-            return Ok(None);
-        }
-        let series = store.read_id_series(operation.compute_terms_digest())?;
-        Ok(match series.find_skipped_id(id) {
-            Some(skipped_id) if !store.read_lanes(skipped_id)?.is_open() => {
-                Some(Self::derive(store.account, skipped_id, 0, 0))
-            }
-            _ => None,
-        })
+    /// Returns the first lock of lane 0 of `id` that no saved transaction has spent.
+    pub fn derive_next(store: &Store, id: &PaymentId) -> Result<Self> {
+        let sequence = store.read_lanes(id)?.sequences[0];
+        Ok(Self::derive(store.account, id, 0, sequence))
     }
 
     fn from_label(account: &Account, label: &[u8]) -> Self {
@@ -153,23 +129,19 @@ pub(super) fn record_spent_locks(
             Some(opening) => opening,
             None => return Ok(()),
         },
-        _ => (payment.id.clone(), store.read_lanes(&payment.id)?),
+        _ if payment.is_wage() => (payment.id.clone(), store.read_lanes(&payment.id)?),
+        _ => {
+            let id = find_lock_id(payment.cancelled_id().as_ref().unwrap_or(&payment.id));
+            let lanes = store.read_lanes(&id)?;
+            (id, lanes)
+        }
     };
     let lane = payment.address().map_or(0, |address| {
         lanes.find_lane(compute_address_key(account, &id, address))
     });
     record_lane_lock(store, effects, &id, lanes, lane)?;
-    if effects.nullifiers.len() == Shape::Sweep.input_count()
-        && is_derived_id(&id)
-        && let Some(operation) = Operation::from_payment(payment)
-    {
-        let series = store.read_id_series(operation.compute_terms_digest())?;
-        for skipped_id in series.list_preceding_ids(&id) {
-            let lanes = store.read_lanes(skipped_id)?;
-            if !lanes.is_open() {
-                record_lane_lock(store, effects, skipped_id, lanes, 0)?;
-            }
-        }
+    if let Some(order_id) = payment.address().map(derive_order_id) {
+        record_lane_lock(store, effects, &order_id, store.read_lanes(&order_id)?, 0)?;
     }
     Ok(())
 }

@@ -14,6 +14,7 @@ use shardnote_protocol::{
 use super::locks::{Lock, TillLock, encode_boundaries};
 use crate::{
     error::{Result, WalletError},
+    order_tag::derive_order_id,
     payment::{OPENING_PART_INDEX, derive_opening_id},
     plan::{
         DueRequest, Operation, Plan, ReservedPlan, Step, generate_payment_id,
@@ -29,8 +30,6 @@ pub(super) struct Planner<'a> {
     anchor_opening: AnchorOpening,
     /// The locks that the transaction spends.
     locks: Vec<Lock>,
-    /// Rule LOCK-9: a further lock, which takes only an input that the notes leave free.
-    skipped_id_lock: Option<Lock>,
     /// Set if the transaction opens these lanes.
     opened_lanes: Option<&'a Lanes>,
 }
@@ -52,34 +51,41 @@ impl<'a> Planner<'a> {
             cursor,
             anchor_opening,
             locks: Vec::new(),
-            skipped_id_lock: None,
             opened_lanes: None,
         })
     }
 
     /// Plans a transaction that is not part of a payroll run.
     pub fn plan_transaction(mut self, request: DueRequest) -> Result<Step> {
-        if !request.operation.needs_lock() {
+        let lock_ids = request.operation.list_lock_ids(&request.id);
+        let Some((lock_id, order_ids)) = lock_ids.split_first() else {
             return self.plan_operation(request);
-        }
+        };
         // Rule LOCK-7: a payout has no input for the lock of an order.
         if matches!(&request.operation, Operation::Private(outputs) if outputs.len() > 1)
             && request.operation.find_invoice().is_some()
         {
             return Err(WalletError::InvoiceInPayout);
         }
-        self.skipped_id_lock =
-            Lock::derive_for_skipped_id(self.store, &request.id, &request.operation)?;
-        match self.store.read_lanes(&request.id)?.sequences[..] {
-            [sequence] => self.plan_in_lane(request, 0, sequence),
-            _ => Err(WalletError::PayrollIdReused),
+        let is_payment = |output: &PlannedOutput| output.role == OutputRole::Payment;
+        // Only a cancellation spends a lock of a payroll's id outside its run.
+        if self.store.read_lanes(&request.id)?.lane_count() > 1
+            && !matches!(&request.operation, Operation::Private(outputs) if !outputs.iter().any(is_payment))
+        {
+            return Err(WalletError::PayrollIdReused);
         }
+        for order_id in order_ids {
+            self.locks.push(Lock::derive_next(self.store, order_id)?);
+        }
+        let lock = Lock::derive_next(self.store, lock_id)?;
+        self.plan_with_lock(request, lock)
     }
 
     /// Rule LOCK-3: `sequence` must be that of the history in which `request` is due.
     pub fn plan_in_lane(mut self, request: DueRequest, lane: usize, sequence: u64) -> Result<Step> {
         if let Some(invoice) = request.operation.find_invoice() {
-            (self.locks).push(Lock::derive_for_order(self.store, &invoice.address)?);
+            let order_id = derive_order_id(&invoice.address);
+            self.locks.push(Lock::derive_next(self.store, &order_id)?);
         }
         let lock = Lock::derive(self.store.account, &request.id, lane, sequence);
         self.plan_with_lock(request, lock)
@@ -92,7 +98,7 @@ impl<'a> Planner<'a> {
             return Err(WalletError::ShardNotUpgraded);
         }
         self.locks.push(lock);
-        for lock in self.locks.iter().chain(&self.skipped_id_lock) {
+        for lock in &self.locks {
             let resource = Resource::Note(lock.nullifier);
             if self.store.find_lock_holder(&resource)?.is_some() {
                 return Ok(Step::Wait);
@@ -175,7 +181,7 @@ impl<'a> Planner<'a> {
     }
 
     fn reserve_notes(
-        mut self,
+        self,
         id: PaymentId,
         mut resources: Vec<Resource>,
         mut outputs: Vec<PlannedOutput>,
@@ -204,10 +210,6 @@ impl<'a> Planner<'a> {
         match select_notes(&values, required_total, max_note_count, fee.0) {
             Some(Selection::Inputs(indexes)) => {
                 let (inputs, input_total) = resolve_notes(&indexes);
-                if inputs.len() < max_note_count {
-                    self.locks.extend(self.skipped_id_lock.take());
-                }
-                resources.extend(self.locks.iter().map(|lock| Resource::Note(lock.nullifier)));
                 let change = input_total - required_total as u64;
                 if let Some(lanes) = self.opened_lanes {
                     self.add_boundaries(&mut outputs, change, lanes);
@@ -291,9 +293,10 @@ impl<'a> Planner<'a> {
     fn reserve_plan(
         &self,
         plan: Plan,
-        resources: Vec<Resource>,
+        mut resources: Vec<Resource>,
         change_total: u64,
     ) -> Result<Step> {
+        resources.extend(self.locks.iter().map(|lock| Resource::Note(lock.nullifier)));
         let reservation = self.store.insert_reservation(&ReservationTerms {
             resources,
             anchor_timestamp_ms: self.cursor.timestamp_ms(),

@@ -101,12 +101,20 @@ impl Submitter {
         }
         for (attempt_index, ids) in ids_by_attempt {
             let transactions = self.context.read_store(move |store| {
-                let transactions = ids.iter().map(|id| store.read_pending_transaction(id));
+                let transactions =
+                    ids.iter()
+                        .map(|id| match store.is_transaction_withdrawn(id)? {
+                            true => Ok(None),
+                            false => store.read_pending_transaction(id),
+                        });
                 transactions
                     .filter_map(Result::transpose)
                     .collect::<Result<Vec<_>>>()
             });
             let transactions = transactions.await?;
+            if transactions.is_empty() {
+                continue;
+            }
             self.context.clock.sleep_until(start_time).await;
             self.send_transactions(&transactions, attempt_index).await;
         }

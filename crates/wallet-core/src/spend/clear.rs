@@ -2,28 +2,48 @@
 
 use std::time::Duration;
 
-use shardnote_protocol::{chain::ChainId, text::PaymentId};
+use shardnote_protocol::{chain::ChainId, signature::Signature, text::PaymentId};
 
 use super::{Payer, PaymentOptions};
 use crate::{
     context::Context,
     error::{GatewayFault, Result},
     gateways::fail_over,
-    store::UnverifiedTransfer,
+    store::Store,
 };
 
 const BLOCK_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// Returns this directory's signature of the clear transfer `id` and the height of the block that
+/// has saved it, until the two are compared.
+pub(super) fn find_unverified_transfer(
+    store: &Store,
+    id: &PaymentId,
+) -> Result<Option<(Signature, u64)>> {
+    let height = store.read_part(id, 0)?.and_then(|part| part.height);
+    Ok(store.read_intent(id)?.clear_signature.zip(height))
+}
+
 /// Records, for the saved clear transfer `id` or for all, whether the ledger holds the signature
 /// that this directory gave it.
-pub(super) async fn verify_transfers(context: &Context, id: Option<&PaymentId>) -> Result<()> {
-    let transfers = context.read_store(|store| store.list_unverified_transfers());
-    for transfer in transfers.await? {
-        if id.is_none_or(|id| *id == transfer.id) {
-            let is_own = has_signature(context, &transfer).await?;
-            (context.write_store(move |store| store.record_transfer_signer(&transfer.id, is_own)))
-                .await?;
-        }
+pub(crate) async fn verify_transfers(context: &Context, id: Option<&PaymentId>) -> Result<()> {
+    let ids = match id {
+        Some(id) => vec![id.clone()],
+        None => (context.read_store(|store| store.list_signed_transfers())).await?,
+    };
+    for id in ids {
+        let owned_id = id.clone();
+        let transfer = context.read_store(move |store| find_unverified_transfer(store, &owned_id));
+        let Some((signature, height)) = transfer.await? else {
+            continue;
+        };
+        let is_replaced = !has_signature(context, signature, height).await?;
+        let update = context.write_store(move |store| {
+            store.update_intent(&id, |intent| {
+                (intent.is_replaced, intent.clear_signature) = (is_replaced, None);
+            })
+        });
+        update.await?;
     }
     Ok(())
 }
@@ -43,18 +63,9 @@ pub(super) async fn verify_interrupted_transfers(
     verify_transfers(&payer.context, None).await
 }
 
-/// Tells whether the ledger holds the clear transfer `id` with another signature than the one
-/// that this copy gave it.
-pub(super) async fn is_transfer_of_other_copy(context: &Context, id: &PaymentId) -> Result<bool> {
-    verify_transfers(context, Some(id)).await?;
-    let id = id.clone();
-    (context.read_store(move |store| store.is_transfer_replaced(&id))).await
-}
-
 /// A compact block has no signatures, so this downloads the whole block. By rule PRUNE-1, it is
 /// never pruned.
-async fn has_signature(context: &Context, transfer: &UnverifiedTransfer) -> Result<bool> {
-    let (signature, height) = (transfer.signature, transfer.height);
+async fn has_signature(context: &Context, signature: Signature, height: u64) -> Result<bool> {
     let chain = ChainId::Shard(context.shard());
     let block = fail_over(
         context.gateways.list_by_preference(),

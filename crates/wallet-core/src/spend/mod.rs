@@ -2,6 +2,7 @@
 
 mod batch;
 mod clear;
+mod guard;
 mod options;
 mod pay;
 mod prove;
@@ -16,10 +17,11 @@ use shardnote_protocol::keys::SpendingKey;
 
 pub(crate) use self::{
     batch::{finish_pending_transactions, run_batch, wait_for_sweeps},
-    pay::{ActiveIds, add_payment_state, pay, read_payment},
+    clear::verify_transfers,
+    pay::{ActiveIds, add_payment_state, pay, read_single_state},
     recover::recover_notes,
-    transfer::{prepare_transfer, quote_transfer},
-    wait::{wait_for_payment, wait_until_saved, wait_until_saved_since},
+    transfer::{prepare_transfer, quote_transfer, select_payment_id},
+    wait::{has_conflict, wait_for_payment, wait_until_saved, wait_until_saved_since},
 };
 pub use self::{
     options::{PaymentEvent, PaymentOptions, WaitTarget},
@@ -76,7 +78,7 @@ impl Payer {
     }
 
     /// Polls once, for a wait of `timeout` from the monotonic time `started_at`.
-    async fn poll_transactions(&self, started_at: Duration, timeout: Duration) -> Result<()> {
+    pub async fn poll_transactions(&self, started_at: Duration, timeout: Duration) -> Result<()> {
         let (deadline, poll) = (
             started_at.saturating_add(timeout),
             self.backend.poll_transactions(),

@@ -24,6 +24,9 @@ pub enum PaymentEvent {
     /// Other payments of the wallet hold the notes, the clear nonce or the payment id; or a
     /// chain has fallen behind after the work began.
     WaitingForFunds,
+    /// A cancellation waits until a transaction that may pay its id has reached its payee or no longer
+    /// can. It may be reported again after each poll.
+    WaitingForAttempt,
     /// A round of parallel sweeps begins. Each round merges the notes of the one before.
     Sweeping {
         transaction_count: usize,
@@ -65,9 +68,8 @@ pub struct PaymentOptions {
     pub allow_delay: bool,
     /// A payroll pays its refunded wages again even if later payments may have replaced them.
     pub repay_refunded: bool,
-    /// The user chose no id, and so cannot repeat the call with it after a crash. The call reports
-    /// [`PaymentEvent::IdAssigned`], and is refused while an equal payment of such a call is live
-    /// and its result is undelivered.
+    /// The front end has selected the id, so the user may repeat the command without it. The call
+    /// reports [`PaymentEvent::IdAssigned`], and rule LOCK-11 can refuse it.
     pub is_id_implicit: bool,
     /// Limits each wait, for funds and for the target. By default it outlasts the anchor window,
     /// so that a transaction that is never saved is reported as failed.

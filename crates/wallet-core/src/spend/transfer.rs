@@ -8,12 +8,16 @@ use shardnote_protocol::{
     text::{Memo, PaymentId},
 };
 
-use super::{Payer, PaymentOptions, Quote, finish_pending_transactions};
+use super::{
+    ConflictCounter, Payer, PaymentOptions, ProvenTransaction, Quote, finish_pending_transactions,
+};
 use crate::{
     error::{Result, WalletError},
+    legacy::payment_ids::find_invoice_payment_id,
+    order_tag::derive_invoice_payment_id,
     plan::{
         Operation, PaymentRequest, check_invoice, check_parts, check_unexpired,
-        derive_invoice_payment_id, generate_payment_id, plan_payment_output,
+        generate_payment_id, plan_payment_output,
         selection::{compute_max_total, count_required_sweeps},
     },
 };
@@ -32,8 +36,8 @@ pub enum TransferAmount {
 /// A private payment to one payee.
 #[derive(Clone)]
 pub struct Transfer {
-    /// The idempotency key. By default it is random, or derived from an invoice.
-    pub id: Option<PaymentId>,
+    /// The idempotency key. See [`crate::Wallet::select_payment_id`].
+    pub id: PaymentId,
     pub payee: PaymentUri,
     pub amount: TransferAmount,
     /// Unless it is empty, it replaces the memo of the request.
@@ -41,6 +45,16 @@ pub struct Transfer {
 }
 
 shardnote_protocol::impl_redacted_debug!(TransferAmount, Transfer);
+
+/// Returns the default id of an invoice, and a random id for any other `payee`.
+pub(crate) async fn select_payment_id(payer: &Payer, payee: &PaymentUri) -> Result<PaymentId> {
+    if payee.kind == RequestKind::Standing {
+        return Ok(generate_payment_id());
+    }
+    let address = payee.address.clone();
+    let id = (payer.context).read_store(move |store| find_invoice_payment_id(store, &address));
+    Ok((id.await?).unwrap_or_else(|| derive_invoice_payment_id(&payee.address)))
+}
 
 /// Returns the request that [`crate::Wallet::pay`] takes, and its amount.
 /// It contacts a gateway only for [`TransferAmount::All`], and for an invoice with an unsettled payment.
@@ -56,10 +70,6 @@ pub(crate) async fn prepare_transfer(
         amount,
         memo,
     } = transfer;
-    let id = id.unwrap_or_else(|| match payee.kind {
-        RequestKind::Invoice => derive_invoice_payment_id(&payee.address),
-        RequestKind::Standing => generate_payment_id(),
-    });
     let is_amount_fixed = amount != TransferAmount::All;
     let amount = match amount {
         TransferAmount::Requested => payee.amount.ok_or(WalletError::MissingAmount)?,
@@ -75,29 +85,22 @@ pub(crate) async fn prepare_transfer(
         operation: Operation::Private(vec![output.clone()]),
     };
     request.validate(&payer.context.account)?;
-    // Rule REQ-1: the invoice's own memo identifies its order, but the history has only the payer's.
-    let invoice = payee.plan_output(amount);
-    let invoice_request = PaymentRequest {
-        id: id.clone(),
-        operation: Operation::Private(vec![invoice.clone()]),
-    };
     if payer.is_invoice_in_transit(&request).await? {
         match payer.refresh_attempts(&request, options).await {
             // The payment itself then fails, with the state of its id.
             Err(error) if error.is_gateway_failure() => return Ok((request, Amount(amount))),
             result => result?,
         }
-    } else if payer.is_invoice_in_transit(&invoice_request).await? {
-        payer.refresh_attempts(&invoice_request, options).await?;
     }
     payer
         .context
-        .read_store(move |store| {
-            check_invoice(store, &invoice, &id)?;
-            check_invoice(store, &output, &id).map_err(|error| match error {
-                WalletError::InvoiceAlreadyPaid { id } => WalletError::AmbiguousInvoice { id },
-                error => error,
-            })?;
+        .write_store(move |store| {
+            check_invoice(store, &output, &id)?;
+            if (is_amount_fixed || payee.amount.is_some())
+                && store.read_intent_state(&id, 0)?.is_due()
+            {
+                store.update_intent(&id, |intent| intent.whole_balance = None)?;
+            }
             // After a refund, the whole balance is one fee less than before.
             match store.read_part(&id, 0)? {
                 Some(attempt) if is_amount_fixed && attempt.amount != amount => {
@@ -110,10 +113,40 @@ pub(crate) async fn prepare_transfer(
     Ok((request, Amount(amount)))
 }
 
-/// Returns the most notes that a payment to one payee spends. Rule LOCK-7 takes one more input.
-fn get_max_input_count(payer: &Payer, operation: Option<&Operation>) -> usize {
-    let has_order_lock =
-        operation.and_then(Operation::find_invoice).is_some() && !payer.context.account.is_light();
+/// Proves `request`. If it pays the whole balance, and another payment has reduced that since its
+/// amount was computed, this sets the amount to the current balance.
+pub(super) async fn prove_with_current_amount(
+    payer: &Payer,
+    request: &mut PaymentRequest,
+    options: &PaymentOptions,
+) -> Result<Option<ProvenTransaction>> {
+    let mut conflicts = ConflictCounter::default();
+    loop {
+        let result = payer.prove_transaction(request, options).await;
+        let (id, operation) = (request.id.clone(), request.operation.clone());
+        let (Err(WalletError::InsufficientPrivateFunds { .. }), Operation::Private(outputs)) =
+            (&result, &mut request.operation)
+        else {
+            return result;
+        };
+        let intent = (payer.context).read_store(move |store| store.read_intent(&id));
+        let whole_balance = intent.await?.whole_balance;
+        match &mut outputs[..] {
+            [output] if whole_balance == Some(output.value) => {
+                let amount = compute_max_amount(payer, &request.id, &operation, options).await?;
+                conflicts.record_round(amount < output.value)?;
+                output.value = amount;
+            }
+            _ => return result,
+        }
+    }
+}
+
+/// Returns the most notes that the payment `id` to one payee spends. Under a chosen id, rule LOCK-7
+/// takes one more input for an invoice.
+fn get_max_input_count(payer: &Payer, id: &PaymentId, operation: Option<&Operation>) -> usize {
+    let has_order_lock = !payer.context.account.is_light()
+        && operation.is_some_and(|operation| operation.list_lock_ids(id).len() > 1);
     payer.backend.get_max_input_count(1) - usize::from(has_order_lock)
 }
 
@@ -148,7 +181,7 @@ pub(crate) async fn quote_transfer(
     count_required_sweeps(
         &payer.list_expected_values().await?,
         required_total,
-        get_max_input_count(payer, operation),
+        get_max_input_count(payer, id, operation),
         fee.0,
     )
     .map(|sweep_count| Quote::new(sweep_count + 1, fee))
@@ -166,7 +199,7 @@ async fn compute_max_amount(
     options: &PaymentOptions,
 ) -> Result<u64> {
     finish_pending_transactions(payer, options).await?;
-    let max_input_count = get_max_input_count(payer, Some(operation));
+    let max_input_count = get_max_input_count(payer, id, Some(operation));
     let (backend, id) = (Arc::clone(&payer.backend), id.clone());
     let amount = payer.context.write_store(move |store| {
         let (values, fee) = (
@@ -178,13 +211,13 @@ async fn compute_max_amount(
         if let Some(attempt) = store.list_parts(&id)?.first()
             && attempt.status.is_live()
         {
-            if amount.is_some() && store.read_whole_balance(&id)? != Some(attempt.amount) {
+            if amount.is_some() && store.read_intent(&id)?.whole_balance != Some(attempt.amount) {
                 return Err(WalletError::PaymentIdReused { part_index: 0 });
             }
             return Ok(attempt.amount);
         }
         let amount = amount.ok_or(WalletError::InsufficientPrivateFunds { fee })?;
-        store.write_whole_balance(&id, amount)?;
+        store.update_intent(&id, |intent| intent.whole_balance = Some(amount))?;
         Ok(amount)
     });
     amount.await

@@ -151,7 +151,7 @@ pub(crate) async fn wait_until_saved_since(
 
 /// Tells whether a part of `id` has failed within its anchor window, which means that another copy
 /// of the wallet has spent one of its inputs.
-pub(super) async fn has_conflict(payer: &Payer, id: &PaymentId) -> Result<bool> {
+pub(crate) async fn has_conflict(payer: &Payer, id: &PaymentId) -> Result<bool> {
     let (context, timing) = (&payer.context, &payer.context.genesis().timing);
     let now_ms = context.read_cursor().await?.timestamp_ms();
     Ok(context.list_parts(id).await?.iter().any(|part| {

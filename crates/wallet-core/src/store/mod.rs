@@ -4,7 +4,7 @@ mod calls;
 mod cursor;
 mod finality;
 mod freshness;
-mod id_series;
+mod intents;
 mod key_changes;
 mod lag;
 mod lanes;
@@ -19,14 +19,13 @@ mod schema;
 pub mod sql;
 mod tags;
 mod tills;
-mod transfers;
 mod wages;
 
 pub(crate) use self::payroll_splits::{derive_registration_id, format_payroll_id};
 pub use self::{
-    calls::{CallId, PaymentCall},
     cursor::{Cursor, ShardStatuses, SyncState, SyncedBlock},
     freshness::Finality,
+    intents::Intent,
     lag::ChainLag,
     lanes::Lanes,
     notes::{NoteOpening, OwnedNote},
@@ -35,7 +34,6 @@ pub use self::{
     reservations::{Reservation, ReservationTerms, Resource},
     schema::{Identity, create_database, has_wallet, open_database},
     tills::{Retirement, Till},
-    transfers::UnverifiedTransfer,
     wages::{Attempt, PartSelector, compute_wage_digest},
 };
 use crate::{

@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     error::Result,
-    orders::OrderTag,
+    order_tag::OrderTag,
     payment::{Balance, Payment, StatusEvent},
     status::{Direction, PaymentKind, PaymentStatus},
     storage::SqlTransaction,
@@ -174,6 +174,18 @@ impl Store<'_> {
         self.select_by_address(condition, &tag[..4].to_vec(), direction)
     }
 
+    /// Returns the wallet's own payments to `address` that are no wages, newest first. `None` selects
+    /// those without a private payee.
+    pub fn list_single_payments(&self, address: Option<&Address>) -> Result<Vec<Payment>> {
+        // Only `=` uses the partial index of addresses.
+        let operator = if address.is_some() { "=" } else { "IS" };
+        let sql = format!(
+            "SELECT payment FROM payments
+             WHERE address {operator} ?1 AND +id IS NOT NULL AND part_index = 0 ORDER BY sequence DESC"
+        );
+        (self.sql).query_rows(&sql, &[&address.map(Blob)], |row| row.get_blob(0))
+    }
+
     fn select_by_address(
         &self,
         condition: &str,
@@ -264,7 +276,6 @@ impl Store<'_> {
         )?;
         for (sequence, mut payment) in pending {
             payment.apply_event(self.account.shard, StatusEvent::Invalidated);
-            self.record_call_failure(&payment.id)?;
             self.delete_local_wage(&payment)?;
             self.update_payment(sequence, &payment)?;
         }

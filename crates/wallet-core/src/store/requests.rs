@@ -7,7 +7,7 @@ use super::{
     Store,
     sql::{Blob, ToSql},
 };
-use crate::{error::Result, orders::OrderTag};
+use crate::{error::Result, order_tag::OrderTag};
 
 /// When payers' wallets start to refuse a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

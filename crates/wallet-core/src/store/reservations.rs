@@ -21,6 +21,7 @@ use super::{Store, sql::Blob};
 use crate::{
     error::{Result, WalletError},
     payment::derive_own_payments,
+    status::PaymentKind,
     storage::{Lease, LeaseName},
 };
 
@@ -112,6 +113,11 @@ impl Store<'_> {
             }
             payment.timestamp_ms = anchor_timestamp_ms;
             self.insert_payment(&payment, Some(reservation.id), None)?;
+            let signature = transaction.authorization.signature;
+            self.update_intent(&payment.id, |intent| {
+                intent.is_withdrawn = false;
+                intent.clear_signature = signature.filter(|_| payment.kind == PaymentKind::Clear);
+            })?;
             self.record_local_wage(&payment)?;
         }
         Ok(())

@@ -48,6 +48,10 @@ const MIGRATIONS: &[Migration] = &[
         sql.run_script(include_str!("schema_calls.sql"))?;
         sql.run_script(include_str!("schema_recoveries.sql"))
     },
+    |sql| {
+        sql.run_script(include_str!("schema_intents.sql"))?;
+        Ok(())
+    },
 ];
 const SCHEMA_VERSION: u32 = MIGRATIONS.len() as u32;
 

@@ -91,7 +91,7 @@ async fn refunded_payment_of_whole_balance_is_repeated() {
     };
     let send_amount = async |amount| {
         let transfer = Transfer {
-            id: "all".parse().ok(),
+            id: "all".parse().unwrap(),
             payee: payee.address().into(),
             amount,
             memo: Memo::default(),

@@ -1,5 +1,6 @@
 //! Retries and repetitions by other processes and copies neither pay twice nor report `unpaid` early.
 
+mod cancellations;
 mod model;
 mod orders;
 mod other_copies;
@@ -20,7 +21,7 @@ use shardnote_wallet::{
     Transfer, TransferAmount, Wallet, WalletError,
 };
 
-use shardnote_wallet_core::payment::derive_payment_id;
+use shardnote_wallet_core::{payment::derive_payment_id, store::sql::Blob};
 
 use crate::{harness::*, simulated_host::Device};
 
@@ -137,7 +138,7 @@ async fn id_of_clear_transfer_continues_it_on_any_copy() {
 
 /// Rule LOCK-8. Both copies build their transaction from one anchor and one nonce.
 #[tokio::test]
-async fn equal_clear_transfers_of_two_copies_are_two_transfers() {
+async fn each_settled_one_of_equal_clear_transfers_is_a_transfer() {
     let harness = Harness::start().await;
     harness.create_founder(1000).await;
     let (payee, _) = harness.create_wallet("payee", 0).await;
@@ -147,9 +148,14 @@ async fn equal_clear_transfers_of_two_copies_are_two_transfers() {
     let mut second_payment = Box::pin(second.wallet.pay(&request, &options));
     poll_until_submitted(&second, &mut second_payment).await;
     let first_payment = first.wallet.pay(&request, &options);
+    let first_outcome = first.run_to_end(&harness, first_payment).await.unwrap();
+    let second_outcome = second.run_to_end(&harness, second_payment).await.unwrap();
+    assert_eq!(second_outcome.status, PaymentStatus::Failed);
+    assert_eq!(fetch_balances(&payee).await, [0, 5, 0]);
+    let repetition = second.wallet.pay(&request, &options);
     let outcomes = [
-        first.run_to_end(&harness, first_payment).await.unwrap(),
-        second.run_to_end(&harness, second_payment).await.unwrap(),
+        first_outcome,
+        second.run_to_end(&harness, repetition).await.unwrap(),
     ];
     assert!((outcomes.iter()).all(|outcome| outcome.status == PaymentStatus::Settled));
     assert_eq!(fetch_balances(&payee).await, [0, 10, 0]);
@@ -300,9 +306,9 @@ async fn lookup_of_interrupted_equal_clear_transfer_is_not_paid() {
     assert_eq!(lookup.await.unwrap().0.outcome(), Outcome::Paid);
 }
 
-/// The user may have seen only the id of the call's first transaction.
+/// Rule LOCK-8. A second transaction would have an id that the user has not seen.
 #[tokio::test]
-async fn first_id_of_a_retried_clear_transfer_reports_the_retry() {
+async fn clear_transfer_whose_nonce_is_taken_fails_under_its_id() {
     let harness = Harness::start().await;
     let founder = harness.create_founder(1000).await;
     let (payee, _) = harness.create_wallet("payee", 0).await;
@@ -316,16 +322,81 @@ async fn first_id_of_a_retried_clear_transfer_reports_the_retry() {
     // This transfer takes the nonce.
     pay_and_settle(&founder, &build_clear_transfer(&payee, 1)).await;
     let outcome = device.run_to_end(&harness, payment).await.unwrap();
+    assert_eq!(
+        (&outcome.id, outcome.status),
+        (&request.id, PaymentStatus::Failed)
+    );
     let calls = async {
         let (state, _) = device.wallet.read_payment(&request.id).await.unwrap();
-        assert_eq!(state.outcome(), Outcome::Paid);
+        assert_eq!(state.outcome(), Outcome::Unpaid);
         assert_eq!(
             device.wallet.pay(&request, &options).await.unwrap(),
             outcome
         );
     };
     device.run_to_end(&harness, calls).await;
+    assert_eq!(fetch_balances(&payee).await, [0, 1, 0]);
+
+    // Release 0.3.0 made a second transfer, and recorded it as the successor of the first.
+    let next_id = founder.pay(&first_request, &options).await.unwrap().id;
+    let ids = [request.id.clone(), next_id.clone()].map(Blob);
+    let calls = async {
+        let sql = "INSERT INTO replaced_transfers VALUES (?1, ?2)";
+        let insertion = (device.context)
+            .write_store(move |store| store.sql.execute_statement(sql, &[&ids[0], &ids[1]]));
+        insertion.await.unwrap();
+        assert_eq!(
+            device.wallet.pay(&request, &options).await.unwrap().id,
+            next_id
+        );
+        let (state, _) = device.wallet.read_payment(&request.id).await.unwrap();
+        assert_eq!(state.outcome(), Outcome::Paid);
+    };
+    device.run_to_end(&harness, calls).await;
     assert_eq!(fetch_balances(&payee).await, [0, 6, 0]);
+}
+
+/// A fixed amount that happens to equal the whole balance is never reduced.
+#[tokio::test]
+async fn whole_balance_is_computed_again_after_a_concurrent_payment() {
+    let harness = Harness::start().await;
+    harness.create_founder(1000).await;
+    let (payee, _) = harness.create_wallet("payee", 0).await;
+    let (device, options) = (
+        Device::restore(&harness, "copy").await,
+        build_saved_options(),
+    );
+    let prepare_transfer = async |amount| {
+        let transfer = Transfer {
+            id: "takings".parse().unwrap(),
+            payee: payee.address().into(),
+            amount,
+            memo: Memo::default(),
+        };
+        let prepared = device.wallet.prepare_transfer(transfer, &options).await;
+        prepared.unwrap().0
+    };
+    let calls = async {
+        prepare_transfer(TransferAmount::All).await;
+        let exact_request = prepare_transfer(TransferAmount::Exact(1000 - FEE)).await;
+        let other_request = build_request("first", payee.address(), 3);
+        device.wallet.pay(&other_request, &options).await.unwrap();
+        let error = device
+            .wallet
+            .pay(&exact_request, &options)
+            .await
+            .unwrap_err();
+        assert_eq!(error.code(), "insufficient_private_funds");
+        let request = prepare_transfer(TransferAmount::All).await;
+        let other_request = build_request("second", payee.address(), 4);
+        device.wallet.pay(&other_request, &options).await.unwrap();
+        device.wallet.pay(&request, &options).await.unwrap()
+    };
+    assert_eq!(
+        device.run_to_end(&harness, calls).await.status,
+        PaymentStatus::Settled
+    );
+    assert_eq!(fetch_private_balance(&payee).await, 1000 - 3 * FEE);
 }
 
 #[tokio::test]
@@ -336,7 +407,7 @@ async fn paid_id_is_refused_for_whole_balance() {
     pay_and_settle(&founder, &build_request("rent", payee.address(), 5)).await;
     let send_all = async |wallet: &Wallet, id: &str| {
         let transfer = Transfer {
-            id: id.parse().ok(),
+            id: id.parse().unwrap(),
             payee: payee.address().into(),
             amount: TransferAmount::All,
             memo: Memo::default(),

@@ -5,8 +5,7 @@ use std::num::NonZeroUsize;
 use futures::future::join_all;
 use shardnote_protocol::{
     amount::Amount,
-    digest::Digest,
-    keys::{Diversifier, Mnemonic},
+    keys::Diversifier,
     request::{PaymentUri, RequestKind, TagKey},
     text::Memo,
 };
@@ -14,7 +13,7 @@ use shardnote_wallet::{
     HistoryQuery, Operation, PaymentOptions, PaymentRequest, RequestStatus, RequestTerms, Transfer,
     TransferAmount, Wallet, WalletError,
 };
-use shardnote_wallet_core::{Wage, orders::derive_legacy_diversifier};
+use shardnote_wallet_core::Wage;
 
 use crate::harness::*;
 
@@ -25,7 +24,10 @@ async fn prepare_transfer(
     amount: TransferAmount,
 ) -> Result<(PaymentRequest, Amount), WalletError> {
     let transfer = Transfer {
-        id: id.map(|id| id.parse().unwrap()),
+        id: match id {
+            Some(id) => id.parse().unwrap(),
+            None => payer.select_payment_id(payee).await?,
+        },
         payee: payee.clone(),
         amount,
         memo: Memo::default(),
@@ -320,67 +322,6 @@ async fn stale_shop_calls_neither_an_order_new_nor_a_till_in_service() {
         results.map(|result| result.map_err(|error| error.code())),
         [Err("stale"); 3]
     );
-}
-
-/// The program of commit 95183a9 issued these requests.
-#[test]
-fn legacy_diversifiers_match_recorded_requests() {
-    let path = concat!(
-        env!("CARGO_MANIFEST_DIR"),
-        "/tests/wallet/legacy_requests.txt"
-    );
-    let records = std::fs::read_to_string(path).unwrap();
-    assert_eq!(records.lines().count(), 6);
-    for record in records.lines() {
-        let fields: Vec<&str> = record.splitn(4, ' ').collect();
-        let [network_hex, id, uri, phrase]: [&str; 4] = fields.try_into().unwrap();
-        let network_id = Digest(std::array::from_fn(|index| {
-            u8::from_str_radix(&network_hex[2 * index..][..2], 16).unwrap()
-        }));
-        let key = Mnemonic::parse(phrase).unwrap().derive_spending_key();
-        let request = PaymentUri::parse_payee(uri, &network_id).unwrap();
-        let id = id.parse().unwrap();
-        let actual = derive_legacy_diversifier(key.viewing_key(), &network_id, &id, &request);
-        let expected = request.address.diversifier;
-        let start_index = if expected.is_light() { 10 } else { 0 };
-        assert_eq!(
-            actual.0[start_index..],
-            expected.0[start_index..],
-            "{record}"
-        );
-    }
-}
-
-#[tokio::test]
-async fn order_with_a_legacy_address_is_recognized_and_paid_once() {
-    let harness = Harness::start().await;
-    let customer = harness.create_founder(1000).await;
-    let (shop, mnemonic) = harness.create_wallet("shop", 0).await;
-    let (order, network_id) = (build_order("order", 4), shop.genesis().id());
-    let entry = shop.create_request(order.clone()).await.unwrap();
-    let invoice = PaymentUri::parse_payee(&entry.uri, network_id).unwrap();
-    let diversifier =
-        derive_legacy_diversifier(shop.viewing_key(), network_id, &order.id, &invoice);
-    let legacy_invoice = PaymentUri {
-        address: shop.viewing_key().derive_address(shop.shard(), diversifier),
-        ..invoice.clone()
-    };
-    let [first, second] = [legacy_invoice, invoice]
-        .map(|invoice| PaymentRequest::new(Operation::Private(vec![invoice.plan_output(4)])));
-    pay_and_settle(&customer, &first).await;
-    let result = customer.pay(&second, &PaymentOptions::default()).await;
-    assert!(matches!(
-        result,
-        Err(WalletError::InvoiceAlreadyPaid { .. })
-    ));
-    shop.sync().await.unwrap();
-    let restored = harness.restore_wallet("restored", 0, &mnemonic).await;
-    for result in [
-        shop.get_request(order.id.clone()).await,
-        restored.recover_request(order).await,
-    ] {
-        assert_eq!(result.unwrap().status, RequestStatus::Paid);
-    }
 }
 
 #[tokio::test]

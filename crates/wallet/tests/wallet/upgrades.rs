@@ -60,7 +60,7 @@ async fn migrated_wage_count_includes_a_refunded_wage_without_a_row() {
 #[tokio::test]
 async fn no_migrated_payment_counts_as_delivered() {
     let (_root, _, context) = open_employer().await;
-    let sql = "SELECT COUNT(*) FROM delivered_payments";
+    let sql = "SELECT COUNT(*) FROM intents WHERE is_shown";
     let delivered_count = context.read_store(|store| store.sql.query_total(sql));
     assert_eq!(delivered_count.await.unwrap(), 0);
 }

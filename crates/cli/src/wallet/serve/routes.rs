@@ -24,7 +24,7 @@ use shardnote_api::server::TokenCheck;
 use shardnote_protocol::{
     amount::Amount,
     digest::Digest,
-    request::PaymentUri,
+    request::{PaymentUri, RequestKind},
     text::{Memo, PaymentId},
 };
 use shardnote_wallet::{
@@ -40,6 +40,7 @@ use crate::wallet::{
     results::{BalanceResult, LookupResult, PaymentResult, PayrollResult, SyncResult},
 };
 
+const KEY_HEADER_NAME: &str = "Idempotency-Key";
 const MAX_BODY_SIZE: usize = 16 << 10;
 /// About 100,000 wages.
 const MAX_PAYROLL_BODY_SIZE: usize = 32 << 20;
@@ -153,6 +154,7 @@ pub(super) fn build_router(
         .route("/v1/balance", get(get_balance))
         .route("/v1/payments", get(list_payments).post(create_payment))
         .route("/v1/payments/{id}", get(get_payment))
+        .route("/v1/payments/{id}/cancel", post(cancel_payment))
         .route(
             "/v1/payrolls",
             post(create_payroll).layer(DefaultBodyLimit::max(MAX_PAYROLL_BODY_SIZE)),
@@ -209,8 +211,9 @@ async fn admit_request(
         return Ok(([(header::WWW_AUTHENTICATE, "Bearer")], error).into_response());
     }
     // A payment can wait for minutes, and must not keep the shop from selling.
+    let path = request.uri().path();
     let is_payment = request.method() == Method::POST
-        && ["/v1/payments", "/v1/payrolls"].contains(&request.uri().path());
+        && (path.starts_with("/v1/payments") || path == "/v1/payrolls");
     let _permit = acquire_permit(if is_payment {
         &service.payment_permits
     } else {
@@ -244,7 +247,7 @@ impl Service {
 
     /// Accepts the key bare, or as the quoted string of RFC 9651.
     async fn parse_idempotency_key(&self, headers: &HeaderMap) -> Result<PaymentId, HttpError> {
-        const NAME: &str = "Idempotency-Key";
+        const NAME: &str = KEY_HEADER_NAME;
         let [value] = headers.get_all(NAME).iter().collect::<Vec<_>>()[..] else {
             return Err(HttpError::from_field(NAME)(
                 "the header is missing or repeated",
@@ -331,6 +334,18 @@ async fn get_payment(
     Ok(Json(json!(lookup?)))
 }
 
+async fn cancel_payment(
+    State(service): State<Service>,
+    id: Result<Path<String>, PathRejection>,
+) -> Reply {
+    let id: PaymentId = id?.parse().map_err(HttpError::from_field("id"))?;
+    (service
+        .wallet
+        .cancel_payment(&id, &PaymentOptions::default()))
+    .await?;
+    Ok(Json(json!(LookupResult::read(&service.wallet, &id).await?)))
+}
+
 async fn create_payment(
     State(service): State<Service>,
     headers: HeaderMap,
@@ -338,11 +353,16 @@ async fn create_payment(
     body: Result<Json<PaymentBody>, JsonRejection>,
 ) -> Reply {
     let (Json(body), options) = (body?, query?.build_options());
-    let id = service.parse_idempotency_key(&headers).await?;
+    let payee = service.parse_payee(&body.to, "to")?;
+    // A client that loses the response never sees a random id, so only an invoice needs no key.
+    let id = match payee.kind == RequestKind::Invoice && !headers.contains_key(KEY_HEADER_NAME) {
+        true => service.wallet.select_payment_id(&payee).await?,
+        false => service.parse_idempotency_key(&headers).await?,
+    };
     let _active = service.wallet.begin_payment(&id).await?;
     let transfer = Transfer {
-        id: Some(id),
-        payee: service.parse_payee(&body.to, "to")?,
+        id,
+        payee,
         amount: match (body.amount, body.all) {
             (Some(_), true) => return Err(HttpError::from_field("all")("it excludes amount")),
             (Some(amount), false) => TransferAmount::Exact(amount.0),
@@ -357,8 +377,10 @@ async fn create_payment(
         Err(WalletError::WaitTimeout { status, .. }) => status,
         Err(error) => return Err(error.into()),
     };
+    // A concurrent payment can reduce the whole balance after its amount was computed.
+    let part = service.wallet.list_payment_parts(&request.id).await?.pop();
     Ok(Json(json!(PaymentResult {
-        amount: Some(amount),
+        amount: Some(part.map_or(amount, |part| Amount(part.amount))),
         ..PaymentResult::new(&request.id, PaymentState::Stored(status))
     })))
 }

@@ -12,7 +12,7 @@ use shardnote_wallet::{
     HistoryQuery, Lifetime, Operation, Outcome, PaymentOptions, PaymentRequest, RequestTerms,
     Wallet,
 };
-use shardnote_wallet_core::plan::derive_invoice_payment_id;
+use shardnote_wallet_core::order_tag::derive_invoice_payment_id;
 
 use super::{build_invoice_payment, build_terms};
 use crate::{harness::*, simulated_host::Device};

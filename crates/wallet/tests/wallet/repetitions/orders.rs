@@ -2,6 +2,7 @@
 
 use shardnote_protocol::{
     chain::{ChainId, ShardId},
+    digest::Digest,
     request::{PaymentUri, RequestKind},
     text::Memo,
 };
@@ -9,11 +10,9 @@ use shardnote_wallet::{
     HistoryQuery, Operation, Outcome, PaymentOptions, PaymentRequest, PaymentStatus, RequestTerms,
     Transfer, TransferAmount, Wage, WalletError,
 };
-use shardnote_wallet_core::Wallet;
+use shardnote_wallet_core::{Wallet, payment::derive_payment_id};
 
-use super::{
-    build_delay_options, build_invoice_payment, build_terms, issue_invoice, poll_until_submitted,
-};
+use super::{build_invoice_payment, build_terms, issue_invoice, poll_until_submitted};
 use crate::{harness::*, simulated_host::Device};
 
 /// The founder is the shop. Its copy `shop` exposes the account.
@@ -72,7 +71,7 @@ impl Market {
 
 async fn prepare_payment(wallet: &Wallet, invoice: &PaymentUri) -> PaymentRequest {
     let transfer = Transfer {
-        id: None,
+        id: wallet.select_payment_id(invoice).await.unwrap(),
         payee: invoice.clone(),
         amount: TransferAmount::Requested,
         memo: Memo::default(),
@@ -197,31 +196,55 @@ async fn transaction_with_an_invoice_and_another_payee_is_refused() {
     assert_eq!(result.unwrap_err().code(), "invoice_in_payout");
 }
 
-/// Rule LOCK-7. A payment of release 0.2.0 has only the lock of its id, as one to a bare address has.
+/// Rule LOCK-7. In each round, the two copies select different notes.
 #[tokio::test]
-async fn restored_copy_conflicts_with_a_pending_payment_of_an_earlier_release() {
+async fn invoice_under_its_default_id_has_the_ordinary_shape_and_is_paid_once() {
+    let harness = Harness::start().await;
+    let (founder, options) = (harness.create_founder(1000).await, build_saved_options());
+    let (shop, _) = harness.create_wallet("shop", 0).await;
+    let copy = Device::restore(&harness, "copy").await;
+    for (round, other_id) in [(1, None), (2, Some("chosen"))] {
+        let invoice = issue_invoice(&shop, build_terms(&format!("order-{round}"), 12)).await;
+        let request = prepare_payment(&founder, &invoice).await;
+        copy.update_gateway(&harness);
+        let killed_call = Box::pin(copy.wallet.pay(&request, &options));
+        let transactions = poll_until_submitted(&copy, killed_call).await;
+        let effects = &transactions[0].effects;
+        assert_eq!((effects.nullifiers.len(), effects.outputs.len()), (2, 2));
+        let shield = PaymentRequest::new(Operation::Shield { amount: 12 + FEE });
+        founder.pay(&shield, &options).await.unwrap();
+        let other_request = other_id.map_or(request, |id| build_invoice_payment(id, &invoice));
+        founder.pay(&other_request, &options).await.unwrap();
+        harness.lock_chains().mempool.extend(transactions);
+        harness.lock_chains().save_mempool();
+        assert_eq!(fetch_private_balance(&shop).await, 12 * round);
+    }
+}
+
+/// Release 0.3.0 derived another default id, and spent no lock that this release derives from an order.
+#[tokio::test]
+async fn invoice_that_an_earlier_release_has_paid_is_not_paid_again() {
     let harness = Harness::start().await;
     let (founder, options) = (harness.create_founder(1000).await, build_saved_options());
     let (shop, _) = harness.create_wallet("shop", 0).await;
     let invoice = issue_invoice(&shop, build_terms("order-1", 12)).await;
-    let request = prepare_payment(&founder, &invoice).await;
-    let old_request = build_request(&request.id.to_string(), invoice.address.clone(), 12);
-    let old_copy = Device::restore(&harness, "old").await;
-    let old_payment = Box::pin(old_copy.wallet.pay(&old_request, &options));
-    let old_transactions = poll_until_submitted(&old_copy, old_payment).await;
-    // The upgraded copy selects this smaller note, so the two payments have no common note.
-    let shield = PaymentRequest::new(Operation::Shield { amount: 20 });
-    founder.pay(&shield, &options).await.unwrap();
-    let copy = Device::restore(&harness, "upgraded").await;
-    let payment = copy.wallet.pay(&request, &options);
-    copy.run_to_end(&harness, payment).await.unwrap();
-    harness.lock_chains().mempool.extend(old_transactions);
-    harness.lock_chains().save_mempool();
-    assert_eq!(
-        fetch_private_balance(&shop).await,
-        12,
-        "both releases paid the invoice"
-    );
+    let copy = (harness.restore_wallet("copy", 0, &harness.founder_mnemonic)).await;
+    let early_request = prepare_payment(&copy, &invoice).await;
+    let digest = Digest::from_value("shardnote 1 invoice payment id", &invoice.address);
+    let old_id = derive_payment_id(&digest.0);
+    let old_request = build_request(&old_id.to_string(), invoice.address.clone(), 12);
+    pay_and_settle(&founder, &old_request).await;
+    let error = copy.pay(&early_request, &options).await.unwrap_err();
+    assert_eq!(error.code(), "invoice_already_paid");
+    for wallet in [&founder, &copy] {
+        let request = prepare_payment(wallet, &invoice).await;
+        let outcome = wallet.pay(&request, &options).await.unwrap();
+        assert_eq!(
+            (&outcome.id, outcome.status),
+            (&old_id, PaymentStatus::Settled)
+        );
+    }
+    assert_eq!(fetch_private_balance(&shop).await, 12);
 }
 
 #[tokio::test]
@@ -242,37 +265,6 @@ async fn payroll_with_two_addresses_of_one_order_is_refused() {
         .plan_payroll(None, wages, &build_saved_options())
         .await;
     assert_eq!(plan.err().map(|error| error.code()), Some("invalid_wages"));
-}
-
-/// Release 0.2.0 records only the lock of a payment's own id.
-#[tokio::test]
-async fn copy_that_an_earlier_release_has_synced_pays_a_refunded_invoice() {
-    let harness = Harness::start().await;
-    let customer = harness.create_founder(1000).await;
-    let (shop, _) = harness.create_wallet("shop", 1).await;
-    let invoice = issue_invoice(&shop, build_terms("order-1", 12)).await;
-    harness.cut_off_shard(1);
-    harness.lock_chains().advance_epochs(12);
-    let request = build_invoice_payment("first", &invoice);
-    let outcome = customer.pay(&request, &build_delay_options()).await;
-    assert_eq!(outcome.unwrap().status, PaymentStatus::Refunded);
-    harness.lock_chains().cut_off_chains.clear();
-    harness.lock_chains().advance_epochs(2);
-    let copy = Device::restore(&harness, "copy").await;
-    let calls = async {
-        copy.wallet.sync().await.unwrap();
-        let forget_other_locks = copy.context.write_store(|store| {
-            let id = "first".parse().unwrap();
-            let lanes = store.read_lanes(&id)?;
-            store.sql.run_script("DELETE FROM payment_lanes")?;
-            store.write_lanes(&id, &lanes)
-        });
-        forget_other_locks.await.unwrap();
-        let request = prepare_payment(&copy.wallet, &invoice).await;
-        copy.wallet.pay(&request, &build_saved_options()).await
-    };
-    let outcome = copy.run_to_end(&harness, calls).await;
-    assert_eq!(outcome.unwrap().status, PaymentStatus::Saved);
 }
 
 fn build_tea_terms(id: &str) -> RequestTerms {

@@ -1,10 +1,10 @@
-//! A payment that shares no lock with its repetition on another copy is not made twice.
+//! Rule LOCK-11: a payment without a chosen id is a new one, unless the history has an equal one
+//! whose result is not shown.
 
-use shardnote_protocol::{
-    header::BlockVersion, pruning::PRUNING_AGE_EPOCHS, text::Memo, transaction::Shape,
-};
+use shardnote_protocol::{header::BlockVersion, pruning::PRUNING_AGE_EPOCHS, text::Memo};
 use shardnote_wallet::{
     Operation, Outcome, PaymentOptions, PaymentRequest, PaymentStatus, Transfer, TransferAmount,
+    generate_payment_id,
 };
 use shardnote_wallet_core::payment::derive_payment_id;
 
@@ -29,12 +29,14 @@ async fn killed_payment_without_id_is_refused_on_another_copy() {
     let second = Device::restore(&harness, "second").await;
     let (options, id_options) = (build_implicit_options(), build_saved_options());
     for (amount, is_overlapping) in [(5, false), (6, true)] {
-        for operation in [
+        let operations = [
             Operation::from_payee(payee.address(), amount, Memo::default()),
-            build_clear_transfer(&payee, amount).operation,
             Operation::Shield { amount },
             Operation::Unshield { amount },
-        ] {
+        ];
+        // An overlapping clear transfer fails, and is not planned again.
+        let transfer = (!is_overlapping).then(|| build_clear_transfer(&payee, amount).operation);
+        for operation in operations.into_iter().chain(transfer) {
             let [mut request, repetition] =
                 [(); 2].map(|()| PaymentRequest::new(operation.clone()));
             first.update_gateway(&harness);
@@ -61,7 +63,7 @@ async fn killed_payment_without_id_is_refused_on_another_copy() {
             second.run_to_end(&harness, calls).await;
         }
     }
-    assert_eq!(fetch_balances(&payee).await, [22, 22, 0]);
+    assert_eq!(fetch_balances(&payee).await, [22, 10, 0]);
 }
 
 #[tokio::test]
@@ -105,53 +107,52 @@ async fn payment_is_refused_until_the_wallet_has_a_block_of_version_2() {
     assert_eq!(error.code(), "shard_not_upgraded");
 }
 
-/// Rule LOCK-9. The two payments have no common note.
+/// The two payments have no common note. Nothing distinguishes a retry from a second purchase.
 #[tokio::test]
-async fn pending_payment_without_id_conflicts_with_its_repetition() {
+async fn equal_payment_during_a_pending_one_of_another_copy_is_a_second_payment() {
     let harness = Harness::start().await;
-    harness.create_founder(1000).await;
+    let (founder, options) = (harness.create_founder(1000).await, build_implicit_options());
     let (payee, _) = harness.create_wallet("payee", 0).await;
-    let first = Device::restore(&harness, "first").await;
-    let second = Device::restore(&harness, "second").await;
-    let options = build_implicit_options();
-    for (amount, is_repetition_saved) in [(5, true), (6, false)] {
-        for operation in [
-            Operation::from_payee(payee.address(), amount, Memo::default()),
-            Operation::Unshield { amount },
-        ] {
-            let [request, repetition] = [(); 2].map(|()| PaymentRequest::new(operation.clone()));
-            first.update_gateway(&harness);
-            let killed_call = Box::pin(first.wallet.pay(&request, &options));
-            let mut transactions = poll_until_submitted(&first, killed_call).await;
-            let input_count = transactions[0].effects.nullifiers.len();
-            assert_eq!(input_count, Shape::Pay.input_count());
-            let (amount, id_options) = (amount + FEE, build_saved_options());
-            let shield = PaymentRequest::new(Operation::Shield { amount });
-            let shield = second.wallet.pay(&shield, &id_options);
-            second.run_to_end(&harness, shield).await.unwrap();
-            let transaction_count = harness.count_transactions(0);
-            let mut repeated_call = Box::pin(second.wallet.pay(&repetition, &options));
-            transactions.extend(poll_until_submitted(&second, &mut repeated_call).await);
-            if is_repetition_saved {
-                transactions.reverse();
-            }
-            harness.lock_chains().mempool.extend(transactions);
-            let result = second.run_to_end(&harness, repeated_call).await;
-            assert_eq!(
-                harness.count_transactions(0),
-                transaction_count + 1,
-                "the pending payment and its repetition both settled"
-            );
-            assert_eq!(
-                result.err().map(|error| error.code()),
-                (!is_repetition_saved).then_some("interrupted_payment")
-            );
-        }
+    let copy = Device::restore(&harness, "copy").await;
+    let operation = Operation::from_payee(payee.address(), 5, Memo::default());
+    let requests = [(); 2].map(|()| PaymentRequest::new(operation.clone()));
+    let killed_call = Box::pin(copy.wallet.pay(&requests[0], &options));
+    let transactions = poll_until_submitted(&copy, killed_call).await;
+    let shield = PaymentRequest::new(Operation::Shield { amount: 5 + FEE });
+    founder.pay(&shield, &options).await.unwrap();
+    founder.pay(&requests[1], &options).await.unwrap();
+    harness.lock_chains().mempool.extend(transactions);
+    harness.lock_chains().save_mempool();
+    for request in &requests {
+        let id_options = build_saved_options();
+        let repetition = copy.wallet.pay(request, &id_options);
+        let outcome = copy.run_to_end(&harness, repetition).await;
+        assert_eq!(outcome.unwrap().id, request.id);
     }
-    assert_eq!(fetch_private_balance(&payee).await, 11);
+    assert_eq!(fetch_private_balance(&payee).await, 10);
 }
 
-/// Rule LOCK-9.
+/// The newest equal payment is shown, and an older one is not.
+#[tokio::test]
+async fn any_unshown_equal_payment_refuses_a_new_one() {
+    let harness = Harness::start().await;
+    let (founder, options) = (harness.create_founder(1000).await, build_implicit_options());
+    let copy = (harness.restore_wallet("copy", 0, &harness.founder_mnemonic)).await;
+    let operation = Operation::Unshield { amount: 5 };
+    let requests = [(); 3].map(|()| PaymentRequest::new(operation.clone()));
+    for request in &requests[..2] {
+        founder.pay(request, &options).await.unwrap();
+    }
+    for request in requests[..2].iter().rev() {
+        let error = copy.pay(&requests[2], &options).await.unwrap_err();
+        assert_eq!(error.code(), "interrupted_payment");
+        assert_eq!(error.unfinished_payment().unwrap().0, &request.id);
+        copy.pay(request, &build_saved_options()).await.unwrap();
+    }
+    copy.pay(&requests[2], &options).await.unwrap();
+    assert_eq!(fetch_private_balance(&copy).await, 1000 - 3 * (5 + FEE));
+}
+
 #[tokio::test]
 async fn concurrent_equal_payments_of_one_directory_all_pay() {
     let harness = Harness::start().await;
@@ -168,7 +169,7 @@ async fn concurrent_equal_payments_of_one_directory_all_pay() {
 }
 
 #[tokio::test]
-async fn assigned_id_continues_a_payment_of_the_whole_balance() {
+async fn generated_id_continues_a_payment_of_the_whole_balance() {
     let harness = Harness::start().await;
     harness.create_founder(1000).await;
     let (payee, _) = harness.create_wallet("payee", 0).await;
@@ -184,10 +185,12 @@ async fn assigned_id_continues_a_payment_of_the_whole_balance() {
         copy.wallet.pay(&request, &options).await
     };
     let calls = async {
-        let outcome = send_all(None, build_implicit_options()).await.unwrap();
+        let outcome = send_all(generate_payment_id(), build_implicit_options())
+            .await
+            .unwrap();
         let income = PaymentRequest::new(Operation::Shield { amount: 20 });
         (copy.wallet.pay(&income, &build_saved_options()).await).unwrap();
-        let repetition = send_all(Some(outcome.id.clone()), build_saved_options());
+        let repetition = send_all(outcome.id.clone(), build_saved_options());
         assert_eq!(repetition.await.unwrap(), outcome);
     };
     copy.run_to_end(&harness, calls).await;
@@ -261,7 +264,7 @@ async fn repetition_of_equal_clear_transfers_is_refused_on_one_copy() {
 
 /// Rule LOCK-8. Both calls have one anchor, as they do while the shard is stalled.
 #[tokio::test]
-async fn pending_clear_transfer_refuses_its_repetition_under_the_same_anchor() {
+async fn equal_clear_transfer_under_the_same_anchor_fails() {
     let harness = Harness::start().await;
     harness.create_founder(1000).await;
     let (payee, _) = harness.create_wallet("payee", 0).await;
@@ -275,7 +278,7 @@ async fn pending_clear_transfer_refuses_its_repetition_under_the_same_anchor() {
     harness.lock_chains().mempool.extend(transactions);
     let result = second.run_to_end(&harness, repeated_call).await;
     assert_eq!(fetch_balances(&payee).await, [0, 5, 0]);
-    assert_eq!(result.unwrap_err().code(), "repeated_transfer");
+    assert_eq!(result.unwrap().status, PaymentStatus::Failed);
     let deliberate_call = second.wallet.pay(&request, &options);
     second.run_to_end(&harness, deliberate_call).await.unwrap();
     assert_eq!(fetch_balances(&payee).await, [0, 10, 0]);
@@ -300,7 +303,6 @@ async fn fail_payment(harness: &Harness, device: &Device, operation: &Operation)
     request
 }
 
-/// Rule LOCK-9.
 #[tokio::test]
 async fn equal_payment_does_not_take_the_id_of_a_failed_one() {
     let harness = Harness::start().await;
@@ -319,82 +321,7 @@ async fn equal_payment_does_not_take_the_id_of_a_failed_one() {
     assert_eq!(fetch_private_balance(&payee).await, 10);
 }
 
-/// Rule LOCK-9. The ledger does not show the failure, so the copies take different ids.
 #[tokio::test]
-async fn pending_payment_after_an_equal_failure_conflicts_with_its_repetition() {
-    let harness = Harness::start().await;
-    let (founder, options) = (harness.create_founder(1000).await, build_implicit_options());
-    let (payee, _) = harness.create_wallet("payee", 0).await;
-    let copy = Device::restore(&harness, "copy").await;
-    let operation = Operation::from_payee(payee.address(), 5, Memo::default());
-    fail_payment(&harness, &copy, &operation).await;
-    let [request, repetition] = [(); 2].map(|()| PaymentRequest::new(operation.clone()));
-    let killed_call = Box::pin(copy.wallet.pay(&request, &options));
-    let transactions = poll_until_submitted(&copy, killed_call).await;
-    let shield = PaymentRequest::new(Operation::Shield { amount: 20 });
-    founder.pay(&shield, &options).await.unwrap();
-    founder.pay(&repetition, &options).await.unwrap();
-    harness.lock_chains().mempool.extend(transactions);
-    harness.lock_chains().save_mempool();
-    assert_eq!(
-        fetch_private_balance(&payee).await,
-        5,
-        "the pending payment and its repetition both settled"
-    );
-}
-
-/// Rule LOCK-9. The second round starts with two unpaid ids before a paid one.
-#[tokio::test]
-async fn payments_after_equal_failures_refuse_their_repetitions_and_keep_the_failed_ids() {
-    let harness = Harness::start().await;
-    harness.create_founder(1000).await;
-    let (payee, _) = harness.create_wallet("payee", 0).await;
-    let first = Device::restore(&harness, "first").await;
-    let second = Device::restore(&harness, "second").await;
-    let (options, id_options) = (build_implicit_options(), build_saved_options());
-    for operation in [
-        Operation::from_payee(payee.address(), 5, Memo::default()),
-        Operation::Unshield { amount: 5 },
-    ] {
-        first.update_gateway(&harness);
-        let failed_requests = [
-            fail_payment(&harness, &first, &operation).await,
-            fail_payment(&harness, &first, &operation).await,
-        ];
-        for expected_shape in [Shape::Sweep, Shape::Pay] {
-            let [mut request, repetition] =
-                [(); 2].map(|()| PaymentRequest::new(operation.clone()));
-            first.update_gateway(&harness);
-            let killed_call = Box::pin(first.wallet.pay(&request, &options));
-            let mut transactions = poll_until_submitted(&first, killed_call).await;
-            let input_count = transactions[0].effects.nullifiers.len();
-            let shield = PaymentRequest::new(Operation::Shield { amount: 5 + FEE });
-            let shield = second.wallet.pay(&shield, &id_options);
-            second.run_to_end(&harness, shield).await.unwrap();
-            let mut repeated_call = Box::pin(second.wallet.pay(&repetition, &options));
-            transactions.extend(poll_until_submitted(&second, &mut repeated_call).await);
-            harness.lock_chains().mempool.extend(transactions);
-            let result = second.run_to_end(&harness, repeated_call).await;
-            let error = result.expect_err("the repetition paid again");
-            assert_eq!(error.code(), "interrupted_payment");
-            assert_eq!(input_count, expected_shape.input_count());
-            request.id = error.unfinished_payment().unwrap().0.clone();
-            for copy in [&first, &second] {
-                let delivery = copy.wallet.pay(&request, &id_options);
-                copy.run_to_end(&harness, delivery).await.unwrap();
-            }
-        }
-        for (copy, request) in [&second, &first].into_iter().zip(failed_requests) {
-            let payment = copy.run_to_end(&harness, copy.wallet.pay(&request, &id_options));
-            assert_eq!(payment.await.unwrap().status, PaymentStatus::Settled);
-        }
-    }
-    assert_eq!(fetch_private_balance(&payee).await, 20);
-}
-
-/// Known issue: the ledger does not show the failure, so the other copy takes the failed payment's id.
-#[tokio::test]
-#[should_panic(expected = "two purchases were paid once")]
 async fn equal_payment_of_another_copy_does_not_take_the_id_of_a_failed_one() {
     let harness = Harness::start().await;
     let (founder, options) = (harness.create_founder(1000).await, build_implicit_options());

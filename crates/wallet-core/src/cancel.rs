@@ -1,0 +1,187 @@
+//! Rule LOCK-9: makes it final, on the ledger, that no copy of the wallet pays an id.
+
+use std::sync::Arc;
+
+use shardnote_protocol::{
+    builder::PlannedOutput, encryption::OutputRole, genesis::BlockTime, text::PaymentId,
+};
+
+use crate::{
+    error::{Result, WalletError},
+    legacy::payment_ids::find_last_transfer,
+    lookup::is_payroll,
+    payment::{CANCELLATION_PART_INDEX, derive_cancellation_id, is_derived_id},
+    payroll::read_payroll_state,
+    plan::{DueRequest, Job, Operation, Step, check_lag},
+    spend::{
+        ConflictCounter, Payer, PaymentEvent, PaymentOptions, WaitTarget, has_conflict,
+        read_single_state, verify_transfers, wait_for_payment, wait_until_saved,
+    },
+    status::{Outcome, PaymentState, PaymentStatus},
+    store::{Cursor, Store},
+};
+
+/// What a cancellation needs next.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum CancellationStep {
+    Done,
+    /// An attempt of the id can still reach its payee.
+    WaitForAttempt,
+    /// A cancellation of the id is pending.
+    WaitForCancellation,
+    SaveCancellation,
+}
+
+fn select_step(store: &Store, id: &PaymentId) -> Result<CancellationStep> {
+    let is_payroll = is_payroll(store, id)?;
+    let state = match is_payroll {
+        true => Some(read_payroll_state(store, id, false)?),
+        false => read_single_state(store, id, false)?,
+    };
+    let cancellation = store.read_part(&derive_cancellation_id(id), 0)?;
+    Ok(match (state, cancellation.map(|entry| entry.status)) {
+        (Some(PaymentState::Stored(PaymentStatus::Settled)), _) => {
+            return Err(WalletError::AlreadyPaid { id: id.clone() });
+        }
+        (Some(PaymentState::Cancelled), _) => CancellationStep::Done,
+        // A payroll's run on another copy always has a wage in transit.
+        (Some(state), _) if state.outcome() == Outcome::Wait && !is_payroll => {
+            CancellationStep::WaitForAttempt
+        }
+        (_, Some(PaymentStatus::Pending)) => CancellationStep::WaitForCancellation,
+        _ if store.is_cancelled(id)? => CancellationStep::Done,
+        _ => CancellationStep::SaveCancellation,
+    })
+}
+
+/// Returns once `id` is cancelled. Fails with [`WalletError::AlreadyPaid`] if its payee has the money.
+pub(crate) async fn cancel_payment(
+    payer: &Payer,
+    id: &PaymentId,
+    options: &PaymentOptions,
+) -> Result<()> {
+    let (context, first_id) = (&payer.context, id.clone());
+    context.account.check_not_till()?;
+    payer.get_spending_key()?;
+    if *id == PaymentId::default() {
+        return Err(WalletError::EmptyPaymentId);
+    }
+    // Every sync would submit the id's pending transaction again, so this precedes the first.
+    let id = context.write_store(move |store| {
+        let id = find_last_transfer(store, &first_id)?;
+        store.update_intent(&id, |intent| intent.is_withdrawn = true)?;
+        Ok(id)
+    });
+    let id = id.await?;
+    match run_steps(payer, &id, options).await {
+        Err(WalletError::WaitTimeout { timeout, .. } | WalletError::FundsLocked { timeout }) => {
+            Err(WalletError::CancellationPending { timeout })
+        }
+        result => result,
+    }
+}
+
+async fn run_steps(payer: &Payer, id: &PaymentId, options: &PaymentOptions) -> Result<()> {
+    let (context, cancellation_id) = (&payer.context, derive_cancellation_id(id));
+    (payer.await_backend(payer.backend.sync_before_spend(), options)).await?;
+    wait_for_unknown_transfer(payer, id, options).await?;
+    let mut conflicts = ConflictCounter::default();
+    loop {
+        verify_transfers(context, Some(id)).await?;
+        let owned_id = id.clone();
+        match (context.read_store(move |store| select_step(store, &owned_id))).await? {
+            CancellationStep::Done => return Ok(()),
+            CancellationStep::WaitForAttempt => {
+                options.report_event(PaymentEvent::WaitingForAttempt);
+                let options = PaymentOptions {
+                    wait_target: WaitTarget::Settled,
+                    ..options.clone()
+                };
+                wait_for_payment(payer, id, &options).await?;
+            }
+            CancellationStep::WaitForCancellation => {
+                if wait_until_saved(payer, &cancellation_id, options).await?
+                    == PaymentStatus::Failed
+                    && !has_conflict(payer, &cancellation_id).await?
+                {
+                    let timeout = options.get_timeout(context);
+                    return Err(WalletError::CancellationPending { timeout });
+                }
+            }
+            CancellationStep::SaveCancellation => {
+                conflicts.record_round(false)?;
+                submit_cancellation(payer, id, options).await?;
+            }
+        }
+    }
+}
+
+async fn submit_cancellation(
+    payer: &Payer,
+    id: &PaymentId,
+    options: &PaymentOptions,
+) -> Result<()> {
+    (payer.await_backend(payer.backend.prepare_spend(), options)).await?;
+    let (backend, id, allow_delay) = (Arc::clone(&payer.backend), id.clone(), options.allow_delay);
+    let job: Job = Arc::new(move |store| {
+        // The lock must be that of the history in which the id is unpaid.
+        if select_step(store, &id)? != CancellationStep::SaveCancellation {
+            return Ok(Step::Skip);
+        }
+        if !allow_delay {
+            check_lag(store, std::iter::empty())?;
+        }
+        let record = PlannedOutput {
+            part_index: CANCELLATION_PART_INDEX,
+            ..PlannedOutput::new(store.account.generate_address(), 0, OutputRole::Padding)
+        };
+        let request = DueRequest {
+            id: id.clone(),
+            operation: Operation::Private(vec![record]),
+            resources: Vec::new(),
+        };
+        backend.plan_transaction(store, request)
+    });
+    let Some(proven) = payer.prove_job(&job, options, None).await? else {
+        return Ok(());
+    };
+    match payer.submit_transaction(proven, options).await {
+        Ok(_) | Err(WalletError::ReservationLost) => Ok(()),
+        Err(error) => Err(error),
+    }
+}
+
+/// A clear transfer spends no lock. If `id` may be that of another copy's pending one, this waits
+/// until the transfer is saved or its anchor has expired.
+async fn wait_for_unknown_transfer(
+    payer: &Payer,
+    id: &PaymentId,
+    options: &PaymentOptions,
+) -> Result<()> {
+    let get_block_time = |cursor: &Cursor| BlockTime {
+        height: cursor.height(),
+        timestamp_ms: cursor.timestamp_ms(),
+    };
+    let context = &payer.context;
+    let (started_at, timeout) = (context.clock.monotonic_time(), options.get_timeout(context));
+    let first_block = get_block_time(&context.read_cursor().await?);
+    loop {
+        let id = id.clone();
+        let may_be_pending = context.read_store(move |store| {
+            let (cursor, genesis) = (store.read_cursor()?, &store.account.genesis);
+            Ok(is_derived_id(&id)
+                && cursor.clear_balance > genesis.fee.0
+                && !(genesis.timing).has_anchor_expired_at(first_block, get_block_time(&cursor))
+                && store.list_attempts(&id)?.is_empty()
+                && store.read_part(&derive_cancellation_id(&id), 0)?.is_none())
+        });
+        if !may_be_pending.await? {
+            return Ok(());
+        }
+        if context.clock.measure_since(started_at) > timeout {
+            return Err(WalletError::CancellationPending { timeout });
+        }
+        options.report_event(PaymentEvent::WaitingForAttempt);
+        payer.poll_transactions(started_at, timeout).await?;
+    }
+}

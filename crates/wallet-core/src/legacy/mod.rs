@@ -1,0 +1,3 @@
+//! Reads what earlier releases have stored in the wallet or on the ledger.
+
+pub(crate) mod payment_ids;
