@@ -1,4 +1,4 @@
-//! Rule LOCK-9: makes it final, on the ledger, that no copy of the wallet pays an id.
+//! Rule CANCEL-1: makes it final, on the ledger, that no copy of the wallet pays an id.
 
 use std::sync::Arc;
 

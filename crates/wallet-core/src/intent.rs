@@ -13,7 +13,7 @@ pub enum IntentState {
     New,
     /// The status of the attempt that decides the part: a live one if there is any, or else the last.
     Attempted(PaymentStatus),
-    /// The part is unpaid, and the ledger refuses every further attempt (rule LOCK-9).
+    /// The part is unpaid, and the ledger refuses every further attempt (rule CANCEL-1).
     Cancelled,
 }
 

@@ -30,7 +30,7 @@ const ABBREVIATION_END_LENGTH: usize = 16;
 pub const FIRST_WAGE_PART_INDEX: u32 = 1;
 /// The part index in the payer records of the split that opens a payroll's lanes (rule LOCK-2).
 pub const OPENING_PART_INDEX: u32 = u32::MAX;
-/// The part index in the payer record of the output that cancels its payment id (rule LOCK-9).
+/// The part index in the payer record of the output that cancels its payment id (rule CANCEL-1).
 pub const CANCELLATION_PART_INDEX: u32 = u32::MAX - 1;
 
 /// The address that a payment pays; for an incoming one, an address of this wallet.

@@ -103,7 +103,7 @@ pub enum PaymentState {
     /// Every stored wage of a payroll is paid, and only a repeated run pays the others.
     Incomplete,
     Stored(PaymentStatus),
-    /// What is unpaid of the id stays unpaid: no copy of the wallet can pay it (rule LOCK-9).
+    /// What is unpaid of the id stays unpaid: no copy of the wallet can pay it (rule CANCEL-1).
     Cancelled,
 }
 

@@ -1,4 +1,4 @@
-//! Rule LOCK-9: a cancellation spends the head, so no device pays its id afterwards.
+//! Rule CANCEL-1: a cancellation spends the head, so no device pays its id afterwards.
 
 use shardnote_light_wallet::ReadMethod;
 use shardnote_wallet_core::{PaymentState, PaymentStatus, WaitTarget};

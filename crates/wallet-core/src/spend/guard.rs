@@ -1,4 +1,4 @@
-//! Rule LOCK-11: refuses a payment without a chosen id that may repeat an interrupted command.
+//! Rule GUARD-1: refuses a payment without a chosen id that may repeat an interrupted command.
 
 use shardnote_protocol::text::PaymentId;
 

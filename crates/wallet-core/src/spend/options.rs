@@ -69,7 +69,7 @@ pub struct PaymentOptions {
     /// A payroll pays its refunded wages again even if later payments may have replaced them.
     pub repay_refunded: bool,
     /// The front end has selected the id, so the user may repeat the command without it. The call
-    /// reports [`PaymentEvent::IdAssigned`], and rule LOCK-11 can refuse it.
+    /// reports [`PaymentEvent::IdAssigned`], and rule GUARD-1 can refuse it.
     pub is_id_implicit: bool,
     /// Limits each wait, for funds and for the target. By default it outlasts the anchor window,
     /// so that a transaction that is never saved is reported as failed.

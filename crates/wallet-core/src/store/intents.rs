@@ -65,7 +65,7 @@ impl Store<'_> {
         )
     }
 
-    /// Rule LOCK-9: tells whether a saved transaction has cancelled `id`.
+    /// Rule CANCEL-1: tells whether a saved transaction has cancelled `id`.
     pub fn is_cancelled(&self, id: &PaymentId) -> Result<bool> {
         let cancellation = self.read_part(&derive_cancellation_id(id), 0)?;
         Ok(cancellation

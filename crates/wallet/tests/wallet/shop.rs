@@ -120,12 +120,11 @@ async fn concurrent_payments_of_one_invoice_pay_it_once() {
     .await;
 }
 
-/// Returns two light invoices of one order. Like a legacy and a current order tag, they share only
-/// the 4 bytes of the id.
+/// Returns two light invoices of one order, as two devices issue them: they share only the order tag.
 fn build_light_invoices(payee: &Wallet) -> [PaymentUri; 2] {
     [1, 2].map(|byte| {
         let mut suffix = [byte; 10];
-        suffix[4..8].fill(7);
+        suffix[4..].fill(7);
         let diversifier = Diversifier::from_light_suffix(suffix);
         let address = payee
             .viewing_key()
@@ -140,12 +139,12 @@ fn build_light_invoices(payee: &Wallet) -> [PaymentUri; 2] {
 
 /// Unlike a light wallet, a scan wallet has no head that serializes its payments.
 #[tokio::test]
-async fn concurrent_payments_of_both_tags_of_a_light_order_pay_it_once() {
+async fn concurrent_payments_of_two_addresses_of_a_light_order_pay_it_once() {
     assert_concurrent_payments_pay_once(build_light_invoices).await;
 }
 
 #[tokio::test]
-async fn payroll_with_both_tags_of_a_light_order_is_refused() {
+async fn payroll_with_two_addresses_of_a_light_order_is_refused() {
     let harness = Harness::start().await;
     let founder = harness.create_founder(1000).await;
     let invoices = build_light_invoices(&harness.create_wallet("payee", 0).await.0);

@@ -1,4 +1,4 @@
-//! Rule LOCK-9: after a cancellation, no copy pays the id. A cancellation that is too late says so.
+//! Rule CANCEL-1: after a cancellation, no copy pays the id. A cancellation that is too late says so.
 
 use shardnote_protocol::{
     amount::Amount,

@@ -1,4 +1,4 @@
-//! Rule LOCK-11: a payment without a chosen id is a new one, unless the history has an equal one
+//! Rule GUARD-1: a payment without a chosen id is a new one, unless the history has an equal one
 //! whose result is not shown.
 
 use shardnote_protocol::{header::BlockVersion, pruning::PRUNING_AGE_EPOCHS, text::Memo};
