@@ -157,12 +157,26 @@ def check_payroll_and_sweep(customer, shop, address, cursor):
     assert customer.call("GET", "/v1/balance")["private"] == "76.03"
 
 
+def check_cancellation(customer, shop, address):
+    for _ in range(2):
+        result = customer.call("POST", "/v1/payments/{id}/cancel", key="rent")
+        assert (result["status"], result["outcome"]) == ("cancelled", "unpaid"), result
+    assert customer.pay("/v1/payments", "rent", {"to": address, "amount": "1"}, 409)["error_code"] == "payment_cancelled"
+    # An invoice needs no key.
+    invoice = shop.call("POST", "/v1/requests", {"amount": "2"}, "order-2")
+    [payment_id] = {customer.pay("/v1/payments", None, {"to": invoice["uri"]})["id"] for _ in range(2)}
+    refusal = customer.call("POST", "/v1/payments/{id}/cancel", key=payment_id, expected_status=409)
+    assert refusal["error_code"] == "already_paid"
+    assert customer.call("GET", "/v1/balance")["private"] == "74.01"
+
+
 def main(executable, customer_directory, shop_directory):
     with serve_wallet(executable, customer_directory) as customer:
         with serve_wallet(executable, shop_directory, "--sweep-above", "8") as shop:
             address = shop.call("GET", "/v1/balance")["address"]
             check_refusals(customer, address)
             check_payroll_and_sweep(customer, shop, address, check_invoice(customer, shop))
+            check_cancellation(customer, shop, address)
     operations = {(path, method) for path, methods in shop.document["paths"].items() for method in methods}
     assert customer.used_operations | shop.used_operations == operations
 
