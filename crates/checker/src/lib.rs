@@ -247,7 +247,7 @@ impl Checker {
         self.shards
             .get_mut(&request.shard)
             .expect("requests go to owned shards")
-            .track_expiry(request.id, self.genesis.timing.anchor_window_ms);
+            .track_expiry(request.id);
     }
 
     /// Records the anchor of a request, which may have expired while its transaction was being proved.

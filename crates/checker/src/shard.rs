@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet, VecDeque};
 
 use shardnote_protocol::{
     chain::ShardId,
-    genesis::Genesis,
+    genesis::{BlockTime, Genesis},
     header::Header,
     note::Note,
     settlement::{AcceptMask, AnchorOpening, Leaf},
@@ -41,10 +41,10 @@ pub(crate) struct ShardModel {
     opening_net_shielded: i128,
     /// The batches below this index precede the history.
     pub first_batch_index: u64,
-    /// Requests, each with a block timestamp beyond which its anchor has expired.
-    expiries: VecDeque<(u64, TransactionId)>,
-    /// The height of the last block whose timestamp is before its parent's, or 0.
-    correction_height: u64,
+    /// Requests, each with a block that is at least as new as its anchor, or `None` if that has expired.
+    expiries: VecDeque<(Option<BlockTime>, TransactionId)>,
+    /// The height of the last block that expired all earlier anchors, or 0.
+    min_anchor_height: u64,
 }
 
 impl ShardModel {
@@ -64,7 +64,7 @@ impl ShardModel {
             opening_net_shielded: 0,
             first_batch_index: 0,
             expiries: VecDeque::new(),
-            correction_height: 0,
+            min_anchor_height: 0,
         };
         if let Some(checkpoint) = origin.get_checkpoint(shard)
             && let Some((_, summary)) = checkpoint.proof.header.shard_summary()
@@ -79,17 +79,16 @@ impl ShardModel {
     }
 
     /// The request's anchor is at most as new as the head.
-    pub fn track_expiry(&mut self, id: TransactionId, anchor_window_ms: u64) {
+    pub fn track_expiry(&mut self, id: TransactionId) {
         if let Some(head) = &self.head {
-            self.expiries
-                .push_back((head.context.timestamp_ms + anchor_window_ms, id));
+            self.expiries.push_back((Some(head.block_time()), id));
         }
     }
 
-    /// Rule ANCHOR-2: a request with an anchor from before the last correction has already expired.
+    /// Rules ANCHOR-2 and ANCHOR-3: a request's anchor can have expired before its submission.
     pub fn track_anchor(&mut self, id: TransactionId, anchor_height: u64) {
-        if anchor_height < self.correction_height {
-            self.expiries.push_front((0, id));
+        if anchor_height < self.min_anchor_height {
+            self.expiries.push_front((None, id));
         }
     }
 
@@ -190,9 +189,10 @@ impl Checker {
 
         let model = self.shards.get_mut(&shard).expect("the shard is owned");
         let parent = model.head.replace(header.clone());
-        if parent.is_some_and(|parent| parent.context.timestamp_ms > header.context.timestamp_ms) {
-            model.correction_height = header.height;
-            (model.expiries.iter_mut()).for_each(|(timestamp_ms, _)| *timestamp_ms = 0);
+        let (timing, block) = (self.genesis.timing, header.block_time());
+        if parent.is_some_and(|parent| timing.has_anchor_expired_at(parent.block_time(), block)) {
+            model.min_anchor_height = header.height;
+            (model.expiries.iter_mut()).for_each(|(anchor, _)| *anchor = None);
         }
         let local_leaf = contents.batch_tree.as_ref().map(|batch_tree| {
             let leaf = Leaf {
@@ -224,7 +224,7 @@ impl Checker {
         if let (Some(batch), Some(batch_tree)) = (header.batch_header(), contents.batch_tree) {
             self.add_batch(now_ms, batch, batch_tree, notes);
         }
-        self.expire_requests(shard, header.context.timestamp_ms);
+        self.expire_requests(shard, block);
     }
 
     fn apply_public_effects(&mut self, shard: ShardId, id: &TransactionId, effects: &Effects) {
@@ -292,9 +292,13 @@ impl Checker {
         outputs
     }
 
-    fn expire_requests(&mut self, shard: ShardId, timestamp_ms: u64) {
-        while let Some((_, id)) = (self.shards.get_mut(&shard))
-            .and_then(|model| model.expiries.pop_front_if(|entry| entry.0 < timestamp_ms))
+    fn expire_requests(&mut self, shard: ShardId, block: BlockTime) {
+        let timing = self.genesis.timing;
+        let has_expired = |(anchor, _): &mut (Option<BlockTime>, _)| {
+            anchor.is_none_or(|anchor| timing.has_anchor_expired_at(anchor, block))
+        };
+        while let Some((_, id)) =
+            (self.shards.get_mut(&shard)).and_then(|model| model.expiries.pop_front_if(has_expired))
         {
             self.set_outcome(&id, Outcome::Expired);
             if self.requests.remove(&id).is_some() {

@@ -10,7 +10,10 @@ use shardnote_protocol::{
     digest::Digest,
     encoding::get_encoded_size,
     genesis::Genesis,
-    header::{BlockContext, BlockVersion, Header, ShardStatus, Summary},
+    header::{
+        BlockContext, BlockVersion, ConfigurationStamp, Header, HeaderExtension, ShardStatus,
+        Summary,
+    },
     settlement::BatchHeader,
     transaction::Transaction,
 };
@@ -59,6 +62,8 @@ enum TierBuilder<'a> {
 /// [`LedgerError::Read`] the builder must be dropped.
 pub struct BlockBuilder<'a> {
     chain: ChainId,
+    /// A shard reaches version 4 only through a mint, so its block can have a lower version.
+    max_version: BlockVersion,
     tier: TierBuilder<'a>,
     cited: CitedCommitteesBuilder<'a>,
     entries_size: usize,
@@ -66,10 +71,12 @@ pub struct BlockBuilder<'a> {
 }
 
 impl Slot<'_> {
-    /// The result has no cited committees; [`BlockBuilder::finish`] adds them.
+    /// The result has no cited committees; [`BlockBuilder::finish`] adds them. Version 4 needs
+    /// `ledger_offset_ms` on a shard and the root.
     pub fn assemble_block(
         self,
         summary: Summary,
+        ledger_offset_ms: Option<u64>,
         body: Body,
         data: StateData,
         writes: StateWrites,
@@ -85,6 +92,13 @@ impl Slot<'_> {
             summary,
             cited_committees: None,
             uncorrected_clock: None,
+            extension: (self.version >= BlockVersion::V4).then(|| {
+                Box::new(HeaderExtension {
+                    // Rule BLOCK-6.
+                    stamp: ConfigurationStamp::from_genesis(self.genesis),
+                    ledger_offset_ms: ledger_offset_ms.unwrap_or(0),
+                })
+            }),
         };
         ExecutedBlock {
             block: Block {
@@ -102,21 +116,21 @@ impl Slot<'_> {
 }
 
 impl<'a> BlockBuilder<'a> {
-    /// Starts the child of `parent` in the version that leaders propose. `reader` holds the entries after `parent`.
+    /// Starts the child of `parent` in the newest version. `reader` holds the entries after `parent`.
     pub fn new(
         genesis: &'a Genesis,
         parent: &ChainState,
         reader: &'a dyn StateReader,
         context: BlockContext,
     ) -> Result<Self, LedgerError> {
-        let version = select_block_version(genesis, &parent.header, context.timestamp_ms);
-        Self::with_version(version, genesis, parent, reader, context)
+        Self::with_version(BlockVersion::NEWEST, genesis, parent, reader, context)
     }
 
     /// Like [`Self::new`], under the rules of `version`.
     ///
     /// Rule BLOCK-2: timestamps strictly increase, except in a correction.
-    /// Rule BLOCK-5: a block's version is never below its parent's, nor above the one that leaders propose.
+    /// Rule BLOCK-5: a block's version is never below its parent's, and only the root has version 3. A
+    /// shard keeps version 2 until it mints a seal of version 4.
     pub fn with_version(
         version: BlockVersion,
         genesis: &'a Genesis,
@@ -143,14 +157,14 @@ impl<'a> BlockBuilder<'a> {
                 parent_timestamp_ms,
             });
         }
-        let max_version = select_block_version(genesis, header, timestamp_ms);
-        if version > max_version {
-            return Err(LedgerError::UnexpectedVersion {
-                version,
-                expected_version: max_version,
-            });
-        }
-        let chain = header.chain;
+        let (chain, max_version) = (header.chain, version);
+        let version = match (chain, version) {
+            (ChainId::Shard(_) | ChainId::Zone(_), BlockVersion::V3) => {
+                return Err(LedgerError::UnexpectedVersion { version, chain });
+            }
+            (ChainId::Shard(_), BlockVersion::V4) => header.version.max(BlockVersion::V2),
+            _ => version,
+        };
         let slot = Slot {
             genesis,
             version,
@@ -161,9 +175,16 @@ impl<'a> BlockBuilder<'a> {
         };
         let data = data.clone();
         let tier = match (chain, &header.summary) {
-            (ChainId::Shard(shard), Summary::Shard(summary)) => TierBuilder::Shard(Box::new(
-                ShardBuilder::new(slot, shard, **summary, data, reader),
-            )),
+            (ChainId::Shard(shard), Summary::Shard(summary)) => {
+                TierBuilder::Shard(Box::new(ShardBuilder::new(
+                    slot,
+                    shard,
+                    **summary,
+                    header.ledger_offset_ms(),
+                    data,
+                    reader,
+                )))
+            }
             (ChainId::Zone(_), Summary::Zone(_)) => {
                 TierBuilder::Zone(Box::new(ZoneBuilder::new(slot, data)))
             }
@@ -174,6 +195,7 @@ impl<'a> BlockBuilder<'a> {
         };
         Ok(Self {
             chain,
+            max_version,
             tier,
             cited: CitedCommitteesBuilder::new(slot, cited.clone()),
             entries_size: 0,
@@ -201,15 +223,29 @@ impl<'a> BlockBuilder<'a> {
         })
     }
 
-    /// Makes a shard block adopt the receipt tree of a root block.
+    /// Makes a shard block adopt the receipt tree and the ledger time of a root block. It must be
+    /// the first entry, because it can expire anchors and raise the block's version.
     pub fn set_mint(&mut self, proof: &Arc<HeaderProof>) -> Result<(), LedgerError> {
+        let (chain, version) = (self.chain, self.cited.slot.version);
+        if proof.header.version >= BlockVersion::V4 {
+            if self.max_version < BlockVersion::V4 {
+                return Err(LedgerError::UnexpectedVersion { version, chain });
+            }
+            self.cited.slot.version = self.max_version;
+        }
+        self.add_mint(proof)
+            .inspect_err(|_| self.cited.slot.version = version)
+    }
+
+    fn add_mint(&mut self, proof: &Arc<HeaderProof>) -> Result<(), LedgerError> {
+        let version = self.cited.slot.version;
         let mut cited = self.cited.prepare_proof(proof)?;
         let proof = &cited
             .rewritten
             .take()
             .map_or_else(|| proof.clone(), Arc::new);
         self.add_entry(get_encoded_size(proof), |tier| match tier {
-            TierBuilder::Shard(builder) => Some(builder.set_mint(proof, &cited)),
+            TierBuilder::Shard(builder) => Some(builder.set_mint(proof, version, &cited)),
             _ => None,
         })?;
         self.cited.record_proof(cited);
@@ -306,19 +342,6 @@ impl<'a> BlockBuilder<'a> {
         add(&mut self.tier).ok_or(LedgerError::WrongTier { chain: self.chain })??;
         self.entries_size += size;
         Ok(())
-    }
-}
-
-/// Rule BLOCK-5: returns the version that leaders propose for a child of `parent` at `timestamp_ms`.
-///
-/// Version 3 differs from 2 only after a correction of the root, so a network without one stays
-/// readable for release 0.2.0.
-pub fn select_block_version(genesis: &Genesis, parent: &Header, timestamp_ms: u64) -> BlockVersion {
-    match parent.chain {
-        ChainId::Root if genesis.is_correction(parent.context.timestamp_ms, timestamp_ms) => {
-            BlockVersion::V3
-        }
-        _ => parent.version.max(BlockVersion::V2),
     }
 }
 

@@ -38,7 +38,7 @@ struct CitedCommittee {
 
 /// The cited committees while a block is built.
 pub(crate) struct CitedCommitteesBuilder<'a> {
-    slot: Slot<'a>,
+    pub slot: Slot<'a>,
     pub state: Arc<CitedCommittees>,
     /// Supplies the changes that a leader attaches. Execution has none.
     pub tracker: Option<&'a CommitteeTracker>,

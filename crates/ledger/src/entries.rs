@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_codec::{Copying, DecodeExt, Encode};
 use commonware_cryptography::lthash::LtHash;
 use shardnote_protocol::{
-    encoding::{decode, encode},
+    encoding::{decode, deserialize_trailing, encode, serialize_trailing},
     field::FieldElement,
     genesis::MULTISET_HASH_SIZE,
     genesis::{BlockTime, Timing},
@@ -48,19 +48,23 @@ pub struct Account {
 pub(crate) struct AnchorRecord {
     pub anchor: FieldElement,
     pub timestamp_ms: u64,
+    /// `None` below block version 4.
+    #[borsh(
+        serialize_with = "serialize_trailing",
+        deserialize_with = "deserialize_trailing"
+    )]
+    pub ledger_time_ms: Option<u64>,
 }
 
 impl AnchorRecord {
-    /// Rule ANCHOR-2, for the record of the block at `height`.
+    /// Rules ANCHOR-2 and ANCHOR-3, for the record of the block at `height`.
     pub fn has_expired_at(&self, timing: &Timing, height: u64, block: BlockTime) -> bool {
-        let timestamp_ms = self.timestamp_ms;
-        timing.has_anchor_expired_at(
-            BlockTime {
-                height,
-                timestamp_ms,
-            },
-            block,
-        )
+        let anchor = BlockTime {
+            height,
+            timestamp_ms: self.timestamp_ms,
+            ledger_time_ms: self.ledger_time_ms,
+        };
+        timing.has_anchor_expired_at(anchor, block)
     }
 }
 

@@ -43,10 +43,10 @@ pub enum LedgerError {
         version: BlockVersion,
         parent_version: BlockVersion,
     },
-    #[error("BLOCK-5: block_version={version} differs from expected_version={expected_version}")]
+    #[error("BLOCK-5: block_version={version} is not valid for this block of chain={chain}")]
     UnexpectedVersion {
         version: BlockVersion,
-        expected_version: BlockVersion,
+        chain: ChainId,
     },
     #[error("TX-6: the transaction is for shard={shard}, not for chain={chain}")]
     WrongShard { shard: ShardId, chain: ChainId },
@@ -66,6 +66,8 @@ pub enum LedgerError {
     InsufficientBalance { amount: u64, balance: u64 },
     #[error("MINT-1: epoch={epoch} is not greater than minted_epoch={minted_epoch}")]
     EpochAlreadyMinted { epoch: u64, minted_epoch: u64 },
+    #[error("MINT-1: the mint of epoch={epoch} is not the first entry of its block")]
+    LateMint { epoch: u64 },
     #[error("REPORT-1: chain={child} is not a child of chain={chain}")]
     NotAChild { child: ChainId, chain: ChainId },
     #[error(

@@ -46,7 +46,7 @@ impl Citation {
                 };
                 Some(Self::from_zone(&progress, &summary.shards))
             }
-            Summary::Root(seal) => Some(Self::from_seal(header.height, seal)),
+            Summary::Root(seal) => Some(Self::from_seal(header.height, seal, header)),
         }
     }
 
@@ -75,11 +75,17 @@ impl Citation {
         }
     }
 
-    fn from_seal(epoch: u64, seal: &Seal) -> Self {
+    /// `header` is that of the seal or of a block that mints it, and has its stamp and offset.
+    fn from_seal(epoch: u64, seal: &Seal, header: &Header) -> Self {
+        let extension =
+            (header.extension.as_ref()).map(|fields| (fields.stamp, fields.ledger_offset_ms));
         Self {
             chain: ChainId::Root,
             height: epoch,
-            digest: Digest::from_value("shardnote 1 cited seal", seal),
+            digest: match extension {
+                None => Digest::from_value("shardnote 1 cited seal", seal),
+                Some(fields) => Digest::from_value("shardnote 4 cited seal", &(seal, fields)),
+            },
         }
     }
 }
@@ -109,6 +115,7 @@ pub fn execute_pruned_block(
     let adopted_citations = match (body, &header.summary) {
         (PrunedBody::Shard { .. }, Summary::Shard(summary)) => Vec::from_iter(adopt_seal(
             &mut state,
+            header,
             summary.minted_epoch,
             summary.minted_seal,
         )?),
@@ -175,9 +182,10 @@ fn check_batch_order(
     Ok(())
 }
 
-/// Rule MINT-1.
+/// Rule MINT-1, for the block with `header`.
 fn adopt_seal(
     state: &mut ChainState,
+    header: &Header,
     epoch: u64,
     seal: Seal,
 ) -> Result<Option<Citation>, LedgerError> {
@@ -192,10 +200,15 @@ fn adopt_seal(
             minted_epoch,
         });
     }
-    Ok((epoch > minted_epoch).then(|| {
-        (summary.minted_epoch, summary.minted_seal) = (epoch, seal);
-        Citation::from_seal(epoch, &seal)
-    }))
+    if epoch == minted_epoch {
+        return Ok(None);
+    }
+    (summary.minted_epoch, summary.minted_seal) = (epoch, seal);
+    if header.extension.is_some() {
+        state.header.version = header.version;
+        state.header.extension.clone_from(&header.extension);
+    }
+    Ok(Some(Citation::from_seal(epoch, &seal, header)))
 }
 
 /// Rules REPORT-1, REPORT-2 and SUPPLY-2 on a zone.

@@ -27,6 +27,8 @@ pub(crate) struct ShardBuilder<'a> {
     slot: Slot<'a>,
     shard: ShardId,
     summary: ShardSummary,
+    /// That of the minted seal. `None` below version 4.
+    ledger_offset_ms: Option<u64>,
     data: StateData,
     entries: PendingEntries<'a>,
     body: ShardBody,
@@ -45,22 +47,20 @@ pub fn check_transaction(
     transaction: &Transaction,
 ) -> Result<(), LedgerError> {
     transaction.check_output_format(BlockVersion::V2)?;
-    check_rules(
-        genesis,
-        state.header.chain,
-        state.header.height,
-        reader,
+    let header = &state.header;
+    let block = BlockTime {
+        height: header.height + 1,
         timestamp_ms,
-        transaction,
-    )
+        ledger_time_ms: header.ledger_time_ms(),
+    };
+    check_rules(genesis, header.chain, block, reader, transaction)
 }
 
 fn check_rules(
     genesis: &Genesis,
     chain: ChainId,
-    parent_height: u64,
+    block: BlockTime,
     reader: &dyn StateReader,
-    timestamp_ms: u64,
     transaction: &Transaction,
 ) -> Result<(), LedgerError> {
     transaction.check_structure(genesis)?;
@@ -71,30 +71,25 @@ fn check_rules(
             chain,
         });
     }
-    check_anchor(genesis, parent_height, reader, timestamp_ms, effects)?;
+    check_anchor(genesis, block, reader, effects)?;
     check_nullifiers(reader, effects)?;
     check_debit(reader, effects)
 }
 
-/// Rules ANCHOR-1 and ANCHOR-2: the anchor is that of an ancestor within the anchor window.
+/// Rules ANCHOR-1 to ANCHOR-3: the anchor is that of an ancestor within the anchor window.
 fn check_anchor(
     genesis: &Genesis,
-    height: u64,
+    block: BlockTime,
     reader: &dyn StateReader,
-    timestamp_ms: u64,
     effects: &Effects,
 ) -> Result<(), LedgerError> {
-    let anchor_height = effects.anchor_height;
+    let (anchor_height, height) = (effects.anchor_height, block.height - 1);
     if anchor_height > height {
         return Err(LedgerError::FutureAnchor {
             anchor_height,
             height,
         });
     }
-    let block = BlockTime {
-        height: height + 1,
-        timestamp_ms,
-    };
     let record = read_anchor(reader, anchor_height)?
         .filter(|record| !record.has_expired_at(&genesis.timing, anchor_height, block))
         .ok_or(LedgerError::ExpiredAnchor { anchor_height })?;
@@ -140,6 +135,7 @@ impl<'a> ShardBuilder<'a> {
         slot: Slot<'a>,
         shard: ShardId,
         parent_summary: ShardSummary,
+        ledger_offset_ms: Option<u64>,
         data: StateData,
         reader: &'a dyn StateReader,
     ) -> Self {
@@ -150,6 +146,7 @@ impl<'a> ShardBuilder<'a> {
                 batch: None,
                 ..parent_summary
             },
+            ledger_offset_ms,
             data,
             entries: PendingEntries::new(reader),
             body: ShardBody::default(),
@@ -173,7 +170,7 @@ impl<'a> ShardBuilder<'a> {
             clear_total: 0,
             net_shielded: 0,
         };
-        let mut builder = Self::new(slot, shard, summary, data, reader);
+        let mut builder = Self::new(slot, shard, summary, None, data, reader);
         let shard_genesis = builder.shard_genesis();
         if let Some(checkpoint) = &shard_genesis.checkpoint {
             builder.data.entries_hash = get_checkpoint_hash(checkpoint);
@@ -186,21 +183,14 @@ impl<'a> ShardBuilder<'a> {
     }
 
     pub fn add_transaction(&mut self, transaction: &Arc<Transaction>) -> Result<(), LedgerError> {
-        let Slot {
-            genesis,
-            chain,
-            height,
-            context,
-            ..
-        } = self.slot;
+        let Slot { genesis, chain, .. } = self.slot;
         let effects = &transaction.effects;
         transaction.check_output_format(self.slot.version)?;
         check_rules(
             genesis,
             chain,
-            height - 1,
+            self.block_time(),
             &self.entries,
-            context.timestamp_ms,
             transaction,
         )?;
         check_limit(
@@ -245,9 +235,11 @@ impl<'a> ShardBuilder<'a> {
     }
 
     /// Rule MINT-1: the minted epoch strictly increases, so a replayed certificate is rejected.
+    /// The block then has `version`.
     pub fn set_mint(
         &mut self,
         proof: &Arc<HeaderProof>,
+        version: BlockVersion,
         verifier: &impl CertificateVerifier,
     ) -> Result<(), LedgerError> {
         let (epoch, minted_epoch) = (proof.header.height, self.summary.minted_epoch);
@@ -257,11 +249,22 @@ impl<'a> ShardBuilder<'a> {
                 minted_epoch,
             });
         }
+        if !self.body.transactions.is_empty() {
+            return Err(LedgerError::LateMint { epoch });
+        }
+        if self.ledger_offset_ms.is_some() && proof.header.extension.is_none() {
+            return Err(LedgerError::VersionDecreased {
+                version: proof.header.version,
+                parent_version: version,
+            });
+        }
         let header = proof.verify(verifier, ChainId::Root)?;
         self.summary.minted_seal = *header.seal().ok_or(LedgerError::WrongTier {
             chain: header.chain,
         })?;
         self.summary.minted_epoch = epoch;
+        self.ledger_offset_ms = header.ledger_offset_ms();
+        self.slot.version = version;
         self.body.mint = Some(Arc::clone(proof));
         Ok(())
     }
@@ -277,10 +280,21 @@ impl<'a> ShardBuilder<'a> {
         let writes = self.entries.finish(&mut self.data.entries_hash);
         Ok(self.slot.assemble_block(
             Summary::Shard(Box::new(self.summary)),
+            self.ledger_offset_ms,
             Body::Shard(self.body),
             self.data,
             writes,
         ))
+    }
+
+    fn block_time(&self) -> BlockTime {
+        let active_time_ms = self.summary.minted_seal.active_time_ms;
+        BlockTime {
+            height: self.slot.height,
+            timestamp_ms: self.slot.context.timestamp_ms,
+            ledger_time_ms: (self.ledger_offset_ms)
+                .map(|offset_ms| offset_ms.saturating_add(active_time_ms)),
+        }
     }
 
     fn shard_genesis(&self) -> &'a ShardGenesis {
@@ -327,12 +341,12 @@ impl<'a> ShardBuilder<'a> {
     /// Records this block's anchor and deletes those that no later block can accept. A correction
     /// deletes all others, which would otherwise become valid again as time passes.
     fn rotate_anchors(&mut self) -> Result<(), LedgerError> {
-        let Slot {
-            genesis,
+        let (genesis, block) = (self.slot.genesis, self.block_time());
+        let BlockTime {
             height,
-            context,
-            ..
-        } = self.slot;
+            timestamp_ms,
+            ledger_time_ms,
+        } = block;
         let opening = AnchorOpening {
             local_root: self.summary.local_root,
             receipt_root: self.summary.minted_seal.receipt_root,
@@ -341,14 +355,10 @@ impl<'a> ShardBuilder<'a> {
         };
         let record = AnchorRecord {
             anchor: opening.compute_anchor(),
-            timestamp_ms: context.timestamp_ms,
+            timestamp_ms,
+            ledger_time_ms,
         };
         self.entries.write_anchor(height, Some(&record))?;
-        let timestamp_ms = context.timestamp_ms;
-        let block = BlockTime {
-            height,
-            timestamp_ms,
-        };
         let is_correction = read_anchor(&self.entries, height.saturating_sub(1))?
             .is_some_and(|parent| parent.timestamp_ms > timestamp_ms);
         for oldest_height in self.data.oldest_anchor_height..height {

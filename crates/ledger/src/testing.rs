@@ -43,6 +43,8 @@ pub struct TestLedger {
     pub now_ms: u64,
     /// The highest version of the next block of any chain.
     pub block_version: BlockVersion,
+    /// What [`Self::skip_time`] adds to the ledger time of the next seal.
+    skipped_time_ms: u64,
 }
 
 impl TestLedger {
@@ -70,6 +72,7 @@ impl TestLedger {
             chains: chains.collect(),
             now_ms: network.genesis.timestamp_ms,
             block_version: BlockVersion::NEWEST,
+            skipped_time_ms: 0,
             committees: network.create_tracker(),
             network,
         }
@@ -97,15 +100,12 @@ impl TestLedger {
             parent_view: parent.view,
             ..parent
         };
-        let version =
-            crate::select_block_version(&self.network.genesis, &state.header, context.timestamp_ms);
-        let mut builder = BlockBuilder::with_version(
-            version.min(self.block_version),
-            &self.network.genesis,
-            state,
-            entries,
-            context,
-        )?;
+        let version = match self.block_version {
+            BlockVersion::V3 if chain != ChainId::Root => BlockVersion::V2,
+            version => version,
+        };
+        let mut builder =
+            BlockBuilder::with_version(version, &self.network.genesis, state, entries, context)?;
         builder.use_committees(&self.committees);
         fill(&mut builder)?;
         builder.finish()
@@ -123,8 +123,24 @@ impl TestLedger {
             .restore_changes(&self.network.create_tracker().list_changes());
     }
 
+    /// Lets `duration_ms` pass as if the root had sealed all the time. Only adding it to
+    /// [`Self::now_ms`] is a stall, in which ledger time stops.
+    ///
+    /// The next seal stands for all omitted ones, so the root's chain can no longer be executed.
+    pub fn skip_time(&mut self, duration_ms: u64) {
+        self.now_ms += duration_ms;
+        self.skipped_time_ms += duration_ms;
+    }
+
     /// Appends a block from [`Self::build_block`] to its chain.
-    pub fn finalize_block(&mut self, executed: ExecutedBlock) {
+    pub fn finalize_block(&mut self, mut executed: ExecutedBlock) {
+        let header = &mut executed.block.header;
+        if header.chain == ChainId::Root
+            && let Some(extension) = &mut header.extension
+        {
+            extension.ledger_offset_ms += std::mem::take(&mut self.skipped_time_ms);
+            executed.state.header.clone_from(header);
+        }
         let chain = self
             .chains
             .get_mut(&executed.block.header.chain)

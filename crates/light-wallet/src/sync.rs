@@ -308,6 +308,7 @@ fn record_complete_sync(store: &Store, block: SyncedBlock) -> Result<()> {
     store.fail_expired_reservations(BlockTime {
         height: block.height,
         timestamp_ms: block.timestamp_ms,
+        ledger_time_ms: None,
     })?;
     insert_recovered_entries(store, block.height)?;
     let previous_height = store.read_synced_block()?.height;

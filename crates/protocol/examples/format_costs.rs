@@ -46,6 +46,7 @@ fn main() {
         }),
         cited_committees: None,
         uncorrected_clock: None,
+        extension: None,
     };
     for change_count in [0, 10, 32, 1000] {
         for index in network.key_changes.len()..change_count {

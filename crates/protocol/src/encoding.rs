@@ -1,5 +1,7 @@
 //! The versioned binary encoding of everything that is stored or sent.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// The first byte of every encoded value.
@@ -39,4 +41,24 @@ pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError> {
 /// Returns the length of `encode(value)` without allocating it.
 pub fn get_encoded_size<T: BorshSerialize + ?Sized>(value: &T) -> usize {
     1 + borsh::object_length(value).expect("an in-memory value has a length")
+}
+
+/// Writes an optional last field, so that a value without it has the encoding from before the field
+/// was added. Only a value that no other value contains can have one.
+pub fn serialize_trailing<T: BorshSerialize>(
+    field: &Option<T>,
+    writer: &mut impl io::Write,
+) -> io::Result<()> {
+    field.iter().try_for_each(|value| value.serialize(writer))
+}
+
+/// Reads the field of [`serialize_trailing`].
+pub fn deserialize_trailing<T: BorshDeserialize>(
+    reader: &mut impl io::Read,
+) -> io::Result<Option<T>> {
+    let mut bytes = Vec::new();
+    reader.read_to_end(&mut bytes)?;
+    (!bytes.is_empty())
+        .then(|| borsh::from_slice(&bytes))
+        .transpose()
 }

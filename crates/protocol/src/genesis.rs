@@ -179,11 +179,13 @@ impl NetworkKind {
     }
 }
 
-/// The position of a block in its chain and in time. Only the height always increases.
+/// The position of a block in its chain and in time. Only the timestamp can decrease.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct BlockTime {
     pub height: u64,
     pub timestamp_ms: u64,
+    /// `None` below block version 4.
+    pub ledger_time_ms: Option<u64>,
 }
 
 impl Timing {
@@ -201,11 +203,18 @@ impl Timing {
         self.epoch_ms.saturating_mul(4)
     }
 
-    /// Rule ANCHOR-2: tells whether neither `block` nor any descendant accepts the anchor of `anchor`.
-    /// A later block with an earlier timestamp follows a correction, which expires all anchors.
+    /// Rules ANCHOR-2 and ANCHOR-3: tells whether neither `block` nor any descendant accepts the
+    /// anchor of `anchor`. A later block with an earlier timestamp follows a correction, which
+    /// expires all anchors, as the first block with a ledger time does.
     pub fn has_anchor_expired_at(&self, anchor: BlockTime, block: BlockTime) -> bool {
-        let age_ms = block.timestamp_ms.checked_sub(anchor.timestamp_ms);
-        block.height > anchor.height && age_ms.is_none_or(|age_ms| age_ms > self.anchor_window_ms)
+        let exceeds_window = |anchor_ms: Option<u64>, block_ms: u64| {
+            let age_ms = anchor_ms.and_then(|anchor_ms| block_ms.checked_sub(anchor_ms));
+            age_ms.is_none_or(|age_ms| age_ms > self.anchor_window_ms)
+        };
+        block.height > anchor.height
+            && (exceeds_window(Some(anchor.timestamp_ms), block.timestamp_ms)
+                || (block.ledger_time_ms)
+                    .is_some_and(|block_ms| exceeds_window(anchor.ledger_time_ms, block_ms)))
     }
 }
 

@@ -8,11 +8,14 @@ use crate::{
     chain::{ChainId, ShardId},
     digest::Digest,
     field::FieldElement,
+    genesis::{BlockTime, Genesis},
     settlement::{AcceptMask, AnchorOpening, BatchContents, BatchHeader},
 };
 
 /// Each block version has one discriminant for each variant of [`Summary`].
 const TIER_COUNT: u8 = 3;
+/// The protocol version of configuration 0. Blocks hold it, so it stays when that of programs rises.
+const GENESIS_PROTOCOL_VERSION: u32 = 3;
 
 /// What consensus and the proposer's clock contribute to a block.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -32,8 +35,10 @@ pub struct BlockContext {
 pub enum BlockVersion {
     V1 = 1,
     V2 = 2,
-    /// Only on the root, from its first correction (rule MASK-4).
+    /// Only on the root, after a correction (rule MASK-4).
     V3 = 3,
+    /// Has a [`HeaderExtension`].
+    V4 = 4,
 }
 
 /// The header of a block of any tier.
@@ -53,8 +58,29 @@ pub struct Header {
     pub summary: Summary,
     /// `None` in version 1, and until the chain has recorded a key change of a chain that it cites.
     pub cited_committees: Option<CitedCommitteesDigest>,
-    /// `None` below version 3, and once every shard has reported its mint of the last correction.
+    /// Only in version 3, until every shard has reported its mint of the last correction.
     pub uncorrected_clock: Option<Box<UncorrectedClock>>,
+    /// Present exactly from version 4 on.
+    pub extension: Option<Box<HeaderExtension>>,
+}
+
+/// The fields that block version 4 appends to a header.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HeaderExtension {
+    pub stamp: ConfigurationStamp,
+    /// Rule SEAL-4: ledger time minus the root's active time. It is 0 on a zone, which has no
+    /// ledger time.
+    pub ledger_offset_ms: u64,
+}
+
+/// Rule BLOCK-6: names the configuration of the network under which a block is executed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ConfigurationStamp {
+    pub number: u64,
+    pub digest: Digest,
+    /// In minor units.
+    pub fee: u64,
+    pub protocol_version: u32,
 }
 
 /// Rule MASK-4: the root's clock from before a correction, which still dates the seals for some shards.
@@ -162,6 +188,18 @@ pub fn compute_private_pool(shards: &[ShardStatus]) -> i128 {
         .sum()
 }
 
+impl ConfigurationStamp {
+    /// Returns the stamp of configuration 0, which is the genesis.
+    pub fn from_genesis(genesis: &Genesis) -> Self {
+        Self {
+            number: 0,
+            digest: *genesis.id(),
+            fee: genesis.fee.0,
+            protocol_version: GENESIS_PROTOCOL_VERSION,
+        }
+    }
+}
+
 impl ChildProgress {
     /// Returns the progress of `chain` before its first report.
     pub fn at_genesis(chain: ChainId) -> Self {
@@ -191,7 +229,7 @@ impl ShardStatus {
 
 impl BlockVersion {
     /// The highest version that this release supports.
-    pub const NEWEST: Self = Self::V3;
+    pub const NEWEST: Self = Self::V4;
 }
 
 impl fmt::Display for BlockVersion {
@@ -214,6 +252,11 @@ impl BorshSerialize for Header {
             BlockVersion::V1 => Ok(()),
             BlockVersion::V2 => self.cited_committees.serialize(writer),
             BlockVersion::V3 => (self.cited_committees, &self.uncorrected_clock).serialize(writer),
+            BlockVersion::V4 => {
+                let extension = (self.extension.as_ref())
+                    .ok_or_else(|| io::Error::other("a header of version 4 lacks its extension"))?;
+                (self.cited_committees, extension).serialize(writer)
+            }
         }
     }
 }
@@ -227,6 +270,7 @@ impl BorshDeserialize for Header {
             1 => BlockVersion::V1,
             2 => BlockVersion::V2,
             3 => BlockVersion::V3,
+            4 => BlockVersion::V4,
             version => {
                 let newest = BlockVersion::NEWEST;
                 return Err(io::Error::new(
@@ -256,9 +300,12 @@ impl BorshDeserialize for Header {
                 _ => BorshDeserialize::deserialize_reader(reader)?,
             },
             uncorrected_clock: match version {
-                BlockVersion::V1 | BlockVersion::V2 => None,
-                _ => BorshDeserialize::deserialize_reader(reader)?,
+                BlockVersion::V3 => BorshDeserialize::deserialize_reader(reader)?,
+                _ => None,
             },
+            extension: (version >= BlockVersion::V4)
+                .then(|| BorshDeserialize::deserialize_reader(reader))
+                .transpose()?,
         })
     }
 }
@@ -270,6 +317,7 @@ impl Header {
             BlockVersion::V1 => "shardnote 1 header",
             BlockVersion::V2 => "shardnote 2 header",
             BlockVersion::V3 => "shardnote 3 header",
+            BlockVersion::V4 => "shardnote 4 header",
         };
         Digest::from_value(context, self)
     }
@@ -303,6 +351,39 @@ impl Header {
         }
     }
 
+    /// Returns the root's active time in a seal or in the seal that a shard has minted, or `None`
+    /// on a zone.
+    pub fn active_time_ms(&self) -> Option<u64> {
+        match &self.summary {
+            Summary::Root(seal) => Some(seal.active_time_ms),
+            Summary::Shard(summary) => Some(summary.minted_seal.active_time_ms),
+            Summary::Zone(_) => None,
+        }
+    }
+
+    /// Rule SEAL-4: returns the ledger time, which never decreases along a chain. It is `None` on a
+    /// zone and below version 4.
+    pub fn ledger_time_ms(&self) -> Option<u64> {
+        Some(
+            self.active_time_ms()?
+                .saturating_add(self.ledger_offset_ms()?),
+        )
+    }
+
+    /// Returns [`HeaderExtension::ledger_offset_ms`], or `None` below version 4.
+    pub fn ledger_offset_ms(&self) -> Option<u64> {
+        Some(self.extension.as_ref()?.ledger_offset_ms)
+    }
+
+    /// Returns what decides the expiry of the block's anchor.
+    pub fn block_time(&self) -> BlockTime {
+        BlockTime {
+            height: self.height,
+            timestamp_ms: self.context.timestamp_ms,
+            ledger_time_ms: self.ledger_time_ms(),
+        }
+    }
+
     /// Returns the anchor of a shard block.
     pub fn anchor_opening(&self) -> Option<AnchorOpening> {
         let (shard, summary) = self.shard_summary()?;
@@ -322,6 +403,7 @@ impl Header {
             index: summary.batch_count.checked_sub(1)?,
             height: self.height,
             timestamp_ms: self.context.timestamp_ms,
+            ledger_time_ms: self.ledger_time_ms(),
             contents: summary.batch?,
         })
     }

@@ -85,10 +85,7 @@ pub fn has_pruning_age(timing: &Timing, header: &Header, now_ms: u64) -> bool {
 pub fn compute_active_age_ms(first: &Header, last: &Header, head: &Header) -> u64 {
     let [Some(first), Some(last), Some(head)] = [first, last, head].map(Header::zone_summary)
     else {
-        let get_active_time_ms = |header: &Header| {
-            let minted_seal = (header.shard_summary()).map(|(_, summary)| &summary.minted_seal);
-            (minted_seal.or(header.seal())).map_or(0, |seal| seal.active_time_ms)
-        };
+        let get_active_time_ms = |header: &Header| header.active_time_ms().unwrap_or(0);
         return get_active_time_ms(head).saturating_sub(get_active_time_ms(last));
     };
     let statuses = first.shards.iter().zip(&last.shards).zip(&head.shards);

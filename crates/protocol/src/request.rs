@@ -47,6 +47,9 @@ pub struct PaymentUri {
     pub memo: Option<Memo>,
     /// Milliseconds since the Unix epoch. A payer refuses the request after that (rule TAG-3).
     pub expires_at_ms: Option<u64>,
+    /// The ledger time after which a payer refuses the request too. Without it, `expires_at_ms`
+    /// counts as that.
+    pub ledger_expiry_ms: Option<u64>,
     /// Present if the payee is a light wallet, which finds only tagged payments.
     pub tag_key: Option<TagKey>,
     /// The tag key of a request of release 0.1.0, whose payee now scans. It is kept only so that
@@ -54,13 +57,26 @@ pub struct PaymentUri {
     pub unsigned_tag_key: Option<TagKey>,
 }
 
-/// The last field of an encoded request. Release 0.1.0 decodes it as an `Option`, so it refuses
-/// [`Self::Signed`] and never pays a light wallet with a tag that no table lists.
+/// The last field of an encoded request. A payer refuses a variant that it does not know.
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Tagging {
     None,
     Unsigned(TagKey),
     Signed(TagKey),
+    /// Only for a request that no other variant can hold.
+    Extended(RequestExtension),
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct RequestExtension {
+    tag_key: Option<TagKey>,
+    ledger_expiry_ms: Option<u64>,
+}
+
+impl RequestExtension {
+    fn is_required(&self) -> bool {
+        self.ledger_expiry_ms.is_some()
+    }
 }
 
 crate::impl_redacted_debug!(TagKey, PaymentUri);
@@ -92,7 +108,12 @@ impl TagKey {
 
 impl BorshSerialize for PaymentUri {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let extension = RequestExtension {
+            tag_key: self.tag_key,
+            ledger_expiry_ms: self.ledger_expiry_ms,
+        };
         let tagging = match (self.tag_key, self.unsigned_tag_key) {
+            _ if extension.is_required() => Tagging::Extended(extension),
             (Some(key), _) => Tagging::Signed(key),
             (None, Some(key)) => Tagging::Unsigned(key),
             (None, None) => Tagging::None,
@@ -106,20 +127,28 @@ impl BorshDeserialize for PaymentUri {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (kind, address, amount, memo, expires_at_ms, tagging) =
             BorshDeserialize::deserialize_reader(reader)?;
-        let (tag_key, unsigned_tag_key) = match tagging {
-            Tagging::None => (None, None),
-            Tagging::Unsigned(key) => (None, Some(key)),
-            Tagging::Signed(key) => (Some(key), None),
-        };
-        Ok(Self {
+        let mut request = Self {
             kind,
-            address,
             amount,
             memo,
             expires_at_ms,
-            tag_key,
-            unsigned_tag_key,
-        })
+            ..Self::from_address(address)
+        };
+        match tagging {
+            Tagging::None => {}
+            Tagging::Unsigned(key) => request.unsigned_tag_key = Some(key),
+            Tagging::Signed(key) => request.tag_key = Some(key),
+            Tagging::Extended(extension) if extension.is_required() => {
+                request.tag_key = extension.tag_key;
+                request.ledger_expiry_ms = extension.ledger_expiry_ms;
+            }
+            // Rule ENC-2: a request has one encoding.
+            Tagging::Extended(_) => {
+                let message = "the request has variant 3 without any of its fields";
+                return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+            }
+        }
+        Ok(request)
     }
 }
 
@@ -169,6 +198,7 @@ impl PaymentUri {
             amount: None,
             memo: None,
             expires_at_ms: None,
+            ledger_expiry_ms: None,
             tag_key: None,
             unsigned_tag_key: None,
         }

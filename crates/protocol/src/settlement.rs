@@ -1,5 +1,7 @@
 //! Batches, accept masks, anchors and the spend rule of two-phase settlement.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use zeroize::Zeroize;
 
@@ -10,6 +12,9 @@ use crate::{
     field::FieldElement,
     poseidon::Domain,
 };
+
+/// Marks the shard index of a [`BatchSource`] that a ledger time follows.
+const LEDGER_TIME_FLAG: u8 = MAX_SHARD_COUNT as u8;
 
 /// One bit for each shard: set if the batch's receipts for it are minted, clear if refunded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Zeroize)]
@@ -52,7 +57,7 @@ pub struct BatchContents {
 }
 
 /// A batch as its zone certifies it. It names no destination.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct BatchHeader {
     pub source_shard: ShardId,
     /// Consecutive from 0 on each shard; also the leaf's position in the local tree.
@@ -61,8 +66,15 @@ pub struct BatchHeader {
     pub height: u64,
     /// The timestamp of the shard block.
     pub timestamp_ms: u64,
+    /// The ledger time of the shard block. `None` below block version 4.
+    pub ledger_time_ms: Option<u64>,
     pub contents: BatchContents,
 }
+
+/// The encoding of a batch's shard and optional ledger time. Without a ledger time, it is only the
+/// shard index, as in block versions 1 to 3.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BatchSource(pub ShardId, pub Option<u64>);
 
 /// The root's one verdict on a batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -133,7 +145,54 @@ impl BatchContents {
     }
 }
 
+impl BorshSerialize for BatchSource {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        match *self {
+            Self(shard, None) => shard.serialize(writer),
+            Self(shard, Some(time_ms)) => (shard.0 | LEDGER_TIME_FLAG, time_ms).serialize(writer),
+        }
+    }
+}
+
+impl BorshDeserialize for BatchSource {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let byte = u8::deserialize_reader(reader)?;
+        let time_ms = (byte & LEDGER_TIME_FLAG != 0).then(|| u64::deserialize_reader(reader));
+        Ok(Self(
+            ShardId(byte & !LEDGER_TIME_FLAG),
+            time_ms.transpose()?,
+        ))
+    }
+}
+
+impl BorshSerialize for BatchHeader {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        BatchSource(self.source_shard, self.ledger_time_ms).serialize(writer)?;
+        (self.index, self.height, self.timestamp_ms, self.contents).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for BatchHeader {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (BatchSource(source_shard, ledger_time_ms), index, height, timestamp_ms, contents) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self {
+            source_shard,
+            index,
+            height,
+            timestamp_ms,
+            ledger_time_ms,
+            contents,
+        })
+    }
+}
+
 impl BatchHeader {
+    /// Returns the time that rules MASK-5 and TAG-1 use: the ledger time, or else the timestamp.
+    pub fn save_time_ms(&self) -> u64 {
+        self.ledger_time_ms.unwrap_or(self.timestamp_ms)
+    }
+
     /// Returns the batch's leaf in its shard's local tree.
     pub fn local_leaf(&self) -> Leaf {
         Decision {

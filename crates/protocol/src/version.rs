@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 /// The version of all messages between nodes and of the API. It increases with every change that a
 /// running peer cannot ignore, such as a new block version.
-pub const PROTOCOL_VERSION: u32 = 2;
+pub const PROTOCOL_VERSION: u32 = 3;
 
 /// The version of a program, as `--version` prints it.
 #[derive(

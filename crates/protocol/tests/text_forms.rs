@@ -324,6 +324,7 @@ fn parses_requests_and_addresses_as_payees() {
         memo: Some("a,b;c".parse().unwrap()),
         expires_at_ms: Some(1),
         tag_key: Some(TagKey([1; 16])),
+        ledger_expiry_ms: None,
         unsigned_tag_key: None,
         ..plain.clone()
     };

@@ -159,6 +159,10 @@ async fn wait_for_unknown_transfer(
     options: &PaymentOptions,
 ) -> Result<()> {
     let get_block_time = |cursor: &Cursor| BlockTime {
+        ledger_time_ms: cursor
+            .header
+            .as_ref()
+            .and_then(|header| header.ledger_time_ms()),
         height: cursor.height(),
         timestamp_ms: cursor.timestamp_ms(),
     };

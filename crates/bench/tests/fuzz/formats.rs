@@ -416,6 +416,7 @@ impl Fixture {
             memo: "memo".parse().ok(),
             expires_at_ms: Some(1),
             tag_key: Some(TagKey([1; 16])),
+            ledger_expiry_ms: Some(1),
             unsigned_tag_key: None,
             ..PaymentUri::from_address(self.address.clone())
         };

@@ -150,7 +150,7 @@ impl Transport for BrowserTransport {
                 ("content-type", "application/grpc-web+proto"),
                 ("x-grpc-web", "1"),
                 (NETWORK_ID_HEADER, &network_id),
-                (shardnote_api::PROTOCOL_VERSION_HEADER, "2"),
+                (shardnote_api::PROTOCOL_VERSION_HEADER, "3"),
             ];
             let header_names = headers.map(|(name, _)| name);
             let preflight_headers = [

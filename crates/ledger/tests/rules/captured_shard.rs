@@ -101,7 +101,7 @@ fn a_negative_private_pool_is_visible_and_stops_no_settlement() {
         "SUPPLY-3",
     );
 
-    ledger.block_version = BlockVersion::V2;
+    ledger.block_version = BlockVersion::NEWEST;
     for shard in [1, 3].map(ShardId) {
         let payment = Arc::new(build_payment(&ledger, shard, 2));
         ledger.save_transactions(shard, &[payment]).unwrap();

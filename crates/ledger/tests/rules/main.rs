@@ -4,6 +4,7 @@ mod captured_shard;
 mod certificates;
 mod cited_committees;
 mod key_changes;
+mod ledger_time;
 mod settlement;
 mod shard;
 mod versions;

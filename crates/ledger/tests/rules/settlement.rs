@@ -11,7 +11,7 @@ use shardnote_protocol::{
 
 use super::*;
 
-fn list_decisions(ledger: &TestLedger) -> Vec<Decision> {
+pub fn list_decisions(ledger: &TestLedger) -> Vec<Decision> {
     let bodies = ledger.chains[&ChainId::Root]
         .blocks
         .iter()
@@ -42,7 +42,7 @@ fn decide_batch(cut_off_chains: &[ChainId], epochs_before: u64, epochs_after: u6
     decision.accept_mask
 }
 
-/// MASK-1 to MASK-3 and SEAL-2.
+/// MASK-1 to MASK-3, MASK-5 and SEAL-2.
 #[test]
 fn masks_follow_the_refund_timeout() {
     let destination = ChainId::Shard(ShardId(3));
@@ -53,7 +53,8 @@ fn masks_follow_the_refund_timeout() {
         (vec![ChainId::Zone(ZoneId(1))], 9, 1, 0b0011),
         (vec![SHARD_CHAIN], 0, 9, 0b1111),
         (vec![SHARD_CHAIN], 0, 10, 0b0001),
-        (vec![SHARD_CHAIN], 20, 0, 0b1111),
+        (vec![SHARD_CHAIN], 9, 0, 0b1111),
+        (vec![SHARD_CHAIN], 10, 0, 0b0001),
         (vec![ChainId::Root], 60, 0, 0b1111),
         (vec![ChainId::Root], 0, 10, 0b0001),
     ];

@@ -16,20 +16,8 @@ use commonware_consensus::{
 };
 use commonware_macros::select;
 use commonware_utils::channel::oneshot;
-use shardnote_ledger::select_block_version;
-use shardnote_protocol::{
-    block::Block,
-    genesis::Genesis,
-    header::{BlockVersion, Header},
-};
+use shardnote_protocol::block::Block;
 use std::sync::Arc;
-
-/// Rule BLOCK-5: tells whether `header` is a correction of the root that evades rule MASK-4. Nodes of
-/// release 0.2.0 notarize and finalize one, so it must still pass certification.
-fn is_outdated_correction(genesis: &Genesis, parent: &Header, header: &Header) -> bool {
-    header.version < BlockVersion::V3
-        && select_block_version(genesis, parent, header.context.timestamp_ms) == BlockVersion::V3
-}
 
 /// Returns whether the node votes to notarize `block`, and logs it if so. `is_valid` is the result of
 /// the checks of `Deferred`.
@@ -44,16 +32,6 @@ pub(super) async fn decide_notarize_vote(
     let proposed = block.header.context;
     let now_ms = get_time_ms(context);
     let parent = pending.find_branch(replica.chain.head(), block.header.parent);
-    let genesis = &replica.membership.genesis;
-    let is_outdated = parent.as_ref().is_some_and(|branch| {
-        is_outdated_correction(genesis, &branch.state().header, &block.header)
-    });
-    if is_outdated {
-        tracing::warn!(
-            proposed.leader_index,
-            "BLOCK-5: the proposed correction needs block_version=3; upgrade its leader"
-        );
-    }
     let parent_ms = parent.map(|branch| branch.state().header.context.timestamp_ms);
     let follows_parent = parent_ms.is_some_and(|time_ms| time_ms < proposed.timestamp_ms);
     let delay = timeouts.get_vote_delay(proposed.timestamp_ms, now_ms);
@@ -82,7 +60,7 @@ pub(super) async fn decide_notarize_vote(
     if let Err(error) = &signers {
         tracing::warn!(proposed.leader_index, %error, "the proposal cites a replaced committee");
     }
-    let may_vote = is_valid && is_current && !is_outdated && signers.is_ok();
+    let may_vote = is_valid && is_current && signers.is_ok();
     if may_vote {
         replica.log.add_block(block);
     }

@@ -15,7 +15,6 @@ use shardnote_protocol::{
     chain::{ChainId, ShardId},
     field::FieldElement,
     genesis::GenesisParameters,
-    header::BlockVersion,
     note::Nullifier,
     testing::TestNetwork,
     transaction::{ProofBytes, Shape, Transaction},
@@ -44,8 +43,6 @@ pub struct SharedSource {
     pub transactions: Mutex<Vec<Arc<Transaction>>>,
     /// Makes the source offer [`INVALID_PROOF`] to every leader, and every node reject it.
     pub is_defective: AtomicBool,
-    /// The indexes of the nodes that reject block version 3, which release 0.2.0 cannot decode.
-    pub legacy_indexes: Mutex<Vec<u8>>,
     change_signal: Notify,
 }
 
@@ -58,7 +55,6 @@ impl SharedSource {
 
 struct NodeSource {
     shared: Arc<SharedSource>,
-    index: u8,
     is_byzantine: bool,
 }
 
@@ -86,11 +82,6 @@ impl EntrySource for NodeSource {
     }
 
     fn verify_block(&self, block: Arc<Block>) -> BoxFuture<'_, bool> {
-        if block.header.version == BlockVersion::V3
-            && self.shared.legacy_indexes.lock().contains(&self.index)
-        {
-            return Box::pin(std::future::ready(false));
-        }
         let mut transactions = block.body.transactions().iter();
         let is_valid = transactions.all(|t| t.authorization.proof != Some(INVALID_PROOF));
         Box::pin(std::future::ready(
@@ -160,7 +151,6 @@ pub fn run_customized_shard<T>(
             let (shared, is_byzantine) = (shared.clone(), inputs.local_peer.index < 3);
             let source: Arc<dyn EntrySource> = Arc::new(NodeSource {
                 shared,
-                index: inputs.local_peer.index,
                 is_byzantine,
             });
             (source, ())

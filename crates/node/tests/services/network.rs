@@ -72,6 +72,15 @@ fn run_custom_network(
             nodes.all(|node| node.chain.is_caught_up())
         };
         network.wait_until(3000, is_ready).await;
+        // Rule ANCHOR-3: the first mint expires all earlier anchors.
+        if ALL_CHAINS.iter().all(|chain| chains.contains(chain)) {
+            let has_minted = |network: &Network| {
+                let mut heads =
+                    list_peers(SHARD).map(|peer| network.cluster.nodes[&peer].chain.head());
+                heads.all(|head| head.state.header.extension.is_some())
+            };
+            network.wait_until(3000, has_minted).await;
+        }
         test(&mut network).await;
         assert_eq!(network.cluster.votes.list_conflicts(), []);
     });

@@ -118,6 +118,7 @@ impl SyntheticLedger {
                 index: *height - 1,
                 height: *height,
                 timestamp_ms: batch.timestamp_ms,
+                ledger_time_ms: None,
                 contents: BatchContents {
                     root: batch.root,
                     outputs_digest: Digest::default(),

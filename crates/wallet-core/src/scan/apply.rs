@@ -79,6 +79,7 @@ pub(super) fn apply_blocks(
         store.fail_expired_reservations(BlockTime {
             height: cursor.height(),
             timestamp_ms: cursor.timestamp_ms(),
+            ledger_time_ms: None,
         })?;
         store.settle_payments()?;
         store.advance_final_timestamp()?;

@@ -198,6 +198,7 @@ impl Store<'_> {
                     BlockTime {
                         height,
                         timestamp_ms,
+                        ledger_time_ms: None,
                     },
                     block,
                 )

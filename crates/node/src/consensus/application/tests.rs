@@ -1,6 +1,6 @@
 //! A voter's verdict on blocks that no honest leader would build.
 
-use super::{super::timestamp::decide_notarize_vote, *};
+use super::*;
 use crate::{
     Backlog, EntrySource, FinalizedChain, Membership, PeerTable,
     log::Log,
@@ -13,7 +13,6 @@ use futures::future::BoxFuture;
 use shardnote_history::{History, HistoryOptions, MemoryFiles};
 use shardnote_ledger::{ChainState, testing::TestLedger};
 use shardnote_proof::testing::generate_transaction;
-use shardnote_protocol::header::BlockVersion;
 use shardnote_protocol::{
     block::Body,
     chain::{ChainId, ShardId},
@@ -227,40 +226,5 @@ fn an_abandoned_block_does_not_spend_a_nullifier() {
         fixture.finalize_block(&voter, &sibling);
         let fork = [&abandoned_child, &abandoned];
         assert_eq!(fixture.verify_blocks(&voter, &fork).await, None);
-    });
-}
-
-/// Rule BLOCK-5. Both corrections pass certification, because nodes of release 0.2.0 finalize the first.
-#[test]
-fn a_correction_without_rule_mask_4_loses_only_the_notarize_vote() {
-    run_test(async |mut fixture| {
-        let (voter, ledger) = (
-            fixture.start_chain_voter(ChainId::Root),
-            &mut fixture.ledger,
-        );
-        ledger.now_ms += 60_000;
-        let parent = ledger.build_block(ChainId::Root, |_| Ok(())).unwrap();
-        ledger.finalize_block(parent.clone());
-        ledger.now_ms -= 30_000;
-        let correction_time = std::time::UNIX_EPOCH + Duration::from_millis(ledger.now_ms);
-        fixture.context.sleep_until(correction_time).await;
-        for (version, expected) in [(BlockVersion::V2, false), (BlockVersion::V3, true)] {
-            fixture.ledger.block_version = version;
-            let correction = fixture
-                .ledger
-                .build_block(ChainId::Root, |_| Ok(()))
-                .unwrap();
-            let verdict = fixture
-                .verify_blocks(&voter, &[&correction.block, &parent.block])
-                .await;
-            let (context, block) = (&fixture.context, &correction.block);
-            let may_vote =
-                decide_notarize_vote(context, &voter.replica, &voter.pending, block, true).await;
-            assert_eq!(
-                (verdict, may_vote),
-                (Some(true), expected),
-                "version={version}"
-            );
-        }
     });
 }

@@ -1,4 +1,4 @@
-//! Committees of which some nodes behave like release 0.2.0.
+//! A root whose nodes all have a wrong clock.
 
 use crate::support::{Shard, run_stopped_shard};
 use shardnote_node::testing::list_peers;
@@ -19,9 +19,10 @@ async fn run_root(shard: &mut Shard, error_ms: i64) -> Header {
     head.state.header.clone()
 }
 
-fn assert_root_corrects_its_clock(legacy_count: u8) {
+/// Rules BLOCK-2 and SEAL-4.
+#[test]
+fn a_root_corrects_its_clock_but_not_its_ledger_time() {
     run_stopped_shard(90, 0, async |shard| {
-        (shard.source.legacy_indexes.lock()).extend(0..legacy_count);
         let future_header = run_root(shard, 3_600_000).await;
         assert!(future_header.height > 0);
         let header = run_root(shard, 0).await;
@@ -30,18 +31,7 @@ fn assert_root_corrects_its_clock(legacy_count: u8) {
             "the root halts at height={}",
             header.height
         );
+        assert!(header.context.timestamp_ms < future_header.context.timestamp_ms);
+        assert!(header.ledger_time_ms() > future_header.ledger_time_ms());
     });
-}
-
-/// Rule BLOCK-5.
-#[test]
-fn a_root_with_seven_upgraded_nodes_corrects_its_clock() {
-    assert_root_corrects_its_clock(3);
-}
-
-/// Known issue: rule MASK-4 needs block version 3, for which no quorum votes.
-#[test]
-#[should_panic(expected = "the root halts")]
-fn a_root_with_six_upgraded_nodes_corrects_its_clock() {
-    assert_root_corrects_its_clock(4);
 }
