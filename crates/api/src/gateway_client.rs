@@ -12,9 +12,7 @@ use shardnote_protocol::certificate::{Linked, Segment};
 use shardnote_protocol::chain::{ChainId, NetworkId, ShardId};
 use shardnote_protocol::committee_tracker::CommitteeTracker;
 use shardnote_protocol::compact::{Checkpoint, CompactBlock, CompactEpoch, NetworkStatus};
-use shardnote_protocol::digest::Digest;
 use shardnote_protocol::fence::{Fence, FenceRequest};
-use shardnote_protocol::genesis::Genesis;
 use shardnote_protocol::header::Header;
 use shardnote_protocol::network::Network;
 use shardnote_protocol::spend_context::{FollowRequest, SpendContext, SpendContextRequest};
@@ -27,8 +25,8 @@ use crate::proto::{
 };
 use crate::transport::{decode_message, decode_response, decode_segments, submit_in_chunks};
 use crate::{
-    ApiError, ChainTip, FILE_CHUNK_BYTES, FollowEvent, MAX_WAIT, ResponseStream, SegmentStream,
-    SubmitResult, Transport,
+    ApiError, ChainTip, FollowEvent, MAX_WAIT, ResponseStream, SegmentStream, SubmitResult,
+    Transport,
 };
 
 /// The largest proving key that a client downloads.
@@ -358,57 +356,41 @@ impl GatewayClient {
         Ok(network)
     }
 
-    /// Downloads the proving key file of `shape` and checks it against the digest in `genesis`.
-    ///
-    /// `report_progress` receives the downloaded and the total byte count after each chunk.
-    pub async fn download_proving_key(
+    /// Returns `size` bytes of the proving key file of `shape`, or the rest of it. `size` is at most
+    /// [`crate::MAX_FILE_CHUNK_BYTES`]. The caller checks the whole file against the genesis.
+    pub async fn get_proving_key_chunk(
         &self,
-        genesis: &Genesis,
         shape: Shape,
-        mut report_progress: impl FnMut(u64, u64),
-    ) -> Result<Vec<u8>, ApiError> {
-        let mut contents = Vec::new();
-        loop {
-            let request = ProvingKeyRequest {
-                shape: shape as u32,
-                offset: contents.len() as u64,
-            };
-            let chunk: FileChunk = self
-                .call(
-                    "/shardnote.v1.Gateway/GetProvingKey",
-                    request,
-                    Duration::ZERO,
-                )
-                .await?;
-            if chunk.file_size > MAX_PROVING_KEY_BYTES {
-                let detail = format!(
-                    "the {shape} proving key has file_size={}; the limit is {MAX_PROVING_KEY_BYTES}",
-                    chunk.file_size
-                );
-                return Err(ApiError::InvalidResponse { detail });
-            }
-            contents.extend_from_slice(&chunk.data);
-            report_progress(contents.len() as u64, chunk.file_size);
-            if contents.len() as u64 >= chunk.file_size {
-                break;
-            }
-            // The minimum rate applies to each call, so short chunks would evade it.
-            let chunk_size = chunk.data.len() as u64;
-            if chunk_size < FILE_CHUNK_BYTES {
-                let detail = format!(
-                    "a chunk of the {shape} proving key has chunk_size={chunk_size}; expected {FILE_CHUNK_BYTES}"
-                );
-                return Err(ApiError::InvalidResponse { detail });
-            }
-        }
-        if Digest::from_file_contents(&contents)
-            != genesis.get_circuit_keys(shape).proving_key_digest
-        {
-            return Err(ApiError::InvalidResponse {
-                detail: format!("the {shape} proving key does not match its digest in the genesis"),
-            });
-        }
-        Ok(contents)
+        offset: u64,
+        size: u64,
+    ) -> Result<FileChunk, ApiError> {
+        let request = ProvingKeyRequest {
+            shape: shape as u32,
+            offset,
+            size,
+        };
+        let chunk: FileChunk = self
+            .call(
+                "/shardnote.v1.Gateway/GetProvingKey",
+                request,
+                Duration::ZERO,
+            )
+            .await?;
+        let (file_size, chunk_size) = (chunk.file_size, chunk.data.len() as u64);
+        // The minimum rate applies to each call, so short chunks would evade it.
+        let expected_size = size.min(file_size.saturating_sub(offset));
+        let detail = if file_size > MAX_PROVING_KEY_BYTES {
+            format!(
+                "the {shape} proving key has file_size={file_size}; the limit is {MAX_PROVING_KEY_BYTES}"
+            )
+        } else if chunk_size != expected_size {
+            format!(
+                "a chunk of the {shape} proving key has chunk_size={chunk_size}; expected {expected_size}"
+            )
+        } else {
+            return Ok(chunk);
+        };
+        Err(ApiError::InvalidResponse { detail })
     }
 
     /// Sends `call` to this entry gateway. The call's exchange checks the returned reply.
@@ -515,7 +497,7 @@ mod tests {
         let genesis = TestNetwork::new(1, 1, 1).genesis;
         let transport = Arc::new(ShortChunkTransport(AtomicU64::new(0)));
         let client = GatewayClient::from_transport(transport.clone(), genesis.id());
-        let download = client.download_proving_key(&genesis, Shape::ALL[0], |_, _| {});
+        let download = client.get_proving_key_chunk(Shape::ALL[0], 0, 100);
         let result = download.now_or_never().unwrap();
         assert!(matches!(result, Err(ApiError::InvalidResponse { .. })));
         assert_eq!(transport.received_byte_count(), 1);

@@ -260,6 +260,10 @@ pub enum WalletError {
         "other payments of this wallet still hold the funds or the payment id after timeout={timeout:?}; nothing was submitted"
     )]
     FundsLocked { timeout: Duration },
+    #[error(
+        "the proving key is not downloaded after timeout={timeout:?}; repeating the payment continues the download"
+    )]
+    KeyDownloadTimeout { timeout: Duration },
     #[error("a sweep that the payment needs is still status={status}; the payment was not made")]
     SweepIncomplete { status: PaymentStatus },
     #[error(
@@ -545,6 +549,7 @@ impl WalletError {
             Self::PaymentIdReused { .. } => (Conflict, "payment_id_reused"),
             Self::PayrollIdReused => (Conflict, "payroll_id_reused"),
             Self::UnknownPayment => (NotFound, "unknown_payment"),
+            Self::KeyDownloadTimeout { .. } => (Unavailable, "key_download_timeout"),
             Self::ReservationLost => (Unavailable, "reservation_lost"),
             Self::FundsLocked { .. } => (Unavailable, "funds_locked"),
             Self::SweepIncomplete { .. } => (Unavailable, "sweep_incomplete"),

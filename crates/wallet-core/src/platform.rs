@@ -73,12 +73,29 @@ pub trait Executor: MaybeSendSync {
 /// Proves transactions, and keeps the proving keys.
 pub trait Prover: MaybeSendSync {
     /// Makes the key of `shape` available. Awaiting `download_key` fetches its file, and checks it
-    /// against the genesis. A prover that has the key drops the future.
+    /// against the genesis. A prover that has the key drops the future. Calls for one shape await
+    /// one download at a time, and delay no other shape.
     fn load_key<'a>(
         &'a self,
         shape: Shape,
         download_key: BoxFuture<'a, Result<Vec<u8>>>,
     ) -> BoxFuture<'a, Result<()>>;
+
+    /// Returns what [`Prover::write_partial_key`] has stored. By default nothing is kept.
+    fn read_partial_key(&self, _shape: Shape) -> BoxFuture<'_, Result<Vec<u8>>> {
+        Box::pin(async { Ok(Vec::new()) })
+    }
+
+    /// Stores an unchecked `chunk` of a download, until the key is complete. The offset 0 discards
+    /// all earlier chunks.
+    fn write_partial_key(
+        &self,
+        _shape: Shape,
+        _offset: u64,
+        _chunk: Vec<u8>,
+    ) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async { Ok(()) })
+    }
 
     /// Proves `unproven`, alone or as one of `batch_size` transactions that share the cores.
     /// The key of its shape is loaded.

@@ -2,9 +2,11 @@
 
 use std::{
     collections::HashMap,
-    io::Write,
+    fs::{self, OpenOptions},
+    io::{ErrorKind, Write},
+    os::unix::fs::{FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, Mutex, PoisonError},
 };
 
 use rayon::ThreadPoolBuilder;
@@ -19,13 +21,16 @@ use shardnote_wallet_core::{
     error::{HostError, Result, WalletError},
     platform::{BoxFuture, Prover},
 };
-use tokio::sync::Mutex;
+use tokio::sync::OnceCell;
 
 use crate::{files::create_private_directory, platform::EXECUTOR};
 
 /// The proving keys in memory, by digest. Clones share them, so many wallets need one copy.
 #[derive(Clone, Default)]
-pub struct ProvingKeyCache(Arc<Mutex<HashMap<Digest, Arc<ProvingKey>>>>);
+pub struct ProvingKeyCache(Arc<Mutex<HashMap<Digest, KeySlot>>>);
+
+/// Only the calls that need this key wait while it is loaded.
+type KeySlot = Arc<OnceCell<Arc<ProvingKey>>>;
 
 pub(crate) struct NativeProver {
     pub genesis: Arc<Genesis>,
@@ -35,17 +40,19 @@ pub(crate) struct NativeProver {
 }
 
 impl NativeProver {
+    fn get_slot(&self, shape: Shape) -> KeySlot {
+        let digest = self.genesis.get_circuit_keys(shape).proving_key_digest;
+        let mut slots = self.cache.0.lock().unwrap_or_else(PoisonError::into_inner);
+        Arc::clone(slots.entry(digest).or_default())
+    }
+
     /// A file that does not match the genesis is skipped.
-    async fn fill_cache(
+    async fn read_key(
         &self,
         shape: Shape,
         download_key: BoxFuture<'_, Result<Vec<u8>>>,
-    ) -> Result<()> {
+    ) -> Result<Arc<ProvingKey>> {
         let digest = self.genesis.get_circuit_keys(shape).proving_key_digest;
-        let mut keys = self.cache.0.lock().await;
-        if keys.contains_key(&digest) {
-            return Ok(());
-        }
         let (genesis, directories) = (Arc::clone(&self.genesis), self.key_directories.clone());
         let local_key = EXECUTOR.run_blocking(move || {
             directories
@@ -64,8 +71,7 @@ impl NativeProver {
                 key.await?
             }
         };
-        keys.insert(digest, Arc::new(key));
-        Ok(())
+        Ok(Arc::new(key))
     }
 }
 
@@ -75,7 +81,47 @@ impl Prover for NativeProver {
         shape: Shape,
         download_key: BoxFuture<'a, Result<Vec<u8>>>,
     ) -> BoxFuture<'a, Result<()>> {
-        Box::pin(self.fill_cache(shape, download_key))
+        Box::pin(async move {
+            let (slot, read_key) = (self.get_slot(shape), || self.read_key(shape, download_key));
+            slot.get_or_try_init(read_key).await.map(drop)
+        })
+    }
+
+    fn read_partial_key(&self, shape: Shape) -> BoxFuture<'_, Result<Vec<u8>>> {
+        let path = get_partial_key_path(&self.key_directories[0], shape);
+        Box::pin(EXECUTOR.run_blocking(move || match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+            contents => contents.map_err(WalletError::from_path(&path)),
+        }))
+    }
+
+    /// Processes that download at once write the same bytes to the same offsets.
+    fn write_partial_key(
+        &self,
+        shape: Shape,
+        offset: u64,
+        chunk: Vec<u8>,
+    ) -> BoxFuture<'_, Result<()>> {
+        let directory = self.key_directories[0].clone();
+        Box::pin(EXECUTOR.run_blocking(move || {
+            create_private_directory(&directory)?;
+            let path = get_partial_key_path(&directory, shape);
+            let mut options = OpenOptions::new();
+            options
+                .write(true)
+                .create(true)
+                .truncate(offset == 0)
+                .mode(0o600);
+            let write_chunk = || {
+                let file = options.open(&path)?;
+                // Another process has restarted the file, and a gap would spoil it.
+                if file.metadata()?.len() < offset {
+                    return Ok(());
+                }
+                file.write_all_at(&chunk, offset)
+            };
+            write_chunk().map_err(WalletError::from_path(&path))
+        }))
     }
 
     fn prove_transaction(
@@ -84,11 +130,11 @@ impl Prover for NativeProver {
         batch_size: Option<usize>,
     ) -> BoxFuture<'_, Result<Transaction>> {
         Box::pin(async move {
-            let digest = self
-                .genesis
-                .get_circuit_keys(unproven.witness.shape)
-                .proving_key_digest;
-            let key = Arc::clone(&self.cache.0.lock().await[&digest]);
+            let key = self
+                .get_slot(unproven.witness.shape)
+                .get()
+                .cloned()
+                .expect("the key is loaded");
             let thread_count = batch_size.map(|batch_size| self.parallelism().div_ceil(batch_size));
             let transaction = EXECUTOR.run_blocking(move || {
                 let prove = || key.prove(&unproven.witness, &mut rand::rng());
@@ -111,6 +157,10 @@ impl Prover for NativeProver {
     }
 }
 
+fn get_partial_key_path(key_directory: &Path, shape: Shape) -> PathBuf {
+    get_key_path(key_directory, shape).with_added_extension("partial")
+}
+
 /// Replaces the file atomically, because other processes may be reading it.
 fn write_key_file(key_directory: &Path, shape: Shape, contents: &[u8]) -> Result<()> {
     create_private_directory(key_directory)?;
@@ -119,6 +169,8 @@ fn write_key_file(key_directory: &Path, shape: Shape, contents: &[u8]) -> Result
         let mut file = tempfile::NamedTempFile::new_in(key_directory)?;
         file.write_all(contents)?;
         file.persist(&path)?;
+        // Another process may have removed it.
+        let _ = fs::remove_file(get_partial_key_path(key_directory, shape));
         Ok(())
     };
     write_file().map_err(WalletError::from_path(&path))

@@ -325,9 +325,9 @@ impl UnsentFrame {
     fn new(data: Bytes, quota: Arc<ConnectionQuota>, connection: &Arc<ConnectionHandle>) -> Self {
         quota.add_unsent_bytes(data.len());
         Self {
+            _timer: connection.start_send_timer(data.len()),
             data,
             quota,
-            _timer: connection.start_send_timer(),
         }
     }
 }

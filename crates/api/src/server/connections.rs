@@ -6,21 +6,35 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::io;
 use std::net::IpAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
 use super::clients::mask_address;
+use crate::{KEEPALIVE_INTERVAL, KEEPALIVE_TIMEOUT, MIN_RESPONSE_BYTES_PER_SECOND};
 
 /// One site usually has a whole /48, and so up to 65,536 of the /64 prefixes that count as clients.
 const NETWORK_PREFIX_LENGTH: u32 = 48;
 const MIN_CONNECTION_CAPACITY: u64 = 16;
-/// A connection is closed when a response frame stays unsent for this long.
+/// A connection is closed when a response frame stays unsent for this long, plus its time at the
+/// minimum rate, or when the client acknowledges no byte for this long.
 const SEND_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Lets TCP find a client that is gone. An HTTP/2 ping would queue behind a response, and so end a slow download.
+pub(super) fn configure_socket(socket: &TcpStream) -> io::Result<()> {
+    let keepalive =
+        (TcpKeepalive::new().with_time(KEEPALIVE_TIMEOUT)).with_interval(KEEPALIVE_INTERVAL);
+    SockRef::from(socket).set_tcp_keepalive(&keepalive)?;
+    SockRef::from(socket).set_tcp_user_timeout(Some(SEND_TIMEOUT))?;
+    socket.set_nodelay(true)
+}
 
 /// Raises the process's soft limit of file descriptors to its hard limit, and returns the result.
 pub fn raise_descriptor_limit() -> u64 {
@@ -60,7 +74,7 @@ pub(super) struct ConnectionHandle {
     send_deadlines: Mutex<BTreeMap<Instant, usize>>,
 }
 
-/// Closes its connection unless it is dropped within [`SEND_TIMEOUT`].
+/// Closes its connection unless it is dropped by its deadline.
 pub(super) struct SendTimer {
     connection: Arc<ConnectionHandle>,
     deadline: Instant,
@@ -71,8 +85,9 @@ impl ConnectionHandle {
         self.send_deadlines.lock().expect("no update panics")
     }
 
-    pub(super) fn start_send_timer(self: &Arc<Self>) -> SendTimer {
-        let deadline = Instant::now() + SEND_TIMEOUT;
+    pub(super) fn start_send_timer(self: &Arc<Self>, byte_count: usize) -> SendTimer {
+        let send_duration = Duration::from_secs(byte_count as u64 / MIN_RESPONSE_BYTES_PER_SECOND);
+        let deadline = Instant::now() + SEND_TIMEOUT + send_duration;
         *self.lock_deadlines().entry(deadline).or_default() += 1;
         SendTimer {
             connection: self.clone(),
@@ -88,7 +103,8 @@ impl ConnectionHandle {
             if deadline <= Instant::now() {
                 return;
             }
-            sleep_until(deadline).await;
+            // A later timer can have an earlier deadline, but none within `SEND_TIMEOUT`.
+            sleep_until(deadline.min(Instant::now() + SEND_TIMEOUT)).await;
         }
     }
 }
@@ -185,13 +201,20 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn only_an_unsent_frame_times_out() {
         let connection = ConnectionTable::default().insert_connection([192, 0, 2, 1].into());
-        let (sent, unsent) = (connection.start_send_timer(), connection.start_send_timer());
+        let (sent, unsent) = (
+            connection.start_send_timer(0),
+            connection.start_send_timer(0),
+        );
         let wait_for_timeout =
             || tokio::time::timeout(2 * SEND_TIMEOUT, connection.wait_for_send_timeout());
         drop(sent);
         assert!(wait_for_timeout().await.is_ok());
         drop(unsent);
         assert!(wait_for_timeout().await.is_err());
+        // This frame takes 262 s at the minimum rate.
+        let _large = connection.start_send_timer(1 << 20);
+        assert!(wait_for_timeout().await.is_err());
+        assert!(wait_for_timeout().await.is_ok());
     }
 
     #[test]

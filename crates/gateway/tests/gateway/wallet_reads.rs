@@ -155,7 +155,7 @@ async fn checkpoint_has_the_receipt_tree_of_the_minted_epoch() {
 }
 
 #[tokio::test]
-async fn serves_the_network_file_and_checked_proving_keys() {
+async fn serves_the_network_file_and_chunks_of_proving_keys() {
     let contents: Vec<u8> = (0..2_500_000u32).map(|index| (index % 251) as u8).collect();
     let network = MockNetwork::start_with(1, 1, |parameters| {
         parameters.circuits[0].proving_key_digest = Digest::from_file_contents(&contents)
@@ -163,24 +163,22 @@ async fn serves_the_network_file_and_checked_proving_keys() {
     let key_directory = network.directory.path().join("parameters");
     std::fs::create_dir(&key_directory).unwrap();
     std::fs::write(key_directory.join("pay.key"), &contents).unwrap();
-    std::fs::write(key_directory.join("payout.key"), "another key").unwrap();
     let gateway = network.start_gateway().await;
     assert_eq!(
         gateway.client.get_network().await.unwrap().genesis,
         network.genesis
     );
-    let download = |shape| {
-        gateway
-            .client
-            .download_proving_key(&network.genesis, shape, |_, _| {})
-    };
-    assert!(download(Shape::Pay).await == Ok(contents));
+    let download = |shape, offset, size| gateway.client.get_proving_key_chunk(shape, offset, size);
+    for (offset, size, end) in [
+        (0, 1 << 20, 1 << 20),
+        (7, 100, 107),
+        (2_400_000, 1 << 20, 2_500_000),
+    ] {
+        let chunk = download(Shape::Pay, offset as u64, size).await.unwrap();
+        assert!(chunk.file_size == 2_500_000 && chunk.data == contents[offset..end]);
+    }
     assert!(matches!(
-        download(Shape::Payout).await,
-        Err(ApiError::InvalidResponse { .. })
-    ));
-    assert!(matches!(
-        download(Shape::Sweep).await,
+        download(Shape::Sweep, 0, 100).await,
         Err(ApiError::NotFound { .. })
     ));
 }

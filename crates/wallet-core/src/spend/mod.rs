@@ -3,6 +3,7 @@
 mod batch;
 mod clear;
 mod guard;
+mod key_download;
 mod options;
 mod pay;
 mod prove;
