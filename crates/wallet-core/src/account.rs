@@ -109,6 +109,12 @@ impl Account {
         insert_terms_checksum(&self.viewing_key, self.is_light(), diversifier, terms)
     }
 
+    /// Tells whether the clear account receives the fees of the home shard.
+    pub fn is_treasury(&self) -> bool {
+        (self.genesis.get_shard(self.shard))
+            .is_some_and(|shard| shard.treasury == self.clear_account)
+    }
+
     pub fn clear_address(&self) -> ClearAddress {
         ClearAddress {
             shard: self.shard,

@@ -97,6 +97,7 @@ pub fn format_history_csv(entries: &[HistoryEntry]) -> Vec<u8> {
         "request_id",
         "to",
         "memo",
+        "till",
     ];
     let rows = entries.iter().map(|entry| {
         [
@@ -111,6 +112,7 @@ pub fn format_history_csv(entries: &[HistoryEntry]) -> Vec<u8> {
             escape_text(entry.request_id.as_deref().unwrap_or_default()),
             entry.to.clone().unwrap_or_default(),
             escape_text(&entry.memo),
+            escape_text(entry.till.as_deref().unwrap_or_default()),
         ]
     });
     format_csv(header, rows)

@@ -41,6 +41,7 @@ pub mod scan;
 pub mod setup;
 mod spend;
 mod spreadsheet;
+mod statement;
 pub mod status;
 pub mod storage;
 pub mod store;

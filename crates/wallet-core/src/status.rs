@@ -61,6 +61,10 @@ define_named_enum! {
         Recovered = "recovered",
         /// Cancels the payment id in its memo.
         Cancellation = "cancellation",
+        /// The clear balance that the genesis gives the account. Only a statement lists it.
+        Opening = "opening",
+        /// What a shard's treasury has received in fees on one day. Only a statement lists it.
+        Fees = "fees",
     }
 }
 

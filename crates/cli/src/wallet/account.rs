@@ -11,7 +11,7 @@ use shardnote_command::{
 };
 use shardnote_protocol::{address::TextForm, request::RequestKind};
 use shardnote_wallet::{
-    HistoryQuery, RequestTerms, Wallet, WalletError, format_history_csv, generate_payment_id,
+    RequestTerms, Wallet, WalletError, format_history_csv, generate_payment_id,
 };
 
 use super::messages;
@@ -164,7 +164,7 @@ impl HistoryArguments {
     pub async fn report_history(self, wallet: &Wallet) -> Result<Report> {
         let sync = sync_or_read_stored_state(wallet).await?;
         let mut json = json!(sync);
-        let entries = wallet.list_history(HistoryQuery::default()).await?;
+        let entries = wallet.list_statement().await?;
         json["payments"] = json!(entries);
         if let Some(path) = self.csv_file {
             write_secret(&path, &format_history_csv(&entries))?;

@@ -153,9 +153,10 @@ impl BlockApplier<'_> {
             }
             first_output_index += effects.outputs.len();
         }
-        let shard_genesis = account.genesis.get_shard(account.shard);
-        if shard_genesis.is_some_and(|shard| shard.treasury == account.clear_account) {
-            self.cursor.clear_balance += account.genesis.fee.0 * block.transactions.len() as u64;
+        if account.is_treasury() && !block.transactions.is_empty() {
+            let fees = account.genesis.fee.0 * block.transactions.len() as u64;
+            self.cursor.clear_balance += fees;
+            self.store.add_fee_income(self.header, fees)?;
         }
         if let Some(batch) = self.header.batch_header() {
             let leaf = batch.local_leaf();

@@ -2,6 +2,7 @@
 
 mod calls;
 mod cursor;
+mod fees;
 mod finality;
 mod freshness;
 mod intents;

@@ -25,7 +25,7 @@ impl Store<'_> {
     pub fn start_rescan(&self) -> Result<()> {
         self.sql.run_script(
             "DELETE FROM notes; DELETE FROM tree_groups; DELETE FROM received_outputs;
-             DELETE FROM payment_lanes; DELETE FROM rescanned_payments;",
+             DELETE FROM payment_lanes; DELETE FROM rescanned_payments; DELETE FROM fee_income;",
         )?;
         let sql =
             "SELECT sequence, payment FROM payments WHERE status NOT IN ('pending', 'failed')";

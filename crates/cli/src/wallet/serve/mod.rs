@@ -114,3 +114,27 @@ async fn follow_chain(wallet: &Wallet, poll_sender: watch::Sender<()>) -> Result
         poll_sender.send_replace(());
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    fn assert_integer_formats(value: &Value) {
+        if value["type"] == "integer" || value["type"] == json!(["integer", "null"]) {
+            assert_eq!(value["format"], "int64", "{value}");
+        }
+        let fields = value
+            .as_object()
+            .into_iter()
+            .flat_map(|object| object.values());
+        fields
+            .chain(value.as_array().into_iter().flatten())
+            .for_each(assert_integer_formats);
+    }
+
+    /// Generated clients give an integer without a format 32 bits.
+    #[test]
+    fn every_integer_of_the_openapi_document_has_64_bits() {
+        assert_integer_formats(&serde_json::from_str(include_str!("openapi.json")).unwrap());
+    }
+}
