@@ -168,6 +168,8 @@ def check_cancellation(customer, shop, address):
     refusal = customer.call("POST", "/v1/payments/{id}/cancel", key=payment_id, expected_status=409)
     assert refusal["error_code"] == "already_paid"
     assert customer.call("GET", "/v1/balance")["private"] == "74.01"
+    events = customer.call("GET", "/v1/payments", query="?events=true")["payments"]
+    assert [(event["kind"], event["is_refund"]) for event in events[-2:]] == [("cancellation", False), ("private", False)]
 
 
 def main(executable, customer_directory, shop_directory):

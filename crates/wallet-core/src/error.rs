@@ -330,7 +330,7 @@ pub enum WalletError {
     )]
     RequestIdPaid { received: Amount, timestamp_ms: u64 },
     #[error(
-        "no payment has this request id, but the payment at {} matches it, and may be for an invoice of release 0.2.0, whose address has no id; if the order is unpaid, create the request as a new sale (--new-sale, or new_sale over HTTP)",
+        "no payment has this request id, but the payment at {} has its amount, and may be for an invoice of a release before 0.3.0, whose address has no id; if the order is unpaid, create the request as a new sale (--new-sale, or new_sale over HTTP); if no order of such a release will be issued again, run `requests --close-legacy` once",
         format_timestamp(*timestamp_ms)
     )]
     AmbiguousRecovery { timestamp_ms: u64 },

@@ -2,16 +2,18 @@
 //!
 //! Sequence numbers differ between copies of a wallet. So a cursor is a sequence number followed
 //! by a checksum of the saved entries up to it, and a copy that has others there refuses it.
-//! For a reader of incoming payments, the checksum covers only those.
+//! For a reader of incoming payments, the checksum covers only those. For a reader of events, it
+//! also covers the refunds.
 
 use std::sync::{Arc, Mutex};
 
-use shardnote_protocol::digest::Digest;
+use serde::Serialize;
+use shardnote_protocol::{digest::Digest, text::PaymentId};
 
 use crate::{
     context::Context,
     error::{Result, WalletError},
-    history::{HistoryEntry, list_history},
+    history::{HistoryEntry, build_entries, list_history},
     payment::Payment,
     status::{Direction, PaymentStatus},
     store::{HistoryQuery, Store},
@@ -29,17 +31,58 @@ pub struct HistoryFeed {
     checksums: Arc<Mutex<Checksums>>,
 }
 
-/// The checksums of the entries up to one sequence number.
+/// An entry of the history, or the refund of one. The fields are the keys of its JSON form.
+#[derive(Clone, PartialEq, Eq, Serialize)]
+pub struct HistoryEvent {
+    /// Whether this is the refund of an earlier entry, whose other fields it repeats.
+    pub is_refund: bool,
+    #[serde(flatten)]
+    pub entry: HistoryEntry,
+}
+
+shardnote_protocol::impl_redacted_debug!(HistoryEvent);
+
+/// What a reader receives.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Scope {
+    Incoming,
+    Entries,
+    Events,
+}
+
+/// The checksums of the events up to one sequence number.
 #[derive(Clone, Copy, Default)]
 struct Prefix {
     sequence: u64,
     incoming_checksum: u64,
-    checksum: u64,
+    entry_checksum: u64,
+    refund_checksum: u64,
 }
 
-/// One prefix for each entry.
+/// One prefix for each event.
 #[derive(Default)]
 struct Checksums(Vec<Prefix>);
+
+/// Returns the first page of `entries` and `refunds`, which are both sorted by `get_sequence`, and
+/// whether each element is a refund.
+fn merge_pages<T>(entries: Vec<T>, refunds: Vec<T>, get_sequence: fn(&T) -> u64) -> Vec<(T, bool)> {
+    let refunds = refunds.into_iter().map(|refund| (refund, true));
+    let mut page: Vec<_> = (entries.into_iter().map(|entry| (entry, false)))
+        .chain(refunds)
+        .collect();
+    page.sort_by_key(|(element, _)| get_sequence(element));
+    page.truncate(MAX_PAGE_SIZE as usize);
+    page
+}
+
+fn list_refunds(store: &Store, sequence: u64) -> Result<Vec<(u64, Payment, Option<PaymentId>)>> {
+    let refunds = store
+        .list_refund_events(sequence, MAX_PAGE_SIZE)?
+        .into_iter();
+    Ok(refunds
+        .map(|(sequence, payment)| (sequence, payment, None))
+        .collect())
+}
 
 /// Returns what `payment` adds to a checksum. A pending entry gets a new sequence number when it is
 /// saved, and a failed one can be replaced, so they add nothing.
@@ -60,41 +103,48 @@ impl Checksums {
     fn append_new_payments(&mut self, store: &Store) -> Result<()> {
         loop {
             let mut prefix = self.0.last().copied().unwrap_or_default();
-            let page = store.list_history(build_page_query(prefix.sequence, false))?;
+            let entries = store.list_history(build_page_query(prefix.sequence, false))?;
+            let page = merge_pages(entries, list_refunds(store, prefix.sequence)?, |row| row.0);
             if page.is_empty() {
                 return Ok(());
             }
-            for (sequence, payment, _) in page {
+            for ((sequence, payment, _), is_refund) in page {
                 let term = compute_term(&payment);
+                let add_term =
+                    |checksum: &mut u64| *checksum = (*checksum + term) % CHECKSUM_MODULUS;
                 prefix.sequence = sequence;
-                prefix.checksum = (prefix.checksum + term) % CHECKSUM_MODULUS;
+                add_term(match is_refund {
+                    true => &mut prefix.refund_checksum,
+                    false => &mut prefix.entry_checksum,
+                });
                 if payment.direction == Direction::Incoming {
-                    prefix.incoming_checksum = (prefix.incoming_checksum + term) % CHECKSUM_MODULUS;
+                    add_term(&mut prefix.incoming_checksum);
                 }
                 self.0.push(prefix);
             }
         }
     }
 
-    fn encode_cursor(&self, sequence: u64, is_incoming_only: bool) -> u64 {
+    fn encode_cursor(&self, sequence: u64, scope: Scope) -> u64 {
         let entry_count = self.0.partition_point(|prefix| prefix.sequence <= sequence);
         let prefix = self.0[..entry_count].last().copied().unwrap_or_default();
-        let checksum = match is_incoming_only {
-            true => prefix.incoming_checksum,
-            false => prefix.checksum,
+        let checksum = match scope {
+            Scope::Incoming => prefix.incoming_checksum,
+            Scope::Entries => prefix.entry_checksum,
+            Scope::Events => (prefix.entry_checksum + prefix.refund_checksum) % CHECKSUM_MODULUS,
         };
         sequence << CHECKSUM_BIT_COUNT | checksum
     }
 
-    fn decode_cursor(&self, store: &Store, cursor: u64, is_incoming_only: bool) -> Result<u64> {
+    fn decode_cursor(&self, store: &Store, cursor: u64, scope: Scope) -> Result<u64> {
         if cursor <= store.read_last_plain_cursor()? {
             return Ok(cursor);
         }
         let sequence = cursor >> CHECKSUM_BIT_COUNT;
-        let accepts_incoming_checksum =
-            is_incoming_only || sequence <= store.read_last_incoming_cursor()?;
-        let has_checksum = cursor == self.encode_cursor(sequence, false)
-            || (accepts_incoming_checksum && cursor == self.encode_cursor(sequence, true));
+        let is_cursor_of = |scope| cursor == self.encode_cursor(sequence, scope);
+        let has_checksum = is_cursor_of(scope)
+            || (scope == Scope::Incoming && is_cursor_of(Scope::Entries))
+            || (sequence <= store.read_last_incoming_cursor()? && is_cursor_of(Scope::Incoming));
         if has_checksum && sequence <= store.read_last_sequence()? {
             return Ok(sequence);
         }
@@ -124,21 +174,41 @@ impl HistoryFeed {
         cursor: u64,
         is_incoming_only: bool,
     ) -> Result<Vec<(u64, HistoryEntry)>> {
+        let scope = if is_incoming_only {
+            Scope::Incoming
+        } else {
+            Scope::Entries
+        };
+        let events = self.read_scope(cursor, scope).await?.into_iter();
+        Ok(events
+            .map(|(cursor, event)| (cursor, event.entry))
+            .collect())
+    }
+
+    /// Like [`Self::read_page`], with a further event for each refund. An entry keeps its cursor once
+    /// it is saved, so only that event tells a reader who has passed the entry.
+    pub async fn read_events(&self, cursor: u64) -> Result<Vec<(u64, HistoryEvent)>> {
+        self.read_scope(cursor, Scope::Events).await
+    }
+
+    async fn read_scope(&self, cursor: u64, scope: Scope) -> Result<Vec<(u64, HistoryEvent)>> {
         let checksums = Arc::clone(&self.checksums);
         let read = move |store: &Store| {
             let mut checksums = checksums.lock().expect("no holder panics");
             checksums.append_new_payments(store)?;
-            let sequence = checksums.decode_cursor(store, cursor, is_incoming_only)?;
-            let query = build_page_query(sequence, is_incoming_only);
-            let entries = list_history(store, query)?.into_iter();
-            Ok(entries
-                .map(|entry| {
-                    (
-                        checksums.encode_cursor(entry.sequence, is_incoming_only),
-                        entry,
-                    )
-                })
-                .collect())
+            let sequence = checksums.decode_cursor(store, cursor, scope)?;
+            let entries =
+                list_history(store, build_page_query(sequence, scope == Scope::Incoming))?;
+            let refunds = match scope {
+                Scope::Events => build_entries(store, list_refunds(store, sequence)?)?,
+                _ => Vec::new(),
+            };
+            let page = merge_pages(entries, refunds, |entry| entry.sequence).into_iter();
+            let events = page.map(|(entry, is_refund)| {
+                let cursor = checksums.encode_cursor(entry.sequence, scope);
+                (cursor, HistoryEvent { is_refund, entry })
+            });
+            Ok(events.collect())
         };
         self.context.read_store(read).await
     }

@@ -1,11 +1,12 @@
 //! The history as people and other programs read it.
 
 use serde::Serialize;
-use shardnote_protocol::{address::Address, amount::Amount};
+use shardnote_protocol::{address::Address, amount::Amount, text::PaymentId};
 
 use crate::{
     error::Result,
     orders::RequestFinder,
+    payment::Payment,
     spreadsheet::{escape_text, format_csv},
     status::{Direction, PaymentKind, PaymentStatus},
     store::{HistoryQuery, Store},
@@ -49,13 +50,21 @@ impl HistoryEntry {
 }
 
 pub(crate) fn list_history(store: &Store, query: HistoryQuery) -> Result<Vec<HistoryEntry>> {
+    build_entries(store, store.list_history(query)?)
+}
+
+/// Each of `entries` has a sequence number, a payment, and the request with its address, if any.
+pub(crate) fn build_entries(
+    store: &Store,
+    mut entries: Vec<(u64, Payment, Option<PaymentId>)>,
+) -> Result<Vec<HistoryEntry>> {
     let network_id = store.account.genesis.id();
     let tills = store.list_tills()?;
     let find_till_name = |address: &Address| {
         let till = tills.iter().find(|till| till.owner == address.owner)?;
         Some(till.name.to_string())
     };
-    let (mut entries, mut finder) = (store.list_history(query)?, RequestFinder::new(store));
+    let mut finder = RequestFinder::new(store);
     for (_, payment, request_id) in &mut entries {
         if request_id.is_none() {
             *request_id = finder.find_request_id(payment)?;

@@ -56,7 +56,7 @@ pub mod types {
         backend::SyncProgress,
         disclosure::{DisclosedPayment, Disclosure},
         error::{ErrorKind, GatewayFailure, GatewayFault, WalletError},
-        feed::HistoryFeed,
+        feed::{HistoryEvent, HistoryFeed},
         history::{HistoryEntry, format_history_csv},
         keystore::{KeyDerivation, ViewOnlyKey},
         payment::{Balance, Payee, Payment},

@@ -20,7 +20,7 @@ use crate::{
     order_tag::{OrderTag, compute_order_digest, get_order_tag, has_terms_marker},
     payment::Payment,
     status::Direction,
-    store::{HistoryQuery, Store},
+    store::Store,
 };
 
 /// Returns the diversifier of the request `id`. A light wallet uses only its order tag.
@@ -36,24 +36,6 @@ pub fn derive_order_diversifier(
         RequestKind::Standing => Vec::new(),
     };
     account.insert_terms_checksum(diversifier, &terms)
-}
-
-/// Tells whether `payment` is to an address that an earlier release may have drawn for an invoice.
-fn may_have_random_address(account: &Account, payment: &Payment) -> bool {
-    let Some(address) = payment.address() else {
-        return false;
-    };
-    let (diversifier, amount) = (address.diversifier, Some(payment.amount));
-    let invoice_terms = [Some(payment.memo.clone()), Some(Memo::default()), None]
-        .into_iter()
-        .flat_map(|memo| [amount, None].map(|amount| encode(&(amount, &memo))));
-    let has_checksum = (invoice_terms.chain([Vec::new()]))
-        .any(|terms| account.insert_terms_checksum(diversifier, &terms) == diversifier);
-    // The requests that a light wallet shows as its address have the default tag.
-    let is_default = get_order_tag(&diversifier) == OrderTag::default()
-        || *address == account.derive_default_address();
-    // A till's addresses have other keys.
-    !has_checksum && !is_default && *address == account.derive_address(diversifier)
 }
 
 /// Whose money an incoming payment is, from the view of one request.
@@ -184,36 +166,6 @@ pub(crate) fn list_id_receipts(store: &Store, id: &PaymentId) -> Result<Vec<Paym
         })
     });
     Ok(payments)
-}
-
-/// Returns the newest payment that may have paid `invoice` at the random address that release 0.1.0,
-/// or 0.2.0 in a light wallet, gave it: one of its amount that belongs to no stored request. With
-/// `requires_memo`, it also has the memo of `invoice`.
-pub(crate) fn find_unidentified_receipt(
-    store: &Store,
-    invoice: &PaymentUri,
-    requires_memo: bool,
-) -> Result<Option<Payment>> {
-    let account = store.account;
-    if !account.is_light() && (account.profile.is_some() || account.till_key.is_some()) {
-        return Ok(None);
-    }
-    let query = HistoryQuery {
-        is_incoming_only: true,
-        ..HistoryQuery::default()
-    };
-    let mut finder = RequestFinder::new(store);
-    for (_, payment, request_id) in store.list_history(query)?.into_iter().rev() {
-        if request_id.is_none()
-            && invoice.amount.is_none_or(|amount| amount == payment.amount)
-            && (!requires_memo || payment.memo == invoice.memo.clone().unwrap_or_default())
-            && may_have_random_address(account, &payment)
-            && finder.find_request_id(&payment)?.is_none()
-        {
-            return Ok(Some(payment));
-        }
-    }
-    Ok(None)
 }
 
 /// Returns the wallet's live payments to the address of `invoice`, and those of its value to

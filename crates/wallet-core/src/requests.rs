@@ -14,7 +14,8 @@ use crate::{
     backend::Backend,
     context::Context,
     error::{Result, WalletError},
-    orders::{Receipts, find_unidentified_receipt, list_id_receipts},
+    legacy::orders::find_unidentified_receipt,
+    orders::{Receipts, list_id_receipts},
     payment::Payment,
     status::{Outcome, RequestStatus},
     store::{Lifetime, Store},
@@ -80,6 +81,15 @@ fn sum_amounts(payments: &[Payment]) -> u64 {
     (payments.iter()).fold(0, |total, payment| total.saturating_add(payment.amount))
 }
 
+/// Rule REQ-4: tells whether one of `payments` arrived after the last block that can save a payment of
+/// `uri`. It may have paid another copy's later invoice of the order, after this one was unpaid.
+fn is_paid_late(store: &Store, uri: &PaymentUri, payments: &[Payment]) -> bool {
+    let window_ms = store.account.genesis.timing.anchor_window_ms;
+    uri.expires_at_ms.is_some_and(|expiry_ms| {
+        (payments.iter()).any(|payment| payment.timestamp_ms > expiry_ms.saturating_add(window_ms))
+    })
+}
+
 fn build_entry(store: &Store, id: &PaymentId, uri: &PaymentUri) -> Result<RequestEntry> {
     let Receipts {
         payments,
@@ -98,6 +108,7 @@ fn build_entry(store: &Store, id: &PaymentId, uri: &PaymentUri) -> Result<Reques
         match uri.amount {
             Some(amount) if received < amount => RequestStatus::Underpaid,
             Some(amount) if received > amount => RequestStatus::Overpaid,
+            _ if is_paid_late(store, uri, &payments) => RequestStatus::PaidLate,
             _ => RequestStatus::Paid,
         }
     };
@@ -107,7 +118,9 @@ fn build_entry(store: &Store, id: &PaymentId, uri: &PaymentUri) -> Result<Reques
         .expires_at_ms
         .map(|expiry_ms| expiry_ms.saturating_add(genesis.timing.anchor_window_ms));
     let outcome = match (status, last_save_ms) {
-        (RequestStatus::Paid | RequestStatus::Overpaid, _) => Outcome::Paid,
+        (RequestStatus::Paid | RequestStatus::PaidLate | RequestStatus::Overpaid, _) => {
+            Outcome::Paid
+        }
         _ if !ambiguous_payments.is_empty() => Outcome::Wait,
         (_, Some(last_save_ms)) if store.read_final_timestamp()? > last_save_ms => Outcome::Unpaid,
         _ => Outcome::Wait,
@@ -268,7 +281,7 @@ fn write_request(
                 store.check_current()?;
             }
             if origin != IdOrigin::NewSale
-                && let Some(payment) = find_unidentified_receipt(store, &uri, !is_recovery)?
+                && let Some(payment) = find_unidentified_receipt(store, &uri)?
             {
                 let timestamp_ms = payment.timestamp_ms;
                 return Err(WalletError::AmbiguousRecovery { timestamp_ms });

@@ -81,6 +81,8 @@ define_named_enum! {
         Overpaid = "overpaid",
         /// It was open, and payers' wallets now refuse it. A payment in flight can still arrive.
         Expired = "expired",
+        /// An invoice that has received its amount so late that it may have been reported as unpaid.
+        PaidLate = "paid_late",
     }
 }
 

@@ -17,7 +17,8 @@ use shardnote_protocol::{
     text::{Memo, PaymentId},
 };
 use shardnote_wallet::{
-    HistoryQuery, Lifetime, Outcome, RequestEntry, RequestTerms, Wallet, generate_payment_id,
+    HistoryQuery, Lifetime, Outcome, RequestEntry, RequestStatus, RequestTerms, Wallet,
+    generate_payment_id,
 };
 
 use super::{
@@ -62,6 +63,10 @@ pub(super) struct ListArguments {
     /// List only this request
     #[arg(long, value_name = "KEY")]
     id: Option<PaymentId>,
+    /// State, permanently for this directory, that no order of a release before 0.3.0 will be issued
+    /// again, so that its payments refuse no new invoice of their amount
+    #[arg(long = "close-legacy")]
+    closes_legacy_orders: bool,
 }
 
 pub(super) fn select_request_kind(is_standing: bool) -> RequestKind {
@@ -82,6 +87,11 @@ pub(super) fn select_lifetime(
 
 /// Tells the cashier what to do about an invoice that is not paid.
 fn print_advice(entry: &RequestEntry) {
+    if entry.status == RequestStatus::PaidLate {
+        print_progress(
+            "Paid late: the order may have been reported as unpaid. Refund it if you took cash.",
+        );
+    }
     let advice = match (entry.outcome, entry.final_after_ms) {
         (None | Some(Outcome::Paid), _) => return,
         (Some(Outcome::Unpaid), _) => {
@@ -177,6 +187,9 @@ impl RequestArguments {
 
 impl ListArguments {
     pub async fn report_requests(self, wallet: &Wallet) -> Result<Report> {
+        if self.closes_legacy_orders {
+            wallet.close_legacy_orders().await?;
+        }
         let sync = sync_or_read_stored_state(wallet).await?;
         let mut json = json!(sync);
         let entries = match self.id {

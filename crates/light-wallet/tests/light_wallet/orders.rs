@@ -12,8 +12,8 @@ use shardnote_protocol::{
     request::{PaymentUri, RequestKind, get_expiry_interval, get_tag_period},
 };
 use shardnote_wallet_core::{
-    Operation, Outcome, PaymentRequest, PaymentStatus, RequestTerms, Transfer, TransferAmount,
-    WaitTarget,
+    Operation, Outcome, PaymentRequest, PaymentStatus, RequestStatus, RequestTerms, Transfer,
+    TransferAmount, WaitTarget,
 };
 
 use crate::harness::{Device, EPOCH, REMOTE_SHARD, World, build_options};
@@ -158,20 +158,25 @@ async fn restore_refuses_paid_order_id_of_an_earlier_release() {
         let error = result.expect_err("the paid order has a new invoice");
         assert_eq!(error.code(), "ambiguous_recovery");
     }
-    for (id, amount, memo) in [
-        ("order-2", 9, None),
-        ("order-3", 12, "Order 3".parse().ok()),
-    ] {
-        let terms = RequestTerms {
-            id: id.parse().unwrap(),
-            memo,
-            ..build_terms(amount)
-        };
-        let entry = shop.create_request(terms).await.unwrap();
-        assert_eq!(entry.outcome, Some(Outcome::Wait));
-    }
     let entry = shop.create_new_sale(build_terms(12)).await.unwrap();
     assert_eq!(entry.outcome, Some(Outcome::Wait));
+    let create_request = async |id: &str, amount| {
+        let terms = RequestTerms {
+            id: id.parse().unwrap(),
+            ..build_terms(amount)
+        };
+        let result = shop.open_again().create_request(terms).await;
+        result
+            .map(|entry| entry.outcome)
+            .map_err(|error| error.code())
+    };
+    assert_eq!(create_request("order-2", 9).await, Ok(Some(Outcome::Wait)));
+    assert_eq!(
+        create_request("order-3", 12).await,
+        Err("ambiguous_recovery")
+    );
+    shop.close_legacy_orders().await.unwrap();
+    assert_eq!(create_request("order-3", 12).await, Ok(Some(Outcome::Wait)));
 }
 
 #[tokio::test(start_paused = true)]
@@ -198,9 +203,8 @@ async fn payments_to_other_ids_refuse_no_invoice_of_their_amount() {
     }
 }
 
-/// Known issue: only a recovery matches a payment whose payer has replaced the invoice's memo.
+/// Rule REQ-3.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the paid order has a new invoice")]
 async fn restore_refuses_order_of_an_earlier_release_that_was_paid_with_another_memo() {
     let world = World::start().await;
     let shop = restore_shop_with_old_sale(&world).await;
@@ -210,7 +214,8 @@ async fn restore_refuses_order_of_an_earlier_release_that_was_paid_with_another_
     };
     shop.sync_before_request(&terms).await.unwrap();
     let result = shop.create_request(terms).await;
-    assert!(result.is_err(), "the paid order has a new invoice");
+    let error = result.expect_err("the paid order has a new invoice");
+    assert_eq!(error.code(), "ambiguous_recovery");
 }
 
 #[tokio::test(start_paused = true)]
@@ -302,10 +307,9 @@ async fn request_with_an_empty_memo_repeats_one_without_a_memo() {
     assert_eq!(shop.create_request(terms).await.unwrap().uri, entry.uri);
 }
 
-/// Known issue: a copy does not know the later expiry that another copy has given its order.
+/// Rule REQ-4. A copy does not know the later expiry that another copy has given its order.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the unpaid order is paid")]
-async fn unpaid_order_is_not_paid_through_a_later_invoice_of_another_copy() {
+async fn unpaid_order_is_paid_late_through_a_later_invoice_of_another_copy() {
     let world = World::start().await;
     let shop = world.create_wallet().await;
     let copy = shop.copy_database();
@@ -313,21 +317,28 @@ async fn unpaid_order_is_not_paid_through_a_later_invoice_of_another_copy() {
         lifetime: Some((200 * EPOCH).into()),
         ..build_terms(12)
     };
-    let fetch_outcome = async || {
-        shop.sync().await.unwrap();
-        shop.get_request(terms.id.clone()).await.unwrap().outcome
+    let fetch_status = async |device: &Device| {
+        device.sync().await.unwrap();
+        let entry = device.get_request(terms.id.clone()).await.unwrap();
+        (entry.status, entry.outcome.unwrap())
     };
     shop.create_request(terms.clone()).await.unwrap();
     world.wait_for_epochs(180).await;
     let entry = copy.create_request(terms.clone()).await.unwrap();
     world.wait_for_epochs(160).await;
-    let first_outcome = fetch_outcome().await;
+    assert_eq!(
+        fetch_status(&shop).await,
+        (RequestStatus::Expired, Outcome::Unpaid)
+    );
     let invoice = PaymentUri::parse_payee(&entry.uri, shop.genesis().id()).unwrap();
     world.pay_request(&invoice, 12).await;
-    assert_ne!(
-        (first_outcome, fetch_outcome().await),
-        (Some(Outcome::Unpaid), Some(Outcome::Paid)),
-        "the unpaid order is paid"
+    assert_eq!(
+        fetch_status(&shop).await,
+        (RequestStatus::PaidLate, Outcome::Paid)
+    );
+    assert_eq!(
+        fetch_status(&copy).await,
+        (RequestStatus::Paid, Outcome::Paid)
     );
 }
 

@@ -13,6 +13,7 @@ mod notes;
 mod payments;
 mod payroll_plans;
 mod payroll_splits;
+mod refunds;
 mod requests;
 mod rescan;
 mod reservations;

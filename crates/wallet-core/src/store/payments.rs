@@ -239,7 +239,9 @@ impl Store<'_> {
         let mut refunded_notes = Vec::new();
         for (sequence, mut payment, refund_note) in rows {
             payment.apply_event(self.account.shard, StatusEvent::Decided { leaf, epoch });
-            if payment.status == PaymentStatus::Refunded && payment.amount > 0 {
+            if payment.status == PaymentStatus::Refunded {
+                self.insert_refund_event(&payment)?;
+                let refund_note = refund_note.filter(|_| payment.amount > 0);
                 refunded_notes.extend(refund_note.map(|Blob(opening)| opening));
             }
             self.update_payment(sequence, &payment)?;

@@ -31,3 +31,18 @@ CREATE TABLE running_calls (
     lease_id INTEGER PRIMARY KEY,
     id BLOB NOT NULL
 ) STRICT;
+
+-- The user has stated that no order of a release before 0.3.0 will be issued again.
+ALTER TABLE sync_state ADD COLUMN are_legacy_orders_closed INTEGER NOT NULL DEFAULT 0;
+
+-- Each refund, with its payment at that time. `sequence` is from the counter of `payments`.
+CREATE TABLE refund_events (
+    sequence INTEGER PRIMARY KEY,
+    payment BLOB NOT NULL UNIQUE
+) STRICT;
+INSERT OR IGNORE INTO refund_events
+    SELECT (SELECT seq FROM sqlite_sequence WHERE name = 'payments') + ROW_NUMBER() OVER (ORDER BY sequence),
+        payment
+    FROM payments WHERE status = 'refunded';
+UPDATE sqlite_sequence SET seq = MAX(seq, (SELECT COALESCE(MAX(sequence), 0) FROM refund_events))
+    WHERE name = 'payments';

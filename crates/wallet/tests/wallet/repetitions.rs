@@ -534,9 +534,7 @@ async fn payroll_pays_one_invoice_from_several_notes_for_one_fee() {
     assert_eq!(fetch_private_balance(&shop).await, amount);
 }
 
-/// Known issue: an entry keeps its sequence number once it is saved.
 #[tokio::test]
-#[should_panic(expected = "the feed has no entry for the refund")]
 async fn history_feed_lists_a_saved_payment_again_once_it_is_refunded() {
     let harness = Harness::start().await;
     harness.create_founder(1000).await;
@@ -555,17 +553,38 @@ async fn history_feed_lists_a_saved_payment_again_once_it_is_refunded() {
     let feed = device.wallet.create_history_feed();
     let fetch_last_entry = async |cursor| {
         device.wallet.sync().await.unwrap();
-        feed.read_page(cursor, false).await.unwrap().pop()
+        feed.read_events(cursor).await.unwrap().pop()
     };
-    let (cursor, entry) = device
+    let (cursor, event) = device
         .run_to_end(&harness, fetch_last_entry(0))
         .await
         .unwrap();
-    assert_eq!(entry.status, PaymentStatus::Saved);
+    assert_eq!(
+        (event.entry.status, event.is_refund),
+        (PaymentStatus::Saved, false)
+    );
     harness.lock_chains().advance_epochs(4);
     let wait = device.wallet.wait_for_payment(&request.id, &options);
     let status = device.run_to_end(&harness, wait).await.unwrap();
     assert_eq!(status, PaymentStatus::Refunded);
-    let entry = device.run_to_end(&harness, fetch_last_entry(cursor)).await;
-    entry.expect("the feed has no entry for the refund");
+    let event = device.run_to_end(&harness, fetch_last_entry(cursor)).await;
+    let (refund_cursor, event) = event.expect("the feed has no entry for the refund");
+    assert_eq!(
+        (event.entry.id.as_str(), event.entry.status, event.is_refund),
+        ("rent", PaymentStatus::Refunded, true)
+    );
+    let calls = async {
+        assert!(feed.read_page(cursor, false).await.unwrap().is_empty());
+        (device
+            .context
+            .write_store(|store| store.start_rescan())
+            .await)
+            .unwrap();
+        assert!(fetch_last_entry(refund_cursor).await.is_none());
+    };
+    device.run_to_end(&harness, calls).await;
+    // A restored copy has given the refund the sequence number that `cursor` holds.
+    let copy = (harness.restore_wallet("restored", 0, &harness.founder_mnemonic)).await;
+    let result = copy.create_history_feed().read_events(cursor).await;
+    assert_eq!(result.unwrap_err().code(), "unknown_cursor");
 }

@@ -64,3 +64,19 @@ async fn no_migrated_payment_counts_as_delivered() {
     let delivered_count = context.read_store(|store| store.sql.query_total(sql));
     assert_eq!(delivered_count.await.unwrap(), 0);
 }
+
+#[tokio::test]
+async fn feed_lists_the_refunds_of_an_earlier_release_after_its_entries() {
+    let (_root, wallet, _) = open_employer().await;
+    let feed = wallet.create_history_feed();
+    let entries = feed.read_page(0, false).await.unwrap();
+    let refunded_ids: Vec<_> = (entries.iter())
+        .filter(|(_, entry)| entry.status == shardnote_wallet::PaymentStatus::Refunded)
+        .map(|(_, entry)| (entry.id.clone(), true))
+        .collect();
+    let events = feed.read_events(entries.last().unwrap().0).await.unwrap();
+    let events = events
+        .into_iter()
+        .map(|(_, event)| (event.entry.id, event.is_refund));
+    assert!(!refunded_ids.is_empty() && events.eq(refunded_ids));
+}

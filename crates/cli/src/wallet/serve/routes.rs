@@ -17,7 +17,7 @@ use axum::{
     routing::{get, post},
 };
 use futures::{TryStreamExt, stream};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use shardnote_api::server::TokenCheck;
 
@@ -129,6 +129,13 @@ enum WaitParameter {
 #[serde(default, deny_unknown_fields)]
 struct CursorQuery {
     after: u64,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct HistoryPageQuery {
+    after: u64,
+    events: bool,
 }
 
 pub(super) fn build_router(
@@ -304,17 +311,18 @@ async fn get_balance(State(service): State<Service>) -> Reply {
 
 async fn list_payments(
     State(service): State<Service>,
-    query: Result<Query<CursorQuery>, QueryRejection>,
+    query: Result<Query<HistoryPageQuery>, QueryRejection>,
 ) -> Reply {
-    let cursor = query?.after;
-    let (cursors, entries): (Vec<_>, Vec<_>) = service
-        .feed
-        .read_page(cursor, false)
-        .await?
-        .into_iter()
-        .unzip();
-    let next = cursors.last().unwrap_or(&cursor);
-    Ok(Json(json!({ "payments": entries, "next": next })))
+    fn build_page(page: Vec<(u64, impl Serialize)>, cursor: u64) -> Reply {
+        let (cursors, entries): (Vec<_>, Vec<_>) = page.into_iter().unzip();
+        let next = cursors.last().unwrap_or(&cursor);
+        Ok(Json(json!({ "payments": entries, "next": next })))
+    }
+    let Query(HistoryPageQuery { after, events }) = query?;
+    match events {
+        true => build_page(service.feed.read_events(after).await?, after),
+        false => build_page(service.feed.read_page(after, false).await?, after),
+    }
 }
 
 async fn get_payment(
