@@ -7,7 +7,6 @@ Models that tested or fixed the product found these.
 | With all gateways paused, a light wallet's payroll can exceed `--timeout` by two request timeouts | By reading |
 | The end of a zone's catch-up refuses some transfers that would have waited only 0.8 to 2 s | In simulated time |
 | A node's memory grows by about 0.5 MiB with each restart within its process | Twice, with a preloaded library |
-| `GET /v1/payments?after=` does not report that a `saved` entry was refunded | By reading |
 | A resume passes every view before the first views of key changes: 1,000 took under 10 s, and 100,000 was not run | On real processes |
 | `request --recover` skips the check for a stale wallet; repeating a light request takes over 25 s with 1 of 4 gateways paused | Once each |
 | A new gateway cannot read a stopped zone's pruned blocks, because its restarted nodes serve no head | By reading |
