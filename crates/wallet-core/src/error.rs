@@ -201,7 +201,7 @@ pub enum WalletError {
     )]
     ChainBehind { chain: ChainId, lag_ms: u64 },
     #[error(
-        "the newest block of the wallet's shard has version 1; a payment needs a block of its upgraded nodes"
+        "the newest block of the wallet's shard has an old version; this transaction needs a block of its upgraded nodes"
     )]
     ShardNotUpgraded,
     #[error("the payment request has expired; ask for a new one")]

@@ -116,9 +116,10 @@ impl Operation {
     /// makes this operation under `id`. A clear transfer has no input, and a split pays nobody.
     pub(crate) fn list_lock_ids(&self, id: &PaymentId) -> Vec<PaymentId> {
         let needs_lock = match self {
-            Self::Private(outputs) => outputs.iter().any(|output| {
-                output.role == OutputRole::Payment || output.part_index == CANCELLATION_PART_INDEX
-            }),
+            Self::Private(outputs) => {
+                self.is_cancellation()
+                    || (outputs.iter()).any(|output| output.role == OutputRole::Payment)
+            }
             Self::Shield { .. } | Self::Unshield { .. } => true,
             Self::Clear { .. } => false,
         };
@@ -126,6 +127,13 @@ impl Operation {
         ids.extend((self.find_invoice()).map(|invoice| derive_order_id(&invoice.address)));
         ids.dedup();
         ids
+    }
+
+    /// Rule CANCEL-1: tells whether the operation cancels its id.
+    pub(crate) fn is_cancellation(&self) -> bool {
+        matches!(self, Self::Private(outputs) if outputs.iter().any(|output| {
+            output.role != OutputRole::Payment && output.part_index == CANCELLATION_PART_INDEX
+        }))
     }
 
     /// Rule LOCK-8: tells whether the id of the operation derives from its only transaction.

@@ -39,6 +39,16 @@ pub(crate) fn plan_till_change(store: &Store, request: DueRequest, lock: TillLoc
     Planner::new(store)?.plan_with_lock(request, Lock::derive_for_till(store.account, lock))
 }
 
+/// Rule LOCK-1: returns the block version from which on no transaction of an earlier release can be
+/// saved that lacks the lock of `operation`. Release 0.1.0 spent no lock. Release 0.3.0 spent other locks
+/// of orders, and none in a shield, which a cancellation must exclude.
+fn get_min_anchor_version(operation: &Operation) -> BlockVersion {
+    match operation.find_invoice().is_some() || operation.is_cancellation() {
+        true => BlockVersion::V4,
+        false => BlockVersion::V2,
+    }
+}
+
 impl<'a> Planner<'a> {
     pub fn new(store: &'a Store<'a>) -> Result<Self> {
         let cursor = store.read_cursor()?;
@@ -67,10 +77,8 @@ impl<'a> Planner<'a> {
         {
             return Err(WalletError::InvoiceInPayout);
         }
-        let is_payment = |output: &PlannedOutput| output.role == OutputRole::Payment;
-        // Only a cancellation spends a lock of a payroll's id outside its run.
         if self.store.read_lanes(&request.id)?.lane_count() > 1
-            && !matches!(&request.operation, Operation::Private(outputs) if !outputs.iter().any(is_payment))
+            && !request.operation.is_cancellation()
         {
             return Err(WalletError::PayrollIdReused);
         }
@@ -93,8 +101,8 @@ impl<'a> Planner<'a> {
 
     /// Plans `request` with `lock` besides the locks that the planner has.
     pub fn plan_with_lock(mut self, request: DueRequest, lock: Lock) -> Result<Step> {
-        // Rule LOCK-1: a payment of release 0.1.0 has no lock, and can follow any block of version 1.
-        if (self.cursor.header.as_ref()).is_some_and(|header| header.version < BlockVersion::V2) {
+        let min_version = get_min_anchor_version(&request.operation);
+        if (self.cursor.header.as_ref()).is_some_and(|header| header.version < min_version) {
             return Err(WalletError::ShardNotUpgraded);
         }
         self.locks.push(lock);

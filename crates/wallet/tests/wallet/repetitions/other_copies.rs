@@ -8,7 +8,9 @@ use shardnote_wallet::{
 };
 use shardnote_wallet_core::payment::derive_payment_id;
 
-use super::{build_clear_transfer, poll_until_submitted};
+use super::{
+    build_clear_transfer, build_invoice_payment, build_terms, issue_invoice, poll_until_submitted,
+};
 use crate::{harness::*, simulated_host::Device};
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
@@ -85,26 +87,37 @@ async fn payment_with_a_chosen_id_or_of_an_earlier_day_refuses_no_equal_one() {
     assert_eq!(fetch_private_balance(&payee).await, 20);
 }
 
-/// Rule LOCK-1. A later block of version 1 can hold a payment of this id by release 0.1.0.
+/// Rule LOCK-1. A later block of an old version can hold a transaction of an earlier release that lacks
+/// the lock.
 #[tokio::test]
-async fn payment_is_refused_until_the_wallet_has_a_block_of_version_2() {
+async fn payment_is_refused_until_the_wallet_has_a_block_of_a_new_version() {
     let harness = Harness::start().await;
     let founder = harness.create_founder(1000).await;
-    let copy = Device::restore(&harness, "copy").await;
-    let (request, options) = (
-        build_request("rent", founder.address(), 5),
+    let (shop, _) = harness.create_wallet("shop", 0).await;
+    let invoice = issue_invoice(&shop, build_terms("order-1", 12)).await;
+    let (copy, options) = (
+        Device::restore(&harness, "copy").await,
         build_saved_options(),
     );
     (copy.run_to_end(&harness, copy.wallet.sync()).await).unwrap();
-    let set_old_version = copy.context.write_store(|store| {
-        let mut cursor = store.read_cursor()?;
-        cursor.header.as_mut().unwrap().version = BlockVersion::V1;
-        store.write_cursor(&cursor)
-    });
-    copy.run_to_end(&harness, set_old_version).await.unwrap();
-    let proof = copy.wallet.prove_transaction(&request, &options);
-    let error = copy.run_to_end(&harness, proof).await.unwrap_err();
-    assert_eq!(error.code(), "shard_not_upgraded");
+    for (version, request) in [
+        (
+            BlockVersion::V1,
+            build_request("rent", founder.address(), 5),
+        ),
+        (BlockVersion::V2, build_invoice_payment("sale", &invoice)),
+    ] {
+        let set_old_version = copy.context.write_store(move |store| {
+            let mut cursor = store.read_cursor()?;
+            let header = cursor.header.as_mut().unwrap();
+            (header.version, header.extension) = (version, None);
+            store.write_cursor(&cursor)
+        });
+        copy.run_to_end(&harness, set_old_version).await.unwrap();
+        let proof = copy.wallet.prove_transaction(&request, &options);
+        let error = copy.run_to_end(&harness, proof).await.unwrap_err();
+        assert_eq!(error.code(), "shard_not_upgraded");
+    }
 }
 
 /// The two payments have no common note. Nothing distinguishes a retry from a second purchase.
