@@ -142,7 +142,14 @@ def check_payroll_and_sweep(customer, shop, address, cursor):
     for expected_due_count in [10, 0]:
         payroll = customer.pay("/v1/payrolls", "week", body)
         assert (payroll["due_count"], payroll["total"]) == (expected_due_count, "11.45") and "error" not in payroll
-    customer.pay("/v1/payrolls", "week", {"payments": body["payments"][1:]}, 409)
+    customer.pay("/v1/payrolls", "week", {"payments": body["payments"][1:], "amends_revision": 1}, 409)
+    longer = {"payments": [*body["payments"], {"to": address, "amount": "2.00"}], "dry_run": True}
+    for amendment in [{}, {"amends_revision": 1}]:
+        quote = customer.pay("/v1/payrolls", "week", longer | amendment)
+        assert (quote["revision"], quote["saves_revision"]) == (2, True) and quote["plan_digest"] != payroll["plan_digest"]
+        assert quote["amends_revision"] == amendment.get("amends_revision")
+    lookup = customer.call("GET", "/v1/payments/{id}", key="week")
+    assert all(lookup[key] == payroll[key] for key in ["revision", "total", "plan_digest"])
     assert [part["status"] for part in customer.call("GET", "/v1/payments/{id}", key="week")["parts"]] == ["settled"] * 10
 
     events = shop.open_stream({"Last-Event-ID": cursor})

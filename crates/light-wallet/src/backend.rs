@@ -3,10 +3,7 @@
 use std::{
     ops::RangeInclusive,
     pin::pin,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
+    sync::atomic::{AtomicBool, Ordering},
     time::Duration,
 };
 
@@ -19,7 +16,6 @@ use futures::{
 use shardnote_api::portable::BoxStream;
 use shardnote_protocol::{
     address::Address,
-    builder::PlannedOutput,
     note::Nullifier,
     request::{PaymentUri, RequestKind},
     text::PaymentId,
@@ -29,7 +25,7 @@ use shardnote_wallet_core::{
     backend::{Backend, SyncProgress},
     context::Context,
     error::Result,
-    plan::{DueRequest, Job, Operation, PaymentRequest, RoundOptions, Step, plan_request},
+    plan::{DueRequest, Job, PayrollWork, RoundOptions, Step},
     platform::{BoxFuture, Callback},
     setup::UnlockedWallet,
     store::{Store, SyncState},
@@ -41,6 +37,7 @@ use crate::{
     follow::{Follower, FollowerRegistry, UNIFORM_WAIT_EPOCH_COUNT},
     issue,
     operators::{OperatorPool, list_gateway_urls},
+    payroll,
     plan::{self, Holdings},
     state::{LightState, ReadPosition, has_undecided_head},
     sync::Synchronizer,
@@ -423,7 +420,7 @@ impl Backend for LightBackend {
     }
 
     fn plan_transaction(&self, store: &Store, request: DueRequest) -> Result<Step> {
-        plan::plan_transaction(store, request)
+        plan::plan_transaction(store, request, None)
     }
 
     fn plan_sweep(&self, store: &Store, inputs: &[Nullifier]) -> Result<Step> {
@@ -442,36 +439,18 @@ impl Backend for LightBackend {
     fn count_payroll_transactions(
         &self,
         store: &Store,
-        _id: &PaymentId,
-        due_outputs: &[PlannedOutput],
+        work: &PayrollWork,
     ) -> Result<Option<usize>> {
-        plan::count_transactions(store, plan::list_payouts(store, due_outputs))
+        payroll::count_transactions(store, work)
     }
 
     fn plan_payroll_round(
         &self,
         store: &Store,
-        id: &PaymentId,
-        due_outputs: &[PlannedOutput],
+        work: &PayrollWork,
         options: RoundOptions,
     ) -> Result<Vec<Job>> {
-        let outputs = plan::list_payouts(store, due_outputs)
-            .next()
-            .unwrap_or_default();
-        let request = PaymentRequest {
-            id: id.clone(),
-            operation: Operation::Private(outputs),
-        };
-        let attempts = store.list_attempts(id)?;
-        Ok(vec![Arc::new(move |store| {
-            // Rule LOCK-3: the wages are due only in the history from which they were selected.
-            if store.list_attempts(&request.id)? != attempts {
-                return Ok(Step::Skip);
-            }
-            plan_request(store, request.clone(), options.allow_delay, |due| {
-                plan::plan_transaction(store, due)
-            })
-        })])
+        Ok(vec![payroll::plan_next_payout(store, work, options)?])
     }
 
     fn issue_request(&self, store: &Store, id: &PaymentId, request: &mut PaymentUri) -> Result<()> {

@@ -14,7 +14,7 @@ use shardnote_protocol::{
     transaction::Shape,
     witness::InputWitness,
 };
-use shardnote_wallet_core::account::Account;
+use shardnote_wallet_core::{account::Account, revision::RECORD_MEMO_RANGE};
 
 use crate::keys::{AddressNonce, KeyId, TagId};
 
@@ -38,6 +38,8 @@ pub(crate) struct HeadMemo {
     /// The index of the head among the outputs of its transaction.
     pub output_index: u8,
     pub output_count: u8,
+    /// Nonzero if a payroll's record takes the place of all prefixes but the first.
+    record_flag: u8,
 }
 
 pub(crate) fn get_nullifier_prefix(nullifier: Nullifier) -> NullifierPrefix {
@@ -114,15 +116,34 @@ impl HeadMemo {
     }
 
     pub fn list_spent_prefixes(&self) -> impl Iterator<Item = NullifierPrefix> {
+        let prefix_count = match self.record_flag {
+            0 => MAX_LISTED_NOTE_COUNT,
+            _ => RECORD_MEMO_RANGE.start / size_of::<NullifierPrefix>(),
+        };
         self.spent_prefixes
             .into_iter()
+            .take(prefix_count)
             .filter(|prefix| *prefix != NullifierPrefix::default())
     }
 
-    pub fn to_memo(&self) -> Memo {
+    /// `record_memo` is that of a payroll's change, whose record the result keeps.
+    pub fn to_memo(&self, record_memo: Option<&Memo>) -> Memo {
         let mut bytes = [0; 64];
-        self.serialize(&mut bytes.as_mut_slice())
-            .expect("58 bytes fit a memo");
+        let record_flag = record_memo.is_some().into();
+        (Self {
+            record_flag,
+            ..*self
+        }
+        .serialize(&mut bytes.as_mut_slice()))
+        .expect("59 bytes fit a memo");
+        if let Some(record_memo) = record_memo {
+            let record = &mut bytes[RECORD_MEMO_RANGE];
+            assert!(
+                record.iter().all(|&byte| byte == 0),
+                "a payout spends one note"
+            );
+            record.copy_from_slice(&record_memo.as_bytes()[RECORD_MEMO_RANGE]);
+        }
         Memo::from_bytes(bytes)
     }
 }

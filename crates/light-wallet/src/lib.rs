@@ -23,6 +23,7 @@ mod hit;
 mod issue;
 mod keys;
 mod operators;
+mod payroll;
 mod plan;
 mod rounds;
 mod search;

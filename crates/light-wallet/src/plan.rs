@@ -13,7 +13,9 @@ use shardnote_protocol::{
 };
 use shardnote_wallet_core::{
     error::{Result, WalletError},
+    payment::derive_history_id,
     plan::{DueRequest, Operation, Plan, ReservedPlan, Step, generate_payment_id},
+    revision::PayrollRecord,
     store::{ReservationTerms, Resource, Store, sql::Blob},
 };
 
@@ -61,8 +63,13 @@ impl Holdings {
     }
 }
 
-/// Reserves the transaction of `request`, or asks for the sweep that must precede it.
-pub(crate) fn plan_transaction(store: &Store, request: DueRequest) -> Result<Step> {
+/// Reserves the transaction of `request`, or asks for the sweep that must precede it. Only a
+/// transaction of the payout shape has room for a `record` in the memo of its head.
+pub(crate) fn plan_transaction(
+    store: &Store,
+    request: DueRequest,
+    record: Option<PayrollRecord>,
+) -> Result<Step> {
     let DueRequest {
         id,
         operation,
@@ -91,7 +98,7 @@ pub(crate) fn plan_transaction(store: &Store, request: DueRequest) -> Result<Ste
     {
         Some(FundingStep::Pay { note_count }) => {
             let notes = holdings.nullifiers[..note_count].to_vec();
-            reserve_transaction(store, id, resources, holdings.head, notes, outputs)
+            reserve_transaction(store, id, resources, holdings.head, notes, outputs, record)
         }
         Some(FundingStep::Sweep { note_count })
             if count_transactions(store, [outputs.clone()])?.is_some() =>
@@ -127,24 +134,8 @@ pub(crate) fn plan_sweep(store: &Store, inputs: &[Nullifier]) -> Result<Step> {
         head,
         notes,
         Vec::new(),
+        None,
     )
-}
-
-/// Divides `wages` into the outputs of transactions. A lone wage is padded, because the smaller
-/// shape would show the exact headcount.
-pub(crate) fn list_payouts(
-    store: &Store,
-    wages: &[PlannedOutput],
-) -> impl Iterator<Item = Vec<PlannedOutput>> {
-    wages
-        .chunks(Operation::MAX_OUTPUT_COUNT)
-        .map(|payout| match payout {
-            [wage] => vec![
-                wage.clone(),
-                PlannedOutput::new(store.account.generate_address(), 0, OutputRole::Padding),
-            ],
-            _ => payout.to_vec(),
-        })
 }
 
 /// Counts `transactions` and the sweeps that they need. Returns `None` if the funds are lacking.
@@ -192,6 +183,7 @@ fn reserve_transaction(
     head: Head,
     notes: Vec<Nullifier>,
     mut outputs: Vec<PlannedOutput>,
+    record: Option<PayrollRecord>,
 ) -> Result<Step> {
     store.check_restored()?;
     let (account, cursor) = (store.account, store.read_cursor()?);
@@ -221,18 +213,18 @@ fn reserve_transaction(
     };
     // The builder would omit change of value 0.
     let change_total = plan.compute_change(&account.genesis)?;
+    let change_address = plan.change_address.clone();
+    let change = match record {
+        Some(record) => record.plan_change(change_address, change_total),
+        None => PlannedOutput::new(change_address, change_total, OutputRole::Change),
+    };
+    let record_memo = record.map(|_| change.memo.clone());
     plan.outputs.push(PlannedOutput {
         tag: Some(head_tag.derive_signing_key(account)),
-        // Rule LOCK-6.
-        part_index: store
-            .read_payout_wage_count(&id, &plan.outputs)?
-            .unwrap_or(0),
-        ..PlannedOutput::new(
-            plan.change_address.clone(),
-            change_total,
-            OutputRole::Change,
-        )
+        ..change
     });
+    resources.extend(record.and_then(|record| Resource::from_record(&id, &record)));
+    let id = derive_history_id(&plan, record);
     resources.extend(
         notes
             .iter()
@@ -254,7 +246,7 @@ fn reserve_transaction(
             .position(|output| output.role == OutputRole::Change);
         let head_index = head_index.expect("the plan has a head");
         let memo = HeadMemo::new(&notes, head_index, outputs.len());
-        arranged.set_memo(head_index, memo.to_memo());
+        arranged.set_memo(head_index, memo.to_memo(record_memo.as_ref()));
         arranged.encrypt(genesis, key, rng)
     };
     let plan = Plan::Private {

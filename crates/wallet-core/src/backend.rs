@@ -7,7 +7,6 @@ use std::ops::RangeInclusive;
 
 use shardnote_protocol::{
     address::Address,
-    builder::PlannedOutput,
     note::Nullifier,
     request::{PaymentUri, RequestKind},
     text::PaymentId,
@@ -16,7 +15,7 @@ use shardnote_protocol::{
 
 use crate::{
     error::Result,
-    plan::{DueRequest, Job, RoundOptions, Step},
+    plan::{DueRequest, Job, PayrollWork, RoundOptions, Step},
     platform::{BoxFuture, MaybeSendSync},
     store::{Store, SyncState},
 };
@@ -101,21 +100,19 @@ pub trait Backend: MaybeSendSync {
     /// Returns the most notes that a payment with `output_count` outputs besides its change spends.
     fn get_max_input_count(&self, output_count: usize) -> usize;
 
-    /// Returns the number of transactions that pay `due_outputs`, or `None` if funds are lacking.
+    /// Returns the number of transactions that `work` needs, or `None` if funds are lacking.
     fn count_payroll_transactions(
         &self,
         store: &Store,
-        id: &PaymentId,
-        due_outputs: &[PlannedOutput],
+        work: &PayrollWork,
     ) -> Result<Option<usize>>;
 
     /// Returns the next transactions of a payroll, which can run at once. The payroll plans again
-    /// when they are saved or failed. `due_outputs` were read in the transaction of `store`.
+    /// when they are saved or failed. `work` was read in the transaction of `store`.
     fn plan_payroll_round(
         &self,
         store: &Store,
-        id: &PaymentId,
-        due_outputs: &[PlannedOutput],
+        work: &PayrollWork,
         options: RoundOptions,
     ) -> Result<Vec<Job>>;
 

@@ -9,9 +9,8 @@ use shardnote_protocol::{
 use crate::{
     error::{Result, WalletError},
     legacy::payment_ids::find_last_transfer,
-    lookup::is_payroll,
     payment::{CANCELLATION_PART_INDEX, derive_cancellation_id, is_derived_id},
-    payroll::read_payroll_state,
+    payroll::run_barriers,
     plan::{DueRequest, Job, Operation, Step, check_lag},
     spend::{
         ConflictCounter, Payer, PaymentEvent, PaymentOptions, WaitTarget, has_conflict,
@@ -30,13 +29,14 @@ enum CancellationStep {
     /// A cancellation of the id is pending.
     WaitForCancellation,
     SaveCancellation,
+    /// Rule LOCK-11: a lane of the cancelled payroll can still pay.
+    SaveBarriers,
 }
 
 fn select_step(store: &Store, id: &PaymentId) -> Result<CancellationStep> {
-    let is_payroll = is_payroll(store, id)?;
-    let state = match is_payroll {
-        true => Some(read_payroll_state(store, id, false)?),
-        false => read_single_state(store, id, false)?,
+    let (state, is_payroll) = match store.read_payroll_state(id, false)? {
+        None => (read_single_state(store, id, false)?, false),
+        state => (state, true),
     };
     let cancellation = store.read_part(&derive_cancellation_id(id), 0)?;
     Ok(match (state, cancellation.map(|entry| entry.status)) {
@@ -49,8 +49,10 @@ fn select_step(store: &Store, id: &PaymentId) -> Result<CancellationStep> {
             CancellationStep::WaitForAttempt
         }
         (_, Some(PaymentStatus::Pending)) => CancellationStep::WaitForCancellation,
-        _ if store.is_cancelled(id)? => CancellationStep::Done,
-        _ => CancellationStep::SaveCancellation,
+        _ if !store.is_cancelled(id)? => CancellationStep::SaveCancellation,
+        _ if !store.list_due_barriers(id)?.is_empty() => CancellationStep::SaveBarriers,
+        // A wage that was saved before the cancellation is in transit.
+        _ => CancellationStep::WaitForAttempt,
     })
 }
 
@@ -112,6 +114,7 @@ async fn run_steps(payer: &Payer, id: &PaymentId, options: &PaymentOptions) -> R
                 conflicts.record_round(false)?;
                 submit_cancellation(payer, id, options).await?;
             }
+            CancellationStep::SaveBarriers => run_barriers(payer, id, options).await?,
         }
     }
 }

@@ -4,7 +4,7 @@
 //! for its users by the variant, or by [`WalletError::code`].
 
 use std::{
-    io,
+    fmt, io,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -97,18 +97,34 @@ pub struct RowError {
     pub cause: WalletError,
 }
 
-/// A refunded wage without a row, and the new rows that may correct it.
-#[derive(Debug, thiserror::Error)]
-#[error(
-    "for part_index={part_index} it is ambiguous whether one of these new rows corrects it: line {}{}",
-    join_messages(line_numbers),
-    similar_line_number.map(|number| format!(" (line {number} has its name and amount)")).unwrap_or_default()
-)]
-pub struct AmbiguousWage {
-    pub part_index: u32,
-    pub line_numbers: Vec<u64>,
-    /// The only one of these lines with the wage's person and amount.
-    pub similar_line_number: Option<u64>,
+/// How a file differs from the newest revision of its payroll, as far as this copy can tell.
+#[derive(Debug)]
+pub struct FileDifference {
+    /// That of the revision. An earlier release may have recorded none.
+    pub wage_count: Option<usize>,
+    pub row_count: usize,
+    /// The least number of the revision's wages that the file lacks.
+    pub missing_wage_count: usize,
+    /// The lines that the revision lacks. It is empty unless this copy knows every wage.
+    pub new_line_numbers: Vec<u64>,
+}
+
+impl fmt::Display for FileDifference {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "the file has row_count={}", self.row_count)?;
+        if let Some(wage_count) = self.wage_count {
+            write!(formatter, ", and the revision wage_count={wage_count}")?;
+        }
+        if self.missing_wage_count > 0 {
+            let count = self.missing_wage_count;
+            write!(formatter, "; the file lacks at least {count} of its wages")?;
+        }
+        if !self.new_line_numbers.is_empty() {
+            let lines = join_messages(&self.new_line_numbers);
+            write!(formatter, "; these lines are new: {lines}")?;
+        }
+        Ok(())
+    }
 }
 
 fn format_timestamp(timestamp_ms: u64) -> jiff::Timestamp {
@@ -381,6 +397,8 @@ pub enum WalletError {
     PayrollInProgress,
     #[error("the payroll's transactions expired before the shard saved them")]
     PayrollStalled,
+    #[error("the payroll did not end within timeout={timeout:?}")]
+    PayrollTimeout { timeout: Duration },
     #[error("{}", join_messages(errors))]
     InvalidWages { errors: Vec<RowError> },
     #[error("the one-time invoice is also on line {other_line_number}")]
@@ -389,63 +407,50 @@ pub enum WalletError {
         "the row repeats line {other_line_number} in address, amount and memo; give each of two equal wages its own memo"
     )]
     RepeatedWage { other_line_number: u64 },
-    #[error("line {line_number}: payroll \"{id}\" has already paid this wage with another memo")]
-    PaidMemoChanged { line_number: u64, id: PaymentId },
     #[error(
-        "line {line_number}: this wage was refunded, and payment \"{payment_id}\" has since paid its address or its amount{other_payments}"
+        "line {line_number}: this wage {}{other_payments}",
+        match part_index {
+            Some(_) => format!("was refunded, and payment \"{payment_id}\" has since paid its address or its amount"),
+            None => format!("is unpaid, and payment \"{payment_id}\" has paid its address since the first run of the payroll"),
+        }
     )]
     WagePaidSeparately {
         line_number: u64,
-        part_index: u32,
+        /// That of the refunded wage. `None` if the wage is unsent.
+        part_index: Option<u32>,
         payment_id: PaymentId,
         /// A clause that names the other such payments, or nothing.
         other_payments: String,
     },
     #[error(
-        "line {line_number}: this wage is unpaid, and payment \"{payment_id}\" has paid its address since the first run of the payroll{other_payments}"
+        "payroll \"{id}\" has revision={revision}, {}",
+        difference.as_ref().map_or("whose file this directory has not read".into(), |difference| format!("whose wages differ from those of this file: {difference}"))
     )]
-    UnsentWagePaidSeparately {
-        line_number: u64,
-        payment_id: PaymentId,
-        /// As in [`Self::WagePaidSeparately`].
-        other_payments: String,
-    },
-    #[error(
-        "payroll \"{id}\" has refunded wages whose addresses this file lacks: {}",
-        join_messages(wages)
-    )]
-    AmbiguousRefundedWage {
+    PayrollChanged {
         id: PaymentId,
-        wages: Vec<AmbiguousWage>,
+        /// The newest one.
+        revision: u32,
+        /// `None` if the call has no file.
+        difference: Option<Box<FileDifference>>,
     },
-    #[error(
-        "line {line_number} cannot correct part_index={part_index}: that is no refunded wage without a row, or the line matches another wage"
-    )]
-    InvalidCorrection { line_number: u64, part_index: u32 },
     #[error("the payroll has no such wage that is refunded and unpaid")]
     NoUnpaidWage,
     #[error(
-        "the last run of the payroll in this directory had no wage on line {line_number}, or a later file has another wage there"
+        "line {line_number} identifies no wage: the last run in this directory had none there, a later file has another one there, or the payroll has a later revision"
     )]
     UnknownLine { line_number: u64 },
-    #[error(
-        "another copy has run the payroll since this directory did, and its file may have another wage on line {line_number}"
-    )]
-    OutdatedLine { line_number: u64 },
     #[error("the address belongs to a light wallet, which finds only payments to its requests")]
     MissingTagKey,
-    #[error("line {line_number}: payroll \"{id}\" has already paid this address another amount")]
-    PaidWageChanged { line_number: u64, id: PaymentId },
     #[error(
-        "payroll \"{id}\" has paid missing_row_count={missing_row_count} wages that this file lacks or sends to another address, such as {}",
-        similar_line_number.map_or_else(|| format!("part_index={part_index} of the history"), |number| format!("the amount on line {number}"))
+        "payroll \"{id}\" has paid missing_row_count={missing_row_count} wages that this file lacks or has changed, such as part_index={part_index} of the history{}",
+        similar_line.map(|(number, field)| format!(", whose {field} differs on line {number}")).unwrap_or_default()
     )]
     PaidWageMissing {
         id: PaymentId,
         missing_row_count: usize,
         part_index: u32,
-        /// The first unpaid line that has the amount of a missing wage.
-        similar_line_number: Option<u64>,
+        /// An unpaid line that resembles that wage, and the name of a field that differs.
+        similar_line: Option<(u64, &'static str)>,
     },
     #[error("line {line_number}: payroll \"{id}\" has already paid this address")]
     AmbiguousPayroll {
@@ -584,20 +589,16 @@ impl WalletError {
             Self::InvalidDisclosure { .. } => (InvalidInput, "invalid_disclosure"),
             Self::EmptyPayroll => (InvalidInput, "empty_payroll"),
             Self::PayrollStalled => (Unavailable, "payroll_stalled"),
+            Self::PayrollTimeout { .. } => (Unavailable, "wait_timeout"),
             Self::PayrollInProgress => (Unavailable, "payroll_in_progress"),
             Self::InvalidWages { .. } => (InvalidInput, "invalid_wages"),
-            Self::PaidMemoChanged { .. } => (Conflict, "paid_memo_changed"),
-            Self::WagePaidSeparately { .. } | Self::UnsentWagePaidSeparately { .. } => {
-                (Conflict, "wage_paid_separately")
-            }
-            Self::InvalidCorrection { .. } => (Conflict, "invalid_correction"),
-            Self::AmbiguousRefundedWage { .. } => (Conflict, "ambiguous_refunded_wage"),
+            Self::WagePaidSeparately { .. } => (Conflict, "wage_paid_separately"),
+            Self::PayrollChanged { .. } => (Conflict, "payroll_changed"),
             Self::RepeatedWage { .. } => (InvalidInput, "repeated_wage"),
             Self::NoUnpaidWage => (NotFound, "no_unpaid_wage"),
-            Self::UnknownLine { .. } | Self::OutdatedLine { .. } => (NotFound, "unknown_line"),
+            Self::UnknownLine { .. } => (NotFound, "unknown_line"),
             Self::MissingTagKey => (InvalidInput, "missing_tag_key"),
             Self::RepeatedInvoice { .. } => (InvalidInput, "repeated_invoice"),
-            Self::PaidWageChanged { .. } => (Conflict, "paid_wage_changed"),
             Self::PaidWageMissing { .. } => (Conflict, "paid_wage_missing"),
             Self::AmbiguousPayroll { .. } | Self::UnfinishedPayroll { .. } => {
                 (Conflict, "ambiguous_payroll")

@@ -11,7 +11,7 @@
 //! | `backend` | The interface that a scan wallet and a light wallet implement |
 //! | `scan` | The scan wallet: fills the store from certified blocks and epochs |
 //! | `spend` | Proves, stores, submits and waits |
-//! | `payroll` | Pays many wages, each exactly once |
+//! | `revision`, `payroll` | What a payroll writes to the ledger; pays its wages, each exactly once |
 //! | `lookup`, `cancel` | Reads the state of an id, and makes an unpaid one final |
 //! | `requests`, `orders`, `tills` | Invoices, and the keys of a shop's tills |
 //! | `history`, `feed`, `disclosure` | Exports, cursors and proofs of payment |
@@ -37,6 +37,7 @@ mod payroll;
 pub mod plan;
 pub mod platform;
 mod requests;
+pub mod revision;
 pub mod scan;
 pub mod setup;
 mod spend;
@@ -60,12 +61,11 @@ pub mod types {
         history::{HistoryEntry, format_history_csv},
         keystore::{KeyDerivation, ViewOnlyKey},
         payment::{Balance, Payee, Payment},
-        payroll::{
-            PayrollPlan, UnpaidWage, Wage, WageIdentity, WageOrigin, WageResult, format_payroll_csv,
-        },
+        payroll::{PayrollPlan, PayrollRevision, UnpaidWage, Wage, WageResult, format_payroll_csv},
         plan::{Operation, PaymentRequest, generate_payment_id},
         platform::Callback,
         requests::{RequestEntry, RequestTerms},
+        revision::PlanDigest,
         spend::{
             ActivePayment, PaymentEvent, PaymentOptions, PaymentOutcome, ProvenTransaction, Quote,
             Recovery, Sweeper, Transfer, TransferAmount, WaitTarget,

@@ -6,10 +6,9 @@ use crate::{
     error::{Result, WalletError},
     legacy::payment_ids::find_last_transfer,
     payment::Payment,
-    payroll::read_payroll_state,
     spend::{Payer, read_single_state, verify_transfers},
     status::PaymentState,
-    store::{Resource, Store},
+    store::Resource,
 };
 
 /// Returns the state of the wallet's own payment `id`, and the latest attempt of each part.
@@ -29,8 +28,7 @@ pub(crate) async fn read_payment(
         .write_store(move |store| {
             store.release_abandoned_reservations()?;
             let is_running = is_active || store.has_running_call(&id)?;
-            if is_payroll(store, &id)? {
-                let state = read_payroll_state(store, &id, is_running)?;
+            if let Some(state) = store.read_payroll_state(&id, is_running)? {
                 return Ok((state, store.list_parts(&id)?));
             }
             let resource = Resource::Part(id.clone(), 0);
@@ -42,11 +40,4 @@ pub(crate) async fn read_payment(
             Ok((state, Vec::from_iter(part)))
         })
         .await
-}
-
-/// Tells whether the history has a wage or a split of `id`.
-pub(crate) fn is_payroll(store: &Store, id: &PaymentId) -> Result<bool> {
-    let parts = store.list_parts(id)?;
-    Ok(parts.iter().any(Payment::is_wage)
-        || (parts.is_empty() && !store.list_splits(id)?.is_empty()))
 }

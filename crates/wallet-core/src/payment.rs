@@ -5,6 +5,7 @@ use serde::Serialize;
 use shardnote_protocol::{
     address::{Address, ClearAddress, TextForm},
     amount::Amount,
+    builder::TransactionPlan,
     chain::{NetworkId, ShardId},
     digest::Digest,
     encryption::{CompactOutput, NoteSeed, OpenedNote, OutputRole, SentNote},
@@ -17,6 +18,7 @@ use shardnote_protocol::{
 
 use crate::{
     account::Account,
+    revision::PayrollRecord,
     status::{Direction, PaymentKind, PaymentStatus},
 };
 
@@ -145,7 +147,22 @@ pub fn is_opening_output(sent: &SentNote) -> bool {
     sent.record.role != OutputRole::Payment && sent.record.part_index == OPENING_PART_INDEX
 }
 
-/// Returns the id under which the history lists the opening of `payroll_id`, whose parts are wages only.
+/// Returns the id under which the history lists a transaction of `payroll_id` that has `record` and no
+/// wage. The parts of a payroll's own id are wages only.
+fn derive_record_id(payroll_id: &PaymentId, record: &PayrollRecord) -> PaymentId {
+    derive_payment_id(&Digest::from_value("shardnote 3 payroll record id", &(payroll_id, record)).0)
+}
+
+/// Returns the id under which the history will list `plan`, whose change holds `record`.
+pub fn derive_history_id(plan: &TransactionPlan, record: Option<PayrollRecord>) -> PaymentId {
+    let has_wage = (plan.outputs.iter()).any(|output| output.role == OutputRole::Payment);
+    match record {
+        Some(record) if !has_wage => derive_record_id(&plan.payment_id, &record),
+        _ => plan.payment_id.clone(),
+    }
+}
+
+/// Returns the id under which the history lists an opening of release 0.3.0 or earlier.
 pub fn derive_opening_id(payroll_id: &PaymentId) -> PaymentId {
     derive_payment_id(&Digest::from_value("shardnote 1 payroll opening id", payroll_id).0)
 }
@@ -309,7 +326,11 @@ pub fn derive_own_payments(
     let sent_notes: Vec<_> = (effects.outputs.iter().enumerate())
         .filter_map(|(index, output)| Some((index, output.open_as_payer(&account.viewing_key)?)))
         .collect();
+    let record = (sent_notes.iter()).find_map(|(_, sent)| PayrollRecord::from_sent_note(sent));
     let id = match sent_notes.first() {
+        Some((_, sent)) if let Some(record) = &record => {
+            derive_record_id(&sent.record.payment_id, record)
+        }
         Some((_, sent)) if is_opening_output(sent) => derive_opening_id(&sent.record.payment_id),
         Some((_, sent)) => sent.record.payment_id.clone(),
         None => derive_payment_id(&effects.compute_id(account.genesis.id()).0),

@@ -106,8 +106,10 @@ pub enum PaymentState {
     /// The wallet cannot tell whether the payment is stored, or whether a payroll has more wages.
     /// Repeating its id is safe.
     Unknown,
-    /// Every stored wage of a payroll is paid, and only a repeated run pays the others.
+    /// A payroll has unsent wages or due barriers. Another copy may be running it.
     Incomplete,
+    /// A payroll has paid a wage that an amendment withdrew. Another amendment must include it.
+    Conflict,
     Stored(PaymentStatus),
     /// What is unpaid of the id stays unpaid: no copy of the wallet can pay it (rule CANCEL-1).
     Cancelled,
@@ -118,7 +120,7 @@ impl PaymentState {
         match self {
             Self::Stored(PaymentStatus::Settled) => Outcome::Paid,
             Self::Stored(status) if !status.is_live() => Outcome::Unpaid,
-            Self::Incomplete | Self::Cancelled => Outcome::Unpaid,
+            Self::Cancelled => Outcome::Unpaid,
             _ => Outcome::Wait,
         }
     }
@@ -135,6 +137,7 @@ impl fmt::Display for PaymentState {
             Self::Preparing => formatter.pad("preparing"),
             Self::Unknown => formatter.pad("unknown"),
             Self::Incomplete => formatter.pad("incomplete"),
+            Self::Conflict => formatter.pad("conflict"),
             Self::Cancelled => formatter.pad("cancelled"),
             Self::Stored(status) => status.fmt(formatter),
         }

@@ -31,11 +31,8 @@ pub(super) fn get_advice(error: &WalletError) -> Option<String> {
             "pass a new --id for a new sale, or --recover if this is the same order".into()
         }
         RequestTermsMissing { .. } => "pass its terms to `request --recover`".into(),
-        PaidWageChanged { .. } => {
-            "put that amount back, and pay a difference or another period with a new --id".into()
-        }
         PaidWageMissing { .. } => {
-            "put those rows back, and pay a correction or another period with a new --id".into()
+            "use the newest file or put those rows back; pay a difference or another period with a new --id".into()
         }
         AmbiguousPayroll { id, started_id: Some(started_id), .. } => format!(
             "this file is partly paid; pass --id \"{started_id}\" to pay the rest, unless payroll \"{id}\" has done that"
@@ -43,19 +40,18 @@ pub(super) fn get_advice(error: &WalletError) -> Option<String> {
         AmbiguousPayroll { id, .. } | UnfinishedPayroll { id } => format!(
             "pass --id \"{id}\" if this file corrects that payroll, or a new --id if it is for another period"
         ),
-        UnknownLine { .. } | OutdatedLine { .. } => "select the wage with --to or --part".into(),
-        PaidMemoChanged { .. } => {
-            "pass a new --id for another period, or the memos of the first run to continue it"
-                .into()
+        UnknownLine { .. } => "select the wage with --to or --part".into(),
+        PayrollChanged { difference: None, .. } => {
+            "run `payroll` with that file and --dry-run here first".into()
         }
-        WagePaidSeparately { part_index, .. } => format!(
+        PayrollChanged { revision, .. } => format!(
+            "if this file is outdated, use the newest one; if it is a correction, pass --amend {revision}, which withdraws every unpaid wage that it lacks"
+        ),
+        WagePaidSeparately { part_index: Some(part_index), .. } => format!(
             "if that payment replaced the wage, run `mark-paid` with --part {part_index}; if every refunded wage is still owed, pass --repay-refunded"
         ),
-        UnsentWagePaidSeparately { .. } => {
-            "if that payment replaced the wage, remove its row; if every unpaid wage is still owed, pass --repay-refunded".into()
-        }
-        AmbiguousRefundedWage { .. } => {
-            "pass --correction LINE=PART for each row that corrects such a wage, and --keep-refunded if the other new rows are other wages".into()
+        WagePaidSeparately { .. } => {
+            "if that payment replaced the wage, remove its row and pass --amend; if every unpaid wage is still owed, pass --repay-refunded".into()
         }
         PaymentCancelled => "pass a new --id to pay all the same".into(),
         AlreadyExists { .. } => "`sync` continues an interrupted restore".into(),

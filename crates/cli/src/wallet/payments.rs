@@ -25,6 +25,7 @@ use super::{
     account::sync_or_read_stored_state,
     progress::ProgressPrinter,
     results::{Failure, LookupResult, PaymentResult, build_report},
+    results::{describe_revision, merge_json},
 };
 
 #[derive(Args)]
@@ -306,6 +307,7 @@ fn build_payment_report(PaymentOutcome { id, status }: &PaymentOutcome) -> Repor
     let failure = Failure {
         error: error.into(),
         error_code,
+        newest_revision: None,
         payment: Some(payment),
     };
     build_report(&failure, text, Some(&failure))
@@ -330,6 +332,7 @@ impl LookupArguments {
             id,
             status,
             outcome,
+            revision,
             parts,
         } = match LookupResult::read_after_sync(wallet, &self.id, &sync).await {
             Ok(result) => result,
@@ -338,9 +341,16 @@ impl LookupArguments {
         let mut json = json!(sync);
         (json["id"], json["status"], json["parts"]) = (json!(id), json!(status), json!(parts));
         json["outcome"] = json!(outcome);
+        if let Some(revision) = revision {
+            merge_json(&mut json, &revision);
+            print_progress(&describe_revision(&revision, sync.height));
+        }
         print_progress(match outcome {
             _ if status == PaymentState::Incomplete => {
-                "Incomplete: some wages are paid. Repeat the payroll with this id to pay the rest."
+                "Incomplete: a run was interrupted, or another copy is running it. Repeat the command with this id."
+            }
+            _ if status == PaymentState::Conflict => {
+                "Conflict: a withdrawn wage was paid before its amendment took effect. Put its row back, and amend again."
             }
             _ if status == PaymentState::Unknown => {
                 "Unknown: this copy cannot tell whether all is paid. Repeating this id pays nothing twice."

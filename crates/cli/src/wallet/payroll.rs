@@ -1,7 +1,6 @@
 //! `payroll`.
 
 use std::{
-    collections::HashMap,
     fs,
     io::{self, IsTerminal},
     path::{Path, PathBuf},
@@ -19,15 +18,15 @@ use shardnote_command::{
 use shardnote_payroll_file::{Payroll, Reading};
 use shardnote_protocol::text::PaymentId;
 use shardnote_wallet::{
-    ErrorKind, PaymentOptions, PaymentState, PaymentStatus, PayrollPlan, Wage, WageIdentity,
-    WageOrigin, Wallet, WalletError, format_payroll_csv,
+    ErrorKind, PaymentOptions, PaymentState, PaymentStatus, PayrollPlan, Wage, Wallet, WalletError,
+    format_payroll_csv,
 };
 
 use super::{
     payments::{WaitArguments, describe_quote},
     payroll_file::FormatArguments,
     progress::ProgressPrinter,
-    results::{PayrollResult, build_report, describe_unpaid_wages},
+    results::{PayrollResult, build_report, describe_unpaid_wages, merge_json},
 };
 
 #[derive(Args)]
@@ -46,8 +45,9 @@ pub(super) struct PayrollArguments {
     /// Pay refunded wages again, although later payments went to their addresses or had their amounts
     #[arg(long)]
     repay_refunded: bool,
-    #[command(flatten)]
-    corrections: CorrectionArguments,
+    /// Replace this revision, which must be the newest, and withdraw its unpaid wages that the file lacks
+    #[arg(long = "amend", value_name = "REVISION", requires = "id")]
+    amends_revision: Option<u32>,
     /// Where to write the status of each row [default: FILE.result.csv]
     #[arg(long = "result", value_name = "FILE")]
     result_file: Option<PathBuf>,
@@ -57,41 +57,19 @@ pub(super) struct PayrollArguments {
     format: FormatArguments,
 }
 
-/// Relates new rows to the refunded wages whose addresses the file lacks.
-#[derive(Args)]
-struct CorrectionArguments {
-    /// The row on LINE corrects the refunded wage with the part index PART; may be repeated
-    #[arg(long = "correction", value_name = "LINE=PART", value_parser = parse_correction)]
-    corrections: Vec<(u64, u32)>,
-    /// Keep a refunded wage listed as unpaid unless a row has its address or --correction names it
-    #[arg(long)]
-    keep_refunded: bool,
-}
-
-fn parse_correction(text: &str) -> Result<(u64, u32)> {
-    let (line_number, part_index) = text.split_once('=').context("expected LINE=PART")?;
-    Ok((line_number.parse()?, part_index.parse()?))
-}
-
 impl PayrollArguments {
     pub async fn pay_file(self, wallet: &Wallet) -> Result<Report> {
         let printer = ProgressPrinter::default();
         let options = PaymentOptions {
             repay_refunded: self.repay_refunded,
+            amends_revision: self.amends_revision,
             ..self.common.build_options(printer.to_callback())
         };
         let _active = match &self.id {
             Some(id) if !self.is_dry_run => Some(wallet.begin_payment(id).await?),
             _ => None,
         };
-        let planning = plan_file(
-            wallet,
-            self.format,
-            self.corrections,
-            &self.file,
-            self.id,
-            &options,
-        );
+        let planning = plan_file(wallet, self.format, &self.file, self.id, &options);
         if self.is_dry_run {
             let (_, result, reading) = planning.await?;
             let text = describe_plan(&result, &reading) + "Dry run: nothing was paid.";
@@ -160,33 +138,16 @@ impl PayrollArguments {
 async fn plan_file(
     wallet: &Wallet,
     format: FormatArguments,
-    arguments: CorrectionArguments,
     file: &Path,
     id: Option<PaymentId>,
     options: &PaymentOptions,
 ) -> Result<(PayrollPlan, PayrollResult, Reading)> {
     let Payroll { rows, reading, .. } = format.read_file(file, wallet)?;
-    let mut part_indexes = HashMap::new();
-    for (line_number, part_index) in arguments.corrections {
-        ensure!(
-            rows.binary_search_by_key(&line_number, |row| row.line_number)
-                .is_ok()
-                && part_indexes.insert(line_number, part_index).is_none(),
-            "--correction={line_number}={part_index} names a line that has no wage or another correction"
-        );
-    }
     let wages = rows.into_iter().map(|row| Wage {
         line_number: row.line_number,
         payee: row.payee,
         amount: row.amount,
         memo: row.memo,
-        identity: WageIdentity {
-            person: row.person,
-            origin: WageOrigin::new(
-                part_indexes.get(&row.line_number).copied(),
-                arguments.keep_refunded,
-            ),
-        },
     });
     let plan = wallet.plan_payroll(id, wages.collect(), options).await?;
     let result = PayrollResult::read(wallet, &plan).await?;
@@ -208,9 +169,7 @@ fn rename_old_result(result_file: &Path) {
 
 fn build_json(result: &PayrollResult, reading: &Reading) -> Value {
     let mut json = json!(result);
-    for (key, value) in json!(reading).as_object().into_iter().flatten() {
-        json[key] = value.clone();
-    }
+    merge_json(&mut json, reading);
     json
 }
 
@@ -242,8 +201,11 @@ fn describe_result(result: &PayrollResult, result_file: &Path) -> String {
 fn describe_plan(plan: &PayrollResult, reading: &Reading) -> String {
     let row_count = plan.payments.len();
     let mut text = format!(
-        "Payroll {}\nFile:    {row_count} wages, total {}\n{reading}",
-        plan.id, plan.total
+        "Payroll {}, {}revision {}\nFile:    {row_count} wages, total {}\n{reading}",
+        plan.id,
+        if plan.saves_revision { "new " } else { "" },
+        plan.revision,
+        plan.total
     );
     if plan.due_count < row_count {
         let paid_count = row_count - plan.due_count;
@@ -251,8 +213,10 @@ fn describe_plan(plan: &PayrollResult, reading: &Reading) -> String {
             "Paid:    {paid_count} wages by an earlier run; for a new pay period, pass a new --id\n"
         );
     }
-    if plan.due_count == 0 && plan.quote.transaction_count > 0 {
-        text += "Note:    the ledger holds another number of wages for this id, which this run replaces\n";
+    if let Some(revision) = plan.amends_revision {
+        text += &format!(
+            "Amends:  revision {revision}; its unpaid wages that this file lacks will not be paid\n"
+        );
     }
     if plan.recurring_count > 0 {
         let count = plan.recurring_count;

@@ -3,12 +3,12 @@
 use std::collections::HashSet;
 
 use serde::Serialize;
-use serde_json::json;
+use serde_json::{Value, json};
 use shardnote_command::output::{Report, describe_error, print_progress};
 use shardnote_protocol::{amount::Amount, text::PaymentId};
 use shardnote_wallet::{
-    Balance, ErrorKind, Outcome, Payment, PaymentState, PaymentStatus, PayrollPlan, Quote,
-    SyncState, UnpaidWage, WageResult, Wallet, WalletError,
+    Balance, ErrorKind, Outcome, Payment, PaymentState, PaymentStatus, PayrollPlan,
+    PayrollRevision, PlanDigest, Quote, SyncState, UnpaidWage, WageResult, Wallet, WalletError,
 };
 
 use super::messages::{get_advice, remove_rule_ids};
@@ -19,6 +19,9 @@ pub(super) struct Failure {
     pub error: String,
     /// See [`WalletError::code`].
     pub error_code: &'static str,
+    /// For `payroll_changed`, the newest revision.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub newest_revision: Option<u32>,
     /// The payment that may still be made.
     #[serde(flatten)]
     pub payment: Option<PaymentResult>,
@@ -59,6 +62,9 @@ pub(super) struct LookupResult {
     pub id: String,
     pub status: PaymentState,
     pub outcome: Outcome,
+    /// Only a payroll has one.
+    #[serde(flatten)]
+    pub revision: Option<PayrollRevision>,
     pub parts: Vec<PartResult>,
 }
 
@@ -75,6 +81,10 @@ pub(super) struct PayrollResult {
     pub id: String,
     pub payments: Vec<WageResult>,
     pub total: Amount,
+    pub revision: u32,
+    pub plan_digest: PlanDigest,
+    pub saves_revision: bool,
+    pub amends_revision: Option<u32>,
     pub due_count: usize,
     pub due_total: Amount,
     pub recurring_count: usize,
@@ -102,6 +112,10 @@ impl Failure {
         Self {
             error: format_error_message(&error.to_string(), error),
             error_code: error.code(),
+            newest_revision: match error {
+                WalletError::PayrollChanged { revision, .. } => Some(*revision),
+                _ => None,
+            },
             payment: error
                 .unfinished_payment()
                 .map(|(id, status)| PaymentResult::new(id, status)),
@@ -175,7 +189,7 @@ pub(super) fn describe_unpaid_wages(wages: &[UnpaidWage]) -> String {
         return String::new();
     }
     let mut text = format!(
-        "Unpaid:  {} refunded wage(s); repeat their payroll, or record another payment with `mark-paid`\n",
+        "Unpaid:  {} refunded wage(s); repeat or amend their payroll, or record another payment with `mark-paid`\n",
         wages.len()
     );
     for UnpaidWage {
@@ -192,6 +206,25 @@ pub(super) fn describe_unpaid_wages(wages: &[UnpaidWage]) -> String {
         text += "         --json lists all of them\n";
     }
     text
+}
+
+/// Adds the fields of `fields` to the object `json`.
+pub(super) fn merge_json(json: &mut Value, fields: &impl Serialize) {
+    for (key, value) in json!(fields).as_object().into_iter().flatten() {
+        json[key] = value.clone();
+    }
+}
+
+/// Says which wages the status of a payroll at the block `height` is about.
+pub(super) fn describe_revision(revision: &PayrollRevision, height: u64) -> String {
+    let mut text = format!("Revision {} at block {height}", revision.revision);
+    if let Some(wage_count) = revision.wage_count {
+        text += &format!(", with {wage_count} wages");
+    }
+    if revision.differs_from_last_run {
+        text += ". The last file that ran in this directory has other wages";
+    }
+    text + "."
 }
 
 impl PartResult {
@@ -288,6 +321,7 @@ impl LookupResult {
                 Outcome::Unpaid if stale_state.is_some() => Outcome::Wait,
                 outcome => outcome,
             },
+            revision: wallet.read_payroll_revision(id).await?,
             parts: parts.collect(),
         })
     }
@@ -303,6 +337,10 @@ impl PayrollResult {
             id,
             payments,
             total: plan.total,
+            revision: plan.revision,
+            plan_digest: plan.plan_digest,
+            saves_revision: plan.saves_revision,
+            amends_revision: plan.amends_revision,
             due_count: plan.due_count,
             due_total: plan.due_total,
             recurring_count: plan.recurring_count,
@@ -321,12 +359,13 @@ impl PayrollResult {
             Ok(()) => Failure {
                 error: format!("unpaid_count={unpaid_count} wages were refunded or failed"),
                 error_code: "wages_unpaid",
+                newest_revision: None,
                 payment: None,
             },
         };
         failure.error.insert_str(
             0,
-            "the payroll is incomplete, and repeating it pays only the rest: ",
+            "the payroll is incomplete, and repeating it pays no wage twice: ",
         );
         self.failure = Some(failure);
         self

@@ -255,7 +255,7 @@ fn check_payroll(devnet: &TestDevnet, wage_count: u64) {
     write_payroll(devnet, &addresses, "February");
     assert_eq!(
         devnet.run_wallet("laptop", PAYROLL, false)["error_code"],
-        "paid_memo_changed"
+        "paid_wage_missing"
     );
     let exists = |name| devnet.root.path().join(name).exists();
     assert!(!exists("wages.csv.result.csv") && exists("wages.csv.result.previous.csv"));
@@ -323,13 +323,14 @@ fn each_wage_is_paid_once_and_interrupted_payments_are_named() {
 }
 
 #[test]
-fn mark_paid_selects_the_wage_of_a_line() {
+fn mark_paid_selects_the_wage_of_a_line_before_and_after_an_amendment() {
     let devnet = TestDevnet::start();
     let employer = devnet.create_wallet("laptop", 0);
     devnet.run(&format!(
         "devnet fund --dir net --to {employer} --amount 1000"
     ));
-    write_payroll(&devnet, &list_addresses(&devnet, 4), "January");
+    let mut addresses = list_addresses(&devnet, 6);
+    write_payroll(&devnet, &addresses[..4], "January");
     devnet.signal_chain("shard-1", Signal::SIGSTOP);
     thread::sleep(devnet.open().epoch() * 14);
     let payroll = devnet.run_wallet("laptop", PAYROLL, false);
@@ -351,5 +352,27 @@ fn mark_paid_selects_the_wage_of_a_line() {
         Vec::from_iter(wages.map(|wage| &wage["amount"])),
         ["101.00"]
     );
+
+    // The refunded wage on line 3 gets another address on the same shard.
+    addresses[1] = addresses[5].clone();
+    write_payroll(&devnet, &addresses[..4], "January");
+    let refusal = devnet.run_wallet("laptop", PAYROLL, false);
+    assert_eq!(
+        json!([refusal["error_code"], refusal["newest_revision"]]),
+        json!(["payroll_changed", 1])
+    );
+    assert_eq!(mark_line(3, false)["error_code"], "unknown_line");
+    let amendment = devnet.run_wallet("laptop", &format!("{PAYROLL} --amend 1"), false);
+    assert_eq!(amendment["error_code"], "wages_unpaid", "{amendment}");
+    let mark = mark_line(3, true);
+    assert_eq!(mark["amount"], "101.00");
+    assert!(addresses[5].ends_with(mark["to"].as_str().unwrap().rsplit('.').next().unwrap()));
+    let lookup = devnet.run_wallet("laptop", "payment --id january", true);
+    assert_eq!(
+        json!([lookup["outcome"], lookup["revision"], lookup["total"]]),
+        json!(["paid", 2, "406.00"])
+    );
+    assert_eq!(lookup["plan_digest"], amendment["plan_digest"]);
+    assert_eq!(lookup["unpaid_wages"], json!([]));
     devnet.signal_chain("shard-1", Signal::SIGCONT);
 }

@@ -183,7 +183,6 @@ async fn payroll_from_two_devices_sweeps_and_pays_each_wage_once() {
             payee: worker.issue_request(Standing).await,
             amount: line_number,
             memo: Memo::default(),
-            identity: Default::default(),
         });
     }
     world.wait_for_epochs(2).await;
@@ -223,7 +222,6 @@ async fn interrupted_payroll_is_not_paid_on_any_device() {
         payee: payee.clone(),
         amount: line_number,
         memo: Memo::default(),
-        identity: Default::default(),
     });
     let (id, options) = (
         "January".parse().unwrap(),
@@ -255,7 +253,7 @@ async fn interrupted_payroll_is_not_paid_on_any_device() {
         format!("{state} {}", parts.len())
     };
     assert_eq!(fetch_state(&phone).await, "incomplete 15");
-    assert_eq!(fetch_state(&tablet).await, "preparing 15");
+    assert_eq!(fetch_state(&tablet).await, "incomplete 15");
     phone.run_payroll(&plan, &options).await.unwrap();
     for device in [&phone, &tablet] {
         assert_eq!(fetch_state(device).await, "settled 20");
@@ -315,7 +313,6 @@ async fn run_overlapping_payrolls(syncs_during_download: bool) {
             payee: payee.clone(),
             amount,
             memo: Memo::default(),
-            identity: Default::default(),
         };
         let options = build_options(WaitTarget::Settled);
         let plan = device.plan_payroll(None, vec![wage], &options).await?;

@@ -67,7 +67,6 @@ async fn payout_after_sweep_skips_wage_that_another_device_marked_as_paid() {
         payee: world.create_payee(REMOTE_SHARD),
         amount: 50,
         memo: Memo::default(),
-        identity: Default::default(),
     }];
     world.start_refunds(REMOTE_SHARD).await;
     let plan = phone.plan_payroll(id.clone(), wages.clone(), &options);

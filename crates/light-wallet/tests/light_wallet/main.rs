@@ -17,6 +17,7 @@ mod orders;
 mod privacy;
 mod properties;
 mod receiving;
+mod revisions;
 mod spending;
 mod staleness;
 mod waiting;

@@ -99,7 +99,6 @@ async fn run_payroll_through_one_gateway(device: &Device, id: &str, amount: u64)
         payee: world.create_payee(REMOTE_SHARD),
         amount,
         memo: Default::default(),
-        identity: Default::default(),
     };
     let plan = device
         .plan_payroll(id.parse().ok(), vec![wage], &options)
@@ -159,7 +158,6 @@ async fn other_device_learns_that_the_last_unsent_row_was_removed() {
         payee: world.create_payee(REMOTE_SHARD),
         amount: 2,
         memo: Default::default(),
-        identity: Default::default(),
     });
     let (mut wages, options) = (Vec::from_iter(wages), build_options(WaitTarget::Settled));
     let plan = phone.plan_payroll("May".parse().ok(), wages.clone(), &options);

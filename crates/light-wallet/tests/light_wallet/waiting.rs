@@ -232,7 +232,6 @@ async fn steps_of_a_payroll_share_one_period_of_silence() {
             payee: world.create_payee(REMOTE_SHARD),
             amount: 10,
             memo: Default::default(),
-            identity: Default::default(),
         };
         let plan = phone.plan_payroll("May".parse().ok(), vec![wage], &options);
         let (plan, started_at) = (plan.await.unwrap(), Instant::now());

@@ -1,26 +1,27 @@
 //! Pays many wages under one id, each exactly once.
 //!
-//! Each wage is a part of the payment. The ledger, which a restore reads, says which parts are
-//! paid and how many there are. `matching` compares the wages with the history,
-//! and the backend turns the due ones into transactions.
+//! A payroll is its newest saved revision, and each wage is a part of its id. `matching` compares a
+//! file with the history, `revisions` decides whether the file may run, and the backend turns the due
+//! wages into transactions.
 
-mod corrections;
-mod count_update;
+mod deadline;
+mod marks;
 mod matching;
 mod plan;
 mod replacements;
 mod results;
+mod revisions;
+mod rounds;
 mod run;
-mod status;
 
-pub use self::{
-    corrections::{WageIdentity, WageOrigin},
-    plan::{PayrollPlan, Wage},
-    results::{UnpaidWage, WageResult, format_payroll_csv},
-};
 pub(crate) use self::{
+    marks::mark_wage_paid,
     plan::plan_payroll,
-    results::{list_unpaid_wages, list_wage_results},
-    run::{mark_wage_paid, run_payroll},
-    status::read_payroll_state,
+    results::{list_unpaid_wages, list_wage_results, read_payroll_revision, sum_previous_wages},
+    rounds::run_barriers,
+    run::run_payroll,
+};
+pub use self::{
+    plan::{PayrollPlan, Wage},
+    results::{PayrollRevision, UnpaidWage, WageResult, format_payroll_csv},
 };

@@ -1,6 +1,6 @@
 //! Validates and prices a payroll.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use shardnote_protocol::{
     amount::Amount,
@@ -11,20 +11,23 @@ use shardnote_protocol::{
 };
 
 use super::{
-    corrections::WageIdentity,
-    count_update::find_outdated_count,
-    matching::{Matching, Row, Rows, list_wage_lines},
+    deadline::Deadline,
+    matching::{Matching, PayrollFile, Row},
     replacements::check_earlier_payments,
+    revisions::select_revision,
 };
 use crate::{
+    account::Account,
     error::{Result, RowError, WalletError},
     order_tag::compute_order_digest,
     plan::{
-        Operation, PaymentRequest, check_invoice, check_lag, check_unexpired, plan_payment_output,
+        Operation, PaymentRequest, PayrollWork, check_invoice, check_lag, check_unexpired,
+        plan_payment_output,
     },
+    revision::{PlanDigest, RevisionKind, compute_wage_digest},
     spend::{Payer, PaymentOptions, Quote, finish_pending_transactions},
     storage::Lease,
-    store::{Store, format_payroll_id},
+    store::{FileDigests, PayrollVersion, Store, format_payroll_id},
 };
 
 /// One row of a payroll. An empty memo leaves that of the payee's request.
@@ -35,7 +38,6 @@ pub struct Wage {
     /// In minor units.
     pub amount: u64,
     pub memo: Memo,
-    pub identity: WageIdentity,
 }
 
 /// A validated and priced payroll. While it exists, the wallet refuses other payrolls and sweeps.
@@ -43,16 +45,22 @@ pub struct PayrollPlan {
     pub id: PaymentId,
     /// The sum of all wages.
     pub total: Amount,
+    pub plan_digest: PlanDigest,
+    /// The number of the revision that has these wages, or that the run saves.
+    pub revision: u32,
+    /// Whether the run saves a new revision.
+    pub saves_revision: bool,
+    /// The revision whose other wages the run withdraws.
+    pub amends_revision: Option<u32>,
     /// The wages that earlier runs of `id` have not paid, or that were refunded.
     pub due_count: usize,
     pub due_total: Amount,
     pub quote: Quote,
     /// How many due wages equal, in address and amount, a wage of a payroll with another id.
     pub recurring_count: usize,
-    pub(super) file: Arc<Rows>,
-    pub(super) is_id_derived: bool,
-    /// The height and the value of the ledger's wage count, if only a count update can replace it.
-    pub(super) outdated_count: Option<(u64, usize)>,
+    pub(super) file: Arc<PayrollFile>,
+    /// The part of the caller's timeout that the plan has used.
+    pub(super) planning_duration: Duration,
     _lease: Lease,
 }
 
@@ -91,67 +99,76 @@ pub(crate) async fn plan_payroll(
     if id == Some(PaymentId::default()) {
         return Err(WalletError::EmptyPaymentId);
     }
-    let (lease, backend) = (payer.lock_payroll()?, Arc::clone(&payer.backend));
-    finish_pending_transactions(payer, options).await?;
-    let (allow_delay, fee) = (options.allow_delay, payer.context.genesis().fee);
+    let (lease, deadline) = (
+        payer.lock_payroll()?,
+        Deadline::start(payer, options, Duration::ZERO),
+    );
+    (deadline.run(finish_pending_transactions(payer, options))).await?;
+    let fee = payer.context.genesis().fee;
     let insufficient_funds = move || WalletError::InsufficientPrivateFunds { fee };
     let total = wages
         .iter()
         .try_fold(0u64, |total, wage| total.checked_add(wage.amount));
-    let total = Amount(total.ok_or_else(insufficient_funds)?);
-    let (file, errors) = plan_rows(&wages);
-    let (file, is_id_derived) = (Arc::new(file), id.is_none());
-    let id = id.unwrap_or_else(|| derive_payroll_id(&file.rows));
-    let (repay_refunded, planned_id, planned_file) =
-        (options.repay_refunded, id.clone(), Arc::clone(&file));
-    let is_view_only = payer.spending_key.is_none();
+    let total = total.ok_or_else(insufficient_funds)?;
+    let (rows, errors) = plan_rows(&wages);
+    let file = Arc::new(build_file(&payer.context.account, id, rows, total));
+    let (backend, checked_file) = (Arc::clone(&payer.backend), Arc::clone(&file));
+    let PaymentOptions {
+        allow_delay,
+        repay_refunded,
+        amends_revision,
+        ..
+    } = *options;
     let plan = payer.context.write_store(move |store| {
-        let (id, file) = (planned_id, planned_file);
-        let (matching, rows) = (Matching::new(store, &id, &file)?, &file.rows);
-        check_due_rows(
-            store,
-            &id,
-            matching.list_due_rows(rows).map(|(row, _)| row),
-            errors,
-        )?;
-        check_earlier_payments(store, &id, &file, &matching, is_id_derived, repay_refunded)?;
-        // Rule LOCK-6: a view-only copy cannot run the file of a payroll that has no count.
-        if is_view_only
-            && store.read_saved_wage_count(&id)?.is_none()
-            && matching.attempts.iter().any(Option::is_some)
-        {
-            store.write_fallback_wage_count(&id, matching.count_wages())?;
-        }
-        let mut recurring_count = 0;
-        for (row, _) in matching.list_due_rows(rows) {
-            let wages = store.list_wages_to_address(&row.1.address)?;
-            recurring_count +=
-                usize::from((wages.iter()).any(|wage| {
-                    wage.id != id && wage.status.is_live() && wage.amount == row.1.value
-                }));
-        }
-        let due_outputs = matching.list_due_outputs(store, &id, rows, |_| true);
-        let transaction_count = backend.count_payroll_transactions(store, &id, &due_outputs)?;
-        let transaction_count = transaction_count.ok_or_else(insufficient_funds)?;
-        let outdated_count = match due_outputs.is_empty() {
-            true => find_outdated_count(store, &*backend, &id, matching.count_wages())?,
-            false => None,
+        let (matching, id, rows) = (Matching::new(store, &file)?, &file.id, &file.rows);
+        let due_rows = || matching.list_due_rows(rows).map(|(row, _)| row);
+        check_due_rows(store, id, due_rows(), errors)?;
+        let mut work = PayrollWork {
+            id: id.clone(),
+            revision: select_revision(store, &file, &matching, amends_revision)?,
+            outputs: matching.list_due_outputs(store, rows, |_| true)?,
         };
-        let update_count = usize::from(outdated_count.is_some());
-        let quote = Quote::new(transaction_count + update_count, fee);
-        if !allow_delay && !due_outputs.is_empty() {
-            check_lag(store, due_outputs.iter().map(|output| output.address.shard))?;
+        check_earlier_payments(store, rows, &matching, file.is_id_derived, repay_refunded)?;
+        let mut recurring_count = 0;
+        for (_, output) in due_rows() {
+            let wages = store.list_wages_to_address(&output.address)?;
+            recurring_count += usize::from((wages.iter()).any(|wage| {
+                wage.id != *id && wage.status.is_live() && wage.amount == output.value
+            }));
         }
+        let mut transaction_count = backend.count_payroll_transactions(store, &work)?;
+        // Rule LOCK-12: a payroll of an earlier release that owes nothing can be repeated without funds.
+        if transaction_count.is_none()
+            && work.outputs.is_empty()
+            && amends_revision.is_none()
+            && matches!(matching.history.version, PayrollVersion::Legacy(_))
+        {
+            (work.revision, transaction_count) = (None, Some(0));
+        }
+        let transaction_count = transaction_count.ok_or_else(insufficient_funds)?;
+        if !allow_delay && transaction_count > 0 {
+            check_lag(
+                store,
+                work.outputs.iter().map(|output| output.address.shard),
+            )?;
+        }
+        let is_amendment =
+            (work.revision).is_some_and(|revision| revision.kind == RevisionKind::Amendment);
+        let revision =
+            (work.revision.map(|revision| revision.number)).or(matching.history.version.number());
         Ok(PayrollPlan {
-            id,
-            total,
-            due_count: due_outputs.len(),
-            due_total: Amount(due_outputs.iter().map(|output| output.value).sum()),
-            quote,
+            id: work.id,
+            total: Amount(total),
+            plan_digest: file.digests.plan_digest,
+            revision: revision.expect("a payroll without a revision saves one"),
+            saves_revision: work.revision.is_some(),
+            amends_revision: amends_revision.filter(|_| is_amendment),
+            due_count: work.outputs.len(),
+            due_total: Amount(work.outputs.iter().map(|output| output.value).sum()),
+            quote: Quote::new(transaction_count, fee),
             recurring_count,
-            file,
-            is_id_derived,
-            outdated_count,
+            file: Arc::clone(&file),
+            planning_duration: Duration::ZERO,
             _lease: lease,
         })
     });
@@ -161,17 +178,19 @@ pub(crate) async fn plan_payroll(
         Err(WalletError::AmbiguousPayroll { id, .. } | WalletError::UnfinishedPayroll { id }) => {
             id.clone()
         }
-        _ => id,
+        _ => checked_file.id.clone(),
     };
-    let delete_lines =
-        move |store: &Store| store.delete_conflicting_wage_lines(&id, list_wage_lines(&file.rows));
-    payer.context.write_store(delete_lines).await?;
-    plan
+    let record_file = move |store: &Store| store.record_checked_file(&id, &checked_file.digests);
+    payer.context.write_store(record_file).await?;
+    plan.map(|plan| PayrollPlan {
+        planning_duration: deadline.measure_elapsed(),
+        ..plan
+    })
 }
 
 /// Returns the rows that are valid by themselves, and the errors of the others.
-fn plan_rows(wages: &[Wage]) -> (Rows, Vec<RowError>) {
-    let (mut file, mut errors, mut invoice_lines) = (Rows::default(), Vec::new(), HashMap::new());
+fn plan_rows(wages: &[Wage]) -> (Vec<Row>, Vec<RowError>) {
+    let (mut rows, mut errors, mut invoice_lines) = (Vec::new(), Vec::new(), HashMap::new());
     for wage in wages {
         let line_number = wage.line_number;
         let output = plan_payment_output(&wage.payee, wage.amount, &wage.memo).and_then(|output| {
@@ -184,14 +203,30 @@ fn plan_rows(wages: &[Wage]) -> (Rows, Vec<RowError>) {
             Ok(output)
         });
         match output {
-            Ok(output) => {
-                file.rows.push((line_number, output));
-                file.identities.push(wage.identity.clone());
-            }
+            Ok(output) => rows.push((line_number, output)),
             Err(cause) => errors.push(RowError { line_number, cause }),
         }
     }
-    (file, errors)
+    (rows, errors)
+}
+
+fn build_file(account: &Account, id: Option<PaymentId>, rows: Vec<Row>, total: u64) -> PayrollFile {
+    let wage_digests: Vec<_> = (rows.iter())
+        .map(|(_, output)| compute_wage_digest(&output.address, output.value, &output.memo))
+        .collect();
+    let is_id_derived = id.is_none();
+    let id = id.unwrap_or_else(|| derive_payroll_id(wage_digests.clone()));
+    PayrollFile {
+        digests: FileDigests {
+            plan_digest: PlanDigest::compute(account, &id, &wage_digests),
+            line_numbers: rows.iter().map(|&(line_number, _)| line_number).collect(),
+            wage_digests,
+        },
+        id,
+        is_id_derived,
+        rows,
+        total,
+    }
 }
 
 /// Fails with `errors` and those of `due_rows`, if there are any.
@@ -224,8 +259,7 @@ fn check_due_rows<'a>(
     Err(WalletError::InvalidWages { errors })
 }
 
-fn derive_payroll_id(rows: &[Row]) -> PaymentId {
-    let mut digests: Vec<_> = list_wage_lines(rows).map(|(_, digest)| digest).collect();
-    digests.sort_unstable();
-    format_payroll_id(Digest::from_value("shardnote 1 payroll id", &digests))
+fn derive_payroll_id(mut wage_digests: Vec<Digest>) -> PaymentId {
+    wage_digests.sort_unstable();
+    format_payroll_id(Digest::from_value("shardnote 1 payroll id", &wage_digests))
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use shardnote_protocol::text::PaymentId;
 
-use super::matching::{Matching, Row, Rows};
+use super::matching::{Matching, Row};
 use crate::{
     error::{Result, WalletError},
     payment::Payment,
@@ -15,14 +15,12 @@ use crate::{
 /// Refuses `rows` if they could pay a wage twice. It runs before and after the confirmation.
 pub(super) fn check_earlier_payments(
     store: &Store,
-    id: &PaymentId,
-    file: &Rows,
+    rows: &[Row],
     matching: &Matching,
     is_id_derived: bool,
     repay_refunded: bool,
 ) -> Result<()> {
-    matching.check_paid_wages(id, file)?;
-    let rows = &file.rows;
+    let id = &matching.history.id;
     if is_id_derived {
         check_other_payrolls(store, id, rows, matching)?;
     }
@@ -61,9 +59,8 @@ pub(super) fn check_other_payrolls(
 fn check_registered_payrolls(store: &Store, id: &PaymentId) -> Result<()> {
     let earlier_ids = store.list_registered_payrolls()?.into_iter();
     for id in earlier_ids.take_while(|earlier_id| earlier_id != id) {
-        let wages = store.list_wages(&id)?.into_iter();
-        let saved_count = wages.filter(|wage| wage.payment.height.is_some()).count();
-        if (store.read_wage_count(&id)?).is_none_or(|wage_count| saved_count < wage_count) {
+        let history = store.read_payroll_history(&id)?;
+        if history.has_due_barrier || (history.has_unsent_wage() && !history.is_cancelled) {
             return Err(WalletError::UnfinishedPayroll { id });
         }
     }
@@ -94,20 +91,11 @@ fn check_replacements(
     let Some((first, others)) = replacements.split_first() else {
         return Ok(());
     };
-    let (line_number, payment_id) = (first.line_number, first.payment.id.clone());
-    let other_payments = describe_replacements(others);
-    Err(match first.refunded_part_index {
-        Some(part_index) => WalletError::WagePaidSeparately {
-            line_number,
-            part_index,
-            payment_id,
-            other_payments,
-        },
-        None => WalletError::UnsentWagePaidSeparately {
-            line_number,
-            payment_id,
-            other_payments,
-        },
+    Err(WalletError::WagePaidSeparately {
+        line_number: first.line_number,
+        part_index: first.refunded_part_index,
+        payment_id: first.payment.id.clone(),
+        other_payments: describe_replacements(others),
     })
 }
 
@@ -137,6 +125,7 @@ fn describe_replacements(replacements: &[Replacement]) -> String {
 /// Finds the payments to each due wage's worker since its refunded attempt, or else since
 /// `run_height`. Two addresses of one worker are unlinkable, so a refunded wage's amount counts too,
 /// unless it went to another worker of `rows`, or repeated a refunded wage of another payroll.
+/// A new row is compared like a withdrawn refunded wage with its amount, whose address it may correct.
 fn list_replacements<'a>(
     payments: &'a [Payment],
     run_height: u64,
@@ -165,20 +154,19 @@ fn list_replacements<'a>(
             newest_by_amount.insert(payment.amount, payment);
         }
     }
+    let withdrawn_wages: HashMap<_, _> = (matching.unmatched.iter())
+        .map(|wage| (wage.amount, &wage.payment))
+        .collect();
     let mut replacements = Vec::new();
     for ((line_number, output), refunded_wage) in matching.list_due_rows(rows) {
+        let refunded_wage = refunded_wage.or(withdrawn_wages.get(&output.value).copied());
         let mut candidates = by_address
             .get(&Some(&output.address))
             .cloned()
             .unwrap_or_default();
         if let Some(wage) = refunded_wage {
             candidates.extend(by_address.get(&wage.address()).into_iter().flatten());
-            let amounts = [wage.amount, output.value];
-            candidates.extend(
-                amounts
-                    .iter()
-                    .filter_map(|amount| newest_by_amount.get(amount)),
-            );
+            candidates.extend(newest_by_amount.get(&wage.amount));
         }
         let (start_height, mut ids) =
             (refunded_wage.map_or(run_height, get_height), HashSet::new());

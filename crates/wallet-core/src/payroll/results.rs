@@ -3,16 +3,17 @@
 use std::sync::Arc;
 
 use serde::{Serialize, Serializer};
-use shardnote_protocol::{amount::Amount, text::PaymentId};
+use shardnote_protocol::{address::Address, amount::Amount, text::PaymentId};
 
-use super::{PayrollPlan, matching::Matching};
+use super::{matching::Matching, plan::PayrollPlan};
 use crate::{
     context::Context,
     error::Result,
     payment::Payee,
+    revision::PlanDigest,
     spreadsheet::{escape_text, format_csv},
     status::PaymentStatus,
-    store::Store,
+    store::{PayrollVersion, Store},
 };
 
 /// The state of one wage. The fields are the keys of its JSON form.
@@ -23,12 +24,12 @@ pub struct WageResult {
     pub to: String,
     pub amount: Amount,
     pub memo: String,
-    /// `None`, written as `unpaid`, until a transaction is stored.
+    /// `None`, written as `unpaid`, until a transaction is stored, and after it has failed.
     #[serde(serialize_with = "serialize_status")]
     pub status: Option<PaymentStatus>,
     /// Whether the wage was refunded, and then marked as paid in another way.
     pub paid_otherwise: bool,
-    /// Names the wage in the history. `None` until a transaction is stored.
+    /// Names the wage in the history. `None` while `status` is.
     pub part_index: Option<u32>,
 }
 
@@ -44,7 +45,20 @@ pub struct UnpaidWage {
     pub memo: String,
 }
 
-shardnote_protocol::impl_redacted_debug!(WageResult, UnpaidWage);
+/// The newest revision of a payroll. The fields are the keys of its JSON form.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
+pub struct PayrollRevision {
+    /// It is 0 for a payroll of release 0.3.0 or earlier, which has no `total` and no `plan_digest`.
+    pub revision: u32,
+    pub wage_count: Option<usize>,
+    pub total: Option<Amount>,
+    pub plan_digest: Option<PlanDigest>,
+    /// Whether the last run in this directory had other wages. It was superseded, or saved nothing.
+    #[serde(skip)]
+    pub differs_from_last_run: bool,
+}
+
+shardnote_protocol::impl_redacted_debug!(WageResult, UnpaidWage, PayrollRevision);
 
 impl WageResult {
     /// Tells whether repeating the payroll would pay the wage.
@@ -102,9 +116,9 @@ pub(crate) async fn list_wage_results(
     context: &Context,
     plan: &PayrollPlan,
 ) -> Result<Vec<WageResult>> {
-    let (id, file) = (plan.id.clone(), Arc::clone(&plan.file));
+    let file = Arc::clone(&plan.file);
     let matching = context
-        .read_store(move |store| Matching::new(store, &id, &file))
+        .read_store(move |store| Matching::new(store, &file))
         .await?;
     let results =
         plan.file
@@ -149,4 +163,37 @@ pub(crate) fn list_unpaid_wages(store: &Store) -> Result<Vec<UnpaidWage>> {
             memo: wage.memo.to_string(),
         });
     Ok(wages.collect())
+}
+
+pub(crate) fn read_payroll_revision(
+    store: &Store,
+    id: &PaymentId,
+) -> Result<Option<PayrollRevision>> {
+    let version = store.read_payroll_history(id)?.version;
+    let last_run_digest = store.read_last_run_digest(id)?;
+    Ok(version.number().map(|revision| PayrollRevision {
+        revision,
+        wage_count: version.wage_count(),
+        total: match version {
+            PayrollVersion::Saved(revision) => Some(Amount(revision.total)),
+            _ => None,
+        },
+        plan_digest: version.plan_digest(),
+        differs_from_last_run: last_run_digest.is_some()
+            && last_run_digest != version.plan_digest(),
+    }))
+}
+
+/// Returns the sum of the wages to `address` in the newest payroll other than `id` that has paid it.
+pub(crate) fn sum_previous_wages(
+    store: &Store,
+    id: &PaymentId,
+    address: &Address,
+) -> Result<Option<Amount>> {
+    let mut wages = store.list_wages_to_address(address)?;
+    wages.retain(|wage| wage.id != *id && wage.status.is_live() && !wage.is_paid_otherwise());
+    Ok(wages.last().map(|newest| {
+        let wages = wages.iter().filter(|wage| wage.id == newest.id);
+        Amount(wages.map(|wage| wage.amount).fold(0, u64::saturating_add))
+    }))
 }

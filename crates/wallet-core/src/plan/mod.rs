@@ -7,7 +7,7 @@ pub mod selection;
 use std::sync::Arc;
 
 use shardnote_protocol::{
-    builder::{BuildError, UnprovenTransaction},
+    builder::{BuildError, PlannedOutput, UnprovenTransaction},
     genesis::Genesis,
     keys::SpendingKey,
     note::Nullifier,
@@ -25,6 +25,7 @@ pub use self::{
 use crate::{
     error::Result,
     platform::{MaybeSend, MaybeSendSync},
+    revision::Revision,
     store::{Reservation, Store},
 };
 
@@ -74,6 +75,16 @@ impl<T: Fn(&Store) -> Result<Step> + MaybeSendSync> PlanStep for T {}
 
 /// One transaction to make.
 pub type Job = Arc<dyn PlanStep>;
+
+/// What remains of a payroll besides its barriers, as of one database transaction.
+#[derive(Clone)]
+pub struct PayrollWork {
+    pub id: PaymentId,
+    /// The first transaction must save it (rule LOCK-6).
+    pub revision: Option<Revision>,
+    /// The due wages, or one mark.
+    pub outputs: Vec<PlannedOutput>,
+}
 
 /// What one round of a payroll may do.
 #[derive(Clone, Copy)]

@@ -12,7 +12,7 @@ use crate::plan::{
 /// One transaction.
 #[derive(Clone, PartialEq, Eq)]
 pub(super) struct Node {
-    /// `None` for a split.
+    /// The index of a payout or a barrier. `None` for a split.
     pub payout_index: Option<usize>,
     /// The outputs and the fee.
     cost: u64,
@@ -77,7 +77,7 @@ impl Funding {
         }
     }
 
-    /// Makes the next round a single split, which can open the lanes (rule LOCK-2).
+    /// Makes the next round a single split, which can open the lanes and save a revision.
     pub fn start_with_split(&mut self) {
         self.funded_nodes.retain(|node| node.payout_index.is_none());
         self.funded_nodes.truncate(1);

@@ -8,7 +8,7 @@ use shardnote_protocol::{
     encoding::encode,
     note::Nullifier,
     text::{Memo, PaymentId},
-    transaction::{Effects, Shape},
+    transaction::Effects,
     witness::InputWitness,
 };
 
@@ -17,12 +17,15 @@ use crate::{
     error::Result,
     order_tag::{derive_order_id, find_lock_id},
     payment::{Payment, is_opening_output},
+    plan::Operation,
+    revision::PayrollRecord,
     status::PaymentKind,
     store::{Lanes, Store},
 };
 
 const BOUNDARIES_PER_MEMO: usize = 8;
-pub(super) const MAX_LANE_COUNT: usize = BOUNDARIES_PER_MEMO * Shape::Payout.output_count();
+/// The memo of an opening's change holds its record.
+pub(super) const MAX_LANE_COUNT: usize = BOUNDARIES_PER_MEMO * Operation::MAX_OUTPUT_COUNT;
 
 /// Every copy of the wallet derives the same lock, and only the spending key can spend it.
 pub(super) struct Lock {
@@ -98,22 +101,29 @@ pub(super) fn encode_boundaries(lanes: &Lanes, output_index: usize) -> Memo {
     Memo::from_bytes(bytes)
 }
 
-/// Returns the payroll id and the lanes of `effects`, if it is an opening.
-fn decode_opening(account: &Account, effects: &Effects) -> Option<(PaymentId, Lanes)> {
-    let (mut id, mut boundaries) = (None, Vec::new());
-    for output in &effects.outputs {
-        let sent = output
-            .open_as_payer(&account.viewing_key)
-            .filter(is_opening_output)?;
-        let chunks = sent.opened.memo.as_bytes().as_chunks().0.iter();
-        boundaries.extend(
-            chunks
-                .map(|&chunk| u64::from_le_bytes(chunk))
-                .filter(|&boundary| boundary != 0),
-        );
+/// Returns the payment id, its lanes, and the lane whose lock `effects` may spend, for a transaction
+/// that pays nobody. An opening has the boundaries of the lanes in its memos.
+fn decode_lane(store: &Store, effects: &Effects) -> Result<Option<(PaymentId, Lanes, usize)>> {
+    let (mut id, mut lane, mut boundaries) = (None, 0, Vec::new());
+    let outputs = effects.outputs.iter();
+    for sent in outputs.filter_map(|output| output.open_as_payer(&store.account.viewing_key)) {
+        if let Some(record) = PayrollRecord::from_sent_note(&sent) {
+            lane = record.lane();
+        } else if is_opening_output(&sent) {
+            let chunks = sent.opened.memo.as_bytes().as_chunks().0.iter();
+            let values = chunks.map(|&chunk| u64::from_le_bytes(chunk));
+            boundaries.extend(values.filter(|&boundary| boundary != 0));
+        } else {
+            continue;
+        }
         id = Some(sent.record.payment_id.clone());
     }
-    Some((id?, Lanes::new(boundaries)))
+    let Some(id) = id else { return Ok(None) };
+    let lanes = match boundaries.is_empty() {
+        true => store.read_lanes(&id)?,
+        false => Lanes::new(boundaries),
+    };
+    Ok((lane < lanes.lane_count()).then_some((id, lanes, lane)))
 }
 
 /// Records the locks of payment ids that the wallet's saved transaction `effects` spends.
@@ -124,18 +134,19 @@ pub(super) fn record_spent_locks(
     payment: &Payment,
 ) -> Result<()> {
     let account = store.account;
-    let (id, lanes) = match payment.kind {
-        PaymentKind::Sweep => match decode_opening(account, effects) {
-            Some(opening) => opening,
-            None => return Ok(()),
-        },
-        _ if payment.is_wage() => (payment.id.clone(), store.read_lanes(&payment.id)?),
-        _ => {
-            let id = find_lock_id(payment.cancelled_id().as_ref().unwrap_or(&payment.id));
-            let lanes = store.read_lanes(&id)?;
-            (id, lanes)
+    let id = match payment.kind {
+        PaymentKind::Sweep => {
+            return decode_lane(store, effects)?.map_or(Ok(()), |(id, lanes, lane)| {
+                record_lane_lock(store, effects, &id, lanes, lane)
+            });
         }
+        _ if payment.is_wage() => payment.id.clone(),
+        _ => find_lock_id(payment.cancelled_id().as_ref().unwrap_or(&payment.id)),
     };
+    if payment.kind == PaymentKind::Cancellation {
+        store.require_barriers(&id)?;
+    }
+    let lanes = store.read_lanes(&id)?;
     let lane = payment.address().map_or(0, |address| {
         lanes.find_lane(compute_address_key(account, &id, address))
     });
@@ -157,6 +168,7 @@ fn record_lane_lock(
     if effects.nullifiers.contains(&lock.nullifier) {
         lanes.sequences[lane] += 1;
         store.write_lanes(id, &lanes)?;
+        store.complete_barrier(id, lane)?;
     }
     Ok(())
 }

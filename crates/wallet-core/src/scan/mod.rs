@@ -14,8 +14,7 @@ mod sync;
 mod tills;
 
 use shardnote_protocol::{
-    builder::PlannedOutput, note::Nullifier, request::PaymentUri, text::PaymentId,
-    transaction::Transaction,
+    note::Nullifier, request::PaymentUri, text::PaymentId, transaction::Transaction,
 };
 use tokio::sync::Mutex;
 
@@ -27,7 +26,7 @@ use crate::{
     context::Context,
     error::Result,
     orders::derive_order_diversifier,
-    plan::{DueRequest, Job, RoundOptions, Step, selection::get_max_input_count},
+    plan::{DueRequest, Job, PayrollWork, RoundOptions, Step, selection::get_max_input_count},
     platform::{BoxFuture, Callback},
     store::{Store, SyncState},
 };
@@ -97,20 +96,18 @@ impl Backend for ScanBackend {
     fn count_payroll_transactions(
         &self,
         store: &Store,
-        id: &PaymentId,
-        due_outputs: &[PlannedOutput],
+        work: &PayrollWork,
     ) -> Result<Option<usize>> {
-        payroll::count_transactions(store, id, due_outputs)
+        payroll::count_transactions(store, work)
     }
 
     fn plan_payroll_round(
         &self,
         store: &Store,
-        id: &PaymentId,
-        due_outputs: &[PlannedOutput],
+        work: &PayrollWork,
         options: RoundOptions,
     ) -> Result<Vec<Job>> {
-        payroll::plan_round(store, id, due_outputs, options)
+        payroll::plan_round(store, work, options)
     }
 
     fn issue_request(&self, store: &Store, id: &PaymentId, request: &mut PaymentUri) -> Result<()> {

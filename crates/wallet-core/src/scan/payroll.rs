@@ -1,4 +1,4 @@
-//! Turns the due wages of a payroll into splits and payouts, by rules LOCK-2 to LOCK-5.
+//! Turns what remains of a payroll into splits, barriers and payouts, by rules LOCK-2 to LOCK-6 and LOCK-11.
 
 use std::sync::Arc;
 
@@ -6,16 +6,17 @@ use shardnote_protocol::{builder::PlannedOutput, encryption::OutputRole, text::P
 
 use super::{
     funding::{Funding, Node},
-    locks::{Lock, MAX_LANE_COUNT, compute_address_key},
+    locks::{Lock, MAX_LANE_COUNT, compute_address_key, encode_boundaries},
     planner::Planner,
 };
 use crate::{
     error::Result,
-    payment::{FIRST_WAGE_PART_INDEX, find_next_part_index},
+    payment::{FIRST_WAGE_PART_INDEX, OPENING_PART_INDEX, find_next_part_index},
     plan::{
-        DueRequest, Job, Operation, PaymentRequest, RoundOptions, Step, check_lag, plan_request,
-        selection::get_max_input_count,
+        DueRequest, Job, Operation, PaymentRequest, PayrollWork, RoundOptions, Step, check_lag,
+        generate_payment_id, plan_request, selection::get_max_input_count,
     },
+    revision::{PayrollRecord, Revision, RevisionKind},
     status::PaymentStatus,
     store::{Lanes, Resource, Store, derive_registration_id},
 };
@@ -33,6 +34,10 @@ struct Layout {
     payouts_by_lane: Vec<Vec<Vec<PlannedOutput>>>,
     /// Every lane's first payout, then every lane's second, and so on.
     payouts: Vec<Payout>,
+    /// The lanes that must spend a lock before any payout is built.
+    barrier_lanes: Vec<usize>,
+    /// The revision that the next transaction in lane 0 saves.
+    revision: Option<Revision>,
     /// Set while the payroll needs one.
     registration: Option<Registration>,
 }
@@ -41,6 +46,14 @@ struct Layout {
 struct Registration {
     id: PaymentId,
     sequence: usize,
+}
+
+/// What a node of the funding tree does.
+#[derive(Clone, Copy)]
+enum Task {
+    Split,
+    Barrier { lane: usize },
+    Payout(Payout),
 }
 
 #[derive(Clone, Copy)]
@@ -62,14 +75,23 @@ fn cut_lanes(address_keys: impl ExactSizeIterator<Item = u64>) -> Lanes {
 
 /// Fills `outputs` up to the payout shape. A smaller shape would show that a transaction holds the
 /// last wage alone, and so the exact headcount.
-fn pad_to_payout(store: &Store, mut outputs: Vec<PlannedOutput>) -> Operation {
+fn pad_to_payout(store: &Store, mut outputs: Vec<PlannedOutput>) -> Vec<PlannedOutput> {
     let padding = PlannedOutput::new(
         store.account.derive_default_address(),
         0,
         OutputRole::Padding,
     );
     outputs.resize(PAYOUT_SIZE, padding);
-    Operation::Private(outputs)
+    outputs
+}
+
+/// Returns the request of a transaction that pays nobody.
+fn build_internal_request(id: PaymentId, outputs: Vec<PlannedOutput>) -> DueRequest {
+    DueRequest {
+        id,
+        operation: Operation::Private(outputs),
+        resources: Vec::new(),
+    }
 }
 
 /// Divides the due wages of one lane into payouts. Each invoice has its own, because only a
@@ -82,8 +104,10 @@ fn group_payouts(outputs: Vec<PlannedOutput>) -> Vec<Vec<PlannedOutput>> {
 }
 
 impl Layout {
-    fn new(store: &Store, id: &PaymentId, due_outputs: &[PlannedOutput]) -> Result<Self> {
-        let mut keyed_outputs: Vec<_> = due_outputs
+    fn new(store: &Store, work: &PayrollWork) -> Result<Self> {
+        let id = &work.id;
+        let mut keyed_outputs: Vec<_> = work
+            .outputs
             .iter()
             .map(|output| {
                 (
@@ -129,8 +153,16 @@ impl Layout {
         let registration = derive_registration_id(id)
             .filter(|_| !has_started && !registered_ids.contains(id))
             .map(|id| Registration { id, sequence });
+        let barrier_lanes = match work.revision {
+            Some(revision) if revision.kind == RevisionKind::Amendment && lanes.is_open() => {
+                (1..lanes.lane_count()).collect()
+            }
+            _ => store.list_due_barriers(id)?,
+        };
         Ok(Self {
             registration,
+            barrier_lanes,
+            revision: work.revision,
             id: id.clone(),
             lanes,
             payouts_by_lane,
@@ -142,13 +174,33 @@ impl Layout {
         !self.lanes.is_open() && self.lanes.lane_count() > 1
     }
 
+    /// Tells whether the next transaction is a split that spends a lock of lane 0. The only payout of
+    /// an id with one lane saves its revision itself.
+    fn needs_locked_split(&self) -> bool {
+        let is_one_payout = self.lanes.lane_count() == 1 && self.payouts.len() == 1;
+        self.needs_opening() || (self.revision.is_some() && !is_one_payout)
+    }
+
+    fn get_task(&self, node: &Node) -> Task {
+        match node.payout_index {
+            None => Task::Split,
+            Some(index) => match index.checked_sub(self.payouts.len()) {
+                None => Task::Payout(self.payouts[index]),
+                Some(barrier_index) => Task::Barrier {
+                    lane: self.barrier_lanes[barrier_index],
+                },
+            },
+        }
+    }
+
     /// Returns the outputs of the lane's earlier payouts, and those of `payout`.
     fn split_lane(&self, payout: Payout) -> (&[Vec<PlannedOutput>], &[PlannedOutput]) {
         let payouts = &self.payouts_by_lane[payout.lane];
         (&payouts[..payout.position], &payouts[payout.position])
     }
 
-    fn list_payout_nodes(&self, fee: u64) -> Vec<Node> {
+    /// Returns the nodes of the payouts, followed by those of the barriers.
+    fn list_leaf_nodes(&self, fee: u64) -> Vec<Node> {
         let nodes = self.payouts.iter().enumerate().map(|(index, &payout)| {
             let outputs = self.split_lane(payout).1;
             let values = outputs.iter().map(|output| output.value);
@@ -159,12 +211,14 @@ impl Layout {
             }
             node
         });
-        nodes.collect()
+        let barrier_indexes = (self.payouts.len()..).take(self.barrier_lanes.len());
+        let barriers = barrier_indexes.map(|index| Node::new(Some(index), Vec::new(), fee));
+        nodes.chain(barriers).collect()
     }
 
     fn plan_funding(&self, values: Vec<u64>, fee: u64) -> Funding {
-        let mut funding = Funding::new(self.list_payout_nodes(fee), values, fee);
-        if self.needs_opening() {
+        let mut funding = Funding::new(self.list_leaf_nodes(fee), values, fee);
+        if self.needs_locked_split() {
             funding.start_with_split();
         }
         if self.registration.is_some() {
@@ -181,28 +235,56 @@ impl Layout {
         let outputs = values
             .iter()
             .map(|&value| PlannedOutput::new(address.clone(), value, OutputRole::Change));
-        let (planner, operation) = (
+        let (planner, mut outputs) = (
             Planner::new(store)?,
             pad_to_payout(store, outputs.collect()),
         );
-        let build_request = |id| DueRequest {
-            id,
-            operation,
-            resources: Vec::new(),
-        };
         if let Some(Registration { id, sequence }) = &self.registration {
             if store.list_registered_payrolls()?.len() != *sequence {
                 return Ok(Step::Skip);
             }
             let lock = Lock::derive_for_registration(store.account, *sequence);
-            planner.plan_with_lock(build_request(id.clone()), lock)
-        } else if !self.needs_opening() {
-            planner.plan_transaction(build_request(store.generate_split_id(&self.id)?))
-        } else if store.read_lanes(&self.id)?.is_open() {
-            Ok(Step::Skip)
-        } else {
-            planner.plan_opening(build_request(self.id.clone()), &self.lanes)
+            return planner.plan_with_lock(build_internal_request(id.clone(), outputs), lock);
         }
+        if !self.needs_locked_split() {
+            return planner
+                .plan_transaction(build_internal_request(generate_payment_id(), outputs));
+        }
+        // The revision was selected against the wages that these locks have paid.
+        let saved_lanes = store.read_lanes(&self.id)?;
+        if saved_lanes.is_open() && saved_lanes != self.lanes {
+            return Ok(Step::Skip);
+        }
+        if self.needs_opening() {
+            for (output_index, output) in outputs.iter_mut().enumerate() {
+                output.part_index = OPENING_PART_INDEX;
+                output.memo = encode_boundaries(&self.lanes, output_index);
+            }
+        }
+        let sequence = self.lanes.sequences[0];
+        let record = (self.revision).map_or(
+            PayrollRecord::Barrier { lane: 0, sequence },
+            PayrollRecord::Revision,
+        );
+        let request = build_internal_request(self.id.clone(), outputs);
+        (planner.with_record(Some(record))).plan_in_lane(request, 0, sequence)
+    }
+
+    /// Rule LOCK-11: plans the empty transaction that spends the next lock of `lane`.
+    fn plan_barrier(&self, store: &Store, lane: usize, allow_delay: bool) -> Result<Step> {
+        if !store.list_due_barriers(&self.id)?.contains(&lane) {
+            return Ok(Step::Skip);
+        }
+        if !allow_delay {
+            check_lag(store, std::iter::empty())?;
+        }
+        let sequence = store.read_lanes(&self.id)?.sequences[lane];
+        let record = PayrollRecord::Barrier {
+            lane: lane as u32,
+            sequence,
+        };
+        let request = build_internal_request(self.id.clone(), pad_to_payout(store, Vec::new()));
+        (Planner::new(store)?.with_record(Some(record))).plan_in_lane(request, lane, sequence)
     }
 
     /// Rule LOCK-3. A payout is skipped, and so planned again, unless each lock that its lane has
@@ -241,54 +323,58 @@ impl Layout {
         }
         let request = PaymentRequest {
             id: self.id.clone(),
-            operation: match outputs {
-                [invoice] if invoice.is_invoice => Operation::Private(outputs.to_vec()),
+            operation: Operation::Private(match outputs {
+                [invoice] if invoice.is_invoice => outputs.to_vec(),
                 _ => pad_to_payout(store, outputs.to_vec()),
-            },
+            }),
         };
         plan_request(store, request, allow_delay, |due| {
-            Planner::new(store)?.plan_in_lane(due, lane, sequence)
+            let record = self.revision.map(PayrollRecord::Revision);
+            (Planner::new(store)?.with_record(record)).plan_in_lane(due, lane, sequence)
         })
     }
 }
 
-pub(super) fn count_transactions(
-    store: &Store,
-    id: &PaymentId,
-    due_outputs: &[PlannedOutput],
-) -> Result<Option<usize>> {
-    let layout = Layout::new(store, id, due_outputs)?;
-    Ok(layout
+pub(super) fn count_transactions(store: &Store, work: &PayrollWork) -> Result<Option<usize>> {
+    Ok(Layout::new(store, work)?
         .plan_funding(store.list_expected_values()?, store.account.genesis.fee.0)
         .count_transactions())
 }
 
 pub(super) fn plan_round(
     store: &Store,
-    id: &PaymentId,
-    due_outputs: &[PlannedOutput],
+    work: &PayrollWork,
     options: RoundOptions,
 ) -> Result<Vec<Job>> {
     let (layout, fee) = (
-        Arc::new(Layout::new(store, id, due_outputs)?),
+        Arc::new(Layout::new(store, work)?),
         store.account.genesis.fee.0,
     );
-    let get_payout = |node: &Node| node.payout_index.map(|index| layout.payouts[index]);
-    let can_start = |node: &Node| get_payout(node).is_none_or(|payout| payout.position == 0);
+    let may_split =
+        options.may_split || layout.needs_locked_split() || layout.registration.is_some();
+    let list_tasks = |mut nodes: Vec<Node>| {
+        nodes.retain(|node| match layout.get_task(node) {
+            Task::Split => may_split,
+            Task::Barrier { .. } => true,
+            Task::Payout(payout) => {
+                layout.barrier_lanes.is_empty() && payout.position < MAX_CHAIN_LENGTH
+            }
+        });
+        let tasks = nodes.into_iter();
+        Vec::from_iter(tasks.map(|node| (layout.get_task(&node), node.output_values)))
+    };
     let values = store.list_free_notes()?.into_iter().map(|(_, value)| value);
-    let mut nodes = layout.plan_funding(values.collect(), fee).into_next_round();
-    let may_split = options.may_split || layout.needs_opening() || layout.registration.is_some();
-    nodes.retain(|node| node.payout_index.is_some() || may_split);
-    if !nodes.iter().any(can_start) {
+    let mut tasks = list_tasks(layout.plan_funding(values.collect(), fee).into_next_round());
+    if (tasks.iter()).all(|(task, _)| matches!(task, Task::Payout(payout) if payout.position > 0)) {
         // Rule LOCK-5: two copies with different files could split each other's notes forever.
-        nodes = layout.list_payout_nodes(fee);
+        tasks = list_tasks(layout.list_leaf_nodes(fee));
     }
-    nodes.retain(|node| get_payout(node).is_none_or(|payout| payout.position < MAX_CHAIN_LENGTH));
-    let jobs = nodes.into_iter().map(|node| -> Job {
-        let (layout, payout) = (Arc::clone(&layout), get_payout(&node));
-        Arc::new(move |store| match payout {
-            Some(payout) => layout.plan_payout(store, payout, options.allow_delay),
-            None => layout.plan_split(store, &node.output_values, options.allow_delay),
+    let jobs = tasks.into_iter().map(|(task, values)| -> Job {
+        let (layout, allow_delay) = (Arc::clone(&layout), options.allow_delay);
+        Arc::new(move |store| match task {
+            Task::Split => layout.plan_split(store, &values, allow_delay),
+            Task::Barrier { lane } => layout.plan_barrier(store, lane, allow_delay),
+            Task::Payout(payout) => layout.plan_payout(store, payout, allow_delay),
         })
     });
     Ok(jobs.collect())
@@ -305,10 +391,10 @@ mod tests {
             (1, 1),
             (15, 1),
             (16, 2),
-            (1920, 128),
-            (1921, 65),
+            (1800, 120),
+            (1801, 61),
             (10_000, 112),
-            (200_000, 127),
+            (200_000, 120),
         ] {
             let address_keys: Vec<u64> = (1..=wage_count).collect();
             let lanes = cut_lanes(address_keys.iter().copied());

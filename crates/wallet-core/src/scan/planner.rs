@@ -8,19 +8,20 @@ use shardnote_protocol::{
     note::Nullifier,
     settlement::AnchorOpening,
     text::PaymentId,
-    transaction::{ClearCredit, Shape},
+    transaction::ClearCredit,
 };
 
-use super::locks::{Lock, TillLock, encode_boundaries};
+use super::locks::{Lock, TillLock};
 use crate::{
     error::{Result, WalletError},
     order_tag::derive_order_id,
-    payment::{OPENING_PART_INDEX, derive_opening_id},
+    payment::derive_history_id,
     plan::{
         DueRequest, Operation, Plan, ReservedPlan, Step, generate_payment_id,
         selection::{Selection, get_max_input_count, select_notes},
     },
-    store::{Cursor, Lanes, ReservationTerms, Resource, Store},
+    revision::PayrollRecord,
+    store::{Cursor, ReservationTerms, Resource, Store},
 };
 
 /// Builds plans under the newest anchor (rule PRIV-2).
@@ -30,8 +31,8 @@ pub(super) struct Planner<'a> {
     anchor_opening: AnchorOpening,
     /// The locks that the transaction spends.
     locks: Vec<Lock>,
-    /// Set if the transaction opens these lanes.
-    opened_lanes: Option<&'a Lanes>,
+    /// What the memo of the change holds.
+    record: Option<PayrollRecord>,
 }
 
 /// Rule TILL-4: plans `request` as the transaction that spends `lock`.
@@ -61,7 +62,7 @@ impl<'a> Planner<'a> {
             cursor,
             anchor_opening,
             locks: Vec::new(),
-            opened_lanes: None,
+            record: None,
         })
     }
 
@@ -115,10 +116,9 @@ impl<'a> Planner<'a> {
         self.plan_operation(request)
     }
 
-    /// Rule LOCK-2: plans the split `request` as the first transaction of its id.
-    pub fn plan_opening(mut self, request: DueRequest, lanes: &'a Lanes) -> Result<Step> {
-        self.opened_lanes = Some(lanes);
-        self.plan_in_lane(request, 0, 0)
+    /// Makes the change of the transaction hold `record`, if there is one.
+    pub fn with_record(self, record: Option<PayrollRecord>) -> Self {
+        Self { record, ..self }
     }
 
     fn plan_operation(self, request: DueRequest) -> Result<Step> {
@@ -219,15 +219,10 @@ impl<'a> Planner<'a> {
             Some(Selection::Inputs(indexes)) => {
                 let (inputs, input_total) = resolve_notes(&indexes);
                 let change = input_total - required_total as u64;
-                if let Some(lanes) = self.opened_lanes {
-                    self.add_boundaries(&mut outputs, change, lanes);
-                } else if let Some(wage_count) = self.store.read_payout_wage_count(&id, &outputs)? {
-                    // Rule LOCK-6. The builder would omit change of value 0.
+                if let Some(record) = self.record {
                     let address = self.store.account.derive_default_address();
-                    outputs.push(PlannedOutput {
-                        part_index: wage_count,
-                        ..PlannedOutput::new(address, change, OutputRole::Change)
-                    });
+                    outputs.push(record.plan_change(address, change));
+                    resources.extend(Resource::from_record(&id, &record));
                 }
                 let plan =
                     self.create_plan(id, &inputs, outputs, credit.map(ClearLeg::Unshield))?;
@@ -248,24 +243,6 @@ impl<'a> Planner<'a> {
                     Err(WalletError::InsufficientPrivateFunds { fee })
                 }
             }
-        }
-    }
-
-    /// The boundaries need the memos of all outputs, so this adds the change and the padding itself.
-    fn add_boundaries(&self, outputs: &mut Vec<PlannedOutput>, change: u64, lanes: &Lanes) {
-        let address = self.store.account.derive_default_address();
-        outputs.push(PlannedOutput::new(
-            address.clone(),
-            change,
-            OutputRole::Change,
-        ));
-        outputs.resize(
-            Shape::Payout.output_count(),
-            PlannedOutput::new(address, 0, OutputRole::Padding),
-        );
-        for (output_index, output) in outputs.iter_mut().enumerate() {
-            output.part_index = OPENING_PART_INDEX;
-            output.memo = encode_boundaries(lanes, output_index);
         }
     }
 
@@ -290,10 +267,7 @@ impl<'a> Planner<'a> {
             clear_leg,
         };
         Ok(Plan::Private {
-            id: match self.opened_lanes {
-                Some(_) => derive_opening_id(&plan.payment_id),
-                None => plan.payment_id.clone(),
-            },
+            id: derive_history_id(&plan, self.record),
             build: Box::new(|genesis, key| plan.build(genesis, key, &mut rand::rng())),
         })
     }

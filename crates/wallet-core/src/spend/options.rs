@@ -68,11 +68,14 @@ pub struct PaymentOptions {
     pub allow_delay: bool,
     /// A payroll pays its refunded wages again even if later payments may have replaced them.
     pub repay_refunded: bool,
+    /// A payroll's file replaces this revision, if that is the newest one (rule LOCK-6).
+    pub amends_revision: Option<u32>,
     /// The front end has selected the id, so the user may repeat the command without it. The call
     /// reports [`PaymentEvent::IdAssigned`], and rule GUARD-1 can refuse it.
     pub is_id_implicit: bool,
     /// Limits each wait, for funds and for the target. By default it outlasts the anchor window,
-    /// so that a transaction that is never saved is reported as failed.
+    /// so that a transaction that is never saved is reported as failed. If it is set, it also limits
+    /// the time of a payroll's plan and run together.
     pub timeout: Option<Duration>,
     pub on_event: Option<Callback<PaymentEvent>>,
 }

@@ -20,7 +20,6 @@ use crate::{
     intent::IntentState,
     legacy::payment_ids::find_last_transfer,
     payment::Payment,
-    payroll::read_payroll_state,
     plan::{PaymentRequest, check_parts},
     status::{Outcome, PaymentKind, PaymentState, PaymentStatus},
     storage::Lease,
@@ -150,11 +149,8 @@ pub(crate) async fn add_payment_state(
             let state = read_single_state(store, &find_last_transfer(store, &owned_id)?, false)?;
             return Ok(state.filter(|state| state.outcome() != Outcome::Unpaid));
         }
-        let state = read_payroll_state(store, &owned_id, false)?;
-        Ok(parts
-            .iter()
-            .any(|part| part.status.is_live())
-            .then_some(state))
+        let state = store.read_payroll_state(&owned_id, false)?;
+        Ok(state.filter(|_| parts.iter().any(|part| part.status.is_live())))
     });
     let status = match state.await {
         Ok(Some(state)) => state,

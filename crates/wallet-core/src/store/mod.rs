@@ -9,10 +9,13 @@ mod intents;
 mod key_changes;
 mod lag;
 mod lanes;
+mod legacy_payrolls;
 mod notes;
 mod payments;
-mod payroll_plans;
-mod payroll_splits;
+mod payroll_files;
+mod payroll_registrations;
+mod payroll_revisions;
+mod payroll_state;
 mod refunds;
 mod requests;
 mod rescan;
@@ -23,7 +26,6 @@ mod tags;
 mod tills;
 mod wages;
 
-pub(crate) use self::payroll_splits::{derive_registration_id, format_payroll_id};
 pub use self::{
     cursor::{Cursor, ShardStatuses, SyncState, SyncedBlock},
     freshness::Finality,
@@ -36,7 +38,13 @@ pub use self::{
     reservations::{Reservation, ReservationTerms, Resource},
     schema::{Identity, create_database, has_wallet, open_database},
     tills::{Retirement, Till},
-    wages::{Attempt, PartSelector, compute_wage_digest},
+    wages::{Attempt, PartSelector},
+};
+pub(crate) use self::{
+    payroll_files::FileDigests,
+    payroll_registrations::{derive_registration_id, format_payroll_id},
+    payroll_state::{PayrollHistory, PayrollVersion},
+    wages::match_wages,
 };
 use crate::{
     account::Account,

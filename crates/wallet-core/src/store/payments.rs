@@ -278,7 +278,6 @@ impl Store<'_> {
         )?;
         for (sequence, mut payment) in pending {
             payment.apply_event(self.account.shard, StatusEvent::Invalidated);
-            self.delete_local_wage(&payment)?;
             self.update_payment(sequence, &payment)?;
         }
         Ok(())

@@ -21,6 +21,7 @@ use super::{Store, sql::Blob};
 use crate::{
     error::{Result, WalletError},
     payment::derive_own_payments,
+    revision::{PayrollRecord, RECORD_PART_INDEX},
     status::PaymentKind,
     storage::{Lease, LeaseName},
 };
@@ -35,6 +36,14 @@ pub enum Resource {
     TagCounter(TagKey),
     /// The digest of an invoice's address.
     Invoice(Digest),
+}
+
+impl Resource {
+    /// Returns what shows lookups that a transaction with `record` is changing the payroll `id`.
+    pub fn from_record(id: &PaymentId, record: &PayrollRecord) -> Option<Self> {
+        matches!(record, PayrollRecord::Revision(_))
+            .then(|| Self::Part(id.clone(), RECORD_PART_INDEX))
+    }
 }
 
 /// What a transaction reserves.
@@ -118,7 +127,6 @@ impl Store<'_> {
                 intent.is_withdrawn = false;
                 intent.clear_signature = signature.filter(|_| payment.kind == PaymentKind::Clear);
             })?;
-            self.record_local_wage(&payment)?;
         }
         Ok(())
     }

@@ -6,9 +6,9 @@ use shardnote_protocol::{chain::ShardId, committee_tracker::KnownChange};
 use super::{
     Cursor, Store,
     key_changes::{read_key_changes, write_key_changes},
+    legacy_payrolls::fill_payroll_plans,
     notes::fill_received_outputs,
     payments::clear_failed_fees,
-    payroll_plans::fill_payroll_plans,
     sql::Blob,
 };
 use crate::{
@@ -51,6 +51,7 @@ const MIGRATIONS: &[Migration] = &[
     |sql| {
         sql.run_script(include_str!("schema_intents.sql"))?;
         sql.run_script(include_str!("schema_fees.sql"))?;
+        sql.run_script(include_str!("schema_revisions.sql"))?;
         Ok(())
     },
 ];

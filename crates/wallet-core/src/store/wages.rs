@@ -1,4 +1,4 @@
-//! The queries of the history that only payrolls need, and the lines of their files.
+//! The queries of the history that only payrolls need.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
@@ -11,7 +11,9 @@ use shardnote_protocol::{
 use super::{Store, sql::Blob};
 use crate::{
     error::{Result, WalletError},
+    intent::IntentState,
     payment::{FIRST_WAGE_PART_INDEX, Payment},
+    revision::compute_wage_digest,
     status::PaymentStatus,
     storage::SqlTransaction,
 };
@@ -28,11 +30,8 @@ pub enum PartSelector {
     Line(u64),
 }
 
-pub fn compute_wage_digest(address: &Address, amount: u64, memo: &Memo) -> Digest {
-    Digest::from_value("shardnote 1 wage", &(address, amount, memo))
-}
-
 /// The entry of the history that says what one wage has come to.
+#[derive(Clone)]
 pub struct Attempt {
     pub payment: Payment,
     /// Those of `payment`, or of the refunded wage that it marks as paid otherwise.
@@ -43,15 +42,19 @@ pub struct Attempt {
 }
 
 impl Attempt {
+    /// A mark counts as settled once it is saved, even if it is refunded itself.
+    pub fn compute_state(&self) -> IntentState {
+        IntentState::from_attempts(std::slice::from_ref(&self.payment))
+    }
+
     /// Rule LOCK-3: tells whether the wage must not be paid again.
     pub fn is_paid(&self) -> bool {
-        let status = self.payment.status;
-        status.is_live() || (status == PaymentStatus::Refunded && self.payment.is_paid_otherwise())
+        !self.compute_state().is_due()
     }
 
     /// Tells whether the wage was refunded, and is neither paid again nor marked.
     pub fn is_refunded(&self) -> bool {
-        !self.is_paid() && self.payment.status == PaymentStatus::Refunded
+        self.compute_state() == IntentState::Attempted(PaymentStatus::Refunded)
     }
 
     pub fn is_failed(&self) -> bool {
@@ -63,6 +66,37 @@ impl Attempt {
         let address = self.payment.address()?;
         Some(compute_wage_digest(address, self.amount, &self.memo))
     }
+}
+
+/// Returns the attempt of each of `wage_digests`, and the rest of `wages`. Equal wages match in the
+/// order of their part indexes, and paid ones first if some remain unmatched.
+pub(crate) fn match_wages(
+    wages: Vec<Attempt>,
+    wage_digests: &[Digest],
+) -> (Vec<Option<Attempt>>, Vec<Attempt>) {
+    let mut groups = HashMap::<_, (Vec<Attempt>, Vec<usize>)>::new();
+    for wage in wages {
+        groups
+            .entry(wage.compute_digest())
+            .or_default()
+            .0
+            .push(wage);
+    }
+    for (row_index, &digest) in wage_digests.iter().enumerate() {
+        groups.entry(Some(digest)).or_default().1.push(row_index);
+    }
+    let (mut attempts, mut unmatched) = (vec![None; wage_digests.len()], Vec::new());
+    for (mut wages, row_indexes) in groups.into_values() {
+        if row_indexes.len() < wages.len() {
+            wages.sort_by_key(|wage| !wage.is_paid());
+            unmatched.extend(wages.split_off(row_indexes.len()));
+        }
+        for (wage, row_index) in wages.into_iter().zip(row_indexes) {
+            attempts[row_index] = Some(wage);
+        }
+    }
+    unmatched.sort_by_key(|wage| wage.payment.part_index);
+    (attempts, unmatched)
 }
 
 fn read_history(sql: &dyn SqlTransaction, id: &PaymentId) -> Result<Vec<Payment>> {
@@ -136,8 +170,13 @@ impl Store<'_> {
     /// Returns one attempt for each wage of `id` that has any, ordered by `part_index`.
     pub fn list_wages(&self, id: &PaymentId) -> Result<Vec<Attempt>> {
         let mut attempts = read_latest_attempts(self.sql, id)?;
-        let wage_count = self.read_wage_count(id)?;
-        remove_superseded_failures(&mut attempts, wage_count);
+        if attempts.iter().any(Attempt::is_failed) {
+            let wage_count = match self.read_newest_revision(id)? {
+                Some(revision) => Some(revision.wage_count as usize),
+                None => self.read_legacy_counts(id)?.highest_count,
+            };
+            remove_superseded_failures(&mut attempts, wage_count);
+        }
         Ok(attempts)
     }
 
@@ -155,30 +194,17 @@ impl Store<'_> {
         Ok(parts)
     }
 
-    /// Returns the refunded wages that are neither paid again nor marked as paid otherwise.
-    pub fn list_unpaid_wages(&self) -> Result<Vec<Payment>> {
-        let ids = self.sql.query_rows(
+    /// Returns the payrolls with a refunded wage that is neither paid again nor marked.
+    pub(super) fn list_refunded_payrolls(&self) -> Result<Vec<PaymentId>> {
+        self.sql.query_rows(
             "SELECT id FROM payments AS wage
              WHERE status = 'refunded' AND part_index >= ?1 AND NOT EXISTS (
                  SELECT 1 FROM payments WHERE id = wage.id AND part_index = wage.part_index
                      AND sequence > wage.sequence AND +status != 'failed')
              GROUP BY id ORDER BY MIN(sequence)",
             &[&FIRST_WAGE_PART_INDEX],
-            |row| row.get_blob::<PaymentId>(0),
-        )?;
-        let mut wages = Vec::new();
-        for id in ids {
-            let refunded = self
-                .list_wages(&id)?
-                .into_iter()
-                .filter(Attempt::is_refunded);
-            wages.extend(
-                refunded
-                    .map(|attempt| attempt.payment)
-                    .filter(Payment::is_wage),
-            );
-        }
-        Ok(wages)
+            |row| row.get_blob(0),
+        )
     }
 
     /// Returns the wages of all payrolls to `address` that have not failed, oldest first.
@@ -205,60 +231,6 @@ impl Store<'_> {
             "SELECT payment FROM payments
              WHERE id != ?1 AND +status != 'failed' ORDER BY sequence",
             &[&Blob(id)],
-            |row| row.get_blob(0),
-        )
-    }
-
-    /// Deletes each stored line of `id` that holds another wage in `lines`. Messages about both
-    /// files exist then, so the line number identifies no wage until the next run.
-    pub fn delete_conflicting_wage_lines(
-        &self,
-        id: &PaymentId,
-        mut lines: impl Iterator<Item = (u64, Digest)>,
-    ) -> Result<()> {
-        let sql = "DELETE FROM wage_lines WHERE id = ?1 AND line_number = ?2 AND wage_digest != ?3";
-        lines.try_for_each(|(line_number, digest)| {
-            self.sql
-                .execute_statement(sql, &[&Blob(id), &line_number, &Blob(digest)])
-        })
-    }
-
-    /// Replaces the lines of payroll `id`. Each has a value of [`compute_wage_digest`].
-    pub fn write_wage_lines(
-        &self,
-        id: &PaymentId,
-        mut lines: impl Iterator<Item = (u64, Digest)>,
-    ) -> Result<()> {
-        self.sql
-            .execute_statement("DELETE FROM wage_lines WHERE id = ?1", &[&Blob(id)])?;
-        let sql = "INSERT OR REPLACE INTO wage_lines VALUES (?1, ?2, ?3)";
-        lines.try_for_each(|(line_number, digest)| {
-            self.sql
-                .execute_statement(sql, &[&Blob(id), &line_number, &Blob(digest)])
-        })
-    }
-
-    /// Records that the wage of `id` with `wage_digest` is for `person`. Later files delete nothing.
-    pub fn write_wage_person(
-        &self,
-        id: &PaymentId,
-        wage_digest: Digest,
-        person: &str,
-    ) -> Result<()> {
-        self.sql.execute_statement(
-            "INSERT OR REPLACE INTO wage_persons VALUES (?1, ?2, ?3)",
-            &[&Blob(id), &Blob(wage_digest), &Blob(person)],
-        )
-    }
-
-    /// Returns the worker that a file of this directory has named for `wage` of `id`.
-    pub fn read_wage_person(&self, id: &PaymentId, wage: &Attempt) -> Result<Option<String>> {
-        let Some(wage_digest) = wage.compute_digest() else {
-            return Ok(None);
-        };
-        self.sql.query_first_row(
-            "SELECT person FROM wage_persons WHERE id = ?1 AND wage_digest = ?2",
-            &[&Blob(id), &Blob(wage_digest)],
             |row| row.get_blob(0),
         )
     }
@@ -295,16 +267,5 @@ impl Store<'_> {
             0 | 1 => Ok(parts.pop()),
             part_count => Err(WalletError::AmbiguousPart { part_count }),
         }
-    }
-
-    /// Returns the digest of the wage on `line_number`, and how many earlier lines equal it.
-    fn read_wage_line(&self, id: &PaymentId, line_number: u64) -> Result<Option<(Digest, usize)>> {
-        self.sql.query_first_row(
-            "SELECT wage_digest, (SELECT COUNT(*) FROM wage_lines
-                 WHERE id = ?1 AND line_number < ?2 AND wage_digest = line.wage_digest)
-             FROM wage_lines AS line WHERE id = ?1 AND line_number = ?2",
-            &[&Blob(id), &i64::try_from(line_number).ok()],
-            |row| Ok((row.get_blob(0)?, row.get(1)?)),
-        )
     }
 }

@@ -251,7 +251,6 @@ pub fn build_wages(payee: &Wallet, amounts: impl IntoIterator<Item = u64>) -> Ve
             payee: PaymentUri::from_address(payee.generate_address()),
             amount,
             memo: Memo::default(),
-            identity: Default::default(),
         });
     wages.collect()
 }

@@ -69,7 +69,7 @@ fn build_options() -> PaymentOptions {
 fn is_refusal(error: &WalletError) -> bool {
     matches!(
         error,
-        WalletError::PaidWageChanged { .. } | WalletError::PaidWageMissing { .. }
+        WalletError::PayrollChanged { .. } | WalletError::PaidWageMissing { .. }
     )
 }
 
@@ -327,7 +327,6 @@ async fn check_seed(files: &[File], old_row_count: usize, seed: u64) {
         payee: derive_address(index).into(),
         amount,
         memo: Memo::default(),
-        identity: Default::default(),
     };
     let mut simulation = Simulation {
         other_device: Device::restore(&harness, "other").await,
@@ -388,6 +387,12 @@ async fn check_seed(files: &[File], old_row_count: usize, seed: u64) {
             "payee_index={index} was paid twice"
         );
     }
+    let (device, id) = (&simulation.other_device, ID.parse().unwrap());
+    let newest = device.run_to_end(&simulation.harness, async {
+        device.wallet.sync().await.unwrap();
+        device.wallet.read_payroll_revision(&id).await.unwrap()
+    });
+    let newest = newest.await.unwrap();
     for (file, is_refused) in files
         .iter()
         .zip(simulation.files.iter())
@@ -398,10 +403,11 @@ async fn check_seed(files: &[File], old_row_count: usize, seed: u64) {
                 .map(move |(_, &is_refused)| (file, is_refused))
         })
     {
+        let total: u64 = file.iter().map(|row| row.1).sum();
         if is_refused {
             assert!(
-                !is_subset(&paid_rows, file),
-                "a file with every paid wage was refused"
+                total != newest.total.unwrap().0 || !is_subset(&paid_rows, file),
+                "the file of the newest revision was refused"
             );
         } else {
             assert!(
@@ -410,6 +416,23 @@ async fn check_seed(files: &[File], old_row_count: usize, seed: u64) {
             );
         }
     }
+    // Rule LOCK-6: an amendment completes any file that has every paid wage.
+    let mut candidates = files.iter().zip(&simulation.files);
+    let (_, wages) = (candidates.find(|(file, _)| is_subset(&paid_rows, file)))
+        .expect("the paid wages are those of no single file");
+    let amendment = async {
+        let options = PaymentOptions {
+            amends_revision: Some(newest.revision),
+            ..build_options()
+        };
+        let plan = (device.wallet).plan_payroll(Some(id.clone()), wages.clone(), &options);
+        device.wallet.run_payroll(&plan.await?, &options).await
+    };
+    let result = device.run_to_end(&simulation.harness, amendment).await;
+    result.unwrap();
+    simulation.harness.lock_chains().advance_epochs(2);
+    let total = wages.iter().map(|wage| wage.amount).sum::<u64>();
+    assert_eq!(fetch_private_balance(&payees).await, total);
 }
 
 /// Compares multisets.

@@ -23,7 +23,25 @@ pub async fn plan_wages(
 
 /// Returns the number of wages that were due.
 pub async fn pay_wages(wallet: &Wallet, id: Option<&str>, wages: &[Wage]) -> usize {
-    let plan = plan_wages(wallet, id, wages).await.unwrap();
+    complete_plan(wallet, plan_wages(wallet, id, wages).await.unwrap()).await
+}
+
+/// Like [`pay_wages`], for a file that replaces `revision` of the payroll "may".
+pub async fn amend_wages(wallet: &Wallet, revision: u32, wages: &[Wage]) -> usize {
+    let options = build_amendment_options(revision);
+    let plan = wallet.plan_payroll("may".parse().ok(), wages.to_vec(), &options);
+    complete_plan(wallet, plan.await.unwrap()).await
+}
+
+pub fn build_amendment_options(revision: u32) -> PaymentOptions {
+    PaymentOptions {
+        allow_delay: true,
+        amends_revision: Some(revision),
+        ..PaymentOptions::default()
+    }
+}
+
+async fn complete_plan(wallet: &Wallet, plan: PayrollPlan) -> usize {
     wallet
         .run_payroll(&plan, &PaymentOptions::default())
         .await
@@ -129,7 +147,7 @@ async fn edited_file_is_continued_or_refused() {
         &employer,
         Some("may"),
         &corrected,
-        "line 2: payroll \"may\" has already paid this address another",
+        "whose amount differs on line 2",
     )
     .await;
     let result = plan_wages(&employer, None, &corrected[1..2]).await;
@@ -180,7 +198,8 @@ async fn refunded_wages_are_paid_again() {
     harness.lock_chains().cut_off_chains.clear();
     harness.lock_chains().advance_epochs(2);
     wages[1].amount = 25;
-    assert_eq!(pay_wages(&employer, Some("may"), &wages).await, 2);
+    assert_refusal(&employer, Some("may"), &wages, "these lines are new: 2").await;
+    assert_eq!(amend_wages(&employer, 1, &wages).await, 2);
     assert_eq!(fetch_private_balance(&cut_off).await, 35);
     assert_eq!(fetch_private_balance(&healthy).await, 30);
 }

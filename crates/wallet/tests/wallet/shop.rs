@@ -153,7 +153,6 @@ async fn payroll_with_two_addresses_of_a_light_order_is_refused() {
         payee,
         amount: 5,
         memo: Memo::default(),
-        identity: Default::default(),
     });
     let options = PaymentOptions::default();
     let result = founder.plan_payroll(None, wages.collect(), &options).await;

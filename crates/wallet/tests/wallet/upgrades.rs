@@ -33,27 +33,20 @@ async fn open_employer() -> (TempDir, Wallet, Context) {
 }
 
 #[tokio::test]
-async fn interrupted_payroll_of_schema_version_8_is_incomplete_after_the_anchor_window() {
-    let (_root, wallet, context) = open_employer().await;
-    let skip_anchor_window = context.write_store(|store| {
-        let mut cursor = store.read_cursor()?;
-        cursor.header.as_mut().unwrap().context.timestamp_ms +=
-            store.account.genesis.timing.anchor_window_ms + 1;
-        store.write_cursor(&cursor)
-    });
-    skip_anchor_window.await.unwrap();
+async fn interrupted_payroll_of_schema_version_8_is_incomplete() {
+    let (_root, wallet, _) = open_employer().await;
     let id = "interrupted".parse().unwrap();
     let (state, parts) = wallet.read_payment(&id).await.unwrap();
     assert_eq!((state.to_string(), parts.len()), ("incomplete".into(), 30));
 }
 
-/// Rule LOCK-6. With a count of 1, a mark of the refunded wage would stand for the other one.
+/// Rule LOCK-12. With a count of 1, a mark of the refunded wage would stand for the other one.
 #[tokio::test]
 async fn migrated_wage_count_includes_a_refunded_wage_without_a_row() {
-    let (_root, _, context) = open_employer().await;
+    let (_root, wallet, _) = open_employer().await;
     let id = "readdressed".parse().unwrap();
-    let wage_count = context.read_store(move |store| store.read_wage_count(&id));
-    assert_eq!(wage_count.await.unwrap(), Some(2));
+    let revision = wallet.read_payroll_revision(&id).await.unwrap().unwrap();
+    assert_eq!((revision.revision, revision.wage_count), (0, Some(2)));
 }
 
 /// That release did not record which calls were killed, so each payment must refuse an equal one.

@@ -1,8 +1,10 @@
 //! Refunded wages, the selection of one wage, and what a payroll or a shop shows in public.
 
 mod identity;
+mod legacy;
 mod model;
 mod other_copies;
+mod revisions;
 
 use std::collections::BTreeSet;
 
@@ -17,7 +19,7 @@ use shardnote_wallet_core::platform::Clock;
 
 use crate::{
     harness::*,
-    payroll::{assert_refusal, pay_wages, plan_wages},
+    payroll::{assert_refusal, build_amendment_options, pay_wages},
     simulated_host::Device,
 };
 
@@ -81,7 +83,9 @@ async fn refunded_wage_stays_listed_until_paid_or_marked() {
         .await;
     assert_eq!(fetch_unpaid_amounts(&restored).await, [30]);
     wages[2].amount = 35;
-    let plan = plan_wages(&restored, Some("may"), &wages).await.unwrap();
+    let options = build_amendment_options(1);
+    let plan = restored.plan_payroll("may".parse().ok(), wages, &options);
+    let plan = plan.await.unwrap();
     restored.run_payroll(&plan, &options).await.unwrap();
     let results = restored.list_wage_results(&plan).await.unwrap();
     assert!(
@@ -139,11 +143,17 @@ async fn discloses_by_line_or_payee_and_refuses_next_month_under_same_id() {
         &employer,
         Some("may"),
         &wages,
-        "line 5: payroll \"may\" has already paid this wage with another memo",
+        "whose memo differs on line 5",
     )
     .await;
     wages[4].payee = workers.generate_address().into();
-    assert_refusal(&employer, Some("may"), &wages, "the amount on line 5").await;
+    assert_refusal(
+        &employer,
+        Some("may"),
+        &wages,
+        "whose address differs on line 5",
+    )
+    .await;
 }
 
 #[tokio::test]

@@ -27,6 +27,7 @@ impl HttpError {
             failure: Box::new(Failure {
                 error: remove_rule_ids(&message.to_string()),
                 error_code: code,
+                newest_revision: None,
                 payment: None,
             }),
         }

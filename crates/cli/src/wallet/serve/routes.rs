@@ -29,7 +29,7 @@ use shardnote_protocol::{
 };
 use shardnote_wallet::{
     HistoryFeed, Outcome, PaymentOptions, PaymentState, RequestTerms, Transfer, TransferAmount,
-    Wage, WageIdentity, WageOrigin, WaitTarget, Wallet, WalletError,
+    Wage, WaitTarget, Wallet, WalletError,
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, watch};
 
@@ -83,8 +83,7 @@ struct PayrollBody {
     dry_run: bool,
     #[serde(default)]
     repay_refunded: bool,
-    #[serde(default)]
-    keep_refunded: bool,
+    amends_revision: Option<u32>,
 }
 
 #[derive(Deserialize)]
@@ -93,7 +92,6 @@ struct WageBody {
     to: String,
     amount: Amount,
     memo: Option<String>,
-    corrects_part_index: Option<u32>,
 }
 
 #[derive(Deserialize)]
@@ -402,6 +400,7 @@ async fn create_payroll(
     let (Json(body), wallet) = (body?, &service.wallet);
     let options = PaymentOptions {
         repay_refunded: body.repay_refunded,
+        amends_revision: body.amends_revision,
         ..query?.build_options()
     };
     let id = service.parse_idempotency_key(&headers).await?;
@@ -422,10 +421,6 @@ async fn create_payroll(
                 payee: service.parse_payee(&wage.to, &name)?,
                 amount: wage.amount.0,
                 memo: parse_memo(wage.memo, &name)?.unwrap_or_default(),
-                identity: WageIdentity {
-                    person: None,
-                    origin: WageOrigin::new(wage.corrects_part_index, body.keep_refunded),
-                },
             })
         });
     let wages = wages.collect::<Result<Vec<_>, HttpError>>()?;

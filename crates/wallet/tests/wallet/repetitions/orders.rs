@@ -82,7 +82,6 @@ async fn prepare_payment(wallet: &Wallet, invoice: &PaymentUri) -> PaymentReques
 
 fn build_invoice_wage(line_number: u64, invoice: &PaymentUri) -> Wage {
     Wage {
-        identity: Default::default(),
         line_number,
         payee: invoice.clone(),
         amount: invoice.amount.unwrap(),

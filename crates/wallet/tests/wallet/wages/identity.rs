@@ -4,14 +4,14 @@
 use std::{pin::pin, task::Poll, time::Duration};
 
 use futures::poll;
-use shardnote_protocol::request::RequestKind;
+use shardnote_protocol::{request::RequestKind, transaction::Transaction};
 use shardnote_wallet::{
-    Operation, PartSelector, PaymentOptions, PaymentRequest, Wage, WageOrigin, Wallet, WalletError,
+    Operation, PartSelector, PaymentOptions, PaymentRequest, Wage, Wallet, WalletError,
 };
 
 use crate::{
     harness::*,
-    payroll::{assert_refusal, pay_wages, plan_wages},
+    payroll::{amend_wages, assert_refusal, pay_wages, plan_wages},
     simulated_host::Device,
     wages::fetch_unpaid_amounts,
 };
@@ -19,11 +19,11 @@ use crate::{
 pub const ID: &str = "may";
 
 /// A payroll whose wages are all refunded. Their shard is still cut off.
-struct RefundedPayroll {
-    harness: Harness,
-    employer: Wallet,
-    workers: Wallet,
-    wages: Vec<Wage>,
+pub struct RefundedPayroll {
+    pub harness: Harness,
+    pub employer: Wallet,
+    pub workers: Wallet,
+    pub wages: Vec<Wage>,
 }
 
 pub fn build_delay_options() -> PaymentOptions {
@@ -39,7 +39,7 @@ pub async fn fetch_state(wallet: &shardnote_wallet_core::Wallet) -> String {
     format!("{state} {}", state.outcome())
 }
 
-async fn restore_employer(harness: &Harness, name: &str) -> Wallet {
+pub async fn restore_employer(harness: &Harness, name: &str) -> Wallet {
     (harness.restore_wallet(name, 0, &harness.founder_mnemonic)).await
 }
 
@@ -59,35 +59,67 @@ pub async fn interrupt_payroll(
     transaction_count: usize,
     saves_last: bool,
 ) {
+    let run = run_file(&device.wallet, wages, None);
+    let (result, last_transactions) = interrupt_call(harness, device, run, transaction_count).await;
+    result.transpose().unwrap();
+    if saves_last {
+        save_transactions(harness, last_transactions);
+    }
+}
+
+/// Plans and runs `wages` under [`ID`], without a timeout.
+pub async fn run_file(
+    wallet: &shardnote_wallet_core::Wallet,
+    wages: &[Wage],
+    amends_revision: Option<u32>,
+) -> Result<(), WalletError> {
     let options = PaymentOptions {
         allow_delay: true,
+        amends_revision,
         timeout: Some(Duration::MAX),
         ..build_saved_options()
     };
-    let plan = (device.wallet).plan_payroll(ID.parse().ok(), wages.into(), &options);
-    let plan = device.run_to_end(harness, plan).await.unwrap();
-    let mut run = pin!(tokio::task::unconstrained(
-        device.wallet.run_payroll(&plan, &options)
-    ));
-    let mut transactions = Vec::new();
-    while transactions.len() < transaction_count {
+    let plan = wallet.plan_payroll(ID.parse().ok(), wages.into(), &options);
+    wallet.run_payroll(&plan.await?, &options).await
+}
+
+pub fn save_transactions(harness: &Harness, transactions: Vec<Transaction>) {
+    for transaction in transactions {
+        let mut chains = harness.lock_chains();
+        chains.mempool.push(transaction);
+        chains.save_mempool();
+    }
+}
+
+/// Drops `call` once it has submitted `transaction_count` transactions, and saves the earlier ones.
+/// Returns its result if it ends before, and else the last transaction, which is not saved.
+pub async fn interrupt_call<T>(
+    harness: &Harness,
+    device: &Device,
+    call: impl Future<Output = T>,
+    transaction_count: usize,
+) -> (Option<T>, Vec<Transaction>) {
+    const MAX_STEP_COUNT: usize = 100_000;
+    let (mut call, mut transactions) = (pin!(tokio::task::unconstrained(call)), Vec::new());
+    for _ in 0..MAX_STEP_COUNT {
         device.update_gateway(harness);
-        if let Poll::Ready(result) = poll!(&mut run) {
-            return result.unwrap();
+        if let Poll::Ready(result) = poll!(&mut call) {
+            return (Some(result), Vec::new());
         }
-        let (mut state, mut chains) = (device.host.lock_state(), harness.lock_chains());
-        state.time += Duration::from_secs(1);
-        for transaction in state.submitted_transactions.drain(..) {
+        device.host.lock_state().time += Duration::from_secs(1);
+        let submitted = std::mem::take(&mut device.host.lock_state().submitted_transactions);
+        for transaction in submitted {
             if transactions.contains(&transaction) {
                 continue;
             }
             transactions.push(transaction.clone());
-            if transactions.len() < transaction_count + usize::from(saves_last) {
-                chains.mempool.push(transaction);
-                chains.save_mempool();
+            if transactions.len() == transaction_count {
+                return (None, vec![transaction]);
             }
+            save_transactions(harness, vec![transaction]);
         }
     }
+    panic!("the call did not end within step_count={MAX_STEP_COUNT}");
 }
 
 impl RefundedPayroll {
@@ -113,18 +145,18 @@ impl RefundedPayroll {
         }
     }
 
-    async fn from_amounts(amounts: &[u64]) -> Self {
+    pub async fn from_amounts(amounts: &[u64]) -> Self {
         Self::start(Some(ID), |workers| build_wages(workers, amounts.to_vec())).await
     }
 
-    fn resume_shard(&self) {
+    pub fn resume_shard(&self) {
         let mut chains = self.harness.lock_chains();
         chains.cut_off_chains.clear();
         chains.advance_epochs(2);
     }
 
     /// Returns the amount of the marked wage, or the error code.
-    async fn mark_line(&self, line_number: u64) -> Result<u64, &'static str> {
+    pub async fn mark_line(&self, line_number: u64) -> Result<u64, &'static str> {
         let (id, options) = (ID.parse().unwrap(), build_delay_options());
         let selector = PartSelector::Line(line_number);
         let mark = self.employer.mark_wage_paid(&id, selector, &options).await;
@@ -132,7 +164,11 @@ impl RefundedPayroll {
         mark.map(|wage| wage.amount).map_err(|error| error.code())
     }
 
-    async fn fetch_refusal_code(&self, id: Option<&str>, wages: &[Wage]) -> Option<&'static str> {
+    pub async fn fetch_refusal_code(
+        &self,
+        id: Option<&str>,
+        wages: &[Wage],
+    ) -> Option<&'static str> {
         let plan = plan_wages(&self.employer, id, wages).await;
         plan.err().map(|error| error.code())
     }
@@ -151,13 +187,13 @@ async fn interrupted_payroll_is_not_paid_in_any_copy() {
     interrupt_payroll(&harness, &device, &wages, 2, true).await;
     harness.lock_chains().advance_epochs(2);
     let restored = restore_employer(&harness, "restored").await;
-    assert_eq!(fetch_state(&restored).await, "preparing wait");
+    assert_eq!(fetch_state(&restored).await, "incomplete wait");
     expire_anchors(&harness);
-    assert_eq!(fetch_state(&restored).await, "incomplete unpaid");
+    assert_eq!(fetch_state(&restored).await, "incomplete wait");
     let state = device
         .run_to_end(&harness, fetch_state(&device.wallet))
         .await;
-    assert!(state.ends_with(" unpaid"), "{state}");
+    assert_eq!(state, "incomplete wait");
 
     assert_eq!(pay_wages(&restored, Some(ID), &wages).await, 15);
     let state = device
@@ -266,7 +302,7 @@ async fn mark_absorbs_no_other_wage_of_its_worker() {
     assert_eq!(payroll.mark_line(1).await, Ok(180));
     payroll.resume_shard();
     let code = payroll.fetch_refusal_code(Some(ID), &payroll.wages[1..]);
-    assert_eq!(code.await, Some("paid_wage_changed"));
+    assert_eq!(code.await, Some("paid_wage_missing"));
     let plan = plan_wages(&payroll.employer, Some(ID), &payroll.wages).await;
     assert_eq!(plan.unwrap().due_total.0, 20);
 }
@@ -297,41 +333,6 @@ async fn refunded_wage_is_not_paid_under_another_derived_id() {
     let wages = [payroll.wages.clone(), build_wages(&payroll.workers, [5])].concat();
     let code = payroll.fetch_refusal_code(None, &wages).await;
     assert_eq!(code, Some("ambiguous_payroll"));
-}
-
-#[tokio::test]
-async fn corrected_address_continues_the_refunded_wage() {
-    let payroll = RefundedPayroll::from_amounts(&[10]).await;
-    payroll.resume_shard();
-    let mut wages = build_wages(&payroll.workers, [10, 10]);
-    assert_refusal(
-        &payroll.employer,
-        Some(ID),
-        &wages,
-        "corrects it: line 1; 2",
-    )
-    .await;
-    wages[0].identity.origin = WageOrigin::Corrects(2);
-    let code = payroll.fetch_refusal_code(Some(ID), &wages).await;
-    assert_eq!(code, Some("invalid_correction"));
-    wages[0].identity.origin = WageOrigin::Corrects(1);
-    assert_eq!(pay_wages(&payroll.employer, Some(ID), &wages[..1]).await, 1);
-    assert_eq!(pay_wages(&payroll.employer, Some(ID), &wages).await, 1);
-    let restored = restore_employer(&payroll.harness, "restored").await;
-    for wallet in [&payroll.employer, &restored] {
-        assert_eq!(fetch_unpaid_amounts(wallet).await, [0; 0]);
-        assert_eq!(fetch_state(wallet).await, "settled paid");
-    }
-    assert_eq!(fetch_private_balance(&payroll.workers).await, 20);
-}
-
-#[tokio::test]
-async fn refunded_wage_without_a_row_stays_unpaid() {
-    let payroll = RefundedPayroll::from_amounts(&[10, 10]).await;
-    payroll.resume_shard();
-    pay_wages(&payroll.employer, Some(ID), &payroll.wages[..1]).await;
-    assert_eq!(fetch_unpaid_amounts(&payroll.employer).await, [10]);
-    assert_eq!(fetch_state(&payroll.employer).await, "refunded unpaid");
 }
 
 #[tokio::test]
@@ -440,7 +441,11 @@ async fn running_payroll_is_not_unpaid_in_another_process() {
     let other_process = harness.open_wallet("laptop", &[&harness.gateway]).await;
     assert_eq!(fetch_state(&other_process).await, "preparing wait");
     drop(run);
-    assert_eq!(fetch_state(&other_process).await, "incomplete unpaid");
+    // The run has saved nothing, so the payroll is still its first revision.
+    assert_eq!(fetch_state(&other_process).await, "settled paid");
+    let id = ID.parse().unwrap();
+    let revision = other_process.read_payroll_revision(&id).await;
+    assert!(revision.unwrap().unwrap().differs_from_last_run);
 }
 
 #[tokio::test]
@@ -505,23 +510,6 @@ async fn failed_single_payment_is_no_wage_of_a_later_payroll() {
 }
 
 #[tokio::test]
-async fn worker_with_the_same_name_leaves_a_refunded_wage_listed() {
-    let payroll =
-        RefundedPayroll::start(Some(ID), |workers| build_named_wages(workers, "ana", 10)).await;
-    payroll.resume_shard();
-    let mut wages = build_named_wages(&payroll.workers, "ana", 7);
-    let code = payroll.fetch_refusal_code(Some(ID), &wages).await;
-    assert_eq!(code, Some("ambiguous_refunded_wage"));
-    wages[0].identity.origin = WageOrigin::New;
-    pay_wages(&payroll.employer, Some(ID), &wages).await;
-    assert_eq!(fetch_unpaid_amounts(&payroll.employer).await, [10]);
-    wages.extend(build_named_wages(&payroll.workers, "ana", 10));
-    wages[1].identity.origin = WageOrigin::Corrects(1);
-    pay_wages(&payroll.employer, Some(ID), &wages).await;
-    assert_eq!(fetch_state(&payroll.employer).await, "settled paid");
-}
-
-#[tokio::test]
 async fn refusal_names_every_payment_that_may_have_replaced_a_wage() {
     let payroll = RefundedPayroll::from_amounts(&[10, 20]).await;
     payroll.resume_shard();
@@ -534,92 +522,6 @@ async fn refusal_names_every_payment_that_may_have_replaced_a_wage() {
     for id in ["cash-1", "cash-2", "next-month"] {
         assert_refusal(&payroll.employer, Some(ID), &wages, id).await;
     }
-}
-
-#[tokio::test]
-async fn copy_waits_while_another_one_pays_refunded_wages_again() {
-    let payroll = RefundedPayroll::from_amounts(&[10, 20]).await;
-    payroll.resume_shard();
-    let other_copy = restore_employer(&payroll.harness, "laptop").await;
-    assert_eq!(fetch_state(&other_copy).await, "refunded unpaid");
-    pay_wages(&other_copy, Some(ID), &payroll.wages[..1]).await;
-    assert_eq!(fetch_state(&payroll.employer).await, "preparing wait");
-    expire_anchors(&payroll.harness);
-    assert_eq!(fetch_state(&payroll.employer).await, "refunded unpaid");
-}
-
-/// Nothing in the file tells this row from a corrected address.
-#[tokio::test]
-async fn worker_with_the_same_name_and_amount_leaves_a_refunded_wage_listed() {
-    let payroll =
-        RefundedPayroll::start(Some(ID), |workers| build_named_wages(workers, "ana", 10)).await;
-    payroll.resume_shard();
-    let mut wages = build_named_wages(&payroll.workers, "ana", 10);
-    let code = payroll.fetch_refusal_code(Some(ID), &wages).await;
-    assert_eq!(code, Some("ambiguous_refunded_wage"));
-    wages[0].identity.origin = WageOrigin::New;
-    pay_wages(&payroll.employer, Some(ID), &wages).await;
-    assert_eq!(
-        fetch_unpaid_amounts(&payroll.employer).await,
-        [10],
-        "the refunded wage is no longer listed"
-    );
-}
-
-/// `--keep-refunded` applies to every row, so the refusal must name each that it would decide.
-#[tokio::test]
-async fn refusal_names_the_rows_of_every_ambiguous_wage() {
-    let build_file = |workers: &Wallet| {
-        let mut wages = build_named_wages(workers, "ana", 10);
-        wages.extend(build_named_wages(workers, "bo", 20));
-        wages[1].line_number = 2;
-        wages
-    };
-    let payroll = RefundedPayroll::start(Some(ID), build_file).await;
-    payroll.resume_shard();
-    let wages = build_file(&payroll.workers);
-    for line_number in [1, 2] {
-        let cause = format!("line {line_number} has its name and amount");
-        assert_refusal(&payroll.employer, Some(ID), &wages, &cause).await;
-    }
-}
-
-fn build_named_wages(workers: &Wallet, person: &str, amount: u64) -> Vec<Wage> {
-    let mut wages = build_wages(workers, [amount]);
-    wages[0].identity.person = Some(person.into());
-    wages
-}
-
-#[tokio::test]
-async fn refunded_wage_with_a_new_address_and_amount_is_no_longer_listed() {
-    let payroll =
-        RefundedPayroll::start(Some(ID), |workers| build_named_wages(workers, "ana", 10)).await;
-    payroll.resume_shard();
-    let code = payroll
-        .fetch_refusal_code(Some(ID), &build_wages(&payroll.workers, [11]))
-        .await;
-    assert_eq!(code, Some("ambiguous_refunded_wage"));
-    let mut wages = build_named_wages(&payroll.workers, "ana", 11);
-    wages[0].identity.origin = WageOrigin::Corrects(1);
-    pay_wages(&payroll.employer, Some(ID), &wages).await;
-    assert_eq!(fetch_unpaid_amounts(&payroll.employer).await, [0; 0]);
-    assert_eq!(fetch_state(&payroll.employer).await, "settled paid");
-}
-
-#[tokio::test]
-async fn new_worker_with_the_same_amount_leaves_a_refunded_wage_listed() {
-    let payroll =
-        RefundedPayroll::start(Some(ID), |workers| build_named_wages(workers, "ana", 10)).await;
-    payroll.resume_shard();
-    let mut wages = build_named_wages(&payroll.workers, "bo", 8);
-    assert_eq!(pay_wages(&payroll.employer, Some(ID), &wages).await, 1);
-    wages.extend(build_named_wages(&payroll.workers, "cy", 10));
-    let code = payroll.fetch_refusal_code(Some(ID), &wages).await;
-    assert_eq!(code, Some("ambiguous_refunded_wage"));
-    wages[1].identity.origin = WageOrigin::New;
-    assert_eq!(pay_wages(&payroll.employer, Some(ID), &wages).await, 1);
-    assert_eq!(fetch_unpaid_amounts(&payroll.employer).await, [10]);
-    assert_eq!(fetch_state(&payroll.employer).await, "refunded unpaid");
 }
 
 #[tokio::test]
@@ -683,19 +585,16 @@ async fn copy_with_an_interrupted_run_waits_while_another_copy_pays() {
     interrupt_payroll(&harness, &office, &wages, 2, true).await;
     expire_anchors(&harness);
     let fetch_office_state = || office.run_to_end(&harness, fetch_state(&office.wallet));
-    assert!(fetch_office_state().await.ends_with(" unpaid"));
+    assert_eq!(fetch_office_state().await, "incomplete wait");
     let laptop = Device::restore(&harness, "laptop").await;
     interrupt_payroll(&harness, &laptop, &wages, 1, true).await;
     harness.lock_chains().advance_epochs(3);
-    assert_eq!(fetch_office_state().await, "preparing wait");
-    expire_anchors(&harness);
-    assert!(fetch_office_state().await.ends_with(" unpaid"));
+    assert_eq!(fetch_office_state().await, "incomplete wait");
 }
 
-/// Known issue: only a saved payout puts the new wage count on the ledger.
+/// Rule LOCK-6. A run that has saved nothing has acknowledged nothing, and the answer names its revision.
 #[tokio::test]
-#[should_panic(expected = "the other copy lacks the new wage count")]
-async fn other_copy_knows_of_an_added_row_before_its_payout() {
+async fn added_row_counts_once_its_revision_is_saved() {
     let harness = Harness::start().await;
     let employer = harness.create_founder(1000).await;
     let wages = build_wages(&harness.create_wallet("workers", 1).await.0, [10, 20]);
@@ -703,11 +602,16 @@ async fn other_copy_knows_of_an_added_row_before_its_payout() {
     let device = Device::restore(&harness, "laptop").await;
     interrupt_payroll(&harness, &device, &wages, 1, false).await;
     expire_anchors(&harness);
-    let state = fetch_state(&employer).await;
-    assert_ne!(
-        state, "settled paid",
-        "the other copy lacks the new wage count"
-    );
+    let fetch_answer = async || {
+        let state = fetch_state(&employer).await;
+        let revision = employer.read_payroll_revision(&ID.parse().unwrap()).await;
+        let revision = revision.unwrap().unwrap();
+        (state, revision.revision, revision.total.unwrap().0)
+    };
+    assert_eq!(fetch_answer().await, ("settled paid".into(), 1, 10));
+    interrupt_payroll(&harness, &device, &wages, 1, true).await;
+    expire_anchors(&harness);
+    assert_eq!(fetch_answer().await, ("settled paid".into(), 2, 30));
 }
 
 #[tokio::test]
@@ -779,12 +683,31 @@ async fn mark_is_no_payment_of_its_invoice() {
 }
 
 #[tokio::test]
-async fn line_marks_no_wage_after_a_later_run_on_another_copy() {
+async fn line_marks_no_wage_after_a_revision_of_another_copy() {
     let payroll = RefundedPayroll::from_amounts(&[10, 20]).await;
-    let (mut wages, options) = (payroll.wages.clone(), build_delay_options());
-    (wages[0].line_number, wages[1].line_number) = (2, 1);
+    let mut wages = [build_wages(&payroll.workers, [5]), payroll.wages.clone()].concat();
+    (wages[1].line_number, wages[2].line_number) = (2, 3);
     let laptop = restore_employer(&payroll.harness, "laptop").await;
+    let options = build_delay_options();
     let plan = laptop.plan_payroll(ID.parse().ok(), wages, &options).await;
     laptop.run_payroll(&plan.unwrap(), &options).await.unwrap();
-    assert_eq!(payroll.mark_line(1).await, Err("unknown_line"));
+    assert_eq!(payroll.mark_line(2).await, Err("unknown_line"));
+}
+
+/// The amendment says that the new row is owed, but not that the payment to the old address is known.
+#[tokio::test]
+async fn payment_to_the_old_address_stops_the_corrected_row() {
+    let payroll = RefundedPayroll::from_amounts(&[10]).await;
+    payroll.resume_shard();
+    let request = build_request("urgent", payroll.wages[0].payee.address.clone(), 4);
+    pay_and_settle(&payroll.employer, &request).await;
+    let result = run_file(
+        &payroll.employer,
+        &build_wages(&payroll.workers, [10]),
+        Some(1),
+    )
+    .await;
+    assert_eq!(result.unwrap_err().code(), "wage_paid_separately");
+    let other_wages = build_wages(&payroll.workers, [7]);
+    assert_eq!(amend_wages(&payroll.employer, 1, &other_wages).await, 1);
 }

@@ -1,189 +1,350 @@
-//! Two copies run one payroll in a seeded order of kills, refunds, marks, edits and restores. After
-//! each step, their lookups and unpaid lists must agree with what the workers hold.
+//! Two copies run one payroll in a seeded order of kills, late transactions, refunds, marks, appends,
+//! amendments, old files, restores and a cancellation. After each step, their answers must agree with
+//! each other and with what the workers hold.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
-use shardnote_wallet::{Outcome, PartSelector, Wage, WageOrigin, Wallet};
+use shardnote_protocol::transaction::Transaction;
+use shardnote_wallet::{
+    Outcome, PartSelector, PaymentState, PaymentStatus, Wage, Wallet, WalletError,
+};
 
-use super::identity::{ID, build_delay_options, expire_anchors, interrupt_payroll};
+use super::identity::{
+    ID, build_delay_options, expire_anchors, interrupt_call, run_file, save_transactions,
+};
 use crate::{harness::*, simulated_host::Device};
 
-const SEED_COUNT: u64 = 3;
-const STEP_COUNT: usize = 12;
-/// Needs two lanes. The amounts are 1 to this number, so each identifies its worker.
-const WAGE_COUNT: u64 = 18;
+const STEP_COUNT: usize = 14;
+/// Needs three lanes. Each wage has its own amount, which identifies its worker.
+const WAGE_COUNT: u64 = 33;
 
 struct Model {
     harness: Harness,
     rng: StdRng,
     workers: Wallet,
     copies: [Device; 2],
-    wages: Vec<Wage>,
+    /// The wages of each saved revision, oldest first, or the first file until one is saved.
+    files: Vec<Vec<Wage>>,
+    saved_revision: u32,
+    next_amount: u64,
     /// The wages that were paid in cash, and marked.
     cash_amounts: Vec<u64>,
-    /// It includes a refunded wage whose row is removed.
-    wage_count: u64,
+    /// What the workers held when a copy first said `cancelled`.
+    final_amounts: Option<BTreeSet<u64>>,
+    /// The last transaction of the previous step's killed call. It may be saved in this step.
+    late_transactions: Vec<Transaction>,
+    /// How often each kind of step and each answer has occurred.
+    event_counts: BTreeMap<String, usize>,
 }
 
 impl Model {
-    async fn run_step(&mut self, step_index: usize) {
-        let copy_index = self.rng.random_range(..self.copies.len());
-        let (harness, device) = (&self.harness, &self.copies[copy_index]);
-        let unpaid_wages = device.run_to_end(harness, device.wallet.list_unpaid_wages());
-        let unpaid_wage = unpaid_wages.await.unwrap().pop();
-        // A shard that is this far behind gets its wages refunded.
-        if self.rng.random_bool(0.5) {
-            harness.cut_off_shard(1);
-            harness.lock_chains().advance_epochs(12);
-        }
-        match (self.rng.random_range(0..6), unpaid_wage) {
-            (0, _) => {
-                self.copies[copy_index] =
-                    Device::restore(harness, &format!("restored-{step_index}")).await;
-            }
-            (1, Some(wage)) => {
-                let (id, options) = (ID.parse().unwrap(), build_delay_options());
-                let selector = PartSelector::PartIndex(wage.part_index);
-                let mark = device.wallet.mark_wage_paid(&id, selector, &options);
-                device.run_to_end(harness, mark).await.unwrap();
-                self.cash_amounts.push(wage.amount.0);
-            }
-            (2, Some(wage)) => {
-                let row = self
-                    .wages
-                    .iter_mut()
-                    .find(|row| row.amount == wage.amount.0);
-                let row = row.unwrap();
-                row.payee = self.workers.generate_address().into();
-                row.identity.origin = WageOrigin::Corrects(wage.part_index);
-                self.run_payroll(copy_index).await;
-            }
-            _ => {
-                self.wages.shuffle(&mut self.rng);
-                let (count, saves_last) = (self.rng.random_range(1..3), self.rng.random());
-                interrupt_payroll(harness, device, &self.wages, count, saves_last).await;
-            }
-        }
-        self.harness.lock_chains().advance_epochs(2);
-        self.harness.lock_chains().cut_off_chains.clear();
-        expire_anchors(&self.harness);
-    }
-
-    /// Runs a file with one more worker and without the row of a refunded wage, and then puts that
-    /// row back. Tells whether there was such a wage.
-    async fn replace_row(&mut self) -> bool {
-        let copy_index = self.rng.random_range(..self.copies.len());
-        let list_unpaid_wages = async |device: &Device| {
-            let wages = device.run_to_end(&self.harness, device.wallet.list_unpaid_wages());
-            wages.await.unwrap()
-        };
-        let removed_wage = list_unpaid_wages(&self.copies[copy_index]).await.pop();
-        let is_removed =
-            |row: &mut Wage| removed_wage.iter().any(|wage| wage.amount.0 == row.amount);
-        let removed_rows: Vec<_> = self.wages.extract_if(.., is_removed).collect();
-        self.wage_count += 1;
-        let mut new_row = build_wages(&self.workers, [self.wage_count]).remove(0);
-        new_row.line_number = self.wage_count;
-        self.wages.push(new_row);
-        // `--keep-refunded` applies to every row without a correction.
-        for row in &mut self.wages {
-            if row.identity.origin == WageOrigin::Unknown {
-                row.identity.origin = WageOrigin::New;
-            }
-        }
-        self.run_payroll(copy_index).await;
-        expire_anchors(&self.harness);
-        assert_eq!(self.check_copies().await, removed_wage.is_none());
-        for device in &self.copies {
-            assert_eq!(list_unpaid_wages(device).await, removed_wage.as_slice());
-        }
-        self.wages.extend(removed_rows);
-        removed_wage.is_some()
-    }
-
-    async fn run_payroll(&self, copy_index: usize) {
-        let device = &self.copies[copy_index];
-        interrupt_payroll(&self.harness, device, &self.wages, usize::MAX, false).await;
-    }
-
-    /// Checks both copies, and tells whether every worker has the wage.
-    async fn check_copies(&self) -> bool {
-        self.workers.sync().await.unwrap();
-        let payments = self.workers.list_payments().await.unwrap();
-        let mut amounts = self.cash_amounts.clone();
-        amounts.extend(
-            payments
-                .iter()
-                .map(|payment| payment.amount)
-                .filter(|&amount| amount > 0),
-        );
-        let paid_amounts: BTreeSet<_> = amounts.iter().copied().collect();
-        assert_eq!(paid_amounts.len(), amounts.len(), "a wage was paid twice");
-        let is_complete = paid_amounts.into_iter().eq(1..=self.wage_count);
-        for device in &self.copies {
-            let wallet = &device.wallet;
-            let read_answers = async {
-                wallet.sync().await.unwrap();
-                let lookup = wallet.read_payment(&ID.parse().unwrap()).await;
-                (lookup, wallet.list_unpaid_wages().await.unwrap())
-            };
-            let (lookup, unpaid_wages) = device.run_to_end(&self.harness, read_answers).await;
-            assert!(
-                !unpaid_wages
-                    .iter()
-                    .any(|wage| amounts.contains(&wage.amount.0))
-            );
-            match lookup {
-                Ok((state, _)) if is_complete => assert_eq!(state.outcome(), Outcome::Paid),
-                Ok((state, _)) => assert_eq!(state.outcome(), Outcome::Unpaid),
-                Err(error) => assert!(error.code() == "unknown_payment" && amounts.is_empty()),
-            }
-        }
-        is_complete
-    }
-}
-
-/// Calls [`Model::replace_row`] after each of `edit_step_indexes`, and returns how often it removed a row.
-async fn check_seeds(edit_step_indexes: &[usize]) -> usize {
-    let mut removed_row_count = 0;
-    for seed in 0..SEED_COUNT {
-        println!("seed={seed}");
+    async fn start(seed: u64) -> Self {
         let harness = Harness::start().await;
-        harness.create_founder(10_000).await;
+        harness.create_founder(100_000).await;
         let (workers, _) = harness.create_wallet("workers", 1).await;
-        let mut model = Model {
+        Self {
             rng: StdRng::seed_from_u64(seed),
             copies: [
                 Device::restore(&harness, "laptop").await,
                 Device::restore(&harness, "desktop").await,
             ],
-            wages: build_wages(&workers, 1..=WAGE_COUNT),
+            files: vec![build_wages(&workers, 1..=WAGE_COUNT)],
+            saved_revision: 0,
+            next_amount: WAGE_COUNT + 1,
             cash_amounts: Vec::new(),
-            wage_count: WAGE_COUNT,
+            final_amounts: None,
+            late_transactions: Vec::new(),
+            event_counts: BTreeMap::new(),
             workers,
             harness,
-        };
-        for step_index in 0..STEP_COUNT {
-            model.run_step(step_index).await;
-            model.check_copies().await;
-            if edit_step_indexes.contains(&step_index) {
-                removed_row_count += usize::from(model.replace_row().await);
+        }
+    }
+
+    fn record_event(&mut self, name: impl ToString) {
+        println!("{}", name.to_string());
+        *self.event_counts.entry(name.to_string()).or_default() += 1;
+    }
+
+    fn get_newest_file(&self) -> Vec<Wage> {
+        self.files.last().unwrap().clone()
+    }
+
+    async fn run_step(&mut self, step_index: usize, may_cancel: bool) {
+        let copy_index = self.rng.random_range(..self.copies.len());
+        // A shard that is this far behind gets its wages refunded.
+        if self.rng.random_bool(0.3) {
+            self.harness.cut_off_shard(1);
+            self.harness.lock_chains().advance_epochs(12);
+        }
+        let mut wages = self.get_newest_file();
+        match self.rng.random_range(0..10) {
+            _ if self.saved_revision == 0 => self.run_payroll(copy_index, wages, None).await,
+            0 => {
+                let name = format!("restored-{step_index}");
+                self.copies[copy_index] = Device::restore(&self.harness, &name).await;
+            }
+            1 => self.mark_wage(copy_index).await,
+            2 => {
+                wages.extend(build_wages(&self.workers, [self.next_amount]));
+                self.next_amount += 1;
+                self.run_payroll(copy_index, wages, None).await;
+            }
+            3 | 4 => {
+                let wages = self.edit_unpaid_rows().await;
+                (self.run_payroll(copy_index, wages, Some(self.saved_revision))).await;
+            }
+            5 | 6 if self.files.len() > 1 => self.run_old_file(copy_index).await,
+            7 if may_cancel => self.cancel_payroll(copy_index, 1).await,
+            _ => {
+                wages.shuffle(&mut self.rng);
+                self.run_payroll(copy_index, wages, None).await;
             }
         }
-        model.run_payroll(0).await;
-        expire_anchors(&model.harness);
-        assert!(model.check_copies().await);
+        self.harness.lock_chains().advance_epochs(2);
+        self.harness.lock_chains().cut_off_chains.clear();
+        self.harness.lock_chains().advance_epochs(3);
     }
-    removed_row_count
+
+    /// Returns the wages that the workers hold or that were marked, as the files have them.
+    async fn list_paid_wages(&self) -> Vec<Wage> {
+        let (id, device) = (ID.parse().unwrap(), &self.copies[0]);
+        let parts = device.run_to_end(&self.harness, async {
+            device.wallet.sync().await.unwrap();
+            device.wallet.list_payment_parts(&id).await.unwrap()
+        });
+        let mut parts = parts.await;
+        parts.retain(|part| {
+            part.height.is_some() && (part.status.is_live() || part.is_paid_otherwise())
+        });
+        let wages = parts.iter().map(|part| {
+            let mut wages = self.files.iter().flatten();
+            wages.find(|wage| Some(&wage.payee.address) == part.address())
+        });
+        wages.map(|wage| wage.unwrap().clone()).collect()
+    }
+
+    /// Returns a file with every paid wage, in which unpaid rows are removed or have a new address.
+    async fn edit_unpaid_rows(&mut self) -> Vec<Wage> {
+        let mut wages = self.list_paid_wages().await;
+        let paid_amounts: BTreeSet<_> = wages.iter().map(|wage| wage.amount).collect();
+        for mut wage in self.get_newest_file() {
+            match self.rng.random_range(0..8) {
+                _ if paid_amounts.contains(&wage.amount) => continue,
+                0 => continue,
+                1 | 2 => wage.payee = self.workers.generate_address().into(),
+                _ => {}
+            }
+            wages.push(wage);
+        }
+        wages
+    }
+
+    /// Saves the previous call's late transaction, and keeps, saves or drops `transactions`.
+    fn schedule_transactions(&mut self, transactions: Vec<Transaction>, may_be_late: bool) {
+        let late_transactions = std::mem::take(&mut self.late_transactions);
+        if may_be_late && self.rng.random_bool(0.6) {
+            self.late_transactions = transactions;
+        } else {
+            save_transactions(&self.harness, transactions);
+        }
+        save_transactions(&self.harness, late_transactions);
+    }
+
+    /// Runs `wages` until its first, second or third transaction, and records its revision.
+    async fn run_payroll(&mut self, copy_index: usize, wages: Vec<Wage>, amends: Option<u32>) {
+        let transaction_count = self.rng.random_range(1..4);
+        let result = self.interrupt_run(copy_index, &wages, amends, transaction_count);
+        match result.await {
+            Some(Err(error)) => self.record_event(error.code()),
+            _ => self.record_event(if amends.is_some() { "amendment" } else { "run" }),
+        }
+        let (id, device) = (ID.parse().unwrap(), &self.copies[copy_index]);
+        let revision = device.run_to_end(&self.harness, async {
+            device.wallet.sync().await.unwrap();
+            device.wallet.read_payroll_revision(&id).await.unwrap()
+        });
+        let revision = revision.await.unwrap().revision;
+        if revision > self.saved_revision {
+            assert_eq!(revision, self.saved_revision + 1);
+            let is_append = (self.get_newest_file().iter()).all(|wage| wages.contains(wage));
+            assert!(is_append || amends.is_some(), "a wage is withdrawn");
+            self.files.truncate(self.saved_revision as usize);
+            self.files.push(wages);
+            self.saved_revision = revision;
+        }
+    }
+
+    async fn interrupt_run(
+        &mut self,
+        copy_index: usize,
+        wages: &[Wage],
+        amends_revision: Option<u32>,
+        transaction_count: usize,
+    ) -> Option<Result<(), WalletError>> {
+        let device = &self.copies[copy_index];
+        // A run first waits for the pending transaction of its own directory.
+        let balance = device.run_to_end(&self.harness, device.wallet.get_balance());
+        if balance.await.unwrap().pending.0 > 0 {
+            save_transactions(&self.harness, std::mem::take(&mut self.late_transactions));
+        }
+        let run = run_file(&device.wallet, wages, amends_revision);
+        let (result, last) = interrupt_call(&self.harness, device, run, transaction_count).await;
+        // The first transaction can hold a revision, which the model records at once.
+        self.schedule_transactions(last, transaction_count > 1);
+        result
+    }
+
+    /// Repeats the command of an earlier revision, which must change nothing.
+    async fn run_old_file(&mut self, copy_index: usize) {
+        let index = self.rng.random_range(..self.files.len() - 1);
+        let (wages, newest_wages) = (self.files[index].clone(), self.get_newest_file());
+        if wages.len() == newest_wages.len() && wages.iter().all(|wage| newest_wages.contains(wage))
+        {
+            return;
+        }
+        let amends_revision = (index > 0).then_some(index as u32);
+        let result = self.interrupt_run(copy_index, &wages, amends_revision, usize::MAX);
+        let code = result
+            .await
+            .unwrap()
+            .expect_err("an old file has run")
+            .code();
+        let cancelled_code = WalletError::PaymentCancelled.code();
+        assert!(["payroll_changed", "paid_wage_missing", cancelled_code].contains(&code));
+        self.record_event("old file");
+    }
+
+    async fn mark_wage(&mut self, copy_index: usize) {
+        let (harness, device) = (&self.harness, &self.copies[copy_index]);
+        let unpaid_wages = device.run_to_end(harness, device.wallet.list_unpaid_wages());
+        let Some(wage) = unpaid_wages.await.unwrap().pop() else {
+            return;
+        };
+        let (id, options) = (ID.parse().unwrap(), build_delay_options());
+        let selector = PartSelector::PartIndex(wage.part_index);
+        let mark = device.wallet.mark_wage_paid(&id, selector, &options);
+        match device.run_to_end(harness, mark).await {
+            Ok(marked) => {
+                let is_owed = |wage: &Wage| Some(&wage.payee.address) == marked.address();
+                assert!(self.get_newest_file().iter().any(is_owed));
+                self.cash_amounts.push(marked.amount);
+                self.record_event("mark");
+            }
+            Err(error) => {
+                let codes = ["payroll_changed", "paid_wage_missing", "no_unpaid_wage"];
+                assert!(codes.contains(&error.code()), "{error}");
+            }
+        }
+    }
+
+    async fn cancel_payroll(&mut self, copy_index: usize, transaction_count: usize) {
+        let (id, options) = (ID.parse().unwrap(), build_delay_options());
+        let device = &self.copies[copy_index];
+        let call = device.wallet.cancel_payment(&id, &options);
+        let (result, last) = interrupt_call(&self.harness, device, call, transaction_count).await;
+        if let Some(Err(error)) = result {
+            assert!(matches!(error, WalletError::AlreadyPaid { .. }), "{error}");
+        }
+        self.schedule_transactions(last, false);
+    }
+
+    /// Checks both copies, and returns the state that copies without a pending transaction compute.
+    async fn check_copies(&mut self) -> Option<PaymentState> {
+        self.workers.sync().await.unwrap();
+        let payments = self.workers.list_payments().await.unwrap();
+        let mut amounts = self.cash_amounts.clone();
+        amounts.extend((payments.iter().map(|payment| payment.amount)).filter(|&value| value > 0));
+        let paid_amounts: BTreeSet<_> = amounts.iter().copied().collect();
+        assert_eq!(paid_amounts.len(), amounts.len(), "a wage was paid twice");
+        if let Some(final_amounts) = &self.final_amounts {
+            assert_eq!(*final_amounts, paid_amounts, "a cancelled payroll has paid");
+        }
+        let (wages, paid_wages) = (self.get_newest_file(), self.list_paid_wages().await);
+        let is_complete = (wages.iter().map(|wage| wage.amount)).collect::<BTreeSet<_>>()
+            == paid_amounts
+            && paid_wages.iter().all(|wage| wages.contains(wage));
+        let mut states = Vec::new();
+        for device in &self.copies {
+            let (wallet, id) = (&device.wallet, ID.parse().unwrap());
+            let read_answers = async {
+                wallet.sync().await.unwrap();
+                let (state, _) = wallet.read_payment(&id).await.unwrap();
+                (state, wallet.list_unpaid_wages().await.unwrap())
+            };
+            let (answers, _) = interrupt_call(&self.harness, device, read_answers, 1).await;
+            // A sync that submits the late transaction again gives no answer.
+            let Some((state, unpaid_wages)) = answers else {
+                continue;
+            };
+            match state.outcome() {
+                Outcome::Paid => assert!(is_complete && unpaid_wages.is_empty()),
+                Outcome::Unpaid => assert!(!is_complete),
+                Outcome::Wait => {}
+            }
+            if state != PaymentState::Stored(PaymentStatus::Pending) {
+                states.push(state);
+            }
+        }
+        assert!(states.iter().all(|state| *state == states[0]), "{states:?}");
+        let state = states.pop()?;
+        if state == PaymentState::Cancelled {
+            self.final_amounts = Some(paid_amounts);
+        }
+        self.record_event(state);
+        Some(state)
+    }
+
+    /// Ends the payroll with one command of a restored copy.
+    async fn complete_payroll(&mut self, cancels: bool) -> PaymentState {
+        self.schedule_transactions(Vec::new(), false);
+        expire_anchors(&self.harness);
+        self.copies[0] = Device::restore(&self.harness, "last").await;
+        if cancels {
+            self.cancel_payroll(0, usize::MAX).await;
+        } else {
+            let wages = self.edit_unpaid_rows().await;
+            let result = self.interrupt_run(0, &wages, Some(self.saved_revision), usize::MAX);
+            result.await.unwrap().unwrap();
+            self.files.push(wages);
+        }
+        expire_anchors(&self.harness);
+        self.check_copies().await.unwrap()
+    }
+}
+
+/// Asserts that each of `expected_events` occurs with some seed.
+async fn check_seeds(seeds: std::ops::Range<u64>, cancels: bool, expected_events: &[&str]) {
+    let mut events = BTreeSet::new();
+    for seed in seeds {
+        println!("seed={seed}");
+        let mut model = Model::start(seed).await;
+        for step_index in 0..STEP_COUNT {
+            (model.run_step(step_index, cancels && step_index > STEP_COUNT / 3)).await;
+            model.check_copies().await;
+        }
+        let state = model.complete_payroll(cancels).await;
+        assert!(
+            state.outcome() == Outcome::Paid || (cancels && state == PaymentState::Cancelled),
+            "{state}"
+        );
+        events.extend(model.event_counts.into_keys());
+    }
+    for event in expected_events {
+        assert!(
+            events.contains(*event),
+            "no seed has event={event}: {events:?}"
+        );
+    }
 }
 
 #[tokio::test]
-async fn lookups_agree_with_what_the_workers_hold() {
-    check_seeds(&[]).await;
+async fn answers_agree_with_what_the_workers_hold_through_amendments() {
+    let events = ["amendment", "old file", "mark", "incomplete", "settled"];
+    check_seeds(0..4, false, &events).await;
 }
 
 #[tokio::test]
-async fn lookups_agree_after_added_and_removed_rows() {
-    assert!(check_seeds(&[2, 5, 8]).await > 0, "no seed removed a row");
+async fn answers_agree_with_what_the_workers_hold_through_cancellations() {
+    check_seeds(4..7, true, &["amendment", "cancelled"]).await;
 }

@@ -2,9 +2,14 @@
 
 use shardnote_wallet::{Operation, PaymentOptions, PaymentRequest, Wage, WalletError};
 
-use super::identity::{ID, build_delay_options, expire_anchors, fetch_state, interrupt_payroll};
+use super::identity::{
+    ID, build_delay_options, expire_anchors, fetch_state, interrupt_payroll, run_file,
+};
 use crate::{
-    harness::*, payroll::pay_wages, repetitions::poll_until_submitted, simulated_host::Device,
+    harness::*,
+    payroll::{build_amendment_options, pay_wages},
+    repetitions::poll_until_submitted,
+    simulated_host::Device,
 };
 
 async fn run_without_id(device: &Device, wages: &[Wage]) -> Result<(), WalletError> {
@@ -66,15 +71,13 @@ async fn other_copy_knows_of_added_rows_from_their_split() {
     let employer = harness.create_founder(1000).await;
     let wages = build_wages(&harness.create_wallet("workers", 1).await.0, 1..=20);
     pay_wages(&employer, Some(ID), &wages[..1]).await;
-    // Otherwise the laptop would wait for this run too.
-    expire_anchors(&harness);
     let device = Device::restore(&harness, "laptop").await;
     interrupt_payroll(&harness, &device, &wages, 1, true).await;
-    assert_eq!(fetch_state(&employer).await, "preparing wait");
+    assert_eq!(fetch_state(&employer).await, "incomplete wait");
     let state = device.run_to_end(&harness, fetch_state(&device.wallet));
-    assert_eq!(state.await, "incomplete unpaid");
+    assert_eq!(state.await, "incomplete wait");
     expire_anchors(&harness);
-    assert_eq!(fetch_state(&employer).await, "incomplete unpaid");
+    assert_eq!(fetch_state(&employer).await, "incomplete wait");
     assert_eq!(pay_wages(&employer, Some(ID), &wages).await, 19);
     assert_eq!(fetch_state(&employer).await, "settled paid");
 }
@@ -87,9 +90,9 @@ async fn other_copy_knows_of_a_payroll_from_its_opening() {
     let wages = build_wages(&harness.create_wallet("workers", 1).await.0, 1..=20);
     let device = Device::restore(&harness, "laptop").await;
     interrupt_payroll(&harness, &device, &wages, 1, true).await;
-    assert_eq!(fetch_state(&employer).await, "preparing wait");
+    assert_eq!(fetch_state(&employer).await, "incomplete wait");
     expire_anchors(&harness);
-    assert_eq!(fetch_state(&employer).await, "incomplete unpaid");
+    assert_eq!(fetch_state(&employer).await, "incomplete wait");
 }
 
 /// Rule LOCK-6.
@@ -107,7 +110,8 @@ async fn first_copy_learns_that_another_one_removed_an_unsent_row() {
     let is_unsent = |wage: &Wage| payments.iter().all(|payment| payment.amount != wage.amount);
     wages.remove(wages.iter().position(is_unsent).unwrap());
     let office = Device::restore(&harness, "office").await;
-    interrupt_payroll(&harness, &office, &wages, usize::MAX, false).await;
+    let amendment = run_file(&office.wallet, &wages, Some(1));
+    office.run_to_end(&harness, amendment).await.unwrap();
     let state = laptop.run_to_end(&harness, fetch_state(&laptop.wallet));
     assert_eq!(state.await, "settled paid");
 }
@@ -147,11 +151,11 @@ async fn other_copies_learn_that_the_last_unsent_rows_were_removed() {
         workers.sync().await.unwrap();
         let payments = workers.list_payments().await.unwrap();
         wages.retain(|wage| payments.iter().any(|payment| payment.amount == wage.amount));
-        assert_eq!(fetch_state(&employer).await, "incomplete unpaid");
+        assert_eq!(fetch_state(&employer).await, "incomplete wait");
 
         let (balance, options) = (
             fetch_private_balance(&employer).await,
-            build_delay_options(),
+            build_amendment_options(2),
         );
         for expected_fees in [FEE, 0] {
             let plan = employer.plan_payroll(ID.parse().ok(), wages.clone(), &options);

@@ -1,15 +1,9 @@
-//! The splits of a payroll, which show its run to other copies before it has paid a wage.
-//!
-//! What a split shows is in its payment id, because every release keeps that in the history.
+//! Rule LOCK-10: the ids of the payrolls without a chosen one, and their registrations.
 
 use shardnote_protocol::{digest::Digest, text::PaymentId};
 
 use super::{Store, sql::Blob};
-use crate::{
-    error::Result,
-    payment::{Payment, derive_opening_id},
-    status::PaymentKind,
-};
+use crate::{error::Result, payment::Payment, status::PaymentKind};
 
 const DERIVED_ID_PREFIX: &str = "payroll-";
 /// The number of bytes of the rows' digest in a derived payroll id.
@@ -31,45 +25,14 @@ pub(crate) fn derive_registration_id(payroll_id: &PaymentId) -> Option<PaymentId
     id.filter(|_| digest.len() == DERIVED_ID_LENGTH)
 }
 
-fn derive_split_prefix(payroll_id: &PaymentId) -> String {
-    hex::encode(&Digest::from_value("shardnote 2 payroll split id", payroll_id).0[..6])
-}
-
-/// A saved split of a payroll.
-pub(crate) struct Split {
-    pub payment: Payment,
-    /// That of the run that made it. An opening and a registration have none.
-    pub wage_count: Option<usize>,
-}
-
 impl Store<'_> {
-    /// Rule LOCK-6: draws an id that holds a digest of `payroll_id` and the wage count of its run.
-    pub(crate) fn generate_split_id(&self, payroll_id: &PaymentId) -> Result<PaymentId> {
-        let wage_count = self.read_accepted_wage_count(payroll_id)?.unwrap_or(0);
-        let nonce = hex::encode(rand::random::<[u8; 6]>());
-        let id = format!("{}{wage_count:08x}{nonce}", derive_split_prefix(payroll_id));
-        Ok(id.parse().expect("32 hexadecimal digits are a payment id"))
-    }
-
-    /// Returns the saved splits of `payroll_id`. Those with a wage count are last, oldest first.
-    pub(crate) fn list_splits(&self, payroll_id: &PaymentId) -> Result<Vec<Split>> {
-        let prefixes = (derive_registration_id(payroll_id).into_iter())
-            .chain([derive_opening_id(payroll_id)])
-            .map(|id| id.to_string())
-            .chain([derive_split_prefix(payroll_id)]);
-        let mut splits = Vec::new();
-        for prefix in prefixes {
-            for payment in self.list_saved_sweeps(&prefix)? {
-                let wage_count = (payment.id.to_string().get(prefix.len()..prefix.len() + 8))
-                    .and_then(|digits| usize::from_str_radix(digits, 16).ok())
-                    .filter(|&wage_count| wage_count > 0);
-                splits.push(Split {
-                    payment,
-                    wage_count,
-                });
-            }
-        }
-        Ok(splits)
+    /// Returns the height of the block that saved the registration of `payroll_id`.
+    pub(super) fn read_registration_height(&self, payroll_id: &PaymentId) -> Result<Option<u64>> {
+        let Some(id) = derive_registration_id(payroll_id) else {
+            return Ok(None);
+        };
+        let sweeps = self.list_saved_sweeps(&id.to_string())?;
+        Ok(sweeps.first().and_then(|sweep| sweep.height))
     }
 
     /// Rule LOCK-10: returns the ids of the payrolls with a saved registration, oldest first.
@@ -83,7 +46,7 @@ impl Store<'_> {
     }
 
     /// Returns the saved sweeps whose id starts with `prefix`, oldest first.
-    fn list_saved_sweeps(&self, prefix: &str) -> Result<Vec<Payment>> {
+    pub(super) fn list_saved_sweeps(&self, prefix: &str) -> Result<Vec<Payment>> {
         let [first_id, last_id] = [0, u8::MAX].map(|padding| {
             let get_byte = |index| prefix.as_bytes().get(index).copied().unwrap_or(padding);
             Blob(PaymentId::from_bytes(std::array::from_fn(get_byte)))

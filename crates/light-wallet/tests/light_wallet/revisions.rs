@@ -1,0 +1,105 @@
+//! Rule LOCK-6 in a light wallet, whose head holds the revisions and is their barrier.
+
+use shardnote_light_wallet::ReadMethod;
+use shardnote_protocol::text::Memo;
+use shardnote_wallet_core::{PartSelector, PaymentOptions, Wage, WaitTarget, error::WalletError};
+
+use crate::harness::{Device, FEE, REMOTE_SHARD, World, build_options};
+
+const ID: &str = "January";
+
+fn build_wages(world: &World, amounts: impl IntoIterator<Item = u64>) -> Vec<Wage> {
+    let wages = amounts.into_iter().zip(1..);
+    let wages = wages.map(|(amount, line_number)| Wage {
+        line_number,
+        payee: world.create_payee(REMOTE_SHARD),
+        amount,
+        memo: Memo::default(),
+    });
+    wages.collect()
+}
+
+fn build_amendment_options(amends_revision: Option<u32>) -> PaymentOptions {
+    PaymentOptions {
+        allow_delay: true,
+        amends_revision,
+        ..build_options(WaitTarget::Settled)
+    }
+}
+
+/// Returns the quoted number of transactions.
+async fn run_file(
+    device: &Device,
+    wages: &[Wage],
+    amends: Option<u32>,
+) -> Result<usize, WalletError> {
+    let options = build_amendment_options(amends);
+    let plan = (device.plan_payroll(ID.parse().ok(), wages.into(), &options)).await?;
+    device.run_payroll(&plan, &options).await?;
+    Ok(plan.quote.transaction_count)
+}
+
+/// Checks the state and revision on `phone`, a restored copy and a view-only one, and their balances.
+async fn assert_state(phone: &Device, expected_state: &str, expected_balance: u64) {
+    let id = ID.parse().unwrap();
+    let copies = [
+        phone.open_again(),
+        phone.restore_mnemonic(ReadMethod::Query).await,
+        phone.import_viewing_key().await,
+    ];
+    for device in copies {
+        device.sync().await.unwrap();
+        let (state, _) = device.read_payment(&id).await.unwrap();
+        let revision = device.read_payroll_revision(&id).await.unwrap().unwrap();
+        assert_eq!(format!("{state} {}", revision.revision), expected_state);
+    }
+    phone.verify_restore(expected_balance).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_device_reads_appends_and_amendments() {
+    let world = World::start().await;
+    let phone = world.create_funded_wallet(1000).await;
+    let tablet = phone.copy_database();
+    let wages = build_wages(&world, [10, 20, 30, 40]);
+    assert_eq!(run_file(&phone, &wages[..1], None).await.unwrap(), 1);
+    world.start_refunds(REMOTE_SHARD).await;
+    assert_eq!(run_file(&phone, &wages, None).await.unwrap(), 1);
+    let error = run_file(&tablet, &wages[..1], None).await.unwrap_err();
+    assert_eq!(error.code(), "payroll_changed");
+    assert_state(&phone, "refunded 2", 990 - 2 * FEE).await;
+
+    // The payout of this amendment spends a refunded note besides the head.
+    assert_eq!(run_file(&tablet, &wages[..3], Some(2)).await.unwrap(), 1);
+    let (id, options) = (ID.parse().unwrap(), build_amendment_options(None));
+    let mark = tablet.mark_wage_paid(&id, PartSelector::Line(2), &options);
+    assert_eq!(mark.await.unwrap().amount, 20);
+    assert_state(&phone, "refunded 3", 990 - 4 * FEE).await;
+
+    // No wage is due, so this amendment has its own transaction.
+    for expected_count in [1, 0] {
+        let count = run_file(&phone, &wages[..2], Some(3)).await;
+        assert_eq!(count.unwrap(), expected_count);
+    }
+    assert_state(&phone, "settled 4", 990 - 5 * FEE).await;
+    assert!(phone.list_unpaid_wages().await.unwrap().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_device_pays_a_cancelled_payroll() {
+    let world = World::start().await;
+    let phone = world.create_funded_wallet(1000).await;
+    let (tablet, wages) = (phone.copy_database(), build_wages(&world, [10, 20]));
+    world.start_refunds(REMOTE_SHARD).await;
+    run_file(&phone, &wages, None).await.unwrap();
+    let (id, options) = (ID.parse().unwrap(), build_amendment_options(None));
+    let plan = tablet.plan_payroll(ID.parse().ok(), wages, &options);
+    let plan = plan.await.unwrap();
+    phone.cancel_payment(&id, &options).await.unwrap();
+    let result = tablet.run_payroll(&plan, &options).await;
+    assert!(
+        matches!(result, Err(WalletError::PaymentCancelled)),
+        "{result:?}"
+    );
+    assert_state(&phone, "cancelled 1", 1000 - 2 * FEE).await;
+}
