@@ -2,10 +2,10 @@
 //! amendments, old files, restores and a cancellation. After each step, their answers must agree with
 //! each other and with what the workers hold.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
-use shardnote_protocol::transaction::Transaction;
+use shardnote_protocol::{keys::Mnemonic, text::Memo, transaction::Transaction};
 use shardnote_wallet::{
     Outcome, PartSelector, PaymentState, PaymentStatus, Wage, Wallet, WalletError,
 };
@@ -34,36 +34,53 @@ struct Model {
     final_amounts: Option<BTreeSet<u64>>,
     /// The last transaction of the previous step's killed call. It may be saved in this step.
     late_transactions: Vec<Transaction>,
-    /// How often each kind of step and each answer has occurred.
-    event_counts: BTreeMap<String, usize>,
+    /// The kinds of steps and the answers that have occurred.
+    events: BTreeSet<String>,
 }
 
 impl Model {
     async fn start(seed: u64) -> Self {
         let harness = Harness::start().await;
         harness.create_founder(100_000).await;
-        let (workers, _) = harness.create_wallet("workers", 1).await;
-        Self {
-            rng: StdRng::seed_from_u64(seed),
+        let mut rng = StdRng::seed_from_u64(seed);
+        let mnemonic = Mnemonic::generate(&mut StdRng::seed_from_u64(rng.random()));
+        let workers = harness.restore_wallet("workers", 1, &mnemonic).await;
+        let mut model = Self {
+            rng,
             copies: [
                 Device::restore(&harness, "laptop").await,
                 Device::restore(&harness, "desktop").await,
             ],
-            files: vec![build_wages(&workers, 1..=WAGE_COUNT)],
+            files: Vec::new(),
             saved_revision: 0,
             next_amount: WAGE_COUNT + 1,
             cash_amounts: Vec::new(),
             final_amounts: None,
             late_transactions: Vec::new(),
-            event_counts: BTreeMap::new(),
+            events: BTreeSet::new(),
             workers,
             harness,
+        };
+        let wages = (1..=WAGE_COUNT).map(|amount| model.build_wage(amount));
+        model.files = vec![wages.collect()];
+        model
+    }
+
+    /// The address, and so the lane, derives from the seed.
+    fn build_wage(&mut self, amount: u64) -> Wage {
+        let (key, diversifier) = (self.workers.viewing_key(), self.rng.random::<u32>().into());
+        let address = key.derive_address(self.workers.shard(), key.derive_diversifier(diversifier));
+        Wage {
+            line_number: amount,
+            payee: address.into(),
+            amount,
+            memo: Memo::default(),
         }
     }
 
     fn record_event(&mut self, name: impl ToString) {
-        println!("{}", name.to_string());
-        *self.event_counts.entry(name.to_string()).or_default() += 1;
+        println!("event={}", name.to_string());
+        self.events.insert(name.to_string());
     }
 
     fn get_newest_file(&self) -> Vec<Wage> {
@@ -86,7 +103,7 @@ impl Model {
             }
             1 => self.mark_wage(copy_index).await,
             2 => {
-                wages.extend(build_wages(&self.workers, [self.next_amount]));
+                wages.push(self.build_wage(self.next_amount));
                 self.next_amount += 1;
                 self.run_payroll(copy_index, wages, None).await;
             }
@@ -132,7 +149,7 @@ impl Model {
             match self.rng.random_range(0..8) {
                 _ if paid_amounts.contains(&wage.amount) => continue,
                 0 => continue,
-                1 | 2 => wage.payee = self.workers.generate_address().into(),
+                1 | 2 => wage = self.build_wage(wage.amount),
                 _ => {}
             }
             wages.push(wage);
@@ -313,10 +330,11 @@ impl Model {
     }
 }
 
-/// Asserts that each of `expected_events` occurs with some seed.
+/// Asserts that each of `expected_events` occurs with some seed. `SHARDNOTE_SEED_COUNT` adds seeds.
 async fn check_seeds(seeds: std::ops::Range<u64>, cancels: bool, expected_events: &[&str]) {
     let mut events = BTreeSet::new();
-    for seed in seeds {
+    let extra_count = std::env::var("SHARDNOTE_SEED_COUNT").map_or(0, |text| text.parse().unwrap());
+    for seed in seeds.chain((100..).take(extra_count)) {
         println!("seed={seed}");
         let mut model = Model::start(seed).await;
         for step_index in 0..STEP_COUNT {
@@ -328,7 +346,7 @@ async fn check_seeds(seeds: std::ops::Range<u64>, cancels: bool, expected_events
             state.outcome() == Outcome::Paid || (cancels && state == PaymentState::Cancelled),
             "{state}"
         );
-        events.extend(model.event_counts.into_keys());
+        events.extend(model.events);
     }
     for event in expected_events {
         assert!(
