@@ -100,8 +100,13 @@ pub async fn interrupt_call<T>(
     transaction_count: usize,
 ) -> (Option<T>, Vec<Transaction>) {
     const MAX_STEP_COUNT: usize = 100_000;
+    const STEPS_PER_EPOCH: usize = 5_000;
     let (mut call, mut transactions) = (pin!(tokio::task::unconstrained(call)), Vec::new());
-    for _ in 0..MAX_STEP_COUNT {
+    for step_index in 1..MAX_STEP_COUNT {
+        // The wallet submits the pending transactions of a killed call again in each epoch.
+        if step_index % STEPS_PER_EPOCH == 0 {
+            harness.lock_chains().advance_epochs(1);
+        }
         device.update_gateway(harness);
         if let Poll::Ready(result) = poll!(&mut call) {
             return (Some(result), Vec::new());

@@ -7,7 +7,8 @@ use std::collections::BTreeSet;
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use shardnote_protocol::{keys::Mnemonic, text::Memo, transaction::Transaction};
 use shardnote_wallet::{
-    Outcome, PartSelector, PaymentState, PaymentStatus, Wage, Wallet, WalletError,
+    Operation, Outcome, PartSelector, PaymentRequest, PaymentState, PaymentStatus, UnpaidWage,
+    Wage, Wallet, WalletError,
 };
 
 use super::identity::{
@@ -41,7 +42,10 @@ struct Model {
 impl Model {
     async fn start(seed: u64) -> Self {
         let harness = Harness::start().await;
-        harness.create_founder(100_000).await;
+        let founder = harness.create_founder(100_000).await;
+        // Amendments and barriers spend this note, so a payout in flight keeps its own.
+        let shield = PaymentRequest::new(Operation::Shield { amount: 20 });
+        pay_and_settle(&founder, &shield).await;
         let mut rng = StdRng::seed_from_u64(seed);
         let mnemonic = Mnemonic::generate(&mut StdRng::seed_from_u64(rng.random()));
         let workers = harness.restore_wallet("workers", 1, &mnemonic).await;
@@ -95,24 +99,29 @@ impl Model {
             self.harness.lock_chains().advance_epochs(12);
         }
         let mut wages = self.get_newest_file();
+        let device = &self.copies[copy_index];
+        let unpaid_wages = device.run_to_end(&self.harness, device.wallet.list_unpaid_wages());
+        let unpaid_wage = unpaid_wages.await.unwrap().pop();
         match self.rng.random_range(0..10) {
             _ if self.saved_revision == 0 => self.run_payroll(copy_index, wages, None).await,
             0 => {
                 let name = format!("restored-{step_index}");
                 self.copies[copy_index] = Device::restore(&self.harness, &name).await;
             }
-            1 => self.mark_wage(copy_index).await,
+            1 | 8 if let Some(wage) = unpaid_wage => self.mark_wage(copy_index, wage).await,
             2 => {
-                wages.push(self.build_wage(self.next_amount));
-                self.next_amount += 1;
+                self.add_rows(&mut wages);
                 self.run_payroll(copy_index, wages, None).await;
             }
             3 | 4 => {
-                let wages = self.edit_unpaid_rows().await;
+                let mut wages = self.edit_unpaid_rows().await;
+                if wages.len() <= self.list_paid_wages().await.len() || self.rng.random() {
+                    self.add_rows(&mut wages);
+                }
                 (self.run_payroll(copy_index, wages, Some(self.saved_revision))).await;
             }
             5 | 6 if self.files.len() > 1 => self.run_old_file(copy_index).await,
-            7 if may_cancel => self.cancel_payroll(copy_index, 1).await,
+            7 | 9 if may_cancel => self.cancel_payroll(copy_index, 1).await,
             _ => {
                 wages.shuffle(&mut self.rng);
                 self.run_payroll(copy_index, wages, None).await;
@@ -121,6 +130,13 @@ impl Model {
         self.harness.lock_chains().advance_epochs(2);
         self.harness.lock_chains().cut_off_chains.clear();
         self.harness.lock_chains().advance_epochs(3);
+    }
+
+    fn add_rows(&mut self, wages: &mut Vec<Wage>) {
+        for _ in 0..self.rng.random_range(1..8) {
+            wages.push(self.build_wage(self.next_amount));
+            self.next_amount += 1;
+        }
     }
 
     /// Returns the wages that the workers hold or that were marked, as the files have them.
@@ -200,11 +216,6 @@ impl Model {
         transaction_count: usize,
     ) -> Option<Result<(), WalletError>> {
         let device = &self.copies[copy_index];
-        // A run first waits for the pending transaction of its own directory.
-        let balance = device.run_to_end(&self.harness, device.wallet.get_balance());
-        if balance.await.unwrap().pending.0 > 0 {
-            save_transactions(&self.harness, std::mem::take(&mut self.late_transactions));
-        }
         let run = run_file(&device.wallet, wages, amends_revision);
         let (result, last) = interrupt_call(&self.harness, device, run, transaction_count).await;
         // The first transaction can hold a revision, which the model records at once.
@@ -232,12 +243,8 @@ impl Model {
         self.record_event("old file");
     }
 
-    async fn mark_wage(&mut self, copy_index: usize) {
+    async fn mark_wage(&mut self, copy_index: usize, wage: UnpaidWage) {
         let (harness, device) = (&self.harness, &self.copies[copy_index]);
-        let unpaid_wages = device.run_to_end(harness, device.wallet.list_unpaid_wages());
-        let Some(wage) = unpaid_wages.await.unwrap().pop() else {
-            return;
-        };
         let (id, options) = (ID.parse().unwrap(), build_delay_options());
         let selector = PartSelector::PartIndex(wage.part_index);
         let mark = device.wallet.mark_wage_paid(&id, selector, &options);

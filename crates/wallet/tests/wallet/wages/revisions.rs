@@ -215,10 +215,7 @@ async fn barrier_ends_a_payout_that_was_built_before_the_amendment() {
     (payroll.save_first_transaction(run_file(&office.wallet, &wages, None))).await;
     save_transactions(harness, payroll.payout.clone());
     assert_eq!(payroll.count_received_wages().await, 15);
-    // The killed run has stored the other barrier, which a later epoch submits again.
-    harness.lock_chains().advance_epochs(1);
-    let run = run_file(&office.wallet, &wages, None);
-    office.run_to_end(harness, run).await.unwrap();
+    interrupt_payroll(harness, office, &wages, usize::MAX, false).await;
     assert_eq!(payroll.fetch_common_state("after").await, "settled paid");
     assert_eq!(payroll.count_received_wages().await, 45);
     let new_count = harness.count_transactions(0) - transaction_count;
