@@ -17,3 +17,7 @@ payment now counts from its submission (`steps_of_a_payment_share_one_period_of_
 A payroll took 62 s likewise, or 165 s if the gateways fell silent before its first request, which had no deadline. That request has one
 now, and the wait for payouts counts from the round's last submission (`steps_of_a_payroll_share_one_period_of_silence`). The wait for a
 sweep still has its own timeout.
+
+Each step still had its own timeout, so a payroll of many rounds could take many times `--timeout`. One deadline now surrounds the plan
+and the run, without the prompt between them (`timeout_limits_the_plan_and_all_rounds_together`). It ends a slow link too, because the
+user asked for it. Without the option there is no such deadline, since the duration grows with the file.

@@ -179,6 +179,10 @@ async fn other_device_learns_that_the_last_unsent_row_was_removed() {
     drop(plan);
     assert_eq!(wages.len(), 15);
 
+    let options = PaymentOptions {
+        amends_revision: Some(1),
+        ..options
+    };
     let plan = phone.plan_payroll("May".parse().ok(), wages, &options);
     (phone.run_payroll(&plan.await.unwrap(), &options).await).unwrap();
     world.wait_for_epochs(4).await;
