@@ -67,17 +67,23 @@ pub async fn interrupt_payroll(
     }
 }
 
-/// Plans and runs `wages` under [`ID`], without a timeout.
+pub fn build_untimed_options() -> PaymentOptions {
+    PaymentOptions {
+        allow_delay: true,
+        timeout: Some(Duration::MAX),
+        ..build_saved_options()
+    }
+}
+
+/// Plans and runs `wages` under [`ID`].
 pub async fn run_file(
     wallet: &shardnote_wallet_core::Wallet,
     wages: &[Wage],
     amends_revision: Option<u32>,
 ) -> Result<(), WalletError> {
     let options = PaymentOptions {
-        allow_delay: true,
         amends_revision,
-        timeout: Some(Duration::MAX),
-        ..build_saved_options()
+        ..build_untimed_options()
     };
     let plan = wallet.plan_payroll(ID.parse().ok(), wages.into(), &options);
     wallet.run_payroll(&plan.await?, &options).await
@@ -100,7 +106,7 @@ pub async fn interrupt_call<T>(
     transaction_count: usize,
 ) -> (Option<T>, Vec<Transaction>) {
     const MAX_STEP_COUNT: usize = 100_000;
-    const STEPS_PER_EPOCH: usize = 5_000;
+    const STEPS_PER_EPOCH: usize = 1_500;
     let (mut call, mut transactions) = (pin!(tokio::task::unconstrained(call)), Vec::new());
     for step_index in 1..MAX_STEP_COUNT {
         // The wallet submits the pending transactions of a killed call again in each epoch.

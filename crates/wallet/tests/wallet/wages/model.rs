@@ -12,7 +12,7 @@ use shardnote_wallet::{
 };
 
 use super::identity::{
-    ID, build_delay_options, expire_anchors, interrupt_call, run_file, save_transactions,
+    ID, build_untimed_options, expire_anchors, interrupt_call, run_file, save_transactions,
 };
 use crate::{harness::*, simulated_host::Device};
 
@@ -245,10 +245,11 @@ impl Model {
 
     async fn mark_wage(&mut self, copy_index: usize, wage: UnpaidWage) {
         let (harness, device) = (&self.harness, &self.copies[copy_index]);
-        let (id, options) = (ID.parse().unwrap(), build_delay_options());
+        let (id, options) = (ID.parse().unwrap(), build_untimed_options());
         let selector = PartSelector::PartIndex(wage.part_index);
         let mark = device.wallet.mark_wage_paid(&id, selector, &options);
-        match device.run_to_end(harness, mark).await {
+        let (result, _) = interrupt_call(harness, device, mark, usize::MAX).await;
+        match result.unwrap() {
             Ok(marked) => {
                 let is_owed = |wage: &Wage| Some(&wage.payee.address) == marked.address();
                 assert!(self.get_newest_file().iter().any(is_owed));
@@ -263,7 +264,7 @@ impl Model {
     }
 
     async fn cancel_payroll(&mut self, copy_index: usize, transaction_count: usize) {
-        let (id, options) = (ID.parse().unwrap(), build_delay_options());
+        let (id, options) = (ID.parse().unwrap(), build_untimed_options());
         let device = &self.copies[copy_index];
         let call = device.wallet.cancel_payment(&id, &options);
         let (result, last) = interrupt_call(&self.harness, device, call, transaction_count).await;
