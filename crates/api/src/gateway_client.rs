@@ -209,6 +209,17 @@ impl GatewayClient {
         .await
     }
 
+    /// Returns the headers of `chain` from `start_height`.
+    pub async fn get_headers(
+        &self,
+        chain: ChainId,
+        start_height: u64,
+        wait: Duration,
+    ) -> Result<Option<Segment<Header>>, ApiError> {
+        self.get_segment(SegmentKind::Headers, chain, start_height, wait)
+            .await
+    }
+
     /// Returns root blocks with the outputs of every batch that they decide.
     pub async fn get_compact_epochs(
         &self,

@@ -44,7 +44,7 @@ pub struct TestLedger {
     /// The highest version of the next block of any chain.
     pub block_version: BlockVersion,
     /// What [`Self::skip_time`] adds to the ledger time of the next seal.
-    skipped_time_ms: u64,
+    skipped_time_ms: i64,
 }
 
 impl TestLedger {
@@ -129,7 +129,14 @@ impl TestLedger {
     /// The next seal stands for all omitted ones, so the root's chain can no longer be executed.
     pub fn skip_time(&mut self, duration_ms: u64) {
         self.now_ms += duration_ms;
-        self.skipped_time_ms += duration_ms;
+        self.skipped_time_ms += duration_ms.cast_signed();
+    }
+
+    /// Moves the clock and ledger time back. No valid chain does that, but a correction before block
+    /// version 4 did it to the days of tags, and wallets still read those.
+    pub fn rewind_time(&mut self, duration_ms: u64) {
+        self.now_ms -= duration_ms;
+        self.skipped_time_ms -= duration_ms.cast_signed();
     }
 
     /// Appends a block from [`Self::build_block`] to its chain.
@@ -138,7 +145,8 @@ impl TestLedger {
         if header.chain == ChainId::Root
             && let Some(extension) = &mut header.extension
         {
-            extension.ledger_offset_ms += std::mem::take(&mut self.skipped_time_ms);
+            let skipped_ms = std::mem::take(&mut self.skipped_time_ms);
+            extension.ledger_offset_ms = extension.ledger_offset_ms.strict_add_signed(skipped_ms);
             executed.state.header.clone_from(header);
         }
         let chain = self

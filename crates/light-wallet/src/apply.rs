@@ -28,7 +28,7 @@ pub(crate) fn apply_hits(store: &Store, hits: &[Hit]) -> Result<()> {
     let scanner = OutputScanner::new(&store.account.viewing_key);
     for hit in hits {
         if hit.tag.key != KeyId::HEAD {
-            record_hit(store, hit.tag, hit.batch.is_minted())?;
+            record_hit(store, hit.tag, &hit.batch)?;
         }
         let Some(opened) = scanner.open_as_payee(&hit.output) else {
             continue;
@@ -80,7 +80,7 @@ pub(crate) fn is_note_known(store: &Store, nullifier: Nullifier) -> Result<bool>
     )
 }
 
-fn apply_income(store: &Store, hit: &Hit, opened: &OpenedNote) -> Result<()> {
+pub(crate) fn apply_income(store: &Store, hit: &Hit, opened: &OpenedNote) -> Result<()> {
     if !add_note(store, create_opening(hit, opened), &hit.batch)? {
         return Ok(());
     }
@@ -149,7 +149,7 @@ fn apply_head(store: &Store, hit: &Hit, opened: &OpenedNote) -> Result<()> {
             &Blob(hit.tag),
         ],
     )?;
-    record_hit(store, hit.tag, false)?;
+    record_hit(store, hit.tag, &hit.batch)?;
     state.head = next_head;
     state.write(store)
 }

@@ -101,7 +101,7 @@ impl BatchSearcher {
         groups: &mut CompleteGroups,
     ) -> Result<Vec<Hit>> {
         let timing = &context.genesis().timing;
-        let list_days = |batch: &Batch| list_tag_days(timing, batch.location.timestamp_ms);
+        let list_days = |batch: &Batch| list_tag_days(timing, batch.location.save_time_ms);
         let Some(first_day) = batches.iter().map(|batch| *list_days(batch).start()).min() else {
             return Ok(Vec::new());
         };

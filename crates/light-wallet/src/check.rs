@@ -157,8 +157,9 @@ impl Checker {
         let (mut checkpoint, manifest) =
             pool.fetch_manifest(Scope::Window, self.tail_block).await?;
         self.check_count += 1;
+        let timestamp_ms = checkpoint.cursor.timestamp_ms();
         let (now_ms, (lookup_count, row_count)) =
-            (checkpoint.cursor.timestamp_ms(), target.get_slot_counts());
+            (checkpoint.cursor.ledger_time_ms(), target.get_slot_counts());
         let (mut tags, mut slot_count) = (Vec::new(), 0);
         for day in list_tag_days(&context.genesis().timing, now_ms) {
             let (target, check_count) = (target.clone(), self.check_count);
@@ -207,7 +208,7 @@ impl Checker {
         };
         pool.commit_findings(checkpoint, move |store| apply_hits(store, &hits))
             .await?;
-        context.record_query(now_ms);
+        context.record_query(timestamp_ms);
         self.tail_block = tail_block;
         // After slow replies the next check is due at once, and after the last one the process exits.
         pool.wait_for_tick(DECODING_TICKS_PER_EPOCH).await;

@@ -26,7 +26,7 @@ pub fn verify_request_tag(
     };
     let reject = |cause| WalletError::InvalidDisclosure { cause };
     let mut tags = (0..MAX_COUNTER_COUNT).flat_map(|counter| {
-        list_tag_days(&genesis.timing, payment.timestamp_ms).map(move |day| (day, counter))
+        list_tag_days(&genesis.timing, payment.save_time_ms).map(move |day| (day, counter))
     });
     let (day, counter) = tags
         .find(|&(day, counter)| {
@@ -36,10 +36,10 @@ pub fn verify_request_tag(
             "its output lacks the request's tag, so the payee finds it only by a recovery",
         ))?;
     let earliest_anchor_ms = payment
-        .timestamp_ms
+        .save_time_ms
         .saturating_sub(genesis.timing.anchor_window_ms);
     if request
-        .expires_at_ms
+        .resolve_ledger_expiry_ms()
         .is_some_and(|expiry_ms| earliest_anchor_ms > expiry_ms || day > get_tag_period(expiry_ms))
     {
         return Err(reject(

@@ -1,49 +1,28 @@
 //! Downloads every minted batch: for a device that reads by scanning, and for a recovery.
 
-use std::{ops::RangeInclusive, sync::Arc};
-
 use shardnote_protocol::{
-    chain::ChainId, encryption::OutputScanner, request::TAG_PERIOD_MS, spend_context::LeafCounts,
-    tree::Frontier, witness::TreeKind,
+    chain::ChainId, spend_context::LeafCounts, tree::Frontier, witness::TreeKind,
 };
-use shardnote_wallet_core::{
-    error::{GatewayFault, Result, WalletError},
-    headers::find_last_epoch_before,
-    store::{NoteOpening, OwnedNote, Store, sql::Blob},
-};
+use shardnote_wallet_core::error::{GatewayFault, Result, WalletError};
 
 use crate::{
-    apply::{apply_hits, is_income, is_note_known},
-    blocks::{Batch, BatchSearcher, PathCollector, attach_transactions, process_batches},
+    apply::apply_hits,
+    blocks::{Batch, BatchSearcher, PathCollector, attach_transactions},
     checkpoint::{VerifiedCheckpoint, get_leaf_counts},
-    head::get_nullifier_prefix,
     hit::BatchLocation,
     operators::{DECODING_TICKS_PER_EPOCH, OperatorPool},
     state::{LightState, ReadPosition, ScanStart},
 };
 
 /// The batches of consecutive epochs, with what gives their notes a path.
-struct EpochRange {
-    batches: Vec<Batch>,
-    next_epoch: u64,
-    paths: PathCollector,
-    checkpoint: VerifiedCheckpoint,
+pub(crate) struct EpochRange {
+    pub batches: Vec<Batch>,
+    pub next_epoch: u64,
+    pub paths: PathCollector,
+    pub checkpoint: VerifiedCheckpoint,
 }
 
 impl OperatorPool {
-    /// Returns the first epoch of `day` or a later day, or the one after those that `checkpoint` has minted.
-    pub async fn find_first_epoch(&self, checkpoint: &VerifiedCheckpoint, day: u64) -> Result<u64> {
-        let (context, timestamp_ms) = (&self.context, day.saturating_mul(TAG_PERIOD_MS));
-        let last_epoch = checkpoint.cursor.minted_epoch();
-        let epoch = find_last_epoch_before(
-            &context.gateways,
-            context.committees(),
-            last_epoch,
-            timestamp_ms,
-        );
-        Ok(epoch.await? + 1)
-    }
-
     /// Searches and commits one segment of the epochs that `checkpoint` has minted. Returns the next epoch.
     pub async fn scan_epochs(&self, checkpoint: &VerifiedCheckpoint, epoch: u64) -> Result<u64> {
         let EpochRange {
@@ -76,74 +55,8 @@ impl OperatorPool {
         Ok(next_epoch)
     }
 
-    /// Rule LIGHT-7: trial-decrypts the outputs of `days` that `newest` has minted, and stores the
-    /// spendable notes that no hit has shown. `report_epoch` receives the last epoch of each segment,
-    /// and the whole range.
-    pub async fn find_untagged_notes(
-        &self,
-        newest: &VerifiedCheckpoint,
-        days: RangeInclusive<u64>,
-        report_epoch: impl Fn(u64, RangeInclusive<u64>),
-    ) -> Result<()> {
-        let first_epoch = self.find_first_epoch(newest, *days.start()).await?;
-        let end_epoch = self
-            .find_first_epoch(newest, days.end().saturating_add(1))
-            .await?;
-        let scanner = Arc::new(OutputScanner::new(&self.context.account.viewing_key));
-        let mut epoch = first_epoch;
-        while epoch < end_epoch {
-            let EpochRange {
-                batches,
-                next_epoch,
-                mut paths,
-                mut checkpoint,
-            } = self.fetch_epochs(newest, epoch).await?;
-            let (account, scanner) = (Arc::clone(&self.context.account), Arc::clone(&scanner));
-            let open_notes = move |batch: &Batch| -> Vec<NoteOpening> {
-                let tree = std::cell::LazyCell::new(|| batch.build_tree());
-                let openings = batch
-                    .outputs
-                    .iter()
-                    .enumerate()
-                    .filter_map(|(index, output)| {
-                        let opened = scanner.open_as_payee(output)?;
-                        let is_worth_fee = opened.note.value > account.genesis.fee.0;
-                        (is_worth_fee && is_income(&account, &opened, &batch.location)).then(|| {
-                            NoteOpening {
-                                note: opened.note.clone(),
-                                diversifier: opened.diversifier,
-                                batch_path: tree.get_path(index),
-                            }
-                        })
-                    });
-                openings.collect()
-            };
-            let mut notes = Vec::new();
-            for (Batch { location, .. }, openings) in
-                process_batches(&self.context, batches, open_notes).await
-            {
-                paths.append_leaf(&location, !openings.is_empty(), &mut checkpoint.groups)?;
-                notes.extend(
-                    openings
-                        .into_iter()
-                        .map(|opening| location.locate_note(opening)),
-                );
-            }
-            self.commit_findings(checkpoint, move |store| {
-                notes
-                    .iter()
-                    .try_for_each(|note| insert_untagged_note(store, note))
-            })
-            .await?;
-            self.wait_for_tick(DECODING_TICKS_PER_EPOCH).await;
-            epoch = next_epoch;
-            report_epoch(epoch.min(end_epoch), first_epoch..=end_epoch);
-        }
-        Ok(())
-    }
-
     /// Returns one segment of the epochs from `epoch` that `checkpoint` has minted.
-    async fn fetch_epochs(
+    pub async fn fetch_epochs(
         &self,
         checkpoint: &VerifiedCheckpoint,
         epoch: u64,
@@ -225,21 +138,4 @@ impl OperatorPool {
             .rewind_frontier(TreeKind::Receipt, leaf_count)
             .ok_or(WalletError::HistoryConflict { height })
     }
-}
-
-fn insert_untagged_note(store: &Store, owned: &OwnedNote) -> Result<()> {
-    let nullifier = owned
-        .opening
-        .note
-        .derive_nullifier(store.account.viewing_key.nullifier_key);
-    let sql = "INSERT OR IGNORE INTO light_untagged_notes VALUES (?1, ?2) RETURNING 1";
-    if !is_note_known(store, nullifier)?
-        && store.sql.has_row(
-            sql,
-            &[&Blob(get_nullifier_prefix(nullifier)), &Blob(nullifier)],
-        )?
-    {
-        store.insert_note(owned)?;
-    }
-    Ok(())
 }

@@ -307,7 +307,7 @@ impl Follower {
         let head_index = self.head_index;
         let apply = move |store: &Store| {
             let (output, batch_path) = &outputs[head_index];
-            for day in list_tag_days(&store.account.genesis.timing, batch.timestamp_ms) {
+            for day in list_tag_days(&store.account.genesis.timing, batch.save_time_ms()) {
                 let tag = read_next_head_tag(store, day)?;
                 // No tag matches if the transaction is already applied.
                 if output.compact.recover_lookup_key() == Some(tag.derive_lookup_key(store.account))

@@ -21,6 +21,8 @@ pub(crate) struct BatchLocation {
     /// The height of the source shard's block.
     pub height: u64,
     pub timestamp_ms: u64,
+    /// Decides the days of the batch's tags.
+    pub save_time_ms: u64,
 }
 
 /// The outputs of one transaction, each with its path to the batch root.
@@ -45,6 +47,7 @@ impl BatchLocation {
             epoch: None,
             height: batch.height,
             timestamp_ms: batch.timestamp_ms,
+            save_time_ms: batch.save_time_ms(),
         }
     }
 

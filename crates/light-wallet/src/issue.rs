@@ -3,12 +3,11 @@
 use std::ops::Range;
 
 use shardnote_protocol::{
-    request::{MAX_INVOICE_DAY_COUNT, PaymentUri, RequestKind, TAG_PERIOD_MS, get_tag_period},
-    spend_context::MAX_MINT_LAG_EPOCH_COUNT,
+    request::{PaymentUri, RequestKind, get_tag_period},
     text::PaymentId,
 };
 use shardnote_wallet_core::{
-    error::{Result, WalletError},
+    error::Result,
     order_tag::get_order_tag,
     orders::derive_order_diversifier,
     store::{Store, sql::Blob},
@@ -19,42 +18,21 @@ use crate::{
     state::{LightState, is_index_used, read_next_index, read_unused_index, write_next_index},
 };
 
-/// Sets the address, the tag key and the default expiry of `request`.
+/// Sets the address and the tag key of `request`. An invoice must have an expiry.
 pub(crate) fn issue_request(store: &Store, id: &PaymentId, request: &mut PaymentUri) -> Result<()> {
-    let series = match request.kind {
-        RequestKind::Standing => Series::Standing,
-        RequestKind::Invoice => {
-            let now_ms = estimate_shard_time(store)?;
-            store.check_tag_day(now_ms)?;
-            let max_expiry_ms = now_ms + MAX_INVOICE_DAY_COUNT * TAG_PERIOD_MS;
-            let expiry_ms = *request.expires_at_ms.get_or_insert(max_expiry_ms);
-            if expiry_ms > max_expiry_ms {
-                return Err(WalletError::InvoiceLifetime {
-                    max_day_count: MAX_INVOICE_DAY_COUNT,
-                });
-            }
+    let series = match (request.kind, request.resolve_ledger_expiry_ms()) {
+        (RequestKind::Invoice, Some(expiry_ms)) => {
             Series::from_expiry_day(get_tag_period(expiry_ms))
         }
+        _ => Series::Standing,
     };
     let nonce = get_order_tag(&derive_order_diversifier(store.account, id, request));
     assign_key(store, request, take_next_key(store, series)?, nonce)
 }
 
-/// Returns the time of the home shard's newest block. A shard that has stopped minting shows no
-/// current time, so its time is at least that which both the root and the device have reached.
-fn estimate_shard_time(store: &Store) -> Result<u64> {
-    let cursor = store.read_cursor()?;
-    Ok(match store.read_shard_statuses()? {
-        Some(root) if root.epoch > cursor.minted_epoch() + MAX_MINT_LAG_EPOCH_COUNT => {
-            (root.timestamp_ms.min(store.now_ms)).max(cursor.timestamp_ms())
-        }
-        _ => cursor.timestamp_ms(),
-    })
-}
-
 /// Tells whether the next request of `kind` may repeat a tag key, unless a sync finds new payments.
 pub(crate) fn is_gap_exhausted(store: &Store, kind: RequestKind) -> Result<bool> {
-    for series in Series::list_payable(get_tag_period(store.read_cursor()?.timestamp_ms())) {
+    for series in Series::list_payable(get_tag_period(store.read_ledger_time_ms()?)) {
         if (series == Series::Standing) == (kind == RequestKind::Standing)
             && find_free_index(store, series, get_upper_half(read_gap(store, series)?))?.is_none()
         {
@@ -87,7 +65,7 @@ pub fn issue_default_request(store: &Store) -> Result<PaymentUri> {
 /// A restore cannot know the unpaid requests, which have the lowest unused indexes. It leaves them
 /// the lower half of each gap, and starts at a random index so that two restores rarely collide.
 pub(crate) fn skip_unpaid_indexes(store: &Store) -> Result<()> {
-    for series in Series::list_payable(get_tag_period(store.read_cursor()?.timestamp_ms())) {
+    for series in Series::list_payable(get_tag_period(store.read_ledger_time_ms()?)) {
         let index = rand::random_range(get_upper_half(read_gap(store, series)?));
         write_next_index(store, series, index)?;
     }
@@ -101,12 +79,7 @@ fn get_upper_half(gap: Range<u64>) -> Range<u64> {
 /// Returns the indexes that may be issued. They follow the highest one that is used under every day
 /// that a payer may still use.
 fn read_gap(store: &Store, series: Series) -> Result<Range<u64>> {
-    let shard_ms = store.read_cursor()?.timestamp_ms();
-    let root_ms = store
-        .read_shard_statuses()?
-        .map_or(shard_ms, |statuses| statuses.timestamp_ms);
-    // The shard's clock counts only as far as the root's or the device's confirms it.
-    let last_day = store.get_oldest_tag_day(shard_ms.min(root_ms.max(store.now_ms)));
+    let last_day = store.get_oldest_tag_day(store.read_cursor()?.ledger_time_ms());
     let first_index = read_unused_index(store, series, last_day)?;
     Ok(first_index..first_index + series.gap_limit())
 }
@@ -153,7 +126,7 @@ fn assign_key(
     request.address = key.derive_address(store.account, nonce);
     request.tag_key = Some(key.derive_tag_key(store.account));
     let expires_at_ms = request
-        .expires_at_ms
+        .resolve_ledger_expiry_ms()
         .and_then(|expiry_ms| i64::try_from(expiry_ms).ok());
     store.sql.execute_statement(
         "INSERT OR IGNORE INTO light_request_keys VALUES (NULL, ?1, ?2, ?3)",

@@ -25,6 +25,7 @@ mod keys;
 mod operators;
 mod payroll;
 mod plan;
+mod recovery;
 mod rounds;
 mod search;
 mod state;

@@ -234,7 +234,7 @@ fn reserve_transaction(
     );
     let reservation = store.insert_reservation(&ReservationTerms {
         resources,
-        anchor_timestamp_ms: cursor.timestamp_ms(),
+        anchor: cursor.block_time(),
         change_total,
     })?;
     let build = move |genesis: &Genesis, key: &SpendingKey| {

@@ -3,7 +3,7 @@
 use std::mem::discriminant;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use shardnote_protocol::field::FieldElement;
+use shardnote_protocol::{field::FieldElement, header::Header};
 use shardnote_wallet_core::{
     error::{Result, WalletError},
     store::{Store, SyncedBlock, sql::Blob},
@@ -11,9 +11,13 @@ use shardnote_wallet_core::{
 
 use crate::{
     head::Head,
+    hit::BatchLocation,
     keys::{KeyId, Series, TagId},
     search::TagSearch,
 };
+
+/// The day of a used index that extends the lookups, but never the indexes that may be issued.
+const MAX_USED_DAY: u64 = u32::MAX as u64;
 
 /// Where a device finds the minted batches.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -51,14 +55,16 @@ pub(crate) struct LightState {
 /// Makes the new database of `store` that of a light wallet. If its cursor is at genesis, the first
 /// sync is a restore; otherwise the keys must be newer than the cursor.
 pub fn initialize_store(store: &Store, method: ReadMethod) -> Result<()> {
-    let day = store
-        .account
-        .profile
-        .map_or(0, |profile| profile.first_day.into());
+    let (cursor, profile) = (store.read_cursor()?, store.account.profile);
+    let day = profile.map_or(0, |profile| profile.first_day.into());
+    let first_position = match method {
+        ReadMethod::Query => ReadPosition::Tables(shardnote_pir::Cursor::FirstDay(day)),
+        ReadMethod::Scan => ReadPosition::Scan(ScanStart::Day(day)),
+    };
     let state = LightState {
-        position: match method {
-            ReadMethod::Query => ReadPosition::Tables(shardnote_pir::Cursor::from_first_day(day)),
-            ReadMethod::Scan => ReadPosition::Scan(ScanStart::Day(day)),
+        position: match &cursor.header {
+            Some(header) => first_position.move_after(Some(header)),
+            None => first_position,
         },
         head: Head::derive_first(store.account),
         address_index: 0,
@@ -67,7 +73,31 @@ pub fn initialize_store(store: &Store, method: ReadMethod) -> Result<()> {
         .sql
         .execute_statement("INSERT INTO light_state VALUES (?1)", &[&Blob(state)])?;
     write_next_index(store, Series::Standing, state.address_index + 1)?;
-    store.write_synced_block(SyncedBlock::from_cursor(&store.read_cursor()?))
+    store.write_synced_block(SyncedBlock::from_cursor(&cursor))
+}
+
+impl ReadPosition {
+    /// Returns the wallet's first day if a restore has yet to locate it.
+    pub fn get_unlocated_day(self) -> Option<u64> {
+        match self {
+            Self::Tables(shardnote_pir::Cursor::FirstDay(day))
+            | Self::Scan(ScanStart::Day(day)) => Some(day),
+            _ => None,
+        }
+    }
+
+    /// Returns the position of the same read method after the seals that the shard block with
+    /// `header` has minted, or else at the genesis.
+    pub fn move_after(self, header: Option<&Header>) -> Self {
+        let (epoch, leaf_count) = (header.and_then(Header::shard_summary))
+            .map_or((0, 0), |(_, summary)| {
+                (summary.minted_epoch, summary.minted_seal.leaf_count)
+            });
+        match self {
+            Self::Tables(_) => Self::Tables(shardnote_pir::Cursor::FirstLeaf(leaf_count)),
+            Self::Scan(_) => Self::Scan(ScanStart::Epoch(epoch + 1)),
+        }
+    }
 }
 
 impl LightState {
@@ -119,7 +149,7 @@ pub(crate) fn read_search(store: &Store, first_day: u64) -> Result<TagSearch> {
     );
     let unused_indexes = all_series
         .into_iter()
-        .map(|series| Ok((series, read_unused_index(store, series, u32::MAX.into())?)));
+        .map(|series| Ok((series, read_unused_index(store, series, MAX_USED_DAY)?)));
     Ok(TagSearch {
         unused_indexes: unused_indexes.collect::<Result<_>>()?,
         head_counts: hit_counts
@@ -175,17 +205,20 @@ pub(crate) fn are_heads_applied(store: &Store, tags: &[TagId]) -> Result<bool> {
 }
 
 /// Under the head's tag key, only an applied head may be recorded.
-pub(crate) fn record_hit(store: &Store, tag: TagId, is_minted: bool) -> Result<()> {
+pub(crate) fn record_hit(store: &Store, tag: TagId, batch: &BatchLocation) -> Result<()> {
     store.sql.execute_statement(
         "INSERT INTO light_hit_counts VALUES (?1, ?2, ?3 + 1)
          ON CONFLICT DO UPDATE SET hit_count = excluded.hit_count WHERE hit_count < excluded.hit_count",
         &[&tag.day, &Blob(tag.key), &tag.counter],
     )?;
-    if is_minted && tag.counter == 0 {
+    if batch.is_minted() && tag.counter == 0 && tag.key != KeyId::HEAD {
+        // Rule TAG-4: a refunded tag can have a day under which a restore does not look up its index.
+        let is_accepted = batch.leaf.accept_mask.accepts(store.account.shard);
+        let day = if is_accepted { tag.day } else { MAX_USED_DAY };
         store.sql.execute_statement(
             "INSERT INTO light_used_indexes VALUES (?1, ?2, ?3)
              ON CONFLICT DO UPDATE SET day = excluded.day WHERE day > excluded.day",
-            &[&Blob(tag.key.series), &tag.key.index, &tag.day],
+            &[&Blob(tag.key.series), &tag.key.index, &day],
         )?;
     }
     Ok(())

@@ -4,10 +4,11 @@ use std::ops::RangeInclusive;
 
 use shardnote_api::ApiError;
 use shardnote_pir::{Cursor, Manifest, Scope};
-use shardnote_protocol::genesis::BlockTime;
+use shardnote_protocol::request::TAG_PERIOD_MS;
 use shardnote_wallet_core::{
     backend::SyncProgress,
     error::{GatewayFault, Result, WalletError},
+    headers::find_last_header_before,
     platform::Callback,
     store::{Store, SyncedBlock},
 };
@@ -70,7 +71,7 @@ impl Synchronizer {
     /// scans, or if the scan exceeds [`MAX_FALLBACK_SCAN_BYTE_COUNT`].
     pub async fn scan_since_last_sync(&self) -> Result<bool> {
         let (ReadPosition::Tables(_), read_block @ SyncedBlock { height: 1.., .. }) =
-            self.read_position().await?
+            self.pool.context.read_store(read_stored_position).await?
         else {
             return Ok(false);
         };
@@ -178,14 +179,25 @@ impl Synchronizer {
         Ok(self.pool.context.read_store(LightState::read).await?.head)
     }
 
+    /// Rule KEY-3: the first call of a restore locates the wallet's first day.
     async fn read_position(&self) -> Result<(ReadPosition, SyncedBlock)> {
-        let read = |store: &Store| {
-            Ok((
-                LightState::read(store)?.position,
-                store.read_synced_block()?,
-            ))
+        let context = &self.pool.context;
+        let (position, read_block) = context.read_store(read_stored_position).await?;
+        let Some(day) = position.get_unlocated_day() else {
+            return Ok((position, read_block));
         };
-        self.pool.context.read_store(read).await
+        let (time_ms, mut header) = (day.saturating_mul(TAG_PERIOD_MS), None);
+        if time_ms > context.genesis().timestamp_ms
+            && let Some(tip) = self.pool.fetch_checkpoint(None).await?.cursor.header
+        {
+            let search =
+                find_last_header_before(&context.gateways, context.committees(), &tip, time_ms);
+            header = search.await?;
+        }
+        let position = position.move_after(header.as_ref());
+        let write = move |store: &Store| LightState::write_position(store, position);
+        context.write_store(write).await?;
+        Ok((position, read_block))
     }
 
     /// Returns false, with the sync incomplete, once it has downloaded more than `max_byte_count`.
@@ -200,7 +212,7 @@ impl Synchronizer {
         let mut checkpoint = self.pool.fetch_checkpoint(Some(read_block)).await?;
         let first_epoch = match start {
             ScanStart::Epoch(epoch) => epoch,
-            ScanStart::Day(day) => self.pool.find_first_epoch(&checkpoint, day).await?,
+            ScanStart::Day(_) => 1,
         };
         let (mut epoch, mut segment_count) = (first_epoch, 0);
         while epoch <= checkpoint.cursor.minted_epoch() {
@@ -303,13 +315,14 @@ impl Synchronizer {
     }
 }
 
+fn read_stored_position(store: &Store) -> Result<(ReadPosition, SyncedBlock)> {
+    let position = LightState::read(store)?.position;
+    Ok((position, store.read_synced_block()?))
+}
+
 /// Rule HEAD-6: only a complete sync shows that no block up to `block` holds a transaction.
 fn record_complete_sync(store: &Store, block: SyncedBlock) -> Result<()> {
-    store.fail_expired_reservations(BlockTime {
-        height: block.height,
-        timestamp_ms: block.timestamp_ms,
-        ledger_time_ms: None,
-    })?;
+    store.fail_expired_reservations(block.block_time())?;
     insert_recovered_entries(store, block.height)?;
     let previous_height = store.read_synced_block()?.height;
     if previous_height == 0 {

@@ -48,9 +48,10 @@ impl FetchedSlices {
                 epoch: Some(slice.info.epoch),
                 height: slice.info.height,
                 timestamp_ms: slice.info.timestamp_ms,
+                save_time_ms: slice.info.save_time_ms(),
             };
             let (days, earlier_count) = (
-                list_tag_days(&account.genesis.timing, batch.timestamp_ms),
+                list_tag_days(&account.genesis.timing, batch.save_time_ms),
                 hits.len(),
             );
             hits.extend(
@@ -129,7 +130,7 @@ impl<'a> TableReader<'a> {
         let (mut tags, mut row_indexes) = (BTreeSet::new(), Vec::new());
         let tables = self.manifest.tag_tables().iter();
         let mut table_searches = Vec::from_iter(tables.map(|table| TableSearch::new(&table.days)));
-        // The tables take turns, because after a wrong date a hit in one adds indexes to an earlier one.
+        // The tables take turns, because a hit in one can add indexes to one from before ledger time.
         let mut is_complete = false;
         while !is_complete {
             is_complete = true;

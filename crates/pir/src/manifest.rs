@@ -11,7 +11,8 @@ use crate::{
 /// Which tables a wallet has read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Cursor {
-    /// None. No output of the wallet was sealed before this day.
+    /// None. The wallet locates this day by rule KEY-3, and then sends [`Self::FirstLeaf`]. An
+    /// operator cannot locate it, and starts at the first page.
     FirstDay(u64),
     /// All tags before `first_page`, and the tag tables that the first `closed_page_count` pages
     /// closed. The two differ because the tables of consecutive days overlap.
@@ -19,6 +20,8 @@ pub enum Cursor {
         first_page: u64,
         closed_page_count: u64,
     },
+    /// None. No output of the wallet is under an earlier leaf of the receipt tree.
+    FirstLeaf(u64),
 }
 
 /// Which tables a manifest lists.
@@ -85,13 +88,6 @@ pub(crate) struct ManifestContents {
     pub tag_tables: Vec<TagTable>,
     pub next_cursor: Option<Cursor>,
     pub is_complete: bool,
-}
-
-impl Cursor {
-    /// Returns the cursor of a wallet whose outputs were all sealed on `first_day` or later.
-    pub fn from_first_day(first_day: u64) -> Self {
-        Self::FirstDay(first_day)
-    }
 }
 
 impl ManifestContents {

@@ -1,16 +1,22 @@
 //! The rows of a note table: consecutive outputs, with the siblings that prove them.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use shardnote_protocol::{
-    chain::ShardId, encryption::CompactOutput, field::FieldElement, poseidon::Domain,
-    settlement::AcceptMask, tree::BATCH_TREE_DEPTH,
+    chain::ShardId,
+    encryption::CompactOutput,
+    field::FieldElement,
+    poseidon::Domain,
+    settlement::{AcceptMask, BatchSource},
+    tree::BATCH_TREE_DEPTH,
 };
 
 use crate::range_tree::{RangeTree, TreeShape};
 
 /// What a row says about a batch. The certified leaf authenticates the first two fields, and the
 /// 4 operators the others.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct BatchInfo {
     pub source_shard: ShardId,
     pub accept_mask: AcceptMask,
@@ -18,6 +24,8 @@ pub struct BatchInfo {
     pub height: u64,
     /// The timestamp of the shard block.
     pub timestamp_ms: u64,
+    /// The ledger time of the shard block. `None` below block version 4.
+    pub ledger_time_ms: Option<u64>,
     /// The epoch that decided the batch.
     pub epoch: u64,
     /// The number of outputs of the whole batch.
@@ -44,7 +52,37 @@ pub(crate) struct NoteRow {
     pub siblings: Vec<FieldElement>,
 }
 
+impl BorshSerialize for BatchInfo {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let source = BatchSource(self.source_shard, self.ledger_time_ms);
+        (source, self.accept_mask, self.height, self.timestamp_ms).serialize(writer)?;
+        (self.epoch, self.output_count).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for BatchInfo {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (BatchSource(source_shard, ledger_time_ms), accept_mask, height, timestamp_ms) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let (epoch, output_count) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self {
+            source_shard,
+            accept_mask,
+            height,
+            timestamp_ms,
+            ledger_time_ms,
+            epoch,
+            output_count,
+        })
+    }
+}
+
 impl BatchInfo {
+    /// Returns the ledger time of the shard block, or else its timestamp.
+    pub fn save_time_ms(&self) -> u64 {
+        self.ledger_time_ms.unwrap_or(self.timestamp_ms)
+    }
+
     pub(crate) fn tree_shape(&self) -> TreeShape {
         TreeShape {
             domain: Domain::BatchNode,

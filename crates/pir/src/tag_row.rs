@@ -32,11 +32,11 @@ pub(crate) struct Entry {
     pub row_distance: u32,
 }
 
-/// Returns the days under which the outputs of a shard block with `timestamp_ms` are listed. They
+/// Returns the days under which the outputs of a batch with `save_time_ms` are listed. They
 /// are the days that the anchor of one of its transactions can have.
-pub fn list_tag_days(timing: &Timing, timestamp_ms: u64) -> RangeInclusive<u64> {
-    get_tag_period(timestamp_ms.saturating_sub(timing.anchor_window_ms))
-        ..=get_tag_period(timestamp_ms)
+pub fn list_tag_days(timing: &Timing, save_time_ms: u64) -> RangeInclusive<u64> {
+    get_tag_period(save_time_ms.saturating_sub(timing.anchor_window_ms))
+        ..=get_tag_period(save_time_ms)
 }
 
 impl Lookup {

@@ -37,6 +37,8 @@ pub struct PlannedOutput {
     pub tag_key: Option<TagKey>,
     /// That of the payee's request. The wallet refuses a later anchor (rule TAG-3).
     pub expires_at_ms: Option<u64>,
+    /// The same in ledger time.
+    pub ledger_expiry_ms: Option<u64>,
     /// Whether the payee's request is an invoice, which the wallet pays once.
     pub is_invoice: bool,
     /// See [`PayerRecord::part_index`].
@@ -118,7 +120,7 @@ pub enum BuildError {
     #[error(transparent)]
     SmallOrderKey(#[from] SmallOrderKey),
     #[error(
-        "TAG-1: the block at anchor_height={anchor_height} has version 1, and a tagged payment needs version 2; sync after the network's upgrade"
+        "TAG-1: the block at anchor_height={anchor_height} has no ledger time, which a tagged payment needs; sync after the network's upgrade"
     )]
     OldAnchor { anchor_height: u64 },
 }
@@ -134,6 +136,7 @@ impl PlannedOutput {
             tag: None,
             tag_key: None,
             expires_at_ms: None,
+            ledger_expiry_ms: None,
             is_invoice: false,
             part_index: 0,
         }

@@ -188,6 +188,14 @@ pub struct BlockTime {
     pub ledger_time_ms: Option<u64>,
 }
 
+impl BlockTime {
+    /// Rule TAG-3: tells whether the block is after one of a request's two expiries.
+    pub fn is_after(&self, expires_at_ms: Option<u64>, ledger_expiry_ms: Option<u64>) -> bool {
+        expires_at_ms.is_some_and(|expiry_ms| self.timestamp_ms > expiry_ms)
+            || (ledger_expiry_ms.is_some() && self.ledger_time_ms > ledger_expiry_ms)
+    }
+}
+
 impl Timing {
     /// Returns the standard profile, scaled to `epoch_ms`. Production uses 1000.
     pub fn from_epoch_ms(epoch_ms: u64) -> Self {

@@ -10,7 +10,7 @@ use crate::{
     builder::{BuildError, PlannedOutput},
     chain::NetworkId,
     encryption::OutputRole,
-    header::{BlockVersion, Header},
+    header::Header,
     tag::{LookupKey, TagSigningKey},
     text::Memo,
 };
@@ -153,19 +153,18 @@ impl BorshDeserialize for PaymentUri {
 }
 
 /// Rule TAG-1: returns the day of the tags of a transaction whose anchor block has `header`.
-/// A block of version 1 does not show that the shard accepts signed tags, so it is refused.
+/// A block without a ledger time is refused.
 pub fn get_anchor_day(header: &Header) -> Result<u64, BuildError> {
-    if header.version < BlockVersion::V2 {
-        return Err(BuildError::OldAnchor {
-            anchor_height: header.height,
-        });
-    }
-    Ok(get_tag_period(header.context.timestamp_ms))
+    let anchor_height = header.height;
+    let time_ms = header.ledger_time_ms();
+    time_ms
+        .map(get_tag_period)
+        .ok_or(BuildError::OldAnchor { anchor_height })
 }
 
-/// Rule TAG-1: returns the period of a transaction whose anchor block has `timestamp_ms`.
-pub fn get_tag_period(timestamp_ms: u64) -> u64 {
-    timestamp_ms / TAG_PERIOD_MS
+/// Returns the day of a ledger time or a timestamp.
+pub fn get_tag_period(time_ms: u64) -> u64 {
+    time_ms / TAG_PERIOD_MS
 }
 
 /// Rule TAG-4: returns the interval of `day`. Under the tags of a day, a light wallet looks up the
@@ -236,12 +235,18 @@ impl PaymentUri {
         Ok(request)
     }
 
+    /// Rule REQ-2: returns the ledger time after which no payer pays the request.
+    pub fn resolve_ledger_expiry_ms(&self) -> Option<u64> {
+        self.ledger_expiry_ms.or(self.expires_at_ms)
+    }
+
     /// Plans a payment of `value` with the request's memo, expiry and tag key.
     pub fn plan_output(&self, value: u64) -> PlannedOutput {
         PlannedOutput {
             memo: self.memo.clone().unwrap_or_default(),
             tag_key: self.tag_key,
             expires_at_ms: self.expires_at_ms,
+            ledger_expiry_ms: self.resolve_ledger_expiry_ms(),
             is_invoice: self.kind == RequestKind::Invoice,
             ..PlannedOutput::new(self.address.clone(), value, OutputRole::Payment)
         }

@@ -26,7 +26,7 @@ pub struct TillSecret {
 pub struct TillKey {
     pub shard: ShardId,
     pub secret: TillSecret,
-    /// No earlier block concerns the till.
+    /// No block with an earlier ledger time concerns the till (rule KEY-3).
     pub start_timestamp_ms: u64,
     /// The shop publishes it to retire the till.
     pub retirement_nullifier: Nullifier,

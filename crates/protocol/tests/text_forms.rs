@@ -464,3 +464,26 @@ fn rejects_a_light_address_without_a_signed_tag_key() {
         assert_eq!(result.is_ok(), tag_key.is_some());
     }
 }
+
+/// Rule ENC-2.
+#[test]
+fn request_with_a_ledger_expiry_has_one_encoding() {
+    let network = TestNetwork::new(1, 1, 1);
+    let key = network.derive_member_key(0);
+    let address = key
+        .viewing_key()
+        .derive_address(ShardId(0), Diversifier([0; 16]));
+    for tag_key in [None, Some(TagKey([7; 16]))] {
+        let request = PaymentUri {
+            expires_at_ms: Some(9),
+            ledger_expiry_ms: Some(5),
+            tag_key,
+            ..address.clone().into()
+        };
+        let mut bytes = encode(&request);
+        assert_eq!(decode::<PaymentUri>(&bytes).unwrap(), request);
+        bytes.truncate(bytes.len() - 9);
+        bytes.push(0);
+        assert!(decode::<PaymentUri>(&bytes).is_err());
+    }
+}

@@ -2,9 +2,7 @@
 
 use std::sync::Arc;
 
-use shardnote_protocol::{
-    builder::PlannedOutput, encryption::OutputRole, genesis::BlockTime, text::PaymentId,
-};
+use shardnote_protocol::{builder::PlannedOutput, encryption::OutputRole, text::PaymentId};
 
 use crate::{
     error::{Result, WalletError},
@@ -17,7 +15,7 @@ use crate::{
         read_single_state, verify_transfers, wait_for_payment, wait_until_saved,
     },
     status::{Outcome, PaymentState, PaymentStatus},
-    store::{Cursor, Store},
+    store::Store,
 };
 
 /// What a cancellation needs next.
@@ -161,24 +159,16 @@ async fn wait_for_unknown_transfer(
     id: &PaymentId,
     options: &PaymentOptions,
 ) -> Result<()> {
-    let get_block_time = |cursor: &Cursor| BlockTime {
-        ledger_time_ms: cursor
-            .header
-            .as_ref()
-            .and_then(|header| header.ledger_time_ms()),
-        height: cursor.height(),
-        timestamp_ms: cursor.timestamp_ms(),
-    };
     let context = &payer.context;
     let (started_at, timeout) = (context.clock.monotonic_time(), options.get_timeout(context));
-    let first_block = get_block_time(&context.read_cursor().await?);
+    let first_block = context.read_cursor().await?.block_time();
     loop {
         let id = id.clone();
         let may_be_pending = context.read_store(move |store| {
             let (cursor, genesis) = (store.read_cursor()?, &store.account.genesis);
             Ok(is_derived_id(&id)
                 && cursor.clear_balance > genesis.fee.0
-                && !(genesis.timing).has_anchor_expired_at(first_block, get_block_time(&cursor))
+                && !(genesis.timing).has_anchor_expired_at(first_block, cursor.block_time())
                 && store.list_attempts(&id)?.is_empty()
                 && store.read_part(&derive_cancellation_id(&id), 0)?.is_none())
         });

@@ -52,6 +52,9 @@ pub struct DisclosedPayment {
     pub memo: String,
     /// When the payment was saved.
     pub timestamp_ms: u64,
+    /// The ledger time of that block, or else its timestamp.
+    #[serde(skip)]
+    pub save_time_ms: u64,
     /// What a light payee must look up to find the output.
     #[serde(skip)]
     pub lookup_key: Option<LookupKey>,
@@ -121,6 +124,7 @@ impl Disclosure {
             amount: Amount(opened.note.value),
             memo: opened.memo.to_string(),
             timestamp_ms: decision.batch.timestamp_ms,
+            save_time_ms: decision.batch.save_time_ms(),
         })
     }
 

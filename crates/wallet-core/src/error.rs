@@ -217,22 +217,23 @@ pub enum WalletError {
     )]
     ChainBehind { chain: ChainId, lag_ms: u64 },
     #[error(
-        "the newest block of the wallet's shard has an old version; this transaction needs a block of its upgraded nodes"
+        "the newest block of the wallet's shard is below version 4; a payment needs its upgraded nodes to have minted a seal of the upgraded root"
     )]
     ShardNotUpgraded,
     #[error("the payment request has expired; ask for a new one")]
     RequestExpired { part_index: u32 },
     #[error(
-        "the payment request was issued under a later date than that of the newest block, so its payee would not find the payment; ask for a new one"
+        "the payment request expires over 7 days after the ledger time of the wallet's shard, so its payee would not find the payment; retry once that shard is connected to the root, or ask for a new one"
     )]
     RequestDatedAhead,
     #[error(
-        "shard={shard} has a wrong date: its newest block has timestamp_ms={timestamp_ms}, and the root has root_timestamp_ms={root_timestamp_ms}; requests of light wallets work again once its clocks are corrected"
+        "expires_at_ms={expires_at_ms} ({}) is before the newest block ({}); it counts milliseconds since 1970",
+        format_timestamp(*expires_at_ms),
+        format_timestamp(*timestamp_ms)
     )]
-    ShardMisdated {
-        shard: ShardId,
+    PastExpiry {
+        expires_at_ms: u64,
         timestamp_ms: u64,
-        root_timestamp_ms: u64,
     },
     #[error("the amount is zero; it must be at least {}", Amount(1))]
     ZeroAmount,
@@ -538,7 +539,7 @@ impl WalletError {
             Self::ShardNotUpgraded => (Unavailable, "shard_not_upgraded"),
             Self::RequestExpired { .. } => (InvalidInput, "request_expired"),
             Self::RequestDatedAhead => (InvalidInput, "request_dated_ahead"),
-            Self::ShardMisdated { .. } => (Unavailable, "shard_misdated"),
+            Self::PastExpiry { .. } => (InvalidInput, "past_expiry"),
             Self::ZeroAmount => (InvalidInput, "zero_amount"),
             Self::OutputCount { .. } => (InvalidInput, "output_count"),
             Self::RepeatedPart { .. } => (InvalidInput, "repeated_part"),

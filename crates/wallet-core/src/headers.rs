@@ -1,112 +1,74 @@
-//! Finds the block of a chain at which a day begins.
+//! Finds the block of a chain at which a time is reached.
 
-use futures::StreamExt;
-use shardnote_protocol::{
-    chain::ChainId,
-    committee_tracker::CommitteeTracker,
-    genesis::Genesis,
-    header::{Header, Summary},
-};
+use std::time::Duration;
+
+use shardnote_protocol::{chain::ChainId, committee_tracker::CommitteeTracker, header::Header};
 
 use crate::{
     error::{GatewayFault, Result},
     gateways::{Gateways, fail_over},
 };
 
-const HEADER_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(60);
+const HEADER_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Returns the time of `header` as if the root had never stalled (rule SEAL-2). Unlike a timestamp,
-/// it never decreases along a chain.
-pub(crate) fn get_active_timestamp_ms(genesis: &Genesis, header: &Header) -> u64 {
-    genesis.timestamp_ms.saturating_add(match &header.summary {
-        Summary::Root(seal) => seal.active_time_ms,
-        Summary::Shard(summary) => summary.minted_seal.active_time_ms,
-        Summary::Zone(_) => 0,
-    })
-}
-
-/// Rule KEY-3: returns an epoch up to `last_epoch` that is before `timestamp_ms`, and whose
-/// successor is not, or else 0.
-pub async fn find_last_epoch_before(
-    gateways: &Gateways,
-    committees: &CommitteeTracker,
-    last_epoch: u64,
-    timestamp_ms: u64,
-) -> Result<u64> {
-    let is_before =
-        |header: &Header| get_active_timestamp_ms(committees.genesis(), header) < timestamp_ms;
-    let header = search_headers(
-        gateways,
-        committees,
-        ChainId::Root,
-        last_epoch,
-        timestamp_ms,
-        is_before,
-    );
-    Ok(header.await?.map_or(0, |header| header.height))
-}
-
-/// Rule KEY-3: returns a certified header up to `tip` that both its shard and the root date before
-/// `timestamp_ms`, and whose successor they do not.
-pub(crate) async fn find_last_header_before(
+/// Rule KEY-3: returns the last certified header up to `tip` whose ledger time is before `time_ms`,
+/// or `None` if no block after the genesis has one.
+///
+/// A block from before version 4 takes the ledger offset of `tip`, which includes every later stall
+/// of the root. Its timestamp must be earlier too, because old mnemonics and till keys hold dates,
+/// and the active time of a shard stops while it is cut off.
+pub async fn find_last_header_before(
     gateways: &Gateways,
     committees: &CommitteeTracker,
     tip: &Header,
-    timestamp_ms: u64,
+    time_ms: u64,
 ) -> Result<Option<Header>> {
-    let get_minted_epoch = |header: &Header| {
-        header
-            .shard_summary()
-            .map_or(0, |(_, summary)| summary.minted_epoch)
+    let get_active_time_ms = |header: &Header| header.active_time_ms().unwrap_or(0);
+    let genesis_ms = committees.genesis().timestamp_ms;
+    let offset_ms = tip.ledger_offset_ms().unwrap_or_else(|| {
+        genesis_ms.max((tip.context.timestamp_ms).saturating_sub(get_active_time_ms(tip)))
+    });
+    let is_before = |header: &Header| {
+        let ledger_time_ms = header.ledger_time_ms().unwrap_or_else(|| {
+            (offset_ms.saturating_add(get_active_time_ms(header))).max(header.context.timestamp_ms)
+        });
+        ledger_time_ms < time_ms
     };
-    let epoch =
-        find_last_epoch_before(gateways, committees, get_minted_epoch(tip), timestamp_ms).await?;
-    let is_before = |header: &Header| get_minted_epoch(header) <= epoch;
-    search_headers(
-        gateways,
-        committees,
-        tip.chain,
-        tip.height,
-        timestamp_ms,
-        is_before,
-    )
-    .await
+    let last_height = if time_ms > genesis_ms { tip.height } else { 0 };
+    search_headers(gateways, committees, tip.chain, last_height, is_before).await
 }
 
-/// A binary search for the last header that is dated before `timestamp_ms` and satisfies `is_before`,
-/// which excludes backdated blocks. Blocks that are wrongly dated ahead only make the result earlier.
-async fn search_headers(
+/// A binary search for a certified header up to `last_height` that satisfies `is_before`, and whose
+/// successor does not.
+pub async fn search_headers(
     gateways: &Gateways,
     committees: &CommitteeTracker,
     chain: ChainId,
     last_height: u64,
-    timestamp_ms: u64,
     is_before: impl Fn(&Header) -> bool,
 ) -> Result<Option<Header>> {
+    let wait = Duration::from_millis(committees.genesis().timing.epoch_ms);
     let (mut heights, mut result) = (1..last_height + 1, None);
-    while !heights.is_empty() && timestamp_ms > committees.genesis().timestamp_ms {
+    while !heights.is_empty() {
         let height = heights.start.midpoint(heights.end);
-        let header = fail_over(gateways.list_by_preference(), |gateway| async move {
-            let mut segments = gateway
-                .retry_while_overloaded(|| gateway.client.stream_headers(chain, height))
-                .await?;
-            let segment = gateway
-                .await_with_timeout(HEADER_TIMEOUT, async { segments.next().await.transpose() });
-            let segment = segment.await?.ok_or(GatewayFault::Withheld {
+        let headers = fail_over(gateways.list_by_preference(), |gateway| async move {
+            let call =
+                gateway.retry_while_overloaded(|| gateway.client.get_headers(chain, height, wait));
+            let segment = gateway.await_with_timeout(HEADER_TIMEOUT, call).await?;
+            let segment = segment.ok_or(GatewayFault::Withheld {
                 kind: "header",
                 height,
             })?;
-            Ok(segment
-                .verify(committees, chain, height)?
-                .into_inner()
-                .blocks
-                .swap_remove(0))
+            Ok(segment.verify(committees, chain, height)?.into_inner())
         });
-        let header = header.await?;
-        if header.context.timestamp_ms < timestamp_ms && is_before(&header) {
-            (heights.start, result) = (height + 1, Some(header));
-        } else {
-            heights.end = height;
+        for header in headers.await?.blocks {
+            if !heights.contains(&header.height) {
+                break;
+            } else if is_before(&header) {
+                (heights.start, result) = (header.height + 1, Some(header));
+            } else {
+                heights.end = header.height;
+            }
         }
     }
     Ok(result)

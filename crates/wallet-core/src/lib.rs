@@ -29,6 +29,7 @@ mod history;
 pub mod intent;
 pub mod keystore;
 mod legacy;
+mod lifetimes;
 mod lookup;
 pub mod order_tag;
 pub mod orders;

@@ -6,7 +6,7 @@ use std::{sync::Arc, time::Duration};
 use serde::Serialize;
 use shardnote_protocol::{
     amount::Amount,
-    request::{MAX_INVOICE_DAY_COUNT, PaymentUri, RequestKind, TAG_PERIOD_MS},
+    request::{PaymentUri, RequestKind, TAG_PERIOD_MS},
     text::{Memo, PaymentId},
 };
 
@@ -15,6 +15,7 @@ use crate::{
     context::Context,
     error::{Result, WalletError},
     legacy::orders::find_unidentified_receipt,
+    lifetimes::{check_expiry_date, detect_stall, set_expiries},
     orders::{Receipts, list_id_receipts},
     payment::Payment,
     status::{Outcome, RequestStatus},
@@ -23,10 +24,6 @@ use crate::{
 
 /// Rule TILL-5.
 const MAX_TILL_INVOICE_DAY_COUNT: u64 = 7;
-/// It is short, because an unpaid invoice has no final outcome before it expires.
-const DEFAULT_TILL_LIFETIME_MS: u64 = 120_000;
-/// A running shard has a block in every epoch.
-const STALL_CHECK_EPOCH_COUNT: u32 = 2;
 
 /// What a payee asks for.
 #[derive(Clone, Debug)]
@@ -98,11 +95,9 @@ fn build_entry(store: &Store, id: &PaymentId, uri: &PaymentUri) -> Result<Reques
     let received = sum_amounts(&payments);
     let is_standing = uri.kind == RequestKind::Standing;
     let status = if is_standing || payments.is_empty() {
-        match uri.expires_at_ms {
-            Some(expiry_ms) if store.read_synced_block()?.timestamp_ms > expiry_ms => {
-                RequestStatus::Expired
-            }
-            _ => RequestStatus::Open,
+        match store.has_expired(uri)? {
+            true => RequestStatus::Expired,
+            false => RequestStatus::Open,
         }
     } else {
         match uri.amount {
@@ -113,23 +108,16 @@ fn build_entry(store: &Store, id: &PaymentId, uri: &PaymentUri) -> Result<Reques
         }
     };
     let genesis = &store.account.genesis;
-    // Rules TAG-3 and ANCHOR-2: no later block saves a payment of the request.
-    let last_save_ms = uri
-        .expires_at_ms
-        .map(|expiry_ms| expiry_ms.saturating_add(genesis.timing.anchor_window_ms));
-    let outcome = match (status, last_save_ms) {
-        (RequestStatus::Paid | RequestStatus::PaidLate | RequestStatus::Overpaid, _) => {
-            Outcome::Paid
-        }
+    let outcome = match status {
+        RequestStatus::Paid | RequestStatus::PaidLate | RequestStatus::Overpaid => Outcome::Paid,
         _ if !ambiguous_payments.is_empty() => Outcome::Wait,
-        (_, Some(last_save_ms)) if store.read_final_timestamp()? > last_save_ms => Outcome::Unpaid,
+        _ if store.is_expiry_final(uri)? => Outcome::Unpaid,
         _ => Outcome::Wait,
     };
     let lags = store.list_lagging_chains(genesis.list_shards())?;
     Ok(RequestEntry {
         outcome: (!is_standing).then_some(outcome),
-        final_after_ms: last_save_ms
-            .map(|save_ms| save_ms.saturating_add(genesis.timing.refund_timeout_ms)),
+        final_after_ms: store.estimate_final_timestamp_ms(uri)?,
         stale: store.read_sync_state()?.is_stale,
         lagging_chains: lags.iter().map(|lag| lag.chain.to_string()).collect(),
         id: id.to_string(),
@@ -179,7 +167,7 @@ pub(crate) async fn create_request(
     terms: RequestTerms,
     origin: IdOrigin,
 ) -> Result<RequestEntry> {
-    let is_stalled = detect_stall(context, &*backend, &terms).await?;
+    let is_stalled = detect_stall(context, &*backend, &terms.id, terms.lifetime).await?;
     let entry = context
         .write_store(move |store| write_request(store, &*backend, terms, origin, is_stalled))
         .await?;
@@ -190,32 +178,6 @@ pub(crate) async fn create_request(
         .run_blocking(move || storage.checkpoint_log())
         .await?;
     Ok(entry)
-}
-
-/// Tells whether a light wallet's shard and root are both stalled, if the expiry of `terms` depends
-/// on that. Only a new block distinguishes a clock that is ahead from such a stall.
-async fn detect_stall(
-    context: &Context,
-    backend: &dyn Backend,
-    terms: &RequestTerms,
-) -> Result<bool> {
-    if !context.account.is_light() || !matches!(terms.lifetime, Some(Lifetime::Relative { .. })) {
-        return Ok(false);
-    }
-    let id = terms.id.clone();
-    let old_height = context.read_store(move |store| {
-        let age_ms = store.now_ms.saturating_sub(read_issue_time(store)?);
-        let may_be_stalled = age_ms > store.account.genesis.timing.refund_timeout_ms
-            && store.read_request(&id)?.is_none();
-        Ok(may_be_stalled.then_some(store.read_cursor()?.height()))
-    });
-    let Some(old_height) = old_height.await? else {
-        return Ok(false);
-    };
-    let delay = context.get_epoch_duration(STALL_CHECK_EPOCH_COUNT);
-    context.clock.sleep(delay).await;
-    backend.prepare_spend().await?;
-    Ok(context.read_cursor().await?.height() == old_height)
 }
 
 fn write_request(
@@ -250,25 +212,15 @@ fn write_request(
         }
         return build_entry(store, &terms.id, &stored);
     }
-    let now_ms = read_issue_time(store)?;
     let mut uri = PaymentUri {
         kind: terms.kind,
         amount,
         memo: terms.memo,
-        expires_at_ms: terms.lifetime.map(|lifetime| match lifetime {
-            Lifetime::Relative { duration_ms } if is_stalled => {
-                // Rule TAG-3 limits the lifetime by the time of the chains.
-                let max_stall_ms =
-                    (MAX_INVOICE_DAY_COUNT * TAG_PERIOD_MS).saturating_sub(duration_ms);
-                (store.now_ms.clamp(now_ms, now_ms + max_stall_ms)).saturating_add(duration_ms)
-            }
-            Lifetime::Relative { duration_ms } => now_ms.saturating_add(duration_ms),
-            Lifetime::Absolute { expires_at_ms } => expires_at_ms,
-        }),
         ..PaymentUri::from_address(store.account.derive_default_address())
     };
+    set_expiries(store, &mut uri, terms.lifetime, is_stalled)?;
     if store.account.till_key.is_some() {
-        limit_till_invoice(store, &mut uri, now_ms)?;
+        check_till_invoice(store, &uri)?;
     }
     backend.issue_request(store, &terms.id, &mut uri)?;
     let receipts = Receipts::read(store, &terms.id, &uri)?;
@@ -290,6 +242,7 @@ fn write_request(
             return Err(WalletError::RequestIdReused);
         }
     }
+    check_expiry_date(store, &uri, is_recovery)?;
     uri.address = old_address.unwrap_or(uri.address);
     store.insert_request(&terms.id, &uri, terms.lifetime)?;
     Ok(RequestEntry {
@@ -310,33 +263,14 @@ fn check_recovery(payments: &[Payment], is_recovery: bool) -> Result<()> {
     }
 }
 
-/// Returns the time from which a lifetime counts: that of the home shard's newest block. While the
-/// shard is stalled, it is this machine's time. A phone's clock is often wrong, so in a light wallet the
-/// root must have reached that time too.
-fn read_issue_time(store: &Store) -> Result<u64> {
-    let shard_ms = store.read_cursor()?.timestamp_ms();
-    if store.read_cursor_lag()?.is_none() {
-        return Ok(shard_ms);
-    }
-    if !store.account.is_light() {
-        return Ok(store.now_ms);
-    }
-    let root_ms = (store.read_shard_statuses()?).map_or(0, |root| root.timestamp_ms);
-    Ok(root_ms.min(store.now_ms).max(shard_ms))
-}
-
 /// Rule TILL-5.
-fn limit_till_invoice(store: &Store, uri: &mut PaymentUri, now_ms: u64) -> Result<()> {
+fn check_till_invoice(store: &Store, uri: &PaymentUri) -> Result<()> {
     if store.is_retired()? {
         return Err(WalletError::TillRetired);
     }
-    let expiry_ms = *uri
-        .expires_at_ms
-        .get_or_insert(now_ms + DEFAULT_TILL_LIFETIME_MS);
-    if uri.kind != RequestKind::Invoice
-        || expiry_ms
-            > store.read_cursor()?.timestamp_ms() + MAX_TILL_INVOICE_DAY_COUNT * TAG_PERIOD_MS
-    {
+    let max_expiry_ms =
+        store.read_cursor()?.timestamp_ms() + MAX_TILL_INVOICE_DAY_COUNT * TAG_PERIOD_MS;
+    if uri.kind != RequestKind::Invoice || uri.expires_at_ms > Some(max_expiry_ms) {
         return Err(WalletError::TillRequest {
             max_day_count: MAX_TILL_INVOICE_DAY_COUNT,
         });

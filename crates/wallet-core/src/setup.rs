@@ -6,6 +6,7 @@ use shardnote_protocol::{
     chain::ShardId,
     committee_tracker::CommitteeTracker,
     compact::Checkpoint,
+    header::Header,
     keys::{Mnemonic, SpendingKey, WalletKind, WalletProfile},
     network::Network,
     request::{TAG_PERIOD_MS, get_tag_period},
@@ -20,7 +21,7 @@ use crate::{
     context::Context,
     error::{Result, WalletError},
     gateways::{Gateways, fail_over},
-    headers::{find_last_header_before, get_active_timestamp_ms},
+    headers::find_last_header_before,
     keystore::{EncryptedSecret, KeyDerivation, Secret, ViewOnlyKey},
     platform::Platform,
     storage::Storage,
@@ -120,16 +121,13 @@ impl WalletDefinition {
         let (secret, mnemonic, mut cursor) = match self.keys {
             KeySource::New { kind, .. } => {
                 let cursor = Cursor::from_checkpoint(finder.fetch_checkpoint().await?);
-                // Rule KEY-3: a first day that is too late would hide payments. Either clock can be
-                // ahead, and only by active time is no later block before this one.
-                let active_ms = (cursor.header.as_ref()).map_or(0, |header| {
-                    get_active_timestamp_ms(&network.genesis, header)
+                // Rule KEY-3: ledger time is at least the genesis timestamp plus the active time.
+                let header = cursor.header.as_ref();
+                let time_ms = header.and_then(Header::ledger_time_ms).unwrap_or_else(|| {
+                    let active_time_ms = header.and_then(Header::active_time_ms).unwrap_or(0);
+                    network.genesis.timestamp_ms.saturating_add(active_time_ms)
                 });
-                let day = get_tag_period(
-                    active_ms
-                        .min(cursor.timestamp_ms())
-                        .min(platform.clock.unix_time_ms()),
-                );
+                let day = get_tag_period(time_ms);
                 let first_day = u16::try_from(day.saturating_sub(1)).unwrap_or(u16::MAX);
                 let mnemonic = Mnemonic::generate_with_profile(
                     WalletProfile {
@@ -194,14 +192,14 @@ impl StartFinder {
         .await
     }
 
-    /// Returns the cursor of a block before `timestamp_ms`, or `None` if the shard has none.
-    async fn fetch_cursor_before(&self, timestamp_ms: u64) -> Result<Option<Cursor>> {
-        if timestamp_ms <= self.committees.genesis().timestamp_ms {
+    /// Returns the cursor of a block before the ledger time `time_ms`, or `None` if the shard has none.
+    async fn fetch_cursor_before(&self, time_ms: u64) -> Result<Option<Cursor>> {
+        if time_ms <= self.committees.genesis().timestamp_ms {
             return Ok(None);
         }
         let tip = self.fetch_checkpoint().await?.proof.header;
         let header =
-            &find_last_header_before(&self.gateways, &self.committees, &tip, timestamp_ms).await?;
+            &find_last_header_before(&self.gateways, &self.committees, &tip, time_ms).await?;
         let Some((shard, summary)) = header.as_ref().and_then(|header| header.shard_summary())
         else {
             return Ok(None);

@@ -78,10 +78,11 @@ impl Tills<'_> {
             })
             .await?;
         let account = &self.0.context.account;
+        let added_ms = till.added_ledger_time_ms.unwrap_or(till.added_at_ms);
         let key = TillKey {
             shard: account.shard,
             secret: TillSecret::derive(&account.viewing_key, till.index),
-            start_timestamp_ms: till.added_at_ms - till.added_at_ms % START_PRECISION_MS,
+            start_timestamp_ms: added_ms - added_ms % START_PRECISION_MS,
             retirement_nullifier: till.retirement_nullifier,
         };
         Ok(((&till).into(), key))

@@ -15,7 +15,7 @@ use shardnote_protocol::{
     header::Header,
     keys::Diversifier,
     network::Network,
-    request::{PaymentUri, TAG_PERIOD_MS, TagKey, get_tag_period},
+    request::{PaymentUri, TAG_PERIOD_MS, TagKey, get_anchor_day, get_tag_period},
     tag::Tag,
     testing::TestNetwork,
     transaction::{ProofBytes, Shape},
@@ -95,7 +95,7 @@ impl History {
     pub fn skip_to_next_day(&self) {
         self.ledger.update(|ledger| {
             ledger.advance_epoch(&[]);
-            ledger.now_ms = ledger.now_ms.next_multiple_of(TAG_PERIOD_MS);
+            ledger.skip_time(ledger.now_ms.next_multiple_of(TAG_PERIOD_MS) - ledger.now_ms);
             ledger.advance_epoch(&[]);
         });
     }
@@ -133,7 +133,7 @@ impl History {
             &self.network.genesis,
             &ledger.chains[&ChainId::Shard(PAYER_SHARD)],
         );
-        let day = get_tag_period(chain.state.header.context.timestamp_ms);
+        let day = get_anchor_day(&chain.state.header)?;
         let tag_key = output
             .tag_key
             .context("the request is not that of a light wallet")?;

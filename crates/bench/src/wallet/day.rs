@@ -95,7 +95,7 @@ impl Day {
             ledger: SyntheticLedger::new(genesis, Geometry::STANDARD),
             network_id: *genesis.id(),
             day,
-            cursor: Cursor::from_first_day(day),
+            cursor: Cursor::FirstLeaf(0),
             tag_keys,
             output_count: 0,
         };

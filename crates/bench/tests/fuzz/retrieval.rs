@@ -128,7 +128,7 @@ pub fn list_targets() -> Vec<Target> {
     });
     let [_, _, manifest] = [
         Scope::Window,
-        Scope::ClosedDays(Cursor::FirstDay(0)),
+        Scope::ClosedDays(Cursor::FirstLeaf(0)),
         sync_scope,
     ]
     .map(|scope| {

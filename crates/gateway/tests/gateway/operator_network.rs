@@ -147,11 +147,7 @@ impl OperatorNetwork {
     }
 
     pub fn request_manifest(&self) -> ManifestExchange {
-        ManifestExchange::new(
-            Scope::Sync(Cursor::from_first_day(0)),
-            SHARD,
-            self.frontier(),
-        )
+        ManifestExchange::new(Scope::Sync(Cursor::FirstLeaf(0)), SHARD, self.frontier())
     }
 
     pub async fn run_exchange<E: Exchange>(

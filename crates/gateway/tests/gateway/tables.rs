@@ -254,7 +254,7 @@ async fn computes_no_answers_beyond_the_buffer_of_a_client_that_does_not_receive
     };
     let request = ManifestRequest {
         subject: ManifestSubject::Notes {
-            scope: Scope::Sync(Cursor::from_first_day(0)),
+            scope: Scope::Sync(Cursor::FirstLeaf(0)),
             minted_leaf_count: operators.frontier().leaf_count(),
         },
         home_shard: SHARD,

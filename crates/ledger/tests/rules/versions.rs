@@ -17,16 +17,16 @@ use crate::{SHARD, SHARD_CHAIN, assert_breaks_rule, build_payment, build_shield,
 #[test]
 fn rejects_a_version_below_the_parents() {
     let mut ledger = create_ledger();
-    ledger.block_version = BlockVersion::V1;
+    ledger.block_version = BlockVersion::V2;
     ledger.advance_epoch(&[]);
     assert_breaks_rule(
         get_anchor_day(&ledger.chains[&SHARD_CHAIN].state.header),
         "TAG-1",
     );
-    ledger.block_version = BlockVersion::V2;
+    ledger.block_version = BlockVersion::V4;
     ledger.advance_epoch(&[]);
     assert!(get_anchor_day(&ledger.chains[&SHARD_CHAIN].state.header).is_ok());
-    ledger.block_version = BlockVersion::V1;
+    ledger.block_version = BlockVersion::V2;
     for &chain in ledger.chains.keys() {
         assert_breaks_rule(ledger.build_block(chain, |_| Ok(())), "BLOCK-5");
     }

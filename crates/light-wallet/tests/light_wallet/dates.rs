@@ -14,12 +14,13 @@ use shardnote_protocol::{
 };
 use shardnote_wallet::MemoryStorage;
 use shardnote_wallet_core::{
-    Operation, Outcome, PaymentOptions, PaymentRequest, WaitTarget, error::Result, setup::KeySource,
+    Operation, Outcome, PaymentOptions, PaymentRequest, RequestStatus, WaitTarget, error::Result,
+    setup::KeySource,
 };
 
 use crate::{
     gateway::Fault,
-    harness::{Device, EPOCH, HOME_SHARD, World, build_options},
+    harness::{Device, EPOCH, HOME_SHARD, REMOTE_SHARD, World, build_options},
 };
 
 const DAY_MS: i64 = TAG_PERIOD_MS as i64;
@@ -55,21 +56,26 @@ async fn find_restore_height(world: &std::sync::Arc<World>, mnemonic: Mnemonic) 
     height
 }
 
-/// The first day of a mnemonic of 0.2.0 ignores the root's downtime.
-#[tokio::test(start_paused = true)]
-async fn restore_starts_before_backdated_blocks_of_its_shard() {
-    let world = World::start().await;
-    step_all_clocks(&world, 5).await;
+/// The first day of a mnemonic of 0.2.0 is a date, and ignores the root's downtime.
+fn generate_old_mnemonic(world: &World, kind: WalletKind) -> Mnemonic {
     let profile = WalletProfile {
-        kind: WalletKind::Scan,
+        kind,
         shard: HOME_SHARD,
         first_day: world.day() as u16 - 1,
     };
+    Mnemonic::generate_with_profile(profile, &mut rand::rng())
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_starts_before_backdated_blocks_of_its_shard() {
+    let world = World::start_before_upgrade().await;
+    step_all_clocks(&world, 5).await;
+    let mnemonic = generate_old_mnemonic(&world, WalletKind::Scan);
     let creation_height = world.home_height();
     set_shard_offset(&world, -4).await;
     world.wait_for_epochs(30).await;
     set_shard_offset(&world, 0).await;
-    let mnemonic = Mnemonic::generate_with_profile(profile, &mut rand::rng());
+    world.upgrade_ledger().await;
     assert!(find_restore_height(&world, mnemonic).await <= creation_height);
 }
 
@@ -77,7 +83,7 @@ async fn restore_starts_before_backdated_blocks_of_its_shard() {
 async fn restore_starts_before_backdated_blocks_of_all_chains() {
     for day_count in [4, 1] {
         let world = World::start().await;
-        step_all_clocks(&world, 5).await;
+        world.skip_to_midnight(5, 400);
         let keys = KeySource::New {
             kind: WalletKind::Scan,
             shard: HOME_SHARD,
@@ -96,19 +102,24 @@ async fn restore_starts_before_backdated_blocks_of_all_chains() {
     }
 }
 
+/// Rule TAG-3. Before version 4, an invoice has only a date.
 #[tokio::test(start_paused = true)]
-async fn payer_refuses_invoice_that_was_issued_under_a_future_date() {
-    let world = World::start().await;
+async fn payer_refuses_old_invoice_that_was_issued_under_a_future_date() {
+    let world = World::start_before_upgrade().await;
     let (phone, payer) = (
         world.create_wallet().await,
         world.create_funded_wallet(100).await,
     );
     step_all_clocks(&world, 10).await;
     let invoice = phone.issue_request(Invoice).await;
+    assert_eq!(invoice.ledger_expiry_ms, None);
     step_all_clocks(&world, -10).await;
+    world.wait_for_epochs(4).await;
+    world.upgrade_ledger().await;
     let error = pay_from_device(&payer, &invoice).await.unwrap_err();
     assert_eq!(error.code(), "request_dated_ahead");
-    step_all_clocks(&world, 10).await;
+    world.skip_to_midnight(10, 0);
+    world.wait_for_epochs(4).await;
     pay_from_device(&payer, &invoice).await.unwrap();
     phone.verify_restore(5).await;
 }
@@ -128,18 +139,16 @@ async fn no_tag_or_invoice_has_the_day_of_a_misdated_shard() {
     let request = phone.issue_request(Standing).await;
     for day_count in [-2, 3] {
         set_shard_offset(&world, day_count).await;
-        let error = pay_from_device(&payer, &request).await.unwrap_err();
-        assert_eq!(error.code(), "shard_misdated");
-        let error = phone.issue_entry(Invoice, None).await.unwrap_err();
-        assert_eq!(error.code(), "shard_misdated");
+        let invoice = phone.issue_request(Invoice).await;
+        world.save_income(HOME_SHARD, &request, 5);
+        world.save_income(HOME_SHARD, &invoice, 5);
     }
     set_shard_offset(&world, 0).await;
     pay_from_device(&payer, &request).await.unwrap();
-    phone.verify_restore(6).await;
+    phone.verify_restore(26).await;
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "misdated batches add queries")]
 async fn misdated_batches_add_no_query() {
     let mut call_counts = Vec::new();
     for day_step in [0, 3] {
@@ -208,13 +217,8 @@ async fn check_unpaid_invoice_after_a_correction(payer_step_ms: i64) {
     world.wait_for_epochs(4).await;
     let request = PaymentRequest::new(Operation::Private(vec![invoice.plan_output(5)]));
     let result = payer.pay(&request, &PaymentOptions::default()).await;
-    // The shop waits again, because the expiry is in its shard's future.
-    assert_ne!(
-        fetch_outcome().await,
-        Some(Outcome::Paid),
-        "the unpaid invoice is paid"
-    );
-    assert_eq!(result.unwrap_err().code(), "stale");
+    assert_eq!(fetch_outcome().await, Some(Outcome::Unpaid));
+    assert_eq!(result.unwrap_err().code(), "request_expired");
 }
 
 #[tokio::test(start_paused = true)]
@@ -222,42 +226,131 @@ async fn unpaid_invoice_is_not_paid_when_all_chains_go_back() {
     check_unpaid_invoice_after_a_correction(0).await;
 }
 
-/// Known issue: an expiry is a time, and no clock that the payer can read is past it.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the unpaid invoice is paid")]
 async fn unpaid_invoice_is_not_paid_when_the_payers_clock_goes_back_too() {
     check_unpaid_invoice_after_a_correction(DAY_MS / 24).await;
 }
 
-/// Known issue: the first day of a mnemonic of 0.2.0 ignores the root's downtime, so active time
-/// does not exclude the backdated blocks.
+/// Rule REQ-2: ledger time stops with the root, and `final_after_ms` follows.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the restore starts too late")]
-async fn restore_of_an_earlier_release_starts_before_backdated_blocks_of_the_root() {
+async fn stall_of_the_root_delays_the_final_outcome_but_not_the_expiry() {
     let world = World::start().await;
-    step_all_clocks(&world, 5).await;
-    let profile = WalletProfile {
-        kind: WalletKind::Scan,
-        shard: HOME_SHARD,
-        first_day: world.day() as u16 - 1,
+    let (shop, payer) = (
+        world.create_wallet().await,
+        world.create_funded_wallet(100).await,
+    );
+    let (entry, invoice) = shop.issue_entry(Invoice, Some(60 * EPOCH)).await.unwrap();
+    let fetch_entry = async || {
+        shop.sync().await.unwrap();
+        shop.list_requests().await.unwrap().remove(0)
     };
-    let creation_height = world.home_height();
-    step_all_clocks(&world, -4).await;
-    world.wait_for_epochs(40).await;
-    step_all_clocks(&world, 4).await;
-    let mnemonic = Mnemonic::generate_with_profile(profile, &mut rand::rng());
-    let height = find_restore_height(&world, mnemonic).await;
-    assert!(height <= creation_height, "the restore starts too late");
+    let final_after_ms = entry.final_after_ms.unwrap();
+    assert_eq!(final_after_ms, entry.expires_at_ms.unwrap() + 130_000);
+    step_all_clocks(&world, 1).await;
+    let error = pay_from_device(&payer, &invoice).await.unwrap_err();
+    assert_eq!(error.code(), "request_expired");
+    let entry = fetch_entry().await;
+    assert_eq!(entry.status, RequestStatus::Expired);
+    let remaining_ms = entry.final_after_ms.unwrap() - world.lock_ledger().chains.now_ms;
+    world
+        .wait_for_epochs((remaining_ms / 1000) as u32 - 3)
+        .await;
+    assert_eq!(fetch_entry().await.outcome, Some(Outcome::Wait));
+    world.wait_for_epochs(4).await;
+    assert_eq!(fetch_entry().await.outcome, Some(Outcome::Unpaid));
 }
 
-/// A payer of 0.2.0 does not check the day of its tag. Only the first payment makes the wallet look
-/// up the index of the second, whose table has an earlier day.
-async fn check_restore_of_backdated_tag(earlier_table_count: usize, day_offset: i64) {
+#[tokio::test(start_paused = true)]
+async fn restore_of_an_earlier_release_starts_before_backdated_blocks_of_the_root() {
+    let world = World::start_before_upgrade().await;
+    step_all_clocks(&world, 5).await;
+    let mnemonic = generate_old_mnemonic(&world, WalletKind::Scan);
+    let creation_height = world.home_height();
+    let light_mnemonic = generate_old_mnemonic(&world, WalletKind::Light);
+    let phone = world
+        .restore_mnemonic(light_mnemonic, ReadMethod::Query)
+        .await;
+    phone.sync().await.unwrap();
+    step_all_clocks(&world, -4).await;
+    world
+        .pay_request(&phone.read_default_request().await.unwrap(), 5)
+        .await;
+    world.save_traffic(8);
+    world.wait_for_epochs(40).await;
+    step_all_clocks(&world, 4).await;
+    world.upgrade_ledger().await;
+    let height = find_restore_height(&world, mnemonic).await;
+    assert!(height <= creation_height, "the restore starts too late");
+    phone.verify_restore(5).await;
+}
+
+/// The first day is a day of ledger time, which the stall has left 10 days behind the date.
+#[tokio::test(start_paused = true)]
+async fn restore_after_a_stall_starts_at_most_two_days_before_the_wallet() {
     let world = World::start().await;
+    step_all_clocks(&world, 10).await;
+    let heights = [1, 1, 1].map(|day_count| {
+        world.skip_to_midnight(day_count, 400);
+        world.home_height()
+    });
+    let keys = KeySource::New {
+        kind: WalletKind::Scan,
+        shard: HOME_SHARD,
+    };
+    let mnemonic = world.prepare_wallet(keys).await.mnemonic.unwrap();
+    let phone = world.create_funded_wallet(100).await;
+    world.skip_to_midnight(1, 400);
+    assert_eq!(find_restore_height(&world, mnemonic).await, heights[0]);
+    phone.verify_restore(100).await;
+}
+
+/// Rule TAG-4. The remote shard is cut off, so its ledger time is days behind. A restore does not
+/// look up the index of its refunded payment under that day.
+#[tokio::test(start_paused = true)]
+async fn refunded_tag_of_an_old_day_allows_no_further_index() {
+    let world = World::start().await;
+    let phone = world.create_wallet().await;
+    let issue_last_index = async || {
+        let mut requests = Vec::new();
+        for _ in 0..16 {
+            requests.push(phone.issue_request(Standing).await);
+        }
+        requests.pop().unwrap()
+    };
+    let end_day = async || {
+        world.skip_to_midnight(1, 400);
+        world.save_traffic(8);
+        world.wait_for_epochs(2).await;
+    };
+    world.cut_off_chains(&[ChainId::Shard(REMOTE_SHARD)]);
+    end_day().await;
+    world.save_income(HOME_SHARD, &phone.read_default_request().await.unwrap(), 1);
+    end_day().await;
+    phone.sync().await.unwrap();
+    world.save_income(REMOTE_SHARD, &issue_last_index().await, 2);
+    world.cut_off_chains(&[]);
+    world.wait_for_epochs(3).await;
+    end_day().await;
+    phone.sync().await.unwrap();
+    world.pay_request(&issue_last_index().await, 4).await;
+    for _ in 0..4 {
+        end_day().await;
+    }
+    assert_eq!(phone.sync_and_verify().await, 5);
+    phone.verify_restore(5).await;
+}
+
+/// Only the first payment makes the wallet look up the index of the second, which has an earlier date.
+async fn check_restore_of_backdated_tag(
+    world: std::sync::Arc<World>,
+    earlier_table_count: usize,
+    day_offset: i64,
+) {
     for _ in 0..earlier_table_count {
         world.save_traffic(8);
         world.wait_for_epochs(2).await;
-        step_all_clocks(&world, 5).await;
+        world.skip_time(5 * TAG_PERIOD_MS);
+        world.wait_for_epochs(2).await;
     }
     let phone = world.create_funded_wallet(1).await;
     for _ in 0..15 {
@@ -272,8 +365,10 @@ async fn check_restore_of_backdated_tag(earlier_table_count: usize, day_offset: 
     for day_count in [-day_offset, 2 + day_offset, 0] {
         world.save_traffic(8);
         world.wait_for_epochs(40).await;
-        step_all_clocks(&world, day_count).await;
+        world.skip_time(day_count as u64 * TAG_PERIOD_MS);
+        world.wait_for_epochs(2).await;
     }
+    world.upgrade_ledger().await;
     assert_eq!(phone.sync_and_verify().await, 6);
     let restored = phone.restore_mnemonic(ReadMethod::Query).await;
     restored.sync().await.unwrap();
@@ -287,10 +382,10 @@ async fn check_restore_of_backdated_tag(earlier_table_count: usize, day_offset: 
 
 #[tokio::test(start_paused = true)]
 async fn restore_finds_backdated_tag_of_an_index_that_a_later_day_allows() {
-    check_restore_of_backdated_tag(1, -2).await;
+    check_restore_of_backdated_tag(World::start_before_upgrade().await, 1, -2).await;
 }
 
-/// Rule HEAD-3: a correction across midnight puts a head into an earlier table than its input.
+/// Rule HEAD-3: an old correction across midnight puts a head into an earlier table than its input.
 #[tokio::test(start_paused = true)]
 async fn feed_reports_a_payment_once_whose_head_a_background_sync_finds_first() {
     let world = World::start().await;
@@ -299,7 +394,7 @@ async fn feed_reports_a_payment_once_whose_head_a_background_sync_finds_first() 
     let tablet = phone.copy_database();
     world.skip_to_midnight(1, 20);
     world.pay_request(&invoice, 20).await;
-    world.lock_ledger().chains.now_ms -= 60_000;
+    world.lock_ledger().chains.rewind_time(60_000);
     world.wait_for_epochs(4).await;
     phone.pay_member("rent", HOME_SHARD, 5).await;
     world.save_traffic(8);
@@ -315,16 +410,12 @@ async fn feed_reports_a_payment_once_whose_head_a_background_sync_finds_first() 
     assert_eq!(tablet.read_history().await, phone.read_history().await);
 }
 
-/// Known issue: the backdated table ends a manifest, so the restore reads the other one too late.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the restore misses the payment")]
 async fn restore_finds_backdated_tag_of_an_index_that_a_later_manifest_allows() {
-    check_restore_of_backdated_tag(2, -1).await;
+    check_restore_of_backdated_tag(World::start().await, 2, -1).await;
 }
 
-/// Known issue: a payer of 0.2.0 pays an invoice of an interval that no device looks up yet.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the balance is wrong")]
 async fn sync_finds_payment_of_an_invoice_that_was_issued_under_a_future_date() {
     let world = World::start().await;
     let phone = world.create_wallet().await;
@@ -332,5 +423,5 @@ async fn sync_finds_payment_of_an_invoice_that_was_issued_under_a_future_date() 
     let invoice = phone.issue_request(Invoice).await;
     step_all_clocks(&world, -10).await;
     world.save_income(HOME_SHARD, &invoice, 5);
-    phone.sync_and_verify().await;
+    assert_eq!(phone.sync_and_verify().await, 5);
 }

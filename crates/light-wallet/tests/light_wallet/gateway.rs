@@ -312,8 +312,10 @@ fn find_event(
                 .iter()
                 .find(|block| list_effects(block).any(has_head));
             if block.is_some()
-                || ledger.chains.now_ms
-                    > blocks[0].header.context.timestamp_ms + timing.anchor_window_ms
+                || timing.has_anchor_expired_at(
+                    blocks[0].header.block_time(),
+                    blocks[blocks.len() - 1].header.block_time(),
+                )
             {
                 *stage = Stage::Ended;
             }

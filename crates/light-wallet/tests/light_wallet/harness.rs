@@ -18,6 +18,7 @@ use shardnote_protocol::{
     builder::{ClearLeg, PlannedOutput, TransactionPlan, UnprovenTransaction, derive_dummy_input},
     chain::{ChainId, NetworkId, ShardId},
     field::FieldElement,
+    header::BlockVersion,
     keys::{Diversifier, Mnemonic, WalletKind},
     network::{NETWORK_FILE_VERSION, Network, NodeEndpoint},
     operator::OperatorKey,
@@ -89,6 +90,20 @@ impl World {
     }
 
     pub async fn start_network(test_network: TestNetwork) -> Arc<Self> {
+        Self::start_with_version(test_network, BlockVersion::NEWEST).await
+    }
+
+    /// Starts a ledger without ledger time, until [`Self::upgrade_ledger`].
+    pub async fn start_before_upgrade() -> Arc<Self> {
+        Self::start_with_version(TestNetwork::new(1, 2, 2), BlockVersion::V3).await
+    }
+
+    pub async fn upgrade_ledger(&self) {
+        self.lock_ledger().chains.block_version = BlockVersion::NEWEST;
+        self.wait_for_epochs(2).await;
+    }
+
+    async fn start_with_version(test_network: TestNetwork, version: BlockVersion) -> Arc<Self> {
         let genesis = Arc::clone(&test_network.genesis);
         let members = genesis
             .list_chains()
@@ -123,6 +138,7 @@ impl World {
             payer_counters: Mutex::default(),
             started_at: Instant::now(),
         });
+        world.lock_ledger().chains.block_version = version;
         // The root refuses a negative sum of all notes.
         let shield = ClearLeg::Shield {
             nonce: 0,
@@ -157,22 +173,33 @@ impl World {
         tokio::time::sleep(EPOCH * epoch_count).await;
     }
 
+    /// Returns the day of the root's ledger time.
     pub fn day(&self) -> u64 {
-        get_tag_period(self.lock_ledger().chains.now_ms)
+        get_tag_period(self.lock_ledger().get_time_ms(ChainId::Root))
     }
 
     pub fn home_height(&self) -> u64 {
         self.lock_ledger().get_height(ChainId::Shard(HOME_SHARD))
     }
 
-    /// Makes the next epoch start `offset_seconds` after the midnight that is `day_count` days ahead.
+    /// Makes the next epoch start `offset_seconds` after the midnight of ledger time that is
+    /// `day_count` days ahead.
     pub fn skip_to_midnight(&self, day_count: u64, offset_seconds: i64) {
         let midnight_ms = (self.day() + day_count) * TAG_PERIOD_MS;
+        let end_ms = midnight_ms.saturating_add_signed((offset_seconds - 1) * 1000);
+        let time_ms = self.lock_ledger().get_time_ms(ChainId::Root);
+        self.skip_time(end_ms.saturating_sub(time_ms));
+    }
+
+    /// Lets `duration_ms` and one epoch pass. Ledger time follows unless the root is cut off.
+    pub fn skip_time(&self, duration_ms: u64) {
         let mut ledger = self.lock_ledger();
-        ledger.chains.now_ms = ledger
-            .chains
-            .now_ms
-            .max(midnight_ms.saturating_add_signed((offset_seconds - 1) * 1000));
+        let has_ledger_time = ledger.chains.block_version >= BlockVersion::V4;
+        if has_ledger_time && !ledger.cut_off_chains.contains(&ChainId::Root) {
+            ledger.chains.skip_time(duration_ms);
+        } else {
+            ledger.chains.now_ms += duration_ms;
+        }
         ledger.advance_epoch();
     }
 
@@ -298,7 +325,8 @@ impl World {
 
     /// Saves a payment of the honest payer on `shard`.
     pub fn save_income(&self, shard: ShardId, request: &PaymentUri, value: u64) {
-        let output = self.plan_income(shard.0.into(), request, value, self.day());
+        let day = get_tag_period(self.lock_ledger().get_time_ms(ChainId::Shard(shard)));
+        let output = self.plan_income(shard.0.into(), request, value, day);
         self.save_transactions([self.build_transaction(shard, vec![output])]);
     }
 
@@ -369,6 +397,19 @@ impl World {
             .prepare_wallet("", &self.create_platform())
             .await
             .unwrap()
+    }
+
+    /// Returns a device that has only `mnemonic`, and has not synced.
+    pub async fn restore_mnemonic(
+        self: &Arc<Self>,
+        mnemonic: Mnemonic,
+        method: ReadMethod,
+    ) -> Device {
+        let keys = KeySource::Mnemonic {
+            mnemonic: mnemonic.clone(),
+            shard: None,
+        };
+        self.create_device(keys, method, Some(mnemonic)).await
     }
 
     async fn create_device(
@@ -544,13 +585,7 @@ impl Device {
 
     /// Returns a device that has only the mnemonic, and has not synced.
     pub async fn restore_mnemonic(&self, method: ReadMethod) -> Self {
-        let keys = KeySource::Mnemonic {
-            mnemonic: self.mnemonic.clone(),
-            shard: None,
-        };
-        self.world
-            .create_device(keys, method, Some(self.mnemonic.clone()))
-            .await
+        (self.world.restore_mnemonic(self.mnemonic.clone(), method)).await
     }
 
     pub async fn import_viewing_key(&self) -> Self {

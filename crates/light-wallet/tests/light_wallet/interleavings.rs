@@ -9,7 +9,7 @@ use crate::{
     ledger::OPERATOR_COUNT,
 };
 
-/// Rule BLOCK-2: the second head has an earlier day than the first, so its table closes first.
+/// Rule HEAD-7: the second head has an earlier day than the first, so its table closes first.
 #[tokio::test(start_paused = true)]
 async fn finds_head_whose_table_closes_before_that_of_its_predecessor() {
     let world = World::start().await;
@@ -19,7 +19,7 @@ async fn finds_head_whose_table_closes_before_that_of_its_predecessor() {
         world.skip_to_midnight(1, 130);
         let id = format!("before {day_index}");
         assert_eq!(phone.pay_member(&id, HOME_SHARD, 10).await, Settled);
-        world.lock_ledger().chains.now_ms -= 200_000;
+        world.lock_ledger().chains.rewind_time(200_000);
         world.wait_for_epochs(2).await;
         let id = format!("after {day_index}");
         assert_eq!(phone.pay_member(&id, HOME_SHARD, 10).await, Settled);

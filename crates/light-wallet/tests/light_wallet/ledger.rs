@@ -106,6 +106,12 @@ impl Ledger {
         &self.chains.chains[&chain].blocks
     }
 
+    /// Returns the ledger time of the newest block of `chain`, or else its timestamp.
+    pub fn get_time_ms(&self, chain: ChainId) -> u64 {
+        let header = &self.chains.chains[&chain].state.header;
+        (header.ledger_time_ms()).unwrap_or(header.context.timestamp_ms)
+    }
+
     pub fn get_height(&self, chain: ChainId) -> u64 {
         self.get_blocks(chain).len() as u64 - 1
     }

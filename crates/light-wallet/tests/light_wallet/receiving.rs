@@ -300,6 +300,7 @@ async fn only_a_complete_sync_shows_invoice_as_expired() {
 async fn recover_note_before_its_hit() -> Device {
     let world = World::start().await;
     let phone = world.create_wallet().await;
+    let tablet = phone.copy_database();
     let request = phone.issue_request(Standing).await;
     let [first, second] = [7, 20].map(|value| world.plan_income(0, &request, value, world.day()));
     world.save_hidden_output(REMOTE_SHARD, second);
@@ -315,19 +316,22 @@ async fn recover_note_before_its_hit() -> Device {
     };
     let (cursors, amounts) = read_feed(0).await;
     assert_eq!(amounts, [20]);
+    tablet.sync().await.unwrap();
+    world.hidden_commitments.lock().unwrap().clear();
     world.save_transactions([world.build_transaction(REMOTE_SHARD, vec![first])]);
     world.wait_for_epochs(2).await;
     assert_eq!(phone.sync_and_verify().await, 27 - FEE);
     assert_eq!(read_feed(cursors[0]).await.1, [7]);
+    tablet.sync().await.unwrap();
+    assert_eq!(tablet.get_balance().await.unwrap().private.0, 27 - FEE);
     assert_eq!(
-        phone.read_history().await,
+        tablet.read_history().await,
         [
             "incoming private 7 settled",
             "incoming recovered 20 settled",
             "internal sweep 19 settled"
         ]
     );
-    world.hidden_commitments.lock().unwrap().clear();
     phone
 }
 
@@ -349,14 +353,12 @@ async fn late_hit_of_recovered_note_counts_once() {
     verify_late_hit_is_listed(&phone.restore_mnemonic(ReadMethod::Query).await).await;
 }
 
-/// Known issue: the device keeps its `recovered` entry, so the payment counts for no request.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "number of incoming payments is wrong")]
 async fn recovering_device_lists_late_hit_as_a_payment() {
     verify_late_hit_is_listed(&recover_note_before_its_hit().await).await;
 }
 
-/// The root has no downtime, which would make a created wallet's first day earlier (rule KEY-3).
+/// Rule KEY-3.
 #[tokio::test(start_paused = true)]
 async fn restore_of_scan_wallet_or_till_starts_before_its_first_day() {
     let world = World::start_network(TestNetwork::with_parameters(1, 2, 2, |parameters| {
@@ -395,13 +397,14 @@ async fn restore_of_scan_wallet_or_till_starts_before_its_first_day() {
 /// The first day of a till key, or of a mnemonic of 0.2.0, ignores the root's downtime.
 #[tokio::test(start_paused = true)]
 async fn restore_after_a_downtime_of_the_root_starts_before_its_first_day() {
-    let world = World::start().await;
+    let world = World::start_before_upgrade().await;
     world.save_traffic(21);
     world.wait_for_epochs(3).await;
     let expected_height = world.home_height();
     world.skip_to_midnight(10, 400);
     world.save_traffic(30);
-    world.skip_to_midnight(1, 400);
+    world.skip_to_midnight(1, 0);
+    world.upgrade_ledger().await;
     let profile = WalletProfile {
         kind: WalletKind::Scan,
         shard: HOME_SHARD,
@@ -441,14 +444,35 @@ async fn verify_restore_height(
     }
 }
 
+/// Rules TAG-2, TAG-6 and LIGHT-7: no lookup passes a gap, and a recovery credits counters below 1,024.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the balance is wrong")]
-async fn sync_finds_payment_that_skips_a_counter() {
-    let world = World::start().await;
-    let phone = world.create_wallet().await;
-    let request = phone.issue_request(Standing).await;
-    let [_, second] = [7, 20].map(|value| world.plan_income(0, &request, value, world.day()));
-    world.save_transactions([world.build_transaction(REMOTE_SHARD, vec![second])]);
-    world.wait_for_epochs(2).await;
-    phone.sync_and_verify().await;
+async fn recovery_credits_payment_that_skips_a_counter_to_its_request() {
+    for (counter, expected_outcome) in [
+        (1, Outcome::Paid),
+        (1023, Outcome::Paid),
+        (1024, Outcome::Wait),
+    ] {
+        let world = World::start().await;
+        let phone = world.create_wallet().await;
+        let (request, network_id) = (phone.issue_request(Invoice).await, phone.genesis().id());
+        let tag_key = request.tag_key.unwrap();
+        let output = PlannedOutput {
+            tag: Some(tag_key.derive_signing_key(network_id, world.day(), counter)),
+            ..request.plan_output(20)
+        };
+        world.save_hidden_output(REMOTE_SHARD, output);
+        world.wait_for_epochs(2).await;
+        assert_eq!(phone.sync_and_verify().await, 0);
+        for expected_total in [20, 0] {
+            let options = PaymentOptions::default();
+            let recovery = phone.recover_notes(world.day()..=world.day(), &options);
+            assert_eq!(recovery.await.unwrap().total.0, expected_total);
+        }
+        phone.sync().await.unwrap();
+        let outcome = phone.list_requests().await.unwrap()[0].outcome;
+        assert_eq!(outcome, Some(expected_outcome), "counter={counter}");
+        assert_eq!(phone.read_history().await.len(), 2);
+        assert_eq!(phone.get_balance().await.unwrap().private.0, 20 - FEE);
+        phone.verify_restore(20 - FEE).await;
+    }
 }

@@ -251,9 +251,8 @@ async fn steps_of_a_payroll_share_one_period_of_silence() {
     );
 }
 
-/// Known issue: a wait judges the shard by the block that the wallet read before its proof.
+/// The wallet's block and its statuses are from before the proof.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a healthy chain is called behind")]
 async fn wait_after_a_slow_proof_names_no_healthy_chain() {
     let world = World::start().await;
     let phone = world.create_funded_wallet(100).await;

@@ -1,9 +1,6 @@
 //! What stays in memory of the complete pages: their roots, and which tag tables cover them.
 
-use std::{
-    collections::BTreeMap,
-    ops::{Range, RangeInclusive},
-};
+use std::ops::{Range, RangeInclusive};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use shardnote_protocol::{
@@ -20,17 +17,14 @@ use crate::{geometry::Geometry, manifest::PageInfo};
 const CLOSING_DELAY_EPOCHS: u64 = 300;
 /// A tag table closes early with this many outputs, which bounds the memory that building it takes.
 const MAX_TAG_TABLE_OUTPUT_COUNT: u64 = 1 << 26;
-/// The first page that ends on a day is backdated if an earlier page ends at most this much after
-/// that day or the one that the epochs have reached, or by the day of the newest page.
-const BACKDATING_CHECK_DAY_COUNT: u64 = 8;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct PageSummary {
     pub info: PageInfo,
     pub first_epoch: u64,
     pub last_epoch: u64,
-    /// The timestamp of the root block of `last_epoch`.
-    pub end_timestamp_ms: u64,
+    /// The ledger time of `last_epoch`, or its timestamp below block version 4.
+    pub end_time_ms: u64,
     /// Each day under which the page lists outputs, ascending, with their number.
     pub day_output_counts: Vec<(u64, u64)>,
 }
@@ -61,8 +55,6 @@ struct CatalogPage {
     summary: PageSummary,
     /// The number of note rows up to the end of the page.
     end_row: u64,
-    /// The highest day under which this or an earlier page ends or lists outputs.
-    max_day: u64,
     /// The days that are open after this page.
     open_days: Box<[OpenDay]>,
 }
@@ -72,8 +64,6 @@ pub(super) struct Catalog {
     geometry: Geometry,
     epoch_ms: u64,
     pages: Vec<CatalogPage>,
-    /// For each day, the first page that ends on it.
-    first_pages_by_day: BTreeMap<u64, u64>,
     /// In the order of the pages that closed them.
     closed_tables: Vec<TagRange>,
     /// The complete nodes of the receipt tree, from the level of the page roots upward.
@@ -86,7 +76,6 @@ impl Catalog {
             geometry,
             epoch_ms: timing.epoch_ms,
             pages: Vec::new(),
-            first_pages_by_day: BTreeMap::new(),
             closed_tables: Vec::new(),
             nodes: Default::default(),
         }
@@ -130,8 +119,8 @@ impl Catalog {
                 }),
             }
         }
-        // A later day comes from a shard with a wrong clock, and must not hold every cursor back.
-        let end_ms = summary.end_timestamp_ms;
+        // A later day is that of a captured shard or an old batch, and must hold no cursor back.
+        let end_ms = summary.end_time_ms;
         let current_days =
             get_tag_period(end_ms.saturating_sub(CLOSING_DELAY_EPOCHS * self.epoch_ms))
                 ..=get_tag_period(end_ms) + 1;
@@ -152,56 +141,20 @@ impl Catalog {
             !is_closed
         });
         self.append_node(summary.info.root);
-        let end_day = get_tag_period(end_ms);
-        self.first_pages_by_day.entry(end_day).or_insert(page_index);
-        let days = summary.day_output_counts.iter().map(|&(day, _)| day);
-        let max_day = days
-            .chain(self.pages.last().map(|page| page.max_day))
-            .fold(end_day, u64::max);
         self.pages.push(CatalogPage {
             end_row: self.count_rows(page_index) + u64::from(summary.info.table.row_count),
-            max_day,
             open_days: open_days.into(),
             summary,
         });
     }
 
-    /// Returns a page, at most `page_count`, before which no output was sealed on `day` or later.
-    pub fn find_first_page_of_day(&self, day: u64, page_count: u64) -> u64 {
-        // One wrong timestamp raises `max_day` permanently, so that is only the fallback.
-        let pages = &self.pages[..page_count as usize];
-        (self.first_pages_by_day.get(&day).copied())
-            .filter(|&page_index| page_index < page_count)
-            .map(|page_index| {
-                let newest_ms = pages.last().map_or(0, |page| page.summary.end_timestamp_ms);
-                let last_day = (day.max(self.estimate_day_from_epochs(pages)))
-                    .saturating_add(BACKDATING_CHECK_DAY_COUNT);
-                let days = day..=last_day.max(get_tag_period(newest_ms));
-                let first_pages = self.first_pages_by_day.range(days);
-                first_pages.fold(page_index, |min_index, (_, &index)| min_index.min(index))
-            })
-            .unwrap_or_else(|| pages.partition_point(|page| page.max_day < day) as u64)
-    }
-
-    /// Returns the day on which `pages` end if the root never stalled after the first of them.
-    fn estimate_day_from_epochs(&self, pages: &[CatalogPage]) -> u64 {
-        pages.first().zip(pages.last()).map_or(0, |(first, last)| {
-            let epoch_count = last
-                .summary
-                .last_epoch
-                .saturating_sub(first.summary.last_epoch);
-            let elapsed_ms = epoch_count.saturating_mul(self.epoch_ms);
-            get_tag_period(first.summary.end_timestamp_ms.saturating_add(elapsed_ms))
-        })
-    }
-
-    /// Returns the start of the run of pages before `end_page` that all end within `timestamps_ms`.
-    /// Timestamps can decrease, so this cannot be a binary search.
-    pub fn find_first_page_within(&self, timestamps_ms: RangeInclusive<u64>, end_page: u64) -> u64 {
+    /// Returns the start of the run of pages before `end_page` that all end within `times_ms`.
+    /// The times of old pages can decrease, so this cannot be a binary search.
+    pub fn find_first_page_within(&self, times_ms: RangeInclusive<u64>, end_page: u64) -> u64 {
         let pages = self.pages[..end_page as usize].iter().rev();
         end_page
             - pages
-                .take_while(|page| timestamps_ms.contains(&page.summary.end_timestamp_ms))
+                .take_while(|page| times_ms.contains(&page.summary.end_time_ms))
                 .count() as u64
     }
 

@@ -145,9 +145,8 @@ impl Tables {
             }
             Scope::Sync(cursor) | Scope::ClosedDays(cursor) => {
                 let (first_page, closed_page_count) = match cursor {
-                    Cursor::FirstDay(day) => {
-                        (catalog.find_first_page_of_day(day, id.minted_page_count), 0)
-                    }
+                    Cursor::FirstDay(_) => (0, 0),
+                    Cursor::FirstLeaf(position) => (position / page_size, 0),
                     Cursor::Pages {
                         first_page,
                         closed_page_count,
@@ -240,12 +239,12 @@ impl Tables {
                 .find_seal(window_end)
                 .ok_or(TableError::UnknownWindow { window_end })?;
             let start_ms = seal
-                .timestamp_ms
+                .time_ms
                 .saturating_sub(WINDOW_EPOCHS * self.genesis.timing.epoch_ms);
             let last_page = (window_end - 1) / self.geometry.page_size();
             first_page = state
                 .catalog
-                .find_first_page_within(start_ms..=seal.timestamp_ms, last_page);
+                .find_first_page_within(start_ms..=seal.time_ms, last_page);
         }
         Ok(TagRange {
             day: None,

@@ -174,7 +174,7 @@ pub(super) fn build_page(
                 shard: batch.info.source_shard,
                 height: batch.info.height,
                 output_count: batch.info.output_count,
-                days: list_tag_days(timing, batch.info.timestamp_ms).collect(),
+                days: list_tag_days(timing, batch.info.save_time_ms()).collect(),
                 keys: Vec::with_capacity(batch.outputs.len()),
             });
             let keys = &batch.lookup_keys[slice.first_output_index.into()..][..slice.outputs.len()];
@@ -199,7 +199,7 @@ pub(super) fn build_page(
         },
         first_epoch: leaves[0].epoch,
         last_epoch: last_leaf.epoch,
-        end_timestamp_ms: last_leaf.seal_timestamp_ms,
+        end_time_ms: last_leaf.seal_time_ms,
         day_output_counts: day_output_counts.into_iter().collect(),
     };
     let batches = batches.into_values().collect();

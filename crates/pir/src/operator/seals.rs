@@ -15,7 +15,7 @@ const MAX_UNPACED_OUTPUT_COUNT: u64 = 1 << 14;
 #[derive(Clone, Copy)]
 pub(super) struct Seal {
     pub epoch: u64,
-    pub timestamp_ms: u64,
+    pub time_ms: u64,
     pub first_position: u64,
     pub leaf_count: u64,
     output_count: u64,
@@ -46,23 +46,19 @@ impl Seals {
             .iter()
             .map(|(_, outputs)| outputs.len() as u64)
             .sum();
-        let is_recent = |seal: &&Seal| {
-            seal.timestamp_ms.abs_diff(epoch.timestamp_ms) <= WINDOW_EPOCHS * self.epoch_ms
-        };
+        let is_recent =
+            |seal: &&Seal| seal.time_ms.abs_diff(epoch.time_ms) <= WINDOW_EPOCHS * self.epoch_ms;
         let recent_seals = self.seals.iter().rev().take_while(is_recent);
         let is_paced =
             recent_seals.map(|seal| seal.output_count).sum::<u64>() > MAX_UNPACED_OUTPUT_COUNT;
-        let previous_interval = self
-            .seals
-            .back()
-            .map(|seal| seal.timestamp_ms / self.epoch_ms);
+        let previous_interval = self.seals.back().map(|seal| seal.time_ms / self.epoch_ms);
         self.seals.push_back(Seal {
             epoch: epoch.epoch,
-            timestamp_ms: epoch.timestamp_ms,
+            time_ms: epoch.time_ms,
             first_position: epoch.first_position(),
             leaf_count: epoch.leaf_count,
             output_count,
-            is_offered: !is_paced || previous_interval != Some(epoch.timestamp_ms / self.epoch_ms),
+            is_offered: !is_paced || previous_interval != Some(epoch.time_ms / self.epoch_ms),
         });
     }
 
@@ -70,7 +66,7 @@ impl Seals {
     pub fn remove_expired(&mut self, open_page_start: u64) {
         while let (Some(next), Some(newest)) = (self.seals.get(1), self.seals.back())
             && next.first_position < open_page_start
-            && newest.timestamp_ms.abs_diff(next.timestamp_ms) > RETENTION_EPOCHS * self.epoch_ms
+            && newest.time_ms.abs_diff(next.time_ms) > RETENTION_EPOCHS * self.epoch_ms
         {
             self.seals.pop_front();
         }

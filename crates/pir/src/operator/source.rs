@@ -14,8 +14,8 @@ use crate::{note_row::BatchInfo, range_tree::RangeTree, table::PayerCiphertext};
 pub struct SealedEpoch {
     /// The height of the root block.
     pub epoch: u64,
-    /// The timestamp of the root block.
-    pub timestamp_ms: u64,
+    /// The ledger time of the root block, or its timestamp below block version 4.
+    pub time_ms: u64,
     /// The number of leaves of the receipt tree, `batches` included.
     pub leaf_count: u64,
     pub batches: Vec<(Decision, Vec<CompactOutput>)>,
@@ -34,7 +34,7 @@ pub trait EpochSource: Send + Sync {
 pub(super) struct PreparedLeaf {
     pub hash: FieldElement,
     pub epoch: u64,
-    pub seal_timestamp_ms: u64,
+    pub seal_time_ms: u64,
     /// `None` if the tables omit the batch.
     pub batch: Option<PreparedBatch>,
 }
@@ -50,7 +50,7 @@ impl From<CompactEpoch> for SealedEpoch {
     fn from(epoch: CompactEpoch) -> Self {
         Self {
             epoch: epoch.header.height,
-            timestamp_ms: epoch.header.context.timestamp_ms,
+            time_ms: (epoch.header.ledger_time_ms()).unwrap_or(epoch.header.context.timestamp_ms),
             leaf_count: epoch.header.seal().map_or(0, |seal| seal.leaf_count),
             batches: epoch.decisions.into_iter().zip(epoch.outputs).collect(),
         }
@@ -67,7 +67,7 @@ impl SealedEpoch {
         let prepare_leaf = |(decision, outputs): (Decision, _)| PreparedLeaf {
             hash: decision.leaf().compute_hash(),
             epoch: self.epoch,
-            seal_timestamp_ms: self.timestamp_ms,
+            seal_time_ms: self.time_ms,
             batch: PreparedBatch::new(&decision, self.epoch, outputs),
         };
         self.batches.into_par_iter().map(prepare_leaf).collect()
@@ -86,6 +86,7 @@ impl PreparedBatch {
             accept_mask: decision.accept_mask,
             height: decision.batch.height,
             timestamp_ms: decision.batch.timestamp_ms,
+            ledger_time_ms: decision.batch.ledger_time_ms,
             epoch,
             output_count: outputs.len().try_into().ok()?,
         };

@@ -33,6 +33,8 @@ static UNRELATED_TAG: LazyLock<Tag> = LazyLock::new(|| {
 pub struct SyntheticBatch {
     pub shard: ShardId,
     pub timestamp_ms: u64,
+    /// `None` in a batch from before block version 4.
+    pub ledger_time_ms: Option<u64>,
     pub root: FieldElement,
     pub outputs: Vec<CompactOutput>,
 }
@@ -74,6 +76,7 @@ impl SyntheticBatch {
         Self {
             shard,
             timestamp_ms,
+            ledger_time_ms: None,
             root,
             outputs,
         }
@@ -91,8 +94,8 @@ impl SyntheticLedger {
         }
     }
 
-    /// Seals `batches` in the next epoch, whose root block has `timestamp_ms`.
-    pub fn seal_batches(&mut self, timestamp_ms: u64, batches: Vec<SyntheticBatch>) {
+    /// Seals `batches` in the next epoch, whose root block has `time_ms`.
+    pub fn seal_batches(&mut self, time_ms: u64, batches: Vec<SyntheticBatch>) {
         let batches = batches
             .into_iter()
             .map(|batch| self.append_batch(batch))
@@ -100,7 +103,7 @@ impl SyntheticLedger {
         self.epoch += 1;
         self.operators.append_epoch(SealedEpoch {
             epoch: self.epoch,
-            timestamp_ms,
+            time_ms,
             leaf_count: self.frontier.leaf_count(),
             batches,
         });
@@ -118,7 +121,7 @@ impl SyntheticLedger {
                 index: *height - 1,
                 height: *height,
                 timestamp_ms: batch.timestamp_ms,
-                ledger_time_ms: None,
+                ledger_time_ms: batch.ledger_time_ms,
                 contents: BatchContents {
                     root: batch.root,
                     outputs_digest: Digest::default(),

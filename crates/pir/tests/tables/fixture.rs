@@ -31,7 +31,7 @@ pub const SMALL: Geometry = Geometry {
     span_row_count: 100,
     manifest_table_count: 3,
 };
-pub const FROM_GENESIS: Scope = Scope::Sync(Cursor::FirstDay(0));
+pub const FROM_GENESIS: Scope = Scope::Sync(Cursor::FirstLeaf(0));
 
 pub static GENESIS: LazyLock<Arc<Genesis>> = LazyLock::new(|| TestNetwork::new(1, 2, 1).genesis);
 
@@ -87,7 +87,10 @@ impl Fixture {
             self.payments
                 .insert(batch.outputs[index].ephemeral_key, position);
         }
-        SyntheticBatch::new(batch.shard, batch.timestamp_ms, batch.outputs)
+        SyntheticBatch {
+            ledger_time_ms: batch.ledger_time_ms,
+            ..SyntheticBatch::new(batch.shard, batch.timestamp_ms, batch.outputs)
+        }
     }
 
     /// Seals one batch of `output_count` outputs, of which the last pays the payee.

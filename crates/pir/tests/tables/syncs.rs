@@ -3,13 +3,8 @@
 use std::collections::BTreeSet;
 
 use rand::{RngExt, seq::IndexedRandom};
-use shardnote_pir::{
-    Cursor, Geometry, ManifestExchange, Scope,
-    testing::{SyntheticBatch, SyntheticLedger},
-};
-use shardnote_protocol::{
-    genesis::Timing, request::get_tag_period, tag::Tag, testing::TestNetwork, tree::Frontier,
-};
+use shardnote_pir::{Cursor, Geometry, ManifestExchange, Scope, testing::SyntheticBatch};
+use shardnote_protocol::{request::get_tag_period, tag::Tag, tree::Frontier};
 
 use crate::fixture::{DAY_MS, FROM_GENESIS, Fixture, GENESIS, HOME_SHARD, OutputId, SMALL};
 
@@ -32,6 +27,11 @@ fn seal_random_epoch(fixture: &mut Fixture) {
         }
         let day =
             get_tag_period(batch.timestamp_ms - fixture.rng.random_range(0..=anchor_window_ms));
+        // Only the ledger time of a batch of block version 4 decides its days.
+        if leaf_offset % 2 == 0 {
+            batch.ledger_time_ms = Some(batch.timestamp_ms);
+            batch.timestamp_ms += 30 * DAY_MS;
+        }
         let index = fixture.rng.random_range(0..2 * output_count);
         fixture.add_payments(
             batch,
@@ -78,8 +78,7 @@ fn any_sequence_of_syncs_finds_exactly_the_minted_payments() {
                 ..SMALL
             },
         );
-        let first_day = fixture.today() - 5;
-        let (mut cursor, mut found) = (Cursor::from_first_day(first_day), BTreeSet::new());
+        let (mut cursor, mut found) = (Cursor::FirstLeaf(0), BTreeSet::new());
         let mut minted_frontier = Frontier::default();
         for _ in 0..50 {
             seal_random_epoch(&mut fixture);
@@ -109,10 +108,7 @@ fn any_sequence_of_syncs_finds_exactly_the_minted_payments() {
                 _ => {}
             }
         }
-        let (mut cursor, frontier) = (
-            Cursor::from_first_day(first_day),
-            fixture.ledger.frontier.clone(),
-        );
+        let (mut cursor, frontier) = (Cursor::FirstLeaf(0), fixture.ledger.frontier.clone());
         let (restored, manifest_count) =
             run_sync(&mut fixture, Scope::Sync, &mut cursor, &frontier);
         assert_eq!(restored, fixture.list_payments(&frontier), "seed={seed}");
@@ -121,14 +117,14 @@ fn any_sequence_of_syncs_finds_exactly_the_minted_payments() {
 }
 
 #[test]
-fn a_restore_starts_at_its_first_day_and_reads_each_closed_table_once() {
+fn a_restore_starts_at_the_page_of_its_first_leaf_and_reads_each_closed_table_once() {
     let mut fixture = Fixture::new(1, SMALL);
     let first_day = fixture.today() + 4;
     for _ in 0..12 {
         (0..8).for_each(|_| drop(fixture.seal_payment(2)));
         fixture.now_ms += DAY_MS;
     }
-    let (mut cursor, mut days) = (Cursor::from_first_day(first_day), Vec::new());
+    let (mut cursor, mut days) = (Cursor::FirstLeaf(35), Vec::new());
     assert_eq!(
         fixture
             .read_manifest(Scope::Sync(cursor))
@@ -252,62 +248,23 @@ fn a_wrong_clock_hides_no_payment_and_does_not_lengthen_later_restores() {
         );
         fixture.assert_all_found();
     }
-    let scope = Scope::Sync(Cursor::from_first_day(fixture.today()));
+    let scope = Scope::Sync(Cursor::FirstLeaf(24));
     assert_eq!(fixture.read_manifest(scope).leaf_range(), 24..32);
 }
 
+/// The times of pages from before block version 4 can go back.
 #[test]
 fn a_backdated_page_does_not_shorten_a_restore() {
-    for true_offset in [2, 20] {
+    for day_offsets in [&[0, 2, 1, 2][..], &[0, 20, 1, 20], &[0, 20, 1]] {
         let mut fixture = Fixture::new(1, SMALL);
-        let (start_ms, first_day) = (fixture.now_ms, fixture.today() + 1);
-        for day_offset in [0, true_offset, 1, true_offset] {
+        let start_ms = fixture.now_ms;
+        for day_offset in day_offsets {
             fixture.now_ms = start_ms + day_offset * DAY_MS;
             (0..8).for_each(|_| drop(fixture.seal_payment(2)));
         }
-        let scope = Scope::Sync(Cursor::from_first_day(first_day));
-        assert_eq!(fixture.read_manifest(scope).leaf_range().start, 8);
+        let (frontier, mut cursor) = (fixture.ledger.frontier.clone(), Cursor::FirstLeaf(8));
+        let (found, _) = run_sync(&mut fixture, Scope::Sync, &mut cursor, &frontier);
+        fixture.payments.retain(|_, position| *position >= 8);
+        assert_eq!(found, fixture.list_payments(&frontier), "{day_offsets:?}");
     }
-}
-
-#[test]
-fn a_backdated_newest_page_does_not_hide_the_days_on_which_the_root_ran() {
-    let timing = Timing::from_epoch_ms(DAY_MS / 24);
-    let network = TestNetwork::with_parameters(1, 2, 1, |parameters| {
-        parameters.timing = Timing {
-            anchor_window_ms: DAY_MS,
-            ..timing
-        };
-    });
-    let mut fixture = Fixture::new(1, SMALL);
-    fixture.ledger = SyntheticLedger::new(&network.genesis, SMALL);
-    let (start_ms, first_day) = (fixture.now_ms, fixture.today() + 1);
-    (0..8).for_each(|_| drop(fixture.seal_payment(2)));
-    while fixture.today() < first_day + 19 {
-        fixture.now_ms += timing.epoch_ms;
-        fixture.seal_batches(Vec::new());
-    }
-    (0..8).for_each(|_| drop(fixture.seal_payment(2)));
-    fixture.now_ms = start_ms + DAY_MS;
-    (0..8).for_each(|_| drop(fixture.seal_payment(2)));
-    let scope = Scope::Sync(Cursor::from_first_day(first_day));
-    assert_eq!(fixture.read_manifest(scope).leaf_range().start, 8);
-}
-
-/// Known issue: the ledger is the same as after a correction of pages that were dated ahead.
-#[test]
-#[should_panic(expected = "the restore starts too late")]
-fn a_backdated_newest_page_does_not_shorten_a_restore() {
-    let mut fixture = Fixture::new(1, SMALL);
-    let (start_ms, first_day) = (fixture.now_ms, fixture.today() + 1);
-    for day_offset in [0, 20, 1] {
-        fixture.now_ms = start_ms + day_offset * DAY_MS;
-        (0..8).for_each(|_| drop(fixture.seal_payment(2)));
-    }
-    let scope = Scope::Sync(Cursor::from_first_day(first_day));
-    assert_eq!(
-        fixture.read_manifest(scope).leaf_range().start,
-        8,
-        "the restore starts too late"
-    );
 }

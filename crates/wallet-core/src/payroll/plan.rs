@@ -236,14 +236,14 @@ fn check_due_rows<'a>(
     due_rows: impl Iterator<Item = &'a Row>,
     mut errors: Vec<RowError>,
 ) -> Result<()> {
-    let now_ms = store.read_cursor()?.timestamp_ms();
+    let anchor = store.read_cursor()?.block_time();
     let check_output = |output: &PlannedOutput| {
         let request = PaymentRequest {
             id: id.clone(),
             operation: Operation::Private(vec![output.clone()]),
         };
         request.validate(store.account)?;
-        check_unexpired(output, now_ms)?;
+        check_unexpired(output, anchor)?;
         check_invoice(store, output, id)
     };
     errors.extend(due_rows.filter_map(|(line_number, output)| {

@@ -51,7 +51,6 @@ pub fn plan_request(
             _ => &[],
         };
         check_lag(store, outputs.iter().map(|output| output.address.shard))?;
-        check_expiries(store, outputs)?;
     }
     plan(DueRequest {
         id,
@@ -184,26 +183,6 @@ pub fn check_invoice(store: &Store, output: &PlannedOutput, id: &PaymentId) -> R
         Some(payment) => Err(WalletError::InvoiceAlreadyPaid { id: payment.id }),
         None => Ok(()),
     }
-}
-
-/// Rule REQ-2: fails if, only by the device's clock, the payee of one of `outputs` may have called
-/// its invoice unpaid. The chains may have gone back since then.
-fn check_expiries(store: &Store, outputs: &[PlannedOutput]) -> Result<()> {
-    let (timing, shard_ms) = (
-        &store.account.genesis.timing,
-        store.read_cursor()?.timestamp_ms(),
-    );
-    let final_ms =
-        (store.now_ms).saturating_sub(timing.anchor_window_ms + timing.refund_timeout_ms);
-    let invoices = outputs.iter().filter(|output| output.is_invoice);
-    let mut expiries = invoices.filter_map(|output| output.expires_at_ms);
-    if expiries.any(|expiry_ms| (shard_ms..final_ms).contains(&expiry_ms)) {
-        return Err(WalletError::Stale {
-            shard: store.account.shard,
-            age_ms: store.now_ms - shard_ms,
-        });
-    }
-    Ok(())
 }
 
 /// Rule WALLET-3. It uses the stored status of all shards, so it causes no request (PRIV-3).

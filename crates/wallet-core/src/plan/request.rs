@@ -7,6 +7,7 @@ use shardnote_protocol::{
     address::{Address, ClearAddress},
     builder::PlannedOutput,
     encryption::OutputRole,
+    genesis::BlockTime,
     request::PaymentUri,
     text::{Memo, PaymentId},
     transaction::Shape,
@@ -64,13 +65,13 @@ pub fn plan_payment_output(payee: &PaymentUri, amount: u64, memo: &Memo) -> Resu
     Ok(output)
 }
 
-/// Rule TAG-3: fails if the request that `output` pays has expired at `timestamp_ms`.
-pub fn check_unexpired(output: &PlannedOutput, timestamp_ms: u64) -> Result<()> {
-    match output.expires_at_ms {
-        Some(expiry_ms) if timestamp_ms > expiry_ms => Err(WalletError::RequestExpired {
+/// Rule TAG-3: fails if the request that `output` pays has expired at `anchor`.
+pub fn check_unexpired(output: &PlannedOutput, anchor: BlockTime) -> Result<()> {
+    match anchor.is_after(output.expires_at_ms, output.ledger_expiry_ms) {
+        true => Err(WalletError::RequestExpired {
             part_index: output.part_index,
         }),
-        _ => Ok(()),
+        false => Ok(()),
     }
 }
 

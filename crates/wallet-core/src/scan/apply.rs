@@ -5,7 +5,6 @@ use std::collections::HashSet;
 use shardnote_protocol::{
     encryption::SentNote,
     field::FieldElement,
-    genesis::BlockTime,
     header::Header,
     settlement::Leaf,
     till::{TillSecret, derive_owner_diversifier},
@@ -76,13 +75,8 @@ pub(super) fn apply_blocks(
     }
     if cursor.height() > start_height {
         store.write_cursor(&cursor)?;
-        store.fail_expired_reservations(BlockTime {
-            height: cursor.height(),
-            timestamp_ms: cursor.timestamp_ms(),
-            ledger_time_ms: None,
-        })?;
+        store.fail_expired_reservations(cursor.block_time())?;
         store.settle_payments()?;
-        store.advance_final_timestamp()?;
     }
     Ok(cursor.height())
 }

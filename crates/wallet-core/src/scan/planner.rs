@@ -281,7 +281,7 @@ impl<'a> Planner<'a> {
         resources.extend(self.locks.iter().map(|lock| Resource::Note(lock.nullifier)));
         let reservation = self.store.insert_reservation(&ReservationTerms {
             resources,
-            anchor_timestamp_ms: self.cursor.timestamp_ms(),
+            anchor: self.cursor.block_time(),
             change_total,
         })?;
         Ok(Step::Prove(Box::new(ReservedPlan { reservation, plan })))

@@ -55,6 +55,7 @@ impl TillTracker {
                     added_height: block.header.height,
                     added_at_ms: timestamp_ms,
                     retirement: None,
+                    added_ledger_time_ms: block.header.ledger_time_ms(),
                 };
                 self.next_addition =
                     Lock::derive_for_till(account, TillLock::Addition(index + 1)).nullifier;

@@ -109,7 +109,7 @@ pub(crate) async fn finish_pending_transactions(
         if context.clock.measure_since(started_at) > timeout {
             return Err(WalletError::FundsLocked { timeout });
         }
-        report_delays(payer, None, options).await?;
+        report_delays(payer, None, true, options).await?;
         payer.poll_transactions(started_at, timeout).await?;
         let pending_ids = list_pending_ids().await?;
         remaining_ids.retain(|id| pending_ids.contains(id));

@@ -174,8 +174,8 @@ pub(crate) async fn quote_transfer(
         return Ok(Quote::new(0, fee));
     }
     if let Some(Operation::Private(outputs)) = operation {
-        let timestamp_ms = payer.context.read_cursor().await?.timestamp_ms();
-        (outputs.iter()).try_for_each(|output| check_unexpired(output, timestamp_ms))?;
+        let anchor = payer.context.read_cursor().await?.block_time();
+        (outputs.iter()).try_for_each(|output| check_unexpired(output, anchor))?;
     }
     let required_total = u128::from(amount.0) + u128::from(fee.0);
     count_required_sweeps(

@@ -83,16 +83,39 @@ impl Progress {
     }
 }
 
-/// Returns the chains that delay `id`, and reports them.
+/// Tells how long a wait has seen no new block of the home shard.
+struct CursorWatch {
+    height: u64,
+    changed_at: Duration,
+}
+
+impl CursorWatch {
+    /// Tells whether the cursor's age says something about the shard. It can be from before a slow
+    /// proof, and a light wallet reads no block while its saved payment settles.
+    async fn detect_stall(&mut self, payer: &Payer, status: PaymentStatus) -> Result<bool> {
+        let context = &payer.context;
+        let height = context.read_cursor().await?.height();
+        if height != self.height {
+            (self.height, self.changed_at) = (height, context.clock.monotonic_time());
+        }
+        let max_pause = context.get_epoch_duration(MAX_MINT_LAG_EPOCH_COUNT as u32);
+        Ok(context.clock.measure_since(self.changed_at) > max_pause
+            && (status == PaymentStatus::Pending || !context.account.is_light()))
+    }
+}
+
+/// Returns the chains that delay `id`, and reports them. It names the home shard for the age of the
+/// cursor only if the caller `has_awaited_block`.
 pub(super) async fn report_delays(
     payer: &Payer,
     id: Option<&PaymentId>,
+    has_awaited_block: bool,
     options: &PaymentOptions,
 ) -> Result<Vec<ChainLag>> {
     let id = id.cloned();
     let lags = payer.context.read_store(move |store| {
         let shard = store.account.shard;
-        if let Some(lag_ms) = store.read_cursor_lag()? {
+        if let Some(lag_ms) = store.read_cursor_lag()?.filter(|_| has_awaited_block) {
             return Ok(vec![ChainLag {
                 chain: ChainId::Shard(shard),
                 lag_ms,
@@ -186,6 +209,10 @@ pub(super) async fn wait_for_payment_since(
     let mut reported_events = HashSet::new();
     let mut saved_at = None;
     let mut sync_error = None;
+    let mut cursor_watch = CursorWatch {
+        height: 0,
+        changed_at: clock.monotonic_time(),
+    };
     loop {
         let owned_id = id.clone();
         let progress = payer
@@ -211,7 +238,8 @@ pub(super) async fn wait_for_payment_since(
                 return Ok(status);
             }
         }
-        let lags = report_delays(payer, Some(id), options).await?;
+        let is_stalled = cursor_watch.detect_stall(payer, status).await?;
+        let lags = report_delays(payer, Some(id), is_stalled, options).await?;
         if is_timed_out {
             let lag_error = lags
                 .first()

@@ -4,7 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use shardnote_protocol::{
     chain::ShardId,
     compact::{Checkpoint, NetworkStatus},
-    genesis::Genesis,
+    encoding::{deserialize_trailing, serialize_trailing},
+    genesis::{BlockTime, Genesis},
     header::{Header, ShardStatus},
     signature::PublicKey,
     tree::Frontier,
@@ -34,6 +35,12 @@ pub struct SyncedBlock {
     pub height: u64,
     pub timestamp_ms: u64,
     pub batch_count: u64,
+    /// `None` below block version 4.
+    #[borsh(
+        serialize_with = "serialize_trailing",
+        deserialize_with = "deserialize_trailing"
+    )]
+    pub ledger_time_ms: Option<u64>,
 }
 
 impl SyncedBlock {
@@ -42,6 +49,15 @@ impl SyncedBlock {
             height: cursor.height(),
             timestamp_ms: cursor.timestamp_ms(),
             batch_count: cursor.local_frontier.leaf_count(),
+            ledger_time_ms: cursor.block_time().ledger_time_ms,
+        }
+    }
+
+    pub fn block_time(&self) -> BlockTime {
+        BlockTime {
+            height: self.height,
+            timestamp_ms: self.timestamp_ms,
+            ledger_time_ms: self.ledger_time_ms,
         }
     }
 }
@@ -98,6 +114,19 @@ impl Cursor {
     /// Returns 0 at genesis.
     pub fn timestamp_ms(&self) -> u64 {
         (self.header.as_ref()).map_or(0, |header| header.context.timestamp_ms)
+    }
+
+    /// Returns the timestamp below block version 4, as the tags of such blocks use it.
+    pub fn ledger_time_ms(&self) -> u64 {
+        (self.block_time().ledger_time_ms).unwrap_or(self.timestamp_ms())
+    }
+
+    pub fn block_time(&self) -> BlockTime {
+        BlockTime {
+            height: self.height(),
+            timestamp_ms: self.timestamp_ms(),
+            ledger_time_ms: self.header.as_ref().and_then(Header::ledger_time_ms),
+        }
     }
 
     pub fn minted_epoch(&self) -> u64 {
@@ -215,8 +244,7 @@ impl Store<'_> {
 
     pub fn write_synced_block(&self, block: SyncedBlock) -> Result<()> {
         self.sql
-            .execute_statement("UPDATE sync_state SET synced_block = ?1", &[&Blob(block)])?;
-        self.advance_final_timestamp()
+            .execute_statement("UPDATE sync_state SET synced_block = ?1", &[&Blob(block)])
     }
 
     /// Tells whether a light wallet lacks its first complete sync, so that it may hold spent notes.

@@ -2,6 +2,7 @@
 
 use shardnote_protocol::{
     chain::{ChainId, ShardId},
+    header::Header,
     spend_context::MAX_MINT_LAG_EPOCH_COUNT,
 };
 
@@ -27,10 +28,14 @@ impl Store<'_> {
         };
         let genesis = &self.account.genesis;
         let max_lag_ms = MAX_MINT_LAG_EPOCH_COUNT * genesis.timing.epoch_ms;
-        let lag_ms = self
-            .read_cursor()?
-            .timestamp_ms()
-            .saturating_sub(statuses.timestamp_ms);
+        // The statuses can be older than the seal that the cursor has minted, which is no lag.
+        let cursor = self.read_cursor()?;
+        let minted_ms = (cursor.header.as_ref()).and_then(Header::active_time_ms);
+        let unseen_ms = minted_ms
+            .unwrap_or(0)
+            .saturating_sub(statuses.active_time_ms);
+        let lag_ms =
+            (cursor.timestamp_ms()).saturating_sub(statuses.timestamp_ms.saturating_add(unseen_ms));
         if lag_ms > max_lag_ms {
             return Ok(vec![ChainLag {
                 chain: ChainId::Root,
@@ -52,7 +57,7 @@ impl Store<'_> {
                 .collect();
             // The wallet reads its own shard's blocks, so it knows whether that shard itself is stalled.
             let is_shard_running = shard == self.account.shard
-                && statuses.timestamp_ms <= self.read_cursor()?.timestamp_ms() + max_lag_ms;
+                && statuses.timestamp_ms <= cursor.timestamp_ms() + max_lag_ms;
             let is_zone_lagging =
                 siblings.iter().all(is_lagging) && (siblings.len() > 1 || is_shard_running);
             let chain = zone

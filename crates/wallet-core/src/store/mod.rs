@@ -2,8 +2,8 @@
 
 mod calls;
 mod cursor;
+mod expiry;
 mod fees;
-mod finality;
 mod freshness;
 mod intents;
 mod key_changes;

@@ -49,7 +49,7 @@ impl Resource {
 /// What a transaction reserves.
 pub struct ReservationTerms {
     pub resources: Vec<Resource>,
-    pub anchor_timestamp_ms: u64,
+    pub anchor: BlockTime,
     /// The value of the notes that the transaction gives the wallet.
     pub change_total: u64,
 }
@@ -70,8 +70,13 @@ impl Store<'_> {
             _lease: lease.ok_or(WalletError::ReservationLost)?,
         };
         self.sql.execute_statement(
-            "INSERT INTO reservations VALUES (?1, ?2, ?3, NULL, NULL)",
-            &[&id, &terms.anchor_timestamp_ms, &terms.change_total],
+            "INSERT INTO reservations VALUES (?1, ?2, ?3, NULL, NULL, ?4)",
+            &[
+                &id,
+                &terms.anchor.timestamp_ms,
+                &terms.change_total,
+                &terms.anchor.ledger_time_ms,
+            ],
         )?;
         for resource in &terms.resources {
             self.sql
@@ -189,24 +194,26 @@ impl Store<'_> {
     /// Rule WALLET-2: fails the transactions that no block after `block` can hold.
     pub fn fail_expired_reservations(&self, block: BlockTime) -> Result<()> {
         let reservations = self.sql.query_rows(
-            "SELECT reservation_id, anchor_timestamp_ms, transaction_id FROM reservations",
+            "SELECT reservation_id, anchor_timestamp_ms, anchor_ledger_time_ms, transaction_id
+             FROM reservations",
             &[],
             |row| {
                 Ok((
                     row.get(0)?,
                     row.get(1)?,
-                    row.get::<Option<Blob<TransactionId>>>(2)?,
+                    row.get(2)?,
+                    row.get::<Option<Blob<TransactionId>>>(3)?,
                 ))
             },
         )?;
         let timing = &self.account.genesis.timing;
-        for (id, timestamp_ms, transaction_id) in reservations {
+        for (id, timestamp_ms, ledger_time_ms, transaction_id) in reservations {
             let has_expired = |height| {
                 timing.has_anchor_expired_at(
                     BlockTime {
                         height,
                         timestamp_ms,
-                        ledger_time_ms: None,
+                        ledger_time_ms,
                     },
                     block,
                 )

@@ -20,31 +20,12 @@ use crate::{
 const DAY_OVERLAP_EPOCH_COUNT: u64 = 300;
 
 impl Store<'_> {
-    /// Rule TAG-4: returns the oldest day whose tags a payer may use at `timestamp_ms`.
-    pub fn get_oldest_tag_day(&self, timestamp_ms: u64) -> u64 {
+    /// Rule TAG-4: returns the oldest day under which a payment can still settle at `ledger_time_ms`.
+    pub fn get_oldest_tag_day(&self, ledger_time_ms: u64) -> u64 {
         let timing = &self.account.genesis.timing;
-        let overlap_ms =
-            (DAY_OVERLAP_EPOCH_COUNT * timing.epoch_ms).max(2 * timing.anchor_window_ms);
-        get_tag_period(timestamp_ms.saturating_sub(overlap_ms))
-    }
-
-    /// Rule TAG-3: fails if, by the clocks of both the root and the device, a payee may miss a tag
-    /// of the shard's `timestamp_ms`. Either of those clocks alone can be wrong.
-    pub fn check_tag_day(&self, timestamp_ms: u64) -> Result<()> {
-        let Some(statuses) = self.read_shard_statuses()? else {
-            return Ok(());
-        };
-        let root_timestamp_ms = statuses.timestamp_ms;
-        let days = self.get_oldest_tag_day(root_timestamp_ms.min(self.now_ms))
-            ..=get_tag_period(root_timestamp_ms.max(self.now_ms)) + 1;
-        if !days.contains(&get_tag_period(timestamp_ms)) {
-            return Err(WalletError::ShardMisdated {
-                shard: self.account.shard,
-                timestamp_ms,
-                root_timestamp_ms,
-            });
-        }
-        Ok(())
+        let overlap_ms = (DAY_OVERLAP_EPOCH_COUNT * timing.epoch_ms)
+            .max(timing.anchor_window_ms + timing.refund_timeout_ms);
+        get_tag_period(ledger_time_ms.saturating_sub(overlap_ms))
     }
 
     pub(super) fn insert_own_lookup_key(&self, lookup_key: &LookupKey) -> Result<()> {
@@ -59,14 +40,13 @@ impl Store<'_> {
     pub fn assign_tags(&self, outputs: &mut [PlannedOutput], anchor: &Header) -> Result<()> {
         let mut next_counters = BTreeMap::new();
         for output in outputs {
-            check_unexpired(output, anchor.context.timestamp_ms)?;
+            check_unexpired(output, anchor.block_time())?;
             let Some(tag_key) = output.tag_key else {
                 continue;
             };
             let day = get_anchor_day(anchor).map_err(|_| WalletError::ShardNotUpgraded)?;
-            self.check_tag_day(anchor.context.timestamp_ms)?;
             let expiry_day = output
-                .expires_at_ms
+                .ledger_expiry_ms
                 .filter(|_| output.is_invoice)
                 .map_or(day, get_tag_period);
             if get_expiry_interval(expiry_day) > get_expiry_interval(day) + 1 {

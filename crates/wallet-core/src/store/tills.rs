@@ -1,7 +1,12 @@
 //! The tills of a shop, and the retirement of a till.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use shardnote_protocol::{field::FieldElement, note::Nullifier, text::Memo};
+use shardnote_protocol::{
+    encoding::{deserialize_trailing, serialize_trailing},
+    field::FieldElement,
+    note::Nullifier,
+    text::Memo,
+};
 
 use super::{Store, sql::Blob};
 use crate::error::Result;
@@ -17,6 +22,12 @@ pub struct Till {
     pub added_height: u64,
     pub added_at_ms: u64,
     pub retirement: Option<Retirement>,
+    /// The ledger time at `added_height`. `None` below block version 4.
+    #[borsh(
+        serialize_with = "serialize_trailing",
+        deserialize_with = "deserialize_trailing"
+    )]
+    pub added_ledger_time_ms: Option<u64>,
 }
 
 /// The end of a till.

@@ -1,4 +1,4 @@
-//! The outcome of an invoice across a correction of the root's clock (rules REQ-2 and MASK-4).
+//! The outcome of an invoice across a correction of the root's clock (rules REQ-2 and MASK-5).
 
 use shardnote_protocol::{
     amount::Amount,
@@ -107,4 +107,26 @@ async fn root_that_is_ahead_does_not_make_an_invoice_unpaid_early() {
         mint_newest_seal(&harness);
         assert_eq!(fetch_outcome(&shop).await, expected);
     }
+}
+
+#[tokio::test]
+async fn expiry_in_the_past_is_refused_and_blocks_no_order() {
+    let harness = Harness::start().await;
+    let (shop, _) = harness.create_wallet("shop", 1).await;
+    harness.lock_chains().advance_epochs(5);
+    let now_ms = shop.sync().await.unwrap().timestamp_ms;
+    let create_invoice = |expires_at_ms| {
+        shop.create_request(RequestTerms {
+            id: "order".parse().unwrap(),
+            kind: RequestKind::Invoice,
+            amount: Some(Amount(PRICE)),
+            memo: None,
+            lifetime: Some(Lifetime::Absolute { expires_at_ms }),
+        })
+    };
+    for expires_at_ms in [0, now_ms / 1000 + 600, now_ms - 1] {
+        let error = create_invoice(expires_at_ms).await.unwrap_err();
+        assert_eq!(error.code(), "past_expiry");
+    }
+    create_invoice(now_ms + 600_000).await.unwrap();
 }

@@ -1,0 +1,117 @@
+//! Rule REQ-2: the two expiries of a request, and when no payment of it can arrive any more.
+
+use shardnote_protocol::{header::Header, request::PaymentUri};
+
+use super::{Lifetime, Store};
+use crate::error::Result;
+
+/// The two times of the newest seal that the wallet knows.
+struct SealTime {
+    timestamp_ms: u64,
+    ledger_time_ms: u64,
+}
+
+impl SealTime {
+    /// Returns the ledger time at `timestamp_ms`, if the root neither stalls nor corrects its clock.
+    fn to_ledger_time_ms(&self, timestamp_ms: u64) -> u64 {
+        (self.ledger_time_ms.saturating_add(timestamp_ms)).saturating_sub(self.timestamp_ms)
+    }
+
+    fn to_timestamp_ms(&self, ledger_time_ms: u64) -> u64 {
+        (self.timestamp_ms.saturating_add(ledger_time_ms)).saturating_sub(self.ledger_time_ms)
+    }
+
+    /// A shard block has the ledger time of a seal that is at most as new as its timestamp.
+    fn from_shard_header(header: &Header) -> Option<Self> {
+        Some(Self {
+            timestamp_ms: header.context.timestamp_ms,
+            ledger_time_ms: header.ledger_time_ms()?,
+        })
+    }
+}
+
+impl Store<'_> {
+    /// Returns the times by the home shard's newest block and by the root's, or `None` until that
+    /// shard has a ledger time.
+    fn read_seal_times(&self) -> Result<Option<[SealTime; 2]>> {
+        let (cursor, statuses) = (self.read_cursor()?, self.read_shard_statuses()?);
+        Ok(cursor.header.and_then(|header| {
+            let root = match statuses {
+                Some(root) => SealTime {
+                    timestamp_ms: root.timestamp_ms,
+                    ledger_time_ms: root
+                        .active_time_ms
+                        .saturating_add(header.ledger_offset_ms()?),
+                },
+                None => SealTime::from_shard_header(&header)?,
+            };
+            Some([SealTime::from_shard_header(&header)?, root])
+        }))
+    }
+
+    /// Returns the newest ledger time that the wallet knows. The root's is ahead of that of a home
+    /// shard that is cut off.
+    pub fn read_ledger_time_ms(&self) -> Result<u64> {
+        Ok(match self.read_seal_times()? {
+            Some([shard, root]) => shard.ledger_time_ms.max(root.ledger_time_ms),
+            None => self.read_cursor()?.ledger_time_ms(),
+        })
+    }
+
+    /// Returns the ledger expiry of a new request with `lifetime` that expires at `expires_at_ms`,
+    /// or `None` until the home shard has a ledger time.
+    pub fn derive_ledger_expiry_ms(
+        &self,
+        lifetime: Lifetime,
+        expires_at_ms: u64,
+    ) -> Result<Option<u64>> {
+        let max_mint_lag_ms = self.account.genesis.timing.refund_timeout_ms;
+        Ok(self.read_seal_times()?.map(|[shard, root]| {
+            let by_shard_ms = shard.to_ledger_time_ms(expires_at_ms);
+            match lifetime {
+                Lifetime::Relative { duration_ms } => {
+                    by_shard_ms.max(root.ledger_time_ms.saturating_add(duration_ms))
+                }
+                // The root's result is the same on every copy, but too early if its clock is ahead.
+                Lifetime::Absolute { .. } => match root.to_ledger_time_ms(expires_at_ms) {
+                    by_root_ms if by_shard_ms.saturating_sub(by_root_ms) > max_mint_lag_ms => {
+                        by_shard_ms
+                    }
+                    by_root_ms => by_root_ms,
+                },
+            }
+        }))
+    }
+
+    /// Rule TAG-3: tells whether payers refuse `request` as of the synced block.
+    pub fn has_expired(&self, request: &PaymentUri) -> Result<bool> {
+        let block = self.read_synced_block()?.block_time();
+        Ok(block.is_after(request.expires_at_ms, request.resolve_ledger_expiry_ms()))
+    }
+
+    /// Tells whether the wallet has read every payment of `request` that any shard can ever settle.
+    ///
+    /// By rules TAG-3 and ANCHOR-3, its last batch is one anchor window after the ledger expiry, and
+    /// by rule MASK-5 a seal that is `refund_timeout` later refunds that batch.
+    pub fn is_expiry_final(&self, request: &PaymentUri) -> Result<bool> {
+        let times_ms = (
+            self.get_final_time_ms(request),
+            self.read_synced_block()?.ledger_time_ms,
+        );
+        Ok(matches!(times_ms, (Some(final_ms), Some(synced_ms)) if synced_ms > final_ms))
+    }
+
+    /// Returns the date after which [`Self::is_expiry_final`] holds, unless the root stalls before it.
+    pub fn estimate_final_timestamp_ms(&self, request: &PaymentUri) -> Result<Option<u64>> {
+        let seal_times = self.read_seal_times()?;
+        Ok(self
+            .get_final_time_ms(request)
+            .map(|time_ms| seal_times.map_or(time_ms, |[_, root]| root.to_timestamp_ms(time_ms))))
+    }
+
+    fn get_final_time_ms(&self, request: &PaymentUri) -> Option<u64> {
+        let timing = &self.account.genesis.timing;
+        let expiry_ms = request.resolve_ledger_expiry_ms()?;
+        Some(expiry_ms.saturating_add(timing.anchor_window_ms + timing.refund_timeout_ms))
+    }
+}
