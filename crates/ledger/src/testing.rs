@@ -235,6 +235,11 @@ impl TestLedger {
                     _ => builder.add_shard_report(&self.create_shard_report(block)),
                 })
             });
+            let executed = match executed {
+                // Rule SEAL-1: after a correction, the batches wait for the next seal.
+                Err(LedgerError::SealNotDue { .. }) => self.build_block(chain, |_| Ok(())),
+                executed => executed,
+            };
             self.finalize_block(executed.expect("the reports are valid"));
         }
         let root_block = self.chains[&ChainId::Root]

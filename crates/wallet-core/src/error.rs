@@ -227,7 +227,7 @@ pub enum WalletError {
     )]
     RequestDatedAhead,
     #[error(
-        "expires_at_ms={expires_at_ms} ({}) is before the newest block ({}); it counts milliseconds since 1970",
+        "expires_at_ms={expires_at_ms} ({}) is before the newest block ({}); give milliseconds since 1970, or recover the order if another copy has issued it",
         format_timestamp(*expires_at_ms),
         format_timestamp(*timestamp_ms)
     )]

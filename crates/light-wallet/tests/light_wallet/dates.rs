@@ -140,8 +140,11 @@ async fn no_tag_or_invoice_has_the_day_of_a_misdated_shard() {
     for day_count in [-2, 3] {
         set_shard_offset(&world, day_count).await;
         let invoice = phone.issue_request(Invoice).await;
+        let now_ms = world.lock_ledger().chains.now_ms;
+        world.lock_ledger().chains.now_ms = now_ms.strict_add_signed(day_count * DAY_MS);
         world.save_income(HOME_SHARD, &request, 5);
         world.save_income(HOME_SHARD, &invoice, 5);
+        world.lock_ledger().chains.now_ms = now_ms;
     }
     set_shard_offset(&world, 0).await;
     pay_from_device(&payer, &request).await.unwrap();

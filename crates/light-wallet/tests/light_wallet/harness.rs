@@ -103,7 +103,7 @@ impl World {
         self.wait_for_epochs(2).await;
     }
 
-    async fn start_with_version(test_network: TestNetwork, version: BlockVersion) -> Arc<Self> {
+    pub async fn start_with_version(test_network: TestNetwork, version: BlockVersion) -> Arc<Self> {
         let genesis = Arc::clone(&test_network.genesis);
         let members = genesis
             .list_chains()

@@ -20,7 +20,8 @@ use shardnote_protocol::{
     transaction::Transaction,
 };
 use shardnote_wallet_core::{
-    ErrorKind, Operation, Outcome, PaymentRequest, WaitTarget, error::Result,
+    ErrorKind, Operation, Outcome, PaymentRequest, WaitTarget,
+    error::{Result, WalletError},
 };
 
 use crate::{
@@ -192,11 +193,14 @@ impl Schedule {
                     .flatten()
                     .filter_map(Result::err)
                 {
+                    // The wrong dates of a shard expire the anchors of its transactions.
+                    let is_misdated = world.lock_ledger().home_offset_ms != 0;
                     assert!(
-                        matches!(
-                            error.kind(),
-                            ErrorKind::InsufficientFunds | ErrorKind::ViewOnly
-                        ),
+                        (is_misdated && matches!(error, WalletError::SweepIncomplete { .. }))
+                            || matches!(
+                                error.kind(),
+                                ErrorKind::InsufficientFunds | ErrorKind::ViewOnly
+                            ),
                         "{error}"
                     );
                 }
@@ -297,6 +301,7 @@ async fn run_schedule(seed: u64) -> Vec<String> {
         }
     }
     world.cut_off_chains(&[]);
+    world.lock_ledger().home_offset_ms = 0;
     world.wait_for_epochs(2).await;
     world.skip_to_midnight(1, 400);
     world.wait_for_epochs(3).await;

@@ -8,6 +8,7 @@ use shardnote_protocol::{
     chain::ChainId,
     encryption::{OutputRole, OutputScanner},
     genesis::Timing,
+    header::BlockVersion,
     keys::{Mnemonic, WalletKind, WalletProfile},
     note::Nullifier,
     request::RequestKind::{Invoice, Standing},
@@ -361,13 +362,7 @@ async fn recovering_device_lists_late_hit_as_a_payment() {
 /// Rule KEY-3.
 #[tokio::test(start_paused = true)]
 async fn restore_of_scan_wallet_or_till_starts_before_its_first_day() {
-    let world = World::start_network(TestNetwork::with_parameters(1, 2, 2, |parameters| {
-        parameters.timing = Timing {
-            anchor_window_ms: TAG_PERIOD_MS,
-            ..Timing::from_epoch_ms(TAG_PERIOD_MS / 24)
-        };
-    }))
-    .await;
+    let world = World::start_network(create_slow_network()).await;
     world.save_traffic(21);
     let (first_day, mut expected_height) = (world.day() + 3, 0);
     while world.day() < first_day {
@@ -394,24 +389,39 @@ async fn restore_of_scan_wallet_or_till_starts_before_its_first_day() {
     .await;
 }
 
-/// The first day of a till key, or of a mnemonic of 0.2.0, ignores the root's downtime.
+/// The first day of an old till key, or of a mnemonic of 0.2.0, is a date. Old blocks take the offset
+/// of ledger time, so the restore starts earlier by the root's downtime.
 #[tokio::test(start_paused = true)]
 async fn restore_after_a_downtime_of_the_root_starts_before_its_first_day() {
-    let world = World::start_before_upgrade().await;
+    let world = World::start_with_version(create_slow_network(), BlockVersion::V3).await;
     world.save_traffic(21);
-    world.wait_for_epochs(3).await;
-    let expected_height = world.home_height();
-    world.skip_to_midnight(10, 400);
+    let (expected_day, mut expected_height) = (world.day() + 2, 0);
+    while world.day() < expected_day {
+        expected_height = world.home_height();
+        world.lock_ledger().advance_epoch();
+    }
     world.save_traffic(30);
-    world.skip_to_midnight(1, 0);
+    world.wait_for_epochs(30).await;
+    // Rule SEAL-2 counts 2 epochs of this gap between two seals.
+    world.skip_time(10 * TAG_PERIOD_MS + TAG_PERIOD_MS / 24);
     world.upgrade_ledger().await;
     let profile = WalletProfile {
         kind: WalletKind::Scan,
         shard: HOME_SHARD,
-        first_day: world.day() as u16 - 1,
+        first_day: expected_day as u16 + 10,
     };
     let mnemonic = Mnemonic::generate_with_profile(profile, &mut rand::rng());
-    verify_restore_height(&world, mnemonic, world.day() - 1, expected_height).await;
+    verify_restore_height(&world, mnemonic, expected_day + 10, expected_height).await;
+}
+
+/// Returns a network whose epoch is an hour.
+fn create_slow_network() -> TestNetwork {
+    TestNetwork::with_parameters(1, 2, 2, |parameters| {
+        parameters.timing = Timing {
+            anchor_window_ms: TAG_PERIOD_MS,
+            ..Timing::from_epoch_ms(TAG_PERIOD_MS / 24)
+        };
+    })
 }
 
 /// Checks where the restores of `mnemonic` and of a till key with `first_day` start.

@@ -424,7 +424,12 @@ async fn invoice_is_unpaid_only_once_no_payment_can_arrive() {
             chains.cut_off_chains = vec![stopped_chain];
         }
         let (mut outcomes, mut lagging_chains) = (Vec::new(), Vec::new());
-        for epoch_index in 0..20 {
+        // Rule SEAL-4: ledger time stops with the root.
+        let stall_epoch_count = match stopped_chain {
+            ChainId::Root => outage_epoch_count,
+            _ => 0,
+        };
+        for epoch_index in 0..20 + stall_epoch_count {
             if epoch_index == outage_epoch_count {
                 harness.lock_chains().cut_off_chains.clear();
             }

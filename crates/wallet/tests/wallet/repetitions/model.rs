@@ -113,7 +113,7 @@ impl Model {
 
     fn skip_time(&self, duration: Duration) {
         let mut chains = self.harness.lock_chains();
-        chains.ledger.now_ms += duration.as_millis() as u64;
+        chains.ledger.skip_time(duration.as_millis() as u64);
         chains.advance_epochs(3);
     }
 
@@ -132,6 +132,7 @@ impl Model {
                 self.observations.insert(error.code().into());
                 shop.recover_request(terms).await
             }
+            Err(error) if error.code() == "past_expiry" => shop.recover_request(terms).await,
             entry => entry,
         };
         assert_eq!(entry.unwrap().uri, invoice.to_uri(shop.genesis().id()));
