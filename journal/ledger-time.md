@@ -14,7 +14,7 @@ in old mnemonics, tags and invoices. Anchors and batches expire by it too, so an
 | The constant | The first seal's timestamp less its active time, or the greatest offset of any clock of its parent | The greatest. An operator may correct the clock at the upgrade, and a ledger time that is ahead only makes restores start earlier and old invoices expire sooner |
 | When a shard has version 4 | At the restart, or with its first such mint | The mint, because a block of version 4 then always has a ledger time. The builder raises its version in `set_mint`, so a mint must be the first entry |
 | Who locates a restore's first day | The operators' catalog, or the wallet | The wallet, by the search that scan wallets use. Old page summaries have no active time, and rebuilding them would rewrite every table. Header segments now have 32 headers instead of 256, because each step downloads one |
-| A relative lifetime | The date of expiry less the root's offset, or the duration after the newest ledger time | The duration, so a root with a wrong date neither shortens the invoice nor delays its outcome. An absolute expiry uses the root's offset, which is the same on all copies |
+| The ledger expiry | The date of expiry less the root's offset, or the duration after the newest ledger time | The root's offset, which gives all copies one URI until the next stall. The duration applies if the two differ by over 10 epochs, so a root with a wrong date neither shortens the invoice nor delays its outcome. Using the duration always made the model's copies disagree |
 | The days of `recover` | Ledger days or dates | Dates, which is what a user knows. A backdated root can require a wider range |
 
 **Wrong guesses.**

@@ -10,7 +10,7 @@ use shardnote_protocol::{
     committee_tracker::CommitteeTracker,
     digest::Digest,
     field::FieldElement,
-    header::{BlockContext, BlockVersion},
+    header::{BlockContext, BlockVersion, Header, MAX_ACTIVE_EPOCH_COUNT},
     key_change::count_changes,
     note::Nullifier,
     pruning::Pruner,
@@ -139,15 +139,27 @@ impl TestLedger {
         self.skipped_time_ms -= duration_ms.cast_signed();
     }
 
+    /// Changes the ledger offset of `seal`, so that the skipped time counts exactly once.
+    fn apply_skipped_time(&mut self, seal: &mut Header) {
+        let skipped_ms = std::mem::take(&mut self.skipped_time_ms);
+        let parent = &self.chains[&ChainId::Root].state.header;
+        let (Some(parent_ms), Some(active_ms)) = (parent.ledger_time_ms(), seal.active_time_ms())
+        else {
+            return;
+        };
+        let elapsed_ms = (seal.context.timestamp_ms.saturating_add_signed(-skipped_ms))
+            .saturating_sub(parent.context.timestamp_ms)
+            .min(MAX_ACTIVE_EPOCH_COUNT * self.network.genesis.timing.epoch_ms);
+        let extension = seal.extension.as_mut().expect("the parent has version 4");
+        extension.ledger_offset_ms =
+            (parent_ms + elapsed_ms).strict_add_signed(skipped_ms) - active_ms;
+    }
+
     /// Appends a block from [`Self::build_block`] to its chain.
     pub fn finalize_block(&mut self, mut executed: ExecutedBlock) {
-        let header = &mut executed.block.header;
-        if header.chain == ChainId::Root
-            && let Some(extension) = &mut header.extension
-        {
-            let skipped_ms = std::mem::take(&mut self.skipped_time_ms);
-            extension.ledger_offset_ms = extension.ledger_offset_ms.strict_add_signed(skipped_ms);
-            executed.state.header.clone_from(header);
+        if executed.block.header.chain == ChainId::Root && self.skipped_time_ms != 0 {
+            self.apply_skipped_time(&mut executed.block.header);
+            executed.state.header.clone_from(&executed.block.header);
         }
         let chain = self
             .chains

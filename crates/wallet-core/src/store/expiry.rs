@@ -67,18 +67,21 @@ impl Store<'_> {
     ) -> Result<Option<u64>> {
         let max_mint_lag_ms = self.account.genesis.timing.refund_timeout_ms;
         Ok(self.read_seal_times()?.map(|[shard, root]| {
+            let by_root_ms = root.to_ledger_time_ms(expires_at_ms);
             let by_shard_ms = shard.to_ledger_time_ms(expires_at_ms);
-            match lifetime {
+            let min_expiry_ms = match lifetime {
                 Lifetime::Relative { duration_ms } => {
                     by_shard_ms.max(root.ledger_time_ms.saturating_add(duration_ms))
                 }
-                // The root's result is the same on every copy, but too early if its clock is ahead.
-                Lifetime::Absolute { .. } => match root.to_ledger_time_ms(expires_at_ms) {
-                    by_root_ms if by_shard_ms.saturating_sub(by_root_ms) > max_mint_lag_ms => {
-                        by_shard_ms
-                    }
-                    by_root_ms => by_root_ms,
-                },
+                Lifetime::Absolute { .. } => by_shard_ms,
+            };
+            // The root's result is the same on every copy, so only a wrong date overrules it. Without
+            // a duration, a late result can also mean that the home shard is cut off.
+            let is_root_misdated = by_root_ms.abs_diff(min_expiry_ms) > max_mint_lag_ms
+                && (by_root_ms < min_expiry_ms || matches!(lifetime, Lifetime::Relative { .. }));
+            match is_root_misdated {
+                true => min_expiry_ms,
+                false => by_root_ms,
             }
         }))
     }
