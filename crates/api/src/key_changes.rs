@@ -72,7 +72,7 @@ impl KeyChangeFetcher {
     }
 
     /// Returns the unverified changes of `chain` that the server knows, from `first_index`.
-    pub async fn fetch_page(
+    async fn fetch_page(
         &self,
         chain: ChainId,
         first_index: usize,
@@ -98,7 +98,7 @@ impl KeyChangeFetcher {
         chain: ChainId,
         id: ChangeId,
     ) -> Result<(), ApiError> {
-        let mut cursor = committees.get_last_change(chain);
+        let mut cursor = committees.get_fixed_change(chain);
         while count_changes(cursor) < id.change_count as usize {
             let page = self.fetch_page(chain, count_changes(cursor)).await?;
             if page.is_empty() {

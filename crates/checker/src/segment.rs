@@ -163,7 +163,7 @@ impl CheckedSegment {
         certificate: &Certificate,
     ) {
         let digest = header.compute_digest();
-        let namespace = Certificate::get_finalize_namespace(committees.genesis(), header.chain);
+        let namespace = certificate.get_finalize_namespace(committees.genesis(), header.chain);
         let message = certificate.encode_message(&digest);
         let seats = committees.find_signing_seats(header.chain, certificate);
         let members = seats.as_ref().map_or(&[][..], |seats| &seats.members);

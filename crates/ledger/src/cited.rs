@@ -1,39 +1,44 @@
 //! The keys with which a chain verifies the certificates inside its blocks (rule SEAT-8).
 //!
 //! They are replicated state, so every node gives a report or a mint the same verdict. A key change
-//! enters this state with the first cited certificate that needs it.
+//! enters this state with the first cited certificate whose votes name it.
 
-use std::{borrow::Cow, collections::BTreeMap, sync::Arc};
+mod legacy;
+
+use std::{borrow::Cow, collections::BTreeMap, io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use shardnote_protocol::{
-    certificate::{Certificate, CertificateError, CertificateVerifier, HeaderProof, Position},
+    certificate::{
+        Certificate, CertificateError, CertificateVerifier, HeaderProof, Position,
+        legacy::LAST_LEGACY_VERSION,
+    },
     chain::ChainId,
-    committee_tracker::{CommitteeTracker, TRANSITION_BLOCK_COUNT},
+    committee_tracker::CommitteeTracker,
     digest::Digest,
-    genesis::MAX_FAULTY_COUNT,
+    genesis::Genesis,
     header::{BlockVersion, CitedCommitteesDigest},
-    key_change::{MAX_KEY_CHANGE_PAGE_SIZE, ReplacedSeat, Seats, count_changes},
+    key_change::{Seats, count_changes},
 };
 
 use crate::{
     builder::{Slot, check_limit},
     error::LedgerError,
 };
+use legacy::LegacyCommittee;
+
+/// Rule BLOCK-3. These changes take at most 1.5 MB, which leaves room for the largest report.
+const MAX_BLOCK_CHANGE_COUNT: usize = 2048;
 
 /// The cited committees that have changed since genesis.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct CitedCommittees {
-    /// The last block that changed `committees`.
+    /// The last block that changed them.
     height: u64,
-    committees: BTreeMap<ChainId, CitedCommittee>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-struct CitedCommittee {
-    seats: Seats,
-    /// The last replaced keys, newest first, each with the last height that it may sign.
-    replaced_seats: Vec<(ReplacedSeat, u64)>,
+    /// Those that blocks up to version 3 have recorded. The first certificate of format 3 moves one to
+    /// `committees`.
+    legacy: BTreeMap<ChainId, LegacyCommittee>,
+    committees: BTreeMap<ChainId, Seats>,
 }
 
 /// The cited committees while a block is built.
@@ -47,25 +52,73 @@ pub(crate) struct CitedCommitteesBuilder<'a> {
 
 /// Verifies one report or mint.
 pub(crate) struct CitedProof<'a> {
-    slot: Slot<'a>,
+    genesis: &'a Genesis,
     /// The proof as the block holds it, if that differs from the given one.
     pub rewritten: Option<HeaderProof>,
-    /// The committee after the attached changes. `None` in a block of version 1.
-    committee: Option<CitedCommittee>,
+    /// The committee after the attached changes.
+    signers: Signers,
     attached_change_count: usize,
-    has_descendants: bool,
+    /// Whether `signers` enter the state with the proof.
+    is_recorded: bool,
+}
+
+enum Signers {
+    /// In a block of version 1, a certificate carries all its changes.
+    Genesis,
+    Legacy(LegacyCommittee),
+    Current(Seats),
 }
 
 impl CitedCommittees {
-    pub fn list_seats(&self) -> impl Iterator<Item = &Seats> {
-        self.committees.values().map(|committee| &committee.seats)
+    pub fn list_seats(&self) -> impl Iterator<Item = Seats> {
+        let legacy_seats = self.legacy.values().map(LegacyCommittee::convert_seats);
+        legacy_seats.chain(self.committees.values().cloned())
     }
 
     pub fn compute_digest(&self) -> Option<CitedCommitteesDigest> {
-        (!self.committees.is_empty()).then(|| CitedCommitteesDigest {
-            height: self.height,
-            digest: Digest::from_value("shardnote 2 cited committees", &self.committees),
+        let (legacy, committees) = (&self.legacy, &self.committees);
+        let digest = match (legacy.is_empty(), committees.is_empty()) {
+            (true, true) => return None,
+            (false, true) => Digest::from_value("shardnote 2 cited committees", legacy),
+            (_, false) => Digest::from_value("shardnote 4 cited committees", &(legacy, committees)),
+        };
+        let height = self.height;
+        Some(CitedCommitteesDigest { height, digest })
+    }
+
+    /// Writes the encoding that the state after a block of `version` has.
+    pub fn write_state(
+        &self,
+        version: BlockVersion,
+        writer: &mut impl io::Write,
+    ) -> io::Result<()> {
+        (self.height, &self.legacy).serialize(writer)?;
+        if version > LAST_LEGACY_VERSION {
+            self.committees.serialize(writer)?;
+        }
+        Ok(())
+    }
+
+    /// The inverse of [`Self::write_state`].
+    pub fn read_state(version: BlockVersion, reader: &mut impl io::Read) -> io::Result<Self> {
+        let (height, legacy) = BorshDeserialize::deserialize_reader(reader)?;
+        let committees = match version > LAST_LEGACY_VERSION {
+            true => BorshDeserialize::deserialize_reader(reader)?,
+            false => BTreeMap::new(),
+        };
+        Ok(Self {
+            height,
+            legacy,
+            committees,
         })
+    }
+
+    fn load_seats(&self, genesis: &Genesis, chain: ChainId) -> Result<Seats, CertificateError> {
+        match (self.committees.get(&chain), self.legacy.get(&chain)) {
+            (Some(seats), _) => Ok(seats.clone()),
+            (None, Some(committee)) => Ok(committee.convert_seats()),
+            (None, None) => Seats::new(genesis, chain, &[]),
+        }
     }
 }
 
@@ -81,128 +134,116 @@ impl<'a> CitedCommitteesBuilder<'a> {
 
     /// Gives `proof` exactly the key changes that the state lacks, and verifies their approvals.
     pub fn prepare_proof(&self, proof: &HeaderProof) -> Result<CitedProof<'a>, LedgerError> {
-        let mut cited = CitedProof {
-            slot: self.slot,
-            rewritten: None,
-            committee: None,
-            attached_change_count: 0,
-            has_descendants: !proof.descendants.is_empty(),
-        };
-        if self.slot.version == BlockVersion::V1 {
-            return Ok(cited);
-        }
         let (genesis, chain) = (self.slot.genesis, proof.header.chain);
-        let mut committee = match self.state.committees.get(&chain) {
-            Some(committee) => committee.clone(),
-            None => CitedCommittee {
-                seats: Seats::new(genesis, chain, &[])?,
-                replaced_seats: Vec::new(),
-            },
+        let is_legacy_block = self.slot.version <= LAST_LEGACY_VERSION;
+        let is_current = self.state.committees.contains_key(&chain);
+        let has_format_3 = proof.certificate.format() == 3;
+        let mut certificate = Cow::Borrowed(&proof.certificate);
+        let (signers, is_recorded) = if self.slot.version == BlockVersion::V1 {
+            (Signers::Genesis, false)
+        } else if is_legacy_block
+            || !is_current
+                && !has_format_3
+                && proof.get_position(chain).version <= LAST_LEGACY_VERSION
+        {
+            let mut committee = match self.state.legacy.get(&chain) {
+                Some(committee) => committee.clone(),
+                None => LegacyCommittee::new(genesis, chain)?,
+            };
+            let recorded_count = committee.count_changes();
+            legacy::convert_to_format_2(&mut certificate, recorded_count);
+            self.attach_changes(chain, &mut certificate, recorded_count)?;
+            committee.apply_changes(genesis, &certificate.key_changes, proof.header.height)?;
+            // No vote names these changes, so the operators may have abandoned one.
+            let is_recorded = is_legacy_block && !certificate.key_changes.is_empty();
+            (Signers::Legacy(committee), is_recorded)
+        } else if certificate.is_legacy() {
+            return Err(CertificateError::LegacyCertificate.into());
+        } else {
+            let mut seats = self.state.load_seats(genesis, chain)?;
+            let recorded_count = count_changes(seats.last_change());
+            self.attach_changes(chain, &mut certificate, recorded_count)?;
+            for change in &certificate.key_changes {
+                seats.apply_change(genesis, change)?;
+            }
+            let has_changes = !certificate.key_changes.is_empty();
+            if has_changes && seats.last_change() != certificate.last_change {
+                return Err(CertificateError::WrongKeyChanges.into());
+            }
+            let is_recorded = has_changes || has_format_3 && !is_current;
+            (Signers::Current(seats), is_recorded)
         };
-        let recorded_count = count_changes(committee.seats.last_change());
-        let certificate = self.attach_changes(chain, &proof.certificate, recorded_count)?;
-        let last_height = proof.header.height.saturating_add(TRANSITION_BLOCK_COUNT);
-        for change in &certificate.key_changes {
-            let seat = committee.seats.apply_change(genesis, change)?;
-            committee.replaced_seats.insert(0, (seat, last_height));
-            committee.replaced_seats.truncate(MAX_FAULTY_COUNT);
-        }
-        cited.attached_change_count = certificate.key_changes.len();
-        cited.committee = Some(committee);
-        if let Cow::Owned(certificate) = certificate {
-            cited.rewritten = Some(HeaderProof {
-                certificate,
-                ..proof.clone()
-            });
-        }
-        Ok(cited)
+        Ok(CitedProof {
+            genesis,
+            attached_change_count: certificate.key_changes.len(),
+            rewritten: match certificate {
+                Cow::Borrowed(_) => None,
+                Cow::Owned(certificate) => Some(HeaderProof {
+                    certificate,
+                    ..proof.clone()
+                }),
+            },
+            signers,
+            // A certificate of a descendant says nothing about the keys of the blocks before it, which
+            // the chain may still have to cite.
+            is_recorded: is_recorded && proof.descendants.is_empty(),
+        })
     }
 
-    /// Records the key changes of a proof that has entered the block. A certificate of a descendant
-    /// says nothing about the keys of the blocks before it, which the chain may still have to cite.
+    /// Records the key changes of a proof that has entered the block.
     pub fn record_proof(&mut self, cited: CitedProof) {
         self.attached_change_count += cited.attached_change_count;
-        if let Some(committee) = cited.committee
-            && cited.attached_change_count > 0
-            && !cited.has_descendants
-        {
-            let state = Arc::make_mut(&mut self.state);
-            state.height = self.slot.height;
-            state.committees.insert(committee.seats.chain(), committee);
+        if !cited.is_recorded {
+            return;
+        }
+        let state = Arc::make_mut(&mut self.state);
+        state.height = self.slot.height;
+        match cited.signers {
+            Signers::Genesis => {}
+            Signers::Legacy(committee) => _ = state.legacy.insert(committee.chain(), committee),
+            Signers::Current(seats) => {
+                state.legacy.remove(&seats.chain());
+                state.committees.insert(seats.chain(), seats);
+            }
         }
     }
 
-    fn attach_changes<'c>(
+    /// Makes `certificate` carry the changes that it needs after the first `recorded_count`.
+    fn attach_changes(
         &self,
         chain: ChainId,
-        original: &'c Certificate,
+        certificate: &mut Cow<'_, Certificate>,
         recorded_count: usize,
-    ) -> Result<Cow<'c, Certificate>, LedgerError> {
-        let mut certificate = Cow::Borrowed(original);
-        if original.last_change.is_none() && !original.key_changes.is_empty() {
-            let (certificate, changes) = (certificate.to_mut(), original.list_applied_changes());
-            certificate.last_change = changes
-                .iter()
-                .fold(None, |id, change| Some(change.compute_id(id)));
-            certificate.key_changes = changes.get(recorded_count..).unwrap_or_default().to_vec();
-        }
-        let change_count = count_changes(certificate.last_change);
-        let missing_count = change_count.saturating_sub(recorded_count);
-        if missing_count > MAX_KEY_CHANGE_PAGE_SIZE {
-            let cause = "more than 64 changes follow the last one that this chain has recorded";
+    ) -> Result<(), LedgerError> {
+        let missing_count = count_changes(certificate.last_change).saturating_sub(recorded_count);
+        let limit = match self.slot.version > LAST_LEGACY_VERSION {
+            true => MAX_BLOCK_CHANGE_COUNT,
+            false => legacy::MAX_BLOCK_CHANGE_COUNT,
+        };
+        if missing_count > limit {
+            let cause = "more changes follow the last recorded one than a block can hold";
             return Err(CertificateError::InvalidKeyChange { cause }.into());
         }
         check_limit(
             self.attached_change_count + missing_count,
-            MAX_KEY_CHANGE_PAGE_SIZE,
+            limit,
             "key changes",
         )?;
-        if missing_count > 0 && certificate.key_changes.is_empty() {
-            let page = self
-                .tracker
-                .map(|tracker| tracker.read_page(chain, recorded_count));
-            let changes = page.as_ref().and_then(|page| page.get(..missing_count));
-            let change_count = change_count as u32;
-            let changes = changes.ok_or(CertificateError::UnknownKeyChange {
+        if let Some(id) = certificate.last_change
+            && missing_count > 0
+            && certificate.key_changes.is_empty()
+        {
+            let tracker = self.tracker.ok_or(CertificateError::UnknownKeyChange {
                 chain,
-                change_count,
+                change_count: id.change_count,
             })?;
-            certificate.to_mut().key_changes = changes.to_vec();
+            certificate.to_mut().key_changes =
+                tracker.list_changes_up_to(chain, recorded_count, id)?;
         }
         if certificate.key_changes.len() != missing_count {
             return Err(CertificateError::WrongKeyChanges.into());
         }
-        Ok(certificate)
-    }
-}
-
-impl CitedCommittee {
-    /// Rule SEAT-5: returns the seats without the changes after the one that `certificate` names, as
-    /// far as their old keys may still sign at `height`.
-    fn find_signing_seats(
-        &self,
-        certificate: &Certificate,
-        height: u64,
-    ) -> Result<Cow<'_, Seats>, CertificateError> {
-        let mut seats = Cow::Borrowed(&self.seats);
-        let mut replaced_seats = self.replaced_seats.iter();
-        let is_replaced = |seats: &Seats, signer_index| {
-            count_changes(seats.find_needed_change([signer_index].into_iter()))
-                > count_changes(certificate.last_change)
-        };
-        while let Some(signer_index) = certificate
-            .signer_indexes()
-            .find(|&index| is_replaced(&seats, index))
-        {
-            let (seat, _) = (replaced_seats.next())
-                .filter(|(_, last_height)| height <= *last_height)
-                .ok_or(CertificateError::ReplacedKey {
-                    signer_index,
-                    height,
-                })?;
-            seats.to_mut().restore_seat(seat);
-        }
-        Ok(seats)
+        Ok(())
     }
 }
 
@@ -213,11 +254,24 @@ impl CertificateVerifier for CitedProof<'_> {
         block_digest: &Digest,
         position: Position,
     ) -> Result<(), CertificateError> {
-        let genesis = self.slot.genesis;
-        let Some(committee) = &self.committee else {
-            return genesis.verify_certificate(certificate, block_digest, position);
-        };
-        let seats = committee.find_signing_seats(certificate, position.height)?;
-        certificate.verify_votes(genesis, &seats, block_digest)
+        let genesis = self.genesis;
+        match &self.signers {
+            Signers::Genesis => genesis.verify_certificate(certificate, block_digest, position),
+            Signers::Legacy(committee) => {
+                committee.verify_certificate(genesis, certificate, block_digest, position)
+            }
+            Signers::Current(seats) => {
+                // Rule SEAT-5: a certificate from before a recorded change has no replaced key.
+                let change_count = count_changes(certificate.last_change);
+                let is_replaced = |index: &u8| seats.is_replaced_after(*index, change_count);
+                if let Some(signer_index) = certificate.signer_indexes().find(is_replaced) {
+                    return Err(CertificateError::ReplacedKey {
+                        signer_index,
+                        height: position.height,
+                    });
+                }
+                certificate.verify_votes(genesis, seats, block_digest, position.version)
+            }
+        }
     }
 }

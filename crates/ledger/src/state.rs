@@ -43,7 +43,7 @@ impl BorshSerialize for ChainState {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         (&self.header, &self.data).serialize(writer)?;
         match self.header.cited_committees {
-            Some(_) => self.cited.serialize(writer),
+            Some(_) => self.cited.write_state(self.header.version, writer),
             None => Ok(()),
         }
     }
@@ -53,7 +53,7 @@ impl BorshDeserialize for ChainState {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (header, data) = <(Header, StateData)>::deserialize_reader(reader)?;
         let cited = match header.cited_committees {
-            Some(_) => BorshDeserialize::deserialize_reader(reader)?,
+            Some(_) => Arc::new(CitedCommittees::read_state(header.version, reader)?),
             None => Arc::default(),
         };
         Ok(Self {
@@ -90,7 +90,7 @@ impl ChainState {
     }
 
     /// Rule SEAT-8: returns the recorded keys of each cited committee that has changed since genesis.
-    pub fn list_cited_seats(&self) -> impl Iterator<Item = &Seats> {
+    pub fn list_cited_seats(&self) -> impl Iterator<Item = Seats> {
         self.cited.list_seats()
     }
 

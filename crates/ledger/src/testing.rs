@@ -111,13 +111,12 @@ impl TestLedger {
         builder.finish()
     }
 
-    /// Makes `count` key changes on `chain`, of seats 0 to 9 in turn. Change number n has first view n.
+    /// Makes `count` key changes on `chain`, of seats 0 to 9 in turn.
     pub fn replace_keys(&mut self, chain: ChainId, count: usize) {
         let first_index = count_changes(self.committees.get_last_change(chain));
         for index in first_index..first_index + count {
             let seed = Digest::from_value("shardnote test replacement", &(chain, index)).0;
-            self.network
-                .replace_key(chain, (index % 10) as u8, seed, index as u64 + 1);
+            self.network.replace_key(chain, (index % 10) as u8, seed);
         }
         self.committees
             .restore_changes(&self.network.create_tracker().list_changes());

@@ -9,13 +9,18 @@ use commonware_cryptography::{
 use commonware_utils::ordered::Set;
 use shardnote_protocol::{
     chain::ChainId,
-    committee_tracker::KnownChange,
+    committee_tracker::{CommitteeTracker, KnownChange},
     genesis::{COMMITTEE_SIZE, Genesis},
-    key_change::{KeyChange, Seats},
+    key_change::{KeyChange, Seats, count_changes},
     network::NetworkError,
     signature::{self, SigningKey},
 };
-use std::{collections::BTreeMap, fmt, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    sync::Arc,
+};
+use tokio::sync::Notify;
 
 /// A node, named by its seat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -108,8 +113,10 @@ pub struct Membership {
     pub(crate) committee_version: u64,
     /// The changes of all chains in the network file.
     pub(crate) network_key_changes: Vec<KeyChange>,
-    /// The changes of the own committee: those of the network file, and those learned since.
-    pub(crate) key_changes: Watch<Vec<KeyChange>>,
+    /// The known changes of the own committee. One is in effect here only once the store says so.
+    pub(crate) key_changes: Watch<Vec<KnownChange>>,
+    /// Notified when an announcement has changed what the node knows of its own committee.
+    pub(crate) key_change_signal: Notify,
     /// The other members of the own committee.
     pub(crate) committee: Arc<PeerDirectory>,
     /// `committee` with the parent and child committees.
@@ -146,33 +153,25 @@ impl Membership {
             committee_keys: Arc::new(Set::from_iter_dedup(committee_keys)),
             committee_version: committee.version,
             network_key_changes: key_changes.to_vec(),
-            key_changes: Watch::new(own_changes.cloned().collect()),
+            key_changes: Watch::new(own_changes.cloned().map(KnownChange::new).collect()),
+            key_change_signal: Notify::new(),
             committee: Arc::new(PeerDirectory::new(&seats, [chain], local_peer)),
             neighbors: Arc::new(PeerDirectory::new(&seats, neighbor_chains, local_peer)),
             genesis,
         })
     }
 
-    /// Returns the first view in which the node's key may vote, or `None` if it has been replaced.
-    pub(crate) fn first_view(&self) -> Option<u64> {
-        self.key_changes.read(|changes| {
-            let is_own_seat = |change: &&KeyChange| change.member_index == self.local_peer.index;
-            changes.iter().rfind(is_own_seat).map_or(Some(0), |change| {
-                let is_own_key = convert_key(&change.public_key) == self.private_key.public_key();
-                is_own_key.then_some(change.first_view)
-            })
-        })
-    }
-
-    /// Rule SEAT-3: returns the number of seats whose current key can only nullify `view`.
-    pub(crate) fn count_future_keys(&self, view: u64) -> usize {
-        let mut first_views = [0; COMMITTEE_SIZE];
-        self.key_changes.read(|changes| {
-            for change in changes {
-                first_views[usize::from(change.member_index)] = change.first_view;
-            }
-        });
-        first_views.iter().filter(|first| **first > view).count()
+    /// Tells whether the node's key holds its seat after `changes` of its committee.
+    pub(crate) fn holds_seat(&self, changes: &[KnownChange]) -> bool {
+        let index = self.local_peer.index;
+        let key = match changes
+            .iter()
+            .rfind(|known| known.change.member_index == index)
+        {
+            Some(known) => convert_key(&known.change.public_key),
+            None => self.committee_keys[usize::from(index)].clone(),
+        };
+        key == self.private_key.public_key()
     }
 
     /// Returns the current key of the peer whose seat has `genesis_key`.
@@ -182,30 +181,45 @@ impl Membership {
         self.committee.get_key(PeerId { chain, index })
     }
 
-    /// Rule SEAT-7: gives each seat of the own, the parent and the child committees its last key in
-    /// `changes`, which are all that the node knows. Consensus restarts if its own ones have changed.
-    pub(crate) fn replace_neighbor_keys(&self, changes: &[KnownChange]) {
-        let newest_keys: BTreeMap<_, _> = (changes.iter())
-            .map(|KnownChange { change, .. }| {
-                let (chain, index) = (change.chain, change.member_index);
-                (PeerId { chain, index }, convert_key(&change.public_key))
-            })
-            .collect();
-        for (peer, key) in newest_keys {
-            self.replace_peer_key(peer, key);
+    /// Rule SEAT-7: moves the connection of each seat of the own, the parent and the child committees to
+    /// its newest key: that of `committees`, or of `cited_seats` if those have more changes.
+    pub(crate) fn replace_neighbor_keys(
+        &self,
+        committees: &CommitteeTracker,
+        cited_seats: impl Iterator<Item = Seats>,
+    ) {
+        let cited_seats = BTreeMap::from_iter(cited_seats.map(|seats| (seats.chain(), seats)));
+        let chains = (self.neighbors.list_peers().into_iter()).map(|peer| peer.chain);
+        for chain in BTreeSet::from_iter(chains) {
+            let known = committees
+                .get_newest_seats(chain)
+                .expect("the chain is listed");
+            let known_count = count_changes(known.last_change());
+            let cited = (cited_seats.get(&chain))
+                .filter(|seats| count_changes(seats.last_change()) > known_count);
+            for (index, key) in (0..).zip(&cited.unwrap_or(&known).members) {
+                let peer = PeerId { chain, index };
+                let is_current = |current: PublicKey| current[..] == key.0;
+                if !self.neighbors.get_key(peer).is_none_or(is_current)
+                    && !is_current(self.private_key.public_key())
+                {
+                    self.committee.replace_key(peer, convert_key(key));
+                    self.neighbors.replace_key(peer, convert_key(key));
+                }
+            }
         }
-        let own_changes = (changes.iter().map(|known| &known.change))
-            .filter(|change| change.chain == self.local_peer.chain);
-        (self.key_changes).update(|known| *known = own_changes.cloned().collect());
     }
 
-    /// Moves the connection of `peer`, if that is a neighbor, to `key`.
-    pub(crate) fn replace_peer_key(&self, peer: PeerId, key: PublicKey) {
-        if key != self.private_key.public_key() {
-            self.committee.replace_key(peer, key.clone());
-            self.neighbors.replace_key(peer, key);
-        }
+    /// Rule SEAT-3: gives consensus the own committee's part of `changes`.
+    pub(crate) fn publish_key_changes(&self, mut changes: Vec<KnownChange>) {
+        changes.retain(|known| known.change.chain == self.local_peer.chain);
+        self.key_changes.update(|known| *known = changes);
     }
+}
+
+/// Returns the prefix of a committee's `changes` that is in effect.
+pub(crate) fn select_effective_changes(changes: &[KnownChange]) -> &[KnownChange] {
+    &changes[..changes.partition_point(|known| known.is_in_effect)]
 }
 
 /// Returns the committee index of the leader of `view`, as simplex's round robin elects it.

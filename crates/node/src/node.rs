@@ -136,9 +136,10 @@ pub fn start_node<E: Runtime, S, F: Display>(
         held_votes: held_votes.clone(),
     });
     let committees = CommitteeTracker::new(genesis.clone(), &membership.network_key_changes);
-    let committees = Arc::new(committees.require_confirmation());
+    let committees = Arc::new(committees);
     committees.restore_changes(&chain.read_key_changes()?);
-    membership.replace_neighbor_keys(&committees.list_changes());
+    membership.replace_neighbor_keys(&committees, chain.head().state.list_cited_seats());
+    membership.publish_key_changes(committees.list_changes());
 
     let committee = &membership.committee;
     let mut open_channel = |id, peers| Channel::new(transport.take_channel(id), peers);
@@ -193,7 +194,6 @@ pub fn start_node<E: Runtime, S, F: Display>(
         peers: peers.clone(),
         has_free_space: inputs.has_free_space,
         may_resume: inputs.may_resume,
-        completed_change_count: Arc::default(),
         membership,
         committees,
     });

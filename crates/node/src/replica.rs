@@ -17,10 +17,7 @@ use shardnote_ledger::ExecutedBlock;
 use shardnote_protocol::{committee_tracker::CommitteeTracker, digest::Digest, encoding::encode};
 use shardnote_store::{Store, StoreError, Table, WriteBatch, read_metadata};
 use std::path::PathBuf;
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, AtomicUsize, Ordering},
-};
+use std::sync::{Arc, atomic::AtomicBool};
 
 pub(crate) struct Replica {
     pub membership: Arc<Membership>,
@@ -35,8 +32,6 @@ pub(crate) struct Replica {
     pub peers: Arc<PeerTable>,
     pub has_free_space: Arc<dyn Fn() -> bool + Send + Sync>,
     pub may_resume: Arc<AtomicBool>,
-    /// The result of [`Self::update_completed_changes`].
-    pub completed_change_count: Arc<AtomicUsize>,
 }
 
 /// A data directory may be a copy of another node's, so the key names the signer.
@@ -85,15 +80,6 @@ impl Replica {
     /// Returns the durations that apply now.
     pub fn timeouts(&self) -> Arc<Timeouts> {
         self.timing.timeouts()
-    }
-
-    /// Rule SEAT-3: finds the own committee's changes whose transition has ended at the head.
-    pub fn update_completed_changes(&self) {
-        let (chain, head) = (self.membership.local_peer.chain, self.chain.head());
-        let last_change =
-            (head.certificate.as_ref()).and_then(|certificate| certificate.last_change);
-        let count = (self.committees).count_completed_changes(chain, last_change, head.height());
-        self.completed_change_count.store(count, Ordering::Relaxed);
     }
 
     /// Rule LOG-3: every batch of blocks records the last vote that the log has synced, and the peers'
@@ -152,7 +138,6 @@ impl Replica {
             let blocks = branch.blocks.iter().map(Arc::as_ref).zip(certificates);
             let batch = self.create_vote_batch(branch.state().header.context.view);
             writer.append_blocks(blocks, batch)?;
-            self.update_completed_changes();
             for executed in &branch.blocks {
                 (self.source).observe_finalized(&executed.block, &executed.state);
             }

@@ -51,19 +51,12 @@ fn main() {
     for change_count in [0, 10, 32, 1000] {
         for index in network.key_changes.len()..change_count {
             let seed = Digest::from_value("seed", &index).0;
-            network.replace_key(chain, (index % 7) as u8, seed, index as u64 + 1);
+            network.replace_key(chain, (index % 7) as u8, seed);
         }
         let (tracker, proof) = (network.create_tracker(), network.certify_header(&header));
-        let mut carrying_proof = proof.clone();
-        carrying_proof.certificate.last_change = None;
-        carrying_proof.certificate.key_changes = network.key_changes.clone();
-        for (format, proof) in [(1, carrying_proof), (2, proof)] {
-            if proof.verify(&tracker, chain).is_ok() {
-                let size = get_encoded_size(&proof.certificate);
-                let time = measure_time(|| proof.verify(&tracker, chain));
-                println!("change_count={change_count} format={format} size={size} time={time:?}");
-            }
-        }
+        let size = get_encoded_size(&proof.certificate);
+        let time = measure_time(|| proof.verify(&tracker, chain));
+        println!("change_count={change_count} size={size} time={time:?}");
     }
     let (key, commitment) = (TagSigningKey::generate(&mut rand::rng()), 1u64.into());
     let tag = key.sign(&commitment);

@@ -1,25 +1,27 @@
 //! Finalization certificates, and the proofs that headers and blocks are final.
 
+pub mod legacy;
+
 use std::{io, ops::Deref, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_codec::{Write, varint::UInt};
 
+pub use crate::certificate_error::CertificateError;
 use crate::{
     chain::ChainId,
     digest::Digest,
-    genesis::{Genesis, QUORUM_SIZE},
-    header::Header,
-    key_change::{ChangeId, KeyChange, Seats},
-    signature::{PublicKey, Signature, verify_all},
+    genesis::Genesis,
+    header::{BlockVersion, Header},
+    key_change::{ChangeId, KeyChange, Seats, get_vote_namespace},
+    quorum::verify_quorum,
+    signature::{PublicKey, Signature},
 };
 
 /// Rule CERT-4: the most headers of a segment, its descendants included. An archive serves no block
 /// that is further from a certificate, so it must not store one.
 pub const MAX_SEGMENT_HEADER_COUNT: usize = 4096;
 
-/// The most key changes in a certificate of format 1.
-const MAX_CARRIED_CHANGE_COUNT: usize = 32;
 /// The top byte of an encoded `committee_version` holds the certificate's format minus 1.
 const FORMAT_SHIFT: u32 = 56;
 
@@ -33,9 +35,11 @@ pub struct Certificate {
     pub parent_view: u64,
     /// Signer indexes, strictly increasing, with their signatures.
     pub signatures: Vec<(u8, Signature)>,
-    /// The last key change whose key has signed. With `None`, the certificate has format 1.
+    /// The last key change in effect, which every vote signs. With `None`, the certificate has format 1.
     pub last_change: Option<ChangeId>,
-    /// In format 1, all changes from genesis that the signatures need. Otherwise it is empty, except
+    /// Makes `last_change` the last change whose key has signed. No vote of format 2 names it.
+    pub has_format_2: bool,
+    /// In format 1, the [`legacy`] changes that the signatures need. Otherwise it is empty, except
     /// inside a block: there it holds the changes up to `last_change` that the chain has not recorded.
     pub key_changes: Vec<KeyChange>,
 }
@@ -75,6 +79,8 @@ pub struct Position {
     pub height: u64,
     /// Whether the block is presented as the current state of its chain.
     pub is_tip: bool,
+    /// The greatest block version that the certificate covers.
+    pub version: BlockVersion,
 }
 
 /// What certificates are verified against.
@@ -99,7 +105,8 @@ impl CertificateVerifier for Genesis {
         block_digest: &Digest,
         position: Position,
     ) -> Result<(), CertificateError> {
-        certificate.verify(self, position.chain, block_digest)
+        let seats = legacy::derive_seats(certificate, self, position.chain)?;
+        certificate.verify_votes(self, &seats, block_digest, position.version)
     }
 }
 
@@ -118,69 +125,9 @@ impl<V: CertificateVerifier> CertificateVerifier for Arc<V> {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Certified<T>(T);
 
-/// Why something is not shown to be final.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum CertificateError {
-    #[error("CERT-1: chain={chain} has no committee with committee_version={committee_version}")]
-    UnknownCommittee {
-        chain: ChainId,
-        committee_version: u64,
-    },
-    #[error("CERT-1: a header belongs to chain={chain}; expected {expected_chain}")]
-    WrongChain {
-        chain: ChainId,
-        expected_chain: ChainId,
-    },
-    #[error("CERT-2: signer_count={signer_count} is less than quorum_size={QUORUM_SIZE}")]
-    InsufficientSigners { signer_count: usize },
-    #[error(
-        "CERT-2: signer_index={signer_index} is repeated, out of order or outside the committee"
-    )]
-    InvalidSigner { signer_index: u8 },
-    #[error("CERT-3: a signature is not a finalize vote for this block, chain and network")]
-    InvalidSignature,
-    #[error("SEAT-1: a key change lacks the approval of its committee: {cause}")]
-    UnapprovedKeyChange { cause: Box<CertificateError> },
-    /// Not a fault of the sender: the certificate may verify once the verifier has the change.
-    #[error(
-        "SEAT-1: the certificate needs key change number change_count={change_count} of chain={chain}, which is not known"
-    )]
-    UnknownKeyChange { chain: ChainId, change_count: u32 },
-    #[error("SEAT-1: the certificate does not name or carry exactly the key changes that it needs")]
-    WrongKeyChanges,
-    #[error("SEAT-2: a key change is invalid: {cause}")]
-    InvalidKeyChange { cause: &'static str },
-    #[error("SEAT-3: view={view} is below the first_view={first_view} of a key change")]
-    EarlyKeyChange { view: u64, first_view: u64 },
-    #[error(
-        "SEAT-4: the key change at change_index={change_index} of chain={chain} differs from the known one"
-    )]
-    ConflictingKeyChange { chain: ChainId, change_index: usize },
-    #[error(
-        "SEAT-5: signer_index={signer_index} signed height={height} with a key that has been replaced"
-    )]
-    ReplacedKey { signer_index: u8, height: u64 },
-    #[error("SEAT-6: replaced_count={replaced_count} signers used keys that have been replaced")]
-    ReplacedCommittee { replaced_count: usize },
-    #[error("CERT-4: the header at height={height} does not follow the previous one")]
-    BrokenLink { height: u64 },
-    #[error("CERT-4: the segment is empty or does not start at expected_height={expected_height}")]
-    WrongStart { expected_height: u64 },
-    #[error(
-        "CERT-4: the segment has header_count={header_count}; the limit is {MAX_SEGMENT_HEADER_COUNT}"
-    )]
-    SegmentTooLong { header_count: usize },
-    #[error("BLOCK-1: the contents at height={height} do not match their header")]
-    ContentsMismatch { height: u64 },
-    #[error(
-        "PRUNE-2: the block at height={height} is pruned, but younger than min_age_epochs={min_age_epochs} by the local clock"
-    )]
-    PrunedTooEarly { height: u64, min_age_epochs: u64 },
-}
-
 impl BorshSerialize for Certificate {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let format_bits = u64::from(self.last_change.is_some()) << FORMAT_SHIFT;
+        let format_bits = u64::from(self.format() - 1) << FORMAT_SHIFT;
         (
             self.committee_version | format_bits,
             self.view,
@@ -196,19 +143,20 @@ impl BorshDeserialize for Certificate {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let tagged_version = u64::deserialize_reader(reader)?;
         let format = (tagged_version >> FORMAT_SHIFT) + 1;
-        if format > 2 {
+        if format > 3 {
             let message = format!("certificate_format={format} is not supported by this release");
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
         let (view, parent_view, signatures, key_changes) =
             BorshDeserialize::deserialize_reader(reader)?;
-        let last_change = (format == 2).then(|| ChangeId::deserialize_reader(reader));
+        let last_change = (format > 1).then(|| ChangeId::deserialize_reader(reader));
         Ok(Self {
             committee_version: tagged_version % (1 << FORMAT_SHIFT),
             view,
             parent_view,
             signatures,
             last_change: last_change.transpose()?,
+            has_format_2: format == 2,
             key_changes,
         })
     }
@@ -220,24 +168,25 @@ impl Certificate {
         self.signatures.iter().map(|(index, _)| *index)
     }
 
-    /// Rule SEAT-4: returns the carried changes up to the last one whose key has signed. The signatures
-    /// do not cover the list, so anyone can append a change that was approved but never applied.
-    pub fn list_applied_changes(&self) -> &[KeyChange] {
-        let has_signed = |change: &KeyChange| {
-            self.signer_indexes()
-                .any(|index| index == change.member_index)
-        };
-        let last_index = self.key_changes.iter().rposition(has_signed);
-        &self.key_changes[..last_index.map_or(0, |index| index + 1)]
+    /// Returns the number of the certificate's format, from 1 to 3.
+    pub fn format(&self) -> u8 {
+        match (self.last_change, self.has_format_2) {
+            (None, _) => 1,
+            (Some(_), true) => 2,
+            (Some(_), false) => 3,
+        }
     }
 
-    /// Returns the namespace under which the committee of `chain` signs finalize votes.
-    pub fn get_finalize_namespace(genesis: &Genesis, chain: ChainId) -> Vec<u8> {
-        [
-            genesis.get_signing_namespace(chain).as_slice(),
-            b"_FINALIZE",
-        ]
-        .concat()
+    /// Tells whether the certificate needs key changes that its votes do not name (rule CERT-5).
+    pub fn is_legacy(&self) -> bool {
+        self.format() == 2 || self.format() == 1 && !self.key_changes.is_empty()
+    }
+
+    /// Returns the namespace under which the committee of `chain` has signed the votes.
+    pub fn get_finalize_namespace(&self, genesis: &Genesis, chain: ChainId) -> Vec<u8> {
+        let named_change = self.last_change.filter(|_| !self.has_format_2);
+        let namespace = get_vote_namespace(genesis, chain, named_change);
+        [namespace.as_slice(), b"_FINALIZE"].concat()
     }
 
     /// Returns the signed message: the simplex proposal for `block_digest`.
@@ -250,71 +199,39 @@ impl Certificate {
         message
     }
 
-    /// Verifies a certificate of format 1, which needs nothing but the genesis.
-    pub fn verify(
-        &self,
-        genesis: &Genesis,
-        chain: ChainId,
-        block_digest: &Digest,
-    ) -> Result<(), CertificateError> {
-        self.verify_votes(genesis, &self.derive_seats(genesis, chain)?, block_digest)
-    }
-
-    /// Rules SEAT-1 and SEAT-2: returns the seats after the changes of a certificate of format 1.
-    pub fn derive_seats(
-        &self,
-        genesis: &Genesis,
-        chain: ChainId,
-    ) -> Result<Seats, CertificateError> {
-        if let Some(ChangeId { change_count, .. }) = self.last_change {
-            return Err(CertificateError::UnknownKeyChange {
-                chain,
-                change_count,
-            });
-        }
-        if self.key_changes.len() > MAX_CARRIED_CHANGE_COUNT {
-            return Err(CertificateError::WrongKeyChanges);
-        }
-        let mut seats = Seats::new(genesis, chain, &[])?;
-        for change in &self.key_changes {
-            seats.apply_change(genesis, change)?;
-        }
-        Ok(seats)
-    }
-
-    /// Rules CERT-1 to CERT-3, SEAT-1 and SEAT-3: 7 distinct `seats` voted to finalize the block.
+    /// Rules CERT-1 to CERT-3 and CERT-5: 7 distinct `seats` voted to finalize the block of `version`.
     pub fn verify_votes(
         &self,
         genesis: &Genesis,
         seats: &Seats,
         block_digest: &Digest,
+        version: BlockVersion,
     ) -> Result<(), CertificateError> {
-        let (chain, committee_version, view) = (seats.chain(), self.committee_version, self.view);
-        if genesis
-            .get_committee(chain)
-            .map(|committee| committee.version)
-            != Some(committee_version)
-        {
+        if self.is_legacy() {
+            let seats = seats.legacy().ok_or(CertificateError::WrongKeyChanges)?;
+            return legacy::verify_votes(self, genesis, seats, block_digest, version);
+        }
+        self.verify_signatures(genesis, seats.chain(), &seats.members, block_digest)
+    }
+
+    fn verify_signatures(
+        &self,
+        genesis: &Genesis,
+        chain: ChainId,
+        members: &[PublicKey],
+        block_digest: &Digest,
+    ) -> Result<(), CertificateError> {
+        let committee_version = self.committee_version;
+        let committee = genesis.get_committee(chain);
+        if committee.is_none_or(|committee| committee.version != committee_version) {
             return Err(CertificateError::UnknownCommittee {
                 chain,
                 committee_version,
             });
         }
-        let is_self_contained = self.last_change.is_none() && !self.key_changes.is_empty();
-        let origin = match is_self_contained {
-            true => seats.find_last_origin(0..seats.members.len() as u8),
-            false => seats.find_last_origin(self.signer_indexes()),
-        };
-        if !is_self_contained && origin.map(|origin| origin.id) != self.last_change {
-            return Err(CertificateError::WrongKeyChanges);
-        }
-        let first_view = origin.map_or(0, |origin| origin.first_view);
-        if view < first_view {
-            return Err(CertificateError::EarlyKeyChange { view, first_view });
-        }
-        let namespace = Self::get_finalize_namespace(genesis, chain);
+        let namespace = self.get_finalize_namespace(genesis, chain);
         let message = self.encode_message(block_digest);
-        verify_quorum(&seats.members, &namespace, &message, &self.signatures)
+        verify_quorum(members, &namespace, &message, &self.signatures)
     }
 
     /// Rule CERT-4: `first` and `rest` are a hash chain whose last header this certifies.
@@ -346,42 +263,18 @@ impl Certificate {
 }
 
 impl Position {
-    /// A forger need not increase the heights along a hash chain, so the greatest one counts.
+    /// A forger need not increase heights or versions along a hash chain, so the greatest ones count.
     fn from_headers<'a>(chain: ChainId, headers: impl Iterator<Item = &'a Header>) -> Self {
+        let (height, version) = headers.fold((0, BlockVersion::V1), |(height, version), header| {
+            (height.max(header.height), version.max(header.version))
+        });
         Self {
             chain,
-            height: headers.map(|header| header.height).max().unwrap_or(0),
+            height,
+            version,
             is_tip: false,
         }
     }
-}
-
-/// Rules CERT-2 and CERT-3: at least 7 distinct `members` have signed `message`.
-pub(crate) fn verify_quorum(
-    members: &[PublicKey],
-    namespace: &[u8],
-    message: &[u8],
-    signatures: &[(u8, Signature)],
-) -> Result<(), CertificateError> {
-    if signatures.len() < QUORUM_SIZE {
-        return Err(CertificateError::InsufficientSigners {
-            signer_count: signatures.len(),
-        });
-    }
-    let mut previous_index = None;
-    let mut entries = Vec::new();
-    for &(signer_index, signature) in signatures {
-        let member = members
-            .get(usize::from(signer_index))
-            .filter(|_| previous_index < Some(signer_index))
-            .ok_or(CertificateError::InvalidSigner { signer_index })?;
-        entries.push((*member, signature));
-        previous_index = Some(signer_index);
-    }
-    if !verify_all(namespace, message, &entries) {
-        return Err(CertificateError::InvalidSignature);
-    }
-    Ok(())
 }
 
 impl HeaderProof {
@@ -415,7 +308,8 @@ impl HeaderProof {
         Ok(Certified(&self.header))
     }
 
-    pub(crate) fn get_position(&self, chain: ChainId) -> Position {
+    /// Returns the position that the proof claims on `chain`.
+    pub fn get_position(&self, chain: ChainId) -> Position {
         Position::from_headers(chain, self.descendants.iter().chain([&self.header]))
     }
 }
@@ -450,7 +344,10 @@ impl<T: Linked> Segment<T> {
     ) -> Result<Certified<Self>, CertificateError> {
         let header_count = self.blocks.len() + self.descendants.len();
         if header_count > MAX_SEGMENT_HEADER_COUNT {
-            return Err(CertificateError::SegmentTooLong { header_count });
+            return Err(CertificateError::SegmentTooLong {
+                header_count,
+                limit: MAX_SEGMENT_HEADER_COUNT,
+            });
         }
         let mut headers = (self.blocks.iter().map(T::header)).chain(&self.descendants);
         let position = Position::from_headers(chain, headers.clone());

@@ -124,7 +124,7 @@ impl NoncePath {
 
 /// No consensus message has this namespace, so a client's choice of the root forges no vote.
 fn get_fence_namespace(genesis: &Genesis, shard: ShardId) -> Vec<u8> {
-    let namespace = genesis.get_signing_namespace(ChainId::Shard(shard));
+    let namespace = crate::key_change::get_vote_namespace(genesis, ChainId::Shard(shard), None);
     [namespace.as_slice(), b"_FENCE"].concat()
 }
 

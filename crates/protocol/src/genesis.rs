@@ -9,7 +9,6 @@ use crate::{
     amount::Amount,
     chain::{ChainId, MAX_SHARD_COUNT, NetworkId, ShardId, ZoneId},
     digest::Digest,
-    encoding::encode,
     signature::PublicKey,
     transaction::Shape,
 };
@@ -374,11 +373,6 @@ impl Genesis {
     pub fn list_children(&self, chain: ChainId) -> impl Iterator<Item = ChainId> {
         self.list_chains()
             .filter(move |child| self.get_parent(*child) == Some(chain))
-    }
-
-    /// Rule CERT-3: votes are signed under a namespace that names the network and the chain.
-    pub fn get_signing_namespace(&self, chain: ChainId) -> Vec<u8> {
-        encode(&("shardnote consensus", self.id, chain))
     }
 
     /// Rule GEN-1 for a new network. One of release 0.1.0 may have such an account in its id.

@@ -1,39 +1,58 @@
 //! The replacement of one node's key, approved by a quorum of its committee.
 //!
-//! A committee keeps its ten seats and their indexes. A change gives one seat a new key from a view
-//! on. The changes of a committee form a hash chain, and a certificate names the last one that its
-//! signatures need.
+//! A committee keeps its ten seats and their indexes. Its changes form a hash chain, and every vote
+//! signs the id of the last one in effect, so votes under different changes form no certificate.
+
+mod encoding;
+pub mod legacy;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    certificate::{CertificateError, verify_quorum},
+    certificate_error::CertificateError,
     chain::ChainId,
     digest::Digest,
     encoding::encode,
     genesis::Genesis,
+    quorum::verify_quorum,
     signature::{PublicKey, Signature, SigningKey},
 };
+use encoding::Terms;
+use legacy::LegacySeats;
 
 /// Rule SEAT-2: bounds what a captured committee can make its verifiers store. It suffices to replace
 /// every key weekly for 30 years.
 pub const MAX_KEY_CHANGE_COUNT: usize = 16_384;
-/// The most key changes in one message or block.
+/// The most key changes in one message.
 pub const MAX_KEY_CHANGE_PAGE_SIZE: usize = 64;
 
 /// Gives a seat a new key.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "encoding::TextForm", into = "encoding::TextForm")]
 pub struct KeyChange {
     pub chain: ChainId,
     /// The seat's signer index.
     pub member_index: u8,
     pub public_key: PublicKey,
-    /// The seat's votes are signed with `public_key` from this view on.
-    pub first_view: u64,
+    pub kind: ChangeKind,
     /// Signer indexes, strictly increasing, with signatures by the keys before the change.
     pub approvals: Vec<(u8, Signature)>,
+}
+
+/// The terms that depend on the release which has proposed a change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ChangeKind {
+    Current {
+        /// The height of a certificate that names the previous change, if the approvers have verified
+        /// one. With it, a network file alone refuses the keys of earlier changes (rule SEAT-5).
+        previous_change_height: Option<u64>,
+    },
+    /// From a release up to 0.3.0. It is valid only before all current changes.
+    Legacy {
+        /// In a legacy certificate, the new key counts from this view on.
+        first_view: u64,
+    },
 }
 
 /// Identifies a key change with all changes before it, apart from their approvals.
@@ -44,60 +63,78 @@ pub struct ChangeId {
     pub digest: Digest,
 }
 
-/// The change that gave a seat its key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub(crate) struct KeyOrigin {
-    pub id: ChangeId,
-    pub first_view: u64,
-}
-
-/// A seat as it was before a change.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct ReplacedSeat {
-    member_index: u8,
-    public_key: PublicKey,
-    origin: Option<KeyOrigin>,
-}
-
 /// The keys of a committee's seats after some changes. The size does not depend on their number.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Seats {
     /// By signer index.
     pub members: Vec<PublicKey>,
-    /// By signer index; `None` for a genesis key.
-    origins: Vec<Option<KeyOrigin>>,
-    /// The greatest `first_view` of any change; 0 at genesis.
-    max_first_view: u64,
+    /// By signer index, the `change_count` of the change that gave the seat its key; 0 at genesis.
+    origins: Vec<u32>,
+    last_change: Option<ChangeId>,
     chain: ChainId,
+    /// `None` after the first change that is not a legacy one.
+    legacy: Option<Box<LegacySeats>>,
 }
 
 impl KeyChange {
     /// Tells whether both are equal apart from their approvals.
-    pub fn is_same_replacement(&self, other: &Self) -> bool {
-        self.terms() == other.terms()
+    pub fn has_same_terms(&self, other: &Self) -> bool {
+        encode(&Terms(self)) == encode(&Terms(other))
+    }
+
+    /// Tells whether release 0.3.0 or an earlier one has proposed the change.
+    pub fn is_legacy(&self) -> bool {
+        matches!(self.kind, ChangeKind::Legacy { .. })
     }
 
     /// Returns the id of this change if it follows `previous`.
     pub fn compute_id(&self, previous: Option<ChangeId>) -> ChangeId {
+        let context = match self.is_legacy() {
+            true => "shardnote 2 key change id",
+            false => "shardnote 3 key change id",
+        };
         ChangeId {
             change_count: previous.map_or(0, |id| id.change_count) + 1,
-            digest: Digest::from_value("shardnote 2 key change id", &(previous, self.terms())),
+            digest: Digest::from_value(context, &(previous, Terms(self))),
         }
-    }
-
-    fn terms(&self) -> (ChainId, u8, PublicKey, u64) {
-        (
-            self.chain,
-            self.member_index,
-            self.public_key,
-            self.first_view,
-        )
     }
 }
 
 /// Returns the number of changes up to `last_change`, which is `None` at genesis.
 pub fn count_changes(last_change: Option<ChangeId>) -> usize {
     last_change.map_or(0, |id| id.change_count as usize)
+}
+
+/// Returns the id of the last of `changes`, which are all those of one committee.
+pub fn compute_last_id(changes: &[KeyChange]) -> Option<ChangeId> {
+    (changes.iter()).fold(None, |id, change| Some(change.compute_id(id)))
+}
+
+/// Rule CERT-3: votes are signed under a namespace that names the network, the chain and the last
+/// change in effect.
+pub fn get_vote_namespace(
+    genesis: &Genesis,
+    chain: ChainId,
+    last_change: Option<ChangeId>,
+) -> Vec<u8> {
+    match last_change {
+        None => encode(&("shardnote consensus", genesis.id(), chain)),
+        Some(id) => encode(&("shardnote 3 consensus", genesis.id(), chain, id)),
+    }
+}
+
+impl From<LegacySeats> for Seats {
+    fn from(legacy: LegacySeats) -> Self {
+        let indexes = 0..legacy.members.len() as u8;
+        let origins = indexes.map(|index| legacy.find_needed_change([index].into_iter()));
+        Self {
+            members: legacy.members.clone(),
+            origins: origins.map(|id| count_changes(id) as u32).collect(),
+            last_change: legacy.last_change(),
+            chain: legacy.chain(),
+            legacy: Some(Box::new(legacy)),
+        }
+    }
 }
 
 impl Seats {
@@ -107,17 +144,7 @@ impl Seats {
         chain: ChainId,
         changes: &[KeyChange],
     ) -> Result<Self, CertificateError> {
-        let committee = genesis.get_committee(chain);
-        let committee = committee.ok_or(CertificateError::UnknownCommittee {
-            chain,
-            committee_version: 0,
-        })?;
-        let mut seats = Self {
-            members: committee.members.clone(),
-            origins: vec![None; committee.members.len()],
-            max_first_view: 0,
-            chain,
-        };
+        let mut seats = Self::from(LegacySeats::new(genesis, chain)?);
         for change in changes.iter().filter(|change| change.chain == chain) {
             seats.apply_change(genesis, change)?;
         }
@@ -131,76 +158,67 @@ impl Seats {
 
     /// Returns the id of the last change, or `None` at genesis.
     pub fn last_change(&self) -> Option<ChangeId> {
-        self.origins.iter().flatten().map(|origin| origin.id).max()
+        self.last_change
     }
 
-    /// Rule SEAT-1: returns the change that a certificate of `signer_indexes` names.
-    pub fn find_needed_change(&self, signer_indexes: impl Iterator<Item = u8>) -> Option<ChangeId> {
-        self.find_last_origin(signer_indexes)
-            .map(|origin| origin.id)
+    /// Returns the seats as release 0.3.0 has them, if every change is a legacy one.
+    pub fn legacy(&self) -> Option<&LegacySeats> {
+        self.legacy.as_deref()
     }
 
-    pub(crate) fn find_last_origin(&self, indexes: impl Iterator<Item = u8>) -> Option<KeyOrigin> {
-        (indexes.filter_map(|index| *self.origins.get(usize::from(index))?)).max()
+    /// Tells whether a change after the first `change_count` has replaced the key of `member_index`.
+    pub fn is_replaced_after(&self, member_index: u8, change_count: usize) -> bool {
+        (self.origins.get(usize::from(member_index)))
+            .is_some_and(|origin| *origin as usize > change_count)
     }
 
-    /// Rule SEAT-1: 7 of the current keys have signed `change`, these keys and the network id.
+    /// Rule SEAT-1: 7 of the current keys have signed `change`.
     pub fn apply_change(
         &mut self,
         genesis: &Genesis,
         change: &KeyChange,
-    ) -> Result<ReplacedSeat, CertificateError> {
+    ) -> Result<(), CertificateError> {
         self.check_change(change)?;
-        let (namespace, message) = self.encode_approval(genesis, change);
-        verify_quorum(&self.members, &namespace, &message, &change.approvals).map_err(|cause| {
-            let cause = Box::new(cause);
-            CertificateError::UnapprovedKeyChange { cause }
-        })?;
-        Ok(self.replace_key(change))
+        verify_approvals(&self.members, self.encode_approval(genesis, change), change)?;
+        self.replace_key(change);
+        Ok(())
     }
 
-    /// Applies a `change` that has passed [`Self::check_change`].
-    pub(crate) fn replace_key(&mut self, change: &KeyChange) -> ReplacedSeat {
-        let (index, first_view) = (usize::from(change.member_index), change.first_view);
-        let id = change.compute_id(self.last_change());
-        self.max_first_view = self.max_first_view.max(first_view);
-        ReplacedSeat {
-            member_index: change.member_index,
-            public_key: std::mem::replace(&mut self.members[index], change.public_key),
-            origin: self.origins[index].replace(KeyOrigin { id, first_view }),
+    /// Applies a `change` that has passed [`Self::check_change`], without verifying its approvals.
+    pub fn replace_key(&mut self, change: &KeyChange) {
+        let id = change.compute_id(self.last_change);
+        self.last_change = Some(id);
+        let index = usize::from(change.member_index);
+        (self.members[index], self.origins[index]) = (change.public_key, id.change_count);
+        match (&mut self.legacy, change.kind) {
+            (Some(seats), ChangeKind::Legacy { first_view }) => {
+                seats.replace_key(change, first_view);
+            }
+            _ => self.legacy = None,
         }
     }
 
-    /// Gives a seat its former key. `seat` must come from [`Self::apply_change`] on this committee.
-    pub fn restore_seat(&mut self, seat: &ReplacedSeat) {
-        let index = usize::from(seat.member_index);
-        (self.members[index], self.origins[index]) = (seat.public_key, seat.origin);
-    }
-
-    /// Rule SEAT-2: checks everything but the approvals. The `first_view` of the seat's own last
-    /// change is no lower bound, so a further change of that seat corrects one that is too great.
+    /// Rule SEAT-2: checks everything but the approvals.
     pub fn check_change(&self, change: &KeyChange) -> Result<(), CertificateError> {
-        let KeyChange {
-            member_index,
-            public_key,
-            first_view,
-            ..
-        } = *change;
-        let get_first_view =
-            |origin: Option<KeyOrigin>| origin.map_or(0, |origin| origin.first_view);
-        let other_indexes = (0..self.members.len() as u8).filter(|index| *index != member_index);
-        let own_key = self.members.get(usize::from(member_index));
-        let corrects_view = own_key == Some(&public_key)
-            && first_view < get_first_view(self.origins[usize::from(member_index)]);
+        let ChangeKind::Current {
+            previous_change_height,
+        } = change.kind
+        else {
+            let cause = "a change with a first_view follows one without";
+            let seats = self
+                .legacy()
+                .ok_or(CertificateError::InvalidKeyChange { cause })?;
+            return seats.check_change(change).map(drop);
+        };
         let cause = if change.chain != self.chain {
             "it belongs to another chain"
-        } else if own_key.is_none() {
+        } else if usize::from(change.member_index) >= self.members.len() {
             "member_index is outside the committee"
-        } else if !public_key.is_valid() || (self.members.contains(&public_key) && !corrects_view) {
+        } else if !change.public_key.is_valid() || self.members.contains(&change.public_key) {
             "public_key is invalid or already has a seat"
-        } else if first_view <= get_first_view(self.find_last_origin(other_indexes)) {
-            "first_view is not above that of the last change of another seat"
-        } else if count_changes(self.last_change()) == MAX_KEY_CHANGE_COUNT {
+        } else if previous_change_height.is_some() && self.last_change.is_none() {
+            "the first change has a previous_change_height"
+        } else if count_changes(self.last_change) == MAX_KEY_CHANGE_COUNT {
             "the committee has reached its limit of 16,384 changes"
         } else {
             return Ok(());
@@ -238,13 +256,25 @@ impl Seats {
 
     /// Returns the namespace and the message that approvals sign.
     fn encode_approval(&self, genesis: &Genesis, change: &KeyChange) -> (Vec<u8>, Vec<u8>) {
-        let namespace = encode(&("shardnote key change", genesis.id(), self.chain));
-        let replacement = (change.member_index, change.public_key, change.first_view);
-        // An increasing `first_view` prevents a replay. Without one, the previous change's id does.
-        let message = match change.first_view > self.max_first_view {
-            true => encode(&(&self.members, replacement)),
-            false => encode(&(&self.members, replacement, self.last_change())),
-        };
-        (namespace, message)
+        match (&self.legacy, change.kind) {
+            (Some(seats), ChangeKind::Legacy { first_view }) => {
+                seats.encode_approval(genesis, change, first_view)
+            }
+            _ => (
+                encode(&("shardnote 3 key change", genesis.id(), self.chain)),
+                encode(&change.compute_id(self.last_change)),
+            ),
+        }
     }
+}
+
+fn verify_approvals(
+    members: &[PublicKey],
+    (namespace, message): (Vec<u8>, Vec<u8>),
+    change: &KeyChange,
+) -> Result<(), CertificateError> {
+    verify_quorum(members, &namespace, &message, &change.approvals).map_err(|cause| {
+        let cause = Box::new(cause);
+        CertificateError::UnapprovedKeyChange { cause }
+    })
 }

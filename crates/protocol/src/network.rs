@@ -13,8 +13,9 @@ use crate::{
     signature::PublicKey,
 };
 
-/// The version of the network file format. Version 1 has no `operators`.
-pub const NETWORK_FILE_VERSION: u32 = 2;
+/// The version of the network file format. Version 1 has no `operators`, and the key changes of
+/// versions 1 and 2 have a `first_view`.
+pub const NETWORK_FILE_VERSION: u32 = 3;
 
 /// The contents of `network.toml`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,7 +55,7 @@ pub enum NetworkError {
     KeyChange(#[from] CertificateError),
     #[error("the network file's operators are invalid: {0}")]
     Operator(#[from] OperatorError),
-    #[error("the network file has operators, so it needs format_version=2")]
+    #[error("the network file has operators, so it needs format_version=2 or later")]
     OperatorsInVersion1,
     #[error("SEAT-2: public_key={key:?} has more than one seat in the network")]
     RepeatedKey { key: PublicKey },

@@ -18,8 +18,8 @@ use crate::{
         COMMITTEE_SIZE, CircuitKeys, Committee, Genesis, GenesisAccount, GenesisParameters,
         NetworkKind, QUORUM_SIZE, ShardGenesis, Timing,
     },
-    header::Header,
-    key_change::{KeyChange, Seats},
+    header::{BlockVersion, ConfigurationStamp, Header, HeaderExtension},
+    key_change::{ChangeKind, KeyChange, Seats},
     keys::SpendingKey,
     signature::SigningKey,
     tag::TagSigningKey,
@@ -39,6 +39,8 @@ pub struct TestNetwork {
     pub node_seeds: BTreeMap<ChainId, Vec<[u8; 32]>>,
     /// The changes that [`Self::replace_key`] has made, on all chains.
     pub key_changes: Vec<KeyChange>,
+    /// A committee whose changes are all legacy ones signs as release 0.3.0 does.
+    pub has_legacy_votes: bool,
 }
 
 impl TestNetwork {
@@ -108,6 +110,7 @@ impl TestNetwork {
             seed,
             node_seeds,
             key_changes: Vec::new(),
+            has_legacy_votes: false,
         }
     }
 
@@ -130,15 +133,22 @@ impl TestNetwork {
         header: &Header,
         signer_indexes: impl IntoIterator<Item = u8>,
     ) -> Certificate {
+        let (seats, signer_indexes) =
+            (self.get_seats(header.chain), Vec::from_iter(signer_indexes));
+        let legacy_seats = seats.legacy().filter(|_| self.has_legacy_votes);
+        let last_change = legacy_seats.map_or(seats.last_change(), |seats| {
+            seats.find_needed_change(signer_indexes.iter().copied())
+        });
         let mut certificate = Certificate {
             committee_version: header.context.committee_version,
             view: header.context.view,
             parent_view: header.context.parent_view,
             signatures: Vec::new(),
-            last_change: None,
+            last_change,
+            has_format_2: legacy_seats.and(last_change).is_some(),
             key_changes: Vec::new(),
         };
-        let namespace = Certificate::get_finalize_namespace(&self.genesis, header.chain);
+        let namespace = certificate.get_finalize_namespace(&self.genesis, header.chain);
         let message = certificate.encode_message(&header.compute_digest());
         for index in signer_indexes {
             let key = SigningKey::from_seed(&self.node_seeds[&header.chain][usize::from(index)]);
@@ -146,40 +156,56 @@ impl TestNetwork {
                 .signatures
                 .push((index, key.sign(&namespace, &message)));
         }
-        let mut id = None;
-        for change in self
-            .key_changes
-            .iter()
-            .filter(|change| change.chain == header.chain)
-        {
-            id = Some(change.compute_id(id));
-            if certificate
-                .signer_indexes()
-                .any(|index| index == change.member_index)
-            {
-                certificate.last_change = id;
-            }
-        }
         certificate
     }
 
+    /// Returns the seats of `chain` after [`Self::key_changes`], without verifying their approvals.
+    pub fn get_seats(&self, chain: ChainId) -> Seats {
+        let mut seats = Seats::new(&self.genesis, chain, &[]).expect("the chain exists");
+        let changes = self
+            .key_changes
+            .iter()
+            .filter(|change| change.chain == chain);
+        changes.for_each(|change| seats.replace_key(change));
+        seats
+    }
+
     /// Gives a seat the key of `seed` with the approval of 7 other seats, and signs with it from now on.
-    pub fn replace_key(
+    pub fn replace_key(&mut self, chain: ChainId, member_index: u8, seed: [u8; 32]) -> KeyChange {
+        let kind = ChangeKind::Current {
+            previous_change_height: None,
+        };
+        self.make_change(chain, member_index, seed, kind)
+    }
+
+    /// Like [`Self::replace_key`] in release 0.3.0. It sets [`Self::has_legacy_votes`].
+    pub fn replace_legacy_key(
         &mut self,
         chain: ChainId,
         member_index: u8,
         seed: [u8; 32],
         first_view: u64,
     ) -> KeyChange {
+        self.has_legacy_votes = true;
+        self.make_change(chain, member_index, seed, ChangeKind::Legacy { first_view })
+    }
+
+    /// Like [`Self::replace_key`], with a change of any `kind`.
+    pub fn make_change(
+        &mut self,
+        chain: ChainId,
+        member_index: u8,
+        seed: [u8; 32],
+        kind: ChangeKind,
+    ) -> KeyChange {
         let mut change = KeyChange {
             chain,
             member_index,
             public_key: SigningKey::from_seed(&seed).public_key(),
-            first_view,
+            kind,
             approvals: Vec::new(),
         };
-        let seats = Seats::new(&self.genesis, chain, &self.key_changes);
-        let seats = seats.expect("the earlier changes are valid");
+        let seats = self.get_seats(chain);
         let seeds = self.node_seeds.get_mut(&chain).expect("the chain exists");
         let member_index = usize::from(member_index);
         for offset in 1..=QUORUM_SIZE {
@@ -189,6 +215,15 @@ impl TestNetwork {
         seeds[member_index] = seed;
         self.key_changes.push(change.clone());
         change
+    }
+
+    /// Gives `header` block version 4.
+    pub fn upgrade_header(&self, header: &mut Header) {
+        header.version = BlockVersion::V4;
+        header.extension = Some(Box::new(HeaderExtension {
+            stamp: ConfigurationStamp::from_genesis(&self.genesis),
+            ledger_offset_ms: 0,
+        }));
     }
 
     /// Returns a verifier with the newest network file.

@@ -206,7 +206,7 @@ fn validates_the_network_file() {
     ));
     assert!(file.check_kind(true).is_ok());
     assert!(matches!(
-        Network::from_toml("format_version = 3"),
+        Network::from_toml("format_version = 4"),
         Err(NetworkError::UnsupportedVersion { .. })
     ));
     assert!(matches!(

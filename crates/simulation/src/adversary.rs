@@ -21,7 +21,7 @@ use rand::{
 };
 use rand_chacha::ChaCha20Rng;
 use shardnote_node::{
-    ChannelId, FinalizedChain, PeerId,
+    ChannelId, FinalizedChain, PeerId, add_key_prefix, split_key_prefix,
     testing::{
         block_messages::{decode_whole_block, encode_whole_block},
         forged_messages::{MessageForger, StolenKey, get_delay_attack_name, remove_held_vote},
@@ -32,13 +32,14 @@ use shardnote_protocol::{
     block::Block,
     chain::ChainId,
     genesis::{COMMITTEE_SIZE, Genesis},
+    key_change::ChangeId,
     testing::TestNetwork,
 };
 
 use super::{
     forgery::{Attack, Forger},
     network::{Network, Packet},
-    votes::{Scheme, VoteMonitor, WireVote, create_scheme},
+    votes::{VoteMonitor, WireVote, create_scheme},
 };
 
 /// How many sent packets each Byzantine node keeps for replays.
@@ -77,7 +78,9 @@ pub struct Adversary {
     /// The keys at genesis.
     keys: TestNetwork,
     monitor: Arc<VoteMonitor>,
-    nodes: BTreeMap<PeerId, (Scheme, Tampering)>,
+    nodes: BTreeMap<PeerId, Tampering>,
+    /// The change that the votes of each Byzantine node name, if any.
+    last_changes: Mutex<BTreeMap<PeerId, Option<ChangeId>>>,
     pub(crate) state: Mutex<State>,
 }
 
@@ -110,9 +113,8 @@ impl Adversary {
             network,
             keys: keys.clone(),
             monitor,
-            nodes: (nodes.iter())
-                .map(|(peer, tampering)| (*peer, (create_scheme(keys, *peer), *tampering)))
-                .collect(),
+            nodes: nodes.clone(),
+            last_changes: Mutex::default(),
             state: Mutex::new(State {
                 rng,
                 chains: BTreeMap::new(),
@@ -166,15 +168,19 @@ impl Adversary {
     /// Handles one message of a Byzantine node.
     pub fn rewrite_packets(self: &Arc<Self>, packets: Vec<Packet>) {
         let Some(first) = packets.first() else { return };
-        let (sender, strategy) = (first.sender, self.nodes[&first.sender].1.strategy);
+        let (sender, strategy) = (first.sender, self.nodes[&first.sender].strategy);
         let block = decode_block(first);
+        let (last_change, message) = split_key_prefix(&first.message);
+        if first.channel == ChannelId::Votes {
+            self.last_changes.lock().insert(sender, last_change);
+        }
         if strategy == Strategy::Censoring {
             return self.censor_packets(packets, block);
         }
         let state = &mut *self.state.lock();
         // In an attack the adversary alone decides which block each node votes for.
         if first.channel == ChannelId::Votes {
-            let vote = WireVote::decode(first.message.clone()).expect("the node sends valid votes");
+            let vote = WireVote::decode(message).expect("the node sends valid votes");
             if (!matches!(vote, WireVote::Nullify(_)) || strategy == Strategy::Stalling)
                 && self.is_attacked(state, sender.chain, vote.view().get())
             {
@@ -196,7 +202,7 @@ impl Adversary {
 
     fn is_attacked(&self, state: &mut State, chain: ChainId, view: u64) -> bool {
         let index = (view % COMMITTEE_SIZE as u64) as u8;
-        let Some((_, tampering)) = self.nodes.get(&PeerId { chain, index }) else {
+        let Some(tampering) = self.nodes.get(&PeerId { chain, index }) else {
             return false;
         };
         *(state.attack_plans.entry((chain, view)))
@@ -205,7 +211,7 @@ impl Adversary {
 
     /// Replaces a message of delivery or recovery, or returns by how many milliseconds to delay it.
     fn forge_message(&self, state: &mut State, packet: &mut Packet) -> Option<u64> {
-        let (tampering, rng) = (self.nodes[&packet.sender].1, &mut state.rng);
+        let (tampering, rng) = (self.nodes[&packet.sender], &mut state.rng);
         if tampering.strategy != Strategy::Forging {
             return None;
         }
@@ -246,7 +252,7 @@ impl Adversary {
 
     fn tamper_with_packet(&self, state: &mut State, mut packet: Packet) {
         let delay_ms = self.forge_message(state, &mut packet).unwrap_or(0);
-        let (tampering, rng) = (self.nodes[&packet.sender].1, &mut state.rng);
+        let (tampering, rng) = (self.nodes[&packet.sender], &mut state.rng);
         let history = state.histories.entry(packet.sender).or_default();
         if rng.random_bool(tampering.corrupt_probability) {
             self.network.send_packets(history.choose(rng).cloned());
@@ -279,7 +285,7 @@ impl Adversary {
         let attack = *Attack::list_applicable(block)
             .choose(rng)
             .expect("it has some");
-        let is_stalling = self.nodes[&leader].1.strategy == Strategy::Stalling;
+        let is_stalling = self.nodes[&leader].strategy == Strategy::Stalling;
         let forged = forger.forge_block(attack, rng).filter(|_| !is_stalling);
         let attack = forged.as_ref().map_or(Attack::WithheldBlock, |_| attack);
         *state.attack_counts.entry(attack.name()).or_default() += 1;
@@ -337,11 +343,13 @@ impl Adversary {
             blake3::Hash::from_bytes(block.header.compute_digest().0).into(),
         );
         for signer in signers {
-            let scheme = &self.nodes[signer].0;
+            let last_change = self.last_changes.lock().get(signer).copied().flatten();
+            let scheme = &create_scheme(&self.keys, *signer, last_change);
             let notarize = Notarize::sign(scheme, proposal.clone()).map(WireVote::Notarize);
             let finalize = Finalize::sign(scheme, proposal.clone()).map(WireVote::Finalize);
             for vote in [notarize].into_iter().chain(finalizes.then_some(finalize)) {
                 let message = vote.expect("the scheme has a private key").encode();
+                let message = add_key_prefix(last_change, message);
                 self.send_message(*signer, ChannelId::Votes, message, recipients);
             }
         }

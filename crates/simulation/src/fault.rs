@@ -79,8 +79,8 @@ pub enum FaultKind {
     RollingWipe,
     /// Replaces the key of the first listed node, as `docs/node.md` describes.
     KeyChange {
-        /// From the current view to the change's first view.
-        view_offset: i64,
+        /// The restarts end after this many of the 9 other nodes. The rest learn the change from them.
+        restart_count: usize,
         stops_old_node: bool,
     },
 }
@@ -148,7 +148,7 @@ impl FaultKind {
             },
             19 => Self::RollingWipe,
             20..22 => Self::KeyChange {
-                view_offset: choose_value(&[i64::MIN, -20, 1, 30], rng),
+                restart_count: choose_value(&[4, 6, 9, 9], rng),
                 stops_old_node: rng.random(),
             },
             _ => Self::LossyLinks {

@@ -7,8 +7,12 @@ use commonware_consensus::{Epochable, Viewable, simplex};
 use commonware_cryptography::{Signer, ed25519::PrivateKey};
 use commonware_utils::{ordered::Set, sync::Mutex};
 use shardnote_checker::{Checker, Property, Vote, VoteKind};
-use shardnote_node::{ChannelId, PeerId};
-use shardnote_protocol::{digest::Digest, testing::TestNetwork};
+use shardnote_node::{ChannelId, PeerId, split_key_prefix};
+use shardnote_protocol::{
+    digest::Digest,
+    key_change::{ChangeId, get_vote_namespace},
+    testing::TestNetwork,
+};
 
 use super::{forgery::Attack, network::Packet};
 
@@ -22,12 +26,12 @@ pub struct VoteMonitor {
     invalid_blocks: Mutex<BTreeMap<Digest, Attack>>,
 }
 
-/// Returns the scheme with which `peer` signs votes.
-pub fn create_scheme(keys: &TestNetwork, peer: PeerId) -> Scheme {
+/// Returns the scheme with which `peer` signs votes that name `last_change`. `keys` are those of genesis.
+pub fn create_scheme(keys: &TestNetwork, peer: PeerId, last_change: Option<ChangeId>) -> Scheme {
     let decode_key = |seed| PrivateKey::decode(Copying(seed)).expect("every seed is a key");
     let seeds = &keys.node_seeds[&peer.chain];
     let members = Set::from_iter_dedup(seeds.iter().map(|seed| decode_key(seed).public_key()));
-    let namespace = keys.genesis.get_signing_namespace(peer.chain);
+    let namespace = get_vote_namespace(&keys.genesis, peer.chain, last_change);
     let private_key = decode_key(&seeds[usize::from(peer.index)]);
     Scheme::signer(&namespace, members, private_key).expect("the key is in its committee")
 }
@@ -43,7 +47,8 @@ impl VoteMonitor {
         if packet.channel != ChannelId::Votes {
             return;
         }
-        let vote = WireVote::decode(packet.message.clone()).expect("the node sends valid votes");
+        let vote = WireVote::decode(split_key_prefix(&packet.message).1)
+            .expect("the node sends valid votes");
         self.votes.lock().push(Vote {
             chain: packet.sender.chain,
             signer_index: packet.sender.index,

@@ -65,7 +65,7 @@ fn first_seeds_keep_every_promise_under_every_kind_of_fault() {
         "shard_key_change",
         "zone_key_change",
         "root_key_change",
-        "key_change_with_past_view",
+        "partial_key_change",
         "padded_report",
         "reordered_reports",
         "truncated_report",

@@ -180,12 +180,14 @@ fn create_file_target(
     })
 }
 
-/// Returns two successive changes of the root's committee. Only the key of the first has signed.
+/// Returns two successive changes of the root's committee. Only the first is in effect.
 pub fn list_known_changes(fixture: &Fixture) -> Vec<KnownChange> {
     let mut network = fixture.ledger.network.clone();
     let changes = [(0, Some(1)), (1, None)].map(|(index, height)| KnownChange {
-        change: network.replace_key(ChainId::Root, index, [index + 1; 32], 1 + u64::from(index)),
+        change: network.replace_key(ChainId::Root, index, [index + 1; 32]),
+        is_in_effect: height.is_some(),
         height,
+        legacy_height: None,
     });
     changes.into()
 }
@@ -212,33 +214,40 @@ fn create_known_changes_target(fixture: &'static Fixture) -> Target {
 fn create_key_change_target(fixture: &Fixture) -> Target {
     let change = list_known_changes(fixture).remove(0).change;
     let proposal = toml::toml! {
-        format_version = 1
+        format_version = 3
         peer_address = "127.0.0.1:1"
         api_url = "http://127.0.0.1:1"
         change = (toml::Value::try_from(change).unwrap())
     };
     let directory = tempfile::tempdir().unwrap();
     let network_text = fixture.create_network().to_toml();
-    let target = create_file_target("key_change_file", &[&proposal.to_string()], move |path| {
+    let paths = ["network.toml", "change.toml"].map(|name| directory.path().join(name));
+    fs::write(&paths[0], &network_text).unwrap();
+    fs::write(&paths[1], proposal.to_string()).unwrap();
+    for seed in &fixture.ledger.network.node_seeds[&ChainId::Root][1..8] {
+        let key_file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(
+            &key_file,
+            String::from_iter(seed.map(|byte| format!("{byte:02x}"))),
+        )
+        .unwrap();
+        let paths = [&paths[0], &paths[1], key_file.path()].map(|path| path.to_str().unwrap());
+        let options = ["--network", paths[0], paths[1], "--key-file", paths[2]];
+        let arguments = ["shardnote", "committee", "approve"]
+            .into_iter()
+            .chain(options);
+        Command::try_parse_from(arguments).unwrap().run().unwrap();
+    }
+    let proposal = fs::read_to_string(&paths[1]).unwrap();
+    let target = create_file_target("key_change_file", &[&proposal], move |path| {
         // The command rewrites the network file when it accepts the proposal.
         let network_file = directory.path().join("network.toml");
         fs::write(&network_file, &network_text).unwrap();
         let paths = [&network_file, path].map(|path| path.to_str().unwrap());
-        // The options repeat the input's addresses, because the command refuses any others.
-        let text = fs::read_to_string(path).unwrap_or_default();
-        let fields: toml::Table = text.parse().unwrap_or_default();
-        let options = ["peer_address", "api_url"].map(|key| {
-            let address = fields.get(key).and_then(toml::Value::as_str);
-            format!(
-                "--{}={}",
-                key.replace('_', "-"),
-                address.unwrap_or_default()
-            )
-        });
         let arguments = "shardnote committee apply --network"
             .split(' ')
             .chain(paths);
-        let command = Command::try_parse_from(arguments.chain(options.iter().map(String::as_str)));
+        let command = Command::try_parse_from(arguments);
         let is_accepted = command.unwrap().run().is_ok();
         assert_eq!(
             fs::read_to_string(&network_file).unwrap() != network_text,

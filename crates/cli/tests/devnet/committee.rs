@@ -3,7 +3,7 @@
 use std::{
     fs,
     io::{Read, Write},
-    net::{TcpListener, TcpStream},
+    net::TcpStream,
     path::Path,
     thread,
     time::Duration,
@@ -58,20 +58,18 @@ fn read_node_config(devnet: &TestDevnet, name: &str) -> NodeConfig {
     NodeConfig::load(&directory.join("config.toml")).unwrap()
 }
 
-/// Gives seat 9 of `chain` a new key with a mistyped first view, corrects that with a second change, and
+/// Gives seat 9 of `chain` a key that is then lost, replaces it with a second change, and
 /// restarts the committee. Afterwards every quorum includes the new key.
 fn replace_key_with_correction(devnet: &TestDevnet, chain: &str, seed: [u8; 32]) {
     let (root, name) = (devnet.root.path(), format!("{chain}-9"));
     let member = devnet.open().find_process(&name).unwrap().member;
     let new_key = SigningKey::from_seed(&seed).public_key();
     kill_nodes(devnet, chain, &[9]);
-    for (old_key, option) in [
-        (member.unwrap().public_key, "--first-view 99999"),
-        (new_key, ""),
-    ] {
+    let lost_key = SigningKey::from_seed(&seed.map(|byte| !byte)).public_key();
+    for (old_key, new_key) in [(member.unwrap().public_key, lost_key), (lost_key, new_key)] {
         let files = "--network net/network.toml change.toml";
         devnet.run(&format!(
-            "committee propose {files} --old-key {old_key:?} --new-key {new_key:?} {option}"
+            "committee propose {files} --old-key {old_key:?} --new-key {new_key:?}"
         ));
         for index in 0..7 {
             let key_file = format!("net/processes/{chain}-{index}/node.key");
@@ -114,18 +112,7 @@ fn replaced_keys_on_each_tier_settle_a_payment_that_everyone_accepts() {
     let new_key = SigningKey::from_seed(&NEW_SEED).public_key();
     let files = "--network net/network.toml change.toml";
     let propose = format!("committee propose {files} --old-key {old_key:?} --new-key {new_key:?}");
-    assert_error(root, &propose, "the old node is still running");
     kill_root_nodes(&devnet, &[9]);
-    assert_error(
-        root,
-        &format!("{propose} --first-view 9000000"),
-        "views after current_view",
-    );
-    assert_error(
-        root,
-        &format!("{propose} --first-view 1"),
-        "is not above current_view",
-    );
     let zone_key = devnet.open().network().genesis.zones[0].members[0];
     let reuse_key = |text: &str| text.replace(&format!("{new_key:?}"), &format!("{zone_key:?}"));
     assert_error(
@@ -156,8 +143,8 @@ fn replaced_keys_on_each_tier_settle_a_payment_that_everyone_accepts() {
         ),
         (reuse_key(&proposal), "already has a seat on chain=zone-0"),
         (
-            proposal.replace("first_view = ", "first_view = 900000"),
-            "views after current_view",
+            proposal.replace("member_index = ", "first_view = 1\nmember_index = "),
+            "propose the change again",
         ),
     ] {
         fs::write(root.join("change.toml"), edited).unwrap();
@@ -204,6 +191,22 @@ fn replaced_keys_on_each_tier_settle_a_payment_that_everyone_accepts() {
     ));
     assert_eq!(payment["amount"], "2.00");
     assert_eq!(devnet.run("audit --network net/old.toml")["ok"], true);
+
+    // Rule SEAT-5: the next proposal proves a height of the root's change, and approvers check it.
+    let old_key = devnet.open().network().genesis.root.members[0];
+    devnet.run(&format!(
+        "committee propose {files} --old-key {old_key:?} --new-key {:?}",
+        SigningKey::from_seed(&[10; 32]).public_key()
+    ));
+    devnet.run(&approve("root-3"));
+    let proposal = fs::read_to_string(root.join("change.toml")).unwrap();
+    let edited = proposal.replace("previous_change_height = ", "previous_change_height = 1 # ");
+    fs::write(root.join("change.toml"), edited).unwrap();
+    assert_error(
+        root,
+        &approve("root-4"),
+        "does not prove previous_change_height=1",
+    );
 }
 
 /// Rule RESUME-1, with the steps of `docs/operations.md`.
@@ -242,7 +245,7 @@ fn a_root_that_lost_five_disks_resumes_and_settles_a_payment() {
 }
 
 #[test]
-fn a_proposal_needs_the_current_view_and_replaces_no_other_file() {
+fn a_proposal_needs_no_running_node_and_replaces_no_other_file() {
     let devnet = TestDevnet::start_with_options("--shards 1 --gateways 1");
     devnet.run("devnet down --dir net");
     let root = devnet.root.path();
@@ -252,11 +255,10 @@ fn a_proposal_needs_the_current_view_and_replaces_no_other_file() {
         SigningKey::from_seed(&NEW_SEED).public_key(),
     );
     let propose = format!(
-        "committee propose --network net/network.toml --old-key {old_key:?} --new-key {new_key:?} --first-view 500"
+        "committee propose --network net/network.toml --old-key {old_key:?} --new-key {new_key:?}"
     );
-    let propose_at_view = format!("{propose} --current-view 400");
     for _ in 0..2 {
-        devnet.run(&format!("{propose_at_view} change.toml"));
+        devnet.run(&format!("{propose} change.toml"));
     }
     let key_file = "net/processes/root-0/node.key";
     devnet.run(&format!(
@@ -264,18 +266,9 @@ fn a_proposal_needs_the_current_view_and_replaces_no_other_file() {
     ));
     for path in ["change.toml", key_file, "net/network.toml"] {
         let contents = fs::read(root.join(path)).unwrap();
-        assert_error(
-            root,
-            &format!("{propose_at_view} {path}"),
-            "choose another path",
-        );
+        assert_error(root, &format!("{propose} {path}"), "choose another path");
         assert_eq!(fs::read(root.join(path)).unwrap(), contents);
     }
-    assert_error(
-        root,
-        &format!("{propose} other.toml"),
-        "pass --current-view",
-    );
 }
 
 /// Seat 8 approves the second change with a network file that lacks the first.
@@ -290,7 +283,7 @@ fn only_current_approvals_of_the_same_addresses_count() {
         let old_key = devnet.open().network().genesis.root.members[seat];
         let new_key = SigningKey::from_seed(&[seat as u8; 32]).public_key();
         devnet.run(&format!(
-            "committee propose {files} --old-key {old_key:?} --new-key {new_key:?} --first-view 50{seat} --current-view 400 --peer-address east.example:{seat}1"
+            "committee propose {files} --old-key {old_key:?} --new-key {new_key:?} --peer-address east.example:{seat}1"
         ));
         let approve = |index, network_file| {
             devnet.run(&format!(
@@ -308,77 +301,50 @@ fn only_current_approvals_of_the_same_addresses_count() {
         let report = approve(2, "net/network.toml");
         assert_eq!(report["approval_count"], expected_count);
         assert_eq!(report["address_approval_count"], 1);
-        let downgraded = proposal.replace("format_version = 2", "format_version = 1");
+        let downgraded = proposal.replace("format_version = 3", "format_version = 1");
         fs::write(&path, downgraded.replace("east.example", "west.example")).unwrap();
-        let addresses = format!(
-            "--peer-address east.example:{seat}1 --api-url {}",
-            report["api_url"].as_str().unwrap()
+        assert_error(root, &apply, "format_version=1 is not supported");
+        fs::write(&path, &proposal).unwrap();
+        assert_error(
+            root,
+            &format!("{apply} --peer-address west.example:1"),
+            "--peer-address",
         );
-        for arguments in [&apply, &format!("{apply} {addresses}")] {
-            assert_error(root, arguments, "--peer-address");
-            let text = fs::read_to_string(root.join("net/network.toml")).unwrap();
-            assert!(!text.contains("west.example"));
-        }
         fs::write(&path, proposal).unwrap();
         devnet.run(&apply);
     }
 }
 
-/// Rule SEAT-6. The changed seats move, so the old nodes that keep signing for them are not asked.
+/// Rule SEAT-5. No node restarts with the changes, so the root goes on with 4 keys that the file replaces.
 #[test]
-fn a_fourth_change_waits_until_no_quorum_runs_without_the_first() {
+fn four_changes_without_a_restart_invalidate_no_block() {
     let devnet = TestDevnet::start_with_options("--shards 1 --gateways 1");
     let root = devnet.root.path();
     fs::copy(root.join("net/network.toml"), root.join("changed.toml")).unwrap();
     let files = "--network changed.toml change.toml";
     let mut key_files =
         Vec::from_iter((0..7).map(|seat| format!("net/processes/root-{seat}/node.key")));
-    let silent_listeners = [(); 4].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-    let build_propose_command = |seat: usize| {
+    for seat in 0..4 {
         let old_key = devnet.open().network().genesis.root.members[seat];
         let node = devnet.run(&format!(
             "genesis init-node --dir new-{seat} --chain root --operator new --host 127.0.0.1"
         ));
         let new_key = node["public_key"].as_str().unwrap();
-        let address = silent_listeners[seat].local_addr().unwrap();
-        format!(
-            "committee propose {files} --old-key {old_key:?} --new-key {new_key} --first-view 5000{seat} --current-view 1 --api-url http://{address}"
-        )
-    };
-    for seat in 0..3 {
-        devnet.run(&build_propose_command(seat));
+        devnet.run(&format!(
+            "committee propose {files} --old-key {old_key:?} --new-key {new_key}"
+        ));
         for key_file in &key_files {
             devnet.run(&format!("committee approve {files} --key-file {key_file}"));
         }
         devnet.run(&format!("committee apply {files}"));
         key_files[seat] = format!("new-{seat}/node.key");
     }
-
-    let propose = build_propose_command(3);
-    let approve = format!("committee approve {files} --key-file new-0/node.key");
-    let assume_restart = |command: &str| format!("{command} --assume-restarted");
-    assert_error(root, &propose, "restart them with it first");
-    kill_root_nodes(&devnet, &[9]);
-    for command in [&propose, &assume_restart(&propose)] {
-        assert_error(root, command, "restart them with it first");
-    }
-
-    // A stopped node cannot be told from one that this machine does not reach.
-    kill_root_nodes(&devnet, &[0, 1, 2, 3, 4, 5, 6, 7, 8]);
-    for command in [&propose, &approve] {
-        assert_error(root, command, "pass --assume-restarted");
-        devnet.run(&assume_restart(command));
-    }
-
-    // The chain stays halted.
-    fs::remove_file(root.join("change.toml")).unwrap();
-    fs::copy(root.join("changed.toml"), root.join("net/network.toml")).unwrap();
-    for index in 6..10 {
-        assert_error(root, &propose, "pass --assume-restarted");
-        devnet.run(&format!("devnet start-node --dir net root-{index}"));
-    }
-    devnet.run(&propose);
-    devnet.run(&approve);
+    kill_root_nodes(&devnet, &[7, 8, 9]);
+    let wallet = devnet.run("wallet --dir worker create --network changed.toml --shard 0");
+    let address = wallet["address"].as_str().unwrap();
+    devnet.run(&format!("devnet fund --dir net --to {address} --amount 5"));
+    assert_eq!(devnet.fetch_balance("worker"), "5.00");
+    assert_eq!(devnet.run("audit --network changed.toml")["ok"], true);
 }
 
 /// Known issue: no node announces its address, so each of the two dials the other's old one.

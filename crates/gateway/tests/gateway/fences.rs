@@ -96,10 +96,7 @@ async fn a_wallet_that_lacks_a_key_change_verifies_the_fence() {
     let committees = network.ledger.network.create_tracker();
     network.run_epochs(2);
     // Seat 9 signs no certificate, so no wallet can learn its key.
-    let change = network
-        .ledger
-        .network
-        .replace_key(SHARD_CHAIN, 9, [9; 32], 1);
+    let change = network.ledger.network.replace_key(SHARD_CHAIN, 9, [9; 32]);
     *network.chains[&SHARD_CHAIN].network.lock().unwrap() = network.ledger.network.clone();
     network.edit_network_file(|file| {
         let old_key = file.genesis.get_committee(SHARD_CHAIN).unwrap().members[9];
@@ -159,7 +156,7 @@ async fn verification_rejects_each_false_fence() {
     let result = uncertified.verify(&committees, &REQUEST);
     assert!(matches!(result, Err(FenceError::Uncertified(_))));
 
-    signers.replace_key(SHARD_CHAIN, 2, [2; 32], 1);
+    signers.replace_key(SHARD_CHAIN, 2, [2; 32]);
     let mut replaced = signers.build_fence(&REQUEST.nonce, block_view, &header);
     let committees = signers.create_tracker();
     assert!(replaced.verify(&committees, &REQUEST).is_ok());

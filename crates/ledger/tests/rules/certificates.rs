@@ -1,3 +1,4 @@
+use shardnote_protocol::certificate::CertificateVerifier;
 use shardnote_protocol::{
     block::Body,
     certificate::{HeaderProof, MAX_SEGMENT_HEADER_COUNT},
@@ -70,18 +71,13 @@ fn rejects_a_certificate_of_another_block_chain_committee_or_network() {
     let proof = ledger.network.certify_header(&blocks[1].header);
     proof.verify(genesis, SHARD_CHAIN).unwrap();
     assert_breaks_rule(proof.verify(genesis, ChainId::Root), "CERT-1");
-    assert_breaks_rule(
-        proof
-            .certificate
-            .verify(genesis, ZONE_CHAIN, &proof.header.compute_digest()),
-        "CERT-3",
-    );
-    assert_breaks_rule(
-        proof
-            .certificate
-            .verify(genesis, SHARD_CHAIN, &blocks[2].header.compute_digest()),
-        "CERT-3",
-    );
+    for (chain, block) in [(ZONE_CHAIN, &blocks[1]), (SHARD_CHAIN, &blocks[2])] {
+        let (digest, position) = (block.header.compute_digest(), proof.get_position(chain));
+        assert_breaks_rule(
+            genesis.verify_certificate(&proof.certificate, &digest, position),
+            "CERT-3",
+        );
+    }
     let same_keys =
         TestNetwork::with_parameters(1, 4, 2, |parameters| parameters.name = "other".into());
     assert_breaks_rule(proof.verify(&same_keys.genesis, SHARD_CHAIN), "CERT-3");

@@ -4,9 +4,7 @@ use shardnote_ledger::{ChainState, LedgerError, execute_block, execute_pruned_bl
 use shardnote_protocol::{
     block::{Body, ShardReport},
     certificate::HeaderProof,
-    committee_tracker::TRANSITION_BLOCK_COUNT,
     encoding::{decode, encode},
-    header::BlockVersion,
     pruning::PrunedBody,
 };
 
@@ -17,12 +15,16 @@ fn certify_height(signers: &TestNetwork, height: u64) -> HeaderProof {
     let mut header = shardnote_ledger::create_genesis_block(&signers.genesis, SHARD_CHAIN)
         .block
         .header;
+    signers.upgrade_header(&mut header);
     (header.height, header.context.view) = (height, height);
     signers.certify_header(&header)
 }
 
 /// Finalizes a zone block with `proofs`, which a voter that knows no key change must accept.
-fn report_proofs(ledger: &mut TestLedger, proofs: &[HeaderProof]) -> Result<usize, LedgerError> {
+pub(super) fn report_proofs(
+    ledger: &mut TestLedger,
+    proofs: &[HeaderProof],
+) -> Result<usize, LedgerError> {
     let executed = ledger.build_block(ZONE_CHAIN, |builder| {
         proofs.iter().cloned().try_for_each(|proof| {
             builder.add_shard_report(&Arc::new(ShardReport {
@@ -64,31 +66,47 @@ fn holds_each_change_in_one_block_and_later_blocks_do_not_grow() {
 
 /// Rule SEAT-5.
 #[test]
-fn accepts_only_the_last_three_replaced_keys_and_only_during_their_transition() {
+fn refuses_a_replaced_key_in_the_next_report() {
     let mut ledger = create_ledger();
     let mut signers = Vec::new();
-    for _ in 0..4 {
+    for _ in 0..2 {
         signers.push(ledger.network.clone());
         ledger.replace_keys(SHARD_CHAIN, 1);
     }
     report_height(&mut ledger, 50).unwrap();
-    let last_height = 50 + TRANSITION_BLOCK_COUNT;
-    let mut report = |change_count: usize, height| {
-        report_proofs(
-            &mut ledger,
-            &[certify_height(&signers[change_count], height)],
-        )
-    };
-    assert_breaks_rule(report(0, 51), "SEAT-5");
-    report(1, last_height).unwrap();
-    assert_breaks_rule(report(3, last_height + 1), "SEAT-5");
+    for signers in &signers {
+        assert_breaks_rule(
+            report_proofs(&mut ledger, &[certify_height(signers, 51)]),
+            "SEAT-5",
+        );
+    }
 
-    // Seat 3 does not sign, so the certificate names the third change.
-    let mut proof = certify_height(&ledger.network, last_height + 1);
-    proof.certificate = ledger
-        .network
-        .sign_header(&proof.header, [0, 1, 2, 4, 5, 6, 7]);
+    // The old key of seat 1 adds its vote to those of the new committee.
+    let mut proof = certify_height(&ledger.network, 51);
+    proof.certificate.signatures[1] = certify_height(&signers[1], 51).certificate.signatures[1];
+    assert_breaks_rule(report_proofs(&mut ledger, &[proof.clone()]), "CERT-3");
+
+    // Seven current keys that have not switched yet.
+    proof.certificate = signers[1].sign_header(&proof.header, 2..9);
     report_proofs(&mut ledger, &[proof]).unwrap();
+}
+
+/// The holder of the new key adds its signature to a real certificate.
+#[test]
+fn records_no_abandoned_change() {
+    let mut ledger = create_ledger();
+    let mut abandoned = ledger.network.clone();
+    abandoned.replace_key(SHARD_CHAIN, 0, [99; 32]);
+    let mut proof = certify_height(&abandoned, 10);
+    proof.certificate.key_changes = abandoned.key_changes.clone();
+    let real_signatures = certify_height(&ledger.network, 10).certificate.signatures;
+    proof.certificate.signatures[1..].copy_from_slice(&real_signatures[1..]);
+    for (has_format_2, rule) in [(false, "CERT-3"), (true, "CERT-5")] {
+        proof.certificate.has_format_2 = has_format_2;
+        assert_breaks_rule(report_proofs(&mut ledger, &[proof.clone()]), rule);
+    }
+    ledger.replace_keys(SHARD_CHAIN, 1);
+    report_height(&mut ledger, 10).unwrap();
 }
 
 /// A faulty sender must not make the blocks between a report and its certificate invalid.
@@ -107,55 +125,26 @@ fn records_no_change_from_the_certificate_of_a_descendant() {
     report_proofs(&mut ledger, &[first, second]).unwrap();
 }
 
+/// Rule SEAT-1.
 #[test]
-fn converts_a_certificate_of_format_1_only_in_a_block_of_version_2() {
+fn rejects_attached_changes_that_are_unapproved_or_not_the_named_ones() {
     let mut ledger = create_ledger();
-    ledger.replace_keys(SHARD_CHAIN, 2);
-    ledger.block_version = BlockVersion::V1;
-    assert_breaks_rule(report_height(&mut ledger, 10), "SEAT-1");
-    for (height, version, expected_count) in [
-        (10, BlockVersion::V1, 2),
-        (11, BlockVersion::V2, 2),
-        (12, BlockVersion::V2, 0),
-    ] {
-        let mut proof = certify_height(&ledger.network, height);
-        proof.certificate.last_change = None;
-        proof.certificate.key_changes = ledger.network.key_changes.clone();
-        ledger.block_version = version;
-        report_proofs(&mut ledger, &[proof]).unwrap();
-        let block = ledger.chains[&ZONE_CHAIN].blocks.last().unwrap();
-        let certificate = &block.body.list_cited_proofs()[0].certificate;
-        assert_eq!(certificate.key_changes.len(), expected_count);
-        assert_eq!(block.header.records_key_change(), height == 11);
-    }
-}
-
-/// Rules SEAT-1 and BLOCK-3.
-#[test]
-fn rejects_attached_changes_that_are_unapproved_unneeded_or_too_many() {
-    let mut ledger = create_ledger();
-    ledger.replace_keys(SHARD_CHAIN, 8);
-    let (proof, changes) = (
-        certify_height(&ledger.network, 100),
-        ledger.network.key_changes.clone(),
-    );
-    let [mut unapproved, mut surplus] = [proof.clone(), proof.clone()];
-    unapproved.certificate.key_changes = changes[..7].to_vec();
-    unapproved.certificate.key_changes[6].approvals.pop();
-    // Seat 7 has not signed.
-    surplus.certificate.key_changes = changes;
-    let mut unsigned = surplus.clone();
-    unsigned.certificate.last_change = ledger.committees.get_last_change(SHARD_CHAIN);
-    for proof in [unapproved, surplus, unsigned] {
+    ledger.replace_keys(SHARD_CHAIN, 7);
+    let mut other = ledger.network.clone();
+    other.replace_key(SHARD_CHAIN, 7, [99; 32]);
+    ledger.replace_keys(SHARD_CHAIN, 1);
+    let proof = certify_height(&ledger.network, 100);
+    let mut unapproved = ledger.network.key_changes.clone();
+    unapproved[7].approvals.pop();
+    let missing = ledger.network.key_changes[..7].to_vec();
+    ledger.replace_keys(SHARD_CHAIN, 1);
+    let surplus = ledger.network.key_changes.clone();
+    for changes in [unapproved, missing, surplus, other.key_changes] {
+        let mut proof = proof.clone();
+        proof.certificate.key_changes = changes;
         assert_breaks_rule(report_proofs(&mut ledger, &[proof]), "SEAT-1");
     }
-
-    ledger.replace_keys(SHARD_CHAIN, 59);
-    let proofs = [proof, certify_height(&ledger.network, 101)];
-    assert_breaks_rule(report_proofs(&mut ledger, &proofs), "BLOCK-3");
-    for proof in proofs {
-        report_proofs(&mut ledger, &[proof]).unwrap();
-    }
+    report_proofs(&mut ledger, &[proof]).unwrap();
 }
 
 /// Rules PRUNE-1 and PRUNE-3 on each tier.
@@ -195,7 +184,6 @@ fn keeps_the_block_that_records_a_change_and_prunes_the_next() {
 }
 
 #[test]
-#[should_panic(expected = "more than 64 changes")]
 fn cites_a_committee_that_is_70_changes_ahead_of_the_record() {
     let mut ledger = create_ledger();
     ledger.replace_keys(SHARD_CHAIN, 70);

@@ -1,294 +1,202 @@
+//! Key changes, and what a verifier learns of them (rules SEAT-1 to SEAT-6).
+
 use shardnote_protocol::{
-    certificate::{Certificate, HeaderProof},
-    committee_tracker::{CommitteeTracker, TRANSITION_BLOCK_COUNT},
-    key_change::{KeyChange, Seats},
-    signature::SigningKey,
-    testing::TestNetwork,
+    certificate::{CertificateError, HeaderProof},
+    committee_tracker::CommitteeTracker,
+    encoding::{decode, encode},
+    key_change::{ChangeKind, KeyChange, Seats},
 };
 
 use super::*;
 
-/// Replaces two keys of the root, of which the second change needs the first one's approval.
-fn create_changed_ledger() -> TestLedger {
-    let mut ledger = create_ledger();
-    ledger.advance_epoch(&[]);
-    ledger.network.replace_key(ChainId::Root, 1, [1; 32], 1);
-    ledger.network.replace_key(ChainId::Root, 0, [2; 32], 2);
-    ledger.committees = ledger.network.create_tracker();
-    ledger.advance_epoch(&[]);
-    ledger
-}
+const ROOT: ChainId = ChainId::Root;
 
-#[test]
-fn rejects_a_certificate_of_format_1_whose_key_changes_are_missing_or_altered() {
-    let ledger = create_changed_ledger();
-    let block = ledger.chains[&ChainId::Root].blocks.last().unwrap();
-    let verify_edited = |edit: fn(&mut Certificate)| {
-        let mut proof = (*ledger.certify_block(block)).clone();
-        proof.certificate.last_change = None;
-        proof.certificate.key_changes = ledger.network.key_changes.clone();
-        edit(&mut proof.certificate);
-        let result = proof.verify(&ledger.network.genesis, ChainId::Root);
-        result.map(drop).map_err(|error| error.to_string())
-    };
-    assert_eq!(verify_edited(|_| {}), Ok(()));
-    type Row = (fn(&mut Certificate), &'static str);
-    let rows: [Row; 9] = [
-        (|c| c.key_changes.truncate(1), "CERT-3"),
-        (|c| drop(c.key_changes.remove(0)), "SEAT-1"),
-        (|c| c.key_changes.reverse(), "SEAT-1"),
-        (|c| c.key_changes[1].approvals.truncate(6), "SEAT-1"),
-        (|c| c.key_changes[1].member_index = 9, "SEAT-1"),
-        (|c| c.key_changes[1].first_view = 3, "SEAT-1"),
-        (|c| c.key_changes[1].chain = SHARD_CHAIN, "SEAT-2"),
-        (|c| c.key_changes.extend_from_within(1..), "SEAT-2"),
-        (|c| c.view = 1, "SEAT-3"),
-    ];
-    for (row_index, (edit, expected_rule)) in rows.into_iter().enumerate() {
-        let message = verify_edited(edit).unwrap_err();
-        assert!(message.starts_with(expected_rule), "{row_index}: {message}");
-    }
-}
-
-/// Rule SEAT-2.
-#[test]
-fn rejects_a_change_that_breaks_the_committee() {
-    let network = create_changed_ledger().network;
-    let seats = Seats::new(&network.genesis, ChainId::Root, &network.key_changes).unwrap();
-    let change = KeyChange {
-        chain: ChainId::Root,
-        member_index: 9,
-        public_key: SigningKey::from_seed(&[0; 32]).public_key(),
-        first_view: 3,
-        approvals: Vec::new(),
-    };
-    assert_eq!(seats.check_change(&change), Ok(()));
-    let mut invalid = [change.clone(), change.clone(), change.clone()];
-    invalid[0].member_index = 10;
-    invalid[1].public_key = seats.members[3];
-    invalid[2].first_view = 2;
-    assert!(invalid.iter().all(|c| seats.check_change(c).is_err()));
-}
-
-/// Rules SEAT-2 and SEAT-3.
-#[test]
-fn a_further_change_of_the_seat_corrects_its_first_view() {
-    for seed in [[1; 32], [2; 32]] {
-        let mut network = create_ledger().network;
-        network.replace_key(ChainId::Root, 0, [1; 32], 1_000_000);
-        let verify_view = |network: &TestNetwork, view| {
-            (certify_position(network, 50, view).verify(&network.create_tracker(), ChainId::Root))
-                .map(drop)
-        };
-        assert_breaks_rule(verify_view(&network, 100), "SEAT-3");
-        network.replace_key(ChainId::Root, 0, seed, 100);
-        assert_breaks_rule(verify_view(&network, 99), "SEAT-3");
-        verify_view(&network, 100).unwrap();
-        network.replace_key(ChainId::Root, 1, [3; 32], 101);
-        Seats::new(&network.genesis, ChainId::Root, &network.key_changes).unwrap();
-        verify_view(&network, 101).unwrap();
-    }
-}
-
-/// Rule SEAT-1: a seat returns to a former key, so the keys before an old change are current again.
-#[test]
-fn rejects_a_replayed_change() {
-    let mut network = create_ledger().network;
-    let first_seed = network.node_seeds[&ChainId::Root][0];
-    let change = network.replace_key(ChainId::Root, 0, [1; 32], 1000);
-    network.replace_key(ChainId::Root, 0, first_seed, 10);
-    let mut seats = Seats::new(&network.genesis, ChainId::Root, &network.key_changes).unwrap();
-    assert_breaks_rule(seats.apply_change(&network.genesis, &change), "SEAT-1");
-}
-
-/// Returns the root's signers at genesis and after each of 7 changes, of seats 0 to 6 from view 100 on.
+/// Returns the root's signers at genesis and after each of 7 changes, of seats 0 to 6.
 fn list_root_versions() -> Vec<TestNetwork> {
     let mut versions = vec![create_ledger().network];
     for index in 0..7 {
         let mut network = versions[usize::from(index)].clone();
-        let first_view = 100 + u64::from(index);
-        network.replace_key(ChainId::Root, index, [index; 32], first_view);
+        network.replace_key(ROOT, index, [index; 32]);
         versions.push(network);
     }
     versions
 }
 
 /// Returns a root header that seats 0 to 6 of `signers` have signed.
-fn certify_position(signers: &TestNetwork, height: u64, view: u64) -> HeaderProof {
-    let genesis_block = shardnote_ledger::create_genesis_block(&signers.genesis, ChainId::Root);
-    let mut header = genesis_block.block.header;
-    (header.height, header.context.view) = (height, view);
+fn certify_height(signers: &TestNetwork, height: u64) -> HeaderProof {
+    let mut header = shardnote_ledger::create_genesis_block(&signers.genesis, ROOT)
+        .block
+        .header;
+    signers.upgrade_header(&mut header);
+    (header.height, header.context.view) = (height, height);
     signers.certify_header(&header)
 }
 
-/// Rules SEAT-4 and SEAT-5. The tracker has seen all changes at height 50, and has been restored.
+/// Verifies a header at `height` from a source that also supplies the changes of `signers`.
+fn verify_height(
+    tracker: &CommitteeTracker,
+    signers: &TestNetwork,
+    height: u64,
+) -> Result<(), CertificateError> {
+    tracker.add_candidates(ROOT, None, &signers.key_changes)?;
+    let proof: HeaderProof = decode(&encode(&certify_height(signers, height))).unwrap();
+    proof.verify(tracker, ROOT).map(drop)
+}
+
+/// Rules SEAT-1 and SEAT-2.
 #[test]
-fn a_tracker_refuses_replaced_keys_above_the_height_of_their_change() {
+fn rejects_a_change_that_is_altered_replayed_or_breaks_the_committee() {
     let versions = list_root_versions();
     let genesis = &versions[0].genesis;
-    let observer = CommitteeTracker::new(genesis.clone(), &[]);
-    let proof = certify_position(&versions[7], 60, 200);
-    assert_breaks_rule(proof.verify(&observer, ChainId::Root), "SEAT-1");
-    observer
-        .add_candidates(ChainId::Root, None, &versions[7].key_changes)
-        .unwrap();
-    assert_eq!(observer.take_update(), None);
-    for height in [60, 50, 70] {
-        let proof = certify_position(&versions[7], height, 200);
-        proof.verify(&observer, ChainId::Root).unwrap();
+    type Row = (fn(&mut KeyChange, &Seats), &'static str);
+    let rows: [Row; 7] = [
+        (|c, _| c.approvals.truncate(6), "SEAT-1"),
+        (|c, _| c.member_index = 9, "SEAT-1"),
+        (
+            |c, _| {
+                c.kind = ChangeKind::Current {
+                    previous_change_height: Some(1),
+                }
+            },
+            "SEAT-1",
+        ),
+        (
+            |c, _| c.kind = ChangeKind::Legacy { first_view: 1 },
+            "SEAT-2",
+        ),
+        (|c, _| c.member_index = 10, "SEAT-2"),
+        (|c, _| c.chain = SHARD_CHAIN, "SEAT-2"),
+        (|c, seats| c.public_key = seats.members[3], "SEAT-2"),
+    ];
+    for (edit, rule) in rows {
+        let (mut seats, mut change) = (
+            versions[1].get_seats(ROOT),
+            versions[2].key_changes[1].clone(),
+        );
+        edit(&mut change, &seats);
+        assert_breaks_rule(seats.apply_change(genesis, &change), rule);
     }
-    let tracker = CommitteeTracker::new(genesis.clone(), &[]);
-    tracker.restore_changes(&observer.take_update().unwrap());
-    assert_eq!(observer.take_update(), None);
-    let verify = |proof: HeaderProof| proof.verify(&tracker, ChainId::Root).map(drop);
 
-    verify(certify_position(&versions[0], 50, 99)).unwrap();
-    verify(certify_position(&versions[6], 50, 199)).unwrap();
-    assert_breaks_rule(verify(certify_position(&versions[0], 51, 99)), "SEAT-5");
-    assert_breaks_rule(verify(certify_position(&versions[3], 51, 201)), "SEAT-5");
-    let last_height = 50 + TRANSITION_BLOCK_COUNT;
-    verify(certify_position(&versions[4], last_height, 201)).unwrap();
+    // The seat returns to its first key, so the keys before the first change are current again.
+    let mut network = versions[1].clone();
+    network.replace_key(ROOT, 0, versions[0].node_seeds[&ROOT][0]);
+    let mut seats = Seats::new(genesis, ROOT, &network.key_changes).unwrap();
     assert_breaks_rule(
-        verify(certify_position(&versions[6], last_height + 1, 201)),
-        "SEAT-5",
+        seats.apply_change(genesis, &network.key_changes[0]),
+        "SEAT-1",
     );
+}
 
-    let header = certify_position(&versions[0], 51, 99).header;
-    let mut descendant = certify_position(&versions[0], 1, 99).header;
+/// Rules CERT-3 and SEAT-5. The tracker has seen the change at height 50, and has been restored.
+#[test]
+fn a_replaced_key_is_refused_soon_after_a_quorum_has_applied_its_change() {
+    let versions = list_root_versions();
+    let observer = versions[0].create_tracker();
+    assert_breaks_rule(
+        certify_height(&versions[1], 60).verify(&observer, ROOT),
+        "SEAT-1",
+    );
+    for height in [60, 50, 70] {
+        verify_height(&observer, &versions[1], height).unwrap();
+    }
+    let tracker = versions[0].create_tracker();
+    tracker.restore_changes(&decode::<Vec<_>>(&encode(&observer.take_update().unwrap())).unwrap());
+    assert_eq!(observer.take_update(), None);
+
+    verify_height(&tracker, &versions[0], 50).unwrap();
+    for height in [51, 100_000] {
+        assert_breaks_rule(verify_height(&tracker, &versions[0], height), "SEAT-5");
+    }
+    let mut proof = certify_height(&versions[1], 40);
+    proof.certificate.signatures[0] = certify_height(&versions[0], 40).certificate.signatures[0];
+    assert_breaks_rule(proof.verify(&tracker, ROOT), "CERT-3");
+    proof.certificate.last_change = None;
+    assert_breaks_rule(proof.verify(&tracker, ROOT), "CERT-3");
+
+    // A forger lowers the height along its hash chain.
+    let header = certify_height(&versions[0], 51).header;
+    let mut descendant = certify_height(&versions[0], 1).header;
     descendant.parent = header.compute_digest();
     let mut proof = versions[0].certify_header(&descendant);
     (proof.header, proof.descendants) = (header, vec![descendant]);
-    assert_breaks_rule(verify(proof), "SEAT-5");
+    assert_breaks_rule(proof.verify(&tracker, ROOT), "SEAT-5");
 
     let mut fork = versions[0].clone();
-    fork.replace_key(ChainId::Root, 0, [99; 32], 100);
-    tracker
-        .add_candidates(ChainId::Root, None, &fork.key_changes)
-        .unwrap();
-    assert_breaks_rule(verify(certify_position(&fork, 51, 201)), "SEAT-4");
-
-    // A certificate may omit the changes of seats that did not sign.
-    let mut proof = certify_position(&versions[6], last_height + 1, 201);
-    proof.certificate = versions[6].sign_header(&proof.header, [0, 1, 2, 3, 7, 8, 9]);
-    verify(proof).unwrap();
+    fork.replace_key(ROOT, 0, [99; 32]);
+    assert_breaks_rule(verify_height(&tracker, &fork, 51), "SEAT-4");
 }
 
-/// Rule SEAT-4. Anyone can attach an approved change to a certificate that its seat has not signed.
+/// Rule SEAT-4. The holder of an approved key replaces its seat's signature in a real certificate. The
+/// change comes from that source, or from the verifier's network file.
 #[test]
-fn a_tracker_learns_no_change_after_the_last_one_whose_key_has_signed() {
+fn an_abandoned_change_does_not_block_the_next_one() {
     let versions = list_root_versions();
-    let genesis = &versions[0].genesis;
-    // The number of applied changes, and the signers. Seats 0 to 2 have approved changes.
-    let rows = [
-        (0, [3, 4, 5, 6, 7, 8, 9]),
-        (1, [0, 3, 4, 5, 6, 7, 8]),
-        (2, [1, 3, 4, 5, 6, 7, 8]),
-    ];
-    for (applied_count, signer_indexes) in rows {
-        let active = &versions[applied_count];
-        let tracker = CommitteeTracker::new(genesis.clone(), &[]);
-        let mut proof = certify_position(active, 50, 200);
-        proof.certificate = active.sign_header(&proof.header, signer_indexes);
-        proof.certificate.last_change = tracker
-            .add_candidates(ChainId::Root, None, &versions[3].key_changes)
-            .unwrap();
-        assert_breaks_rule(proof.verify(&tracker, ChainId::Root), "SEAT-1");
-        proof.certificate.last_change = None;
-        proof.certificate.key_changes = versions[3].key_changes.clone();
-        proof.verify(&tracker, ChainId::Root).unwrap();
-
-        let next_proof = certify_position(active, 51, 201);
-        next_proof.verify_tip(&tracker, ChainId::Root).unwrap();
-        assert_eq!(tracker.list_changes().len(), applied_count);
-        let mut other = active.clone();
-        other.replace_key(ChainId::Root, 2, [99; 32], 150);
+    for file_change_count in [0, 1, 2] {
+        let tracker = versions[file_change_count].create_tracker();
         tracker
-            .add_candidates(ChainId::Root, None, &other.key_changes)
+            .add_candidates(ROOT, None, &versions[1].key_changes)
             .unwrap();
-        let other_proof = certify_position(&other, 52, 202);
-        other_proof.verify(&tracker, ChainId::Root).unwrap();
+        let mut forged_proof = certify_height(&versions[1], 50);
+        let real_signatures = certify_height(&versions[0], 50).certificate.signatures;
+        forged_proof.certificate.signatures[1..].copy_from_slice(&real_signatures[1..]);
+        for has_format_2 in [false, true] {
+            forged_proof.certificate.has_format_2 = has_format_2;
+            assert!(forged_proof.verify(&tracker, ROOT).is_err());
+        }
+        verify_height(&tracker, &versions[0], 51).unwrap();
+
+        let mut active = versions[0].clone();
+        active.replace_key(ROOT, 0, [99; 32]);
+        assert_eq!(tracker.get_fixed_change(ROOT), None);
+        verify_height(&tracker, &active, 52).unwrap();
+        let restarted = versions[file_change_count].create_tracker();
+        restarted.restore_changes(&tracker.list_changes());
+        assert_eq!(restarted.read_page(ROOT, 0), active.key_changes);
     }
 }
 
-/// Rule SEAT-6. The tracker has the changes from its network file, and has seen no certificate.
+/// The operators have applied 7 changes to the network file, and restart the nodes much later.
 #[test]
-fn a_network_file_refuses_four_replaced_signers_from_their_views_and_at_a_tip() {
+fn changes_that_are_only_in_the_network_file_invalidate_no_block() {
     let versions = list_root_versions();
+    let tracker = versions[7].create_tracker();
+    let proof = certify_height(&versions[0], 1 << 30);
+    proof.verify_tip(&tracker, ROOT).unwrap();
+    verify_height(&tracker, &versions[7], (1 << 30) + 1).unwrap();
+    proof.verify(&tracker, ROOT).unwrap();
+}
+
+/// Rules SEAT-5 and SEAT-6. The tracker has seen no certificate, and its file's last change says that the
+/// other 7 were in effect at height 100.
+#[test]
+fn a_network_file_refuses_the_keys_that_its_changes_prove_to_be_replaced() {
+    let versions = list_root_versions();
+    let mut newest = versions[7].clone();
+    newest.make_change(
+        ROOT,
+        0,
+        [99; 32],
+        ChangeKind::Current {
+            previous_change_height: Some(100),
+        },
+    );
     let rows = [
-        (0, 50, 99, false, true),
-        (0, 50, 99, true, false),
-        (0, 50, 200, false, false),
-        (0, 200, 99, false, false),
-        (3, 50, 200, false, false),
-        (4, 50, 200, true, true),
+        (0, 100, false, true),
+        (0, 101, false, false),
+        (6, 101, false, false),
+        (7, 101, true, true),
+        (3, 50, true, false),
+        (4, 50, true, true),
     ];
-    for row @ (version, height, view, is_tip, expected) in rows {
-        let tracker = CommitteeTracker::new(versions[0].genesis.clone(), &versions[7].key_changes);
-        let proof = certify_position(&versions[version], height, view);
+    for row @ (version, height, is_tip, expected) in rows {
+        let (tracker, proof) = (
+            newest.create_tracker(),
+            certify_height(&versions[version], height),
+        );
         let result = match is_tip {
-            true => proof.verify_tip(&tracker, ChainId::Root),
-            false => proof.verify(&tracker, ChainId::Root),
+            true => proof.verify_tip(&tracker, ROOT),
+            false => proof.verify(&tracker, ROOT),
         };
         assert_eq!(result.is_ok(), expected, "row={row:?}");
     }
-}
-
-/// Rule SEAT-4. The holder of an approved key replaces its seat's signature in a real certificate.
-#[test]
-#[should_panic(expected = "ConflictingKeyChange")]
-fn an_abandoned_change_does_not_block_the_next_one() {
-    let versions = list_root_versions();
-    let tracker = versions[0].create_tracker();
-    (tracker.add_candidates(ChainId::Root, None, &versions[1].key_changes)).unwrap();
-    let forged_proof = certify_position(&versions[1], 50, 200);
-    forged_proof.verify(&tracker, ChainId::Root).ok();
-
-    let mut active = versions[0].clone();
-    active.replace_key(ChainId::Root, 0, [99; 32], 201);
-    (tracker.add_candidates(ChainId::Root, None, &active.key_changes)).unwrap();
-    let proof = certify_position(&active, 51, 201);
-    proof.verify(&tracker, ChainId::Root).unwrap();
-}
-
-/// Rule SEAT-7.
-#[test]
-fn an_abandoned_change_does_not_block_the_next_one_on_a_node() {
-    let versions = list_root_versions();
-    let tracker = versions[0].create_tracker().require_confirmation();
-    (tracker.add_candidates(ChainId::Root, None, &versions[1].key_changes)).unwrap();
-    let forged_proof = certify_position(&versions[1], 50, 200);
-    assert_breaks_rule(forged_proof.verify(&tracker, ChainId::Root), "SEAT-1");
-
-    let mut active = versions[0].clone();
-    active.replace_key(ChainId::Root, 0, [99; 32], 201);
-    let id = tracker.add_candidates(ChainId::Root, None, &active.key_changes);
-    (tracker.confirm_change(ChainId::Root, id.unwrap().unwrap())).unwrap();
-    let proof = certify_position(&active, 51, 201);
-    proof.verify(&tracker, ChainId::Root).unwrap();
-}
-
-/// Rule SEAT-7. The node has missed 7 changes, so only 3 members can announce them.
-#[test]
-fn a_node_learns_all_but_the_last_change_from_certificates() {
-    let versions = list_root_versions();
-    let tracker = versions[0].create_tracker().require_confirmation();
-    (tracker.add_candidates(ChainId::Root, None, &versions[7].key_changes)).unwrap();
-    for (change_count, expected_count) in [(1, 1), (3, 3), (7, 6)] {
-        let proof = certify_position(&versions[change_count], 50, 200);
-        let is_valid = proof.verify(&tracker, ChainId::Root).is_ok();
-        assert_eq!(is_valid, change_count == expected_count);
-        assert_eq!(tracker.list_changes().len(), expected_count);
-    }
-}
-
-/// Rule SEAT-5. The new key has signed with 6 others, so 7 nodes have applied its change.
-#[test]
-#[should_panic(expected = "the replaced key still counts")]
-fn a_replaced_key_is_refused_soon_after_a_quorum_has_applied_its_change() {
-    let versions = list_root_versions();
-    let tracker = versions[1].create_tracker();
-    let verify = |proof: HeaderProof| proof.verify(&tracker, ChainId::Root).map(drop);
-    verify(certify_position(&versions[1], 50, 200)).unwrap();
-    let result = verify(certify_position(&versions[0], 100_000, 100_200));
-    result.expect_err("the replaced key still counts");
 }

@@ -5,6 +5,8 @@ mod certificates;
 mod cited_committees;
 mod key_changes;
 mod ledger_time;
+mod legacy_cited_committees;
+mod legacy_key_changes;
 mod settlement;
 mod shard;
 mod versions;

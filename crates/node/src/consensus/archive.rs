@@ -6,7 +6,7 @@
 
 use super::{
     Digest, Finalization, Scheme,
-    block::{ConsensusBlock, convert_digest, convert_to_certificate, convert_to_finalization},
+    block::{ConsensusBlock, convert_digest, convert_to_finalization},
 };
 use crate::{
     chain::{FinalizedChain, Head},
@@ -113,13 +113,16 @@ impl MarshalArchive {
         let find_run = |contents: &Contents| {
             let first_height = contents.stored_height + 1;
             let run = first_height..=contents.find_run_end(first_height)?;
-            let (&last_height, _) = contents.finalizations.range(run).next_back()?;
+            let mut certificates: BTreeMap<_, _> = (contents.finalizations.range(run))
+                .filter_map(|(height, votes)| {
+                    let header = &contents.pending_blocks.get(height)?.block.header;
+                    Some((*height, self.scheme.convert_finalization(votes, header)?))
+                })
+                .collect();
+            let last_height = *certificates.keys().next_back()?;
             let blocks = contents.pending_blocks.range(..=last_height);
-            let entries = blocks.map(|(height, pending)| {
-                let finalization = contents.finalizations.get(height);
-                let certificate = finalization.map(|f| convert_to_certificate(f, &self.scheme));
-                (pending.block.clone(), certificate)
-            });
+            let entries = blocks
+                .map(|(height, pending)| (pending.block.clone(), certificates.remove(height)));
             Some(entries.collect())
         };
         self.contents.wait_for(find_run).await

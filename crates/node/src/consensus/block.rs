@@ -1,6 +1,6 @@
 //! Conversions between the protocol's blocks and certificates and Commonware's.
 
-use super::{Digest, Finalization, Scheme, ViewContext};
+use super::{Digest, Finalization, ViewContext};
 use bytes::{BufMut, Bytes};
 use commonware_codec::{
     Buf, Copying, DecodeExt, EncodeSize, Error, Read, Write, types::lazy::Lazy,
@@ -22,6 +22,7 @@ use shardnote_protocol::{
     digest,
     encoding::{decode, encode},
     genesis::COMMITTEE_SIZE,
+    key_change::ChangeId,
     signature::Signature,
 };
 use std::sync::Arc;
@@ -139,8 +140,11 @@ pub(super) fn convert_digest(digest: digest::Digest) -> Digest {
     Digest::from(blake3::Hash::from_bytes(digest.0))
 }
 
-/// Converts a finalization that simplex or marshal has verified.
-pub(super) fn convert_to_certificate(finalization: &Finalization, scheme: &Scheme) -> Certificate {
+/// Converts a finalization whose votes name `last_change`.
+pub(super) fn convert_to_certificate(
+    finalization: &Finalization,
+    last_change: Option<ChangeId>,
+) -> Certificate {
     let (proposal, votes) = (&finalization.proposal, &finalization.certificate);
     let signatures = (votes.signers.iter().zip(&votes.signatures)).map(|(signer, signature)| {
         let signature = signature.get().expect("a verified signature decodes");
@@ -152,7 +156,8 @@ pub(super) fn convert_to_certificate(finalization: &Finalization, scheme: &Schem
         view: proposal.round.view().get(),
         parent_view: proposal.parent.get(),
         signatures: signatures.collect(),
-        last_change: scheme.find_needed_change(finalization),
+        last_change,
+        has_format_2: false,
         key_changes: Vec::new(),
     }
 }

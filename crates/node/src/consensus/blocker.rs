@@ -1,7 +1,7 @@
 //! Delays the blocking of peers whose messages do not verify (rule SEAT-7).
 //!
-//! A valid certificate does not verify if the node lacks a key change, and a blocked peer cannot
-//! announce that change. Learning it restarts consensus, which drops the pending blocks.
+//! A peer's journal or store can hold a valid certificate that needs a key change which the node lacks,
+//! and a blocked peer cannot announce it. Once it takes effect, consensus restarts and blocks nobody.
 
 use crate::{runtime::Runtime, timing::Timing, transport::PeerBlocker};
 use commonware_actor::Feedback;

@@ -104,11 +104,8 @@ impl<E: Runtime> DeadlineMonitor<E> {
     /// Rule TIME-4. The view does not count as expired, because a longer timeout would not have saved
     /// it. The second check lets nodes with equal timeouts expire together, as rule TIME-2 needs.
     async fn end_failed_view(&self, context: &impl Runtime, position: &Position) {
-        // Rule SEAT-3: a view in which no quorum of keys can notarize needs no check.
-        let has_quorum =
-            self.replica.membership.count_future_keys(position.view) <= MAX_FAULTY_COUNT;
         let mut failure_count = 0;
-        while has_quorum && failure_count < 2 {
+        while failure_count < 2 {
             context
                 .sleep(self.replica.timeouts().view_check_interval)
                 .await;

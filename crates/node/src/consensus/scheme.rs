@@ -1,23 +1,23 @@
-//! Commonware's Ed25519 certificate scheme, with keys that depend on the view (rule SEAT-3).
+//! Commonware's Ed25519 certificate scheme, for the keys after a committee's changes (rule SEAT-3).
 //!
 //! Commonware knows each seat by its genesis key for good, so a replaced key changes neither the
 //! leader order nor the engine's epoch. Only signatures and connections use the seat's current key.
 
-use super::Finalization;
+use super::{Finalization, Vote, block::convert_to_certificate};
 use crate::{
     log::{Log, VoteId, VoteKind},
-    membership::{Membership, convert_key},
+    membership::{Membership, convert_key, select_effective_changes},
 };
 use commonware_codec::Read;
 use commonware_consensus::{
     Viewable,
     simplex::{
         scheme::{Namespace, ed25519::Scheme as GenesisScheme},
-        types::Subject,
+        types::{Finalize, Notarize, Nullify, Subject},
     },
 };
 use commonware_cryptography::{
-    BatchEntry, BatchVerifier, Digest, Verifier as _,
+    BatchEntry, BatchVerifier, Digest, Signer as _, Verifier as _,
     certificate::{self, AssemblyError, Attestation, Subject as _, Verification, Verifier},
     ed25519::{
         PublicKey, Signature,
@@ -28,105 +28,165 @@ use commonware_parallel::{Sequential, Strategy};
 use commonware_utils::{N3f1, Participant, iter::NonEmpty, ordered::Set};
 use rand::CryptoRng;
 use shardnote_protocol::{
+    certificate::Certificate as BlockCertificate,
     digest,
-    genesis::{COMMITTEE_SIZE, QUORUM_SIZE},
-    key_change::{ChangeId, KeyChange},
+    genesis::{COMMITTEE_SIZE, Genesis, MAX_FAULTY_COUNT, QUORUM_SIZE},
+    header::Header,
+    key_change::{ChangeId, Seats, count_changes, get_vote_namespace},
     verdict_cache::verify_claims,
 };
-use std::sync::{
-    Arc,
-    atomic::{AtomicUsize, Ordering},
-};
+use std::sync::Arc;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Scheme {
+    genesis: Arc<Genesis>,
     /// Signs with the node's current key, and assembles certificates.
     signer: Arc<Generic<Namespace>>,
-    /// The keys by signer index: at genesis, and after each of `changes`.
-    key_sets: Arc<[Vec<PublicKey>]>,
-    changes: Arc<[KeyChange]>,
-    /// The id of each of `changes`.
-    change_ids: Arc<[ChangeId]>,
-    /// A certificate up to this view may have been stored before the node learned of a change.
+    /// Votes use the first one. A certificate may have formed under any of them.
+    key_sets: Arc<[KeySet]>,
+    /// The node has stored the certificates up to this view, however many keys were replaced since.
     stored_view: u64,
-    /// The node's key signs only nullify votes below this view.
-    first_view: u64,
-    /// Rule SEAT-3: the number of changes whose replaced keys no longer count in a certificate.
-    pub(super) completed_change_count: Arc<AtomicUsize>,
+    /// Rule SEAT-3: the view of the node's last finalize vote, which may name an earlier change.
+    min_finalize_view: u64,
     /// Records each signature. A scheme without it only verifies.
-    pub(super) log: Option<Arc<Log>>,
+    log: Option<Arc<Log>>,
+}
+
+/// The keys of a committee after some changes, and the namespace of their votes.
+#[derive(Debug)]
+struct KeySet {
+    /// By signer index.
+    keys: Vec<PublicKey>,
+    namespace: Namespace,
+    /// The change that `namespace` names.
+    last_change: Option<ChangeId>,
+    /// Rule CERT-5: the seats of these keys, if they are changed ones and `namespace` names no change.
+    legacy_seats: Option<Seats>,
 }
 
 impl Scheme {
+    /// Returns the scheme of the changes that are in effect now, on a chain whose head has `stored_view`.
     pub fn new(membership: &Membership, stored_view: u64) -> Self {
-        let (chain, index) = (membership.local_peer.chain, membership.local_peer.index);
-        let mut key_sets = vec![
-            membership
-                .committee_keys
-                .iter()
-                .cloned()
-                .collect::<Vec<_>>(),
-        ];
-        let mut change_ids = Vec::new();
+        let (genesis, chain) = (&membership.genesis, membership.local_peer.chain);
         let changes = membership.key_changes.read(Clone::clone);
-        for change in &changes {
-            change_ids.push(change.compute_id(change_ids.last().copied()));
-            let mut keys = key_sets[key_sets.len() - 1].clone();
+        let mut seats = Seats::new(genesis, chain, &[]).expect("the chain is listed");
+        let mut keys = Vec::from_iter(membership.committee_keys.iter().cloned());
+        let create_key_set = |keys: &[PublicKey], last_change, legacy_seats| KeySet {
+            keys: keys.to_vec(),
+            namespace: Namespace::new(&get_vote_namespace(genesis, chain, last_change)),
+            last_change,
+            legacy_seats,
+        };
+        let mut key_sets = vec![create_key_set(&keys, None, None)];
+        for change in changes.iter().map(|known| &known.change) {
+            seats.replace_key(change);
             keys[usize::from(change.member_index)] = convert_key(&change.public_key);
-            key_sets.push(keys);
+            if change.is_legacy() {
+                key_sets.push(create_key_set(&keys, None, Some(seats.clone())));
+            }
+            key_sets.push(create_key_set(&keys, seats.last_change(), None));
         }
+        let effective_count = select_effective_changes(&changes).len();
+        key_sets.reverse();
+        key_sets.sort_by_key(|set| {
+            set.legacy_seats.is_some() || count_changes(set.last_change) != effective_count
+        });
         let signer = Generic {
             participants: (*membership.committee_keys).clone(),
             signer: Some((
-                Participant::new(index.into()),
+                Participant::new(membership.local_peer.index.into()),
                 membership.private_key.clone(),
             )),
-            namespace: Namespace::new(&membership.genesis.get_signing_namespace(chain)),
+            namespace: key_sets[0].namespace.clone(),
         };
         Self {
+            genesis: genesis.clone(),
             signer: Arc::new(signer),
             key_sets: key_sets.into(),
-            change_ids: change_ids.into(),
-            changes: changes.into(),
             stored_view,
-            first_view: membership.first_view().unwrap_or(u64::MAX),
-            completed_change_count: Arc::default(),
+            min_finalize_view: 0,
             log: None,
         }
     }
 
-    fn count_changes(&self, view: u64) -> usize {
-        let last_index = self
-            .changes
-            .iter()
-            .rposition(|change| change.first_view <= view);
-        last_index.map_or(0, |index| index + 1)
+    /// Lets the scheme sign the votes that `log` allows.
+    pub(super) fn enable_signing(&mut self, log: Arc<Log>) {
+        self.min_finalize_view = log.read_votes(|votes| votes.last_finalize_view());
+        self.log = Some(log);
     }
 
-    /// Rule SEAT-3: returns the index in `key_sets` of the keys that sign `subject`. A new key may
-    /// nullify before its first view, which a stopped chain could not reach otherwise.
-    fn select_key_set<D: Digest>(&self, subject: &Subject<'_, D>) -> usize {
-        match subject {
-            Subject::Nullify { .. } => self.changes.len(),
-            _ => self.count_changes(subject.view().get()),
-        }
+    /// Returns the change that the node's votes name.
+    pub(super) fn last_change(&self) -> Option<ChangeId> {
+        self.key_sets[0].last_change
     }
 
-    /// Returns the last change whose key has signed a verified `finalization`.
-    pub(super) fn find_needed_change(&self, finalization: &Finalization) -> Option<ChangeId> {
-        let (proposal, certificate) = (&finalization.proposal, &finalization.certificate);
-        let subject = Subject::Finalize { proposal };
-        let has_signed = |change: &KeyChange| {
-            let mut votes = certificate.signers.iter().zip(&certificate.signatures);
-            let vote = votes.find(|(signer, _)| signer.get() == u32::from(change.member_index));
-            let signature = vote.and_then(|(_, signature)| signature.get());
-            let namespace = subject.namespace(&self.signer.namespace);
-            signature.is_some_and(|signature| {
-                convert_key(&change.public_key).verify(namespace, &subject.message(), signature)
-            })
+    /// Tells whether the node's key has signed `vote`, under any known change.
+    pub(super) fn is_own_vote(&self, vote: &Vote) -> bool {
+        let (subject, attestation) = match vote {
+            Vote::Notarize(Notarize {
+                proposal,
+                attestation,
+            }) => (Subject::Notarize { proposal }, attestation),
+            Vote::Nullify(Nullify { round, attestation }) => {
+                (Subject::Nullify { round: *round }, attestation)
+            }
+            Vote::Finalize(Finalize {
+                proposal,
+                attestation,
+            }) => (Subject::Finalize { proposal }, attestation),
         };
-        let changes = &self.changes[..self.count_changes(proposal.view().get())];
-        Some(self.change_ids[changes.iter().rposition(has_signed)?])
+        let (index, private_key) = self.signer.signer.as_ref().expect("the node has a key");
+        let public_key = private_key.public_key();
+        attestation.signer == *index
+            && (self.key_sets.iter())
+                .filter(|set| set.keys[usize::from(*index)] == public_key)
+                .any(|set| set.verify_vote(subject, *index, attestation.signature.get()))
+    }
+
+    /// Converts a verified `finalization` of `header`. Returns `None` if no verifier would accept the
+    /// result, or if the journal has it from a run with other changes. The certificate of a descendant
+    /// then finalizes the block.
+    pub(super) fn convert_finalization(
+        &self,
+        finalization: &Finalization,
+        header: &Header,
+    ) -> Option<BlockCertificate> {
+        let (proposal, votes) = (&finalization.proposal, &finalization.certificate);
+        self.key_sets.iter().find_map(|set| {
+            let mut certificate = convert_to_certificate(finalization, set.last_change);
+            let Some(seats) = &set.legacy_seats else {
+                // One vote identifies the namespace, and only that of genesis has several key sets.
+                let is_unique = set.last_change.is_some() || self.key_sets.len() == 1;
+                let vote_count = if is_unique { 1 } else { COMMITTEE_SIZE };
+                let mut votes = votes.signers.iter().zip(&votes.signatures).take(vote_count);
+                let subject = Subject::Finalize { proposal };
+                let is_valid = votes
+                    .all(|(signer, signature)| set.verify_vote(subject, signer, signature.get()));
+                return is_valid.then_some(certificate);
+            };
+            certificate.last_change = seats
+                .legacy()?
+                .find_needed_change(certificate.signer_indexes());
+            certificate.has_format_2 = certificate.last_change.is_some();
+            let digest = header.compute_digest();
+            let result = certificate.verify_votes(&self.genesis, seats, &digest, header.version);
+            result.is_ok().then_some(certificate)
+        })
+    }
+}
+
+impl KeySet {
+    fn verify_vote<D: Digest>(
+        &self,
+        subject: Subject<'_, D>,
+        signer: Participant,
+        signature: Option<&Signature>,
+    ) -> bool {
+        let (namespace, message) = (subject.namespace(&self.namespace), subject.message());
+        (self.keys.get(usize::from(signer)).zip(signature)).is_some_and(|(key, signature)| {
+            let claim = (namespace, &message[..], &key[..], &signature[..]);
+            verify_claims([claim], || key.verify(namespace, &message, signature))
+        })
     }
 
     /// Rules CERT-2 and CERT-3. The bitmap of signers cannot repeat one.
@@ -135,7 +195,6 @@ impl Scheme {
         rng: &mut impl CryptoRng,
         subject: Subject<'_, D>,
         certificate: &Certificate,
-        keys: &[PublicKey],
     ) -> bool {
         let Certificate {
             signers,
@@ -148,9 +207,9 @@ impl Scheme {
             return false;
         }
         let entries: Option<Vec<_>> = (signers.iter().zip(signatures))
-            .map(|(signer, signature)| Some((&keys[usize::from(signer)], signature.get()?)))
+            .map(|(signer, signature)| Some((&self.keys[usize::from(signer)], signature.get()?)))
             .collect();
-        let (namespace, message) = (subject.namespace(&self.signer.namespace), subject.message());
+        let (namespace, message) = (subject.namespace(&self.namespace), subject.message());
         entries.is_some_and(|entries| {
             let claims = (entries.iter())
                 .map(|(key, signature)| (namespace, &message[..], &key[..], &signature[..]));
@@ -184,16 +243,16 @@ impl Verifier for Scheme {
         certificate: &Certificate,
         _: &impl Strategy,
     ) -> bool {
-        let view = subject.view().get();
-        let last = self.count_changes(view);
-        let first = match view <= self.stored_view {
-            true => 0,
-            false => last.min(self.completed_change_count.load(Ordering::Relaxed)),
+        // Rule SEAT-6: 3 replaced keys and 3 faulty members are no quorum.
+        let is_accepted = |set: &&KeySet| {
+            let is_replaced =
+                |&index: &usize| set.keys.get(index) != self.key_sets[0].keys.get(index);
+            let indexes = certificate.signers.iter().map(usize::from);
+            indexes.filter(is_replaced).count() <= MAX_FAULTY_COUNT
+                || subject.view().get() <= self.stored_view
         };
-        let mut key_sets = self.key_sets[first..=self.select_key_set(&subject)]
-            .iter()
-            .rev();
-        key_sets.any(|keys| self.verify_signatures(rng, subject, certificate, keys))
+        let mut key_sets = self.key_sets.iter().filter(is_accepted);
+        key_sets.any(|set| set.verify_signatures(rng, subject, certificate))
     }
 
     fn is_batchable() -> bool {
@@ -233,7 +292,7 @@ impl certificate::Scheme for Scheme {
         };
         let payload = proposal.and_then(|proposal| proposal.payload.as_ref().try_into().ok());
         let (view, payload) = (subject.view().get(), payload.map(digest::Digest));
-        let is_allowed = (view >= self.first_view || kind == VoteKind::Nullify)
+        let is_allowed = (kind != VoteKind::Finalize || view >= self.min_finalize_view)
             && self
                 .log
                 .as_ref()?
@@ -248,13 +307,7 @@ impl certificate::Scheme for Scheme {
         attestation: &Attestation<Self>,
         _: &impl Strategy,
     ) -> bool {
-        let keys = &self.key_sets[self.select_key_set(&subject)];
-        let key = keys.get(usize::from(attestation.signer));
-        let (namespace, message) = (subject.namespace(&self.signer.namespace), subject.message());
-        (key.zip(attestation.signature.get())).is_some_and(|(key, signature)| {
-            let claim = (namespace, &message[..], &key[..], &signature[..]);
-            verify_claims([claim], || key.verify(namespace, &message, signature))
-        })
+        self.key_sets[0].verify_vote(subject, attestation.signer, attestation.signature.get())
     }
 
     fn optimistic_assemble<'a, R, D, I, J>(
@@ -293,40 +346,65 @@ mod tests {
     use crate::consensus::block::{convert_digest, convert_to_finalization};
     use rand::{SeedableRng, rngs::StdRng};
     use shardnote_ledger::create_genesis_block;
-    use shardnote_protocol::{chain::ChainId, key_change::count_changes, testing::TestNetwork};
+    use shardnote_protocol::{chain::ChainId, header::BlockVersion, testing::TestNetwork};
 
-    /// Rules CERT-2 and SEAT-3. Seat 0 has a new key from view 10.
+    /// Rules CERT-2, CERT-3, CERT-5 and SEAT-6. Seats 0 to 3 have new keys from legacy changes.
     #[test]
-    fn accepts_each_key_only_in_its_views() {
-        let old = TestNetwork::new(0, 1, 1);
-        let mut new = old.clone();
-        new.replace_key(ChainId::Root, 0, [1; 32], 10);
-        let membership = Membership::new(new.genesis.clone(), &new.key_changes, &[1; 32]).unwrap();
-        // The signers, the view, the stored view and the number of completed changes. The expected
-        // value is the number of changes that a valid certificate needs.
+    fn accepts_only_certificates_whose_votes_name_the_same_keys() {
+        let mut versions = vec![TestNetwork::new(0, 1, 1)];
+        for index in 0..4 {
+            let mut network = versions[usize::from(index)].clone();
+            network.replace_legacy_key(ChainId::Root, index, [index; 32], u64::from(index) + 1);
+            network.has_legacy_votes = false;
+            versions.push(network);
+        }
+        let [first, _, _, previous, last] = &versions[..] else {
+            unreachable!("there are 5 versions")
+        };
+        let membership =
+            Membership::new(last.genesis.clone(), &last.key_changes, &[0; 32]).unwrap();
+        let mut changes = last.create_tracker().list_changes();
+        changes
+            .iter_mut()
+            .for_each(|known| known.is_in_effect = true);
+        membership.publish_key_changes(changes);
+        let mut legacy = last.clone();
+        legacy.has_legacy_votes = true;
+        let (v1, v4) = (BlockVersion::V1, BlockVersion::V4);
+        // The signers of seats 0 to 3 and of the next seats, their end index, the block's version and the
+        // stored view. The expected values are the verdict, and the stored format and change count.
         let rows = [
-            (&old, 0..7, 9, 0, 1, Some(0)),
-            (&old, 0..7, 10, 0, 0, Some(0)),
-            (&old, 0..7, 10, 0, 1, None),
-            (&old, 0..7, 10, 10, 1, Some(0)),
-            (&old, 1..8, 10, 0, 1, Some(0)),
-            (&new, 0..7, 9, 0, 0, None),
-            (&new, 0..7, 10, 0, 0, Some(1)),
-            (&new, 0..6, 10, 0, 0, None),
+            (last, last, 7, v4, 9, Some(Some((3, 4)))),
+            (last, last, 6, v4, 9, None),
+            (previous, previous, 7, v4, 9, Some(Some((3, 3)))),
+            (previous, last, 7, v4, 9, None),
+            (last, previous, 7, v4, 9, None),
+            (first, first, 7, v4, 9, None),
+            (first, first, 7, v4, 10, Some(Some((1, 0)))),
+            (&legacy, &legacy, 7, v1, 9, Some(Some((2, 4)))),
+            (&legacy, &legacy, 7, v4, 9, Some(None)),
         ];
         for (row_index, row) in rows.into_iter().enumerate() {
-            let (signers, indexes, view, stored_view, completed_count, expected) = row;
-            let mut header = create_genesis_block(&old.genesis, ChainId::Root)
+            let (first_signers, other_signers, end_index, version, stored_view, expected) = row;
+            let mut header = create_genesis_block(&last.genesis, ChainId::Root)
                 .block
                 .header;
-            header.context.view = view;
-            let digest = convert_digest(header.compute_digest());
-            let votes = convert_to_finalization(&signers.sign_header(&header, indexes), digest);
+            header.context.view = 10;
+            if version == v4 {
+                last.upgrade_header(&mut header);
+            }
+            let mut certificate = first_signers.sign_header(&header, 0..4);
+            (certificate.signatures)
+                .extend(other_signers.sign_header(&header, 4..end_index).signatures);
+            let votes =
+                convert_to_finalization(&certificate, convert_digest(header.compute_digest()));
             let scheme = Scheme::new(&membership, stored_view);
-            (scheme.completed_change_count).store(completed_count, Ordering::Relaxed);
             let is_valid = votes.verify(&mut StdRng::seed_from_u64(0), &scheme, &Sequential);
-            let change_count = is_valid.then(|| count_changes(scheme.find_needed_change(&votes)));
-            assert_eq!(change_count, expected, "row_index={row_index}");
+            let result = is_valid.then(|| {
+                let stored = scheme.convert_finalization(&votes, &header)?;
+                Some((stored.format(), count_changes(stored.last_change)))
+            });
+            assert_eq!(result, expected, "row_index={row_index}");
         }
     }
 }

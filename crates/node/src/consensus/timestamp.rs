@@ -56,7 +56,11 @@ pub(super) async fn decide_notarize_vote(
         context.sleep(delay).await;
     }
     let mut proofs = block.body.list_cited_proofs().into_iter();
-    let signers = proofs.try_for_each(|proof| replica.committees.check_cited_signers(proof));
+    let signers = proofs.try_for_each(|proof| {
+        replica
+            .committees
+            .check_cited_signers(proof, block.header.version)
+    });
     if let Err(error) = &signers {
         tracing::warn!(proposed.leader_index, %error, "the proposal cites a replaced committee");
     }

@@ -1,6 +1,6 @@
 //! Observes the vote channel: keeps each peer's latest vote, and checks that the own ones are durable.
 
-use super::{Digest, Scheme, Vote};
+use super::{Scheme, Vote};
 use crate::{
     held_votes::HeldVotes,
     log::{Log, VoteId, VoteKind},
@@ -9,10 +9,8 @@ use crate::{
 };
 use bytes::Bytes;
 use commonware_codec::{Copying, DecodeExt};
-use commonware_consensus::{Viewable, simplex::types::Attributable};
-use commonware_parallel::Sequential;
+use commonware_consensus::Viewable;
 use commonware_utils::sync::Mutex;
-use rand::CryptoRng;
 use std::sync::Arc;
 
 impl From<&Vote> for VoteId {
@@ -56,7 +54,6 @@ impl Tap for VoteTap {
 
 /// Returns the vote in `bytes` if `log` does not cover it, although the node's key has signed it.
 pub(crate) fn find_uncovered_vote(
-    rng: &mut impl CryptoRng,
     membership: &Membership,
     log: &Log,
     bytes: &[u8],
@@ -66,11 +63,5 @@ pub(crate) fn find_uncovered_vote(
     if log.read_votes(|votes| votes.covers_vote(id)) {
         return None;
     }
-    let scheme = Scheme::new(membership, 0);
-    let (signer, is_valid) = match &vote {
-        Vote::Notarize(v) => (v.signer(), v.verify(rng, &scheme, &Sequential)),
-        Vote::Nullify(v) => (v.signer(), v.verify::<_, Digest>(rng, &scheme, &Sequential)),
-        Vote::Finalize(v) => (v.signer(), v.verify(rng, &scheme, &Sequential)),
-    };
-    (is_valid && signer.get() == u32::from(membership.local_peer.index)).then_some(id)
+    Scheme::new(membership, 0).is_own_vote(&vote).then_some(id)
 }

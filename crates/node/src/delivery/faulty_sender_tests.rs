@@ -181,7 +181,7 @@ fn run_zone(
 fn a_buffered_report_with_a_replaced_key_does_not_stop_the_zone() {
     let mut old = TestNetwork::new(1, 1, 1);
     let mut new = old.clone();
-    new.replace_key(SHARD, 0, [1; 32], 1);
+    new.replace_key(SHARD, 0, [1; 32]);
     let headers = create_headers(&old, 3);
     let honest_reports = create_short_reports(&new, &headers);
     let faulty_reports = vec![

@@ -211,9 +211,8 @@ impl<E: Runtime> Recovery<E> {
 
     /// Rule LOG-6.
     fn check_held_vote(&self, peer: PeerId, bytes: &[u8]) -> Result<(), NodeError> {
-        let (replica, mut rng) = (&self.replica, self.context.child("verifier"));
-        if let Some(vote) = find_uncovered_vote(&mut rng, &replica.membership, &replica.log, bytes)
-        {
+        let replica = &self.replica;
+        if let Some(vote) = find_uncovered_vote(&replica.membership, &replica.log, bytes) {
             if replica.log.reject_unless_covered(vote)? {
                 tracing::error!(%peer, ?vote, "LOG-6: a peer holds a vote of this key that is not in the log. The log was restored, or the key runs twice");
                 *self.rejoin_bound.lock() = RejoinBound::new(self.context.current());

@@ -4,7 +4,7 @@ use crate::{
     FinalizedChain,
     delivery::message::{self as delivery, Cursor},
     recovery::{
-        key_changes::KeyChangeMessage,
+        key_changes::{Announcement, KeyChangeMessage},
         message::{self as recovery, Request, Response},
     },
 };
@@ -15,7 +15,7 @@ use rand::{
 use shardnote_history::SEGMENT_LIMIT;
 use shardnote_protocol::{
     block::{Block, ShardReport},
-    certificate::{Certificate, HeaderProof, Segment},
+    certificate::{HeaderProof, Segment},
     digest::Digest,
     encoding::{decode, encode},
     key_change::ChangeId,
@@ -50,18 +50,17 @@ fn choose_false_number(number: u64, rng: &mut impl Rng) -> u64 {
 }
 
 impl StolenKey<'_> {
-    /// Makes `proof` a valid one from before the change.
+    /// Adds the key's vote to `proof`, which stays valid only if it is from before the change.
     fn sign_proof(&self, proof: &mut HeaderProof) {
         let header = proof.descendants.last().unwrap_or(&proof.header);
         let seed = &self.network.node_seeds[&header.chain][usize::from(self.signer_index)];
-        let namespace = Certificate::get_finalize_namespace(&self.network.genesis, header.chain);
         let certificate = &mut proof.certificate;
+        let namespace = certificate.get_finalize_namespace(&self.network.genesis, header.chain);
         let message = certificate.encode_message(&header.compute_digest());
         let signature = SigningKey::from_seed(seed).sign(&namespace, &message);
         (certificate.signatures).retain(|(index, _)| *index != self.signer_index);
         certificate.signatures.push((self.signer_index, signature));
         certificate.signatures.sort_by_key(|(index, _)| *index);
-        certificate.last_change = None;
     }
 }
 
@@ -154,9 +153,13 @@ impl MessageForger {
             | recovery::Message::KeyChanges(..)
                 if rng.random_ratio(1, 4) =>
             {
-                let announcement = KeyChangeMessage::Announcement(ChangeId {
+                let last_change = ChangeId {
                     change_count: choose_false_number(1, rng) as u32,
                     digest: Digest(rng.random()),
+                };
+                let announcement = KeyChangeMessage::Announcement(Announcement {
+                    last_change,
+                    effective_change: Some(last_change),
                 });
                 message = recovery::Message::KeyChanges(self.chain.history().chain(), announcement);
                 "false_key_announcement"

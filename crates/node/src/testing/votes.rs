@@ -3,6 +3,7 @@
 use crate::{
     PeerId, SendFunction,
     consensus::{Digest, Vote},
+    split_key_prefix,
 };
 use commonware_codec::DecodeExt;
 use commonware_consensus::Viewable;
@@ -25,7 +26,7 @@ impl VoteLog {
     pub(super) fn wrap_sender(&self, signer: PeerId, send: SendFunction) -> SendFunction {
         let log = self.clone();
         Arc::new(move |recipients, message, is_priority| {
-            if let Ok(vote) = Vote::decode(message.clone()) {
+            if let Ok(vote) = Vote::decode(split_key_prefix(&message).1) {
                 log.record_vote(signer, &vote);
             }
             send(recipients, message, is_priority);

@@ -15,9 +15,32 @@ use commonware_p2p::{
 use commonware_runtime::IoBufs;
 use commonware_utils::sync::Mutex;
 use futures::stream::{BoxStream, StreamExt};
+use shardnote_protocol::key_change::ChangeId;
 use std::{fmt, io, num::NonZeroUsize, sync::Arc, time::SystemTime};
 
-/// Observes the traffic of a [`CommitteeChannel`].
+/// Starts a consensus message after a key change, and precedes the id of that change. Commonware's
+/// own messages start with a small tag or a big-endian counter.
+const KEY_PREFIX_MARKER: [u8; 4] = *b"\xffkey";
+
+/// Returns the key change that the sender of a consensus `message` votes under, and Commonware's message.
+pub fn split_key_prefix(message: &Bytes) -> (Option<ChangeId>, Bytes) {
+    let mut suffix = &message[..];
+    match borsh::BorshDeserialize::deserialize(&mut suffix) {
+        Ok((KEY_PREFIX_MARKER, id)) => (Some(id), message.slice_ref(suffix)),
+        _ => (None, message.clone()),
+    }
+}
+
+/// The inverse of [`split_key_prefix`].
+pub fn add_key_prefix(last_change: Option<ChangeId>, message: Bytes) -> Bytes {
+    let Some(id) = last_change else {
+        return message;
+    };
+    let prefix = borsh::to_vec(&(KEY_PREFIX_MARKER, id)).expect("a vector accepts every write");
+    [&prefix[..], &message].concat().into()
+}
+
+/// Observes the traffic of a [`CommitteeChannel`], without key prefixes.
 pub(crate) trait Tap: Send + Sync {
     /// Runs on the sender's task before `message` is queued.
     fn observe_outbound(&self, message: &Bytes);
@@ -32,6 +55,8 @@ pub(crate) struct CommitteeChannel {
     capacity: NonZeroUsize,
     membership: Arc<Membership>,
     tap: Option<Arc<dyn Tap>>,
+    /// The argument of [`Self::restrict_to_keys`].
+    last_change: Option<ChangeId>,
 }
 
 impl CommitteeChannel {
@@ -46,6 +71,16 @@ impl CommitteeChannel {
             capacity: channel.capacity,
             membership: membership.clone(),
             tap,
+            last_change: None,
+        }
+    }
+
+    /// Rule SEAT-3: returns a handle that exchanges messages only with peers that vote under
+    /// `last_change`. Commonware would block the others for signatures that it cannot verify.
+    pub fn restrict_to_keys(&self, last_change: Option<ChangeId>) -> Self {
+        Self {
+            last_change,
+            ..self.clone()
         }
     }
 
@@ -76,8 +111,12 @@ impl Receiver for CommitteeChannel {
             let Some(sender) = self.membership.committee.find_peer(&key) else {
                 continue;
             };
+            let (last_change, message) = split_key_prefix(&message);
             if let Some(tap) = &self.tap {
                 tap.observe_inbound(sender, &message);
+            }
+            if last_change != self.last_change {
+                continue;
             }
             let genesis_key = &self.membership.committee_keys[usize::from(sender.index)];
             return Ok((genesis_key.clone(), message.into()));
@@ -128,6 +167,7 @@ impl CheckedSender for AddressedSender<'_> {
         if let Some(tap) = &self.channel.tap {
             tap.observe_outbound(&message);
         }
+        let message = add_key_prefix(self.channel.last_change, message);
         let membership = &self.channel.membership;
         let keys = (self.recipients.iter()).filter_map(|key| membership.find_connection_key(key));
         (self.channel.send)(keys.collect(), message, is_priority);

@@ -18,6 +18,7 @@ mod version;
 pub(crate) use authenticated::start_network;
 pub use channel::{Channel, ChannelReceiver, ChannelSender};
 pub(crate) use committee::{CommitteeChannel, PeerBlocker, Tap};
+pub use committee::{add_key_prefix, split_key_prefix};
 
 use bytes::Bytes;
 use commonware_cryptography::ed25519::PublicKey;

@@ -11,6 +11,7 @@ use shardnote_node::{
 };
 use shardnote_protocol::{
     block::Block,
+    certificate::CertificateVerifier,
     chain::{ChainId, ZoneId},
 };
 use std::{
@@ -57,7 +58,12 @@ fn finalizations_convert_to_certificates_that_verify() {
             assert_eq!(*proof.verify(genesis, SHARD).unwrap(), header);
             let zone = ChainId::Zone(ZoneId(0));
             let digest = header.compute_digest();
-            assert!(proof.certificate.verify(genesis, zone, &digest).is_err());
+            let position = proof.get_position(zone);
+            assert!(
+                genesis
+                    .verify_certificate(&proof.certificate, &digest, position)
+                    .is_err()
+            );
         }
         let (view, leader_index) = shard.get_chain(0).view();
         let last = blocks.last().unwrap().header.context;

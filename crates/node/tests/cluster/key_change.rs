@@ -12,7 +12,6 @@ use shardnote_node::{
 };
 use shardnote_protocol::{
     chain::{ChainId, ZoneId},
-    committee_tracker::{COMMITTEE_TRANSITION_BLOCK_COUNT, TRANSITION_BLOCK_COUNT},
     key_change::count_changes,
     testing::TestNetwork,
 };
@@ -21,14 +20,9 @@ use std::sync::Arc;
 const ZONE: ChainId = ChainId::Zone(ZoneId(0));
 
 /// Replaces the key of a node, restarts the others one at a time, and then starts it.
-/// Returns the first view of the new key, and the number of views in which the old key has voted.
-async fn replace_key(shard: &mut Shard, index: u8, view_delay: u64) -> (u64, usize) {
+async fn replace_key(shard: &mut Shard, index: u8) {
     shard.crash_nodes([index]).await;
-    let first_view = shard.get_chain(9).view().0 + view_delay;
-    (shard
-        .cluster
-        .replace_key(get_peer(index), [index; 32], first_view))
-    .await;
+    (shard.cluster.replace_key(get_peer(index), [index; 32])).await;
     for other in (0..10).filter(|other| *other != index) {
         let height = shard.get_height(
             (other + 1..10)
@@ -42,25 +36,17 @@ async fn replace_key(shard: &mut Shard, index: u8, view_delay: u64) -> (u64, usi
         shard.wait_until_voting().await;
         assert!(shard.get_height(other) > height, "the chain did not stop");
     }
-    let old_vote_count = shard.cluster.votes.list_views(get_peer(index)).len();
     shard.start_nodes([index]).await;
     shard.wait_until_voting().await;
-    (first_view, old_vote_count)
 }
 
 /// Rules SEAT-1 to SEAT-3.
 #[test]
 fn replaced_keys_vote_and_their_certificates_name_their_changes() {
     run_shard(30, async |shard| {
-        replace_key(shard, 4, 2).await;
-        let (first_view, old_vote_count) = replace_key(shard, 0, 200).await;
+        replace_key(shard, 4).await;
+        replace_key(shard, 0).await;
         shard.assert_node_votes(0).await;
-        let views = shard.cluster.votes.list_views(get_peer(0));
-        assert!(views[old_vote_count - 1] + 100 < first_view);
-        assert!(
-            views[old_vote_count] >= first_view,
-            "first_view={first_view} views={views:?}"
-        );
 
         let (chain, committees) = (shard.get_chain(9), shard.cluster.network.create_tracker());
         let mut change_counts = Vec::new();
@@ -71,17 +57,18 @@ fn replaced_keys_vote_and_their_certificates_name_their_changes() {
             change_counts.push(count_changes(proof.certificate.last_change));
         }
         assert!(change_counts.contains(&0) && change_counts.contains(&1));
+        assert!(change_counts.is_sorted());
         assert_eq!(change_counts.last(), Some(&2));
     });
 }
 
-/// Rule SEAT-3: approvals take days, and the old key votes until its last peer has restarted.
+/// Rule SEAT-3: the old key votes until 4 of its peers have restarted.
 #[test]
-fn a_first_view_in_the_past_stops_neither_the_chain_nor_a_peer() {
+fn an_old_node_that_keeps_running_stops_neither_the_chain_nor_a_peer() {
     run_shard(33, async |shard| {
         shard.wait_for_progress().await;
         let old_node = shard.cluster.nodes.remove(&get_peer(0)).unwrap();
-        shard.cluster.install_key_change(get_peer(0), [0; 32], 1);
+        shard.cluster.install_key_change(get_peer(0), [0; 32]);
         for index in 1..10 {
             shard.crash_nodes([index]).await;
             shard.sleep_ms(700).await;
@@ -89,37 +76,134 @@ fn a_first_view_in_the_past_stops_neither_the_chain_nor_a_peer() {
             shard.wait_until_voting().await;
             shard.wait_for_progress().await;
         }
-        assert!(old_node.chain.view().0 > 20);
+        assert!(old_node.chain.view().0 + 5 < shard.get_chain(9).view().0);
         assert_eq!(shard.cluster.list_blocked_peers().await, []);
     });
 }
 
-/// Rule SEAT-3.
+fn count_head_changes(shard: &Shard, index: u8) -> usize {
+    let head = shard.get_chain(index).head();
+    count_changes(
+        head.certificate
+            .as_ref()
+            .and_then(|certificate| certificate.last_change),
+    )
+}
+
+/// Rule SEAT-3. The other nodes keep the old network file, and never restart.
 #[test]
-fn a_committee_completes_a_change_after_its_transition_or_three_further_changes() {
-    let mut network = TestNetwork::new(0, 1, 1);
-    let id = network.replace_key(SHARD, 0, [0; 32], 1).compute_id(None);
-    let (tracker, first_height) = (network.create_tracker(), 2 * TRANSITION_BLOCK_COUNT);
-    let end_height = first_height + COMMITTEE_TRANSITION_BLOCK_COUNT;
-    let rows = [
-        (None, first_height - 1, 0),
-        (Some(id), first_height, 0),
-        (Some(id), end_height - 1, 0),
-        (None, end_height, 1),
-    ];
-    for (last_change, height, expected_count) in rows {
-        let count = tracker.count_completed_changes(SHARD, last_change, height);
-        assert_eq!(count, expected_count, "height={height}");
+fn a_change_takes_effect_on_all_nodes_once_four_have_applied_it() {
+    run_shard(37, async |shard| {
+        shard.wait_for_progress().await;
+        shard.crash_nodes([0]).await;
+        shard.cluster.install_key_change(get_peer(0), [0; 32]);
+        for index in 1..=4 {
+            shard.crash_nodes([index]).await;
+            shard.start_nodes([index]).await;
+            shard.run_load(3000).await;
+            shard.wait_for_progress().await;
+            for other in 1..10 {
+                let count = count_head_changes(shard, other);
+                assert_eq!(
+                    count,
+                    usize::from(index == 4),
+                    "index={index} other={other}"
+                );
+            }
+        }
+    });
+}
+
+/// Rule SEAT-3. Three nodes have applied a change, and their operators take it back.
+#[test]
+fn a_committee_continues_with_another_change_after_an_abandoned_one() {
+    run_shard(38, async |shard| {
+        let old_network = shard.cluster.network.clone();
+        shard.cluster.install_key_change(get_peer(9), [99; 32]);
+        shard.crash_nodes(1..4).await;
+        shard.start_nodes(1..4).await;
+        shard.wait_for_progress().await;
+
+        shard.crash_nodes([0, 4, 5]).await;
+        shard.cluster.network = old_network;
+        shard.cluster.replace_key(get_peer(0), [0; 32]).await;
+        shard.start_nodes([0, 4, 5]).await;
+        shard.crash_nodes([6, 7]).await;
+        shard.start_nodes([6, 7]).await;
+        shard.run_load(5000).await;
+        shard.wait_until_voting().await;
+        // Every quorum now includes the new key, seat 9 and the three nodes.
+        shard.crash_nodes(6..9).await;
+        shard.wait_for_progress().await;
+        assert_eq!(count_head_changes(shard, 1), 1);
+    });
+}
+
+/// Rule SEAT-3. Four nodes are down, and the key of one is lost. No block is needed to replace it.
+#[test]
+fn a_change_takes_effect_on_a_halted_chain() {
+    run_shard(39, async |shard| {
+        shard.wait_for_progress().await;
+        shard.crash_nodes(0..8).await;
+        shard.cluster.replace_key(get_peer(0), [0; 32]).await;
+        shard.start_nodes([0, 4, 5, 6, 7]).await;
+        shard.run_load(4000).await;
+        let height = shard.get_height(9);
+        for index in [0, 4, 5, 6, 7, 8, 9] {
+            let node = &shard.cluster.nodes[&get_peer(index)];
+            assert_eq!(node.count_effective_changes(), 1, "index={index}");
+        }
+        shard.start_nodes([3]).await;
+        shard.wait_until_voting().await;
+        shard.crash_nodes([3]).await;
+        shard.wait_for_progress().await;
+        assert!(shard.get_height(9) > height && count_head_changes(shard, 9) == 1);
+    });
+}
+
+/// Rule SEAT-7. Three nodes of the shard are down, and only the zone's network file has the changes.
+#[test]
+fn changes_that_reach_the_parent_first_do_not_halt_the_child() {
+    for change_count in [1, 3] {
+        run_shard(40, async |shard| {
+            let old_network = shard.cluster.network.clone();
+            shard.crash_nodes(6 + change_count..10).await;
+            for index in 0..change_count {
+                shard
+                    .cluster
+                    .install_key_change(get_peer(index), [index; 32]);
+            }
+            for peer in list_peers(ZONE).take(4) {
+                shard.cluster.start_node(peer).await;
+            }
+            shard.cluster.network = old_network;
+            shard.run_load(5000).await;
+            let height = shard.get_height(5) + 3;
+            (shard.run_load_until("the shard finalizes", |shard| shard.get_height(5) > height))
+                .await;
+            let node = &shard.cluster.nodes[&get_peer(5)];
+            assert_eq!(node.find_neighbor(&[0; 32]), None);
+        });
     }
-    for (index, expected_count) in (1..).zip([0, 0, 1, 2]) {
-        network.replace_key(SHARD, index, [index; 32], u64::from(index) + 1);
+}
+
+/// Rule SEAT-3. All nodes restart before the first finalization under the new change.
+#[test]
+fn no_restart_takes_the_votes_back_to_an_earlier_change() {
+    run_shard(41, async |shard| {
+        shard.wait_for_progress().await;
+        shard.crash_nodes(0..10).await;
+        shard.cluster.replace_key(get_peer(0), [0; 32]).await;
+        shard.start_nodes(0..7).await;
+        shard.run_load(4000).await;
+        shard.crash_nodes(0..7).await;
+        shard.start_nodes([1]).await;
+        assert_eq!(count_head_changes(shard, 1), 0);
         assert_eq!(
-            network
-                .create_tracker()
-                .count_completed_changes(SHARD, None, 10),
-            expected_count
+            shard.cluster.nodes[&get_peer(1)].count_effective_changes(),
+            1
         );
-    }
+    });
 }
 
 /// Rule SEAT-3: the old key is still running, and it is one of only seven.
@@ -128,10 +212,9 @@ fn the_old_key_no_longer_counts_toward_a_quorum() {
     run_shard(31, async |shard| {
         shard.wait_for_progress().await;
         shard.crash_nodes(1..10).await;
-        let old_node = shard.cluster.nodes.remove(&get_peer(0)).unwrap();
-        let first_view = old_node.chain.view().0;
+        let _old_node = shard.cluster.nodes.remove(&get_peer(0)).unwrap();
         let cluster = &mut shard.cluster;
-        cluster.install_key_change(get_peer(0), [0; 32], first_view);
+        cluster.install_key_change(get_peer(0), [0; 32]);
         shard.start_nodes(1..7).await;
         shard.run_load(1000).await;
         let height = shard.get_height(1);
@@ -142,7 +225,7 @@ fn the_old_key_no_longer_counts_toward_a_quorum() {
     });
 }
 
-/// Rule SEAT-7. The shard keeps its old network file, and sees no certificate of its zone.
+/// Rule SEAT-7. The shard keeps its old network file, and the change takes effect with the seventh node.
 #[test]
 fn a_child_follows_the_key_change_of_its_parent_and_remembers_it() {
     run_shard(32, async |shard| {
@@ -155,9 +238,9 @@ fn a_child_follows_the_key_change_of_its_parent_and_remembers_it() {
         let find_seats = |shard: &Shard| {
             [old_seed, new_seed].map(|seed| shard.cluster.nodes[&child].find_neighbor(&seed))
         };
-        shard.cluster.install_key_change(seat, new_seed, 1);
-        let announcers: Vec<_> = list_peers(ZONE).take(4).collect();
-        for (peer, is_adopted) in announcers.iter().zip([false, false, false, true]) {
+        shard.cluster.install_key_change(seat, new_seed);
+        let announcers: Vec<_> = list_peers(ZONE).take(7).collect();
+        for (peer, is_adopted) in announcers.iter().zip((1..=7).map(|count| count == 7)) {
             shard.cluster.start_node(*peer).await;
             shard.run_load(1500).await;
             let expected = [!is_adopted, is_adopted].map(|is_known| is_known.then_some(seat));
@@ -191,12 +274,12 @@ fn a_wiped_node_learns_the_key_changes_of_a_neighbor_from_its_own_committee() {
     run_shard(34, async |shard| {
         let (old_network, new_seed) = (shard.cluster.network.clone(), [9; 32]);
         let seat = list_peers(ZONE).last().unwrap();
-        shard.cluster.install_key_change(seat, new_seed, 1);
-        for peer in list_peers(ZONE).take(4) {
+        shard.cluster.install_key_change(seat, new_seed);
+        for peer in list_peers(ZONE).take(7) {
             shard.cluster.start_node(peer).await;
         }
         shard.run_load(3000).await;
-        let announcers = Vec::from_iter(list_peers(ZONE).take(4));
+        let announcers = Vec::from_iter(list_peers(ZONE).take(7));
         shard.cluster.crash_nodes(&announcers).await;
         shard.crash_nodes([9]).await;
         (shard.cluster.restore_data(get_peer(9), Default::default())).await;
@@ -215,8 +298,7 @@ fn nodes_that_have_missed_a_change_of_their_committee_learn_it_and_vote() {
         let old_network = shard.cluster.network.clone();
         shard.wait_for_progress().await;
         shard.crash_nodes(0..9).await;
-        let first_view = shard.get_chain(9).view().0;
-        (shard.cluster.replace_key(get_peer(0), [0; 32], first_view)).await;
+        (shard.cluster.replace_key(get_peer(0), [0; 32])).await;
         shard.cluster.set_all_links(get_peer(9), None).await;
         let late_node = shard.cluster.nodes.remove(&get_peer(9)).unwrap();
         shard.start_nodes(0..8).await;
@@ -239,7 +321,7 @@ fn a_committee_that_knows_no_key_of_its_parent_learns_them_from_a_gateway() {
     run_shard(36, async |shard| {
         let mut network = shard.cluster.network.clone();
         for index in 0..10 {
-            network.replace_key(ZONE, index, [index; 32], u64::from(index) + 1);
+            network.replace_key(ZONE, index, [index; 32]);
         }
         let mut block = create_genesis_block(&network.genesis, ZONE).block;
         (block.header.height, block.header.context.view) = (1, 20);
@@ -253,7 +335,7 @@ fn a_committee_that_knows_no_key_of_its_parent_learns_them_from_a_gateway() {
         let add_gateway = |inputs: &mut NodeInputs| inputs.gateways = vec![client];
         (shard.cluster.start_modified_node(get_peer(9), add_gateway)).await;
         shard.sleep_ms(12_000).await;
-        for seat in list_peers(ZONE).take(7) {
+        for seat in list_peers(ZONE) {
             let node = &shard.cluster.nodes[&get_peer(9)];
             assert_eq!(node.find_neighbor(&[seat.index; 32]), Some(seat));
         }

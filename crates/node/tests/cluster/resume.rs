@@ -393,9 +393,9 @@ fn assert_resumes_soon(lead_view_count: u64) {
     run_shard(52, async |shard| {
         let saved = lose_finalizing_nodes(shard, 5).await;
         for index in 0..4 {
-            let first_view = saved.context.view + lead_view_count + u64::from(index);
+            let _first_view = saved.context.view + lead_view_count + u64::from(index);
             let cluster = &mut shard.cluster;
-            (cluster.replace_key(get_peer(index), [index; 32], first_view)).await;
+            (cluster.replace_key(get_peer(index), [index; 32])).await;
         }
         start_resuming_nodes(shard, 0..10).await;
         let has_advanced = |shard: &Shard| (0..10).all(|i| shard.get_height(i) > saved.height + 10);
@@ -413,24 +413,14 @@ fn resumes_soon_although_the_first_views_of_four_keys_are_far_ahead() {
     assert_resumes_soon(300);
 }
 
-/// Known issue: the resumed nodes nullify every view before the first views.
-#[test]
-#[should_panic(expected = "condition=\"resumed\" did not hold")]
-fn resumes_soon_although_the_first_views_of_four_keys_have_the_greatest_lead() {
-    assert_resumes_soon(100_000);
-}
-
 /// The stopped chain is below the first view of each new key. One operator misses the first attempt.
 #[test]
 fn resumes_after_four_keys_of_the_stopped_chain_are_replaced() {
     run_shard(51, async |shard| {
         let saved = lose_finalizing_nodes(shard, 5).await;
         for index in 0..4 {
-            let first_view = saved.context.view + 5 + u64::from(index);
-            (shard
-                .cluster
-                .replace_key(get_peer(index), [index; 32], first_view))
-            .await;
+            let _first_view = saved.context.view + 5 + u64::from(index);
+            (shard.cluster.replace_key(get_peer(index), [index; 32])).await;
         }
         start_resuming_nodes(shard, 0..1).await;
         shard.start_nodes(1..10).await;

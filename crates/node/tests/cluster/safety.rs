@@ -347,7 +347,7 @@ fn a_parent_votes_for_no_report_of_a_replaced_committee_that_its_state_still_acc
             let replace_keys = |count: u8, first_seed: u8| {
                 let mut signers = network.clone();
                 for index in 0..count {
-                    signers.replace_key(
+                    signers.replace_legacy_key(
                         SHARD,
                         index,
                         [first_seed + index; 32],
@@ -401,15 +401,17 @@ fn a_parent_votes_for_no_report_of_a_replaced_committee_that_its_state_still_acc
     }
 }
 
-/// Rule SEAT-7. Every node of the zone receives a certificate with the key of an approved change, and
-/// three leaders propose it in either format. The control is a change that 4 nodes have applied.
+/// Rules SEAT-7 and SEAT-8. Every node of the zone receives a legacy certificate with the key of an
+/// approved change, and three leaders propose it in either format. The control has votes that name it.
 #[test]
-fn a_parent_records_no_change_that_only_three_nodes_have_applied() {
-    for (has_format_1, applied_count) in [(false, 3), (true, 3), (false, 4)] {
+fn a_parent_records_no_change_that_no_vote_names() {
+    for format in [1, 2, 3] {
         create_runner(86).start(|context| async move {
             let network = TestNetwork::new(86, 1, 1);
             let mut signers = network.clone();
-            signers.replace_key(SHARD, 6, [1; 32], 90);
+            signers.replace_legacy_key(SHARD, 6, [1; 32], 90);
+            let has_format_1 = format == 1;
+            signers.has_legacy_votes = format < 3;
             let mut header = create_genesis_block(&network.genesis, SHARD).block.header;
             (header.height, header.context.view) = (51, 100);
             let mut proof = signers.certify_header(&header);
@@ -438,10 +440,6 @@ fn a_parent_records_no_change_that_only_three_nodes_have_applied() {
             for peer in &zone_peers {
                 cluster.start_node(*peer).await;
             }
-            cluster.install_key_change(get_peer(6), [1; 32], 90);
-            for peer in list_peers(SHARD).take(applied_count) {
-                cluster.start_node(peer).await;
-            }
             cluster.context.sleep(Duration::from_secs(10)).await;
             for node in zone_peers.iter().map(|peer| &cluster.nodes[peer]) {
                 let head = node.chain.head();
@@ -450,8 +448,8 @@ fn a_parent_records_no_change_that_only_three_nodes_have_applied() {
                 let is_connected = node.find_neighbor(&[1; 32]).is_some();
                 assert_eq!(
                     [is_recorded, is_connected],
-                    [applied_count == 4; 2],
-                    "has_format_1={has_format_1}, applied_count={applied_count}"
+                    [format == 3; 2],
+                    "format={format}"
                 );
             }
         });

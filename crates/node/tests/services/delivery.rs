@@ -110,16 +110,10 @@ fn settles_after_33_key_changes_on_any_tier() {
                 .cluster
                 .crash_nodes(&Vec::from_iter(list_peers(chain)))
                 .await;
-            // The last change supersedes the mistyped first views of the others.
             for number in 1..=32 {
-                (network.cluster).install_key_change(peer, [number; 32], u64::from(number) << 40);
+                (network.cluster).install_key_change(peer, [number; 32]);
             }
-            let first_view =
-                (network.cluster.votes.list_views(peer).last()).map_or(1, |view| view + 1);
-            network
-                .cluster
-                .replace_key(peer, [33; 32], first_view)
-                .await;
+            network.cluster.replace_key(peer, [33; 32]).await;
             for peer in list_peers(chain) {
                 network.cluster.start_node(peer).await;
             }

@@ -135,7 +135,7 @@ fn a_parent_accepts_the_keys_that_its_state_has_recorded() {
         let (seat, new_seed) = (get_shard_peer(0), [33; 32]);
         let [shard_peers, zone_peers] = [SHARD, ZONE].map(|c| Vec::from_iter(list_peers(c)));
         network.cluster.crash_nodes(&shard_peers).await;
-        network.cluster.replace_key(seat, new_seed, 1).await;
+        network.cluster.replace_key(seat, new_seed).await;
         for peer in &shard_peers[..8] {
             network.cluster.start_node(*peer).await;
         }
@@ -171,15 +171,12 @@ fn a_node_whose_key_is_replaced_names_that_in_its_health() {
     run_network(&[SHARD], async |network| {
         let (seat, peers) = (get_shard_peer(0), Vec::from_iter(list_peers(SHARD).skip(1)));
         let old_network = network.cluster.network.clone();
-        network.cluster.install_key_change(seat, [33; 32], 1);
+        network.cluster.install_key_change(seat, [33; 32]);
         let change = network.cluster.network.key_changes[0].clone();
         network.cluster.crash_nodes(&peers).await;
         network.cluster.crash_node(seat).await;
         let mut batch = WriteBatch::new();
-        let changes = vec![KnownChange {
-            change,
-            height: None,
-        }];
+        let changes = vec![KnownChange::new(change)];
         batch.put(Table::Metadata, b"key_changes".to_vec(), encode(&changes));
         (network.cluster.disks[&seat]
             .store
@@ -356,12 +353,8 @@ fn resumes_below_a_cited_block_in_the_log_of_an_earlier_release() {
 async fn replace_keys(network: &mut Network, chain: ChainId, seat_count: usize) {
     for seat in list_peers(chain).take(seat_count) {
         let peers = Vec::from_iter(network.cluster.nodes.keys().copied());
-        let first_view = network.get_header(chain).context.view + 3;
         network.cluster.stop_nodes(&peers).await;
-        (network
-            .cluster
-            .replace_key(seat, [33 + seat.index; 32], first_view))
-        .await;
+        (network.cluster.replace_key(seat, [33 + seat.index; 32])).await;
         for peer in peers {
             network.cluster.start_node(peer).await;
         }
@@ -414,9 +407,7 @@ fn a_shard_and_a_zone_resume_with_a_network_file_that_lacks_their_key_change() {
     assert_resume_with_genesis_file(ZONE);
 }
 
-/// Known issue: the root has no parent, and takes no child's word for its own keys.
 #[test]
-#[should_panic(expected = "the resume waits")]
 fn the_root_resumes_with_a_network_file_that_lacks_its_key_change() {
     assert_resume_with_genesis_file(ChainId::Root);
 }

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, sync::Arc};
 use rand::{RngExt, seq::SliceRandom};
 use shardnote_api::health::HealthSource;
 use shardnote_node::{Membership, PeerId, testing::list_peers};
-use shardnote_protocol::chain::ChainId;
+use shardnote_protocol::{chain::ChainId, genesis::COMMITTEE_SIZE};
 
 use super::Nodes;
 use crate::fault::{DiskOutcome, Fault, FaultKind};
@@ -50,7 +50,7 @@ impl Nodes {
             has_stopped_old_node: false,
         };
         if let FaultKind::KeyChange {
-            view_offset,
+            restart_count,
             stops_old_node,
         } = fault.kind
         {
@@ -64,10 +64,16 @@ impl Nodes {
             {
                 return;
             }
-            let first_view = self.find_view(chain).0.saturating_add_signed(view_offset);
-            (self.keys).replace_key(chain, seat.index, self.rng.random(), first_view.max(1));
-            if view_offset < 0 {
-                self.count_fault("key_change_with_past_view");
+            (self.keys).replace_key(chain, seat.index, self.rng.random());
+            // A Byzantine node may withhold its announcement.
+            let mut correct_count = 0;
+            procedure.remaining_nodes.retain(|peer| {
+                let is_restarted = correct_count < restart_count || *peer == seat;
+                correct_count += usize::from(!self.adversary.controls_node(*peer));
+                is_restarted
+            });
+            if procedure.remaining_nodes.len() < COMMITTEE_SIZE {
+                self.count_fault("partial_key_change");
             }
             self.adversary.steal_key(seat);
             procedure.replaced_seat = Some(seat);

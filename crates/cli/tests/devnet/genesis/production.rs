@@ -11,7 +11,6 @@ use serde_json::{Value, json};
 use shardnote_api::{ClientOptions, TlsFiles};
 use shardnote_command::{files::read_network, probe::fetch_network_status};
 use shardnote_devnet::{choose_epoch_ms, reserve_free_ports};
-use shardnote_protocol::signature::SigningKey;
 use tempfile::TempDir;
 use tokio::{
     io::copy_bidirectional,
@@ -263,16 +262,6 @@ fn follow_manual(has_ceremony: bool) {
     wait_for_status("--network proxied.toml --nodes", |status| {
         status["problems"] == json!([])
     });
-    // Without the authority, that node would look stopped.
-    let new_key = SigningKey::from_seed(&[7; 32]).public_key();
-    let propose = format!(
-        "committee propose --network proxied.toml change.toml --old-key {:?} --new-key {new_key:?}",
-        network.nodes[0].public_key
-    );
-    let mut command = build_command(directory, &propose);
-    let output = (command.env("SHARDNOTE_CA_CERTIFICATE", "ca.pem").output()).unwrap();
-    let text = String::from_utf8_lossy(&output.stdout);
-    assert!(text.contains("the old node is still running"), "{output:?}");
 
     pay_with_light_wallet(directory, treasury["mnemonic"].as_str().unwrap());
     run_step(&format!("audit {NETWORK} {AUTHORITY}"));

@@ -112,7 +112,6 @@ impl Fixture {
             peers: Arc::new(PeerTable::new(Vec::new())),
             has_free_space: Arc::new(|| true),
             may_resume: Arc::default(),
-            completed_change_count: Arc::default(),
         };
         let progress = Progress::new(0, replica.chain.head().digest, self.context.current());
         let pending = Arc::new(PendingBlocks::new(replica.log.clone()));
