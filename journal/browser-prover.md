@@ -29,7 +29,7 @@ cuts the proof into segments of at most 5 MiB of points. The others hold one seg
 The wrong guess was that detaching a buffer frees it at once.
 
 **The whole wallet misses the memory limit in a sweep:** its renderer peaked at 603 MiB while it downloaded the 43 MB `sweep` key
-and proved with it. That path holds several copies of the key. [web-wallet.md](../docs/web-wallet.md#speed) shows that a series of
+and proved with it. That path holds several copies of the key. A benchmark at 8c402dd showed that a series of
 payments misses the limit too.
 
 ## Result
