@@ -5,7 +5,6 @@ use crate::{
     error::PayrollFileError,
     headers::{HeaderKind, classify_header, classify_header_loosely},
     number::{Number, may_hold_money},
-    qualifiers::find_qualifier,
     table::{Cell, CellKind, Row, Table, fold_label},
 };
 
@@ -14,25 +13,50 @@ pub(crate) struct Columns<'a> {
     pub address_index: usize,
     pub amount_index: usize,
     pub memo_index: Option<usize>,
+    /// The columns that can hold money, in ascending order. `None` if the user has named the amount column.
+    pub amount_candidates: Option<Vec<usize>>,
+    /// For each column, whether a wage has a number in it.
+    has_numbers: Vec<bool>,
 }
 
 impl Columns<'_> {
     /// Returns the letter and header of a column, such as `C ("Net pay")`.
     pub fn describe_column(&self, column_index: usize) -> String {
         let letters = format_column_letters(column_index);
-        match self
-            .header
-            .map(|header| &header.get_cell(column_index).text)
-        {
-            Some(text) if !text.is_empty() => format!("{letters} ({text:?})"),
-            _ => letters,
+        match self.get_label(column_index) {
+            "" => letters,
+            text => format!("{letters} ({text:?})"),
         }
     }
 
+    /// Returns the header of a column, or the empty text.
+    pub fn get_label(&self, column_index: usize) -> &str {
+        self.header
+            .map_or("", |header| &header.get_cell(column_index).text)
+    }
+
+    /// Returns every column but those of the address, the amount and the memo.
+    pub fn list_other_indexes(&self) -> impl Iterator<Item = usize> {
+        let used_indexes = [
+            Some(self.address_index),
+            Some(self.amount_index),
+            self.memo_index,
+        ];
+        (0..self.has_numbers.len()).filter(move |&index| !used_indexes.contains(&Some(index)))
+    }
+
+    /// Tells whether a column holds numbers that are not paid, such as a tax or hours.
+    pub fn holds_other_numbers(&self, column_index: usize) -> bool {
+        column_index != self.amount_index
+            && self.has_numbers.get(column_index) == Some(&true)
+            && !matches!(
+                self.classify_column(column_index),
+                HeaderKind::Person | HeaderKind::Detail
+            )
+    }
+
     pub fn classify_column(&self, column_index: usize) -> HeaderKind {
-        self.header.map_or(HeaderKind::Unknown, |header| {
-            classify_header(&header.get_cell(column_index).text)
-        })
+        classify_header(self.get_label(column_index))
     }
 
     /// Selects the column whose header says that it is the amount, if no other column could be.
@@ -40,9 +64,8 @@ impl Columns<'_> {
     /// Net pay may have other sums on its left, such as a salary and a tax. Any other header must
     /// be that of the only column that can hold money.
     fn select_amount(
-        &self,
+        &mut self,
         column_count: usize,
-        leading_rows: &[Row],
         rows: &[&Row],
     ) -> Result<usize, PayrollFileError> {
         use HeaderKind::{Amount, Detail, Earning, Net, Person, Quantity, Text, Unknown};
@@ -71,15 +94,8 @@ impl Columns<'_> {
             }
             _ => return Err(self.describe_ambiguity("amount", &indexes)),
         };
-        match (self.header)
-            .and_then(|header| find_qualifier(leading_rows, header, amount_index, &indexes))
-        {
-            Some(label) => Err(PayrollFileError::QualifiedHeader {
-                column: self.describe_column(amount_index),
-                label: label.into(),
-            }),
-            None => Ok(amount_index),
-        }
+        self.amount_candidates = Some(indexes);
+        Ok(amount_index)
     }
 
     fn select_only(
@@ -162,6 +178,12 @@ pub(crate) fn find_columns<'a>(
         address_index: 0,
         amount_index: 0,
         memo_index: None,
+        amount_candidates: None,
+        has_numbers: (column_indexes.clone())
+            .map(|index| {
+                (address_rows.iter()).any(|row| Number::from_cell(row.get_cell(index)).is_some())
+            })
+            .collect(),
     };
     let find_named = |columns: &Columns, role, name: &String| {
         let label = fold_label(name);
@@ -194,7 +216,7 @@ pub(crate) fn find_columns<'a>(
     let column_count = text_header.map_or(column_indexes.end, |header| header.cells.len());
     columns.amount_index = match &options.amount_column {
         Some(name) => find_named(&columns, "amount", name)?,
-        None => columns.select_amount(column_count, leading_rows, &address_rows)?,
+        None => columns.select_amount(column_count, &address_rows)?,
     };
     for (role, name, index) in [
         ("address", &options.address_column, columns.address_index),

@@ -41,10 +41,6 @@ pub enum PayrollFileError {
     HiddenSheet { sheet_names: Vec<String> },
     #[error("column {column} is hidden; unhide it, or name the {role} column with --{role}-column")]
     HiddenColumn { role: &'static str, column: String },
-    #[error(
-        "column {column} also has the label {label:?}, so it may not hold the wages; name the amount column with --amount-column"
-    )]
-    QualifiedHeader { column: String, label: String },
     #[error("name the sheet to pay with --sheet; the candidates are {sheet_names:?}")]
     AmbiguousSheet { sheet_names: Vec<String> },
     #[error("the file has no cell with a shardnote address or payment request")]
@@ -60,6 +56,8 @@ pub enum PayrollFileError {
         "--{role}-column={name:?} is neither a header above the first address nor the letter of a column"
     )]
     UnknownColumn { role: &'static str, name: String },
+    #[error("the wages of the file sum to {sum}, but --total={total}; nothing was paid")]
+    ControlTotalMismatch { sum: Amount, total: Amount },
     /// Every invalid row with its line number.
     #[error("{}", describe_rows(.0))]
     Rows(Vec<(u64, RowError)>),
@@ -103,14 +101,6 @@ pub enum RowError {
         "the row is below a second header, on line {0}, that names another amount column; pay each table from its own file, or delete that line if it is no header"
     )]
     ConflictingHeader(u64),
-    #[error(
-        "the row is below the title on line {0}, so it may be a deduction or another sum that is not due; delete the section, or the title if its rows are to be paid"
-    )]
-    AmbiguousSection(u64),
-    #[error(
-        "only one of this row and line {0}, which has the same address, is labelled as net pay; delete the rows that are not due, or that label if all are"
-    )]
-    PayslipItem(u64),
     #[error("the row is hidden or filtered out; unhide it to pay it, or delete it")]
     Hidden,
     #[error("the address or the amount is the error {0:?}; correct its formula")]

@@ -1,6 +1,10 @@
 //! What the header of a column says about its cells.
 
-use crate::{number::is_currency_label, table::fold_label};
+use crate::{
+    number::is_currency_label,
+    table::fold_label,
+    words::{UNIT_LABELS, WordList, list_words},
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum HeaderKind {
@@ -53,7 +57,9 @@ const HEADERS: [(HeaderKind, &str); 7] = [
          employeenumber empid empno staff staffname staffid staffno staffnumber worker workername \
          workerid member membername memberid memberno payee payeename vorname nachname mitarbeiter \
          personalnummer nom prénom matricule nombre nome naam 姓名 名字 员工 員工 员工姓名 員工姓名 \
-         工号 工號 员工编号 員工編號",
+         工号 工號 员工编号 員工編號 \
+         beneficiary beneficiaryname recipient recipientname accountname accountholder empname empcode \
+         employeecode givenname familyname persnr empfänger 户名 戶名 收款户名 收款人 收款人姓名 职工姓名",
     ),
     (
         HeaderKind::Detail,
@@ -66,6 +72,28 @@ const HEADERS: [(HeaderKind, &str); 7] = [
          text verwendungszweck 部门 部門 备注 備註",
     ),
 ];
+
+/// The words of a header whose column describes a person or a period.
+const HARMLESS_WORDS: WordList = WordList::new(
+    "name first last middle full employee emp staff worker member personnel national tax social security \
+     id no nr number code reference ref payslip slip salary payroll pay payment of department dept \
+     division team section group branch site store location office city street address cost centre \
+     center job title position role designation occupation grade level bank account iban bic date start \
+     end hire joining birth posting period month year week phone mobile email e mail gender signature \
+     abteilung kostenstelle service poste departamento cargo \
+     部门 部門 科室 班组 车间 门店 岗位 职务 职位 职称 工种 开户行 开户银行 银行 账号 卡号 身份证 证件 号码 号 \
+     入职 发放 日期 月份 电话 手机 邮箱 性别 领款人 本人 签名 签字 签收",
+);
+/// By itself, each of these may head a column that says whether or how a row is paid.
+const HARMLESS_MODIFIERS: WordList =
+    WordList::new("pay payment payroll salary code paycode paymentcode salarycode");
+const NOTE_HEADERS: WordList = WordList::new(
+    "note notes memo comment comments remark remarks message reference verwendungszweck bemerkung 备注 備註 摘要 附言 用途",
+);
+/// The words of a header whose column can exclude a row or change its unit.
+const SELECTOR_WORDS: WordList = WordList::new(
+    "status state type kind item mode method ccy debit credit 状态 类型 方式 项目 借贷",
+);
 
 const OPENING_BRACKETS: [char; 3] = ['(', '（', '['];
 
@@ -112,4 +140,25 @@ pub(crate) fn classify_header(text: &str) -> HeaderKind {
         }
         kind => kind,
     }
+}
+
+/// Tells whether a column only describes the payee or the period, so that its text may vary.
+pub(crate) fn is_harmless_header(text: &str) -> bool {
+    let words = list_words(text);
+    matches!(
+        classify_header(text),
+        HeaderKind::Person | HeaderKind::Detail
+    ) || !words.is_empty()
+        && !HARMLESS_MODIFIERS.contains(text)
+        && words
+            .iter()
+            .all(|word| HARMLESS_WORDS.remove_from(word).is_empty())
+}
+
+pub(crate) fn is_note_header(text: &str) -> bool {
+    NOTE_HEADERS.contains(text)
+}
+
+pub(crate) fn is_selector_header(text: &str) -> bool {
+    SELECTOR_WORDS.matches_part(text) || UNIT_LABELS.matches_part(text)
 }

@@ -1,26 +1,31 @@
 //! Reads a payroll from a CSV or .xlsx file as clerks save it.
 //!
 //! The whole file is validated before anything is returned. Whatever could be read in two ways
-//! is refused with its line and cause, and no amount passes through floating point.
+//! is refused with its line and cause, and no amount passes through floating point. Text that
+//! is not known to be harmless becomes a [`Doubt`], which a control total resolves.
 
 mod columns;
+mod control;
 mod delimited;
 mod error;
 mod headers;
+mod margins;
 mod number;
 mod number_format;
+mod persons;
 mod qualifiers;
 mod rows;
-mod sections;
 mod shifts;
 mod table;
 mod totals;
+mod words;
 mod workbook;
 
 use std::fmt;
 
-use shardnote_protocol::text::Memo;
+use shardnote_protocol::{amount::Amount, text::Memo};
 
+pub use control::Doubt;
 pub use encoding_rs::Encoding;
 pub use error::{PayrollFileError, RowError};
 pub use number::DecimalSeparator;
@@ -46,6 +51,8 @@ pub struct ReadOptions {
     pub encoding: Option<&'static Encoding>,
     /// Whether different persons may be paid to one address.
     pub allows_shared_address: bool,
+    /// The sum of the wages, from a source outside the file.
+    pub total: Option<Amount>,
 }
 
 /// One wage.
@@ -57,8 +64,6 @@ pub struct PayrollRow<P> {
     /// In minor units; never 0.
     pub amount: u64,
     pub memo: Memo,
-    /// The folded text of the columns that name the worker, such as a name or an employee number.
-    pub person: Option<String>,
 }
 
 /// A validated payroll.
@@ -87,6 +92,8 @@ pub struct Reading {
     pub skipped_rows: Vec<SkippedRow>,
     /// For each address that several rows pay, their line numbers.
     pub shared_address_line_numbers: Vec<Vec<u64>>,
+    /// Unless it is empty, only a control total or a person may confirm the file.
+    pub doubts: Vec<Doubt>,
 }
 
 /// A row without an address and an amount, such as a title.
@@ -130,6 +137,9 @@ impl fmt::Display for Reading {
                 "Shared:  lines {line_numbers:?} pay the same address"
             )?;
         }
+        for doubt in &self.doubts {
+            writeln!(formatter, "Check:   {doubt}")?;
+        }
         Ok(())
     }
 }
@@ -161,5 +171,13 @@ pub fn read_payroll<P>(
         _ => delimited::read_table(contents, options.encoding)?,
     };
     let columns = columns::find_columns(&table, options)?;
-    rows::read_rows(&table, &columns, options, parse_payee)
+    let mut payroll = rows::read_rows(&table, &columns, options, parse_payee)?;
+    if let Some(total) = options.total {
+        let sum = Amount(payroll.total);
+        if total != sum {
+            return Err(PayrollFileError::ControlTotalMismatch { sum, total });
+        }
+        payroll.reading.doubts.clear();
+    }
+    Ok(payroll)
 }

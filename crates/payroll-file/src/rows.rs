@@ -1,7 +1,5 @@
 //! Classifies and validates every row. A row with content is paid, refused or listed as skipped.
 
-use std::collections::HashMap;
-
 use shardnote_protocol::{
     amount::{Amount, AmountError},
     text::Memo,
@@ -10,13 +8,12 @@ use shardnote_protocol::{
 use crate::{
     MAX_ROW_COUNT, Payroll, PayrollRow, ReadOptions, Reading, SkippedRow,
     columns::{Columns, format_column_letters},
+    control::{ClassifiedRows, list_doubts},
     error::{PayrollFileError, RowError},
-    headers::{
-        HeaderKind, classify_header, classify_header_loosely, has_quantity_symbol,
-        is_row_number_header,
-    },
+    headers::{HeaderKind, classify_header, classify_header_loosely, has_quantity_symbol},
+    margins::Sums,
     number::{DecimalSeparator, Number, is_currency_label},
-    sections::{Sections, get_title},
+    persons::AddressRows,
     shifts::ShiftDetector,
     table::{Cell, CellKind, Row, Table, fold_label},
     totals::{is_totals_label, list_totals_with_address},
@@ -30,15 +27,12 @@ const CURRENCY_HEADERS: [&str; 7] = [
     "currency", "ccy", "währung", "devise", "moneda", "币种", "幣種",
 ];
 
-/// The most characters that are listed of a skipped row.
-const MAX_SKIPPED_TEXT_LENGTH: usize = 80;
-
 /// A row with a name may be a wage if its amount is at most this multiple of the largest wage.
 const MAX_WAGE_RATIO: u64 = 5;
 
 /// A row with an amount and no address.
-struct TotalsRow {
-    line_number: u64,
+struct TotalsRow<'a> {
+    row: &'a Row,
     stated: u64,
     /// The number of wages above it.
     preceding_row_count: usize,
@@ -56,19 +50,11 @@ struct RowReader<'a, P> {
     currency_index: Option<usize>,
     /// The first text of the column `currency_index`.
     listed_currency: Option<String>,
-    allows_shared_address: bool,
-    /// The kind of each column but those of the address, the amount and the memo.
-    other_columns: Vec<(usize, HeaderKind)>,
-    row_number_index: Option<usize>,
-    /// By address, amount and the text of the other cells.
-    first_line_numbers: HashMap<(String, u64, Vec<String>), u64>,
-    /// By address.
-    address_rows: HashMap<String, Vec<&'a Row>>,
+    address_rows: AddressRows<'a>,
     /// The line of the newest header, if it gives the amount column another name than the first.
     conflicting_header_line_number: Option<u64>,
-    sections: Sections<'a>,
-    skipped_rows: Vec<SkippedRow>,
-    totals_rows: Vec<TotalsRow>,
+    skipped_rows: Vec<&'a Row>,
+    totals_rows: Vec<TotalsRow<'a>>,
     /// The source of each of `rows`, and its amount.
     wages: Vec<(&'a Row, u64)>,
     rows: Vec<PayrollRow<P>>,
@@ -95,37 +81,19 @@ pub(crate) fn read_rows<P>(
     let has_three_decimals = (unambiguous_amounts.clone())
         .any(|(separator, number)| number.count_decimals(separator) == 3);
     let implied_separator = unambiguous_amounts.next().map(|(separator, _)| separator);
-    let find_header = |is_match: fn(&str) -> bool| {
-        columns
-            .header?
-            .cells
-            .iter()
-            .position(|label| is_match(&label.text))
-    };
-    let used_indexes = [
-        Some(columns.address_index),
-        Some(columns.amount_index),
-        columns.memo_index,
-    ];
-    let other_columns = (0..columns.header.map_or(0, |header| header.cells.len()))
-        .filter(|&index| !used_indexes.contains(&Some(index)))
-        .map(|index| (index, columns.classify_column(index)));
     let mut reader = RowReader {
         columns,
         shift_detector: ShiftDetector::new(table, columns, options.decimal_separator),
         separator: options.decimal_separator.or(implied_separator),
-        allows_shared_address: options.allows_shared_address,
-        other_columns: other_columns.collect(),
         allows_three_decimals: has_three_decimals || options.decimal_separator.is_some(),
-        row_number_index: find_header(is_row_number_header),
-        currency_index: find_header(|text| CURRENCY_HEADERS.contains(&fold_label(text).as_str())),
-        address_rows: HashMap::new(),
+        currency_index: (columns.list_other_indexes()).find(|&index| {
+            CURRENCY_HEADERS.contains(&fold_label(columns.get_label(index)).as_str())
+        }),
+        address_rows: AddressRows::new(columns, options.allows_shared_address),
         conflicting_header_line_number: None,
-        sections: Sections::default(),
         skipped_rows: Vec::new(),
         currency: String::new(),
         listed_currency: None,
-        first_line_numbers: HashMap::new(),
         totals_rows: Vec::new(),
         wages: Vec::new(),
         rows: Vec::new(),
@@ -137,8 +105,7 @@ pub(crate) fn read_rows<P>(
             || Number::from_cell(row.get_cell(columns.amount_index)).is_some()
     }) {
         if is_title(row) {
-            reader.read_leading_row(row);
-            reader.skip_row(row);
+            reader.skipped_rows.push(row);
         } else if let Err(cause) = reader.read_row(row, &parse_payee) {
             errors.push((row.line_number, cause));
         }
@@ -162,7 +129,7 @@ pub(crate) fn read_rows<P>(
     reader.check_memo_encoding(table)?;
     Ok(Payroll {
         total: reader.running_totals[reader.rows.len()],
-        reading: reader.describe_reading(table),
+        reading: reader.describe_reading(table)?,
         rows: reader.rows,
     })
 }
@@ -172,26 +139,38 @@ fn format_cell_reference(row: &Row, column_index: usize) -> String {
 }
 
 impl<'a, P> RowReader<'a, P> {
-    fn describe_reading(&self, table: &Table) -> Reading {
-        let mut shared_address_line_numbers: Vec<Vec<_>> = self
-            .address_rows
-            .values()
-            .filter(|rows| rows.len() > 1)
+    fn describe_reading(&self, table: &Table) -> Result<Reading, PayrollFileError> {
+        let mut shared_address_line_numbers: Vec<Vec<_>> = (self.address_rows.list_shared())
             .map(|rows| rows.iter().map(|row| row.line_number).collect())
             .collect();
         shared_address_line_numbers.sort();
         let memos = self.rows.iter().map(|row| row.memo.to_string());
-        Reading {
+        let rows = ClassifiedRows {
+            wages: self.wages.iter().map(|&(row, _)| row).collect(),
+            address_rows: &self.address_rows,
+            totals: self.totals_rows.iter().map(|totals| totals.row).collect(),
+            skipped: &self.skipped_rows,
+            sums: Sums {
+                total: self.running_totals[self.rows.len()],
+                row_count: self.rows.len(),
+            },
+        };
+        let describe_row = |row: &&Row| SkippedRow {
+            line: row.line_number,
+            text: row.summarize(),
+        };
+        Ok(Reading {
             sheet: table.sheet_name.clone(),
             encoding: table.encoding.map(|encoding| encoding.name()),
             amount_column: self.columns.describe_column(self.columns.amount_index),
             sample_memo: memos
                 .filter(|memo| !memo.is_empty())
                 .min_by_key(|memo| memo.is_ascii()),
-            totals_line_numbers: self.totals_rows.iter().map(|row| row.line_number).collect(),
-            skipped_rows: self.skipped_rows.clone(),
+            totals_line_numbers: rows.totals.iter().map(|row| row.line_number).collect(),
+            skipped_rows: self.skipped_rows.iter().map(describe_row).collect(),
             shared_address_line_numbers,
-        }
+            doubts: list_doubts(table, self.columns, &rows)?,
+        })
     }
 
     /// A sent memo cannot be corrected. Only a known header beyond ASCII confirms a guessed encoding.
@@ -216,87 +195,6 @@ impl<'a, P> RowReader<'a, P> {
             }),
             None => Ok(()),
         }
-    }
-
-    fn skip_row(&mut self, row: &Row) {
-        let texts = row.cells.iter().map(|cell| cell.text.as_str());
-        let text = texts
-            .filter(|text| !text.is_empty())
-            .collect::<Vec<_>>()
-            .join(", ");
-        self.skipped_rows.push(SkippedRow {
-            line: row.line_number,
-            text: text.chars().take(MAX_SKIPPED_TEXT_LENGTH).collect(),
-        });
-    }
-
-    fn read_person(&self, row: &Row) -> Option<String> {
-        let columns = (self.other_columns.iter()).filter(|(_, kind)| *kind == HeaderKind::Person);
-        let labels: Vec<_> = columns
-            .map(|&(index, _)| fold_label(&row.get_cell(index).text))
-            .collect();
-        (labels.iter().any(|label| !label.is_empty())).then(|| labels.join(" "))
-    }
-
-    /// Rows name different persons if a name or an employee number differs. Without such a column,
-    /// they do if the text of every unrecognized column differs.
-    fn is_other_person(&self, row: &Row, other_row: &Row) -> bool {
-        let compare_columns = |expected_kind| {
-            let columns = self
-                .other_columns
-                .iter()
-                .filter(move |&&(_, kind)| kind == expected_kind);
-            columns
-                .map(|&(index, _)| [row, other_row].map(|row| row.get_cell(index)))
-                .filter(move |[cell, _]| {
-                    expected_kind == HeaderKind::Person || Number::from_cell(cell).is_none()
-                })
-                .filter(|cells| cells.iter().all(|cell| !cell.text.is_empty()))
-                .map(|[cell, other_cell]| fold_label(&cell.text) != fold_label(&other_cell.text))
-        };
-        compare_columns(HeaderKind::Person)
-            .max()
-            .or_else(|| compare_columns(HeaderKind::Unknown).min())
-            == Some(true)
-    }
-
-    fn check_repetition(&mut self, row: &'a Row, amount: u64) -> Result<(), RowError> {
-        let &Columns {
-            address_index,
-            amount_index,
-            ..
-        } = self.columns;
-        let address = row.get_cell(address_index);
-        let other_texts = row
-            .get_filled_cells()
-            .iter()
-            .enumerate()
-            .filter(|(index, _)| {
-                ![address_index, amount_index].contains(index)
-                    && Some(*index) != self.row_number_index
-            })
-            .map(|(_, cell)| cell.text.to_lowercase().replace(char::is_whitespace, ""));
-        let key = (address.text.to_lowercase(), amount, other_texts.collect());
-        if let Some(first_line_number) = self.first_line_numbers.insert(key, row.line_number) {
-            return Err(RowError::Repeated(first_line_number));
-        }
-        let run = address
-            .find_address()
-            .expect("the row is a wage")
-            .to_lowercase();
-        let rows = self.address_rows.entry(run).or_default();
-        rows.push(row);
-        let first_row = rows[0];
-        if !self.allows_shared_address && rows.len() > 1 && self.is_other_person(row, first_row) {
-            return Err(RowError::SharedAddress(first_row.line_number));
-        }
-        let is_net = |row: &Row| {
-            (row.cells.iter()).any(|cell| classify_header_loosely(&cell.text) == HeaderKind::Net)
-        };
-        if first_row.line_number != row.line_number && is_net(row) != is_net(first_row) {
-            return Err(RowError::PayslipItem(first_row.line_number));
-        }
-        self.sections.check_wage(first_row.line_number)
     }
 
     fn read_row(
@@ -326,67 +224,24 @@ impl<'a, P> RowReader<'a, P> {
         if Number::from_cell(amount).is_some() {
             let stated = self.parse_amount(amount)?;
             if stated == 0 && !is_labelled {
-                self.sections.read_deduction_title(row);
-                self.skip_row(row);
+                self.skipped_rows.push(row);
                 return Ok(());
             }
             self.totals_rows.push(TotalsRow {
-                line_number: row.line_number,
+                row,
                 stated,
                 preceding_row_count: self.rows.len(),
                 is_labelled,
-                has_name: (self.read_person(row)).is_some_and(|person| {
-                    person
-                        .split(' ')
-                        .any(|label| label.starts_with(char::is_alphabetic))
-                }),
+                has_name: self.address_rows.has_name(row),
             });
         } else {
-            let is_header = self.is_second_header(row);
-            if is_header {
+            if self.is_second_header(row) {
                 let is_conflicting = !self.repeats_header(row, self.columns.amount_index);
                 self.conflicting_header_line_number = is_conflicting.then_some(row.line_number);
             }
-            let cells = row.get_filled_cells();
-            // Above the first wage, a label to the right of the addresses continues the header.
-            if self.address_rows.is_empty()
-                && cells
-                    .iter()
-                    .take(self.columns.address_index + 1)
-                    .all(|cell| cell.text.is_empty())
-            {
-                self.read_leading_row(row);
-            } else if is_header
-                || amount.text.is_empty()
-                || cells.iter().filter(|cell| !cell.text.is_empty()).count() == 1
-            {
-                self.sections.read_title(row, self.columns.header);
-            } else {
-                self.sections.read_deduction_title(row);
-            }
-            self.skip_row(row);
+            self.skipped_rows.push(row);
         }
         Ok(())
-    }
-
-    /// Reads a row above the first wage, which is the title of the table or labels some columns.
-    fn read_leading_row(&mut self, row: &'a Row) {
-        let columns = self.columns;
-        let (index, _) = get_title(row);
-        let labels_other_column = ![0, columns.address_index, columns.amount_index]
-            .contains(&index)
-            && columns.classify_column(index) != HeaderKind::Person;
-        // A header such as "Net pay" is more specific than a title such as "Earnings and deductions".
-        let precedes_wage_header = (columns.header)
-            .is_some_and(|header| row.line_number < header.line_number)
-            && [HeaderKind::Net, HeaderKind::Earning]
-                .contains(&columns.classify_column(columns.amount_index));
-        let is_summary =
-            (row.cells.iter().skip(index + 1)).any(|cell| Number::from_cell(cell).is_some());
-        if !(labels_other_column || precedes_wage_header || is_summary) {
-            self.sections.read_deduction_title(row);
-        }
-        self.sections.add_leading_row(row);
     }
 
     fn repeats_header(&self, row: &Row, column_index: usize) -> bool {
@@ -459,7 +314,7 @@ impl<'a, P> RowReader<'a, P> {
                 return Err(RowError::MixedCurrencies(currency, first_currency.clone()));
             }
         }
-        self.check_repetition(row, amount)?;
+        self.address_rows.add_wage(row, amount)?;
         let memo = self.read_memo(row)?;
         let total = self.running_totals[self.rows.len()]
             .checked_add(amount)
@@ -471,7 +326,6 @@ impl<'a, P> RowReader<'a, P> {
             payee,
             amount,
             memo,
-            person: self.read_person(row),
         });
         Ok(())
     }
@@ -508,7 +362,7 @@ impl<'a, P> RowReader<'a, P> {
         let (row_count, mut section_start) = (self.rows.len(), 0);
         let max_wage = self.rows.iter().map(|row| row.amount).max().unwrap_or(0);
         for &TotalsRow {
-            line_number,
+            row,
             stated,
             preceding_row_count,
             is_labelled,
@@ -518,7 +372,7 @@ impl<'a, P> RowReader<'a, P> {
             let is_at_edge = preceding_row_count == 0 || preceding_row_count == row_count;
             let may_be_wage = row_count == 1 || has_name && stated / MAX_WAGE_RATIO <= max_wage;
             if !is_labelled && (!is_at_edge || may_be_wage) {
-                return Err(RowError::MissingAddress.at_line(line_number));
+                return Err(RowError::MissingAddress.at_line(row.line_number));
             }
             let sum = self.running_totals[if is_at_edge {
                 row_count
@@ -532,7 +386,7 @@ impl<'a, P> RowReader<'a, P> {
                     stated: Amount(stated),
                     sum: Amount(sum),
                 }
-                .at_line(line_number));
+                .at_line(row.line_number));
             }
             section_start = preceding_row_count;
         }

@@ -11,6 +11,8 @@ use crate::{MAX_COLUMN_COUNT, MAX_ROW_COUNT, error::PayrollFileError};
 const MIN_ADDRESS_RUN_LENGTH: usize = 65;
 /// The room for titles, headers and totals in a file with the most wages.
 const MAX_OTHER_ROW_COUNT: usize = 1_000;
+/// The most characters that are shown of a row that is not paid.
+const MAX_SUMMARY_LENGTH: usize = 200;
 
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Cell {
@@ -86,6 +88,11 @@ impl Cell {
         }
     }
 
+    /// Returns the text without letter case and spaces.
+    pub fn fold_case(&self) -> String {
+        self.text.to_lowercase().replace(char::is_whitespace, "")
+    }
+
     /// Tells whether the cell holds something that is meant as an address, even a mistyped one.
     pub fn contains_address(&self) -> bool {
         self.find_address().is_some()
@@ -130,6 +137,13 @@ impl Row {
             .rposition(|cell| !cell.text.is_empty())
             .map_or(0, |index| index + 1);
         &self.cells[..cell_count]
+    }
+
+    /// Returns the start of the row's text.
+    pub fn summarize(&self) -> String {
+        let texts = self.cells.iter().map(|cell| cell.text.as_str());
+        let texts: Vec<_> = texts.filter(|text| !text.is_empty()).collect();
+        texts.join(", ").chars().take(MAX_SUMMARY_LENGTH).collect()
     }
 
     pub fn contains_address(&self) -> bool {

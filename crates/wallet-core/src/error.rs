@@ -396,6 +396,8 @@ pub enum WalletError {
     EmptyPayroll,
     #[error("a payroll is running in this wallet; wait for it to end")]
     PayrollInProgress,
+    #[error("the file needs a control total because of line {line_number}; nothing was paid")]
+    TotalRequired { line_number: u64 },
     #[error("the payroll's transactions expired before the shard saved them")]
     PayrollStalled,
     #[error("the payroll did not end within timeout={timeout:?}")]
@@ -591,6 +593,7 @@ impl WalletError {
             Self::EmptyPayroll => (InvalidInput, "empty_payroll"),
             Self::PayrollStalled => (Unavailable, "payroll_stalled"),
             Self::PayrollTimeout { .. } => (Unavailable, "wait_timeout"),
+            Self::TotalRequired { .. } => (InvalidInput, "total_required"),
             Self::PayrollInProgress => (Unavailable, "payroll_in_progress"),
             Self::InvalidWages { .. } => (InvalidInput, "invalid_wages"),
             Self::WagePaidSeparately { .. } => (Conflict, "wage_paid_separately"),

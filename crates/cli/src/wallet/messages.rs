@@ -17,6 +17,7 @@ pub(super) fn get_advice(error: &WalletError) -> Option<String> {
             "get a newer network file, or create or restore the wallet with --scan".into()
         }
         InvoiceLifetime { .. } => "pass a shorter --expires-in, or --standing".into(),
+        TotalRequired { .. } => "pass the sum that is due, from a source other than this file, as --total; or confirm the file without --yes".into(),
         MissingAmount => "pass --amount or --all".into(),
         AmbiguousPart { .. } => "select one with --to, --line or --part".into(),
         WaitTimeout { id, .. } | PaymentIncomplete { id, .. } => {

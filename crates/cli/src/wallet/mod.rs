@@ -6,6 +6,7 @@ mod messages;
 mod parts;
 mod payments;
 mod payroll;
+mod payroll_control;
 mod payroll_file;
 mod poller;
 mod progress;

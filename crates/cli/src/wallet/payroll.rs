@@ -24,6 +24,7 @@ use shardnote_wallet::{
 
 use super::{
     payments::{WaitArguments, describe_quote},
+    payroll_control::{Control, check_doubts, compare_with_previous_wages},
     payroll_file::FormatArguments,
     progress::ProgressPrinter,
     results::{PayrollResult, build_report, describe_unpaid_wages, merge_json},
@@ -69,11 +70,16 @@ impl PayrollArguments {
             Some(id) if !self.is_dry_run => Some(wallet.begin_payment(id).await?),
             _ => None,
         };
+        let control = match self.format.total {
+            Some(_) => Control::Total,
+            None if self.is_confirmed || self.is_dry_run => Control::None,
+            None => Control::Prompt,
+        };
         let planning = plan_file(wallet, self.format, &self.file, self.id, &options);
         if self.is_dry_run {
             let (_, result, reading) = planning.await?;
             let text = describe_plan(&result, &reading) + "Dry run: nothing was paid.";
-            return Ok(Report::new(build_json(&result, &reading), text));
+            return Ok(Report::new(build_json(&result, &reading, control), text));
         }
         ensure!(!wallet.is_view_only(), WalletError::ViewOnly);
         let result_file = self
@@ -88,7 +94,9 @@ impl PayrollArguments {
         );
         let planning = planning.await.and_then(|(plan, result, reading)| {
             print_progress(describe_plan(&result, &reading).trim_end());
-            if !self.is_confirmed && plan.quote.transaction_count > 0 {
+            if self.is_confirmed {
+                check_doubts(&plan, &reading.doubts)?;
+            } else if plan.quote.transaction_count > 0 {
                 ask_for_confirmation()?;
             }
             Ok((plan, result, reading))
@@ -128,7 +136,7 @@ impl PayrollArguments {
             WalletError::from_path(&result_file)(io::Error::other(error.root_cause().to_string()))
         });
         let result = result.with_outcome(outcome.and(written));
-        let mut json = build_json(&result, &reading);
+        let mut json = build_json(&result, &reading, control);
         json["result_file"] = json!(result_file.to_string_lossy());
         let text = describe_result(&result, &result_file);
         Ok(build_report(&json, text, result.failure.as_ref()))
@@ -142,14 +150,21 @@ async fn plan_file(
     id: Option<PaymentId>,
     options: &PaymentOptions,
 ) -> Result<(PayrollPlan, PayrollResult, Reading)> {
-    let Payroll { rows, reading, .. } = format.read_file(file, wallet)?;
-    let wages = rows.into_iter().map(|row| Wage {
+    let has_total = format.total.is_some();
+    let Payroll {
+        rows, mut reading, ..
+    } = format.read_file(file, wallet)?;
+    let wages = rows.iter().cloned().map(|row| Wage {
         line_number: row.line_number,
         payee: row.payee,
         amount: row.amount,
         memo: row.memo,
     });
     let plan = wallet.plan_payroll(id, wages.collect(), options).await?;
+    if !has_total && plan.saves_revision {
+        let doubt = compare_with_previous_wages(wallet, &plan, &rows, &reading).await?;
+        reading.doubts.extend(doubt);
+    }
     let result = PayrollResult::read(wallet, &plan).await?;
     Ok((plan, result, reading))
 }
@@ -167,8 +182,9 @@ fn rename_old_result(result_file: &Path) {
     }
 }
 
-fn build_json(result: &PayrollResult, reading: &Reading) -> Value {
+fn build_json(result: &PayrollResult, reading: &Reading, control: Control) -> Value {
     let mut json = json!(result);
+    json["control"] = json!(control);
     merge_json(&mut json, reading);
     json
 }

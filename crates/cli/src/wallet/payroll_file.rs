@@ -7,7 +7,7 @@ use clap::Args;
 use shardnote_payroll_file::{
     DecimalSeparator, Encoding, MAX_FILE_SIZE, Payroll, ReadOptions, read_payroll,
 };
-use shardnote_protocol::request::PaymentUri;
+use shardnote_protocol::{amount::Amount, request::PaymentUri};
 use shardnote_wallet::Wallet;
 
 #[derive(Args)]
@@ -34,6 +34,9 @@ pub(super) struct FormatArguments {
     /// Pay different persons to one address
     #[arg(long = "allow-shared-address")]
     allows_shared_address: bool,
+    /// The sum that is due, from a source other than the file. A file with another sum is refused
+    #[arg(long, value_name = "AMOUNT")]
+    pub total: Option<Amount>,
 }
 
 fn parse_encoding(label: &str) -> Result<&'static Encoding> {
@@ -66,6 +69,7 @@ impl FormatArguments {
             sheet: self.sheet,
             encoding: self.encoding,
             allows_shared_address: self.allows_shared_address,
+            total: self.total,
         };
         Ok(read_payroll(&contents, &options, |text| {
             PaymentUri::parse_payee(text, wallet.genesis().id()).map_err(|error| error.to_string())

@@ -1,6 +1,7 @@
 //! Files as clerks save them. `@1`, `@2` and `@3` stand for addresses.
 
 mod ambiguity;
+mod control;
 mod units;
 
 use std::io::{Cursor, Read, Write};
@@ -16,13 +17,18 @@ fn expand_addresses(text: &str) -> String {
     text.replace('@', &format!("sn1{}", "q".repeat(140)))
 }
 
-fn read_bytes(contents: &[u8], options: &ReadOptions) -> Result<Vec<(u8, u64)>, PayrollFileError> {
+/// Like `payroll --yes`, it fails if the file requires a control total.
+fn read_bytes(contents: &[u8], options: &ReadOptions) -> Result<Vec<(u8, u64)>, String> {
     let parse_payee = |text: &str| {
         text.strip_prefix(&expand_addresses("@"))
             .and_then(|index| index.parse().ok())
             .ok_or("bad address".to_owned())
     };
-    let payroll = read_payroll(contents, options, parse_payee)?;
+    let payroll =
+        read_payroll(contents, options, parse_payee).map_err(|error| error.to_string())?;
+    if let Some(doubt) = payroll.reading.doubts.first() {
+        return Err(format!("total required: {doubt}"));
+    }
     assert_eq!(
         payroll.total,
         payroll.rows.iter().map(|row| row.amount).sum()
@@ -34,7 +40,7 @@ fn read_bytes(contents: &[u8], options: &ReadOptions) -> Result<Vec<(u8, u64)>, 
         .collect())
 }
 
-fn read_text(text: &str) -> Result<Vec<(u8, u64)>, PayrollFileError> {
+fn read_text(text: &str) -> Result<Vec<(u8, u64)>, String> {
     read_bytes(expand_addresses(text).as_bytes(), &ReadOptions::default())
 }
 
@@ -229,7 +235,7 @@ fn options_settle_an_ambiguous_file() {
     );
     options.amount_column = Some("Gehalt".into());
     assert!(matches!(
-        read_bytes(text.as_bytes(), &options),
+        read_payroll(text.as_bytes(), &options, |_| Ok(())),
         Err(PayrollFileError::UnknownColumn { .. })
     ));
 }
@@ -264,10 +270,7 @@ fn reads_a_workbook_without_binary_rounding_errors() {
     add_sheet(&mut workbook, "January");
     assert_eq!(read(&mut workbook, None), Ok(EXPECTED.into()));
     add_sheet(&mut workbook, "February");
-    assert!(matches!(
-        read(&mut workbook, None),
-        Err(PayrollFileError::AmbiguousSheet { .. })
-    ));
+    assert_result(read(&mut workbook, None), Some("name the sheet to pay"));
     workbook
         .worksheet_from_name("January")
         .unwrap()
@@ -284,7 +287,11 @@ fn reads_a_workbook_without_binary_rounding_errors() {
 
 #[test]
 fn refuses_other_formats_and_too_many_rows() {
-    let read = |contents: &[u8]| read_bytes(contents, &ReadOptions::default()).unwrap_err();
+    let read = |contents: &[u8]| {
+        read_payroll(contents, &ReadOptions::default(), |_| Ok(()))
+            .err()
+            .unwrap()
+    };
     assert_eq!(read(b"\xd0\xcf\x11\xe0"), PayrollFileError::LegacyWorkbook);
     assert!(matches!(
         read(b"PK\x03\x04"),
@@ -302,10 +309,9 @@ fn a_file_without_a_header_is_read_from_the_named_column() {
         amount_column: Some("C".into()),
         ..ReadOptions::default()
     };
-    let read = |text| {
-        read_bytes(expand_addresses(text).as_bytes(), &options).map_err(|error| error.to_string())
-    };
-    assert_result(read("A,@1,1234.50\nB,@2,987"), None);
+    let read = |text| read_bytes(expand_addresses(text).as_bytes(), &options);
+    assert_result(read("1,@1,1234.50\n2,@2,987"), None);
+    assert_result(read("A,@1,1234.50\nB,@2,987"), Some("total required"));
     assert_result(
         read("A,sn1qq,5\nB,@1,1\nC,@2,2"),
         Some("line 1: the row has no complete address"),
@@ -353,6 +359,7 @@ fn lists_skipped_rows_shared_addresses_the_encoding_and_a_memo() {
             "Skipped: line 1 has no address and no amount: \"Wages\"",
             "Skipped: line 3 has no address and no amount: \"z, none yet\"",
             "Shared:  lines [4, 5, 6] pay the same address",
+            "Check:   line 3: the row \"z, none yet\" inside the table is no wage and no subtotal",
         ]
     );
     let options = ReadOptions {
@@ -361,11 +368,7 @@ fn lists_skipped_rows_shared_addresses_the_encoding_and_a_memo() {
     };
     assert_eq!(
         read_bytes(&contents, &options),
-        Err(PayrollFileError::InvalidText { encoding: "UTF-8" })
-    );
-    assert_eq!(
-        read_text("No,Name,Account,Type,Amount\n1,x,@1,Salary,9\n2,X,@1,Overtime,1"),
-        Ok(vec![(1, 900), (1, 100)])
+        Err(PayrollFileError::InvalidText { encoding: "UTF-8" }.to_string())
     );
 }
 
@@ -413,7 +416,6 @@ fn read_sheet(
         &writer.finish().unwrap().into_inner(),
         &ReadOptions::default(),
     )
-    .map_err(|error| error.to_string())
 }
 
 #[track_caller]
@@ -498,19 +500,6 @@ fn refuses_a_wage_whose_formula_is_marked_as_outdated() {
             expected_error,
         );
     }
-}
-
-#[test]
-fn names_the_person_of_each_row() {
-    let text =
-        expand_addresses("Name,Department,Account,Amount\nAna  LI,Kitchen,@1,1\n,Kitchen,@2,2");
-    let payroll = read_payroll(text.as_bytes(), &ReadOptions::default(), |_| Ok(())).unwrap();
-    let persons: Vec<_> = payroll
-        .rows
-        .iter()
-        .map(|row| row.person.as_deref())
-        .collect();
-    assert_eq!(persons, [Some("anali"), None]);
 }
 
 #[test]

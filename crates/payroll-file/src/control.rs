@@ -1,0 +1,245 @@
+//! Decides whether a file can be paid without a control total.
+//!
+//! The reader lists what is harmless. Anything else is a [`Doubt`], which a total from outside the
+//! file or a person who sees the text must resolve.
+
+use std::collections::HashSet;
+
+use crate::{
+    columns::Columns,
+    error::PayrollFileError,
+    headers::{HeaderKind, is_harmless_header, is_note_header, is_selector_header},
+    margins::{Sums, check_margin},
+    number::Number,
+    persons::AddressRows,
+    qualifiers::{changes_meaning, find_qualifier},
+    table::{Cell, CellKind, Row, Table, fold_label},
+    words::{
+        EXCLUSION_NOTES, PAYSLIP_WORDS, UNIT_LABELS, WordList, has_warning_word, list_words,
+        states_plain_unit,
+    },
+};
+
+/// From this many wages on, a column whose values all differ is an identifier.
+const MIN_IDENTIFIER_ROW_COUNT: usize = 8;
+const PAGE_WORDS: WordList = WordList::new("page of seite von página de 第 页 共");
+
+/// Why the sum of a file's amounts may not be what is due.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, thiserror::Error)]
+#[error("line {line}: {cause}")]
+pub struct Doubt {
+    pub line: u64,
+    /// It quotes the file, so do not log it.
+    pub cause: String,
+}
+
+impl Doubt {
+    pub(crate) fn new(row: &Row, cause: impl Into<String>) -> Self {
+        Self {
+            line: row.line_number,
+            cause: cause.into(),
+        }
+    }
+}
+
+/// The rows of a file, by what the reader found in their addresses and amounts.
+pub(crate) struct ClassifiedRows<'a> {
+    /// At least one.
+    pub wages: Vec<&'a Row>,
+    pub address_rows: &'a AddressRows<'a>,
+    /// The totals and subtotals, which are correct.
+    pub totals: Vec<&'a Row>,
+    /// Every other row but the header.
+    pub skipped: &'a [&'a Row],
+    pub sums: Sums,
+}
+
+/// Returns the doubts in the order of their lines, at most one for each line. Fails if the file states
+/// a total that differs from its sum.
+pub(crate) fn list_doubts(
+    table: &Table,
+    columns: &Columns,
+    rows: &ClassifiedRows,
+) -> Result<Vec<Doubt>, PayrollFileError> {
+    let first_line_number = rows.wages[0].line_number;
+    let last_line_number = rows.wages[rows.wages.len() - 1].line_number;
+    let header_line_number =
+        (columns.header).map_or(first_line_number, |header| header.line_number);
+    let split_rows = |line_number| {
+        rows.skipped
+            .partition_point(|row| row.line_number < line_number)
+    };
+    let (preamble_end, body_end) = (split_rows(header_line_number), split_rows(last_line_number));
+    let (preamble, trailer) = (&rows.skipped[..preamble_end], &rows.skipped[body_end..]);
+    let repeatable_rows: HashSet<_> = (preamble.iter().copied().chain(columns.header))
+        .map(fold_row)
+        .collect();
+    let needs_check = |row: &&Row| !is_filler(row) && !repeatable_rows.contains(&fold_row(row));
+
+    let mut doubts = Vec::from_iter(check_amount_label(table, columns, first_line_number));
+    let titles: Vec<_> = preamble
+        .iter()
+        .copied()
+        .filter(|row| !is_filler(row))
+        .collect();
+    doubts.extend(check_margin(&titles, columns, rows.sums, true)?);
+    let footers: Vec<_> = trailer.iter().copied().filter(needs_check).collect();
+    doubts.extend(check_margin(&footers, columns, rows.sums, false)?);
+    for row in rows.skipped[preamble_end..body_end]
+        .iter()
+        .copied()
+        .filter(needs_check)
+    {
+        if row.line_number > first_line_number || !continues_header(row, columns) {
+            let cause = format!(
+                "the row {:?} inside the table is no wage and no subtotal",
+                row.summarize()
+            );
+            doubts.push(Doubt::new(row, cause));
+        }
+    }
+    for row in rows.totals.iter().filter(|row| {
+        row.cells
+            .iter()
+            .any(|cell| is_text(cell) && has_warning_word(&cell.text))
+    }) {
+        doubts.push(Doubt::new(
+            row,
+            format!("the total {:?} may not be one of wages", row.summarize()),
+        ));
+    }
+    for index in columns.list_other_indexes().chain(columns.memo_index) {
+        doubts.extend(check_column(columns, index, &rows.wages));
+    }
+    for address_rows in rows.address_rows.list_shared() {
+        doubts.extend(check_items(columns, address_rows));
+    }
+    doubts.sort_by_key(|doubt| doubt.line);
+    doubts.dedup_by_key(|doubt| doubt.line);
+    Ok(doubts)
+}
+
+/// Keeps symbols, because `($)` and `(¥)` label different tables.
+fn fold_row(row: &Row) -> Vec<String> {
+    row.get_filled_cells().iter().map(Cell::fold_case).collect()
+}
+
+fn is_text(cell: &Cell) -> bool {
+    !cell.text.is_empty() && cell.kind == CellKind::Text && Number::from_cell(cell).is_none()
+}
+
+/// Finds a separator, an unused row of a template and a page number.
+fn is_filler(row: &Row) -> bool {
+    let words: Vec<_> = row
+        .cells
+        .iter()
+        .flat_map(|cell| list_words(&cell.text))
+        .collect();
+    let is_page = words
+        .iter()
+        .any(|word| PAGE_WORDS.remove_from(word) != *word);
+    words.iter().all(|word| {
+        let rest = PAGE_WORDS.remove_from(word);
+        rest.bytes()
+            .all(|byte| byte == b'0' || is_page && byte.is_ascii_digit())
+    })
+}
+
+/// Tells whether a row between the header and the first wage only labels the columns further.
+fn continues_header(row: &Row, columns: &Columns) -> bool {
+    let Some(header) = columns.header else {
+        return false;
+    };
+    row.cells.iter().enumerate().all(|(index, cell)| {
+        let is_subheader = columns.holds_other_numbers(index) && is_text(cell);
+        is_subheader || !changes_meaning(&header.get_cell(index).text, &cell.text)
+    })
+}
+
+fn check_amount_label(table: &Table, columns: &Columns, first_line_number: u64) -> Option<Doubt> {
+    let (header, index) = (columns.header?, columns.amount_index);
+    let column = columns.describe_column(index);
+    if has_warning_word(&header.get_cell(index).text) {
+        return Some(Doubt::new(
+            header,
+            format!("column {column} may not hold the wages"),
+        ));
+    }
+    let leading_row_count = table
+        .rows
+        .partition_point(|row| row.line_number < first_line_number);
+    let candidates = columns.amount_candidates.as_deref()?;
+    let (row, label) = find_qualifier(&table.rows[..leading_row_count], header, index, candidates)?;
+    Some(Doubt::new(
+        row,
+        format!("column {column} also has the label {label:?}"),
+    ))
+}
+
+/// A status, a type or a currency can exclude a row, so only a harmless column may vary.
+fn check_column(columns: &Columns, index: usize, wages: &[&Row]) -> Option<Doubt> {
+    let label = columns.get_label(index);
+    let build_doubt = |row: &Row, detail: &str| {
+        let (column, text) = (columns.describe_column(index), &row.get_cell(index).text);
+        Doubt::new(row, format!("column {column} has {text:?}{detail}"))
+    };
+    let is_excluded = |row: &&&Row| EXCLUSION_NOTES.contains(&row.get_cell(index).text);
+    if is_note_header(label) || Some(index) == columns.memo_index {
+        return wages
+            .iter()
+            .find(is_excluded)
+            .map(|row| build_doubt(row, ""));
+    }
+    if is_harmless_header(label) {
+        return None;
+    }
+    let first_cell = wages[0].get_cell(index);
+    let first_text = first_cell.fold_case();
+    let Some(other_row) = wages
+        .iter()
+        .find(|row| row.get_cell(index).fold_case() != first_text)
+    else {
+        let is_other_unit = UNIT_LABELS.matches_part(label) && !states_plain_unit(&first_cell.text);
+        let has_warning = is_text(first_cell) && has_warning_word(&first_cell.text);
+        return (is_other_unit || has_warning || is_excluded(&&wages[0]))
+            .then(|| build_doubt(wages[0], ""));
+    };
+    let values: HashSet<_> = wages
+        .iter()
+        .map(|row| row.get_cell(index).fold_case())
+        .collect();
+    let is_identifier = wages.len() >= MIN_IDENTIFIER_ROW_COUNT && values.len() == wages.len();
+    let is_flag = values
+        .iter()
+        .all(|value| ["", "0", "1"].contains(&value.as_str()));
+    // A dash stands for 0 in accounting formats.
+    let has_text = (wages.iter().map(|row| row.get_cell(index)))
+        .any(|cell| is_text(cell) && !cell.text.trim_matches(['-', '–', '—', '/']).is_empty());
+    (is_selector_header(label) || is_flag || has_text && !is_identifier).then(|| {
+        let detail = format!(
+            ", but {:?} on line {}, so the rows may not all be due",
+            first_cell.text, wages[0].line_number
+        );
+        build_doubt(other_row, &detail)
+    })
+}
+
+/// Several rows of one address may be the items of a payslip, or an old and a new version of it.
+fn check_items(columns: &Columns, rows: &[&Row]) -> Option<Doubt> {
+    let indexes = columns.list_other_indexes().chain(columns.memo_index);
+    let indexes: Vec<_> = indexes
+        .filter(|&index| columns.classify_column(index) != HeaderKind::Person)
+        .collect();
+    rows[1..].iter().find_map(|row| {
+        let index = indexes.iter().copied().find(|&index| {
+            let cells = [rows[0], row].map(|row| row.get_cell(index));
+            let is_note = is_note_header(columns.get_label(index)) || Some(index) == columns.memo_index;
+            let is_item = |cell: &&Cell| {
+                is_text(cell) && (!is_note || PAYSLIP_WORDS.matches_part(&cell.text) || has_warning_word(&cell.text))
+            };
+            cells.iter().any(is_item) && fold_label(&cells[0].text) != fold_label(&cells[1].text)
+        })?;
+        let (column, first_line_number) = (columns.describe_column(index), rows[0].line_number);
+        Some(Doubt::new(row, format!("the row has the address of line {first_line_number} but another text in column {column}, so both may not be due")))
+    })
+}

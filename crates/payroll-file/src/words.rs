@@ -1,0 +1,154 @@
+//! The words that the reader knows outside the table's addresses and amounts.
+//!
+//! The lists of harmless words may grow. [`has_warning_word`] is frozen: no list of dangerous words is
+//! complete, so it can only demand a control total, and never makes a file acceptable.
+
+use unicode_normalization::UnicodeNormalization;
+
+use crate::{number::is_currency_label, table::fold_label};
+
+/// Folded words or phrases, separated by spaces.
+#[derive(Clone, Copy)]
+pub(crate) struct WordList(&'static str);
+
+pub(crate) const DEDUCTION_WORDS: WordList =
+    WordList("deduction deductions abzüge retenues deducciones 扣款 代扣");
+/// Minor units and multiples.
+const SCALE_WORDS: WordList = WordList(
+    "cent cents centimes centavos pence fen paise kobo minor 分 角 \
+     000s hundreds thousand thousands lakhs millions teur tsd 百元 千元 万元 萬元",
+);
+/// Marks a row that is not due, if a note has nothing else.
+pub(crate) const EXCLUSION_NOTES: WordList = WordList(
+    "cancelled canceled void voided hold onhold withheld donotpay paid alreadypaid cash paidincash \
+     debit deduction storniert 作废 取消 停发 暂停 暂扣 已发 已付 现金 扣款",
+);
+/// The lines of a payslip, which are not paid beside each other.
+pub(crate) const PAYSLIP_WORDS: WordList = WordList(
+    "gross net tax pension insurance advance loan brutto netto steuer 应发 实发 个税 社保 公积金 借支",
+);
+/// Labels outside the table whose values cannot change what is due.
+pub(crate) const HARMLESS_LABELS: WordList = WordList(
+    "date dated period month year week from to payday company employer business organization \
+     organisation department branch site location address phone tel email contact bank account batch \
+     reference ref no number id page report title payroll wages salaries sep prepared preparer author \
+     created generated printed exported issued approved approver authorized authorised checked reviewed \
+     verified signed signature manager accountant director endofreport \
+     datum zeitraum monat abrechnungsmonat firma seite erstellt geprüft genehmigt unterschrift \
+     période mois société fecha periodo empresa página \
+     日期 时间 時間 月份 年月 期间 期間 周期 公司 企业 部门 部門 编制单位 填报单位 制表单位 单位名称 银行 \
+     账号 批次 编号 制表 製表 填表 编制 审核 審核 复核 审批 批准 核准 经理 经办 负责人 主管 会计 财务 出纳 \
+     签字 签名 簽名 盖章 大写",
+);
+/// Introduce the unit of the amounts.
+pub(crate) const UNIT_LABELS: WordList = WordList(
+    "unit units currency scale amounts figures values währung einheit beträge devise montants moneda \
+     importes bedragen 单位 單位 币种 幣種 币别",
+);
+/// May stand between a unit's label and the currency.
+const UNIT_FILLERS: WordList = WordList(
+    "all alle are is in en of stated shown expressed wage wages payroll amount 金额 金額 货币",
+);
+const CURRENCY_NAMES: WordList = WordList(
+    "yuan euro euros dollar dollars pound pounds franc francs franken rupees shillings pesos naira \
+     人民币元 元人民币 人民幣 新台幣",
+);
+/// In Chinese, the label of a unit also introduces an organization.
+const ORGANIZATION_SUFFIXES: WordList = WordList("公司 合作社 集团 中心 学校 医院 厂 店 局");
+pub(crate) const MONTHS: WordList = WordList(
+    "january february march april may june july august september october november december \
+     jan feb mar apr jun jul aug sep sept oct nov dec",
+);
+
+/// Returns the folded runs of letters and digits of `text`.
+pub(crate) fn list_words(text: &str) -> Vec<String> {
+    let text: String = text.nfkc().collect();
+    let words = text.split(|character: char| !character.is_alphanumeric());
+    words
+        .filter(|word| !word.is_empty())
+        .map(fold_label)
+        .collect()
+}
+
+fn is_ideographic(word: &str) -> bool {
+    word.starts_with(|character| matches!(character, '\u{4e00}'..='\u{9fff}'))
+}
+
+impl WordList {
+    pub const fn new(words: &'static str) -> Self {
+        Self(words)
+    }
+
+    /// Tells whether the whole of `text` is in the list.
+    pub fn contains(self, text: &str) -> bool {
+        let label = fold_label(text);
+        self.0.split(' ').any(|known| known == label)
+    }
+
+    /// Tells whether a word of `text`, or two adjacent ones, are in the list. Chinese has no spaces,
+    /// so a listed word of several ideographs also matches a part of a word.
+    pub fn matches_part(self, text: &str) -> bool {
+        let words = list_words(text);
+        let pairs: Vec<_> = words.windows(2).map(<[String]>::concat).collect();
+        self.0.split(' ').any(|known| {
+            let is_infix = is_ideographic(known) && known.chars().count() > 1;
+            (words.iter().chain(&pairs))
+                .any(|word| word == known || is_infix && word.contains(known))
+        })
+    }
+
+    /// Returns `word` without the listed words: all of it, or the ideographic ones inside it.
+    pub fn remove_from(self, word: &str) -> String {
+        self.0
+            .split(' ')
+            .fold(word.into(), |rest, known| match is_ideographic(known) {
+                true => rest.replace(known, ""),
+                false if rest == known => String::new(),
+                false => rest,
+            })
+    }
+}
+
+/// Finds a deduction, a minor unit or a multiple. It also finds `$000` and `KES'000`, but not the number `1'000`.
+pub(crate) fn has_warning_word(text: &str) -> bool {
+    let is_thousands = |word: &str| {
+        word.strip_suffix("000").is_some_and(|prefix| {
+            let unit = prefix.trim_end_matches(['\'', '’']);
+            unit.is_empty() || is_currency_label(unit)
+        })
+    };
+    let is_separator = |character: char| character.is_whitespace() || "():".contains(character);
+    DEDUCTION_WORDS.matches_part(text)
+        || SCALE_WORDS.matches_part(text)
+        || text.split(is_separator).any(is_thousands)
+}
+
+/// Tells whether `text` names nothing but a currency or a period, as in "All amounts in EUR" and "单位：元".
+pub(crate) fn states_plain_unit(text: &str) -> bool {
+    let is_organization =
+        |word: &str| (ORGANIZATION_SUFFIXES.0.split(' ')).any(|suffix| word.ends_with(suffix));
+    list_words(text).iter().all(|word| {
+        let rest = MONTHS.remove_from(&UNIT_FILLERS.remove_from(&UNIT_LABELS.remove_from(word)));
+        rest.is_empty()
+            || has_date(&rest)
+                && rest
+                    .chars()
+                    .all(|character| character.is_ascii_digit() || "年月日份".contains(character))
+            || is_currency_label(&rest)
+            || is_currency_label(&rest.to_uppercase())
+            || CURRENCY_NAMES.contains(&rest)
+            || is_organization(&rest)
+    })
+}
+
+fn is_year(digits: &str) -> bool {
+    matches!(digits.parse(), Ok(2001..2100))
+}
+
+/// Tells whether `text` has the name of a month, or a year as in `2027-01`, `202701` or `2027年1月`.
+pub(crate) fn has_date(text: &str) -> bool {
+    let text: String = text.nfkc().collect();
+    let mut runs = text.split(|character: char| !character.is_ascii_digit());
+    MONTHS.matches_part(&text)
+        || runs.any(|run| matches!(run.len(), 4 | 6 | 8) && is_year(&run[..4]))
+}
