@@ -120,13 +120,14 @@ def check_invoice(customer, shop):
     invoice = shop.call("POST", "/v1/requests", terms, "order-1")
     repetition = shop.call("POST", "/v1/requests", terms, "order-1")
     # These describe the chains at the time of each call, and not the invoice.
-    chain_state = {name: repetition[name] for name in ["lagging_chains", "stale"]}
+    chain_state = {name: repetition[name] for name in ["lagging_chains", "stale", "as_of"]}
     assert invoice["status"] == "open" and repetition == {**invoice, **chain_state}, (invoice, repetition)
     shop.call("POST", "/v1/requests", {"amount": "1"}, "order-1", expected_status=409)
     events = shop.open_stream()
     with ThreadPoolExecutor() as pool:
         outcomes = list(pool.map(lambda key: customer.pay("/v1/payments", key, {"to": invoice["uri"]}), ["tea", "tea", '"tea"']))
-    assert outcomes == [{"id": "tea", "amount": "12.50", "status": "settled"}] * 3
+    assert all(outcome.pop("as_of") > 0 for outcome in outcomes)
+    assert outcomes == [{"id": "tea", "amount": "12.50", "status": "settled", "final": True}] * 3
     customer.pay("/v1/payments", "tea-again", {"to": invoice["uri"]}, 409)
     cursor, payment = next(events)
     assert (payment["request_id"], payment["amount"], payment["memo"]) == ("order-1", "12.50", "Tea")

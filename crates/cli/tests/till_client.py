@@ -209,12 +209,22 @@ def check_interrupted_payment(till):
 
 def check_stale_till(till):
     till.call("POST", "/v1/requests", TERMS, "order-3")
-    with pause_chain("shard-1"), start_wallet("till", "watch", "warning: the newest block"):
+    with pause_chain("shard-1"), start_wallet("till", "watch", "warning: no gateway proves"):
         invoice = wait_for_invoice(till, "order-3", lambda invoice: invoice["stale"] and "shard-1" in invoice["lagging_chains"])
         assert invoice["outcome"] == "wait"
     wait_for_invoice(till, "order-3", lambda invoice: not invoice["stale"])
     with pause_chain("gateway"):
         assert wait_for_invoice(till, "order-3", lambda invoice: invoice["stale"])["outcome"] == "wait"
+
+
+def check_start_without_gateway():
+    run_command("devnet down --dir net")
+    with serve_wallet(EXECUTABLE, "till") as till:
+        assert till.call("GET", "/v1/requests/{id}", key="order-1", expected_status=503)["error_code"] == "unavailable"
+        run_command("devnet up --dir net")
+        wait_until(lambda: till.open_response("GET", "/v1/payments").status, lambda status: status == 200)
+        invoice = till.call("GET", "/v1/requests/{id}", key="order-1")
+        assert (invoice["outcome"], invoice["final"]) == ("paid", True), invoice
 
 
 def main():
@@ -233,6 +243,7 @@ def main():
             replacement.call("GET", "/v1/incoming", headers={"Last-Event-ID": "99999"}, expected_status=400)
         assert run_wallet("shop", "balance")["private"] == "204.97"
         check_stale_till(till)
+    check_start_without_gateway()
 
 
 if __name__ == "__main__":

@@ -57,6 +57,12 @@ fn create_command(arguments: &[&str]) -> Command {
     command
 }
 
+fn assert_settled(json: &Value, id: &str) {
+    let as_of = json["as_of"].as_u64().unwrap();
+    let expected = json!({ "id": id, "status": "settled", "as_of": as_of, "final": true });
+    assert_eq!(*json, expected);
+}
+
 fn get_text(json: &Value, key: &str) -> String {
     json[key].as_str().unwrap().into()
 }
@@ -144,7 +150,7 @@ impl TestWallet {
 
     fn send_payment(&self, address: &str, amount: &str, id: &str) {
         let json = Outcome::wait_for(self.start_send(address, amount, id)).expect_success();
-        assert_eq!(json, json!({ "id": id, "status": "settled" }));
+        assert_settled(&json, id);
     }
 
     fn run_command(&self, arguments: &[&str]) -> Outcome {
@@ -248,10 +254,7 @@ fn killed_payment_without_id_is_not_paid_again() {
         assert!(lines.contains(&format!("Payment id: {id}")), "{lines:?}");
         for _ in 0..2 {
             let outcome = payer.run_command(&[&arguments[..], &["--id", &id]].concat());
-            assert_eq!(
-                outcome.expect_success(),
-                json!({ "id": id, "status": "settled" })
-            );
+            assert_settled(&outcome.expect_success(), &id);
         }
         payer.run_command(&arguments).expect_success();
     }

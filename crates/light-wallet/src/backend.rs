@@ -25,6 +25,7 @@ use shardnote_wallet_core::{
     backend::{Backend, SyncProgress},
     context::Context,
     error::Result,
+    fence::FenceSchedule,
     plan::{DueRequest, Job, PayrollWork, RoundOptions, Step},
     platform::{BoxFuture, Callback},
     setup::UnlockedWallet,
@@ -51,6 +52,9 @@ const MAX_CHECK_GAP_EPOCH_COUNT: u32 = 8;
 /// A wallet that keeps checking has little to scan, so it starts that beside a sync that takes longer.
 const SCAN_DELAY_EPOCH_COUNT: u32 = 2;
 
+/// Rule FENCE-5: these fences only show whether the checks are current, so they are rare.
+const FENCE_INTERVAL_EPOCH_COUNT: u32 = 3;
+
 /// Yields an item for each event of a followed transaction.
 type ProgressStream = BoxStream<'static, Result<()>>;
 
@@ -68,6 +72,7 @@ pub struct LightBackend {
     new_followers: mpsc::UnboundedSender<ProgressStream>,
     progress: Mutex<Progress>,
     watch: Mutex<Watch>,
+    fence_schedule: FenceSchedule,
 }
 
 /// All followers. They run only while a task polls `events`.
@@ -118,6 +123,10 @@ impl LightBackend {
                 last_poll_end: None,
             }),
             watch: Mutex::default(),
+            fence_schedule: FenceSchedule::new(
+                context.clone(),
+                context.get_epoch_duration(FENCE_INTERVAL_EPOCH_COUNT),
+            ),
         }
     }
 
@@ -138,7 +147,8 @@ impl LightBackend {
         let mut last_sync_start = self.last_sync_start.lock().await;
         if last_sync_start.is_none_or(|start| start <= min_start) {
             let start = self.monotonic_time();
-            self.synchronizer.sync_completely().await?;
+            let sync = self.synchronizer.sync_completely();
+            self.context().sync_with_fence(sync).await?;
             *last_sync_start = Some(start);
         }
         Ok(())
@@ -150,7 +160,8 @@ impl LightBackend {
         let mut last_scan_start = self.last_scan_start.lock().await;
         if last_scan_start.is_none_or(|start| start <= min_start) {
             let start = self.monotonic_time();
-            if !self.scan_synchronizer.scan_since_last_sync().await? {
+            let scan = self.scan_synchronizer.scan_since_last_sync();
+            if !self.context().sync_with_fence(scan).await? {
                 return Ok(false);
             }
             *last_scan_start = Some(start);
@@ -292,17 +303,19 @@ impl LightBackend {
 impl Backend for LightBackend {
     fn sync(&self) -> BoxFuture<'_, Result<SyncState>> {
         Box::pin(async {
+            let question = self.context().begin_question();
             let result = self.sync_since(self.monotonic_time()).await;
             // A submission needs only one gateway, and its anchor expires meanwhile.
             self.follow_pending_transactions().await?;
             result?;
-            self.context().read_sync_state().await
+            self.context().read_sync_state_for(question).await
         })
     }
 
     fn sync_before_spend(&self) -> BoxFuture<'_, Result<SyncState>> {
         Box::pin(async {
             let (context, called_at) = (self.context(), self.monotonic_time());
+            let question = context.begin_question();
             let early_scan = async {
                 if !self.is_checking.load(Ordering::Relaxed) {
                     return Ok(false);
@@ -313,7 +326,7 @@ impl Backend for LightBackend {
             };
             let result = match select(self.sync(), pin!(early_scan)).await {
                 Either::Left((result, _)) => result,
-                Either::Right((Ok(true), _)) => context.read_sync_state().await,
+                Either::Right((Ok(true), _)) => context.read_sync_state_for(question).await,
                 Either::Right((_, sync)) => sync.await,
             };
             if result
@@ -321,7 +334,7 @@ impl Backend for LightBackend {
                 .is_err_and(|error| error.is_gateway_failure())
                 && self.scan_since(called_at).await?
             {
-                return context.read_sync_state().await;
+                return context.read_sync_state_for(question).await;
             }
             result
         })
@@ -374,11 +387,15 @@ impl Backend for LightBackend {
     }
 
     fn poll_chain(&self) -> BoxFuture<'_, Result<SyncState>> {
-        Box::pin(self.run_next_check(CheckTarget::Wallet))
+        Box::pin(
+            self.fence_schedule
+                .run_beside(self.run_next_check(CheckTarget::Wallet)),
+        )
     }
 
     fn poll_request(&self, address: Address) -> BoxFuture<'_, Result<SyncState>> {
-        Box::pin(self.run_next_check(CheckTarget::Request(address)))
+        let check = self.run_next_check(CheckTarget::Request(address));
+        Box::pin(self.fence_schedule.run_beside(check))
     }
 
     fn poll_transactions(&self) -> BoxFuture<'_, Result<()>> {

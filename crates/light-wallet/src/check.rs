@@ -157,7 +157,6 @@ impl Checker {
         let (mut checkpoint, manifest) =
             pool.fetch_manifest(Scope::Window, self.tail_block).await?;
         self.check_count += 1;
-        let timestamp_ms = checkpoint.cursor.timestamp_ms();
         let (now_ms, (lookup_count, row_count)) =
             (checkpoint.cursor.ledger_time_ms(), target.get_slot_counts());
         let (mut tags, mut slot_count) = (Vec::new(), 0);
@@ -206,9 +205,10 @@ impl Checker {
                     .await?,
             ),
         };
+        let height = checkpoint.cursor.height();
         pool.commit_findings(checkpoint, move |store| apply_hits(store, &hits))
             .await?;
-        context.record_query(timestamp_ms);
+        (context.fences()).record_check(height, context.clock.monotonic_time());
         self.tail_block = tail_block;
         // After slow replies the next check is due at once, and after the last one the process exits.
         pool.wait_for_tick(DECODING_TICKS_PER_EPOCH).await;

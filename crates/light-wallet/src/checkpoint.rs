@@ -212,7 +212,8 @@ impl OperatorPool {
         .await
     }
 
-    /// Asks `gateway` until it serves a checkpoint that has `min_height` and is not older than `stored`.
+    /// Asks `gateway` until it serves a checkpoint that has `min_height`, and is older than neither
+    /// `stored` nor the block of a fence.
     async fn request_checkpoint(
         &self,
         gateway: &Gateway,
@@ -227,6 +228,7 @@ impl OperatorPool {
             old_counts: old_counts.unwrap_or_else(|| get_leaf_counts(stored)),
             read_batch_count: read_block.map(|block| block.batch_count),
         };
+        let min_height = min_height.max(context.fences().final_height());
         let started_at = context.clock.monotonic_time();
         let reply = loop {
             let call =

@@ -119,9 +119,7 @@ impl Synchronizer {
             if retry.is_some() {
                 findings.next_position = None;
             } else if manifest.is_complete() {
-                let timestamp_ms = checkpoint.cursor.timestamp_ms();
                 self.finish_sync(checkpoint, findings).await?;
-                pool.context.record_query(timestamp_ms);
                 self.report_progress(*leaves.end(), leaves);
                 return Ok(());
             }

@@ -36,7 +36,7 @@ pub(crate) async fn issue_invoice(payee: &Wallet) -> Result<(PaymentId, PaymentU
         memo: Some(generate_memo()),
         lifetime: None,
     };
-    let entry = payee.create_request(terms).await?;
+    let entry = payee.create_new_sale(terms).await?;
     Ok((
         id,
         PaymentUri::parse_payee(&entry.uri, payee.genesis().id())?,

@@ -19,16 +19,9 @@ use shardnote_protocol::{
 
 use crate::{
     error::{Result, WalletError},
+    fence_tracker::FenceTracker,
     order_tag::{derive_id_diversifier, insert_terms_checksum},
 };
-
-/// When 4 operators confirmed the newest block of the home shard (rule LIGHT-5).
-#[derive(Clone, Copy)]
-pub struct QueryTime {
-    pub block_timestamp_ms: u64,
-    /// By this machine's clock.
-    pub completed_at_ms: u64,
-}
 
 /// What scanning and the store know of the wallet. It cannot spend.
 pub struct Account {
@@ -44,8 +37,7 @@ pub struct Account {
     pub till_key: Option<TillKey>,
     /// The other shards on which this process has seen a note of these keys.
     pub other_shards: Mutex<BTreeSet<ShardId>>,
-    /// The last sync or check of this process that a light wallet's operators have answered.
-    pub last_query: Mutex<Option<QueryTime>>,
+    pub fences: FenceTracker,
     /// Caches [`Self::derive_default_address`].
     pub default_address: OnceLock<Address>,
 }
@@ -65,6 +57,11 @@ impl Account {
                 .insert(shard);
         }
         shard == self.shard
+    }
+
+    /// Returns the error of an answer that needs a read fence.
+    pub fn build_stale_error(&self) -> WalletError {
+        WalletError::Stale { shard: self.shard }
     }
 
     /// Fails in a till.

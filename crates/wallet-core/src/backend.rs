@@ -33,7 +33,8 @@ pub struct SyncProgress {
 ///
 /// The two `poll_` methods are called in loops, so they wait also when they fail.
 pub trait Backend: MaybeSendSync {
-    /// Reads everything that concerns the wallet, and resubmits its pending transactions.
+    /// Reads everything that concerns the wallet, and resubmits its pending transactions. The result
+    /// is stale unless a fence that is newer than the call has passed.
     fn sync(&self) -> BoxFuture<'_, Result<SyncState>>;
 
     /// Like [`Self::sync`], for a payment, which should need only one gateway.

@@ -7,7 +7,7 @@ use shardnote_protocol::{
 };
 
 use crate::{
-    account::{Account, QueryTime},
+    account::Account,
     error::{GatewayFault, Result, WalletError},
     gateways::Gateways,
     payment::Payment,
@@ -46,14 +46,6 @@ impl Context {
     /// Returns the length of `epoch_count` epochs.
     pub fn get_epoch_duration(&self, epoch_count: u32) -> Duration {
         Duration::from_millis(self.genesis().timing.epoch_ms) * epoch_count
-    }
-
-    /// Records that queries have read the ledger up to the block with `block_timestamp_ms`.
-    pub fn record_query(&self, block_timestamp_ms: u64) {
-        *self.account.last_query.lock().expect("no holder panics") = Some(QueryTime {
-            block_timestamp_ms,
-            completed_at_ms: self.clock.unix_time_ms(),
-        });
     }
 
     /// Awaits `call`, whose failovers can take minutes. After the monotonic time `deadline` it fails
@@ -126,12 +118,19 @@ impl Context {
     ) -> Result<T> {
         let context = self.clone();
         let work = move || {
+            // A fence that passes after the snapshot is taken may be ahead of it.
+            let (now, epoch) = (
+                context.clock.monotonic_time(),
+                context.get_epoch_duration(1),
+            );
+            let fence_height = context.account.fences.get_passed_height(now, epoch);
             let transaction = context.storage.begin_transaction(access)?;
             let value = run(&Store {
                 sql: &*transaction,
                 storage: &*context.storage,
                 account: &context.account,
                 now_ms: context.clock.unix_time_ms(),
+                fence_height,
             })?;
             transaction.commit()?;
             Ok(value)

@@ -15,6 +15,7 @@ use shardnote_protocol::{
     builder::BuildError,
     certificate::CertificateError,
     chain::{ChainId, ShardId},
+    fence::FenceError,
     network::NetworkError,
     operator::QUERY_OPERATOR_COUNT,
     spend_context::SpendContextError,
@@ -64,6 +65,8 @@ pub enum GatewayFault {
     ConflictingHistory { height: u64 },
     #[error("its paths are invalid: {0}")]
     InvalidPaths(#[from] SpendContextError),
+    #[error("its read fence is invalid: {0}")]
+    InvalidFence(#[from] FenceError),
     #[error("it is behind: its newest block has height={height}")]
     Behind { height: u64 },
     #[error(
@@ -207,9 +210,9 @@ pub enum WalletError {
     #[error("every gateway is unreachable or failed: {}", join_messages(failures))]
     GatewaysFailed { failures: Vec<GatewayFailure> },
     #[error(
-        "the newest block of shard={shard} that any gateway serves is age_ms={age_ms} old: the shard or the gateways are stalled, or this machine's clock is wrong"
+        "no gateway proves that the wallet has the newest block of shard={shard}: the shard is stalled, or the gateways are behind"
     )]
-    Stale { shard: ShardId, age_ms: u64 },
+    Stale { shard: ShardId },
     #[error("no gateway has served a block of chain={chain} yet")]
     NotSynced { chain: ChainId },
     #[error(

@@ -26,6 +26,9 @@ pub struct HistoryEntry {
     pub amount: Amount,
     pub fee: Amount,
     pub status: PaymentStatus,
+    /// Whether `status` can no longer change. A repetition of the id is another entry.
+    #[serde(rename = "final")]
+    pub is_final: bool,
     /// A private address is abbreviated.
     pub to: Option<String>,
     pub memo: String,
@@ -82,6 +85,10 @@ pub(crate) fn build_entries(
             amount: Amount(payment.amount),
             fee: Amount(payment.fee),
             status: payment.status,
+            is_final: !matches!(
+                payment.status,
+                PaymentStatus::Pending | PaymentStatus::Saved
+            ),
             // The ledger does not record whether the payee's address needs a tag.
             to: payment.payee.map(|payee| payee.to_text(network_id, true)),
             memo: payment.memo.to_string(),

@@ -10,6 +10,7 @@
 //! | `plan` | Compares a payment with the history, and selects notes |
 //! | `backend` | The interface that a scan wallet and a light wallet implement |
 //! | `scan` | The scan wallet: fills the store from certified blocks and epochs |
+//! | `fence`, `fence_tracker` | Proves that a sync has read everything that was saved before it |
 //! | `spend` | Proves, stores, submits and waits |
 //! | `revision`, `payroll` | What a payroll writes to the ledger; pays its wages, each exactly once |
 //! | `lookup`, `cancel` | Reads the state of an id, and makes an unpaid one final |
@@ -23,6 +24,8 @@ pub mod context;
 mod disclosure;
 pub mod error;
 mod feed;
+pub mod fence;
+pub mod fence_tracker;
 pub mod gateways;
 pub mod headers;
 mod history;
@@ -59,8 +62,10 @@ pub mod types {
         disclosure::{DisclosedPayment, Disclosure},
         error::{ErrorKind, GatewayFailure, GatewayFault, WalletError},
         feed::{HistoryEvent, HistoryFeed},
+        fence::PollingGuard,
         history::{HistoryEntry, format_history_csv},
         keystore::{KeyDerivation, ViewOnlyKey},
+        lookup::PaymentLookup,
         payment::{Balance, Payee, Payment},
         payroll::{PayrollPlan, PayrollRevision, UnpaidWage, Wage, WageResult, format_payroll_csv},
         plan::{Operation, PaymentRequest, generate_payment_id},

@@ -7,11 +7,49 @@ use crate::{
     legacy::payment_ids::find_last_transfer,
     payment::Payment,
     spend::{Payer, read_single_state, verify_transfers},
-    status::PaymentState,
-    store::Resource,
+    status::{Outcome, PaymentState},
+    store::{Finality, Resource, SyncState},
 };
 
-/// Returns the state of the wallet's own payment `id`, and the latest attempt of each part.
+/// The answer to a lookup of a payment id.
+#[derive(Clone, Debug)]
+pub struct PaymentLookup {
+    pub state: PaymentState,
+    /// In a stale wallet it is [`Outcome::Wait`] unless it is final.
+    pub outcome: Outcome,
+    pub finality: Finality,
+    /// The latest attempt of each part.
+    pub parts: Vec<Payment>,
+}
+
+/// Rule FENCE-4: `sync` is the result of a sync that began after the question. If it is stale, another
+/// copy may have paid `id` or changed its payroll.
+pub(crate) async fn look_up_payment(
+    payer: &Payer,
+    id: &PaymentId,
+    sync: SyncState,
+) -> Result<PaymentLookup> {
+    let (state, parts) = match read_payment(payer, id).await {
+        Err(WalletError::UnknownPayment) if sync.is_stale => {
+            return Err(payer.context.account.build_stale_error());
+        }
+        result => result?,
+    };
+    // A later revision can add wages to a paid payroll.
+    let is_open_payroll = state.outcome() == Outcome::Paid && parts.iter().any(Payment::is_wage);
+    let is_final = state.is_final() && !is_open_payroll;
+    Ok(PaymentLookup {
+        state,
+        outcome: match sync.is_stale && !is_final {
+            true => Outcome::Wait,
+            false => state.outcome(),
+        },
+        finality: Finality::for_payment(sync.height, &parts, is_final),
+        parts,
+    })
+}
+
+/// Returns the stored state of the wallet's own payment `id`, and the latest attempt of each part.
 pub(crate) async fn read_payment(
     payer: &Payer,
     id: &PaymentId,

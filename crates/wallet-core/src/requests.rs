@@ -19,7 +19,7 @@ use crate::{
     orders::{Receipts, list_id_receipts},
     payment::Payment,
     status::{Outcome, RequestStatus},
-    store::{Lifetime, Store},
+    store::{Finality, Lifetime, Store},
 };
 
 /// Rule TILL-5.
@@ -60,8 +60,9 @@ pub struct RequestEntry {
     pub outcome: Option<Outcome>,
     /// While the chains run, `outcome` is final within a few epochs after this time.
     pub final_after_ms: Option<u64>,
-    /// Whether the wallet's newest block is old or a wait's final sync has failed, so
-    /// that it may lack a payment.
+    #[serde(flatten)]
+    pub finality: Finality,
+    /// Whether the wallet lacks a read fence, so that it may lack a payment.
     pub stale: bool,
     /// The chains that may delay a payment from some shard.
     pub lagging_chains: Vec<String>,
@@ -108,9 +109,10 @@ fn build_entry(store: &Store, id: &PaymentId, uri: &PaymentUri) -> Result<Reques
         }
     };
     let genesis = &store.account.genesis;
+    let is_stale = store.read_sync_state()?.is_stale;
     let outcome = match status {
         RequestStatus::Paid | RequestStatus::PaidLate | RequestStatus::Overpaid => Outcome::Paid,
-        _ if !ambiguous_payments.is_empty() => Outcome::Wait,
+        _ if is_stale || !ambiguous_payments.is_empty() => Outcome::Wait,
         _ if store.is_expiry_final(uri)? => Outcome::Unpaid,
         _ => Outcome::Wait,
     };
@@ -118,7 +120,8 @@ fn build_entry(store: &Store, id: &PaymentId, uri: &PaymentUri) -> Result<Reques
     Ok(RequestEntry {
         outcome: (!is_standing).then_some(outcome),
         final_after_ms: store.estimate_final_timestamp_ms(uri)?,
-        stale: store.read_sync_state()?.is_stale,
+        finality: store.read_finality(!is_standing && outcome != Outcome::Wait)?,
+        stale: is_stale,
         lagging_chains: lags.iter().map(|lag| lag.chain.to_string()).collect(),
         id: id.to_string(),
         uri: uri.to_uri(store.account.genesis.id()),
@@ -133,40 +136,42 @@ fn build_entry(store: &Store, id: &PaymentId, uri: &PaymentUri) -> Result<Reques
     })
 }
 
-/// Reads the payments to the id of `terms`, which in a light wallet takes a complete sync (rule LIGHT-8).
+/// Rule FENCE-4: reads every payment to the id of `terms`, and tells whether that has moved the cursor.
 /// Fails if that is impossible for a new invoice, because another copy's sale could count for it.
-pub(crate) async fn sync_before_request(
+async fn sync_before_request(
     context: &Context,
     backend: &dyn Backend,
     terms: &RequestTerms,
-) -> Result<()> {
+    origin: IdOrigin,
+) -> Result<bool> {
     let id = terms.id.clone();
-    let is_stored = (context
-        .read_store(move |store| store.read_request(&id))
-        .await?)
-        .is_some();
-    if !is_stored && terms.kind == RequestKind::Standing {
-        return Ok(());
+    let stored = context.read_store(move |store| store.read_request(&id));
+    let is_stored = stored.await?.is_some();
+    if origin == IdOrigin::NewSale || (!is_stored && terms.kind == RequestKind::Standing) {
+        return Ok(false);
     }
-    if context.account.is_light() || context.read_sync_state().await?.is_stale {
-        match backend.sync_before_spend().await {
-            Err(error) if !(is_stored && error.is_gateway_failure()) => return Err(error),
-            _ => {}
-        }
+    let is_stale = match backend.sync_before_spend().await {
+        Err(error) if is_stored && error.is_gateway_failure() => return Ok(true),
+        state => state?.is_stale,
+    };
+    let id = terms.id.clone();
+    let receipts = context.read_store(move |store| list_id_receipts(store, &id));
+    if is_stale && !is_stored && receipts.await?.is_empty() {
+        return Err(context.account.build_stale_error());
     }
-    if !is_stored {
-        context.read_store(|store| store.check_current()).await?;
-    }
-    Ok(())
+    Ok(true)
 }
 
-/// Stores the request of `terms` at the time of the stored cursor, unless its id has one.
+/// Stores the request of `terms` at the time of the newest block, unless its id has one.
 pub(crate) async fn create_request(
     context: &Context,
     backend: Arc<dyn Backend>,
     terms: RequestTerms,
     origin: IdOrigin,
 ) -> Result<RequestEntry> {
+    if !sync_before_request(context, &*backend, &terms, origin).await? {
+        backend.prepare_request(terms.kind).await?;
+    }
     let is_stalled = detect_stall(context, &*backend, &terms.id, terms.lifetime).await?;
     let entry = context
         .write_store(move |store| write_request(store, &*backend, terms, origin, is_stalled))
@@ -229,9 +234,6 @@ fn write_request(
         let id_payments = list_id_receipts(store, &terms.id)?;
         check_recovery(&id_payments, is_recovery)?;
         if id_payments.is_empty() {
-            if is_recovery {
-                store.check_current()?;
-            }
             if origin != IdOrigin::NewSale
                 && let Some(payment) = find_unidentified_receipt(store, &uri)?
             {
@@ -247,7 +249,7 @@ fn write_request(
     store.insert_request(&terms.id, &uri, terms.lifetime)?;
     Ok(RequestEntry {
         // No block before the cursor holds a payment of a new request.
-        stale: store.read_cursor_lag()?.is_some(),
+        stale: store.is_anchor_outdated()?,
         ..build_entry(store, &terms.id, &uri)?
     })
 }
@@ -332,7 +334,8 @@ pub(crate) async fn wait_for_request(
         let now = context.clock.monotonic_time();
         let is_over = is_final_sync || (result.is_err() && now >= deadline);
         is_final_sync = now + context.get_epoch_duration(1) >= deadline;
-        let earlier_entry = std::mem::replace(&mut entry, read_entry().await?.0);
+        let mut earlier_entry = std::mem::replace(&mut entry, read_entry().await?.0);
+        earlier_entry.finality = entry.finality;
         if entry != earlier_entry {
             on_change(&entry);
         }

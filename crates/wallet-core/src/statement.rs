@@ -18,6 +18,7 @@ fn build_income(
     timestamp_ms: u64,
 ) -> HistoryEntry {
     HistoryEntry {
+        is_final: true,
         sequence: 0,
         id,
         part_index: 0,

@@ -151,7 +151,7 @@ impl Tills<'_> {
         if *name == Memo::default() {
             return Err(WalletError::EmptyTillName);
         }
-        payer.backend.prepare_spend().await?;
+        payer.backend.sync_before_spend().await?;
         let (memo, allow_delay) = (name.clone(), options.allow_delay);
         let job: Job = Arc::new(move |store| {
             let Some(lock) = select_lock(&store.list_tills()?, &memo)? else {

@@ -94,10 +94,7 @@ pub(super) fn report_viewing_key(wallet: &Wallet) -> Report {
 pub(super) async fn sync_wallet(wallet: &Wallet) -> Result<SyncResult, WalletError> {
     let state = wallet.sync().await?;
     if state.is_stale {
-        print_progress(&format!(
-            "warning: the newest block that any gateway serves is {} s old, so newer payments may be missing, unless this machine's clock is wrong",
-            state.age_ms / 1000
-        ));
+        print_progress(messages::STALE_WARNING);
     }
     let result = SyncResult::read(wallet, state).await?;
     for chain in &result.lagging_chains {

@@ -60,6 +60,7 @@ pub(super) fn get_advice(error: &WalletError) -> Option<String> {
     })
 }
 
+pub(super) const STALE_WARNING: &str = "warning: no gateway proves that the wallet has the newest block, so newer payments may be missing; the shard is stalled, or the gateways are behind";
 /// Shown each time a former light wallet is opened.
 pub(super) const FORMER_LIGHT_WALLET_NOTICE: &str = "\
 Note: this light wallet of an earlier release is now a scan wallet, with all its money and history.

@@ -298,10 +298,10 @@ impl WaitArguments {
     }
 }
 
-fn build_payment_report(PaymentOutcome { id, status }: &PaymentOutcome) -> Report {
-    let payment = PaymentResult::new(id, PaymentState::Stored(*status));
+fn build_payment_report(outcome: &PaymentOutcome) -> Report {
+    let payment = PaymentResult::from_outcome(outcome);
     let text = payment.format_text();
-    let Some((error_code, error)) = describe_failure(*status) else {
+    let Some((error_code, error)) = describe_failure(outcome.status) else {
         return Report::new(json!(payment), text);
     };
     let failure = Failure {
@@ -334,18 +334,23 @@ impl LookupArguments {
             outcome,
             revision,
             parts,
-        } = match LookupResult::read_after_sync(wallet, &self.id, &sync).await {
+            finality,
+        } = match LookupResult::read(wallet, &self.id, sync.state()).await {
             Ok(result) => result,
             Err(error) => return sync.report_lookup_error(error),
         };
         let mut json = json!(sync);
         (json["id"], json["status"], json["parts"]) = (json!(id), json!(status), json!(parts));
+        (json["as_of"], json["final"]) = (json!(finality.as_of), json!(finality.is_final));
         json["outcome"] = json!(outcome);
         if let Some(revision) = revision {
             merge_json(&mut json, &revision);
             print_progress(&describe_revision(&revision, sync.height));
         }
         print_progress(match outcome {
+            Outcome::Wait if sync.stale => {
+                "Wait: this copy may lack newer blocks, so do not pay in another way."
+            }
             _ if status == PaymentState::Incomplete => {
                 "Incomplete: a run was interrupted, or another copy is running it. Repeat the command with this id."
             }

@@ -1,7 +1,12 @@
 //! Follows the chain for `watch` and `serve`, and says when they may be missing payments.
 
+use std::convert::Infallible;
+
 use shardnote_command::output::print_progress;
 use shardnote_wallet::{SyncState, Wallet, WalletError};
+use tokio::sync::watch;
+
+use super::messages::STALE_WARNING;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Condition {
@@ -14,23 +19,26 @@ enum Condition {
 
 /// Prints one line for each change of the wallet's condition.
 #[derive(Default)]
-pub(super) struct ChainPoller(Condition);
+struct ChainPoller(Condition);
+
+/// Polls until the wallet itself fails. After each poll it sends whether any has succeeded (rule TILL-3).
+pub(super) async fn follow_chain(
+    wallet: &Wallet,
+    poll_sender: watch::Sender<bool>,
+) -> Result<Infallible, WalletError> {
+    let (_polling, mut poller) = (wallet.begin_polling(), ChainPoller::default());
+    loop {
+        let result = wallet.poll_chain().await;
+        poll_sender.send_modify(|has_synced| *has_synced |= result.is_ok());
+        poller.report_poll(result)?;
+    }
+}
 
 impl ChainPoller {
-    /// Calls `poll_chain` once. Neither a failure of the gateways nor a locked database is an error.
-    pub async fn poll_chain(&mut self, wallet: &Wallet) -> Result<(), WalletError> {
-        self.report_poll(wallet.poll_chain().await)
-    }
-
+    /// Neither a failure of the gateways nor a locked database is an error.
     fn report_poll(&mut self, result: Result<SyncState, WalletError>) -> Result<(), WalletError> {
         let (condition, message) = match result {
-            Ok(state) if state.is_stale => (
-                Condition::Stale,
-                format!(
-                    "warning: the newest block is {} s old, so newer payments may be missing; check the gateways, the shard and this machine's clock",
-                    state.age_ms / 1000
-                ),
-            ),
+            Ok(state) if state.is_stale => (Condition::Stale, STALE_WARNING.into()),
             Ok(_) => (Condition::Current, "The wallet is up to date again.".into()),
             Err(error) if error.is_gateway_failure() => {
                 (Condition::Disconnected, format!("warning: {error}"))

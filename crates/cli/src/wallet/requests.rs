@@ -20,9 +20,10 @@ use shardnote_wallet::{
     HistoryQuery, Lifetime, Outcome, RequestEntry, RequestStatus, RequestTerms, Wallet,
     generate_payment_id,
 };
+use tokio::sync::watch;
 
 use super::{
-    account::sync_or_read_stored_state, messages, poller::ChainPoller, results::build_report,
+    account::sync_or_read_stored_state, messages, poller::follow_chain, results::build_report,
 };
 
 #[derive(Args)]
@@ -145,7 +146,6 @@ impl RequestArguments {
         } else if is_new_sale {
             wallet.create_new_sale(terms).await?
         } else {
-            wallet.sync_before_request(&terms).await?;
             wallet.create_request(terms).await?
         };
         if wallet.is_light() && entry.standing {
@@ -230,10 +230,10 @@ pub(super) async fn watch_payments(wallet: &Wallet) -> Result<Report> {
         (wallet.list_history(query).await?.last()).map_or(0, |entry| entry.sequence);
     print_progress("Watching for payments; press Ctrl-C to stop.");
     let mut payment_count = 0;
+    let (poll_sender, mut poll_receiver) = watch::channel(false);
     let print_payments = async {
-        let mut poller = ChainPoller::default();
         loop {
-            poller.poll_chain(wallet).await?;
+            poll_receiver.changed().await?;
             for entry in wallet.list_history(query).await? {
                 let request = (entry.request_id.as_ref())
                     .map_or_else(String::new, |id| format!(" for request {id}"));
@@ -251,6 +251,7 @@ pub(super) async fn watch_payments(wallet: &Wallet) -> Result<Report> {
     };
     tokio::select! {
         result = print_payments => return result,
+        Err(error) = follow_chain(wallet, poll_sender) => return Err(error.into()),
         result = wait_for_signal() => result?,
     };
     Ok(Report::new(json!({ "payment_count": payment_count }), ""))

@@ -7,8 +7,9 @@ use serde_json::{Value, json};
 use shardnote_command::output::{Report, describe_error, print_progress};
 use shardnote_protocol::{amount::Amount, text::PaymentId};
 use shardnote_wallet::{
-    Balance, ErrorKind, Outcome, Payment, PaymentState, PaymentStatus, PayrollPlan,
-    PayrollRevision, PlanDigest, Quote, SyncState, UnpaidWage, WageResult, Wallet, WalletError,
+    Balance, ErrorKind, Finality, Outcome, Payment, PaymentOutcome, PaymentState, PaymentStatus,
+    PayrollPlan, PayrollRevision, PlanDigest, Quote, SyncState, UnpaidWage, WageResult, Wallet,
+    WalletError,
 };
 
 use super::messages::{get_advice, remove_rule_ids};
@@ -31,6 +32,8 @@ pub(super) struct Failure {
 #[derive(Serialize)]
 pub(super) struct SyncResult {
     pub height: u64,
+    /// Equals `height`.
+    pub as_of: u64,
     pub timestamp_ms: u64,
     pub stale: bool,
     /// The chains that delay payments between the wallet's shard and the others.
@@ -52,6 +55,10 @@ pub(super) struct BalanceResult {
 pub(super) struct PaymentResult {
     pub id: String,
     pub status: PaymentState,
+    /// `None` after an error, which may have come before the wallet read a block.
+    pub as_of: Option<u64>,
+    #[serde(rename = "final")]
+    pub is_final: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub amount: Option<Amount>,
 }
@@ -65,6 +72,8 @@ pub(super) struct LookupResult {
     /// Only a payroll has one.
     #[serde(flatten)]
     pub revision: Option<PayrollRevision>,
+    #[serde(flatten)]
+    pub finality: Finality,
     pub parts: Vec<PartResult>,
 }
 
@@ -94,6 +103,9 @@ pub(super) struct PayrollResult {
     pub quote: Quote,
     #[serde(flatten)]
     pub failure: Option<Failure>,
+    /// It follows `failure`, whose keys it replaces. A payroll that can run is not final.
+    #[serde(flatten)]
+    pub finality: Finality,
 }
 
 /// Adds to `message` what the user needs of `cause` and its own message may not hold.
@@ -169,10 +181,19 @@ impl SyncResult {
         }
     }
 
+    pub fn state(&self) -> SyncState {
+        SyncState {
+            height: self.height,
+            timestamp_ms: self.timestamp_ms,
+            is_stale: self.stale,
+        }
+    }
+
     pub async fn read(wallet: &Wallet, state: SyncState) -> Result<Self, WalletError> {
         let lags = wallet.list_lagging_chains(vec![wallet.shard()]).await?;
         Ok(Self {
             height: state.height,
+            as_of: state.height,
             timestamp_ms: state.timestamp_ms,
             stale: state.is_stale,
             lagging_chains: lags.iter().map(|lag| lag.chain.to_string()).collect(),
@@ -273,7 +294,16 @@ impl PaymentResult {
         Self {
             id: id.to_string(),
             status,
+            as_of: None,
+            is_final: status.is_final(),
             amount: None,
+        }
+    }
+
+    pub fn from_outcome(outcome: &PaymentOutcome) -> Self {
+        Self {
+            as_of: Some(outcome.finality.as_of),
+            ..Self::new(&outcome.id, PaymentState::Stored(outcome.status))
         }
     }
 
@@ -283,44 +313,19 @@ impl PaymentResult {
 }
 
 impl LookupResult {
-    /// For a process that follows the chain. Another copy may have paid `id` after the newest block
-    /// of a stale wallet, so there no answer says that nothing will arrive.
-    pub async fn read(wallet: &Wallet, id: &PaymentId) -> Result<Self, WalletError> {
-        let state = wallet.read_sync_state().await?;
-        Self::read_with_state(wallet, id, state.is_outdated.then_some(state)).await
-    }
-
-    /// Like [`Self::read`], for a command that has tried to sync.
-    pub async fn read_after_sync(
+    /// See [`Wallet::look_up_payment`].
+    pub async fn read(
         wallet: &Wallet,
         id: &PaymentId,
-        sync: &SyncResult,
+        sync: SyncState,
     ) -> Result<Self, WalletError> {
-        let state = wallet.read_sync_state().await?;
-        let is_stale = sync.failure.is_some() || state.is_outdated;
-        Self::read_with_state(wallet, id, is_stale.then_some(state)).await
-    }
-
-    async fn read_with_state(
-        wallet: &Wallet,
-        id: &PaymentId,
-        stale_state: Option<SyncState>,
-    ) -> Result<Self, WalletError> {
-        let (status, parts) = match (wallet.read_payment(id).await, stale_state) {
-            (Err(WalletError::UnknownPayment), Some(SyncState { age_ms, .. })) => {
-                let shard = wallet.shard();
-                return Err(WalletError::Stale { shard, age_ms });
-            }
-            (result, _) => result?,
-        };
-        let parts = parts.iter().map(|part| PartResult::new(wallet, part));
+        let lookup = wallet.look_up_payment(id, sync).await?;
+        let parts = (lookup.parts.iter()).map(|part| PartResult::new(wallet, part));
         Ok(Self {
             id: id.to_string(),
-            status,
-            outcome: match status.outcome() {
-                Outcome::Unpaid if stale_state.is_some() => Outcome::Wait,
-                outcome => outcome,
-            },
+            status: lookup.state,
+            outcome: lookup.outcome,
+            finality: lookup.finality,
             revision: wallet.read_payroll_revision(id).await?,
             parts: parts.collect(),
         })
@@ -330,6 +335,7 @@ impl LookupResult {
 impl PayrollResult {
     pub async fn read(wallet: &Wallet, plan: &PayrollPlan) -> Result<Self, WalletError> {
         let (id, mut unpaid_wages) = (plan.id.to_string(), wallet.list_unpaid_wages().await?);
+        let as_of = wallet.read_sync_state().await?.height;
         let payments = wallet.list_wage_results(plan).await?;
         let part_indexes: HashSet<_> = payments.iter().filter_map(|wage| wage.part_index).collect();
         unpaid_wages.retain(|wage| wage.id != id || !part_indexes.contains(&wage.part_index));
@@ -346,6 +352,10 @@ impl PayrollResult {
             recurring_count: plan.recurring_count,
             unpaid_wages,
             quote: plan.quote,
+            finality: Finality {
+                as_of,
+                is_final: false,
+            },
             failure: None,
         })
     }

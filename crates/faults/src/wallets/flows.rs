@@ -158,7 +158,7 @@ impl<'a> Flow<'a> {
             lifetime: None,
         };
         let payee = &self.group.wallets[PAYEE_INDEX];
-        let uri = payee.create_request(terms).await?.uri;
+        let uri = payee.create_new_sale(terms).await?.uri;
         let invoice = PaymentUri::parse_payee(&uri, payee.genesis().id())?;
         self.interrupt_payment(&invoice, amount).await
     }

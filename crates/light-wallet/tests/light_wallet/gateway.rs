@@ -21,6 +21,7 @@ use shardnote_protocol::{
     chain::{ChainId, ShardId},
     compact::CompactBlock,
     encoding::decode,
+    fence::FenceRequest,
     spend_context::{
         DecidedBatch, FollowRequest, LeafCounts, SavedTransaction, SpendContext,
         SpendContextRequest,
@@ -156,6 +157,13 @@ impl Transport for MemoryGateway {
                             .build_update(shard, get_height(shard), LeafCounts::default())
                             .checkpoint,
                     )
+                }
+                "GetFence" => {
+                    let FenceRequest { shard, nonce } = decode_request(request);
+                    let blocks = ledger.get_blocks(ChainId::Shard(shard));
+                    let view = blocks[blocks.len() - 1].header.context.view;
+                    let header = &blocks[get_height(shard) as usize].header;
+                    encode_reply(&ledger.chains.network.build_fence(&nonce, view, header))
                 }
                 "GetSpendContext" => {
                     let request: SpendContextRequest = decode_request(request);

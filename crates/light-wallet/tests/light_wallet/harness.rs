@@ -604,7 +604,7 @@ impl Device {
         lifetime: Option<Duration>,
     ) -> Result<(RequestEntry, PaymentUri)> {
         let entry = self
-            .create_request(RequestTerms {
+            .create_new_sale(RequestTerms {
                 id: generate_payment_id(),
                 kind,
                 amount: None,

@@ -151,13 +151,9 @@ async fn restore_refuses_paid_order_id_of_an_earlier_release() {
     let world = World::start().await;
     let shop = restore_shop_with_old_sale(&world).await;
     shop.sync().await.unwrap();
-    for result in [
-        shop.create_request(build_terms(12)).await,
-        shop.create_request_while_polling(build_terms(12)).await,
-    ] {
-        let error = result.expect_err("the paid order has a new invoice");
-        assert_eq!(error.code(), "ambiguous_recovery");
-    }
+    let result = shop.create_request(build_terms(12)).await;
+    let error = result.expect_err("the paid order has a new invoice");
+    assert_eq!(error.code(), "ambiguous_recovery");
     let entry = shop.create_new_sale(build_terms(12)).await.unwrap();
     assert_eq!(entry.outcome, Some(Outcome::Wait));
     let create_request = async |id: &str, amount| {
@@ -212,7 +208,6 @@ async fn restore_refuses_order_of_an_earlier_release_that_was_paid_with_another_
         memo: "Tea".parse().ok(),
         ..build_terms(12)
     };
-    shop.sync_before_request(&terms).await.unwrap();
     let result = shop.create_request(terms).await;
     let error = result.expect_err("the paid order has a new invoice");
     assert_eq!(error.code(), "ambiguous_recovery");

@@ -14,44 +14,48 @@ use crate::{
     orders::{build_terms, issue_invoice},
 };
 
-/// Returns the result of preparing an invoice that `device` lacks, and the error of its lookup.
-async fn query_missing_order(device: &Device) -> (Result<(), &'static str>, &'static str) {
-    let result = device.sync_before_request(&build_terms(12)).await;
-    let error = device.get_request(build_terms(12).id).await.unwrap_err();
-    (result.map_err(|error| error.code()), error.code())
+/// Returns the error of looking up an invoice that `device` lacks, and then the result of issuing it.
+async fn query_missing_order(device: &Device) -> (&'static str, Result<(), &'static str>) {
+    let lookup = device.get_request_while_polling(build_terms(12).id).await;
+    let result = device.create_request(build_terms(12)).await;
+    let result = result.map(drop).map_err(|error| error.code());
+    (lookup.unwrap_err().code(), result)
 }
 
+/// Rule FENCE-4: neither the length of the lag nor the device's clock matters.
 #[tokio::test(start_paused = true)]
 async fn scanning_copy_whose_gateways_are_behind_does_not_call_an_order_new() {
-    let world = World::start().await;
-    let shop = world.create_wallet().await;
-    let (copy, height) = (
-        shop.restore_mnemonic(ReadMethod::Scan).await,
-        world.home_height(),
-    );
-    world.pay_request(&issue_invoice(&shop, 12).await, 12).await;
-    world.wait_for_epochs(12).await;
-    world.set_all_faults(Some(Fault::Stale { height }));
-    assert_eq!(query_missing_order(&copy).await, (Err("stale"), "stale"));
-    world.set_all_faults(None);
-    assert_eq!(
-        query_missing_order(&copy).await,
-        (Ok(()), "request_terms_missing")
-    );
+    for (epoch_count, clock_offset_ms) in [(0, 0), (2, 0), (12, 0), (12, -3_600_000)] {
+        let world = World::start().await;
+        let shop = world.create_wallet().await;
+        let copy = shop.restore_mnemonic(ReadMethod::Scan).await;
+        let invoice = issue_invoice(&shop, 12).await;
+        let height = copy.sync().await.unwrap().height;
+        world.pay_request(&invoice, 12).await;
+        world.wait_for_epochs(epoch_count).await;
+        (world.clock_offset_ms).store(clock_offset_ms, Ordering::Relaxed);
+        world.set_all_faults(Some(Fault::Stale { height }));
+        assert_eq!(query_missing_order(&copy).await, ("stale", Err("stale")));
+        world.set_fault(OPERATOR_COUNT - 1, None);
+        let expected = ("request_terms_missing", Err("request_id_paid"));
+        assert_eq!(query_missing_order(&copy).await, expected);
+    }
 }
 
-/// Rule LIGHT-5.
 #[tokio::test(start_paused = true)]
-async fn operators_confirm_the_newest_block_to_a_device_whose_clock_is_ahead() {
+async fn clock_that_is_ahead_does_not_make_a_device_stale() {
     let world = World::start().await;
     let shop = world.create_wallet().await;
     world.clock_offset_ms.store(3_600_000, Ordering::Relaxed);
     assert_eq!(
         query_missing_order(&shop).await,
-        (Ok(()), "unknown_request")
+        ("unknown_request", Ok(()))
     );
     world.wait_for_epochs(12).await;
-    let error = shop.get_request(build_terms(12).id).await.unwrap_err();
+    let error = shop
+        .get_request("other".parse().unwrap())
+        .await
+        .unwrap_err();
     assert_eq!(error.code(), "stale");
 }
 
@@ -74,27 +78,8 @@ async fn repeated_request_shows_its_payment() {
     let world = World::start().await;
     let shop = world.create_wallet().await;
     world.pay_request(&issue_invoice(&shop, 12).await, 12).await;
-    shop.sync_before_request(&build_terms(12)).await.unwrap();
     let entry = shop.create_request(build_terms(12)).await.unwrap();
     assert_eq!(entry.outcome, Some(Outcome::Paid));
-}
-
-/// Known issue: a wallet is stale only after 10 epochs.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the paid order is called new")]
-async fn scanning_copy_whose_gateways_are_4_epochs_behind_does_not_call_an_order_new() {
-    let world = World::start().await;
-    let shop = world.create_wallet().await;
-    let copy = shop.restore_mnemonic(ReadMethod::Scan).await;
-    let height = world.home_height();
-    world.pay_request(&issue_invoice(&shop, 12).await, 12).await;
-    world.wait_for_epochs(2).await;
-    world.set_all_faults(Some(Fault::Stale { height }));
-    assert_ne!(
-        query_missing_order(&copy).await,
-        (Ok(()), "unknown_request"),
-        "the paid order is called new"
-    );
 }
 
 /// The limit allows 2 epochs for the queries, and 3 for each silent gateway.
@@ -109,10 +94,8 @@ async fn polling_shop_checks_an_order_id_without_waiting_for_silent_operators() 
     let check_order = async {
         world.pay_request(&invoice, 12).await;
         let started_at = Instant::now();
-        assert_eq!(
-            query_missing_order(&shop).await,
-            (Ok(()), "request_terms_missing")
-        );
+        let error = shop.create_request(build_terms(12)).await.unwrap_err();
+        assert_eq!(error.code(), "request_id_paid");
         assert!(
             started_at.elapsed() <= 10 * EPOCH,
             "{:?}",
@@ -160,7 +143,7 @@ async fn stale_copy_recovers_only_an_order_whose_payment_it_has() {
     assert_eq!(recover_order().await, Err("stale"));
     world.set_all_faults(None);
     world.clock_offset_ms.store(3_600_000, Ordering::Relaxed);
-    assert_eq!(recover_order().await, Ok((Some(Outcome::Paid), true)));
+    assert_eq!(recover_order().await, Ok((Some(Outcome::Paid), false)));
 }
 
 #[tokio::test(start_paused = true)]

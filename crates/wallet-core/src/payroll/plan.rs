@@ -103,7 +103,7 @@ pub(crate) async fn plan_payroll(
         payer.lock_payroll()?,
         Deadline::start(payer, options, Duration::ZERO),
     );
-    (deadline.run(finish_pending_transactions(payer, options))).await?;
+    let sync = (deadline.run(finish_pending_transactions(payer, options))).await?;
     let fee = payer.context.genesis().fee;
     let insufficient_funds = move || WalletError::InsufficientPrivateFunds { fee };
     let total = wages
@@ -146,6 +146,10 @@ pub(crate) async fn plan_payroll(
             (work.revision, transaction_count) = (None, Some(0));
         }
         let transaction_count = transaction_count.ok_or_else(insufficient_funds)?;
+        // Rule FENCE-4: a run without a transaction has no conflict that shows it a newer revision.
+        if sync.is_stale && (transaction_count == 0 || !allow_delay) {
+            return Err(store.account.build_stale_error());
+        }
         if !allow_delay && transaction_count > 0 {
             check_lag(
                 store,

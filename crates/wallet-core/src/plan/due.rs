@@ -17,7 +17,7 @@ use crate::{
     orders::list_invoice_payments,
     payment::Payment,
     status::{PaymentKind, PaymentStatus},
-    store::{ChainLag, Resource, Store, SyncState},
+    store::{ChainLag, Resource, Store},
 };
 
 /// The parts of a request that are neither paid nor in progress.
@@ -188,12 +188,9 @@ pub fn check_invoice(store: &Store, output: &PlannedOutput, id: &PaymentId) -> R
 /// Rule WALLET-3. It uses the stored status of all shards, so it causes no request (PRIV-3).
 pub fn check_lag(store: &Store, destinations: impl Iterator<Item = ShardId> + Clone) -> Result<()> {
     let shard = store.account.shard;
-    let SyncState {
-        age_ms, is_stale, ..
-    } = store.read_sync_state()?;
-    // A phone's clock is often wrong, and a light wallet has compared several gateways instead.
-    if is_stale && !store.account.is_light() {
-        return Err(WalletError::Stale { shard, age_ms });
+    // Locks and heads keep a payer correct without a fence. A light wallet has compared gateways.
+    if !store.account.is_light() && store.is_anchor_outdated()? {
+        return Err(store.account.build_stale_error());
     }
     if destinations.clone().all(|destination| destination == shard) {
         return Ok(());

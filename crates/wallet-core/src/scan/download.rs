@@ -53,7 +53,7 @@ impl<'a> Download<'a> {
         }
     }
 
-    fn height(&self) -> u64 {
+    pub fn height(&self) -> u64 {
         self.headers.last().map_or(0, |header| header.height)
     }
 

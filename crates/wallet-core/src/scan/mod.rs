@@ -14,7 +14,10 @@ mod sync;
 mod tills;
 
 use shardnote_protocol::{
-    note::Nullifier, request::PaymentUri, text::PaymentId, transaction::Transaction,
+    note::Nullifier,
+    request::{PaymentUri, RequestKind},
+    text::PaymentId,
+    transaction::Transaction,
 };
 use tokio::sync::Mutex;
 
@@ -25,11 +28,15 @@ use crate::{
     backend::{Backend, SyncProgress},
     context::Context,
     error::Result,
+    fence::FenceSchedule,
     orders::derive_order_diversifier,
     plan::{DueRequest, Job, PayrollWork, RoundOptions, Step, selection::get_max_input_count},
     platform::{BoxFuture, Callback},
     store::{Store, SyncState},
 };
+
+/// Rule FENCE-5.
+const FENCES_PER_EPOCH: u32 = 5;
 
 /// The [`Backend`] of a scan wallet.
 pub struct ScanBackend {
@@ -38,6 +45,7 @@ pub struct ScanBackend {
     /// Holding it lets one task of a process download at a time.
     sync_times: Mutex<SyncTimes>,
     submitter: Submitter,
+    fence_schedule: FenceSchedule,
 }
 
 impl ScanBackend {
@@ -45,6 +53,10 @@ impl ScanBackend {
     pub fn new(context: Context, on_progress: Option<Callback<SyncProgress>>) -> Self {
         Self {
             submitter: Submitter::new(context.clone()),
+            fence_schedule: FenceSchedule::new(
+                context.clone(),
+                context.get_epoch_duration(1) / FENCES_PER_EPOCH,
+            ),
             context,
             on_progress,
             sync_times: Mutex::default(),
@@ -54,19 +66,41 @@ impl ScanBackend {
 
 impl Backend for ScanBackend {
     fn sync(&self) -> BoxFuture<'_, Result<SyncState>> {
-        Box::pin(self.scan_and_pause())
+        Box::pin(async {
+            match self.context.fences().is_polled() {
+                true => self.context.wait_for_scheduled_fence().await,
+                false => self.scan_past_fence().await,
+            }
+        })
+    }
+
+    /// A polling wallet's cursor is recent, and a request would show the time of a sale.
+    fn prepare_request(&self, _: RequestKind) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async {
+            if self.context.fences().is_polled() && !self.context.read_sync_state().await?.is_stale
+            {
+                return Ok(());
+            }
+            self.prepare_spend().await
+        })
     }
 
     fn prepare_spend(&self) -> BoxFuture<'_, Result<()>> {
-        Box::pin(async { self.scan_to_tip().await.0.map(drop) })
+        Box::pin(async {
+            self.scan_to_tip().await.0?;
+            self.check_old_cursor().await
+        })
     }
 
     fn poll_chain(&self) -> BoxFuture<'_, Result<SyncState>> {
-        Box::pin(self.scan_next_blocks())
+        Box::pin(self.fence_schedule.run_beside(self.follow_chain()))
     }
 
     fn poll_transactions(&self) -> BoxFuture<'_, Result<()>> {
-        Box::pin(async { self.scan_next_blocks().await.map(drop) })
+        Box::pin(async {
+            self.scan_next_blocks().await?;
+            self.check_old_cursor().await
+        })
     }
 
     fn submit_transaction<'a>(&'a self, transaction: &'a Transaction) -> BoxFuture<'a, Result<()>> {

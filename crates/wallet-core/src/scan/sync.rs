@@ -20,6 +20,7 @@ use super::{
 use crate::{
     context::Context,
     error::{Result, WalletError},
+    fence_tracker::FenceState,
     gateways::{Gateway, fail_over},
     store::{Cursor, SyncState},
 };
@@ -57,11 +58,47 @@ fn round_up_pause(scan_duration: Duration) -> Duration {
 }
 
 impl ScanBackend {
-    /// Like [`Self::scan_to_tip`], but also waits for the pause, because the process may end next.
-    pub(super) async fn scan_and_pause(&self) -> Result<SyncState> {
-        let (state, pause_end) = self.scan_to_tip().await;
-        self.context.clock.sleep_until(pause_end).await;
-        state
+    /// Like [`Self::scan_to_tip`] after a new fence. It also waits for the pause, because the process
+    /// may end next.
+    pub(super) async fn scan_past_fence(&self) -> Result<SyncState> {
+        self.run_with_fence(async {
+            let (state, pause_end) = self.scan_to_tip().await;
+            self.context.clock.sleep_until(pause_end).await;
+            state
+        })
+        .await
+    }
+
+    /// Like [`Self::scan_next_blocks`], for a caller that runs the fence schedule.
+    pub(super) async fn follow_chain(&self) -> Result<SyncState> {
+        let fences = self.context.fences();
+        // The first poll, or one after a gap, could end before the next scheduled fence.
+        let is_stale = self.context.read_sync_state().await?.is_stale;
+        let state = match is_stale && !fences.read(|state| state.has_failed) {
+            true => self.run_with_fence(self.scan_next_blocks()).await,
+            false => self.scan_next_blocks().await,
+        };
+        state.inspect_err(|_| fences.update(FenceState::record_failure))
+    }
+
+    /// Rule WALLET-3: a payer fetches a fence only if its clock calls the newest block old.
+    pub(super) async fn check_old_cursor(&self) -> Result<()> {
+        let is_outdated = self.context.read_store(|store| store.is_anchor_outdated());
+        if is_outdated.await? && !self.context.fences().is_polled() {
+            self.scan_past_fence().await?;
+        }
+        Ok(())
+    }
+
+    async fn run_with_fence(
+        &self,
+        scan: impl Future<Output = Result<SyncState>>,
+    ) -> Result<SyncState> {
+        let (context, question) = (&self.context, self.context.begin_question());
+        let pause_end = self.sync_times.lock().await.pause_end;
+        context.clock.sleep_until(pause_end).await;
+        context.sync_with_fence(scan).await?;
+        context.read_sync_state_for(question).await
     }
 
     /// Scans up to the newest block, updates the status of payments and resubmits pending ones.
@@ -119,6 +156,7 @@ impl ScanBackend {
         let scanner = run_scanner(context, &start, receiver, self.on_progress.as_ref());
         let ((outcome, download_end), ()) = try_join(download, scanner).await?;
         let state = context.read_sync_state().await?;
+        (context.fences()).record_read_height(state.height, clock.monotonic_time());
         times.pause_end = download_end + round_up_pause(clock.measure_since(download_end));
 
         match times.last_progress {
@@ -152,6 +190,7 @@ async fn download_newest_blocks(
     mut download: Download<'_>,
     wait: Option<Duration>,
 ) -> Result<()> {
+    let final_height = context.fences().final_height();
     if let Some(wait) = wait {
         let gateway = &context.gateways.list_by_preference()[0];
         let source = Source {
@@ -181,7 +220,11 @@ async fn download_newest_blocks(
     )
     .await
     {
-        Ok(()) if get_age(&download) <= get_max_lag(context) => return Ok(()),
+        Ok(())
+            if download.height() >= final_height && get_age(&download) <= get_max_lag(context) =>
+        {
+            return Ok(());
+        }
         Err(error) if gateways.len() == 1 => return Err(error),
         // The fastest gateways may be stale, or the download took long: wait for all of them.
         _ => {}

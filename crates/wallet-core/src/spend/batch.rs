@@ -17,6 +17,7 @@ use crate::{
     error::{Result, WalletError},
     plan::Job,
     status::PaymentStatus,
+    store::SyncState,
 };
 
 /// Proves and submits `jobs`, and returns the payment ids of those that were not skipped,
@@ -93,13 +94,13 @@ pub(crate) async fn wait_for_sweeps(
 }
 
 /// Syncs, and waits until the transactions that are pending now, such as those of a killed process,
-/// are saved or failed. Then the notes are known exactly.
+/// are saved or failed. Then the notes are known exactly. Returns the result of the sync.
 pub(crate) async fn finish_pending_transactions(
     payer: &Payer,
     options: &PaymentOptions,
-) -> Result<()> {
+) -> Result<SyncState> {
     let context = &payer.context;
-    payer
+    let state = payer
         .await_backend(payer.backend.sync_before_spend(), options)
         .await?;
     let list_pending_ids = || context.read_store(|store| store.list_pending_transaction_ids());
@@ -114,5 +115,5 @@ pub(crate) async fn finish_pending_transactions(
         let pending_ids = list_pending_ids().await?;
         remaining_ids.retain(|id| pending_ids.contains(id));
     }
-    Ok(())
+    Ok(state)
 }

@@ -23,7 +23,7 @@ use crate::{
     plan::{PaymentRequest, check_parts},
     status::{Outcome, PaymentKind, PaymentState, PaymentStatus},
     storage::Lease,
-    store::Store,
+    store::{Finality, Store},
 };
 
 /// The result of [`crate::Wallet::pay`].
@@ -31,6 +31,7 @@ use crate::{
 pub struct PaymentOutcome {
     pub id: PaymentId,
     pub status: PaymentStatus,
+    pub finality: Finality,
 }
 
 /// The ids of this process's calls in progress, each as often as it has calls.
@@ -204,7 +205,14 @@ async fn make_payment<'a>(
             || request.operation.is_clear_transfer()
             || !has_conflict(payer, &id).await?
         {
-            return Ok(PaymentOutcome { id, status });
+            let height = payer.context.read_sync_state().await?.height;
+            let parts = payer.context.list_parts(&id).await?;
+            let finality = Finality::for_payment(height, &parts, status == PaymentStatus::Settled);
+            return Ok(PaymentOutcome {
+                id,
+                status,
+                finality,
+            });
         }
         conflicts.record_round(false)?;
     }

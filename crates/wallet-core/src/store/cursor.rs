@@ -62,21 +62,6 @@ impl SyncedBlock {
     }
 }
 
-/// The newest block of the home shard that the wallet has read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct SyncState {
-    pub height: u64,
-    pub timestamp_ms: u64,
-    /// How old that block, or that of a light wallet's later check, is by this machine's clock.
-    pub age_ms: u64,
-    /// Whether that is more than `refund_timeout`: the shard or all gateways are stalled, and
-    /// the balance may lack newer payments.
-    pub is_stale: bool,
-    /// Whether it is stale, unless a light wallet's operators have just confirmed its newest block.
-    /// Then the wallet cannot say that something has not happened.
-    pub is_outdated: bool,
-}
-
 /// The status of all shards in one certified root block.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct ShardStatuses {
@@ -189,41 +174,6 @@ impl Store<'_> {
         cursor.ok_or(WalletError::Corrupt {
             detail: "the sync cursor is missing",
         })
-    }
-
-    pub fn read_sync_state(&self) -> Result<SyncState> {
-        let (synced, genesis) = (self.read_synced_block()?, &self.account.genesis);
-        let (timestamp_ms, max_age_ms) = (
-            synced.timestamp_ms.max(genesis.timestamp_ms),
-            genesis.timing.refund_timeout_ms,
-        );
-        let last_query = *self.account.last_query.lock().expect("no holder panics");
-        let queried_ms = last_query.map_or(0, |query| query.block_timestamp_ms);
-        let age_ms = self.now_ms.saturating_sub(timestamp_ms.max(queried_ms));
-        let is_confirmed = last_query
-            .is_some_and(|query| self.now_ms.abs_diff(query.completed_at_ms) <= max_age_ms);
-        Ok(SyncState {
-            height: synced.height,
-            timestamp_ms,
-            age_ms,
-            is_stale: age_ms > max_age_ms,
-            is_outdated: age_ms > max_age_ms && !is_confirmed,
-        })
-    }
-
-    /// Fails while [`SyncState::is_outdated`].
-    pub fn check_current(&self) -> Result<()> {
-        match self.read_sync_state()? {
-            SyncState {
-                is_outdated: true,
-                age_ms,
-                ..
-            } => Err(WalletError::Stale {
-                shard: self.account.shard,
-                age_ms,
-            }),
-            _ => Ok(()),
-        }
     }
 
     /// Returns the age of the cursor by this machine's clock, if that exceeds `refund_timeout`.

@@ -27,8 +27,8 @@ mod tills;
 mod wages;
 
 pub use self::{
-    cursor::{Cursor, ShardStatuses, SyncState, SyncedBlock},
-    freshness::Finality,
+    cursor::{Cursor, ShardStatuses, SyncedBlock},
+    freshness::{Finality, SyncState},
     intents::Intent,
     lag::ChainLag,
     lanes::Lanes,
@@ -58,4 +58,6 @@ pub struct Store<'a> {
     pub account: &'a Account,
     /// The device's clock at the start of the transaction.
     pub now_ms: u64,
+    /// The block of the process's last passed fence, if that is recent.
+    pub(crate) fence_height: Option<u64>,
 }

@@ -136,6 +136,7 @@ pub fn create_database(
         storage,
         account,
         now_ms: cursor.timestamp_ms(),
+        fence_height: None,
     })?;
     sql.commit()?;
     Ok(true)

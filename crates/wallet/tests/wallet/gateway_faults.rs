@@ -8,7 +8,7 @@ use shardnote_protocol::{
     genesis::Timing,
     network::Network,
 };
-use shardnote_wallet::{PaymentOptions, Wallet, WalletError, WalletOptions};
+use shardnote_wallet::{PaymentOptions, Wallet, WalletOptions};
 
 use crate::{harness::*, mock_gateway::Fault};
 
@@ -77,19 +77,25 @@ async fn stale_gateway_hides_and_reverts_nothing() {
     );
 }
 
+/// By this machine's clock, the first genesis is decades old, and the second is in the future.
 #[tokio::test]
-async fn old_state_on_every_gateway_is_reported() {
-    let harness = Harness::start_with(|genesis| genesis.timestamp_ms = 1_000_000_000_000).await;
-    let founder = harness
-        .restore_wallet("founder", 0, &harness.founder_mnemonic)
-        .await;
-    assert!(founder.sync().await.unwrap().is_stale);
-    let request = build_request("rent", founder.address(), 1);
-    let error = founder
-        .pay(&request, &PaymentOptions::default())
-        .await
-        .unwrap_err();
-    assert!(matches!(error, WalletError::Stale { .. }), "{error}");
+async fn only_a_fence_decides_whether_a_wallet_is_stale() {
+    for (timestamp_ms, is_old) in [(1_000_000_000_000, true), (9_000_000_000_000, false)] {
+        let harness = Harness::start_with(|genesis| genesis.timestamp_ms = timestamp_ms).await;
+        let founder = harness.create_founder(1000).await;
+        let request = build_request("rent", founder.address(), 1);
+        assert!(!founder.sync().await.unwrap().is_stale);
+        let stale_gateway = harness.start_stale_gateway().await;
+        harness.lock_chains().advance_epochs(1);
+        let founder = harness.open_wallet("founder", &[&stale_gateway]).await;
+        assert!(founder.sync().await.unwrap().is_stale);
+        let options = PaymentOptions::default();
+        let result = founder.prove_transaction(&request, &options).await;
+        assert_eq!(
+            result.err().map(|error| error.code()),
+            is_old.then_some("stale")
+        );
+    }
 }
 
 #[tokio::test]

@@ -293,10 +293,9 @@ async fn restore_refuses_paid_order_id_of_release_0_1_0() {
     assert_eq!(entry.status, RequestStatus::Open);
 }
 
-/// The genesis is in the past, so the shop is stale by this machine's clock.
 #[tokio::test]
 async fn stale_shop_calls_neither_an_order_new_nor_a_till_in_service() {
-    let harness = Harness::start_with(|parameters| parameters.timestamp_ms = 1 << 40).await;
+    let harness = Harness::start().await;
     let shop = harness
         .restore_wallet("shop", 0, &harness.founder_mnemonic)
         .await;
@@ -308,8 +307,13 @@ async fn stale_shop_calls_neither_an_order_new_nor_a_till_in_service() {
     shop.pay(&shield, &options).await.unwrap();
     let (tills, name, order) = (shop.tills(), "front".parse().unwrap(), build_order("17", 4));
     tills.add_till(&name, &options).await.unwrap();
+    let stale_gateway = harness.start_stale_gateway().await;
+    harness.lock_chains().advance_epochs(1);
+    let shop = harness.open_wallet("shop", &[&stale_gateway]).await;
+    let tills = shop.tills();
     let results = [
-        shop.sync_before_request(&order).await,
+        shop.create_request(order.clone()).await.map(drop),
+        shop.recover_request(order.clone()).await.map(drop),
         shop.get_request(order.id).await.map(drop),
         tills
             .add_till(&name, &PaymentOptions::default())
@@ -318,7 +322,7 @@ async fn stale_shop_calls_neither_an_order_new_nor_a_till_in_service() {
     ];
     assert_eq!(
         results.map(|result| result.map_err(|error| error.code())),
-        [Err("stale"); 3]
+        [Err("stale"); 4]
     );
 }
 

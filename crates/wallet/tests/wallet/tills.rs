@@ -360,15 +360,14 @@ async fn live_backup_and_copied_file_have_every_request() {
     let harness = Harness::start().await;
     let (shop, _) = harness.create_wallet("shop", 0).await;
     shop.sync().await.unwrap();
+    let _polling = shop.begin_polling();
     harness.gateway.take_requests();
     for id in ["first", "second", "third"] {
-        shop.create_request_while_polling(build_terms(id))
-            .await
-            .unwrap();
+        shop.create_new_sale(build_terms(id)).await.unwrap();
     }
     // Concurrent requests share checkpoints.
     let concurrent_requests =
-        (0..50).map(|index| shop.create_request_while_polling(build_terms(&index.to_string())));
+        (0..50).map(|index| shop.create_new_sale(build_terms(&index.to_string())));
     futures::future::try_join_all(concurrent_requests)
         .await
         .unwrap();

@@ -18,7 +18,7 @@ use shardnote_command::{
 use shardnote_wallet::Wallet;
 use tokio::{net::TcpListener, sync::watch};
 
-use super::poller::ChainPoller;
+use super::poller::follow_chain;
 
 const TOKEN_VARIABLE: &str = "SHARDNOTE_API_TOKEN";
 const TOKEN_FILE_NAME: &str = "api-token";
@@ -51,23 +51,30 @@ impl ServeArguments {
         let token = load_token(directory)?;
         let listener = (TcpListener::bind(address).await)
             .with_context(|| format!("cannot listen on {address}"))?;
-        // Rule TILL-3.
-        wallet.sync().await?;
-        let (poll_sender, poll_receiver) = watch::channel(());
+        let (poll_sender, mut poll_receiver) = watch::channel(false);
         let token_check = routes::create_token_check(&token);
-        let router = routes::build_router(wallet.clone(), token_check.clone(), poll_receiver);
+        let router =
+            routes::build_router(wallet.clone(), token_check.clone(), poll_receiver.clone());
         let url = format!("http://{}", listener.local_addr()?);
-        print_progress(&format!("Listening on {url}"));
         let sweeper = wallet.sweeper();
-        let sweeps = sweeper.sweep_in_background(self.max_note_count, |error| {
-            print_progress(&format!(
-                "warning: the background sweep will be repeated: {error}"
-            ));
-        });
+        let sweeps = async {
+            // A script that waits for this line gets 503 only if the first sync has failed.
+            drop(poll_receiver.changed().await);
+            print_progress(&format!("Listening on {url}"));
+            drop(poll_receiver.wait_for(|has_synced| *has_synced).await);
+            let report_error = |error| {
+                print_progress(&format!(
+                    "warning: the background sweep will be repeated: {error}"
+                ));
+            };
+            sweeper
+                .sweep_in_background(self.max_note_count, report_error)
+                .await
+        };
         // Every payment is stored before it is submitted, so stopping at any point is safe.
         tokio::select! {
             never = serve_router(listener, router, build_server_options(token_check)) => match never {},
-            result = follow_chain(&wallet, poll_sender) => result?,
+            Err(error) = follow_chain(&wallet, poll_sender) => return Err(error.into()),
             never = sweeps => match never {},
             result = wait_for_signal() => result.map(drop)?,
         }
@@ -105,14 +112,6 @@ fn load_token(directory: &Path) -> Result<String> {
         "the token in {TOKEN_VARIABLE} or {path:?} must have at least {MIN_TOKEN_BYTE_COUNT} printable ASCII characters and no space"
     );
     Ok(token)
-}
-
-async fn follow_chain(wallet: &Wallet, poll_sender: watch::Sender<()>) -> Result<()> {
-    let mut poller = ChainPoller::default();
-    loop {
-        poller.poll_chain(wallet).await?;
-        poll_sender.send_replace(());
-    }
 }
 
 #[cfg(test)]

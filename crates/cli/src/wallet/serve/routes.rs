@@ -1,6 +1,6 @@
 //! The handlers: JSON in, one library call, JSON out.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use axum::{
     Json, Router,
@@ -28,14 +28,16 @@ use shardnote_protocol::{
     text::{Memo, PaymentId},
 };
 use shardnote_wallet::{
-    HistoryFeed, Outcome, PaymentOptions, PaymentState, RequestTerms, Transfer, TransferAmount,
-    Wage, WaitTarget, Wallet, WalletError,
+    HistoryFeed, Outcome, PaymentOptions, PaymentState, RequestTerms, SyncState, Transfer,
+    TransferAmount, Wage, WaitTarget, Wallet, WalletError,
 };
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, watch};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, watch},
+    time::timeout,
+};
 
 use super::error::HttpError;
 use crate::wallet::{
-    account::sync_or_read_stored_state,
     requests::{select_lifetime, select_request_kind},
     results::{BalanceResult, LookupResult, PaymentResult, PayrollResult, SyncResult},
 };
@@ -49,6 +51,7 @@ const MAX_CONCURRENT_REQUEST_COUNT: usize = 64;
 /// The limit of those other requests that wait for a light wallet's gateways. The remaining permits
 /// serve stored data while no gateway answers.
 const MAX_SYNCING_REQUEST_COUNT: usize = 48;
+const FIRST_SYNC_TIMEOUT: Duration = Duration::from_secs(2);
 
 type Reply = Result<Json<Value>, HttpError>;
 
@@ -57,7 +60,8 @@ struct Service {
     wallet: Wallet,
     /// Comparing digests does not reveal by its duration how much of a token is right.
     token_check: TokenCheck,
-    poll_receiver: watch::Receiver<()>,
+    /// Changes after each poll, and tells whether any has succeeded.
+    poll_receiver: watch::Receiver<bool>,
     feed: HistoryFeed,
     payment_permits: Arc<Semaphore>,
     request_permits: Arc<Semaphore>,
@@ -139,7 +143,7 @@ struct HistoryPageQuery {
 pub(super) fn build_router(
     wallet: Wallet,
     token_check: TokenCheck,
-    poll_receiver: watch::Receiver<()>,
+    poll_receiver: watch::Receiver<bool>,
 ) -> Router {
     let service = Service {
         feed: wallet.create_history_feed(),
@@ -201,7 +205,7 @@ pub(super) fn create_token_check(token: &str) -> TokenCheck {
     })
 }
 
-/// Checks the token and the number of requests in progress.
+/// Checks the token, the number of requests in progress, and that the wallet has synced.
 async fn admit_request(
     State(service): State<Service>,
     request: Request,
@@ -224,6 +228,7 @@ async fn admit_request(
     } else {
         &service.request_permits
     })?;
+    service.wait_for_first_sync().await?;
     Ok(next.run(request).await)
 }
 
@@ -240,6 +245,17 @@ fn parse_memo(memo: Option<String>, name: &str) -> Result<Option<Memo>, HttpErro
 }
 
 impl Service {
+    /// Rule TILL-3: fails until a sync has succeeded, after a short wait for the first attempt.
+    async fn wait_for_first_sync(&self) -> Result<(), HttpError> {
+        let mut receiver = self.poll_receiver.clone();
+        // This receiver has seen no poll, so it waits only for the first.
+        drop(timeout(FIRST_SYNC_TIMEOUT, receiver.changed()).await);
+        let message = "the wallet has not completed its first sync; the server keeps trying";
+        let error = || HttpError::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message);
+        let has_synced = *receiver.borrow();
+        has_synced.then_some(()).ok_or_else(error)
+    }
+
     /// Returns `None` in a scan wallet or a till.
     fn acquire_sync_permit(&self) -> Result<Option<SemaphorePermit<'_>>, HttpError> {
         let permit = (self.wallet.is_light()).then(|| self.sync_permits.try_acquire());
@@ -299,7 +315,11 @@ impl WaitQuery {
 
 async fn get_balance(State(service): State<Service>) -> Reply {
     let wallet = &service.wallet;
-    let sync = SyncResult::read(wallet, wallet.read_sync_state().await?).await?;
+    let state = match wallet.is_light() {
+        true => wallet.read_sync_state().await?,
+        false => wallet.sync().await?,
+    };
+    let sync = SyncResult::read(wallet, state).await?;
     let mut json = json!(BalanceResult::read(wallet, sync).await?);
     let request = wallet.read_default_request().await?;
     json["address"] = json!(request.to_payee_text(wallet.genesis().id()));
@@ -311,16 +331,27 @@ async fn list_payments(
     State(service): State<Service>,
     query: Result<Query<HistoryPageQuery>, QueryRejection>,
 ) -> Reply {
-    fn build_page(page: Vec<(u64, impl Serialize)>, cursor: u64) -> Reply {
+    fn build_page(page: Vec<(u64, impl Serialize)>, cursor: u64, as_of: u64) -> Reply {
         let (cursors, entries): (Vec<_>, Vec<_>) = page.into_iter().unzip();
         let next = cursors.last().unwrap_or(&cursor);
-        Ok(Json(json!({ "payments": entries, "next": next })))
+        Ok(Json(
+            json!({ "payments": entries, "next": next, "as_of": as_of }),
+        ))
     }
     let Query(HistoryPageQuery { after, events }) = query?;
+    let as_of = service.wallet.read_sync_state().await?.height;
     match events {
-        true => build_page(service.feed.read_events(after).await?, after),
-        false => build_page(service.feed.read_page(after, false).await?, after),
+        true => build_page(service.feed.read_events(after).await?, after, as_of),
+        false => build_page(service.feed.read_page(after, false).await?, after, as_of),
     }
+}
+
+/// Returns the state of a wallet that has passed no fence since the request arrived.
+async fn read_stale_state(wallet: &Wallet) -> Result<SyncState, WalletError> {
+    Ok(SyncState {
+        is_stale: true,
+        ..wallet.read_sync_state().await?
+    })
 }
 
 async fn get_payment(
@@ -329,13 +360,19 @@ async fn get_payment(
 ) -> Reply {
     let id: PaymentId = id?.parse().map_err(HttpError::from_field("id"))?;
     let wallet = &service.wallet;
-    let mut lookup = LookupResult::read(wallet, &id).await;
-    // Rule LIGHT-8: only a sync shows that no other device has paid `id`.
-    let may_arrive = matches!(&lookup, Ok(result) if result.outcome != Outcome::Unpaid);
-    if wallet.is_light() && !may_arrive {
+    let stored_state = read_stale_state(wallet).await?;
+    let mut lookup = LookupResult::read(wallet, &id, stored_state).await;
+    // Rule FENCE-4: only a sync shows that no other copy has paid `id`. A scan wallet's costs no request.
+    let is_sufficient = lookup.as_ref().is_ok_and(|result| {
+        result.finality.is_final || (wallet.is_light() && result.status.outcome() == Outcome::Wait)
+    });
+    if !is_sufficient {
         let _permit = service.acquire_sync_permit()?;
-        let sync = sync_or_read_stored_state(wallet).await?;
-        lookup = LookupResult::read_after_sync(wallet, &id, &sync).await;
+        let state = match wallet.sync().await {
+            Err(error) if error.is_gateway_failure() => stored_state,
+            state => state?,
+        };
+        lookup = LookupResult::read(wallet, &id, state).await;
     }
     Ok(Json(json!(lookup?)))
 }
@@ -349,7 +386,10 @@ async fn cancel_payment(
         .wallet
         .cancel_payment(&id, &PaymentOptions::default()))
     .await?;
-    Ok(Json(json!(LookupResult::read(&service.wallet, &id).await?)))
+    let state = service.wallet.read_sync_state().await?;
+    Ok(Json(json!(
+        LookupResult::read(&service.wallet, &id, state).await?
+    )))
 }
 
 async fn create_payment(
@@ -378,16 +418,19 @@ async fn create_payment(
         memo: parse_memo(body.memo, "memo")?.unwrap_or_default(),
     };
     let (request, amount) = service.wallet.prepare_transfer(transfer, &options).await?;
-    let status = match service.wallet.pay(&request, &options).await {
-        Ok(outcome) => outcome.status,
-        Err(WalletError::WaitTimeout { status, .. }) => status,
+    let result = match service.wallet.pay(&request, &options).await {
+        Ok(outcome) => PaymentResult::from_outcome(&outcome),
+        Err(WalletError::WaitTimeout { status, .. }) => PaymentResult {
+            as_of: Some(service.wallet.read_sync_state().await?.height),
+            ..PaymentResult::new(&request.id, PaymentState::Stored(status))
+        },
         Err(error) => return Err(error.into()),
     };
     // A concurrent payment can reduce the whole balance after its amount was computed.
     let part = service.wallet.list_payment_parts(&request.id).await?.pop();
     Ok(Json(json!(PaymentResult {
         amount: Some(part.map_or(amount, |part| Amount(part.amount))),
-        ..PaymentResult::new(&request.id, PaymentState::Stored(status))
+        ..result
     })))
 }
 
@@ -465,8 +508,7 @@ async fn create_request(
     } else if body.new_sale {
         service.wallet.create_new_sale(terms).await?
     } else {
-        service.wallet.sync_before_request(&terms).await?;
-        service.wallet.create_request_while_polling(terms).await?
+        service.wallet.create_request(terms).await?
     })))
 }
 
@@ -477,11 +519,11 @@ async fn get_request(
     let id: PaymentId = id?.parse().map_err(HttpError::from_field("id"))?;
     Ok(Json(json!(
         match service.wallet.get_request(id.clone()).await {
-            Err(WalletError::UnknownRequest) => {
+            Ok(entry) if service.wallet.is_light() => entry,
+            _ => {
                 let _permit = service.acquire_sync_permit()?;
                 service.wallet.get_request_while_polling(id).await?
             }
-            result => result?,
         }
     )))
 }

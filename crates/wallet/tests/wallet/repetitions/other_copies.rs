@@ -204,7 +204,11 @@ async fn generated_id_continues_a_payment_of_the_whole_balance() {
         let income = PaymentRequest::new(Operation::Shield { amount: 20 });
         (copy.wallet.pay(&income, &build_saved_options()).await).unwrap();
         let repetition = send_all(outcome.id.clone(), build_saved_options());
-        assert_eq!(repetition.await.unwrap(), outcome);
+        let repetition = repetition.await.unwrap();
+        assert_eq!(
+            (repetition.id, repetition.status),
+            (outcome.id, outcome.status)
+        );
     };
     copy.run_to_end(&harness, calls).await;
 }

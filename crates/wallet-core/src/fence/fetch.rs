@@ -1,0 +1,67 @@
+//! Asks gateways for a fence.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use rand::RngExt;
+use shardnote_api::ApiError;
+use shardnote_protocol::fence::FenceRequest;
+
+use crate::{
+    context::Context, error::GatewayFault, fence_tracker::VerifiedFence, gateways::Gateway,
+};
+
+/// One more than a gateway waits for votes.
+const TIMEOUT_EPOCH_COUNT: u32 = 6;
+/// A light wallet shows its connections to another operator only after this long (rule LIGHT-5).
+const LIGHT_FAILOVER_EPOCH_COUNT: u32 = 3;
+
+/// Returns the first valid fence of any gateway. It asks the next gateway after a failure or a
+/// delay, and keeps waiting for the earlier ones, because a stalled shard delays all of them.
+pub(super) async fn fetch_fence(context: &Context) -> Option<VerifiedFence> {
+    let index = context.fences().begin_request();
+    let (clock, gateways) = (&context.clock, context.gateways.list_by_preference());
+    let next_delay = context.get_epoch_duration(1) / 4;
+    let mut delay = match context.account.is_light() {
+        true => context.get_epoch_duration(LIGHT_FAILOVER_EPOCH_COUNT),
+        false => next_delay,
+    };
+    let (mut unasked, mut calls) = (gateways.iter().enumerate(), FuturesUnordered::new());
+    loop {
+        match unasked.next() {
+            Some((rank, gateway)) => {
+                calls.push(async move { (rank, request_fence(context, gateway).await) });
+            }
+            None => delay = Duration::MAX,
+        }
+        let timeout = std::mem::replace(&mut delay, next_delay);
+        match clock.run_with_timeout(timeout, calls.next()).await {
+            Some(Some((rank, Ok(height)))) => {
+                (gateways[..rank].iter()).for_each(|gateway| gateway.mark_failed());
+                context
+                    .fences()
+                    .update(|state| state.final_height = state.final_height.max(height));
+                return Some(VerifiedFence { index, height });
+            }
+            // No gateway has a fence of a stalled shard.
+            Some(Some((_, Err(GatewayFault::Api(ApiError::NotFound { .. }))))) | None => {}
+            Some(Some((rank, Err(_)))) => gateways[rank].mark_failed(),
+            Some(None) => return None,
+        }
+    }
+}
+
+/// Returns the height of the fence's block. Each gateway gets its own nonce, which links nothing.
+async fn request_fence(context: &Context, gateway: &Gateway) -> Result<u64, GatewayFault> {
+    let request = FenceRequest {
+        shard: context.shard(),
+        nonce: rand::rng().random(),
+    };
+    let wait = context.get_epoch_duration(TIMEOUT_EPOCH_COUNT);
+    let call = gateway.retry_while_overloaded(|| gateway.client.get_fence(&request, wait));
+    let timeout = wait.max(gateway.proxy_timeout);
+    let fence = gateway.await_while_receiving(timeout, call).await?;
+    let account = Arc::clone(&context.account);
+    let verify = move || fence.verify(&account.committees, &request);
+    Ok(context.executor.run_blocking(verify).await?)
+}
