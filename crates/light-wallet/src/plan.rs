@@ -76,14 +76,16 @@ pub(crate) fn plan_transaction(
         resources,
     } = request;
     let Operation::Private(outputs) = operation else {
-        return Err(WalletError::LightClearAccount);
+        return Err(WalletError::NO_CLEAR_ACCOUNT);
     };
     // Other devices would not find any change besides the head.
     if outputs
         .iter()
         .any(|output| output.role == OutputRole::Change)
     {
-        return Err(WalletError::LightSplit);
+        return Err(WalletError::LightUnsupported {
+            limitation: "cannot split its funds, because its other devices would not find them",
+        });
     }
     let (holdings, fee) = (
         Holdings::read(store, Some(MAX_LISTED_NOTE_COUNT))?,

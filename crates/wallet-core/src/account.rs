@@ -124,5 +124,9 @@ impl Account {
 pub fn check_shard(genesis: &Genesis, shard: ShardId) -> Result<()> {
     let shard_count = genesis.shards.len();
     let shard_genesis = genesis.get_shard(shard);
-    (shard_genesis.map(drop)).ok_or(WalletError::UnknownShard { shard, shard_count })
+    (shard_genesis.map(drop)).ok_or_else(|| {
+        WalletError::from_invalid_argument(format!(
+            "shard={shard} does not exist: the network has shard_count={shard_count}"
+        ))
+    })
 }

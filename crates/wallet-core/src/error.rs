@@ -3,6 +3,8 @@
 //! The messages are technical and name no option of any front end. A front end selects the text
 //! for its users by the variant, or by [`WalletError::code`].
 
+mod codes;
+
 use std::{
     fmt, io,
     path::{Path, PathBuf},
@@ -23,28 +25,13 @@ use shardnote_protocol::{
     tree::TreeFull,
 };
 
+pub use self::codes::{ERROR_CODES, ErrorCode, ErrorKind};
 use crate::status::{PaymentKind, PaymentState, PaymentStatus};
 
 pub type Result<T, E = WalletError> = std::result::Result<T, E>;
 
 /// An error of the host's database engine or prover.
 pub type HostError = Box<dyn std::error::Error + Send + Sync>;
-
-/// What a caller can do about a [`WalletError`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ErrorKind {
-    /// An argument is wrong, so a retry fails again.
-    InvalidInput,
-    NotFound,
-    /// The call contradicts what the wallet has done before.
-    Conflict,
-    InsufficientFunds,
-    ViewOnly,
-    /// The same call can succeed later.
-    Unavailable,
-    /// The device or the wallet's files have failed.
-    Internal,
-}
 
 /// Why a gateway's answer is not usable.
 #[derive(Debug, thiserror::Error)]
@@ -174,8 +161,6 @@ pub enum WalletError {
     Corrupt { detail: &'static str },
     #[error(transparent)]
     Network(#[from] NetworkError),
-    #[error("shard={shard} does not exist: the network has shard_count={shard_count}")]
-    UnknownShard { shard: ShardId, shard_count: usize },
     #[error("cannot show the mnemonic, so no wallet was created: {0}")]
     MnemonicNotShown(io::Error),
     #[error("the mnemonic does not encode its shard, and none is given")]
@@ -191,10 +176,6 @@ pub enum WalletError {
         "a light wallet needs {QUERY_OPERATOR_COUNT} gateway operators for its private queries, and the network file has operator_count={operator_count}"
     )]
     TooFewOperators { operator_count: usize },
-    #[error("a light wallet has no clear account")]
-    LightClearAccount,
-    #[error("a light wallet cannot split its funds, because its other devices would not find them")]
-    LightSplit,
     #[error("an invoice of a light wallet expires within max_day_count={max_day_count} days")]
     InvoiceLifetime { max_day_count: u64 },
     #[error("the restore is incomplete, so the balance is unknown; a sync resumes it")]
@@ -203,8 +184,6 @@ pub enum WalletError {
         "the network has certified a conflicting history, which lacks the block at height={height} that this wallet has verified; if the ledger was reset, restore the wallet into a new directory"
     )]
     HistoryConflict { height: u64 },
-    #[error("the list of gateways is empty")]
-    NoGateways,
     #[error(transparent)]
     GatewayConfiguration(ApiError),
     #[error("every gateway is unreachable or failed: {}", join_messages(failures))]
@@ -238,17 +217,14 @@ pub enum WalletError {
         expires_at_ms: u64,
         timestamp_ms: u64,
     },
+    #[error("{detail}")]
+    InvalidArgument { detail: String },
+    #[error("a light wallet {limitation}")]
+    LightUnsupported { limitation: &'static str },
+    #[error("{detail}; repeating the call continues it")]
+    TransactionUnsaved { detail: String },
     #[error("the amount is zero; it must be at least {}", Amount(1))]
     ZeroAmount,
-    #[error("output_count={output_count} is not between 1 and {max_output_count}")]
-    OutputCount {
-        output_count: usize,
-        max_output_count: usize,
-    },
-    #[error("part_index={part_index} appears twice in one transaction")]
-    RepeatedPart { part_index: u32 },
-    #[error("an output that is not a payment must pay an address of this wallet")]
-    ForeignChangeAddress,
     #[error("the payment id is empty")]
     EmptyPaymentId,
     #[error(
@@ -257,13 +233,6 @@ pub enum WalletError {
     InsufficientPrivateFunds { fee: Amount },
     #[error("insufficient funds: the clear balance does not cover the amount plus fee={fee}")]
     InsufficientClearFunds { fee: Amount },
-    #[error(
-        "a clear transfer stays within one shard: the address is on shard={payee_shard}, and the wallet on shard={shard}"
-    )]
-    ClearTransferAcrossShards {
-        shard: ShardId,
-        payee_shard: ShardId,
-    },
     #[error(
         "the payment id is already used for another payee or amount, or with another memo (part_index={part_index})"
     )]
@@ -284,8 +253,6 @@ pub enum WalletError {
         "the proving key is not downloaded after timeout={timeout:?}; repeating the payment continues the download"
     )]
     KeyDownloadTimeout { timeout: Duration },
-    #[error("a sweep that the payment needs is still status={status}; the payment was not made")]
-    SweepIncomplete { status: PaymentStatus },
     #[error(
         "the payment is still status={status} after timeout={timeout:?}{}; it stays stored, and any later sync continues it",
         last_error.as_ref().map(|cause| format!(" (last error: {cause})")).unwrap_or_default()
@@ -372,18 +339,8 @@ pub enum WalletError {
     TillRequest { max_day_count: u64 },
     #[error("the shop has retired this till, so it issues no more invoices")]
     TillRetired,
-    #[error(
-        "a light wallet cannot have tills, because only a scan finds their sales; a shop with tills needs a scan wallet"
-    )]
-    LightTill,
     #[error("the wallet has no till with this name")]
     UnknownTill,
-    #[error("the name of the till is empty")]
-    EmptyTillName,
-    #[error(
-        "the transaction that changes the till is still pending after timeout={timeout:?}; repeating the call continues it"
-    )]
-    TillChangePending { timeout: Duration },
     #[error("the payment has part_count={part_count} matching parts, and a disclosure proves one")]
     AmbiguousPart { part_count: usize },
     #[error(
@@ -395,14 +352,10 @@ pub enum WalletError {
     },
     #[error("the disclosure shows no settled payment: {cause}")]
     InvalidDisclosure { cause: &'static str },
-    #[error("the payroll has no rows")]
-    EmptyPayroll,
     #[error("a payroll is running in this wallet; wait for it to end")]
     PayrollInProgress,
     #[error("the file needs a control total because of line {line_number}; nothing was paid")]
     TotalRequired { line_number: u64 },
-    #[error("the payroll's transactions expired before the shard saved them")]
-    PayrollStalled,
     #[error("the payroll did not end within timeout={timeout:?}")]
     PayrollTimeout { timeout: Duration },
     #[error("{}", join_messages(errors))]
@@ -445,8 +398,6 @@ pub enum WalletError {
         "line {line_number} identifies no wage: the last run in this directory had none there, a later file has another one there, or the payroll has a later revision"
     )]
     UnknownLine { line_number: u64 },
-    #[error("the address belongs to a light wallet, which finds only payments to its requests")]
-    MissingTagKey,
     #[error(
         "payroll \"{id}\" has paid missing_row_count={missing_row_count} wages that this file lacks or has changed, such as part_index={part_index} of the history{}",
         similar_line.map(|(number, field)| format!(", whose {field} differs on line {number}")).unwrap_or_default()
@@ -469,22 +420,34 @@ pub enum WalletError {
         "payroll \"{id}\" was started without an id and has unsent wages, which may be for the same workers"
     )]
     UnfinishedPayroll { id: PaymentId },
-    #[error(transparent)]
-    Build(#[from] BuildError),
     #[error("the prover failed: {0}")]
     Prover(HostError),
     #[error(transparent)]
-    TreeFull(#[from] TreeFull),
+    Internal(HostError),
+}
+
+impl From<BuildError> for WalletError {
+    fn from(error: BuildError) -> Self {
+        Self::Internal(error.into())
+    }
+}
+
+impl From<TreeFull> for WalletError {
+    fn from(error: TreeFull) -> Self {
+        Self::Internal(error.into())
+    }
 }
 
 impl WalletError {
-    /// Returns the variant's name for programs. It never changes.
-    pub fn code(&self) -> &'static str {
-        self.classify().1
-    }
+    /// The error of any call that needs a light wallet's clear account.
+    pub const NO_CLEAR_ACCOUNT: Self = Self::LightUnsupported {
+        limitation: "has no clear account",
+    };
 
-    pub fn kind(&self) -> ErrorKind {
-        self.classify().0
+    pub(crate) fn from_invalid_argument(detail: impl Into<String>) -> Self {
+        Self::InvalidArgument {
+            detail: detail.into(),
+        }
     }
 
     /// Tells whether a sync failed only because of the gateways, so that the next one may succeed.
@@ -509,110 +472,6 @@ impl WalletError {
         move |cause| Self::Io {
             path: path.into(),
             cause,
-        }
-    }
-
-    fn classify(&self) -> (ErrorKind, &'static str) {
-        use ErrorKind::*;
-        match self {
-            Self::NotFound { .. } => (NotFound, "wallet_not_found"),
-            Self::AlreadyExists { .. } => (Conflict, "wallet_exists"),
-            Self::WrongPassphrase => (InvalidInput, "wrong_passphrase"),
-            Self::Io { .. } => (Internal, "io"),
-            Self::DiskFull => (Internal, "disk_full"),
-            Self::Database(_) | Self::DatabaseLocked => (Internal, "database"),
-            Self::UnsupportedSchema { .. } => (Internal, "unsupported_schema"),
-            Self::Corrupt { .. } => (Internal, "corrupt"),
-            Self::Network(_) => (InvalidInput, "invalid_network"),
-            Self::UnknownShard { .. } => (InvalidInput, "unknown_shard"),
-            Self::MnemonicNotShown(_) => (Internal, "mnemonic_not_shown"),
-            Self::MissingShard => (InvalidInput, "missing_shard"),
-            Self::WrongShard { .. } => (InvalidInput, "wrong_shard"),
-            Self::NotLight => (InvalidInput, "not_light"),
-            Self::TooFewOperators { .. } => (InvalidInput, "too_few_operators"),
-            Self::LightClearAccount => (InvalidInput, "light_clear_account"),
-            Self::LightSplit => (InvalidInput, "light_split"),
-            Self::InvoiceLifetime { .. } => (InvalidInput, "invoice_lifetime"),
-            Self::RestoreIncomplete => (Unavailable, "restore_incomplete"),
-            Self::HistoryConflict { .. } => (Conflict, "history_conflict"),
-            Self::NoGateways => (InvalidInput, "no_gateways"),
-            Self::GatewayConfiguration(_) => (InvalidInput, "invalid_gateway"),
-            Self::GatewaysFailed { .. } => (Unavailable, "gateways_failed"),
-            Self::Stale { .. } => (Unavailable, "stale"),
-            Self::NotSynced { .. } => (Unavailable, "not_synced"),
-            Self::ChainBehind { .. } => (Unavailable, "chain_behind"),
-            Self::ShardNotUpgraded => (Unavailable, "shard_not_upgraded"),
-            Self::RequestExpired { .. } => (InvalidInput, "request_expired"),
-            Self::RequestDatedAhead => (InvalidInput, "request_dated_ahead"),
-            Self::PastExpiry { .. } => (InvalidInput, "past_expiry"),
-            Self::ZeroAmount => (InvalidInput, "zero_amount"),
-            Self::OutputCount { .. } => (InvalidInput, "output_count"),
-            Self::RepeatedPart { .. } => (InvalidInput, "repeated_part"),
-            Self::ForeignChangeAddress => (InvalidInput, "foreign_change_address"),
-            Self::EmptyPaymentId => (InvalidInput, "empty_id"),
-            Self::InsufficientPrivateFunds { .. } => {
-                (InsufficientFunds, "insufficient_private_funds")
-            }
-            Self::InsufficientClearFunds { .. } => (InsufficientFunds, "insufficient_clear_funds"),
-            Self::ClearTransferAcrossShards { .. } => {
-                (InvalidInput, "clear_transfer_across_shards")
-            }
-            Self::PaymentIdReused { .. } => (Conflict, "payment_id_reused"),
-            Self::PayrollIdReused => (Conflict, "payroll_id_reused"),
-            Self::UnknownPayment => (NotFound, "unknown_payment"),
-            Self::KeyDownloadTimeout { .. } => (Unavailable, "key_download_timeout"),
-            Self::ReservationLost => (Unavailable, "reservation_lost"),
-            Self::FundsLocked { .. } => (Unavailable, "funds_locked"),
-            Self::SweepIncomplete { .. } => (Unavailable, "sweep_incomplete"),
-            Self::WaitTimeout { .. } => (Unavailable, "wait_timeout"),
-            Self::PaymentIncomplete { cause, .. } => (cause.kind(), "payment_incomplete"),
-            Self::InterruptedPayment { .. } => (Conflict, "interrupted_payment"),
-            Self::PaymentCancelled => (Conflict, "payment_cancelled"),
-            Self::AlreadyPaid { .. } => (Conflict, "already_paid"),
-            Self::CancellationPending { .. } => (Unavailable, "cancellation_pending"),
-            Self::RequestIdPaid { .. } => (Conflict, "request_id_paid"),
-            Self::AmbiguousRecovery { .. } => (Conflict, "ambiguous_recovery"),
-            Self::Interrupted => (Unavailable, "interrupted"),
-            Self::ViewOnly => (ViewOnly, "view_only"),
-            Self::MissingAmount => (InvalidInput, "missing_amount"),
-            Self::AmountMismatch => (InvalidInput, "amount_mismatch"),
-            Self::InvoiceAlreadyPaid { .. } => (Conflict, "invoice_already_paid"),
-            Self::InvoiceInPayout => (InvalidInput, "invoice_in_payout"),
-            Self::RequestIdReused => (Conflict, "request_id_reused"),
-            Self::UnknownRequest => (NotFound, "unknown_request"),
-            Self::RequestTermsMissing { .. } => (Conflict, "request_terms_missing"),
-            Self::OwnInvoice => (InvalidInput, "own_invoice"),
-            Self::UnknownCursor { .. } => (InvalidInput, "unknown_cursor"),
-            Self::TillRestricted => (ViewOnly, "till_restricted"),
-            Self::TillRequest { .. } => (InvalidInput, "till_request"),
-            Self::TillRetired => (Conflict, "till_retired"),
-            Self::LightTill => (InvalidInput, "light_till"),
-            Self::UnknownTill => (NotFound, "unknown_till"),
-            Self::EmptyTillName => (InvalidInput, "empty_till_name"),
-            Self::TillChangePending { .. } => (Unavailable, "till_change_pending"),
-            Self::AmbiguousPart { .. } => (InvalidInput, "ambiguous_part"),
-            Self::NotDisclosable { .. } => (Conflict, "not_disclosable"),
-            Self::InvalidDisclosure { .. } => (InvalidInput, "invalid_disclosure"),
-            Self::EmptyPayroll => (InvalidInput, "empty_payroll"),
-            Self::PayrollStalled => (Unavailable, "payroll_stalled"),
-            Self::PayrollTimeout { .. } => (Unavailable, "wait_timeout"),
-            Self::TotalRequired { .. } => (InvalidInput, "total_required"),
-            Self::PayrollInProgress => (Unavailable, "payroll_in_progress"),
-            Self::InvalidWages { .. } => (InvalidInput, "invalid_wages"),
-            Self::WagePaidSeparately { .. } => (Conflict, "wage_paid_separately"),
-            Self::PayrollChanged { .. } => (Conflict, "payroll_changed"),
-            Self::RepeatedWage { .. } => (InvalidInput, "repeated_wage"),
-            Self::NoUnpaidWage => (NotFound, "no_unpaid_wage"),
-            Self::UnknownLine { .. } => (NotFound, "unknown_line"),
-            Self::MissingTagKey => (InvalidInput, "missing_tag_key"),
-            Self::RepeatedInvoice { .. } => (InvalidInput, "repeated_invoice"),
-            Self::PaidWageMissing { .. } => (Conflict, "paid_wage_missing"),
-            Self::AmbiguousPayroll { .. } | Self::UnfinishedPayroll { .. } => {
-                (Conflict, "ambiguous_payroll")
-            }
-            Self::Build(_) => (Internal, "build_failed"),
-            Self::Prover(_) => (Internal, "prover_failed"),
-            Self::TreeFull(_) => (Internal, "tree_full"),
         }
     }
 }

@@ -163,7 +163,9 @@ impl Gateways {
             }
         }
         if usable_gateways.is_empty() {
-            return Err(first_error.unwrap_or(WalletError::NoGateways));
+            return Err(first_error.unwrap_or_else(|| {
+                WalletError::from_invalid_argument("the list of gateways is empty")
+            }));
         }
         Ok(Self(usable_gateways.into()))
     }

@@ -60,7 +60,7 @@ pub mod types {
     pub use crate::{
         backend::SyncProgress,
         disclosure::{DisclosedPayment, Disclosure},
-        error::{ErrorKind, GatewayFailure, GatewayFault, WalletError},
+        error::{ERROR_CODES, ErrorCode, ErrorKind, GatewayFailure, GatewayFault, WalletError},
         feed::{HistoryEvent, HistoryFeed},
         fence::PollingGuard,
         history::{HistoryEntry, format_history_csv},

@@ -132,7 +132,9 @@ impl Tills<'_> {
         let context = &self.0.context;
         context.account.check_not_till()?;
         if context.account.is_light() {
-            return Err(WalletError::LightTill);
+            return Err(WalletError::LightUnsupported {
+                limitation: "cannot have tills, because only a scan finds their sales; a shop with tills needs a scan wallet",
+            });
         }
         context.read_store(|store| store.list_tills()).await
     }
@@ -149,7 +151,9 @@ impl Tills<'_> {
         self.read_tills().await?;
         payer.get_spending_key()?;
         if *name == Memo::default() {
-            return Err(WalletError::EmptyTillName);
+            return Err(WalletError::from_invalid_argument(
+                "the name of the till is empty",
+            ));
         }
         payer.backend.sync_before_spend().await?;
         let (memo, allow_delay) = (name.clone(), options.allow_delay);
@@ -181,7 +185,11 @@ impl Tills<'_> {
             let id = payer.submit_transaction(proven, options).await?;
             match wait_until_saved(payer, &id, options).await {
                 Err(WalletError::WaitTimeout { timeout, .. }) => {
-                    return Err(WalletError::TillChangePending { timeout });
+                    return Err(WalletError::TransactionUnsaved {
+                        detail: format!(
+                            "the transaction that changes the till is still pending after timeout={timeout:?}"
+                        ),
+                    });
                 }
                 status => status?,
             };

@@ -45,7 +45,7 @@ impl AddressArguments {
     pub async fn report_address(self, wallet: &Wallet) -> Result<Report> {
         let network_id = wallet.genesis().id();
         let address = if self.is_clear {
-            ensure!(!wallet.is_light(), WalletError::LightClearAccount);
+            ensure!(!wallet.is_light(), WalletError::NO_CLEAR_ACCOUNT);
             wallet.clear_address().to_text(network_id)
         } else if self.is_new && wallet.is_light() {
             let terms = RequestTerms {

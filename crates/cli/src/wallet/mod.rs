@@ -2,6 +2,7 @@
 
 mod account;
 mod disclosure;
+mod error_codes;
 mod messages;
 mod parts;
 mod payments;

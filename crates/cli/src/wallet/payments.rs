@@ -23,6 +23,7 @@ use shardnote_wallet::{
 
 use super::{
     account::sync_or_read_stored_state,
+    error_codes,
     progress::ProgressPrinter,
     results::{Failure, LookupResult, PaymentResult, build_report},
     results::{describe_revision, merge_json},
@@ -381,11 +382,11 @@ impl LookupArguments {
 fn describe_failure(status: PaymentStatus) -> Option<(&'static str, &'static str)> {
     match status {
         PaymentStatus::Refunded => Some((
-            "payment_refunded",
+            error_codes::PAYMENT_REFUNDED,
             "the payment did not reach the payee's shard within the refund timeout; the amount is back in the wallet, without the fee",
         )),
         PaymentStatus::Failed => Some((
-            "payment_failed",
+            error_codes::PAYMENT_FAILED,
             "the transaction expired, or another copy of the wallet spent its funds; nothing was paid",
         )),
         _ => None,

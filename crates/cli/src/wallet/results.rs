@@ -12,7 +12,10 @@ use shardnote_wallet::{
     WalletError,
 };
 
-use super::messages::{get_advice, remove_rule_ids};
+use super::{
+    error_codes,
+    messages::{get_advice, remove_rule_ids},
+};
 
 /// Why a command or a request failed.
 #[derive(Serialize)]
@@ -368,7 +371,7 @@ impl PayrollResult {
             Ok(()) if unpaid_count == 0 => return self,
             Ok(()) => Failure {
                 error: format!("unpaid_count={unpaid_count} wages were refunded or failed"),
-                error_code: "wages_unpaid",
+                error_code: error_codes::WAGES_UNPAID,
                 newest_revision: None,
                 payment: None,
             },

@@ -243,7 +243,7 @@ async fn refuses_what_other_devices_could_not_find() {
             .await
             .unwrap_err()
             .code(),
-        "light_clear_account"
+        "light_unsupported"
     );
     let lifetime = EPOCH * (8 * 24 * 3600);
     assert_eq!(

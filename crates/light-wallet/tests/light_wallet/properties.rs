@@ -196,7 +196,7 @@ impl Schedule {
                     // The wrong dates of a shard expire the anchors of its transactions.
                     let is_misdated = world.lock_ledger().home_offset_ms != 0;
                     assert!(
-                        (is_misdated && matches!(error, WalletError::SweepIncomplete { .. }))
+                        (is_misdated && matches!(error, WalletError::TransactionUnsaved { .. }))
                             || matches!(
                                 error.kind(),
                                 ErrorKind::InsufficientFunds | ErrorKind::ViewOnly

@@ -253,7 +253,7 @@ async fn seller_issues_invoices_beyond_the_gap_and_gets_a_final_outcome() {
         .tills()
         .add_till(&"front".parse().unwrap(), &Default::default())
         .await;
-    assert_eq!(result.unwrap_err().code(), "light_till");
+    assert_eq!(result.unwrap_err().code(), "light_unsupported");
     for index in 0..40 {
         let terms = RequestTerms {
             id: format!("order-{index}").parse().unwrap(),

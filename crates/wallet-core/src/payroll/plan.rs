@@ -20,14 +20,11 @@ use crate::{
     account::Account,
     error::{Result, RowError, WalletError},
     order_tag::compute_order_digest,
-    plan::{
-        Operation, PaymentRequest, PayrollWork, check_invoice, check_lag, check_unexpired,
-        plan_payment_output,
-    },
+    plan::{Operation, PaymentRequest, PayrollWork, check_invoice, check_lag, plan_payment_output},
     revision::{PlanDigest, RevisionKind, compute_wage_digest},
     spend::{Payer, PaymentOptions, Quote, finish_pending_transactions},
     storage::Lease,
-    store::{FileDigests, PayrollVersion, Store, format_payroll_id},
+    store::{FileDigests, PayrollVersion, Store, check_unexpired, format_payroll_id},
 };
 
 /// One row of a payroll. An empty memo leaves that of the payee's request.
@@ -94,7 +91,9 @@ pub(crate) async fn plan_payroll(
     options: &PaymentOptions,
 ) -> Result<PayrollPlan> {
     if wages.is_empty() {
-        return Err(WalletError::EmptyPayroll);
+        return Err(WalletError::from_invalid_argument(
+            "the payroll has no rows",
+        ));
     }
     if id == Some(PaymentId::default()) {
         return Err(WalletError::EmptyPaymentId);

@@ -81,7 +81,9 @@ pub(super) async fn run_rounds(
         if has_progress {
             progress_timestamp_ms = timestamp_ms;
         } else if timestamp_ms.abs_diff(progress_timestamp_ms) > timing.anchor_window_ms {
-            return Err(WalletError::PayrollStalled);
+            return Err(WalletError::TransactionUnsaved {
+                detail: "the payroll's transactions expired before the shard saved them".into(),
+            });
         }
         let (ids, submitted_at) = run_batch(payer, jobs, options).await?;
         let (payout_ids, split_ids): (Vec<_>, Vec<_>) =

@@ -18,9 +18,7 @@ use shardnote_protocol::{
 
 pub use self::{
     due::{DueRequest, check_invoice, check_lag, check_parts, plan_request},
-    request::{
-        Operation, PaymentRequest, check_unexpired, generate_payment_id, plan_payment_output,
-    },
+    request::{Operation, PaymentRequest, generate_payment_id, plan_payment_output},
 };
 use crate::{
     error::Result,

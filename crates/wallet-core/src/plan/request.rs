@@ -7,7 +7,6 @@ use shardnote_protocol::{
     address::{Address, ClearAddress},
     builder::PlannedOutput,
     encryption::OutputRole,
-    genesis::BlockTime,
     request::PaymentUri,
     text::{Memo, PaymentId},
     transaction::Shape,
@@ -63,16 +62,6 @@ pub fn plan_payment_output(payee: &PaymentUri, amount: u64, memo: &Memo) -> Resu
         output.memo = memo.clone();
     }
     Ok(output)
-}
-
-/// Rule TAG-3: fails if the request that `output` pays has expired at `anchor`.
-pub fn check_unexpired(output: &PlannedOutput, anchor: BlockTime) -> Result<()> {
-    match anchor.is_after(output.expires_at_ms, output.ledger_expiry_ms) {
-        true => Err(WalletError::RequestExpired {
-            part_index: output.part_index,
-        }),
-        false => Ok(()),
-    }
 }
 
 impl Operation {
@@ -179,10 +168,10 @@ impl PaymentRequest {
             | Operation::Unshield { amount: 0 }
             | Operation::Clear { amount: 0, .. } => Err(WalletError::ZeroAmount),
             Operation::Clear { payee, .. } if payee.shard != account.shard => {
-                Err(WalletError::ClearTransferAcrossShards {
-                    shard: account.shard,
-                    payee_shard: payee.shard,
-                })
+                Err(WalletError::from_invalid_argument(format!(
+                    "a clear transfer stays within one shard: the address is on shard={}, and the wallet on shard={}",
+                    payee.shard, account.shard
+                )))
             }
             _ => Ok(()),
         }
@@ -191,10 +180,11 @@ impl PaymentRequest {
 
 fn validate_outputs(account: &Account, outputs: &[PlannedOutput]) -> Result<()> {
     if !(1..=Operation::MAX_OUTPUT_COUNT).contains(&outputs.len()) {
-        return Err(WalletError::OutputCount {
-            output_count: outputs.len(),
-            max_output_count: Operation::MAX_OUTPUT_COUNT,
-        });
+        return Err(WalletError::from_invalid_argument(format!(
+            "output_count={} is not between 1 and {}",
+            outputs.len(),
+            Operation::MAX_OUTPUT_COUNT
+        )));
     }
     let mut part_indexes = BTreeSet::new();
     for PlannedOutput {
@@ -216,14 +206,18 @@ fn validate_outputs(account: &Account, outputs: &[PlannedOutput]) -> Result<()> 
                     .viewing_key
                     .derive_address(account.shard, address.diversifier)
             {
-                return Err(WalletError::ForeignChangeAddress);
+                return Err(WalletError::from_invalid_argument(
+                    "an output that is not a payment must pay an address of this wallet",
+                ));
             }
         } else if address.diversifier.is_light() && tag_key.is_none() {
-            return Err(WalletError::MissingTagKey);
+            return Err(WalletError::from_invalid_argument(
+                "the address belongs to a light wallet, which finds only payments to its requests",
+            ));
         } else if !part_indexes.insert(*part_index) {
-            return Err(WalletError::RepeatedPart {
-                part_index: *part_index,
-            });
+            return Err(WalletError::from_invalid_argument(format!(
+                "part_index={part_index} appears twice in one transaction"
+            )));
         }
     }
     Ok(())

@@ -85,7 +85,11 @@ pub(crate) async fn wait_for_sweeps(
             Ok(PaymentStatus::Settled) => saved_count += 1,
             Ok(_) if has_conflict(payer, id).await? => {}
             Ok(status) | Err(WalletError::WaitTimeout { status, .. }) => {
-                return Err(WalletError::SweepIncomplete { status });
+                return Err(WalletError::TransactionUnsaved {
+                    detail: format!(
+                        "the payment was not made, because a sweep that it needs has status={status}"
+                    ),
+                });
             }
             Err(error) => return Err(error),
         }

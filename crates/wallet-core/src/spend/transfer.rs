@@ -16,10 +16,11 @@ use crate::{
     legacy::payment_ids::find_invoice_payment_id,
     order_tag::derive_invoice_payment_id,
     plan::{
-        Operation, PaymentRequest, check_invoice, check_parts, check_unexpired,
-        generate_payment_id, plan_payment_output,
+        Operation, PaymentRequest, check_invoice, check_parts, generate_payment_id,
+        plan_payment_output,
         selection::{compute_max_total, count_required_sweeps},
     },
+    store::check_unexpired,
 };
 
 /// How much a [`Transfer`] pays.

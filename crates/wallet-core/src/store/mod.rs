@@ -37,6 +37,7 @@ pub use self::{
     requests::Lifetime,
     reservations::{Reservation, ReservationTerms, Resource},
     schema::{Identity, create_database, has_wallet, open_database},
+    tags::check_unexpired,
     tills::{Retirement, Till},
     wages::{Attempt, PartSelector},
 };

@@ -5,19 +5,27 @@ use std::collections::BTreeMap;
 
 use shardnote_protocol::{
     builder::PlannedOutput,
+    genesis::BlockTime,
     header::Header,
     request::{get_anchor_day, get_expiry_interval, get_tag_period},
     tag::LookupKey,
 };
 
 use super::{Store, sql::Blob};
-use crate::{
-    error::{Result, WalletError},
-    plan::check_unexpired,
-};
+use crate::error::{Result, WalletError};
 
 /// For this long after midnight, a payer on any shard may still use the previous day's tags.
 const DAY_OVERLAP_EPOCH_COUNT: u64 = 300;
+
+/// Rule TAG-3: fails if the request that `output` pays has expired at `anchor`.
+pub fn check_unexpired(output: &PlannedOutput, anchor: BlockTime) -> Result<()> {
+    match anchor.is_after(output.expires_at_ms, output.ledger_expiry_ms) {
+        true => Err(WalletError::RequestExpired {
+            part_index: output.part_index,
+        }),
+        false => Ok(()),
+    }
+}
 
 impl Store<'_> {
     /// Rule TAG-4: returns the oldest day under which a payment can still settle at `ledger_time_ms`.

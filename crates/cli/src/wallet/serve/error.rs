@@ -9,9 +9,9 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use serde_json::json;
-use shardnote_wallet::{ErrorKind, WalletError};
+use shardnote_wallet::WalletError;
 
-use crate::wallet::{messages::remove_rule_ids, results::Failure};
+use crate::wallet::{error_codes, messages::remove_rule_ids, results::Failure};
 
 pub(super) struct HttpError {
     status: StatusCode,
@@ -38,7 +38,7 @@ impl HttpError {
         move |cause| {
             Self::new(
                 StatusCode::BAD_REQUEST,
-                "invalid_request",
+                error_codes::INVALID_REQUEST,
                 format!("{name}: {cause}"),
             )
         }
@@ -57,7 +57,7 @@ impl From<JsonRejection> for HttpError {
     fn from(rejection: JsonRejection) -> Self {
         match rejection.status() {
             status @ StatusCode::PAYLOAD_TOO_LARGE => {
-                Self::new(status, "too_large", rejection.body_text())
+                Self::new(status, error_codes::TOO_LARGE, rejection.body_text())
             }
             _ => Self::from_field("body")(rejection.body_text()),
         }
@@ -78,15 +78,7 @@ impl From<PathRejection> for HttpError {
 
 impl From<WalletError> for HttpError {
     fn from(error: WalletError) -> Self {
-        let (status, code) = match error.kind() {
-            ErrorKind::InvalidInput => (StatusCode::BAD_REQUEST, "invalid_request"),
-            ErrorKind::InsufficientFunds => (StatusCode::PAYMENT_REQUIRED, "insufficient_funds"),
-            ErrorKind::ViewOnly => (StatusCode::FORBIDDEN, "view_only"),
-            ErrorKind::NotFound => (StatusCode::NOT_FOUND, "not_found"),
-            ErrorKind::Conflict => (StatusCode::CONFLICT, "conflict"),
-            ErrorKind::Unavailable => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
-            ErrorKind::Internal => (StatusCode::INTERNAL_SERVER_ERROR, "internal"),
-        };
+        let (status, code) = error_codes::get_error_class(error.kind());
         Self {
             status,
             code,

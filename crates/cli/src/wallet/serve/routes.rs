@@ -38,6 +38,7 @@ use tokio::{
 
 use super::error::HttpError;
 use crate::wallet::{
+    error_codes,
     requests::{select_lifetime, select_request_kind},
     results::{BalanceResult, LookupResult, PaymentResult, PayrollResult, SyncResult},
 };
@@ -174,14 +175,14 @@ pub(super) fn build_router(
         .fallback(async || {
             HttpError::new(
                 StatusCode::NOT_FOUND,
-                "not_found",
+                error_codes::NOT_FOUND,
                 "/openapi.json lists the paths",
             )
         })
         .method_not_allowed_fallback(async || {
             HttpError::new(
                 StatusCode::METHOD_NOT_ALLOWED,
-                "invalid_request",
+                error_codes::INVALID_REQUEST,
                 "/openapi.json lists the methods",
             )
         })
@@ -214,7 +215,7 @@ async fn admit_request(
     if !(service.token_check)(request.headers()) {
         let error = HttpError::new(
             StatusCode::UNAUTHORIZED,
-            "unauthorized",
+            error_codes::UNAUTHORIZED,
             "the bearer token is missing or wrong",
         );
         return Ok(([(header::WWW_AUTHENTICATE, "Bearer")], error).into_response());
@@ -236,7 +237,11 @@ fn acquire_permit(permits: &Arc<Semaphore>) -> Result<OwnedSemaphorePermit, Http
     Arc::clone(permits).try_acquire_owned().map_err(|_| {
         let message =
             format!("max_concurrent_request_count={MAX_CONCURRENT_REQUEST_COUNT} is reached");
-        HttpError::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message)
+        HttpError::new(
+            StatusCode::SERVICE_UNAVAILABLE,
+            error_codes::UNAVAILABLE,
+            message,
+        )
     })
 }
 
@@ -262,7 +267,11 @@ impl Service {
         permit.transpose().map_err(|_| {
             let message =
                 format!("max_syncing_request_count={MAX_SYNCING_REQUEST_COUNT} is reached");
-            HttpError::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message)
+            HttpError::new(
+                StatusCode::SERVICE_UNAVAILABLE,
+                error_codes::UNAVAILABLE,
+                message,
+            )
         })
     }
 
