@@ -30,7 +30,7 @@ The exhaustive model had one kind of payment, and each spent a lock. Reading the
 |---|---|---|
 | A shield | It spent only the clear nonce | It also spends its id's lock, in an input that was a dummy |
 | The cancelling directory holds the pending payment | The command's first sync submitted that payment again, so `cancel` made it | The id is withdrawn before the sync, and the command waits for the expiry |
-| A clear transfer that is pending on another copy | It has no input for a lock | A copy with a clear balance waits one anchor window before it cancels an unknown id of that form |
+| A clear transfer that is pending on another copy | It has no input for a lock | A copy with a clear balance waits one anchor window before it cancels an unknown id of that form. The first version started that wait at a block of any age; it now needs a read fence |
 | A clear transfer that lost its nonce | The call made a second transfer under another id | A call makes one transfer, and reports `failed` |
 
 ## Options that were rejected

@@ -15,7 +15,7 @@ use crate::{
         read_single_state, verify_transfers, wait_for_payment, wait_until_saved,
     },
     status::{Outcome, PaymentState, PaymentStatus},
-    store::Store,
+    store::{Store, SyncState},
 };
 
 /// What a cancellation needs next.
@@ -83,8 +83,8 @@ pub(crate) async fn cancel_payment(
 
 async fn run_steps(payer: &Payer, id: &PaymentId, options: &PaymentOptions) -> Result<()> {
     let (context, cancellation_id) = (&payer.context, derive_cancellation_id(id));
-    (payer.await_backend(payer.backend.sync_before_spend(), options)).await?;
-    wait_for_unknown_transfer(payer, id, options).await?;
+    let sync = (payer.await_backend(payer.backend.sync_before_spend(), options)).await?;
+    wait_for_unknown_transfer(payer, id, sync, options).await?;
     let mut conflicts = ConflictCounter::default();
     loop {
         verify_transfers(context, Some(id)).await?;
@@ -153,10 +153,12 @@ async fn submit_cancellation(
 }
 
 /// A clear transfer spends no lock. If `id` may be that of another copy's pending one, this waits
-/// until the transfer is saved or its anchor has expired.
+/// until the transfer is saved or its anchor has expired. `sync` must have begun after the call: only a
+/// current block is at least as new as that anchor.
 async fn wait_for_unknown_transfer(
     payer: &Payer,
     id: &PaymentId,
+    sync: SyncState,
     options: &PaymentOptions,
 ) -> Result<()> {
     let context = &payer.context;
@@ -165,12 +167,19 @@ async fn wait_for_unknown_transfer(
     loop {
         let id = id.clone();
         let may_be_pending = context.read_store(move |store| {
+            if store.account.is_light()
+                || !is_derived_id(&id)
+                || !store.list_attempts(&id)?.is_empty()
+                || store.read_part(&derive_cancellation_id(&id), 0)?.is_some()
+            {
+                return Ok(false);
+            }
+            if sync.is_stale {
+                return Err(store.account.build_stale_error());
+            }
             let (cursor, genesis) = (store.read_cursor()?, &store.account.genesis);
-            Ok(is_derived_id(&id)
-                && cursor.clear_balance > genesis.fee.0
-                && !(genesis.timing).has_anchor_expired_at(first_block, cursor.block_time())
-                && store.list_attempts(&id)?.is_empty()
-                && store.read_part(&derive_cancellation_id(&id), 0)?.is_none())
+            Ok(cursor.clear_balance > genesis.fee.0
+                && !(genesis.timing).has_anchor_expired_at(first_block, cursor.block_time()))
         });
         if !may_be_pending.await? {
             return Ok(());

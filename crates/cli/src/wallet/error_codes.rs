@@ -27,7 +27,7 @@ define_error_codes! {
     UNAUTHORIZED = "unauthorized"
         "HTTP 401: the bearer token is missing or wrong.",
     UNAVAILABLE = "unavailable"
-        "HTTP 503: too many requests are in progress.",
+        "HTTP 503: too many requests are in progress, or the first sync has not succeeded.",
     WAGES_UNPAID = "wages_unpaid"
         "Wages of the run were refunded or failed. Repeating the payroll pays only those.",
 }

@@ -256,7 +256,13 @@ impl Service {
         // This receiver has seen no poll, so it waits only for the first.
         drop(timeout(FIRST_SYNC_TIMEOUT, receiver.changed()).await);
         let message = "the wallet has not completed its first sync; the server keeps trying";
-        let error = || HttpError::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message);
+        let error = || {
+            HttpError::new(
+                StatusCode::SERVICE_UNAVAILABLE,
+                error_codes::UNAVAILABLE,
+                message,
+            )
+        };
         let has_synced = *receiver.borrow();
         has_synced.then_some(()).ok_or_else(error)
     }

@@ -204,3 +204,17 @@ async fn cancellation_outlasts_the_pending_clear_transfer_of_another_copy() {
     save_transactions(&harness, transactions);
     assert_eq!(fetch_balances(&payee).await, [0, 0, 0]);
 }
+
+/// The transfer's anchor is newer than every block that the cancelling copy can read.
+#[tokio::test]
+async fn stale_copy_does_not_cancel_what_may_be_a_clear_transfer() {
+    let harness = Harness::start().await;
+    let founder = harness.create_founder(1000).await;
+    let payer = Device::restore(&harness, "payer").await;
+    let stale_gateway = harness.start_stale_gateway().await;
+    harness.lock_chains().advance_epochs(1);
+    let transactions = kill_payment(&harness, &payer, &build_clear_transfer(&founder, 5)).await;
+    let id = derive_payment_id(&transactions[0].effects.compute_id(founder.genesis().id()).0);
+    let canceller = harness.open_wallet("founder", &[&stale_gateway]).await;
+    assert_eq!(cancel_id(&canceller, &id).await, Err("stale"));
+}
