@@ -21,6 +21,7 @@ mod memory_files;
 mod migration;
 mod ranking;
 mod reads;
+mod retention;
 mod rewrite;
 mod scrub;
 mod segments;

@@ -3,6 +3,7 @@
 use crate::{
     EntrySource, FenceSigner, FinalizedChain, NodeError,
     consensus::{ConsensusNetwork, VoteTap},
+    delivery::RootArchive,
     held_votes::HeldVotes,
     log::{Log, LogFiles, derive_checksum_key},
     membership::{Membership, PeerId},
@@ -34,6 +35,8 @@ pub struct NodeInputs {
     /// Rule STATE-1: this process has verified the state, and no failure has occurred since.
     pub is_state_verified: bool,
     pub history: Arc<History>,
+    /// On a zone, for its [`RootArchive`].
+    pub root_history: Option<Arc<History>>,
     /// Asked for the blocks that no peer has.
     pub gateways: Vec<GatewayClient>,
     pub log_files: Arc<dyn LogFiles>,
@@ -56,6 +59,7 @@ pub struct ServiceInputs {
     pub local_peer: PeerId,
     pub timing: Timing,
     pub chain: FinalizedChain,
+    pub root_archive: Arc<RootArchive>,
     pub peers: Arc<PeerTable>,
     /// How many verification jobs may run in parallel.
     pub worker_count: usize,
@@ -156,6 +160,7 @@ pub fn start_node<E: Runtime, S, F: Display>(
         committees: committees.clone(),
         local_peer,
         chain: chain.clone(),
+        root_archive: RootArchive::new(inputs.root_history, inputs.has_free_space.clone()),
         peers: peers.clone(),
         worker_count: inputs.worker_count,
         gossip: open_channel(ChannelId::Gossip, committee),

@@ -6,7 +6,7 @@
 mod damaged_store;
 
 use crate::{
-    FinalizedChain, LogError, NodeConfig, NodeError, NodeInputs,
+    FinalizedChain, LogError, NodeConfig, NodeError, NodeInputs, RootArchive,
     clock::{SteadyClock, SteadyContext, SystemClocks},
     legacy::vote_files::{ReadErrorPolicy, get_mark_path, migrate_votes},
     log::{Bounds, JournalFiles, KeyLogFiles, Log, derive_checksum_key, list_log_paths},
@@ -27,7 +27,7 @@ use shardnote_api::{
 use shardnote_health::NodeHealth;
 use shardnote_history::{History, HistoryOptions};
 use shardnote_ledger::list_checkpoint_entries;
-use shardnote_protocol::network::Network;
+use shardnote_protocol::{chain::ChainId, network::Network};
 use shardnote_store::{FjallStore, StoreVerifier};
 use std::{
     convert::Infallible,
@@ -47,6 +47,7 @@ use tempfile::TempDir;
 
 const STORE_DIRECTORY: &str = "store";
 const HISTORY_DIRECTORY: &str = "history";
+const ROOT_BLOCK_DIRECTORY: &str = "root-blocks";
 /// A file system in memory.
 const MEMORY_DIRECTORY: &str = "/dev/shm";
 /// The node stops signing below this much free space, before any write fails.
@@ -315,6 +316,7 @@ fn run_until_failure(
             membership: membership.clone(),
             store,
             history,
+            root_history: open_root_history(config, membership),
             gateways: GatewayClient::list_for_urls(
                 &network.gateways,
                 network.genesis.id(),
@@ -366,6 +368,21 @@ fn open_history(config: &NodeConfig, membership: &Membership) -> Result<Arc<Hist
     let options = HistoryOptions::new(config.range_height_count);
     let (genesis, chain) = (membership.genesis.clone(), membership.local_peer.chain);
     Ok(History::open_directory(directory, genesis, chain, options)?)
+}
+
+/// Returns `None` unless the node is a zone's and can open its copy of the root's blocks.
+fn open_root_history(config: &NodeConfig, membership: &Membership) -> Option<Arc<History>> {
+    let ChainId::Zone(_) = membership.local_peer.chain else {
+        return None;
+    };
+    let directory = config.data_directory.join(ROOT_BLOCK_DIRECTORY);
+    let (genesis, options) = (
+        membership.genesis.clone(),
+        RootArchive::create_history_options(),
+    );
+    History::open_directory(directory, genesis, ChainId::Root, options)
+        .inspect_err(|error| tracing::warn!(%error, "RELAY-1: cannot store the root's blocks"))
+        .ok()
 }
 
 fn bind_listener(address: SocketAddr) -> Result<TcpListener, NodeError> {

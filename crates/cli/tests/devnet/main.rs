@@ -12,6 +12,7 @@ mod lifecycle;
 mod light;
 mod operations;
 mod payments;
+mod root_outage;
 mod setup;
 mod streams;
 mod support;

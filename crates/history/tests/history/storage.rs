@@ -115,3 +115,21 @@ fn a_directory_with_blocks_of_another_chain_or_network_is_refused() {
     }
     open_history(&LEDGER.network, SHARD).unwrap();
 }
+
+#[test]
+fn removes_the_oldest_ranges_by_height_and_by_size() {
+    let copy = TestHistory::from_ledger(&LEDGER, SHARD);
+    let end = copy.history.head_height() + 1;
+    // The ranges start at the heights 1, 301 and 601.
+    for (min_height, max_byte_count, first_height, file_count) in [
+        (300, u64::MAX, 1, 3),
+        (301, u64::MAX, 301, 2),
+        (0, 0, 601, 1),
+    ] {
+        copy.history.remove_old_ranges(min_height, max_byte_count);
+        assert_eq!(copy.list_extensions().len(), file_count);
+        assert_eq!(copy.history.list_gaps(first_height..end), []);
+        assert_eq!(copy.history.read_block(first_height - 1), None);
+        assert_eq!(copy.history.coverage().damaged_frame_total, 0);
+    }
+}

@@ -1,7 +1,10 @@
 //! The messages between a chain and its parent, and who sends them to whom.
 
-use super::ParentProgress;
-use crate::{PeerId, transport::ChannelSender};
+use super::{
+    ParentProgress,
+    root_blocks::{RootRequest, RootResponse},
+};
+use crate::{PeerId, timing::Timeouts, transport::ChannelSender};
 use borsh::{BorshDeserialize, BorshSerialize};
 use shardnote_protocol::{
     block::ShardReport,
@@ -11,7 +14,7 @@ use shardnote_protocol::{
     genesis::{COMMITTEE_SIZE, WEAK_QUORUM_SIZE},
     header::{Header, Summary},
 };
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 /// Each node hears from this many nodes of an adjacent committee, so at least one is correct.
 pub(super) const FAN_IN: u8 = WEAK_QUORUM_SIZE as u8;
@@ -22,6 +25,8 @@ pub(super) const TARGET_MESSAGE_SIZE: usize = 1 << 20;
 pub(super) const MAX_MESSAGE_REPORT_COUNT: usize = 64;
 /// For a report with more descendant headers, a receiver asks its other senders for a shorter proof.
 pub(super) const MAX_USUAL_DESCENDANT_COUNT: usize = 8;
+/// The rate at which one peer can make this node read its history.
+const REQUESTED_BYTES_PER_SECOND: f64 = (16 << 20) as f64;
 
 /// A finalized block as the parent chain records it. A zone's report has no outputs.
 pub(super) type Report = ShardReport;
@@ -41,6 +46,10 @@ pub(crate) enum Message {
     Seal(Arc<HeaderProof>),
     /// Parent to child: the parts that are new since the sender's last such message.
     Progress(ParentProgress),
+    /// Zone to root.
+    RootRequest(RootRequest),
+    /// Root to zone.
+    RootResponse(RootResponse),
 }
 
 /// A position in a child chain: a block and the number of batches up to it.
@@ -76,6 +85,12 @@ impl Cursor {
         next.height > self.height
             && next.batch_count.checked_sub(count_batches(header)) == Some(self.batch_count)
     }
+}
+
+/// Returns how long a peer waits for its next answer after one of `size` bytes.
+pub(super) fn compute_answer_pause(size: usize, timeouts: &Timeouts) -> Duration {
+    Duration::from_secs_f64(size as f64 / REQUESTED_BYTES_PER_SECOND)
+        .max(timeouts.min_pull_interval)
 }
 
 /// Returns the number of batches that the block of `header` adds.

@@ -2,6 +2,7 @@
 
 use super::message::{
     Cursor, MAX_MESSAGE_REPORT_COUNT, MAX_REPORT_SIZE, Message, Report, TARGET_MESSAGE_SIZE,
+    compute_answer_pause,
 };
 use crate::{
     FinalizedChain, PeerId,
@@ -13,10 +14,7 @@ use crate::{
 use commonware_macros::select;
 use shardnote_protocol::{block::Body, encoding::get_encoded_size};
 use shardnote_store::StoreError;
-use std::{sync::Arc, time::Duration};
-
-/// The rate at which one parent node can make this node read its archive.
-const REQUESTED_BYTES_PER_SECOND: f64 = (16 << 20) as f64;
+use std::sync::Arc;
 
 /// What one parent node has asked for.
 pub(super) struct Demand {
@@ -68,10 +66,7 @@ impl Reporter {
             message.send(&self.sender, &[self.recipient]);
             sent = head;
             if request.is_some() {
-                let delay = Duration::from_secs_f64(size as f64 / REQUESTED_BYTES_PER_SECOND);
-                context
-                    .sleep(delay.max(self.timing.timeouts().min_pull_interval))
-                    .await;
+                (context.sleep(compute_answer_pause(size, &self.timing.timeouts()))).await;
             }
         }
     }

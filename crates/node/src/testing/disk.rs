@@ -21,6 +21,8 @@ pub struct DataImage {
 pub struct Disk {
     pub store: Arc<MemoryStore>,
     pub history: Arc<MemoryFiles>,
+    /// A cache in the data directory, which a [`DataImage`] omits.
+    pub root_blocks: Arc<MemoryFiles>,
     /// Lives beside the key, outside the data directory.
     pub log: Arc<MemoryLogFiles>,
     pub has_free_space: Arc<AtomicBool>,
@@ -37,6 +39,7 @@ impl Disk {
         Self {
             store: Arc::default(),
             history: Arc::default(),
+            root_blocks: Arc::default(),
             log: files,
             latency: Arc::new(DiskLatency::new(clock, membership.local_peer)),
             has_free_space: Arc::new(AtomicBool::new(true)),
@@ -54,5 +57,6 @@ impl Disk {
     pub fn restore_data(&mut self, image: DataImage) {
         self.store = Arc::new(image.store);
         self.history = Arc::new(image.history);
+        self.root_blocks = Arc::default();
     }
 }

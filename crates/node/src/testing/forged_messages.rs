@@ -99,7 +99,10 @@ impl MessageForger {
                 });
                 "false_cursor"
             }
-            delivery::Message::Seal(_) | delivery::Message::Progress(_) => return None,
+            delivery::Message::Seal(_)
+            | delivery::Message::Progress(_)
+            | delivery::Message::RootRequest(_)
+            | delivery::Message::RootResponse(_) => return None,
         };
         Some((name, encode(&message)))
     }

@@ -11,7 +11,7 @@ const BLOCK_COUNT: u32 = 4;
 const FAULTY_COUNT: u32 = MAX_FAULTY_COUNT as u32;
 
 /// Returns the delays of one transfer if 3 Byzantine leaders precede each of its blocks.
-fn list_delays(timeouts: &Timeouts) -> [Duration; 5] {
+fn list_delays(timeouts: &Timeouts) -> [Duration; 6] {
     let (view_timeout, grace_period) = (timeouts.view, timeouts.grace_period());
     let relay = timeouts
         .gossip_backup_delay
@@ -29,13 +29,15 @@ fn list_delays(timeouts: &Timeouts) -> [Duration; 5] {
         honest_view * BLOCK_COUNT,
         2 * pulled_report + LINK_DELAY,
         timeouts.seal_collection,
+        // Rule RELAY-1: a zone node pulls the block that its faulty sender has not pushed.
+        2 * LINK_DELAY,
     ]
 }
 
 #[test]
-fn worst_case_settlement_is_at_most_2910_ms() {
+fn worst_case_settlement_is_at_most_2930_ms() {
     let timeouts = Timeouts::new(1000);
     let delays = list_delays(&timeouts);
     let total: Duration = delays.iter().sum();
-    assert!(total <= Duration::from_millis(2910), "delays={delays:?}");
+    assert!(total <= Duration::from_millis(2930), "delays={delays:?}");
 }
