@@ -10,7 +10,7 @@
 - **Tests.** `takes_the_last_blocks_of_a_stopped_chain_from_another_gateway`, `takes_the_last_blocks_of_a_stopped_chain_from_a_node_that_does_not_vote`,
   `takes_the_pruned_blocks_of_an_unreachable_shard_from_another_gateway`, `is_not_ready_without_a_seal_that_a_shard_has_minted`.
 - **Cost.** Two requests to other gateways in each epoch for each stalled chain. Not measured.
-- **Still open.** If no gateway has a root block that the shards have minted, and no root node answers, wallets wait for one root node
+- **Left open**, until [root-blocks-in-zones.md](root-blocks-in-zones.md). If no gateway has a root block that the shards have minted, and no root node answers, wallets wait for one root node
   (`root_outage_blocks_wallets`). A shard block holds only the seal, not the decisions that give the receipt tree its leaves, so the block
   cannot be rebuilt. Serving an older checkpoint would help only until its anchor expires.
   The wallet's verifier cannot avoid this: an anchor commits to the minted receipt root (TREE-3), and a path from a received note to
