@@ -19,6 +19,7 @@ use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
 use tonic::{Request, Response, Status};
 use tower::util::{MapResponse, MapResult};
 
+use crate::authorities::load_system_authorities;
 use crate::calls::{
     BytesCodec, NetworkIdInterceptor, await_slow_response, build_timeout_error, convert_stream,
     count_response_bytes, create_ready_client,
@@ -145,16 +146,19 @@ pub(crate) fn create_connection(
     let default_port = match endpoint.uri().scheme_str() {
         Some("https") => {
             let config = match &options.ca_certificate_pem {
-                Some(pem) => ClientTlsConfig::new().ca_certificate(Certificate::from_pem(pem)),
-                None => ClientTlsConfig::new().with_native_roots(),
+                Some(pem) => Ok(ClientTlsConfig::new().ca_certificate(Certificate::from_pem(pem))),
+                None => load_system_authorities().ok_or("no certificate was found".to_owned()),
             };
-            endpoint = match endpoint.tls_config(config.timeout(connect_timeout)) {
+            let secured = config.and_then(|config| {
+                (endpoint.tls_config(config.timeout(connect_timeout)))
+                    .map_err(|error| describe_root_cause(&error))
+            });
+            endpoint = match secured {
                 Ok(endpoint) => endpoint,
                 // A command that makes no call needs no certificate.
                 Err(error) => {
                     let cause = format!(
-                        "cannot set up TLS: {}; it needs the system's certificate authorities, or --ca-certificate",
-                        describe_root_cause(&error)
+                        "cannot set up TLS: {error}; it needs the system's certificate authorities, or --ca-certificate"
                     );
                     return Ok(create_failing_connection(
                         &build_url_error(url, &cause),
