@@ -136,7 +136,13 @@ impl Resolver for DelayedResolver {
     }
 
     fn fetch_all<F: Into<BlockFetch> + Send>(&mut self, fetches: Vec<F>) -> Feedback {
-        (fetches.into_iter()).fold(Feedback::Ok, |_, fetch| self.fetch(fetch))
+        // The worst feedback counts.
+        (fetches.into_iter()).fold(Feedback::Ok, |worst, fetch| {
+            match (worst, self.fetch(fetch)) {
+                (Feedback::Closed, _) | (_, Feedback::Ok) => worst,
+                (_, feedback) => feedback,
+            }
+        })
     }
 
     fn retain(
