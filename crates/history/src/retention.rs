@@ -5,8 +5,16 @@ use crate::history::{History, lock};
 impl History {
     /// Deletes the ranges that end before `min_height`, and then the oldest ones until the files hold
     /// at most `max_byte_count` bytes. The newest range always stays. It reads the size of each file.
+    ///
+    /// The next sync gives the log files of the other ranges an index, so that a start does not scan them.
     pub fn remove_old_ranges(&self, min_height: u64, max_byte_count: u64) {
         let ranges = lock(&self.catalog).files.clone();
+        if let Some(newest_start) = ranges.keys().next_back() {
+            let logs = &mut *lock(&self.logs);
+            let newest = logs.open.split_off(newest_start);
+            logs.full
+                .extend(std::mem::replace(&mut logs.open, newest).into_values());
+        }
         let mut byte_count = 0u64;
         for (index, (range_start, names)) in ranges.into_iter().rev().enumerate() {
             let sizes =

@@ -26,9 +26,9 @@ const MAX_LOG_SIZE: u64 = 8 << 20;
 #[derive(Default)]
 pub(crate) struct Logs {
     /// By the first height of their range.
-    open: BTreeMap<u64, FrameWriter>,
+    pub open: BTreeMap<u64, FrameWriter>,
     /// These get their index after the next sync, so an index lists only durable frames.
-    full: Vec<FrameWriter>,
+    pub full: Vec<FrameWriter>,
     unsynced: BTreeSet<FileName>,
     has_new_file: bool,
     /// A second sync could succeed without writing what the first one has lost.

@@ -89,7 +89,8 @@ impl RootArchive {
             (self.queue.wait_for(|queue| queue.front().map(drop))).await;
             let writes = self.queue.update(std::mem::take);
             // Once in each range, because it reads the size of every file.
-            let range_index = Some(history.head_height() / u64::from(RANGE_HEIGHT_COUNT));
+            let range_index =
+                Some(history.head_height().saturating_sub(1) / u64::from(RANGE_HEIGHT_COUNT));
             let is_new_range = std::mem::replace(&mut last_range_index, range_index) != range_index;
             let (history, has_free_space) = (history.clone(), self.has_free_space.clone());
             let write_blocks = move || {

@@ -3,8 +3,8 @@
 //! A shard's anchor commits to its minted seal, and only the root's blocks hold the leaves of that
 //! seal's tree. Rule RELAY-1 therefore lets a zone node relay a seal only once it has those blocks.
 //!
-//! - **A root node builds or verifies a proposal.** It pushes the block to its subscribers, two rounds
-//!   of votes before the seal exists. The block is thus usually there first, and delays nothing.
+//! - **A root node builds or verifies a proposal.** It pushes the block to its subscribers, before its
+//!   finalize vote. The block is thus usually there first, and delays nothing.
 //! - **A seal arrives without its block.** The zone node asks each sender of that seal, and subscribes
 //!   to the one that answers first.
 //! - **A zone node has a block.** It relays the seal, and writes and syncs the block meanwhile.
