@@ -16,3 +16,15 @@ A model that tested this fix found that a node which voted after the wait still 
 `settles_in_time_with_opposite_clock_errors_at_the_limit` is an expected failure.
 
 **Cost.** None with correct clocks.
+
+## The slow node ended its own wait
+
+The test with errors of 400 ms failed after a change that only altered the schedule. With other seeds of the scheduler, the code before
+that change took up to 4.9 s too, in 1 of 4 seeds, and the code after it up to 3.7 s, in 2 of 6.
+
+**Cause.** The node whose clock is behind waited 300 ms for a timestamp, and its own view timeout ended first. A node that has voted to
+nullify no longer notarizes, so the view failed, and gave no node a sample from which to lengthen its timeout.
+
+**Fix.** Its timeout starts after the wait, but only while three members other than the leader are unreachable. Without that condition
+a Byzantine leader could lengthen each of its views by 400 ms. With 8 seeds, the longest of 40 settlements is now 2.0 s. Errors of 490 ms
+still take 5.3 s, because the slow node refuses those timestamps.

@@ -105,6 +105,16 @@ impl<E: Runtime> Timers<E> {
             _ = sleep => {},
             _ = self.progress.wait_for(is_expired) => {},
         }
+        // A node that has voted to nullify no longer votes to notarize, so it would end its own wait.
+        let find_vote_time = |progress: &Progress| {
+            (progress.delayed_vote).filter(|(view, _)| *view == progress.position.view)
+        };
+        if let Some((_, vote_time)) = self.progress.read(find_vote_time) {
+            (self
+                .timing
+                .sleep_from(&self.clock, vote_time, |timeouts| timeouts.view))
+            .await;
+        }
         let (previous, view) = self.progress.update(|progress| {
             let previous = std::mem::replace(&mut progress.deadline, Deadline::Delivered);
             (previous, progress.position.view)

@@ -6,17 +6,21 @@
 //! however late they are. Checks against local knowledge therefore belong before the notarize vote. A
 //! notarized block has passed them on at least four honest nodes.
 
-use super::{Digest, MarshalMailbox, ViewContext, pending::PendingBlocks};
+use super::{Digest, MarshalMailbox, ViewContext, pending::PendingBlocks, progress::Progress};
 use crate::{
     replica::Replica,
     runtime::{Runtime, get_time_ms},
+    watch::Watch,
 };
 use commonware_consensus::{
     Automaton, CertifiableAutomaton, marshal::core::DigestFallback, types::Round,
 };
 use commonware_macros::select;
 use commonware_utils::channel::oneshot;
-use shardnote_protocol::block::Block;
+use shardnote_protocol::{
+    block::Block,
+    genesis::{COMMITTEE_SIZE, MAX_FAULTY_COUNT},
+};
 use std::sync::Arc;
 
 /// Returns whether the node votes to notarize `block`, and logs it if so. `is_valid` is the result of
@@ -25,6 +29,7 @@ pub(super) async fn decide_notarize_vote(
     context: &impl Runtime,
     replica: &Replica,
     pending: &PendingBlocks,
+    progress: &Watch<Progress>,
     block: &Block,
     is_valid: bool,
 ) -> bool {
@@ -53,6 +58,10 @@ pub(super) async fn decide_notarize_vote(
         );
     }
     if is_current && !delay.is_zero() {
+        if is_vote_indispensable(replica, proposed.leader_index) {
+            let delayed_vote = Some((proposed.view, context.current() + delay));
+            progress.update(|progress| progress.delayed_vote = delayed_vote);
+        }
         context.sleep(delay).await;
     }
     let mut proofs = block.body.list_cited_proofs().into_iter();
@@ -71,12 +80,22 @@ pub(super) async fn decide_notarize_vote(
     may_vote
 }
 
+/// Whether three members other than the leader are unreachable. No quorum is then left without this
+/// node, and the leader is correct, so ending its view early gains nothing.
+fn is_vote_indispensable(replica: &Replica, leader_index: u8) -> bool {
+    let unreachable_indexes = (0..COMMITTEE_SIZE as u8)
+        .filter(|index| ![replica.membership.local_peer.index, leader_index].contains(index))
+        .filter(|index| replica.timing.is_unreachable(*index));
+    unreachable_indexes.count() >= MAX_FAULTY_COUNT
+}
+
 pub(super) struct TimestampCheck<E, A> {
     pub context: Arc<E>,
     pub automaton: A,
     pub marshal: MarshalMailbox,
     pub replica: Arc<Replica>,
     pub pending: Arc<PendingBlocks>,
+    pub progress: Arc<Watch<Progress>>,
 }
 
 impl<E, A: Clone> Clone for TimestampCheck<E, A> {
@@ -87,6 +106,7 @@ impl<E, A: Clone> Clone for TimestampCheck<E, A> {
             marshal: self.marshal.clone(),
             replica: self.replica.clone(),
             pending: self.pending.clone(),
+            progress: self.progress.clone(),
         }
     }
 }
@@ -107,6 +127,7 @@ impl<E: Runtime, A: Automaton<Context = ViewContext, Digest = Digest>> Automaton
         let verdict = self.automaton.verify(view, digest).await;
         let (mut sender, receiver) = oneshot::channel();
         let (replica, pending) = (self.replica.clone(), self.pending.clone());
+        let progress = self.progress.clone();
         let context = self.context.child("timestamp_check");
         context.spawn(move |context| async move {
             let results = select! {
@@ -118,7 +139,8 @@ impl<E: Runtime, A: Automaton<Context = ViewContext, Digest = Digest>> Automaton
             };
             let block = &block.inner().block;
             let may_vote =
-                decide_notarize_vote(&context, &replica, &pending, block, is_valid).await;
+                decide_notarize_vote(&context, &replica, &pending, &progress, block, is_valid)
+                    .await;
             sender.send(may_vote).ok();
         });
         receiver
