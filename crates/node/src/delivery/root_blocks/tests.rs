@@ -245,7 +245,8 @@ fn three_faulty_senders_cost_one_round_trip_and_are_replaced() {
             assert_delays_are_below(&network.measure_delays(1).await, 35);
             assert!(network.trace.lock().pull_count >= 3);
             network.reset_trace(Some(filter));
-            assert_delays_are_below(&network.measure_delays(8).await, 3);
+            // The trace also counts the earlier seals of senders that the node ignores.
+            assert_delays_are_below(&network.measure_delays(8).await, 10);
             assert_eq!(network.trace.lock().pull_count, 0);
             network.assert_blocks_are_served(network.get_root_height());
         });
