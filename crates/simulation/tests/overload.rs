@@ -309,7 +309,9 @@ fn generate_transaction(
         index: 0,
     }]
         .chain;
-    let header = chain.read_header_proof(1).unwrap().header;
+    // Rule ANCHOR-3: the first mint expires all earlier anchors.
+    let headers = (1..4).map_while(|height| Some(chain.read_header_proof(height)?.header));
+    let header = (headers.min_by_key(|header| header.extension.is_none())).unwrap();
     let effects = Effects {
         shard,
         anchor_height: header.height,
