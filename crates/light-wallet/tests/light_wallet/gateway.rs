@@ -13,7 +13,8 @@ use bytes::Bytes;
 use futures::{StreamExt, future::BoxFuture, stream};
 use prost::Message;
 use shardnote_api::{
-    ApiError, FollowEvent, ResponseStream, SubmitError, SubmitErrorCode, Transport,
+    ApiError, ChainTip, FollowEvent, ResponseStream, SubmitError, SubmitErrorCode, SubmitResult,
+    Transport,
     proto::{CheckpointRequest, Payload, SegmentKind, SegmentRequest},
 };
 use shardnote_pir::Method;
@@ -26,9 +27,10 @@ use shardnote_protocol::{
         DecidedBatch, FollowRequest, LeafCounts, SavedTransaction, SpendContext,
         SpendContextRequest,
     },
-    transaction::Effects,
+    transaction::{Effects, Transaction},
     tree::BatchTree,
 };
+use tokio::time::Instant;
 
 use crate::{
     harness::{EPOCH, World},
@@ -56,6 +58,10 @@ pub enum Fault {
     Stale {
         height: u64,
     },
+    /// It serves every chain only up to its [`Ledger::frozen_heights`].
+    Frozen,
+    /// It accepts a transaction and adds it to [`Ledger::held_transactions`].
+    HoldSubmissions,
     /// It accepts a transaction and drops it.
     DropSubmissions,
     /// It forwards a transaction, reports it as expired and ends the stream.
@@ -86,7 +92,46 @@ fn decode_request<T: BorshDeserialize>(request: Bytes) -> T {
     decode(&Payload::decode(request).unwrap().data).unwrap()
 }
 
+fn get_served_height(ledger: &Ledger, fault: Option<Fault>, chain: ChainId) -> u64 {
+    match (fault, chain) {
+        (Some(Fault::Stale { height }), ChainId::Shard(_)) => height,
+        (Some(Fault::Frozen), _) => ledger.frozen_heights[&chain],
+        _ => ledger.get_height(chain),
+    }
+}
+
+fn forward_transactions(
+    ledger: &mut Ledger,
+    fault: Option<Fault>,
+    transactions: impl IntoIterator<Item = Transaction>,
+) {
+    match fault {
+        Some(Fault::DropSubmissions) => {}
+        Some(Fault::HoldSubmissions) => ledger.held_transactions.extend(transactions),
+        _ => ledger.mempool.extend(transactions),
+    }
+}
+
 impl MemoryGateway {
+    /// A stale gateway has all blocks, and only its checkpoints are old.
+    async fn wait_for_segment(&self, request: &SegmentRequest, fault: Option<Fault>) -> Bytes {
+        let (chain, fault) = (
+            request.chain.parse().unwrap(),
+            fault.filter(|fault| *fault == Fault::Frozen),
+        );
+        let deadline = Instant::now() + Duration::from_millis(request.wait_ms.into());
+        loop {
+            let height = get_served_height(&self.world.lock_ledger(), fault, chain);
+            if height >= request.start_height {
+                return build_segment(&self.world.lock_ledger(), request, height);
+            }
+            if Instant::now() >= deadline {
+                return Payload::default().encode_to_vec().into();
+            }
+            tokio::time::sleep(5 * ROUND_TRIP_TIME).await;
+        }
+    }
+
     async fn accept_call(
         &self,
         method: &'static str,
@@ -130,11 +175,19 @@ impl Transport for MemoryGateway {
             };
             self.received_byte_count
                 .fetch_add(byte_count, Ordering::Relaxed);
-            let ledger = self.world.lock_ledger();
-            let get_height = |shard| match fault {
-                Some(Fault::Stale { height }) => height,
-                _ => ledger.get_height(ChainId::Shard(shard)),
-            };
+            if method.ends_with("/GetSegment") {
+                let request = SegmentRequest::decode(request).unwrap();
+                return Ok(self.wait_for_segment(&request, fault).await);
+            }
+            let mut ledger = self.world.lock_ledger();
+            if method.ends_with("/Submit") {
+                let transactions: Vec<Transaction> = decode_request(request);
+                let results = vec![SubmitResult::Ok(()); transactions.len()];
+                forward_transactions(&mut ledger, fault, transactions);
+                return Ok(encode_reply(&results));
+            }
+            let get_height = |shard| get_served_height(&ledger, fault, ChainId::Shard(shard));
+            let epoch = get_served_height(&ledger, fault, ChainId::Root);
             if let Some(method) = [Method::GetManifest, Method::Query]
                 .into_iter()
                 .find(|known| known.path() == method)
@@ -171,10 +224,24 @@ impl Transport for MemoryGateway {
                         &ledger,
                         &request,
                         get_height(request.shard),
+                        epoch,
                     ))
                 }
-                "GetSegment" => build_segment(&ledger, &SegmentRequest::decode(request).unwrap()),
-                _ => panic!("a light wallet called method={method}"),
+                "GetNetworkStatus" => encode_reply(&ledger.build_status(epoch).unwrap()),
+                "ListChainTips" => {
+                    let tips = ledger.chains.network.genesis.list_chains().map(|chain| {
+                        let height = get_served_height(&ledger, fault, chain);
+                        let header = &ledger.get_blocks(chain)[height as usize].header;
+                        ChainTip {
+                            chain,
+                            height,
+                            timestamp_ms: header.context.timestamp_ms,
+                            claimed_height: Some(height),
+                        }
+                    });
+                    encode_reply(&Vec::from_iter(tips))
+                }
+                _ => panic!("a wallet called method={method}"),
             })
         })
     }
@@ -194,6 +261,7 @@ impl Transport for MemoryGateway {
                 let segment = build_segment(
                     &self.world.lock_ledger(),
                     &SegmentRequest::decode(request).unwrap(),
+                    u64::MAX,
                 );
                 return Ok(stream::iter([Ok(segment)]).boxed());
             }
@@ -201,14 +269,13 @@ impl Transport for MemoryGateway {
                 transaction,
                 old_counts,
             } = decode_request(request);
-            if fault != Some(Fault::DropSubmissions) {
-                self.world.lock_ledger().mempool.push(transaction.clone());
-            }
+            forward_transactions(&mut self.world.lock_ledger(), fault, [transaction.clone()]);
             let (verdict, stage) = match fault {
                 Some(Fault::FalseRejection) => (
                     Err(SubmitError::new(SubmitErrorCode::Expired, "expired")),
                     Stage::Ended,
                 ),
+                Some(Fault::Frozen) => (Ok(()), Stage::Ended),
                 _ if is_head_spent(&self.world.lock_ledger(), &transaction.effects) => (
                     Err(SubmitError::new(SubmitErrorCode::Conflict, "spent")),
                     Stage::Pending,
@@ -253,6 +320,7 @@ fn build_spend_context(
     ledger: &Ledger,
     request: &SpendContextRequest,
     height: u64,
+    epoch: u64,
 ) -> SpendContext {
     let update = ledger.build_update(request.shard, height, request.old_counts);
     let minted_status = request
@@ -269,33 +337,31 @@ fn build_spend_context(
         });
     SpendContext {
         update,
-        newest_status: ledger.build_status(ledger.get_height(ChainId::Root)),
+        newest_status: ledger.build_status(epoch),
         minted_status,
         tail_path,
     }
 }
 
-fn build_segment(ledger: &Ledger, request: &SegmentRequest) -> Bytes {
+fn build_segment(ledger: &Ledger, request: &SegmentRequest, max_height: u64) -> Bytes {
     let blocks =
         &ledger.get_blocks(request.chain.parse().unwrap())[request.start_height as usize..];
-    let (blocks, network) = (
-        blocks.iter().take(SEGMENT_BLOCK_COUNT),
-        &ledger.chains.network,
-    );
+    let blocks =
+        (blocks.iter().take(SEGMENT_BLOCK_COUNT)).filter(|block| block.header.height <= max_height);
     match request.kind() {
         SegmentKind::CompactBlocks => encode_reply(
-            &network.certify_blocks(blocks.filter_map(CompactBlock::from_block).collect()),
+            &ledger.certify_blocks(blocks.filter_map(CompactBlock::from_block).collect()),
         ),
         SegmentKind::CompactEpochs => encode_reply(
-            &network.certify_blocks(
+            &ledger.certify_blocks(
                 blocks
                     .map(|block| ledger.build_epoch(block.header.height))
                     .collect(),
             ),
         ),
-        _ => encode_reply(
-            &network.certify_blocks(blocks.map(|block| block.header.clone()).collect()),
-        ),
+        _ => {
+            encode_reply(&ledger.certify_blocks(blocks.map(|block| block.header.clone()).collect()))
+        }
     }
 }
 
@@ -306,12 +372,11 @@ fn find_event(
     counts: &mut LeafCounts,
     stage: &mut Stage,
 ) -> Option<FollowEvent> {
-    let (shard, chain, network) = (
-        effects.shard,
-        ChainId::Shard(effects.shard),
-        &ledger.chains.network,
+    let (shard, chain) = (effects.shard, ChainId::Shard(effects.shard));
+    let (tip_height, timing) = (
+        ledger.get_height(chain),
+        ledger.chains.network.genesis.timing,
     );
-    let (tip_height, timing) = (ledger.get_height(chain), network.genesis.timing);
     match *stage {
         Stage::Pending => {
             let blocks = &ledger.get_blocks(chain)[effects.anchor_height as usize..];
@@ -345,7 +410,7 @@ fn find_event(
             );
             let position = block.header.batch_header()?.index;
             Some(FollowEvent::Saved(Box::new(SavedTransaction {
-                proof: network.certify_header(&block.header),
+                proof: ledger.certify_header(&block.header),
                 batch_paths: (0..effects.outputs.len())
                     .map(|index| tree.get_path(first_index + index))
                     .collect(),

@@ -30,9 +30,11 @@ use shardnote_wallet::MemoryStorage;
 use shardnote_wallet_core::{
     KeyDerivation, Operation, PaymentOptions, PaymentRequest, PaymentStatus, RequestEntry,
     RequestTerms, WaitTarget, Wallet,
+    backend::Backend,
     error::Result,
     generate_payment_id,
     platform::{BlockingTask, Clock, Connector, Executor, Platform, Prover},
+    scan::ScanBackend,
     setup::{KeySource, NewWallet, UnlockedWallet, WalletDefinition},
 };
 use tokio::time::Instant;
@@ -422,7 +424,10 @@ impl World {
         let storage = MemoryStorage::new().unwrap();
         assert!(
             new_wallet
-                .write_to(&storage, |store| initialize_store(store, method))
+                .write_to(&storage, |store| match store.account.is_light() {
+                    true => initialize_store(store, method),
+                    false => Ok(()),
+                })
                 .unwrap()
         );
         self.open_device(Arc::new(storage), mnemonic.or(new_wallet.mnemonic).unwrap())
@@ -439,7 +444,10 @@ impl World {
         platform: Platform,
     ) -> Device {
         let mut unlocked = UnlockedWallet::open(storage.clone(), "", platform, |_| None).unwrap();
-        let backend = Arc::new(LightBackend::new(&mut unlocked, None));
+        let backend: Arc<dyn Backend> = match unlocked.context.account.is_light() {
+            true => Arc::new(LightBackend::new(&mut unlocked, None)),
+            false => Arc::new(ScanBackend::new(unlocked.context.clone(), None)),
+        };
         let wallet = Wallet::new(unlocked, backend, Arc::new(Host(Arc::clone(self))));
         Device {
             world: Arc::clone(self),

@@ -1,14 +1,17 @@
 //! The chains, their trees, and the operators' tables.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{cell::RefCell, collections::BTreeMap, sync::Arc};
 
 use shardnote_ledger::testing::TestLedger;
 use shardnote_pir::{Geometry, testing::MemoryOperators};
 use shardnote_protocol::{
     block::{Block, Body, RootBody},
+    certificate::{HeaderProof, Linked, Segment},
     chain::{ChainId, ShardId},
     compact::{Checkpoint, CompactEpoch, NetworkStatus},
+    digest::Digest,
     field::FieldElement,
+    header::Header,
     settlement::Decision,
     spend_context::{LeafCounts, LeafPath, TreeUpdate},
     testing::TestNetwork,
@@ -39,6 +42,10 @@ pub struct Ledger {
     pub chains: TestLedger,
     pub operators: MemoryOperators,
     pub mempool: Vec<Transaction>,
+    /// Submitted transactions that reach no node until a test releases them.
+    pub held_transactions: Vec<Transaction>,
+    /// The heights that a frozen gateway serves.
+    pub frozen_heights: BTreeMap<ChainId, u64>,
     /// These chains neither report nor mint.
     pub cut_off_chains: Vec<ChainId>,
     /// Unless it is 0, each epoch ends with blocks of the home shard that are dated this far ahead.
@@ -46,6 +53,8 @@ pub struct Ledger {
     /// By source shard and block height.
     pub receipts: BTreeMap<(ShardId, u64), Receipt>,
     trees: BTreeMap<ChainId, Tree>,
+    /// By block digest. Signing each reply again would take most of a test's time.
+    proofs: RefCell<BTreeMap<Digest, HeaderProof>>,
 }
 
 impl Tree {
@@ -96,9 +105,12 @@ impl Ledger {
                 .collect(),
             chains: TestLedger::new(network),
             mempool: Vec::new(),
+            held_transactions: Vec::new(),
+            frozen_heights: BTreeMap::new(),
             cut_off_chains: Vec::new(),
             home_offset_ms: 0,
             receipts: BTreeMap::new(),
+            proofs: RefCell::default(),
         }
     }
 
@@ -110,6 +122,24 @@ impl Ledger {
     pub fn get_time_ms(&self, chain: ChainId) -> u64 {
         let header = &self.chains.chains[&chain].state.header;
         (header.ledger_time_ms()).unwrap_or(header.context.timestamp_ms)
+    }
+
+    pub fn certify_header(&self, header: &Header) -> HeaderProof {
+        let mut proofs = self.proofs.borrow_mut();
+        let entry = proofs.entry(header.compute_digest());
+        entry
+            .or_insert_with(|| self.chains.network.certify_header(header))
+            .clone()
+    }
+
+    pub fn certify_blocks<T: Linked>(&self, blocks: Vec<T>) -> Segment<T> {
+        Segment {
+            certificate: self
+                .certify_header(blocks[blocks.len() - 1].header())
+                .certificate,
+            blocks,
+            descendants: Vec::new(),
+        }
     }
 
     pub fn get_height(&self, chain: ChainId) -> u64 {
@@ -219,12 +249,8 @@ impl Ledger {
 
     pub fn build_status(&self, epoch: u64) -> Option<NetworkStatus> {
         let block = &self.get_blocks(ChainId::Root)[epoch as usize];
-        (epoch > 0).then(|| {
-            NetworkStatus::new(
-                self.chains.network.certify_header(&block.header),
-                get_root_body(block),
-            )
-        })
+        (epoch > 0)
+            .then(|| NetworkStatus::new(self.certify_header(&block.header), get_root_body(block)))
     }
 
     pub fn build_update(&self, shard: ShardId, height: u64, old_counts: LeafCounts) -> TreeUpdate {
@@ -232,7 +258,7 @@ impl Ledger {
         let header = &self.get_blocks(chain)[height as usize].header;
         let (_, summary) = header.shard_summary().unwrap();
         let checkpoint = Checkpoint {
-            proof: self.chains.network.certify_header(header),
+            proof: self.certify_header(header),
             local_frontier: self.trees[&chain].rewind_frontier(summary.batch_count),
             receipt_frontier: self.trees[&ChainId::Root]
                 .rewind_frontier(summary.minted_seal.leaf_count),

@@ -10,6 +10,7 @@ mod harness;
 mod interleavings;
 mod issuing;
 mod ledger;
+mod model;
 mod observer;
 mod operators;
 mod oracle;

@@ -1,7 +1,6 @@
 //! Retries and repetitions by other processes and copies neither pay twice nor report `unpaid` early.
 
 mod cancellations;
-mod model;
 mod orders;
 mod other_copies;
 
