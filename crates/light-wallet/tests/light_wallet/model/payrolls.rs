@@ -259,11 +259,15 @@ impl Model {
         }
         if !question.sync.is_stale {
             for wage in question.process.list_unpaid_wages().await.unwrap() {
-                assert!(
-                    !question.was_saved(wage.amount.0),
-                    "amount={} is called unpaid, and was saved",
-                    wage.amount.0
-                );
+                // A copy without an amendment's file also lists the wage at a replaced address.
+                let amount = wage.amount.0;
+                let is_corrected = |payroll: &Payroll| {
+                    let files = &payroll.state.borrow().files;
+                    files.iter().any(|file| file.get(&amount) > Some(&0))
+                };
+                let is_wrong =
+                    question.was_saved(amount) && !self.payrolls.iter().any(is_corrected);
+                assert!(!is_wrong, "amount={amount} is called unpaid, and was saved");
             }
         }
     }
