@@ -230,8 +230,10 @@ fn describe_plan(plan: &PayrollResult, reading: &Reading) -> String {
         );
     }
     if let Some(revision) = plan.amends_revision {
+        let wage_count = (plan.previous_wage_count)
+            .map_or(String::new(), |count| format!(", which has {count} wages"));
         text += &format!(
-            "Amends:  revision {revision}; its unpaid wages that this file lacks will not be paid\n"
+            "Amends:  revision {revision}{wage_count}; its unpaid wages that this file lacks will not be paid\n"
         );
     }
     if plan.recurring_count > 0 {

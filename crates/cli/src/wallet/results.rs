@@ -97,6 +97,8 @@ pub(super) struct PayrollResult {
     pub plan_digest: PlanDigest,
     pub saves_revision: bool,
     pub amends_revision: Option<u32>,
+    #[serde(skip)]
+    pub previous_wage_count: Option<usize>,
     pub due_count: usize,
     pub due_total: Amount,
     pub recurring_count: usize,
@@ -350,6 +352,7 @@ impl PayrollResult {
             plan_digest: plan.plan_digest,
             saves_revision: plan.saves_revision,
             amends_revision: plan.amends_revision,
+            previous_wage_count: plan.previous_wage_count,
             due_count: plan.due_count,
             due_total: plan.due_total,
             recurring_count: plan.recurring_count,

@@ -49,6 +49,8 @@ pub struct PayrollPlan {
     pub saves_revision: bool,
     /// The revision whose other wages the run withdraws.
     pub amends_revision: Option<u32>,
+    /// The number of wages of the newest revision before the run.
+    pub previous_wage_count: Option<usize>,
     /// The wages that earlier runs of `id` have not paid, or that were refunded.
     pub due_count: usize,
     pub due_total: Amount,
@@ -166,6 +168,7 @@ pub(crate) async fn plan_payroll(
             revision: revision.expect("a payroll without a revision saves one"),
             saves_revision: work.revision.is_some(),
             amends_revision: amends_revision.filter(|_| is_amendment),
+            previous_wage_count: matching.history.version.wage_count(),
             due_count: work.outputs.len(),
             due_total: Amount(work.outputs.iter().map(|output| output.value).sum()),
             quote: Quote::new(transaction_count, fee),

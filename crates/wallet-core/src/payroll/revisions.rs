@@ -7,6 +7,7 @@ use shardnote_protocol::digest::Digest;
 use super::matching::{Matching, PayrollFile, check_paid_wages};
 use crate::{
     error::{FileDifference, Result, WalletError},
+    order_tag::find_lock_id,
     revision::{PlanDigest, Revision, RevisionKind},
     status::{PaymentState, PaymentStatus},
     store::{PayrollHistory, PayrollVersion, Store},
@@ -21,8 +22,8 @@ pub(super) fn select_revision(
 ) -> Result<Option<Revision>> {
     let history = &matching.history;
     check_not_cancelled(history)?;
-    let last_wage = history.wages.last();
-    if last_wage.is_some_and(|wage| !wage.payment.is_wage()) {
+    // Rule LOCK-7: the cancellation of an invoice's default id spends no lock of that id.
+    if history.is_single_payment() || find_lock_id(&file.id) != file.id {
         return Err(WalletError::PaymentIdReused { part_index: 0 });
     }
     let due_rows = matching.list_due_rows(&file.rows).map(|(row, _)| row);

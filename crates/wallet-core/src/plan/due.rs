@@ -59,7 +59,7 @@ pub fn plan_request(
     })
 }
 
-/// Refuses a single payment, which has only `part_index` 0, under an id whose parts start above 0.
+/// Refuses a single payment, which has only `part_index` 0, under the id of a payroll.
 fn check_payroll_id(store: &Store, id: &PaymentId, operation: &Operation) -> Result<()> {
     let is_single_payment = match operation {
         Operation::Private(outputs) => outputs.iter().all(|output| output.part_index == 0),
@@ -74,7 +74,9 @@ fn check_payroll_id(store: &Store, id: &PaymentId, operation: &Operation) -> Res
     let first_part = parts
         .iter()
         .find(|part| is_clear || part.status != PaymentStatus::Failed);
-    if first_part.is_some_and(|part| part.part_index > 0) {
+    if first_part.is_some_and(|part| part.part_index > 0)
+        || store.read_newest_revision(id)?.is_some()
+    {
         return Err(WalletError::PayrollIdReused);
     }
     Ok(())

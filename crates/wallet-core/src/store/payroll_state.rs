@@ -62,6 +62,11 @@ impl PayrollVersion {
 }
 
 impl PayrollHistory {
+    /// Tells whether a single payment has the id, which a payroll without a revision may have tried.
+    pub fn is_single_payment(&self) -> bool {
+        (self.wages.last()).is_some_and(|wage| !wage.payment.is_wage())
+    }
+
     /// Returns the digests of the wages that `is_selected` accepts.
     pub fn list_digests(&self, is_selected: impl Fn(&Attempt) -> bool) -> Vec<Digest> {
         let wages = self.wages.iter().filter(|wage| is_selected(wage));
@@ -159,6 +164,9 @@ impl Store<'_> {
         is_running: bool,
     ) -> Result<Option<PaymentState>> {
         let history = self.read_payroll_history(id)?;
+        if history.is_single_payment() {
+            return Ok(None);
+        }
         let is_revision_pending =
             (self.find_lock_holder(&Resource::Part(id.clone(), RECORD_PART_INDEX))?).is_some();
         let mut state = history.compute_state(self.account);

@@ -250,6 +250,70 @@ async fn payout_that_overtakes_an_amendment_is_a_conflict_until_the_next_one() {
     assert_eq!(payroll.count_received_wages().await, 30);
 }
 
+/// Rule LOCK-3. The laptop is proving two of its six payouts when the amendment is saved.
+#[tokio::test]
+async fn queued_payouts_are_not_built_after_an_amendment() {
+    let harness = Harness::start().await;
+    let founder = harness.create_founder(10_000).await;
+    pay_and_settle(
+        &founder,
+        &PaymentRequest::new(Operation::Shield { amount: 20 }),
+    )
+    .await;
+    let (workers, _) = harness.create_wallet("workers", 0).await;
+    let wages = build_wages(&workers, 1..=90);
+    let (laptop, office) = (
+        Device::restore(&harness, "laptop").await,
+        Device::restore(&harness, "office").await,
+    );
+    let proof_duration = laptop.context.get_epoch_duration(100);
+    laptop.host.lock_state().proof_duration = proof_duration;
+    let amend_payroll = async {
+        laptop.context.clock.sleep(proof_duration * 3 / 2).await;
+        let amendment = run_file(&office.wallet, &wages[..1], Some(1));
+        let (_, transaction) = interrupt_call(&harness, &office, amendment, 1).await;
+        save_transactions(&harness, transaction);
+    };
+    let runs = futures::future::join(run_file(&laptop.wallet, &wages, None), amend_payroll);
+    let error = laptop.run_to_end(&harness, runs).await.0.unwrap_err();
+    assert_eq!(error.code(), "payroll_changed");
+    // The amendment has spent the lock of lane 0, and only the payout of lane 1 overtakes it.
+    assert_eq!(fetch_history(&workers).await.len(), 15);
+}
+
+/// The only saved transaction is the split for two invoices.
+#[tokio::test]
+async fn revision_without_a_wage_refuses_a_single_payment() {
+    let harness = Harness::start().await;
+    let employer = harness.create_founder(1000).await;
+    let mut wages = build_wages(&harness.create_wallet("workers", 1).await.0, [10, 20]);
+    (wages.iter_mut()).for_each(|wage| wage.payee.kind = RequestKind::Invoice);
+    let device = Device::restore(&harness, "laptop").await;
+    interrupt_payroll(&harness, &device, &wages, 1, true).await;
+    let request = build_request(ID, employer.generate_address(), 10);
+    let result = employer.pay(&request, &build_delay_options()).await;
+    assert!(
+        matches!(result, Err(WalletError::PayrollIdReused)),
+        "{result:?}"
+    );
+    assert_eq!(pay_wages(&employer, Some(ID), &wages).await, 2);
+}
+
+#[tokio::test]
+async fn single_payment_after_a_failed_payroll_has_its_own_status() {
+    let harness = Harness::start().await;
+    harness.create_founder(1000).await;
+    let wages = build_wages(&harness.create_wallet("workers", 1).await.0, [10]);
+    let device = Device::restore(&harness, "laptop").await;
+    interrupt_payroll(&harness, &device, &wages, 1, false).await;
+    expire_anchors(&harness);
+    let employer = harness.open_wallet("laptop", &[&harness.gateway]).await;
+    assert_eq!(fetch_state(&employer).await, "failed unpaid");
+    let request = build_request(ID, wages[0].payee.address.clone(), 10);
+    pay_and_settle(&employer, &request).await;
+    assert_eq!(fetch_state(&employer).await, "settled paid");
+}
+
 #[tokio::test]
 async fn payroll_is_cancelled_once_every_lane_has_its_barrier() {
     let payroll = OpenPayroll::start().await;
