@@ -28,6 +28,7 @@ use shardnote_protocol::{
     digest::Digest,
     encoding::{decode, encode},
     encryption::{Output, OutputRole, OutputScanner},
+    fence::{Fence, FenceRequest},
     genesis::Genesis,
     header::Header,
     keys::{Mnemonic, ViewingKey},
@@ -291,6 +292,11 @@ impl Fixture {
             local_frontier: shard.state.frontier().clone(),
             receipt_frontier: self.ledger.chains[&ChainId::Root].state.frontier().clone(),
         };
+        let fence_request = FenceRequest {
+            shard: SHARD,
+            nonce: [1; 32],
+        };
+        let fence = network.build_fence(&fence_request.nonce, 1, &shard.state.header);
         let scanner = OutputScanner::new(&self.viewing_key);
         let mut changed = self.ledger.clone();
         changed.committees = network.create_tracker();
@@ -381,6 +387,11 @@ impl Fixture {
             ),
             Target::from_values("checkpoint", [checkpoint], move |checkpoint| {
                 checkpoint.verify(genesis, SHARD).is_ok()
+            }),
+            Target::from_values("fence", [fence], move |fence: Fence| {
+                fence
+                    .verify(&self.ledger.committees, &fence_request)
+                    .is_ok()
             }),
             Target::from_values("chain_state", states, |state: ChainState| {
                 state.matches_header()

@@ -11,7 +11,9 @@ use futures::StreamExt;
 use futures::future::join_all;
 use shardnote_api::proto::{self, Payload};
 use shardnote_api::{GatewayClient, Limits, MAX_REQUEST_BYTES, NETWORK_ID_HEADER};
-use shardnote_protocol::chain::ChainId;
+use shardnote_protocol::chain::{ChainId, ShardId};
+use shardnote_protocol::encoding::get_encoded_size;
+use shardnote_protocol::fence::FenceRequest;
 use shardnote_protocol::genesis::Timing;
 use tokio::process::{Child, Command};
 use tokio::time::{Instant, sleep_until};
@@ -277,4 +279,48 @@ async fn measure_flood() {
         print_delays("  a correct client's submission", delays);
     }
     flood_runtime.shutdown_background();
+}
+
+/// Each client fetches fences in a loop, of one of `shard_count` shards.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+#[ignore = "a measurement that needs 4,000 file descriptors"]
+async fn measure_fence_cost() {
+    const DURATION: Duration = Duration::from_secs(10);
+    for (shard_count, client_count) in [(1, 0), (1, 1), (1, 1000), (64, 0), (64, 64)] {
+        let mut network = MockNetwork::start_with(shard_count, 1, |parameters| {
+            parameters.timing = Timing::from_epoch_ms(1000);
+        });
+        network.run_epochs(2);
+        let gateway = GatewayProcess::start(&network, "fences", Limits::for_bulk_clients()).await;
+        let fetch_fence = async |index: usize| {
+            let request = FenceRequest {
+                shard: ShardId((index % usize::from(shard_count)) as u8),
+                nonce: rand::random(),
+            };
+            let fence = wait_until(async || gateway.client.get_fence(&request, TIMEOUT).await.ok());
+            (fence.await, request)
+        };
+        join_all((0..shard_count.into()).map(fetch_fence)).await;
+        let (earlier_usage, deadline) = (gateway.describe_usage(), Instant::now() + DURATION);
+        let clients = (0..client_count).map(async |index| {
+            let (mut fence_count, mut byte_count) = (0, 0);
+            while Instant::now() < deadline {
+                byte_count += get_encoded_size(&fetch_fence(index).await.0);
+                fence_count += 1;
+            }
+            (fence_count, byte_count)
+        });
+        let (counts, ()) = tokio::join!(join_all(clients), sleep_until(deadline));
+        let (fence_count, byte_count) = (counts.into_iter()).fold((0, 0), |sums, counts| {
+            (sums.0 + counts.0, sums.1 + counts.1)
+        });
+        let usage = gateway.describe_usage();
+        let ((fence, request), started_at) = (fetch_fence(0).await, Instant::now());
+        fence.verify(&network.ledger.committees, &request).unwrap();
+        println!(
+            "shard_count={shard_count} client_count={client_count} fence_count={fence_count} mean_size={} verification={:.1?} before: {earlier_usage} after: {usage}",
+            byte_count / usize::max(fence_count, 1),
+            started_at.elapsed()
+        );
+    }
 }
