@@ -58,3 +58,15 @@ run had the higher one, a migrated directory keeps the status of 0.3.0 while a r
 - The model drew addresses outside its seed, and addresses decide the lanes. They now derive from the seed.
 
 **Tests.** `wages::revisions`, `wages::legacy` and `wages::model` of the wallet, and `revisions` of the light wallet.
+
+The test of the old file fails on the code of 0.3.0 with `settled paid`. Four mechanisms were then removed one at a time, against
+six directed tests and the two seeded ones:
+
+| Removed | Directed tests that fail | Seeded tests that fail |
+|---|---|---|
+| The explicit amendment | 3 | 2 |
+| The barrier | 3 | 0 |
+| The revision check when a queued payout starts | 1 | 0 |
+| The refusal of an append after an amendment | 2 | 0 |
+
+The seeded model reached no `conflict` in 47 seeds, so only the directed tests cover a payout that overtakes an amendment.
