@@ -343,10 +343,38 @@ impl certificate::Scheme for Scheme {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::consensus::block::{convert_digest, convert_to_finalization};
+    use crate::{
+        consensus::block::{convert_digest, convert_to_finalization},
+        log::{Bounds, JournalFiles},
+        testing::MemoryLogFiles,
+    };
     use rand::{SeedableRng, rngs::StdRng};
     use shardnote_ledger::create_genesis_block;
     use shardnote_protocol::{chain::ChainId, header::BlockVersion, testing::TestNetwork};
+
+    /// Rule SEAT-3. The second run may vote under a later change than the first.
+    #[test]
+    fn signs_no_finalize_vote_below_that_of_an_earlier_run() {
+        let network = TestNetwork::new(0, 1, 1);
+        let seed = &network.node_seeds[&ChainId::Root][0];
+        let membership = Membership::new(network.genesis.clone(), &[], seed).unwrap();
+        let files = Arc::new(MemoryLogFiles::default());
+        let log = Arc::new(Log::open(files, [0; 32]).unwrap());
+        log.replace_votes(Bounds::new(0).into(), JournalFiles::new())
+            .unwrap();
+        for (view, expected) in [(11, true), (10, false), (12, true)] {
+            let mut block = create_genesis_block(&network.genesis, ChainId::Root).block;
+            (block.header.height, block.header.context.view) = (view, view);
+            let digest = convert_digest(block.header.compute_digest());
+            let certificate = network.sign_header(&block.header, 0..7);
+            let proposal = &convert_to_finalization(&certificate, digest).proposal;
+            log.add_block(&Arc::new(block));
+            let mut scheme = Scheme::new(&membership, 0);
+            scheme.enable_signing(log.clone());
+            let vote = certificate::Scheme::sign(&scheme, Subject::Finalize { proposal });
+            assert_eq!(vote.is_some(), expected, "view={view}");
+        }
+    }
 
     /// Rules CERT-2, CERT-3, CERT-5 and SEAT-6. Seats 0 to 3 have new keys from legacy changes.
     #[test]

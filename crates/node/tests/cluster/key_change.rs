@@ -139,6 +139,33 @@ fn a_committee_continues_with_another_change_after_an_abandoned_one() {
     });
 }
 
+/// Rule SEAT-3. The node stores a change of its zone while its network file has the abandoned one.
+#[test]
+fn a_restored_network_file_takes_back_a_change_that_is_not_in_effect() {
+    run_shard(42, async |shard| {
+        let network = shard.cluster.network.clone();
+        let seat = PeerId {
+            chain: ZONE,
+            index: 9,
+        };
+        shard.cluster.install_key_change(seat, [9; 32]);
+        shard.cluster.install_key_change(get_peer(0), [99; 32]);
+        shard.crash_nodes([1]).await;
+        shard.start_nodes([1]).await;
+        for peer in list_peers(ZONE).take(7) {
+            shard.cluster.start_node(peer).await;
+        }
+        shard.sleep_ms(3000).await;
+        let find_seats = |shard: &Shard| {
+            [[9; 32], [99; 32]].map(|seed| shard.cluster.nodes[&get_peer(1)].find_neighbor(&seed))
+        };
+        assert_eq!(find_seats(shard), [Some(seat), Some(get_peer(0))]);
+        shard.crash_nodes([1]).await;
+        start_with_old_file(shard, &network, 1).await;
+        assert_eq!(find_seats(shard), [Some(seat), None]);
+    });
+}
+
 /// Rule SEAT-3. Four nodes are down, and the key of one is lost. No block is needed to replace it.
 #[test]
 fn a_change_takes_effect_on_a_halted_chain() {
