@@ -24,6 +24,9 @@ in old mnemonics, tags and invoices. Anchors and batches expire by it too, so an
   (`refunded_tag_of_an_old_day_allows_no_further_index`).
 - That expiring all anchors at the first mint affects only an upgrade. It also happens in the first epoch of a new network, where the
   simulation's funding waited for a whole anchor window. The checker and the wallets now apply ANCHOR-3 themselves.
+- That MASK-5 affects only shards that are cut off. In a devnet test, a shard that resumed from a pause saved its waiting payment before
+  its first new mint, and the root refunded it. Leaders now wait for a recent seal after a stall. They wait only 3 epochs, because a shard
+  that is also cut off must still save same-shard payments.
 
 **Cost.** A stall of the root delays `unpaid` by its duration. A shard that cannot mint has its cross-shard transfers refunded even if
 its reports still arrive; wallets refused those already.

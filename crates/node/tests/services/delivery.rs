@@ -1,10 +1,12 @@
-use crate::network::{ALL_CHAINS, Network, PRIMARY, SHARD, ZONE, run_network};
+use crate::network::{
+    ALL_CHAINS, Network, PRIMARY, SHARD, ZONE, get_shard_peer, run_network, run_standard_network,
+};
 use futures::StreamExt;
 use shardnote_node::{
     ChannelId, NodeInputs, PeerId,
     testing::{DEFAULT_LINK, DataImage, list_peers},
 };
-use shardnote_protocol::chain::ChainId;
+use shardnote_protocol::{block::Block, chain::ChainId};
 use std::sync::{
     Arc,
     atomic::{AtomicBool, Ordering},
@@ -201,4 +203,42 @@ fn resumes_when_only_three_logs_have_the_delivered_blocks() {
             assert_eq!(block.header, saved);
         });
     }
+}
+
+/// Rule MASK-5. The zone is down while the shard resumes, so no new seal ends the wait.
+#[test]
+fn a_shard_holds_transactions_back_after_a_stall_for_at_most_3_epochs() {
+    run_standard_network(&ALL_CHAINS, async |network| {
+        let stopped_peers = Vec::from_iter(list_peers(SHARD).take(4));
+        network.cluster.stop_nodes(&stopped_peers).await;
+        network
+            .cluster
+            .stop_nodes(&Vec::from_iter(list_peers(ZONE)))
+            .await;
+        network.sleep(15_000).await;
+        let (shield, height) = ([network.build_shield(0)], network.get_header(SHARD).height);
+        assert_eq!(
+            network.submit_transactions(9, PRIMARY, &shield).await,
+            [Ok(())]
+        );
+        for peer in stopped_peers {
+            network.cluster.start_node(peer).await;
+        }
+        network
+            .wait_until(30_000, |network| network.count_saved(&shield[0]) == 1)
+            .await;
+        let chain = &network.cluster.nodes[&get_shard_peer(9)].chain;
+        let blocks =
+            (height..=chain.head().height()).map(|height| chain.read_block(height).unwrap());
+        let blocks = Vec::from_iter(blocks);
+        let get_time_ms = |block: &Block| block.header.context.timestamp_ms;
+        let stall_end_ms = get_time_ms(&blocks[0]) + 10_000;
+        let first_ms = (blocks.iter().map(|block| block.header.context.timestamp_ms))
+            .find(|time_ms| *time_ms > stall_end_ms);
+        let saving = blocks
+            .iter()
+            .find(|block| !block.body.transactions().is_empty());
+        let delay_ms = get_time_ms(saving.unwrap()) - first_ms.unwrap();
+        assert!((3000..5000).contains(&delay_ms), "delay_ms={delay_ms}");
+    });
 }
