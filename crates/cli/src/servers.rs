@@ -31,9 +31,6 @@ pub struct NodeCommand {
     /// Declare that the key has never voted, and exit. Do this once for a new network
     #[arg(long = "initialize")]
     initializes: bool,
-    /// Let the node's next run vote without its lost votes, and exit. Use it only when 4 or more nodes of a committee have lost theirs
-    #[arg(long = "allow-resume", conflicts_with = "initializes")]
-    allows_resume: bool,
 }
 
 /// The arguments of `shardnote gateway`.
@@ -61,8 +58,6 @@ impl NodeCommand {
         if self.initializes {
             shardnote_node::load_checkpoint(&config)?;
             shardnote_node::initialize(&config)?;
-        } else if self.allows_resume {
-            shardnote_node::allow_resume(&config)?;
         } else {
             shardnote_node::run(config)?;
         }

@@ -14,15 +14,14 @@ pub struct FenceSigner {
 }
 
 impl FenceSigner {
-    /// Returns a view above which the seat has no finalize vote, if the node knows one. The head
-    /// covers the votes from before its start, those of a replaced key included.
+    /// Returns a view above which the seat has no finalize vote, if the node knows one. Rule
+    /// START-1 covers the votes from before its start, those of a replaced key included.
     fn read_view(&self) -> Option<u64> {
         let is_current_key =
             (self.membership.key_changes).read(|changes| self.membership.holds_seat(changes));
-        (is_current_key && self.chain.is_caught_up() && self.log.is_intact()).then(|| {
-            let vote_view = self.log.read_votes(|votes| votes.last_finalize_view());
-            vote_view.max(self.chain.head().state.header.context.view)
-        })
+        let vote_view = self.log.last_finalize_view()?;
+        (is_current_key && self.chain.is_caught_up())
+            .then(|| vote_view.max(self.chain.head().state.header.context.view))
     }
 
     pub(crate) fn sign_root(&self, root: &Digest) -> Result<FenceVote, ApiError> {

@@ -20,13 +20,7 @@ use shardnote_api::GatewayClient;
 use shardnote_history::History;
 use shardnote_protocol::{committee_tracker::CommitteeTracker, genesis::Genesis};
 use shardnote_store::Store;
-use std::{
-    convert::Infallible,
-    fmt::Display,
-    path::PathBuf,
-    sync::{Arc, atomic::AtomicBool},
-    time::Duration,
-};
+use std::{convert::Infallible, fmt::Display, path::PathBuf, sync::Arc, time::Duration};
 
 /// Everything that a node takes from its environment, besides the runtime.
 pub struct NodeInputs {
@@ -37,7 +31,7 @@ pub struct NodeInputs {
     pub history: Arc<History>,
     /// On a zone, for its [`RootArchive`].
     pub root_history: Option<Arc<History>>,
-    /// Asked for the blocks that no peer has.
+    /// Asked for their newest block at each start, and for the blocks that no peer has.
     pub gateways: Vec<GatewayClient>,
     pub log_files: Arc<dyn LogFiles>,
     /// Holds the unnamed file of a snapshot that is not verified yet.
@@ -47,8 +41,6 @@ pub struct NodeInputs {
     pub worker_count: usize,
     /// The node signs only while this returns true.
     pub has_free_space: Arc<dyn Fn() -> bool + Send + Sync>,
-    /// Rule RESUME-1: the operator lets the node give up lost votes. The node clears it when it votes.
-    pub may_resume: Arc<AtomicBool>,
 }
 
 /// What the mempool and the delivery between chains get from the node.
@@ -131,10 +123,9 @@ pub fn start_node<E: Runtime, S, F: Display>(
     }
     compare_log_with_store(&log, &*inputs.store, &membership)?;
     restore_history(&log, &chain)?;
-    chain.load_cited_blocks()?;
     let peers = Arc::new(PeerTable::new(membership.committee.list_peers()));
     peers.set_process_id(local_peer, context.next_u64());
-    let held_votes = Arc::new(Mutex::new(HeldVotes::load(&*inputs.store)?));
+    let held_votes = Arc::new(Mutex::new(HeldVotes::default()));
     let vote_tap = Arc::new(VoteTap {
         log: log.clone(),
         held_votes: held_votes.clone(),
@@ -198,7 +189,6 @@ pub fn start_node<E: Runtime, S, F: Display>(
         held_votes,
         peers: peers.clone(),
         has_free_space: inputs.has_free_space,
-        may_resume: inputs.may_resume,
         membership,
         committees,
     });

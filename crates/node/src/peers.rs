@@ -39,6 +39,7 @@ struct Contents {
     local_sync_times: [Duration; 3],
     reports: BTreeMap<PeerId, PeerReport>,
     process_ids: [u64; COMMITTEE_SIZE],
+    barred_views: [u64; COMMITTEE_SIZE],
 }
 
 impl PeerTable {
@@ -55,6 +56,7 @@ impl PeerTable {
         Self(Watch::new(Contents {
             tip: Tip::default(),
             process_ids: [0; COMMITTEE_SIZE],
+            barred_views: [0; COMMITTEE_SIZE],
             local_sync_times: Default::default(),
             reports: (peers.into_iter().map(|peer| (peer, create_report(peer)))).collect(),
         }))
@@ -100,6 +102,22 @@ impl PeerTable {
 
     pub(crate) fn set_process_id(&self, peer: PeerId, id: u64) {
         (self.0).update(|contents| contents.process_ids[usize::from(peer.index)] = id);
+    }
+
+    /// Records that `peer` votes for no block in `view`, because of its start bound.
+    pub(crate) fn record_barred_view(&self, peer: PeerId, view: u64) {
+        (self.0).update(|contents| contents.barred_views[usize::from(peer.index)] = view);
+    }
+
+    /// Waits until `condition` holds for the last barred view of each seat.
+    pub(crate) async fn wait_for_barred_views(
+        &self,
+        condition: impl Fn(&[u64; COMMITTEE_SIZE]) -> bool,
+    ) {
+        (self
+            .0
+            .wait_for(|contents| condition(&contents.barred_views).then_some(())))
+        .await
     }
 
     pub(crate) fn update_report(&self, peer: PeerId, update: impl FnOnce(&mut PeerReport)) {

@@ -35,7 +35,7 @@ use std::{
     io,
     net::{SocketAddr, TcpListener},
     panic::{AssertUnwindSafe, catch_unwind},
-    path::{Path, PathBuf},
+    path::Path,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -113,27 +113,6 @@ fn create_runtime_directory(data_directory: &Path) -> Result<TempDir, NodeError>
         .map_err(NodeError::from_file_error(data_directory))
 }
 
-/// Rule RESUME-1: lets the node's next run restart a chain that has lost the votes of 4 or more nodes.
-pub fn allow_resume(config: &NodeConfig) -> Result<(), NodeError> {
-    config.load_membership(&config.load_network()?)?;
-    let path = get_resume_path(config);
-    fs::write(&path, []).map_err(NodeError::from_file_error(path))
-}
-
-fn get_resume_path(config: &NodeConfig) -> PathBuf {
-    config.key_file.with_added_extension("resume")
-}
-
-/// Tells whether [`allow_resume`] was called, and withdraws that from later runs.
-fn take_resume_permission(config: &NodeConfig) -> Result<bool, NodeError> {
-    let path = get_resume_path(config);
-    match fs::remove_file(&path) {
-        Ok(()) => Ok(true),
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
-        Err(cause) => Err(NodeError::File { path, cause }),
-    }
-}
-
 /// Fills the data directory with the genesis checkpoint of the node's chain, if it has one.
 ///
 /// This takes long, and would otherwise delay the node's first start.
@@ -156,8 +135,6 @@ pub fn load_checkpoint(config: &NodeConfig) -> Result<(), NodeError> {
 /// What a process keeps from one start of the node to the next.
 #[derive(Default)]
 struct RestartState {
-    /// `None` until a start has removed the file of [`allow_resume`], or found none.
-    may_resume: Option<Arc<AtomicBool>>,
     /// Whether the disk has had free space at any time since the last start.
     has_seen_free_space: Arc<AtomicBool>,
     /// Since when every start has failed at a file outside the store.
@@ -275,11 +252,6 @@ fn run_until_failure(
             is_free
         })
     };
-    let may_resume = match restart_state.may_resume.clone() {
-        Some(may_resume) => may_resume,
-        None => Arc::new(take_resume_permission(config)?.into()),
-    };
-    restart_state.may_resume = Some(may_resume.clone());
     let directory = &config.data_directory;
     let store = open_store(directory)?;
     let history = open_history(config, membership)?;
@@ -327,7 +299,6 @@ fn run_until_failure(
             transport,
             worker_count: config.worker_thread_count.max(1),
             has_free_space,
-            may_resume,
             is_state_verified,
         };
         let node = start_node(context.child("node"), inputs, start_services)?;

@@ -17,7 +17,7 @@ use shardnote_ledger::ExecutedBlock;
 use shardnote_protocol::{committee_tracker::CommitteeTracker, digest::Digest, encoding::encode};
 use shardnote_store::{Store, StoreError, Table, WriteBatch, read_metadata};
 use std::path::PathBuf;
-use std::sync::{Arc, atomic::AtomicBool};
+use std::sync::Arc;
 
 pub(crate) struct Replica {
     pub membership: Arc<Membership>,
@@ -31,7 +31,6 @@ pub(crate) struct Replica {
     pub staging_directory: PathBuf,
     pub peers: Arc<PeerTable>,
     pub has_free_space: Arc<dyn Fn() -> bool + Send + Sync>,
-    pub may_resume: Arc<AtomicBool>,
 }
 
 /// A data directory may be a copy of another node's, so the key names the signer.
@@ -82,15 +81,13 @@ impl Replica {
         self.timing.timeouts()
     }
 
-    /// Rule LOG-3: every batch of blocks records the last vote that the log has synced, and the peers'
-    /// votes up to `head_view`.
-    fn create_vote_batch(&self, head_view: u64) -> WriteBatch {
+    /// Rule LOG-3: every batch of blocks records the last vote that the log has synced.
+    fn create_vote_batch(&self) -> WriteBatch {
         let (mut batch, key) = (WriteBatch::new(), get_last_vote_key(&self.membership));
         match self.log.last_synced_vote() {
             Some(vote) => batch.put(Table::Metadata, key, encode(&vote)),
             None => batch.delete(Table::Metadata, key),
         }
-        self.held_votes.lock().write_votes(head_view, &mut batch);
         batch
     }
 
@@ -99,7 +96,7 @@ impl Replica {
     pub fn sync_store(&self) -> Result<(), NodeError> {
         self.chain.write_chain(|writer| {
             let head_view = self.chain.head().state.header.context.view;
-            let mut batch = self.create_vote_batch(head_view);
+            let mut batch = self.create_vote_batch();
             (self.chain).retain_skipped_blocks(|| self.log.list_blocks_after(0), &mut batch)?;
             writer.sync_store(batch)?;
             self.log.raise_floor(head_view);
@@ -136,7 +133,7 @@ impl Replica {
             }
             let certificates = blocks.iter().map(|(_, certificate)| certificate.as_ref());
             let blocks = branch.blocks.iter().map(Arc::as_ref).zip(certificates);
-            let batch = self.create_vote_batch(branch.state().header.context.view);
+            let batch = self.create_vote_batch();
             writer.append_blocks(blocks, batch)?;
             for executed in &branch.blocks {
                 (self.source).observe_finalized(&executed.block, &executed.state);

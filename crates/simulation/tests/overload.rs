@@ -191,7 +191,8 @@ fn run_traffic_under(
             };
             cluster.start_modified_node(peer, limit_rate).await;
         }
-        context.sleep(Duration::from_secs(3)).await;
+        // Rule START-1 waits 2 s for the chains that do not run.
+        context.sleep(Duration::from_secs(5)).await;
         let (sender, replies) = mpsc::channel();
         let rng = &mut ChaCha20Rng::seed_from_u64(2);
         for tick_index in 0..tick_count {

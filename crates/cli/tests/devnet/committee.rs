@@ -209,41 +209,6 @@ fn replaced_keys_on_each_tier_settle_a_payment_that_everyone_accepts() {
     );
 }
 
-/// Rule RESUME-1, with the steps of `docs/operations.md`.
-#[test]
-fn a_root_that_lost_five_disks_resumes_and_settles_a_payment() {
-    let devnet = TestDevnet::start();
-    let address = devnet.create_wallet("worker", 1);
-    let fund = format!("devnet fund --dir net --to {address} --amount 5");
-    devnet.run(&fund);
-    kill_root_nodes(&devnet, &[0, 1, 2, 3, 4, 5, 6, 7, 8, 9]);
-    for index in 0..5 {
-        let config = read_node_config(&devnet, &format!("root-{index}"));
-        fs::remove_dir_all(config.data_directory).unwrap();
-        for path in shardnote_node::list_log_paths(&config.key_file) {
-            fs::remove_file(path).unwrap();
-        }
-        devnet.run(&format!(
-            "node --config net/processes/root-{index}/config.toml --allow-resume"
-        ));
-    }
-    for index in 1..10 {
-        devnet.run(&format!("devnet start-node --dir net root-{index}"));
-    }
-    start_root_node(&devnet, 0);
-    let key_file = read_node_config(&devnet, "root-0").key_file;
-    assert!(!key_file.with_added_extension("resume").exists());
-    let is_healthy = (0..600).any(|_| {
-        thread::sleep(Duration::from_millis(200));
-        let mut nodes = devnet.list_processes().into_iter();
-        nodes.all(|row| !row["name"].to_string().contains("root-") || row["state"] == "voting")
-    });
-    assert!(is_healthy, "a root node does not vote");
-    devnet.run(&fund);
-    assert_eq!(devnet.fetch_balance("worker"), "10.00");
-    assert_eq!(devnet.run("audit --network net/network.toml")["ok"], true);
-}
-
 #[test]
 fn a_proposal_needs_no_running_node_and_replaces_no_other_file() {
     let devnet = TestDevnet::start_with_options("--shards 1 --gateways 1");

@@ -141,6 +141,8 @@ impl Scenario {
         let (mut devnet, shim) = (self.test.open(), Shim::compile().unwrap());
         shim.install(&mut devnet).unwrap();
         let gateway = devnet.find_process("gateway-0").unwrap();
+        let config = self.load_config(&self.nodes[2]);
+        fs::write(config.key_file.with_added_extension("votes"), []).unwrap();
         let rows = [
             (gateway, &[Field::StoreSyncCountdown][..], "restarting"),
             (&self.nodes[0], &[Field::StoreSyncCountdown], "restarting"),
@@ -149,7 +151,7 @@ impl Scenario {
                 &[Field::StoreSyncCountdown, Field::IsDiskFull],
                 "disk_full",
             ),
-            // The first removal is that of `node.key.resume`.
+            // The removal is that of the vote mark.
             (&self.nodes[2], &[Field::FailsUnlink], "restarting"),
         ];
         for (process, fields, expected_code) in rows {

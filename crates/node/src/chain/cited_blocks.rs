@@ -1,62 +1,51 @@
-//! Rule RESUME-1: the newest block of each other chain that the finalized chain cites.
+//! Rule START-1: the newest certificate of each adjacent chain that this node can show to that chain.
 
 use super::FinalizedChain;
-use borsh::{BorshDeserialize, BorshSerialize};
-use shardnote_protocol::{block::Block, chain::ChainId, encoding::encode};
+use shardnote_protocol::{
+    block::Block, certificate::HeaderProof, chain::ChainId, encoding::encode,
+};
 use shardnote_store::{StoreError, Table, WriteBatch, read_metadata};
+use std::sync::Arc;
 
-const CITED_BLOCKS_KEY: &[u8] = b"cited_blocks";
-/// A store of release 0.2.0 has no such entry, so a start then inspects this many of the newest blocks.
-const INSPECTED_BLOCK_COUNT: u64 = 64;
-
-/// A final block of another chain. Of two values with one height, that with a view is greater.
-#[derive(
-    Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
-)]
-pub(crate) struct CitedBlock {
-    pub height: u64,
-    /// The state records only heights, so the view may be unknown.
-    pub view: Option<u64>,
+fn get_cited_block_key(chain: ChainId) -> Vec<u8> {
+    [&b"cited_block/"[..], &encode(&chain)].concat()
 }
 
-impl CitedBlock {
-    pub fn from_height(height: u64) -> Self {
-        Self { height, view: None }
+/// Adds the certified header of each report in `block` to `batch`.
+pub(super) fn write_cited_blocks(block: &Block, batch: &mut WriteBatch) {
+    let proofs = block.body.list_cited_proofs().into_iter();
+    // A shard cites the root, but is not connected to it.
+    for proof in proofs.filter(|proof| proof.header.chain != ChainId::Root) {
+        let proof = HeaderProof {
+            header: proof.descendants.last().unwrap_or(&proof.header).clone(),
+            descendants: Vec::new(),
+            certificate: proof.certificate.clone(),
+        };
+        let key = get_cited_block_key(proof.header.chain);
+        batch.put(Table::Metadata, key, encode(&proof));
     }
-}
-
-pub(crate) fn list_cited_blocks(block: &Block) -> impl Iterator<Item = (ChainId, CitedBlock)> {
-    block.body.list_cited_proofs().into_iter().map(|proof| {
-        let (height, view) = (proof.header.height, Some(proof.header.context.view));
-        (proof.header.chain, CitedBlock { height, view })
-    })
 }
 
 impl FinalizedChain {
-    pub(crate) fn get_cited_block(&self, chain: ChainId) -> CitedBlock {
-        let cited_blocks = self.0.cited_blocks.lock();
-        cited_blocks.get(&chain).copied().unwrap_or_default()
-    }
-
-    /// Blocks must be recorded in height order.
-    pub(super) fn record_cited_blocks(&self, block: &Block) {
-        self.0.cited_blocks.lock().extend(list_cited_blocks(block));
-    }
-
-    pub(super) fn write_cited_blocks(&self, batch: &mut WriteBatch) {
-        let cited_blocks = self.0.cited_blocks.lock();
-        batch.put(Table::Metadata, CITED_BLOCKS_KEY, encode(&*cited_blocks));
-    }
-
-    pub(crate) fn load_cited_blocks(&self) -> Result<(), StoreError> {
-        if let Some(cited_blocks) = read_metadata(self.store(), CITED_BLOCKS_KEY)? {
-            *self.0.cited_blocks.lock() = cited_blocks;
-            return Ok(());
+    /// Returns the last block of the child `chain` that this node has executed a report of, or the last
+    /// seal that it has received since its start.
+    pub(crate) fn read_cited_block(
+        &self,
+        chain: ChainId,
+    ) -> Result<Option<HeaderProof>, StoreError> {
+        match chain {
+            ChainId::Root => Ok(self.0.received_seal.lock().as_deref().cloned()),
+            _ => read_metadata(self.store(), &get_cited_block_key(chain)),
         }
-        let height = self.head().height();
-        (height.saturating_sub(INSPECTED_BLOCK_COUNT) + 1..=height)
-            .filter_map(|height| self.read_block(height))
-            .for_each(|block| self.record_cited_blocks(&block));
-        Ok(())
+    }
+
+    /// The height of the newest verified root header that the parent chain has sent since the start.
+    pub(crate) fn received_seal_height(&self) -> u64 {
+        (self.0.received_seal.lock().as_ref()).map_or(0, |proof| proof.header.height)
+    }
+
+    /// `proof` must be verified, and newer than the previous one.
+    pub(crate) fn record_received_seal(&self, proof: Arc<HeaderProof>) {
+        *self.0.received_seal.lock() = Some(proof);
     }
 }

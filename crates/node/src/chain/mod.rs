@@ -7,7 +7,6 @@ mod repair;
 mod skipped_blocks;
 mod writer;
 
-pub(crate) use cited_blocks::{CitedBlock, list_cited_blocks};
 pub use head::Head;
 pub(crate) use head::{HeadRecord, get_lower_bound};
 
@@ -18,7 +17,11 @@ use repair::Doubts;
 use shardnote_history::{History, migrate_archive};
 use shardnote_ledger::{ExecutedBlock, create_genesis_block, list_checkpoint_entries};
 use shardnote_protocol::{
-    block::Block, certificate::Certificate, chain::ChainId, digest::Digest, encoding::encode,
+    block::Block,
+    certificate::{Certificate, HeaderProof},
+    chain::ChainId,
+    digest::Digest,
+    encoding::encode,
     genesis::Genesis,
 };
 use shardnote_store::{
@@ -43,7 +46,7 @@ pub(crate) type StoredBlock = (Arc<Block>, Option<Certificate>);
 /// What a node is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Phase {
-    /// Waits for a quorum of its committee, or downloads what it has missed.
+    /// Waits for the witnesses of rule START-1, or downloads what it has missed.
     CatchingUp,
     /// Has lost votes, and follows the chain until it cannot contradict them.
     Rejoining,
@@ -69,8 +72,7 @@ struct Shared {
     doubts: Watch<Doubts>,
     phase: Watch<Phase>,
     view: AtomicU64,
-    received_seal_height: AtomicU64,
-    cited_blocks: Mutex<std::collections::BTreeMap<ChainId, CitedBlock>>,
+    received_seal: Mutex<Option<Arc<HeaderProof>>>,
     participation: Mutex<Participation>,
     /// The node answers clients only from a head of at least this view.
     min_served_view: AtomicU64,
@@ -147,8 +149,7 @@ impl FinalizedChain {
             }),
             phase: Watch::new(Phase::CatchingUp),
             view: AtomicU64::new(0),
-            received_seal_height: AtomicU64::new(0),
-            cited_blocks: Mutex::default(),
+            received_seal: Mutex::default(),
             participation: Mutex::default(),
             min_served_view: AtomicU64::new(u64::MAX),
             store,
@@ -179,17 +180,6 @@ impl FinalizedChain {
 
     pub(crate) fn raise_view(&self, view: u64) {
         self.0.view.fetch_max(view, Ordering::Relaxed);
-    }
-
-    /// The height of the newest verified root header that the parent chain has sent since the start.
-    pub(crate) fn received_seal_height(&self) -> u64 {
-        self.0.received_seal_height.load(Ordering::Relaxed)
-    }
-
-    pub(crate) fn record_received_seal(&self, height: u64) {
-        self.0
-            .received_seal_height
-            .fetch_max(height, Ordering::Relaxed);
     }
 
     /// No block above `view` may have been final when the node started.

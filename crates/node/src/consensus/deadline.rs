@@ -41,7 +41,12 @@ impl<E: Runtime> DeadlineMonitor<E> {
             };
             let watch_view = async {
                 let deadline = self.enforce_deadline(&context, &position);
-                futures::future::join(deadline, self.end_failed_view(&context, &position)).await;
+                let failure = self.end_failed_view(&context, &position);
+                let (barred, permitted) = (
+                    self.end_view_of_barred_peers(&position),
+                    self.end_barred_view(&position),
+                );
+                futures::future::join4(deadline, failure, barred, permitted).await;
                 pending::<()>().await
             };
             select! {
@@ -118,6 +123,29 @@ impl<E: Runtime> DeadlineMonitor<E> {
         self.update_view(position, |progress| progress.deadline = Deadline::Expired);
     }
 
+    /// Rule TIME-4. Restarted peers nullify a view only after the others have, so those must not wait.
+    async fn end_view_of_barred_peers(&self, position: &Position) {
+        let view = position.view;
+        let leader_index = get_leader_index(self.replica.membership.committee_version, view);
+        let has_failed = |barred_views: &[u64; COMMITTEE_SIZE]| {
+            let is_barred = |index: u8| barred_views[usize::from(index)] == view;
+            barred_views.contains(&view)
+                && (is_barred(leader_index) || self.lacks_quorum(is_barred))
+        };
+        self.replica.peers.wait_for_barred_views(has_failed).await;
+        self.update_view(position, |progress| progress.deadline = Deadline::Expired);
+    }
+
+    /// Rule START-1: simplex nullifies a view up to the start bound as soon as the log permits it.
+    async fn end_barred_view(&self, position: &Position) {
+        (self.replica.log.wait_for_nullify_permission(position.view)).await;
+        self.progress.update(|progress| {
+            if progress.position.view == position.view {
+                progress.deadline = Deadline::Permitted;
+            }
+        });
+    }
+
     /// A node that has restarted may be in the previous view, because only a vote syncs its log. Simplex
     /// would send it this certificate only after its own timeout.
     async fn repeat_entry_certificate(&self, context: &impl Runtime) {
@@ -135,17 +163,22 @@ impl<E: Runtime> DeadlineMonitor<E> {
 
     /// Tells whether the leader of `view` is unreachable or silent, or no quorum is left that can finalize it.
     fn has_view_failed(&self, view: u64) -> bool {
-        let (membership, timing) = (&self.replica.membership, &self.replica.timing);
-        let is_unreachable =
-            |index| index != membership.local_peer.index && timing.is_unreachable(index);
         let nullified_views = self.progress.read(|progress| progress.nullified_views);
-        let lost_vote_count = (0..COMMITTEE_SIZE as u8)
-            .filter(|&index| nullified_views[usize::from(index)] == view || is_unreachable(index))
-            .count();
-        let leader_index = get_leader_index(membership.committee_version, view);
-        lost_vote_count > MAX_FAULTY_COUNT
-            || is_unreachable(leader_index)
+        let leader_index = get_leader_index(self.replica.membership.committee_version, view);
+        self.lacks_quorum(|index| nullified_views[usize::from(index)] == view)
+            || self.is_unreachable(leader_index)
             || (self.activity).is_silent(leader_index, self.replica.timeouts().voter_silence)
+    }
+
+    /// Tells whether the reachable members for which `abstains` is false are fewer than a quorum.
+    fn lacks_quorum(&self, abstains: impl Fn(u8) -> bool) -> bool {
+        let is_lost = |index: &u8| abstains(*index) || self.is_unreachable(*index);
+        (0..COMMITTEE_SIZE as u8).filter(is_lost).count() > MAX_FAULTY_COUNT
+    }
+
+    fn is_unreachable(&self, index: u8) -> bool {
+        index != self.replica.membership.local_peer.index
+            && self.replica.timing.is_unreachable(index)
     }
 
     /// Applies `writer` if the view of `position` is still current and has not expired.

@@ -28,14 +28,16 @@ pub(super) enum Timer {
     Leader,
     Certification,
     BlockFetch,
+    NullifyRetry,
 }
 
 impl Timer {
-    const ALL: [Self; 4] = [
+    const ALL: [Self; 5] = [
         Self::Fetch,
         Self::Leader,
         Self::Certification,
         Self::BlockFetch,
+        Self::NullifyRetry,
     ];
 
     pub fn get_placeholder(self, timeouts: &Timeouts) -> Duration {
@@ -54,6 +56,7 @@ impl Timer {
         match self {
             Self::Fetch => timeouts.fetch,
             Self::BlockFetch => timeouts.block_fetch,
+            Self::NullifyRetry => timeouts.nullify_retry,
             Self::Leader => timeouts.leader,
             Self::Certification => timeouts.certification,
         }
@@ -99,8 +102,12 @@ impl<E: Runtime> Timers<E> {
         if matches!(timer, Timer::Fetch | Timer::BlockFetch) {
             return sleep.await;
         }
-        let is_expired =
-            |progress: &Progress| (progress.deadline == Deadline::Expired).then_some(());
+        let is_retry = timer == Timer::NullifyRetry;
+        let is_expired = |progress: &Progress| match progress.deadline {
+            Deadline::Permitted => Some(()),
+            Deadline::Expired if !is_retry => Some(()),
+            _ => None,
+        };
         select! {
             _ = sleep => {},
             _ = self.progress.wait_for(is_expired) => {},
@@ -119,7 +126,7 @@ impl<E: Runtime> Timers<E> {
             let previous = std::mem::replace(&mut progress.deadline, Deadline::Delivered);
             (previous, progress.position.view)
         });
-        if previous == Deadline::Open {
+        if previous == Deadline::Open && !is_retry {
             self.timing.record_observation(Observation::Expiry { view });
         }
     }
@@ -141,7 +148,7 @@ mod tests {
                     assert_eq!(Timer::from_remaining(remaining, &longest), Some(timer));
                 }
             }
-            for remaining in [longest.nullify_retry, longest.fetch_retry, Duration::MAX] {
+            for remaining in [longest.fetch_retry, Duration::MAX] {
                 assert_eq!(Timer::from_remaining(remaining, &longest), None);
             }
         }

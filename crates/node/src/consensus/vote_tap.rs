@@ -37,17 +37,15 @@ impl Tap for VoteTap {
     fn observe_outbound(&self, message: &Bytes) {
         let vote = Vote::decode(message.clone()).expect("the voter sends only valid votes");
         let vote = VoteId::from(&vote);
-        // The log keeps no vote up to its floor, and needs none: its bounds permit only the nullify
-        // vote of the resume view there, which simplex signs again without a sync.
         assert!(
-            vote.view <= self.log.bounds().floor_view || !self.log.is_vote_unsynced(vote),
+            !self.log.is_vote_unsynced(vote),
             "LOG-2: simplex sends vote={vote:?} before it has synced its journal"
         );
     }
 
     fn observe_inbound(&self, sender: PeerId, message: &Bytes) {
-        if let Ok(vote) = Vote::decode(message.clone()) {
-            (self.held_votes.lock()).record_vote(sender, vote.view().get(), message);
+        if Vote::decode(message.clone()).is_ok() {
+            self.held_votes.lock().record_vote(sender, message);
         }
     }
 }

@@ -6,11 +6,7 @@
 
 use crate::{
     NodeConfig, NodeError,
-    consensus::{
-        Digest, RoutedContext, Scheme, Vote,
-        block::ConsensusBlock,
-        storage::{BUFFER_SIZE, JOURNAL_PARTITION, MemoryStorage, create_page_cache},
-    },
+    consensus::{Vote, block::ConsensusBlock, journal::read_artifacts},
     log::{Bounds, Integrity, JournalFiles, Log, LogFiles, VoteId, Votes, derive_checksum_key},
     membership::Membership,
     runtime::Runtime,
@@ -19,12 +15,8 @@ use borsh::BorshDeserialize;
 use bytes::{Buf, Bytes};
 use commonware_codec::Read;
 use commonware_consensus::{Viewable, simplex::types::Artifact};
-use commonware_runtime::ReadOptions;
-use commonware_storage::journal::{
-    self,
-    segmented::variable::{Config, Journal},
-};
-use shardnote_protocol::{encoding::decode, genesis::COMMITTEE_SIZE};
+use commonware_storage::journal;
+use shardnote_protocol::encoding::decode;
 use shardnote_store::is_disk_fault;
 use std::{
     fs::{self, File},
@@ -46,7 +38,7 @@ pub(crate) struct VoteMark {
     /// Every vote above this view that has left the node is in `recent_votes`.
     evicted_view: u64,
     recent_votes: Vec<VoteId>,
-    /// Rule RESUME-1, or 0.
+    /// The view from which the operator has resumed the chain, or 0.
     resume_view: u64,
 }
 
@@ -133,19 +125,8 @@ fn read_journal_files(
 
 /// Returns the votes in `files`. Their floor is the highest finalization, below which simplex prunes.
 async fn read_votes(context: impl Runtime, files: JournalFiles) -> Result<Votes, journal::Error> {
-    let config = Config {
-        partition: JOURNAL_PARTITION.to_owned(),
-        compression: None,
-        codec_config: COMMITTEE_SIZE,
-        page_cache: create_page_cache(),
-        write_buffer: BUFFER_SIZE,
-    };
-    let context = RoutedContext::new(context, MemoryStorage::from_journal(files));
-    let journal: Journal<_, Artifact<Scheme, Digest>> = Journal::init(context, config).await?;
-    let mut replay = (journal.replay(0, 0, BUFFER_SIZE, ReadOptions::default())).await?;
     let mut votes = Votes::from(Bounds::new(0));
-    while let Some(item) = replay.next().await {
-        let (_, _, _, artifact) = item?;
+    for artifact in read_artifacts(context, files).await? {
         let vote = match artifact {
             Artifact::Notarize(vote) => Vote::Notarize(vote),
             Artifact::Nullify(vote) => Vote::Nullify(vote),
@@ -158,15 +139,13 @@ async fn read_votes(context: impl Runtime, files: JournalFiles) -> Result<Votes,
         };
         votes.ids.insert(VoteId::from(&vote));
     }
-    replay.finish()?;
     Ok(votes)
 }
 
 /// Combines the votes of a readable `journal` with the `mark`, which proves whether they are all.
 fn assess_votes(mark: Option<&VoteMark>, journal: Option<Votes>) -> Votes {
     if let (Some(mark), Some(mut votes)) = (mark, journal) {
-        votes.bounds.floor_view = votes.bounds.floor_view.max(mark.resume_view);
-        votes.bounds.resume_view = (mark.resume_view > 0).then_some(mark.resume_view);
+        votes.bounds.apply_resume_view(mark.resume_view);
         if mark
             .recent_votes
             .iter()
@@ -176,10 +155,9 @@ fn assess_votes(mark: Option<&VoteMark>, journal: Option<Votes>) -> Votes {
             return votes;
         }
     }
-    let last_view = mark.map(|mark| mark.marked_view);
     Votes::from(Bounds {
-        integrity: Integrity::Lost { last_view },
-        floor_view: last_view.unwrap_or(0),
+        integrity: Integrity::Lost,
+        floor_view: mark.map_or(0, |mark| mark.marked_view),
         ..Bounds::new(0)
     })
 }
@@ -427,16 +405,18 @@ mod tests {
     fn trusts_a_journal_only_if_it_has_every_vote_of_the_mark() {
         let ids = [(9, Notarize), (9, Finalize), (10, Notarize), (10, Finalize)]
             .map(|(view, kind)| VoteId { view, kind });
-        let lost = |last_view| Integrity::Lost { last_view };
+        let (intact, lost) = ((Integrity::Intact, 0), |floor_view| {
+            (Integrity::Lost, floor_view)
+        });
         // Each row gives how many of `ids` the mark and the journal hold.
         let rows = [
-            ("restart", Some(4), Some(4), Integrity::Intact),
-            ("power loss", Some(3), Some(4), Integrity::Intact),
-            ("new node", Some(0), Some(0), Integrity::Intact),
-            ("empty disk", Some(4), Some(0), lost(Some(10))),
-            ("old disk", Some(4), Some(3), lost(Some(10))),
-            ("damaged journal", Some(2), None, lost(Some(9))),
-            ("damaged mark", None, Some(4), lost(None)),
+            ("restart", Some(4), Some(4), intact),
+            ("power loss", Some(3), Some(4), intact),
+            ("new node", Some(0), Some(0), intact),
+            ("empty disk", Some(4), Some(0), lost(10)),
+            ("old disk", Some(4), Some(3), lost(10)),
+            ("damaged journal", Some(2), None, lost(9)),
+            ("damaged mark", None, Some(4), lost(0)),
         ];
         for (name, mark_count, journal_count, expected) in rows {
             let mark = mark_count.map(|count: usize| VoteMark {
@@ -449,11 +429,8 @@ mod tests {
                 bounds: Bounds::new(0),
                 ids: ids[..count].iter().copied().collect(),
             });
-            assert_eq!(
-                assess_votes(mark.as_ref(), journal).bounds.integrity,
-                expected,
-                "{name}"
-            );
+            let bounds = assess_votes(mark.as_ref(), journal).bounds;
+            assert_eq!((bounds.integrity, bounds.floor_view), expected, "{name}");
         }
     }
 }

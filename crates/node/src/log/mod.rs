@@ -1,11 +1,13 @@
 //! The write-ahead log beside the key: the node's votes, simplex's journal, and the blocks that the
-//! store has not synced. `docs/protocol.md` has its rules, LOG-1 to LOG-6.
+//! store has not synced. `docs/protocol.md` has its rules, LOG-1 to LOG-6 and START-1.
 //!
 //! Changes collect in memory, and [`Log::sync_changes`] writes them as one record.
 
 mod files;
+mod legacy;
 pub(crate) mod page;
 mod record;
+mod start;
 #[cfg(test)]
 mod tests;
 mod votes;
@@ -13,6 +15,7 @@ mod votes;
 pub(crate) use files::KeyLogFiles;
 pub use files::{LogFiles, list_log_paths};
 pub(crate) use record::JournalFiles;
+pub(crate) use start::{EncodedCertificate, StartBound};
 pub(crate) use votes::{Bounds, Integrity, VoteId, VoteKind, Votes};
 
 use crate::{LogError, membership::Membership, watch::Watch};
@@ -33,6 +36,10 @@ pub(crate) struct Log {
     /// Locked before `state`, and held during a write.
     writer: Mutex<Writer>,
     failure: Watch<Option<LogError>>,
+    /// Locked before `state`.
+    start_bound: Watch<Option<StartBound>>,
+    /// The view of the last [`Self::permit_nullify_vote`].
+    permitted_view: Watch<u64>,
     /// Held by the run of consensus that uses the journal, until its last task has ended.
     pub journal_lock: Arc<tokio::sync::Mutex<()>>,
 }
@@ -43,6 +50,33 @@ struct State {
     /// The votes that are signed, but not durable yet.
     unsynced_votes: BTreeSet<VoteId>,
     last_synced_vote: Option<VoteId>,
+    newest_certificate: Option<EncodedCertificate>,
+}
+
+impl State {
+    fn has_synced_nullify_vote(&self, view: u64) -> bool {
+        let kind = VoteKind::Nullify;
+        let vote = VoteId { view, kind };
+        self.contents.votes.ids.contains(&vote) && !self.unsynced_votes.contains(&vote)
+    }
+
+    /// Rules LOG-4, LOG-6 and START-1. Simplex avoids conflicts among the votes that the log has.
+    fn allows_vote(&self, vote: VoteId) -> bool {
+        let votes = &self.contents.votes;
+        votes.is_view_active(vote.view)
+            && (vote.view > votes.bounds.start_view
+                || vote.kind == VoteKind::Nullify && self.has_synced_nullify_vote(vote.view))
+    }
+
+    fn add_vote(&mut self, vote: VoteId) {
+        if self.contents.votes.ids.insert(vote) {
+            self.unsynced_votes.insert(vote);
+        }
+        // Simplex signs a nullify vote again for each retry.
+        if !self.changes.votes.contains(&vote) {
+            self.changes.votes.push(vote);
+        }
+    }
 }
 
 /// The parts of the contents that no record has yet.
@@ -87,9 +121,12 @@ impl Log {
                 contents,
                 changes: Changes::default(),
                 unsynced_votes: BTreeSet::new(),
+                newest_certificate: None,
             }),
             writer: Mutex::new(writer),
             failure: Watch::default(),
+            start_bound: Watch::default(),
+            permitted_view: Watch::default(),
             journal_lock: Arc::default(),
         })
     }
@@ -144,18 +181,11 @@ impl Log {
     pub fn record_vote(&self, vote: VoteId, payload: Option<Digest>) -> bool {
         let mut state = self.state.lock();
         let has_block = payload.is_some_and(|digest| state.contents.blocks.contains_key(&digest));
-        if !state.contents.votes.allows_vote(vote) || vote.kind == VoteKind::Finalize && !has_block
-        {
-            return false;
+        let is_allowed = state.allows_vote(vote) && (vote.kind != VoteKind::Finalize || has_block);
+        if is_allowed {
+            state.add_vote(vote);
         }
-        if state.contents.votes.ids.insert(vote) {
-            state.unsynced_votes.insert(vote);
-        }
-        // Simplex signs a nullify vote again for each retry.
-        if !state.changes.votes.contains(&vote) {
-            state.changes.votes.push(vote);
-        }
-        true
+        is_allowed
     }
 
     /// Rule LOG-2: whether a vote was signed since the last record.
@@ -237,15 +267,18 @@ impl Log {
     /// Rule LOG-6: durably marks the log as lost unless it covers `vote`, which this key has signed.
     /// Returns whether it did so now. The evidence may be gone at the next start.
     pub fn reject_unless_covered(&self, vote: VoteId) -> Result<bool, LogError> {
-        let lost = Integrity::Lost { last_view: None };
-        {
-            let votes = &mut self.state.lock().contents.votes;
-            if votes.covers_vote(vote) || votes.bounds.integrity == lost {
-                return Ok(false);
-            }
-            votes.bounds.integrity = lost;
+        let is_rejected = self.is_intact() && !self.read_votes(|votes| votes.covers_vote(vote));
+        if is_rejected {
+            self.mark_lost()?;
         }
-        self.sync_changes().map(|()| true)
+        Ok(is_rejected)
+    }
+
+    /// Durably marks the log as lost. Its start bound counted it as a witness, and so ends too.
+    pub fn mark_lost(&self) -> Result<(), LogError> {
+        self.state.lock().contents.votes.bounds.integrity = Integrity::Lost;
+        self.start_bound.update(|bound| *bound = None);
+        self.sync_changes()
     }
 
     /// Durably replaces the votes and the journal, and keeps the blocks above `votes.bounds`.
@@ -256,7 +289,7 @@ impl Log {
             state.contents.prune_to_bounds();
             state.unsynced_votes.clear();
             state.changes = Changes::default();
-            state.last_synced_vote = None;
+            (state.last_synced_vote, state.newest_certificate) = (None, None);
         }
         // Both files get a snapshot, so that an empty file is always a missing one.
         self.write_changes(true)?;

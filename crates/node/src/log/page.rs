@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 /// The largest sector of a disk. No two pages share one.
 pub(crate) const PAGE_SIZE: usize = 4096;
-pub(super) const FORMAT_VERSION: u8 = 1;
+pub(super) const FORMAT_VERSION: u8 = 2;
 const CHECKSUM_SIZE: usize = blake3::OUT_LEN;
 /// The version, the [`FrameId`] and the page's index.
 const HEADER_SIZE: usize = 1 + (8 + blake3::OUT_LEN + 4) + 4;
@@ -73,7 +73,7 @@ impl FrameReader {
         }
         let header = <(u8, FrameId, u32)>::deserialize(&mut rest);
         let (version, id, page_index) = header.expect("any HEADER_SIZE bytes are a header");
-        if version != FORMAT_VERSION {
+        if !(1..=FORMAT_VERSION).contains(&version) {
             self.unsupported_version = Some(version);
         } else if page_index <= id.size.div_ceil(PAYLOAD_SIZE as u32) {
             let payloads = self.payloads.entry(id).or_default();

@@ -2,6 +2,7 @@
 
 use super::{
     Bounds, Integrity, LogError, LogFiles, VoteId, VoteKind, Votes,
+    legacy::RecordV1,
     page::{ChecksumKey, FORMAT_VERSION, FrameReader, PAGE_SIZE, append_frame},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -45,8 +46,20 @@ pub(super) struct Record {
 /// Each block has its own frame, so that damage to it loses no vote.
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Frame {
-    Record(Record),
+    RecordV1(RecordV1),
     Block(Digest, LoggedBlock),
+    Record(Record),
+}
+
+impl From<RecordV1> for Record {
+    fn from(old: RecordV1) -> Self {
+        Self {
+            is_snapshot: old.is_snapshot,
+            bounds: old.bounds.into(),
+            votes: old.votes,
+            files: old.files,
+        }
+    }
 }
 
 impl Contents {
@@ -143,6 +156,7 @@ impl Writer {
             for (sequence, content) in reader.into_frames() {
                 match decode(&content) {
                     Ok(Frame::Record(record)) => records.push((sequence, file_index, record)),
+                    Ok(Frame::RecordV1(old)) => records.push((sequence, file_index, old.into())),
                     Ok(Frame::Block(digest, block)) => drop(contents.blocks.insert(digest, block)),
                     Err(_) => return Err(LogError::MalformedFrame { sequence }),
                 }
@@ -161,7 +175,7 @@ impl Writer {
         let is_unwritten = end.is_none() || has_missing_file;
         // Rule LOG-6. Write `sequence + 1` may be torn, but a later one starts only after its sync.
         if is_unwritten || read_error.is_some() || max_sequence - sequence > 1 {
-            contents.votes.bounds.integrity = Integrity::Lost { last_view: None };
+            contents.votes.bounds.integrity = Integrity::Lost;
             sequence = max_sequence;
         }
         let writer = Self {

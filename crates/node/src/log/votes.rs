@@ -21,11 +21,8 @@ pub(crate) struct VoteId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Integrity {
     Intact,
-    /// Rule LOG-6. Only the vote mark of an earlier release can supply `last_view`, the view of the
-    /// last vote.
-    Lost {
-        last_view: Option<u64>,
-    },
+    /// Rule LOG-6.
+    Lost,
 }
 
 /// The values that every record of the log repeats.
@@ -36,8 +33,8 @@ pub(crate) struct Bounds {
     pub floor_view: u64,
     /// The view of the store's synced head. The log has dropped the blocks up to it.
     pub stored_view: u64,
-    /// Rule RESUME-1: the node may also nullify this view while it is the floor.
-    pub resume_view: Option<u64>,
+    /// Rule START-1: up to this view the node signs only the nullify votes that the log already has.
+    pub start_view: u64,
 }
 
 impl Bounds {
@@ -47,7 +44,7 @@ impl Bounds {
             integrity: Integrity::Intact,
             floor_view: view,
             stored_view: view,
-            resume_view: None,
+            start_view: 0,
         }
     }
 }
@@ -68,13 +65,15 @@ impl From<Bounds> for Votes {
 }
 
 impl Votes {
-    /// Whether the bounds allow `vote`. Simplex avoids conflicts among the votes above the floor.
-    pub fn allows_vote(&self, vote: VoteId) -> bool {
-        let Bounds { floor_view, .. } = self.bounds;
-        let is_resuming = vote.kind == VoteKind::Nullify
-            && vote.view == floor_view
-            && self.bounds.resume_view == Some(floor_view);
-        self.bounds.integrity == Integrity::Intact && (vote.view > floor_view || is_resuming)
+    /// Whether the log knows all votes of `view`, so that the node may sign there.
+    pub fn is_view_active(&self, view: u64) -> bool {
+        self.bounds.integrity == Integrity::Intact && view > self.bounds.floor_view
+    }
+
+    /// Whether a nullify vote in `view` would contradict no vote that the log has or had.
+    pub fn may_nullify(&self, view: u64) -> bool {
+        let kind = VoteKind::Finalize;
+        self.is_view_active(view) && !self.ids.contains(&VoteId { view, kind })
     }
 
     /// Whether the log is at least as new as `vote`.
@@ -82,64 +81,15 @@ impl Votes {
         vote.view <= self.bounds.floor_view || self.ids.contains(&vote)
     }
 
-    /// A view above which the node has not voted, if it knows one.
+    /// The view of the last vote, or the floor if that is later. `None` if the log is lost.
     pub fn last_view(&self) -> Option<u64> {
-        let last_vote_view = self.ids.last().map_or(0, |vote| vote.view);
-        match self.bounds.integrity {
-            Integrity::Intact => Some(last_vote_view.max(self.bounds.floor_view)),
-            Integrity::Lost { last_view } => last_view,
-        }
+        let view = (self.ids.last()).map_or(self.bounds.floor_view, |vote| vote.view);
+        (self.bounds.integrity == Integrity::Intact).then_some(view.max(self.bounds.floor_view))
     }
 
     /// The view of the last finalize vote, or the floor if that is later.
     pub fn last_finalize_view(&self) -> u64 {
         let vote = (self.ids.iter()).rfind(|vote| vote.kind == VoteKind::Finalize);
         vote.map_or(self.bounds.floor_view, |vote| vote.view)
-    }
-
-    /// The lowest view from the floor on with no vote above it and no finalize vote in it.
-    pub fn open_view(&self) -> u64 {
-        let get_view = |vote: &VoteId| vote.view + u64::from(vote.kind == VoteKind::Finalize);
-        (self.ids.iter().map(get_view)).fold(self.bounds.floor_view, u64::max)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::{VoteKind::*, *};
-
-    /// Rules LOG-4, LOG-6 and RESUME-1.
-    #[test]
-    fn allows_votes_only_above_the_floor_and_a_nullify_vote_in_the_resume_view() {
-        let lost = Integrity::Lost { last_view: Some(3) };
-        let rows = [
-            (Integrity::Intact, None, 10, [false; 3]),
-            (Integrity::Intact, None, 11, [true; 3]),
-            (Integrity::Intact, Some(10), 9, [false; 3]),
-            (Integrity::Intact, Some(10), 10, [false, true, false]),
-            (Integrity::Intact, Some(9), 9, [false; 3]),
-            (lost, None, 11, [false; 3]),
-        ];
-        for (integrity, resume_view, view, expected) in rows {
-            let bounds = Bounds {
-                integrity,
-                resume_view,
-                ..Bounds::new(10)
-            };
-            let votes = Votes::from(bounds);
-            let results =
-                [Notarize, Nullify, Finalize].map(|kind| votes.allows_vote(VoteId { view, kind }));
-            assert_eq!(results, expected, "bounds={bounds:?} view={view}");
-        }
-    }
-
-    #[test]
-    fn the_open_view_is_above_every_finalize_vote() {
-        let mut votes = Votes::from(Bounds::new(5));
-        assert_eq!(votes.open_view(), 5);
-        for (view, kind, expected) in [(7, Notarize, 7), (7, Finalize, 8), (6, Nullify, 8)] {
-            votes.ids.insert(VoteId { view, kind });
-            assert_eq!((votes.open_view(), votes.last_view()), (expected, Some(7)));
-        }
     }
 }

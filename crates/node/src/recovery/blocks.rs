@@ -10,13 +10,19 @@ use crate::{
     membership::PeerId,
     runtime::{Runtime, get_time_ms, run_blocking},
 };
-use shardnote_api::GatewayClient;
+use commonware_macros::select;
+use futures::{StreamExt, stream::FuturesUnordered};
+use shardnote_api::{ApiError, GatewayClient};
 use shardnote_history::{SEGMENT_LIMIT, verify_segments};
 use shardnote_protocol::{
     block::Block,
     certificate::{Certificate, CertificateError, Certified, Segment},
 };
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 /// Verified blocks that wait for the certificate of a descendant, without which they are not stored.
 struct BlockRun {
@@ -106,12 +112,59 @@ impl<E: Runtime> Recovery<E> {
         Ok(())
     }
 
+    /// Returns the height that `gateway` claims for the local chain, if that is above the head.
+    pub(super) async fn fetch_gateway_height(
+        &self,
+        gateway: &GatewayClient,
+    ) -> Result<Option<u64>, ApiError> {
+        let tips = gateway.list_chain_tips().await?;
+        let head = self.replica.chain.head();
+        let tip = tips.iter().find(|tip| tip.chain == head.state.header.chain);
+        Ok((tip.map(|tip| tip.height)).filter(|height| *height > head.height()))
+    }
+
+    /// Executes the blocks that the gateways serve until the head has reached `min_view`. It starts no
+    /// request, and waits for none, after `deadline`.
+    pub(super) async fn import_from_gateways(
+        &self,
+        min_view: u64,
+        deadline: SystemTime,
+    ) -> Result<(), NodeError> {
+        let gateways = self.replica.gateways.iter();
+        let mut tips = FuturesUnordered::from_iter(gateways.map(async |gateway| {
+            let height = self.fetch_gateway_height(gateway);
+            let timeout = self.context.current() + self.replica.timeouts().bulk_fetch;
+            (gateway, self.run_until(deadline.min(timeout), height).await)
+        }));
+        while self.replica.chain.head().state.header.context.view < min_view
+            && let Some((gateway, result)) = tips.next().await
+        {
+            if let Some(Ok(Some(height))) = result {
+                self.replay_gateway_blocks(gateway, height, deadline)
+                    .await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn run_until<T>(
+        &self,
+        deadline: SystemTime,
+        future: impl Future<Output = T>,
+    ) -> Option<T> {
+        select! {
+            _ = self.context.sleep_until(deadline) => None,
+            output = future => Some(output),
+        }
+    }
+
     /// Executes the blocks of `gateway` up to `target_height`, as far as it serves whole blocks that
     /// continue the local chain.
-    pub(super) async fn replay_gateway_blocks(
+    async fn replay_gateway_blocks(
         &self,
         gateway: &GatewayClient,
         target_height: u64,
+        deadline: SystemTime,
     ) -> Result<(), NodeError> {
         let gateway = gateway.clone().with_committees(&self.replica.committees);
         let (chain, head) = (&self.replica.chain, self.replica.chain.head());
@@ -120,7 +173,10 @@ impl<E: Runtime> Recovery<E> {
         drop(head);
         while chain.has_state() && run.next_height <= target_height {
             let height = run.next_height;
-            let response = gateway.get_blocks(chain_id, height, Duration::ZERO).await;
+            let request = gateway.get_blocks(chain_id, height, Duration::ZERO);
+            let Some(response) = self.run_until(deadline, request).await else {
+                break;
+            };
             let cause = match response {
                 Err(error) => error.to_string(),
                 Ok(Some(segment)) if segment.blocks.iter().any(|block| block.body.is_pruned()) => {

@@ -160,7 +160,7 @@ impl<E: Runtime> Recovery<E> {
     }
 
     /// Makes one attempt to reach `target_height` from `sources`, and returns whether it has.
-    pub(super) async fn download_chain(
+    async fn download_chain(
         &self,
         mut sources: Vec<PeerId>,
         target_height: u64,

@@ -169,14 +169,6 @@ impl<E: Runtime> RecoveryClient<E> {
         (response, wait.unwrap_or_default())
     }
 
-    /// Sends [`Request::Progress`], and returns [`Response::Unavailable`] after `timeout`.
-    pub async fn request_progress(&self, peer: PeerId, timeout: Duration) -> Response {
-        select! {
-            (response, _) = self.repeat_request(peer, Request::Progress) => response,
-            _ = self.context.sleep(timeout) => Response::Unavailable,
-        }
-    }
-
     /// Repeats a small request until `peer` answers any copy. Returns that copy's round trip too.
     pub async fn repeat_request(&self, peer: PeerId, request: Request) -> (Response, Duration) {
         let mut copies = VecDeque::new();

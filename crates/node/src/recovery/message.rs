@@ -1,10 +1,14 @@
 //! The messages of the recovery channel, between members of one committee unless stated otherwise.
 
 use super::key_changes::KeyChangeMessage;
-use super::{resume::PeerProgress, status::PeerStatus};
-use crate::chain::{CitedBlock, HeadRecord};
+use crate::chain::HeadRecord;
 use borsh::{BorshDeserialize, BorshSerialize};
-use shardnote_protocol::{block::Block, certificate::Segment, chain::ChainId};
+use shardnote_protocol::{
+    block::Block,
+    certificate::{HeaderProof, Segment},
+    chain::ChainId,
+    genesis::COMMITTEE_SIZE,
+};
 use shardnote_store::Entry;
 use std::ops::Range;
 
@@ -38,14 +42,19 @@ pub(crate) enum Request {
         height: u64,
         previous_key: Vec<u8>,
     },
-    /// Asks a member or a node of an adjacent chain how far the sender's chain has advanced.
-    Progress,
+    /// Asks a node of an adjacent chain for the newest block of the sender's chain that it knows.
+    CitedBlock,
     /// Asks for the newest blocks of `heights`.
     Frame {
         heights: Range<u64>,
     },
-    /// Asks which blocks above its head the peer has in its log. Release 0.2.0 does not answer.
-    LoggedBlocks,
+    /// Asks the peer to be a witness of the sender's start.
+    Testimony,
+    /// Asks whether the peer has no finalize vote in `view`, and will sign none. The sender votes for no
+    /// block in that view.
+    IsViewClosed {
+        view: u64,
+    },
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -57,10 +66,34 @@ pub(crate) enum Response {
     /// Empty at the end of the state.
     SnapshotChunk(Vec<Entry>),
     Unavailable,
-    Progress(PeerProgress),
-    /// The newest block of the requester's chain that a node of its parent holds. From a node of a child
-    /// chain: the newest root block that it or a node below it holds.
-    ChildHeight(CitedBlock),
-    /// The view of each block, and that of its parent.
-    LoggedBlocks(Vec<(u64, u64)>),
+    CitedBlock(Option<Box<HeaderProof>>),
+    /// `None` if the peer is no witness.
+    Testimony(Option<Testimony>),
+    IsViewClosed(bool),
+}
+
+/// What a peer claims about itself and the requester.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct PeerStatus {
+    /// The requester lowers it to the highest height that a certificate has proved.
+    pub height: u64,
+    /// The peer's head, if that is above the height in the request.
+    pub head: Option<Box<HeaderProof>>,
+    /// The last vote that the peer received from the requester.
+    pub held_vote: Option<Vec<u8>>,
+    pub is_voting: bool,
+    pub has_state: bool,
+    pub has_full_history: bool,
+    pub sync_time_us: u64,
+    /// By seat, the random id of the process that answers the peer's polls; 0 if none does.
+    pub process_ids: [u64; COMMITTEE_SIZE],
+}
+
+/// Rule START-1: the answer of a witness.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Testimony {
+    /// The peer's notarization, nullification or finalization of the highest view, if it has one.
+    pub certificate: Option<Vec<u8>>,
+    /// Whether that view has reached the peer's own start bound.
+    pub has_passed_bound: bool,
 }

@@ -2,12 +2,10 @@
 
 use super::{
     message::{Message, Request, Response},
-    resume_evidence::list_logged_views,
     snapshot::{MAX_CHUNK_ENTRY_COUNT, MAX_ENTRY_SIZE, MIN_CHUNK_ENTRY_COUNT},
 };
 use crate::{
     FinalizedChain,
-    log::Log,
     membership::PeerId,
     runtime::{Runtime, run_blocking},
     timing::Timing,
@@ -17,7 +15,7 @@ use commonware_macros::select;
 use shardnote_history::SEGMENT_LIMIT;
 use shardnote_protocol::encoding::encode;
 use shardnote_store::{Entry, EntryIterator, ScanLimit, StoreError};
-use std::{convert::Infallible, sync::Arc, time::SystemTime};
+use std::{convert::Infallible, time::SystemTime};
 use tokio::sync::{Mutex, mpsc};
 
 /// A correct peer has at most 4 frames and one replay or snapshot request in flight.
@@ -37,7 +35,6 @@ pub(super) struct QueuedRequest {
 pub(super) struct ReadServer<'a, E> {
     pub context: &'a E,
     pub chain: &'a FinalizedChain,
-    pub log: &'a Arc<Log>,
     pub sender: &'a ChannelSender,
     pub timing: &'a Timing,
     /// Held during each read. Its waiters take turns.
@@ -85,9 +82,8 @@ impl<E: Runtime> ReadServer<'_, E> {
                 (self.chain.clone(), self.sender.clone(), context.current());
             let timeouts = self.timing.timeouts();
             let max_deadline = start_time + timeouts.snapshot_retention;
-            let log = self.log.clone();
             let answer = move || {
-                let response = read_response(&chain, &log, request, &mut snapshot, max_deadline)?;
+                let response = read_response(&chain, peer, request, &mut snapshot, max_deadline)?;
                 send_response(&sender, peer, id, response.unwrap_or(Response::Unavailable));
                 Ok::<_, StoreError>(snapshot)
             };
@@ -107,7 +103,7 @@ pub(super) fn send_response(sender: &ChannelSender, peer: PeerId, id: u64, respo
 
 fn read_response(
     chain: &FinalizedChain,
-    log: &Log,
+    peer: PeerId,
     request: Request,
     snapshot: &mut Option<ServedSnapshot>,
     max_deadline: SystemTime,
@@ -117,7 +113,9 @@ fn read_response(
             chain.history().read_segments(first_height, REPLAY_LIMIT),
         )),
         Request::Frame { heights } => Some(Response::Blocks(chain.history().read_frame(heights))),
-        Request::LoggedBlocks => Some(Response::LoggedBlocks(list_logged_views(chain, log))),
+        Request::CitedBlock => Some(Response::CitedBlock(
+            chain.read_cited_block(peer.chain)?.map(Box::new),
+        )),
         Request::SnapshotHead if chain.has_state() => {
             let head = chain.head();
             chain.read_block(head.height()).map(|block| {

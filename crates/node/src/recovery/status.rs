@@ -2,14 +2,12 @@
 
 use super::{
     Recovery,
-    message::{Request, Response},
-    rejoin::RejoinBound,
+    message::{PeerStatus, Request, Response},
 };
 use crate::{
     NodeError, Phase, consensus::find_uncovered_vote, membership::PeerId, replica::Replica,
     runtime::Runtime, timing::PollSample,
 };
-use borsh::{BorshDeserialize, BorshSerialize};
 use futures::{StreamExt, TryStreamExt, stream::FuturesUnordered};
 use shardnote_protocol::{
     certificate::HeaderProof,
@@ -17,6 +15,7 @@ use shardnote_protocol::{
 };
 use std::{
     convert::Infallible,
+    sync::atomic::Ordering,
     time::{Duration, SystemTime},
 };
 
@@ -25,25 +24,6 @@ const QUORUM_PEER_COUNT: usize = QUORUM_SIZE - 1;
 /// A conflict of process ids is logged when this many consecutive statuses of one peer show it. A
 /// restart causes one for a poll or two.
 const CONFLICT_STATUS_COUNT: u32 = 5;
-
-/// What a peer claims about itself and the requester.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct PeerStatus {
-    /// [`Recovery::poll_peer`] lowers it to the highest height that a certificate has proved.
-    pub height: u64,
-    /// The peer's head, if that is above the height in the request.
-    pub head: Option<Box<HeaderProof>>,
-    /// A view above which the peer has not voted, unless its log is lost.
-    pub last_view: Option<u64>,
-    /// The last vote that the peer received from the requester.
-    pub held_vote: Option<Vec<u8>>,
-    pub is_voting: bool,
-    pub has_state: bool,
-    pub has_full_history: bool,
-    pub sync_time_us: u64,
-    /// By seat, the random id of the process that answers the peer's polls; 0 if none does.
-    pub process_ids: [u64; COMMITTEE_SIZE],
-}
 
 /// Returns [`PeerStatus::process_ids`] of the local node.
 fn list_process_ids(replica: &Replica, now: SystemTime) -> [u64; COMMITTEE_SIZE] {
@@ -105,8 +85,7 @@ pub(super) fn answer_status(
                 certificate: certificate.clone(),
             })
         }),
-        last_view: replica.log.read_votes(|votes| votes.last_view()),
-        held_vote: replica.held_votes.lock().get_newest_vote(requester),
+        held_vote: replica.held_votes.lock().get_last_vote(requester),
         is_voting: chain.phase() == Phase::Voting,
         has_state: chain.has_state(),
         has_full_history: chain.has_full_history(),
@@ -188,15 +167,8 @@ impl<E: Runtime> Recovery<E> {
             vote_count: replica.held_votes.lock().count_received_votes(peer),
         };
         replica.timing.record_poll(sample, self.context.current());
-        if let Some(view) = status.last_view {
-            let mut bound = self.rejoin_bound.lock();
-            bound.add_peer_view(peer, view, start_time);
-            if let Some(view) = bound.find_max_final_view(self.start_view) {
-                replica.chain.lower_min_served_view(view);
-            }
-        }
         if let Some(bytes) = &status.held_vote {
-            self.check_held_vote(peer, bytes)?;
+            self.check_own_vote(peer, bytes)?;
         }
         Ok(status)
     }
@@ -209,15 +181,19 @@ impl<E: Runtime> Recovery<E> {
         self.replica.peers.verified_tip().height
     }
 
-    /// Rule LOG-6.
-    fn check_held_vote(&self, peer: PeerId, bytes: &[u8]) -> Result<(), NodeError> {
+    /// Rule LOG-6: marks the log as lost if this node's key has signed the vote in `bytes`, and the log
+    /// lacks it.
+    pub(super) fn check_own_vote(
+        &self,
+        holder: impl std::fmt::Display,
+        bytes: &[u8],
+    ) -> Result<(), NodeError> {
         let replica = &self.replica;
         if let Some(vote) = find_uncovered_vote(&replica.membership, &replica.log, bytes) {
             if replica.log.reject_unless_covered(vote)? {
-                tracing::error!(%peer, ?vote, "LOG-6: a peer holds a vote of this key that is not in the log. The log was restored, or the key runs twice");
-                *self.rejoin_bound.lock() = RejoinBound::new(self.context.current());
+                tracing::error!(%holder, ?vote, "LOG-6: this key has signed a vote that is not in the log. The log was restored, or the key runs twice");
             }
-            self.rejoin_bound.lock().add_own_vote(vote.view);
+            self.lost_vote_view.fetch_max(vote.view, Ordering::Relaxed);
         }
         Ok(())
     }

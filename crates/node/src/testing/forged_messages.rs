@@ -5,7 +5,7 @@ use crate::{
     delivery::message::{self as delivery, Cursor},
     recovery::{
         key_changes::{Announcement, KeyChangeMessage},
-        message::{self as recovery, Request, Response},
+        message::{self as recovery, Request, Response, Testimony},
     },
 };
 use rand::{
@@ -179,13 +179,36 @@ impl MessageForger {
                 if let Some(proof) = status.head.as_mut().filter(|_| rng.random()) {
                     proof.header.height = status.height;
                 }
-                status.last_view = status.last_view.map(|view| choose_false_number(view, rng));
                 status.held_vote = None;
                 (status.is_voting, status.has_state, status.has_full_history) =
                     (rng.random(), rng.random_ratio(7, 8), rng.random());
                 status.sync_time_us = choose_false_number(1_000_000, rng);
                 status.process_ids = rng.random();
                 Some("false_status")
+            }
+            Response::Testimony(testimony) => {
+                let mut certificate = testimony.take().and_then(|shown| shown.certificate);
+                match (
+                    certificate.as_mut().filter(|_| rng.random_ratio(1, 4)),
+                    rng.random_ratio(3, 4),
+                ) {
+                    (Some(bytes), _) => *bytes.choose_mut(rng)? ^= 1 << rng.random_range(0..8),
+                    (None, true) => certificate = None,
+                    (None, false) => return Some("false_testimony"),
+                }
+                *testimony = Some(Testimony {
+                    certificate,
+                    has_passed_bound: true,
+                });
+                Some("false_testimony")
+            }
+            Response::IsViewClosed(is_closed) => {
+                *is_closed = !*is_closed;
+                Some("false_statement")
+            }
+            Response::CitedBlock(proof) => {
+                proof.as_mut()?.certificate.view += 1000;
+                Some("false_citation")
             }
             Response::Blocks(segments) => self.forge_segments(segments, rng),
             Response::SnapshotChunk(entries) => {
@@ -253,9 +276,7 @@ pub fn get_delay_attack_name(bytes: &[u8]) -> Option<&'static str> {
         Response::Status(_) => Some("slow_status"),
         Response::Blocks(_) => Some("slow_blocks"),
         Response::SnapshotHead(..) | Response::SnapshotChunk(_) => Some("slow_snapshot"),
-        Response::Unavailable
-        | Response::Progress(_)
-        | Response::ChildHeight(_)
-        | Response::LoggedBlocks(_) => None,
+        Response::Testimony(_) | Response::IsViewClosed(_) => Some("slow_testimony"),
+        Response::Unavailable | Response::CitedBlock(_) => None,
     }
 }

@@ -15,6 +15,8 @@ struct ViewVotes {
     /// The payloads of notarize votes and of finalize votes.
     payloads: [Option<Digest>; 2],
     has_nullify: bool,
+    /// The number of sent notarize and finalize votes.
+    block_vote_count: usize,
     has_conflict: bool,
 }
 
@@ -36,6 +38,7 @@ impl VoteLog {
     fn record_vote(&self, signer: PeerId, vote: &Vote) {
         let mut log = self.0.lock();
         let votes = log.entry((signer, vote.view().get())).or_default();
+        votes.block_vote_count += usize::from(!matches!(vote, Vote::Nullify(_)));
         let mut record_payload = |index: usize, payload| {
             votes.has_conflict |= *votes.payloads[index].get_or_insert(payload) != payload;
         };
@@ -57,6 +60,13 @@ impl VoteLog {
     /// Forgets the votes above `view`, for a test in which every node has lost them.
     pub fn forget_votes_after(&self, view: u64) {
         self.0.lock().retain(|(_, other), _| *other <= view);
+    }
+
+    /// Returns how many notarize and finalize votes `signer` has sent up to `max_view`, with repetitions.
+    pub fn count_block_votes(&self, signer: PeerId, max_view: u64) -> usize {
+        let log = self.0.lock();
+        let entries = log.range((signer, 0)..=(signer, max_view));
+        entries.map(|(_, votes)| votes.block_vote_count).sum()
     }
 
     /// Returns the views in which `signer` has voted, in order.

@@ -1,6 +1,8 @@
 //! Finalization, pacing and failover.
 
-use crate::support::{INVALID_PROOF, SHARD, Shard, get_peer, run_shard, run_stopped_shard};
+use crate::support::{
+    INVALID_PROOF, SHARD, Shard, WITNESS_WAIT_MS, get_peer, run_shard, run_stopped_shard,
+};
 use commonware_p2p::simulated::Link;
 use commonware_runtime::{Clock, Spawner, Supervisor, deterministic::Context};
 use commonware_utils::{SystemTimeExt, sync::Mutex};
@@ -283,9 +285,9 @@ fn an_entry_that_no_voter_can_receive_does_not_stop_the_chain() {
 /// Rule BLOCK-2. The genesis is in the future, so every proposed timestamp is too.
 #[test]
 fn a_timestamp_far_ahead_of_the_voters_clocks_gets_no_quorum() {
-    run_stopped_shard(22, 6000, async |shard| {
+    run_stopped_shard(22, WITNESS_WAIT_MS + 6000, async |shard| {
         shard.start_nodes(0..10).await;
-        assert!(shard.wait_until_voting().await < 1000);
+        assert!(shard.wait_until_voting().await < WITNESS_WAIT_MS + 1000);
         let has_block = |shard: &Shard| shard.get_height(0) > 0;
         shard.run_load_until("a block exists", has_block).await;
         let now_ms = shard.cluster.context.current().epoch_millis();

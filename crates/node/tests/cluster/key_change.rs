@@ -1,7 +1,7 @@
 //! The replacement of keys during a rolling restart under load.
 
 use crate::{
-    resume::MockGateway,
+    mock_gateway::MockGateway,
     support::{SHARD, Shard, get_peer, run_shard},
 };
 use shardnote_api::GatewayClient;

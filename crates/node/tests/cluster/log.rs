@@ -73,7 +73,7 @@ fn no_node_answers_from_an_older_head_after_a_power_loss() {
             let peers = Vec::from_iter((0..9).map(get_peer));
             shard.cluster.crash_nodes(&peers).await;
             shard.start_nodes(0..10).await;
-            for _ in 0..1000 {
+            for _ in 0..3000 {
                 for index in 0..10 {
                     let chain = shard.get_chain(index);
                     if chain.head().height() < saved_height {
@@ -355,31 +355,25 @@ fn check_rollback_without_running_peers(witness_indexes: Range<usize>) {
         disk.log = Arc::new(old_log);
         disk.restore_data(old_image);
         let last_view = shard.cluster.votes.list_views(peer).pop().unwrap();
+        let vote_count = shard.cluster.votes.count_block_votes(peer, last_view);
         shard.start_nodes(0..7).await;
-        for _ in 0..3000 {
-            let chain = shard.get_chain(NODE);
-            let has_passed_votes = chain.head().state.header.context.view >= last_view;
-            assert!(
-                has_passed_votes || chain.phase() != Phase::Voting,
-                "votes with a restored log"
-            );
-            shard.sleep_ms(1).await;
-        }
+        shard.run_load(5000).await;
         shard.start_nodes(7..10).await;
         shard.assert_node_votes(NODE).await;
+        let new_count = shard.cluster.votes.count_block_votes(peer, last_view);
+        assert_eq!(new_count, vote_count, "votes with a restored log");
     });
 }
 
-/// Rule LOG-6.
+/// Rule START-1.
 #[test]
-fn a_restored_log_is_noticed_after_a_power_loss_of_every_witness() {
+fn a_restored_log_repeats_no_vote_after_a_power_loss_of_every_witness() {
     check_rollback_without_running_peers(0..10);
     check_rollback_without_running_peers(5..6);
 }
 
-/// Rule LOG-6. No peer that answers has ever received a lost vote.
+/// Rule START-1. No peer that answers has ever received a lost vote.
 #[test]
-#[should_panic(expected = "votes with a restored log")]
-fn a_restored_log_is_noticed_without_a_witness() {
+fn a_restored_log_repeats_no_vote_that_only_stopped_peers_have_received() {
     check_rollback_without_running_peers(7..10);
 }

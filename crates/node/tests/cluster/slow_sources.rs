@@ -2,6 +2,7 @@
 
 use crate::support::{Shard, get_peer, run_customized_shard, run_shard, run_stopped_shard};
 use commonware_runtime::{Clock, Spawner, Supervisor};
+use commonware_utils::sync::Mutex;
 use shardnote_ledger::create_checkpoint;
 use shardnote_node::{
     ChannelId, NodeInputs, Phase,
@@ -24,13 +25,16 @@ fn is_download(message: &[u8], min_size: usize) -> bool {
 }
 
 /// Restarts nodes 1 to 3, which deliver one in `period` of their recovery messages above `min_size`, and
-/// that after 1.9 s. They are the first to report their status. Returns how many they have delivered.
-async fn slow_down_sources(shard: &mut Shard, min_size: usize, period: usize) -> Arc<AtomicUsize> {
-    let delivered_count = Arc::new(AtomicUsize::new(0));
+/// that after 1.9 s. They are the first to report their status. Returns the sender of each that they have delivered.
+async fn slow_down_sources(
+    shard: &mut Shard,
+    min_size: usize,
+    period: usize,
+) -> Arc<Mutex<Vec<u8>>> {
+    let senders = Arc::new(Mutex::new(Vec::new()));
     shard.crash_nodes(1..4).await;
     for peer in (1..4).map(get_peer) {
-        let (context, delivered_count) =
-            (shard.cluster.context.child("slow"), delivered_count.clone());
+        let (context, senders) = (shard.cluster.context.child("slow"), senders.clone());
         let delay_messages = |inputs: &mut NodeInputs| {
             let channel = (inputs.transport.channels.get_mut(&ChannelId::Recovery)).unwrap();
             let (send, large_count) = (channel.send.clone(), AtomicUsize::new(1));
@@ -41,10 +45,10 @@ async fn slow_down_sources(shard: &mut Shard, min_size: usize, period: usize) ->
                     .fetch_add(1, Ordering::Relaxed)
                     .is_multiple_of(period)
                 {
-                    let (send, delivered_count) = (send.clone(), delivered_count.clone());
+                    let (send, senders) = (send.clone(), senders.clone());
                     context.child("delay").spawn(move |context| async move {
                         context.sleep(Duration::from_millis(1900)).await;
-                        delivered_count.fetch_add(1, Ordering::Relaxed);
+                        senders.lock().push(peer.index);
                         send(recipients, message, is_priority);
                     });
                 }
@@ -54,11 +58,11 @@ async fn slow_down_sources(shard: &mut Shard, min_size: usize, period: usize) ->
     }
     shard.wait_until_voting().await;
     // The restarted nodes may have caught up from each other.
-    delivered_count.store(0, Ordering::Relaxed);
+    senders.lock().clear();
     for peer in (7..10).map(get_peer) {
         shard.cluster.set_link(peer, get_peer(NODE), None).await;
     }
-    delivered_count
+    senders
 }
 
 /// The chain grows by about 30 blocks during each slow response, and the node must get within 8.
@@ -67,10 +71,15 @@ fn replay_asks_each_slow_source_once() {
     run_shard(50, async |shard| {
         shard.crash_nodes([NODE]).await;
         shard.run_load(3000).await;
-        let slow_response_count = slow_down_sources(shard, 1000, 1).await;
+        let slow_senders = slow_down_sources(shard, 1000, 1).await;
         shard.start_nodes([NODE]).await;
         shard.wait_until_voting().await;
-        assert_eq!(slow_response_count.load(Ordering::Relaxed), 3);
+        // A source whose last status is below the target is not asked at all.
+        let senders = slow_senders.lock().clone();
+        assert!(
+            senders.len() >= 2 && senders.is_sorted_by(|a, b| a < b),
+            "senders={senders:?}"
+        );
     });
 }
 
@@ -80,13 +89,13 @@ fn backfill_leaves_slow_sources() {
     run_shard(51, async |shard| {
         shard.crash_nodes([NODE]).await;
         shard.run_load(70_000).await;
-        let slow_response_count = slow_down_sources(shard, 300_000, 1).await;
+        let slow_senders = slow_down_sources(shard, 300_000, 1).await;
         shard.start_nodes([NODE]).await;
         shard.wait_until_voting().await;
         assert!(!shard.get_chain(NODE).has_full_history());
         let has_history = |shard: &Shard| shard.get_chain(NODE).has_full_history();
         shard.run_load_until("backfilled", has_history).await;
-        assert_eq!(slow_response_count.load(Ordering::Relaxed), 3);
+        assert_eq!(slow_senders.lock().len(), 3);
     });
 }
 
@@ -105,11 +114,11 @@ fn a_snapshot_source_below_the_minimum_rate_is_abandoned() {
             .cluster
             .restore_data(get_peer(NODE), DataImage::default()))
         .await;
-        let slow_chunk_count = slow_down_sources(shard, 100_000, 3).await;
+        let slow_senders = slow_down_sources(shard, 100_000, 3).await;
         shard.start_nodes([NODE]).await;
         shard.sleep_ms(40_000).await;
         assert_eq!(shard.get_chain(NODE).phase(), Phase::Voting);
-        assert_eq!(slow_chunk_count.load(Ordering::Relaxed), 3, "one from each");
+        assert_eq!(slow_senders.lock().len(), 3, "one from each");
     });
 }
 

@@ -1,10 +1,8 @@
 //! The status poll with lying peers and slow links.
 
-use crate::support::{Shard, get_peer, run_shard};
-use borsh::BorshDeserialize;
+use crate::support::{Shard, WITNESS_WAIT_MS, get_peer, run_shard};
 use commonware_p2p::simulated::Link;
 use shardnote_node::{ChannelId, NodeInputs, Phase, testing::DEFAULT_LINK};
-use shardnote_protocol::certificate::HeaderProof;
 use std::{
     ops::Range,
     sync::{
@@ -17,6 +15,7 @@ use std::{
 /// A response starts with the format version, its message tag, its id and its own tag.
 const RESPONSE_TAG_OFFSET: usize = 10;
 const STATUS_TAG: u8 = 0;
+const TESTIMONY_TAG: u8 = 6;
 
 /// Starts nodes that pass each recovery response through `alter`, and drop it if that returns false.
 /// Returns how many they have changed or dropped.
@@ -57,49 +56,41 @@ fn false_heights_make_a_node_neither_ready_early_nor_wait() {
                 true
             })
             .await;
-            shard.run_load(6000).await;
+            shard.run_load(WITNESS_WAIT_MS + 6000).await;
             for peer in (7..10).map(get_peer) {
                 shard.cluster.set_link(peer, get_peer(0), None).await;
             }
             let tip_height = shard.get_height(9);
             shard.start_nodes([0]).await;
-            assert!(shard.wait_until_voting().await < 2000);
+            assert!(shard.wait_until_voting().await < WITNESS_WAIT_MS + 2000);
             assert!(tip_height > 50 && shard.get_height(0) >= tip_height);
             assert!(lie_count.load(Ordering::Relaxed) > 0);
         });
     }
 }
 
-/// Rule LOG-6. Node 0 has lost its log, and three peers inflate their last views. While it reaches only
-/// 6 peers, it cannot distinguish their blocks from old ones that are dated in the future.
+/// Rule START-1. Node 0 has lost its log, and two peers inflate the views of their certificates. At first
+/// it reaches only 6 of the others.
 #[test]
-fn a_recent_timestamp_ends_a_rejoin_only_after_seven_peers_have_reported() {
+fn a_rejoin_needs_seven_witnesses_and_believes_no_view_without_its_certificate() {
     run_shard(75, async |shard| {
         let peer = get_peer(0);
         shard.run_load(500).await;
-        shard.crash_nodes(0..4).await;
-        let lie_count = start_liars(shard, 1..4, |response| {
-            if response[0] == STATUS_TAG {
-                // The tag and the height precede the head, and the optional last view follows it.
-                let mut suffix = &response[9..];
-                Option::<HeaderProof>::deserialize(&mut suffix).unwrap();
-                let offset = response.len() - suffix.len();
-                assert_eq!(response[offset], 1);
-                response[offset + 1..offset + 9].fill(u8::MAX);
+        shard.crash_nodes(0..3).await;
+        let lie_count = start_liars(shard, 1..3, |response| {
+            if response[0] == TESTIMONY_TAG && response.len() > 100 {
+                // Two options, a length, the certificate's tag and its epoch precede the view, a varint.
+                let last_byte = response[9..].iter_mut().find(|byte| **byte < 0x80);
+                *last_byte.unwrap() = 0x7f;
             }
             true
         })
         .await;
         shard.cluster.disks.get_mut(&peer).unwrap().log = Arc::default();
-        for other in (7..10).map(get_peer) {
-            shard.cluster.set_link(other, peer, None).await;
-        }
+        shard.cluster.set_link(get_peer(9), peer, None).await;
+        shard.run_load(10_000).await;
         shard.start_nodes([0]).await;
-        shard.sleep_ms(5000).await;
-        let get_timestamp_ms = || shard.get_chain(0).head().state.header.context.timestamp_ms;
-        let first_timestamp_ms = get_timestamp_ms();
-        shard.sleep_ms(70_000).await;
-        assert!(get_timestamp_ms() > first_timestamp_ms + 65_000);
+        shard.run_load(10_000).await;
         assert_eq!(shard.get_chain(0).phase(), Phase::Rejoining);
 
         shard.cluster.set_all_links(peer, Some(DEFAULT_LINK)).await;

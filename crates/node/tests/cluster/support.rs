@@ -29,6 +29,8 @@ use std::{
 use tokio::sync::Notify;
 
 pub const SHARD: ChainId = ChainId::Shard(ShardId(0));
+/// Rule START-1: how long a starting node waits for a source that does not run.
+pub const WITNESS_WAIT_MS: u64 = 2000;
 /// The only proof that honest nodes reject. Nodes 0 to 2 propose and accept it.
 pub const INVALID_PROOF: ProofBytes = ProofBytes([0xff; 192]);
 

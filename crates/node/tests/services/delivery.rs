@@ -1,16 +1,11 @@
 use crate::network::{
     ALL_CHAINS, Network, PRIMARY, SHARD, ZONE, get_shard_peer, run_network, run_standard_network,
 };
-use futures::StreamExt;
 use shardnote_node::{
-    ChannelId, NodeInputs, PeerId,
-    testing::{DEFAULT_LINK, DataImage, list_peers},
+    PeerId,
+    testing::{DEFAULT_LINK, list_peers},
 };
 use shardnote_protocol::{block::Block, chain::ChainId};
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering},
-};
 
 /// Returns the number of batches that the zone has certified, and that the shard has minted.
 fn count_batches(network: &Network) -> (u64, u64) {
@@ -143,64 +138,6 @@ fn settles_after_33_key_changes_on_any_tier() {
                 .unwrap_or(SHARD);
             assert!(network.get_header(citing_chain).cited_committees.is_some());
             assert_eq!(network.sum_metric("delivery_invalid_messages_total"), 0);
-        });
-    }
-}
-
-/// Rule RESUME-1. Nodes 7 to 9 sign the last blocks but miss their finalizations, and the others lose
-/// their disks.
-#[test]
-fn resumes_when_only_three_logs_have_the_delivered_blocks() {
-    /// The first byte of a finalize vote and of a finalization.
-    const FINALIZE_TAG: u8 = 2;
-    for chain in [SHARD, ChainId::Root] {
-        run_network(&ALL_CHAINS, async |network| {
-            let peers = Vec::from_iter(list_peers(chain));
-            let is_hidden = Arc::new(AtomicBool::new(false));
-            let filter_channels = |inputs: &mut NodeInputs| {
-                for id in [ChannelId::Votes, ChannelId::Certificates] {
-                    let mut channel = inputs.transport.channels.remove(&id).unwrap();
-                    let is_hidden = is_hidden.clone();
-                    let messages = channel.messages.filter(move |(_, message)| {
-                        std::future::ready(
-                            message[0] != FINALIZE_TAG || !is_hidden.load(Ordering::Relaxed),
-                        )
-                    });
-                    channel.messages = messages.boxed();
-                    inputs.transport.channels.insert(id, channel);
-                }
-            };
-            network.cluster.crash_nodes(&peers[7..]).await;
-            for &peer in &peers[7..] {
-                (network.cluster.start_modified_node(peer, filter_channels)).await;
-            }
-            network.sleep(3000).await;
-            is_hidden.store(true, Ordering::Relaxed);
-            network.sleep(2500).await;
-            let get_chain =
-                |n: &Network, index: usize| n.cluster.nodes[&peers[index]].chain.clone();
-            let saved = get_chain(network, 0).head().state.header.clone();
-            assert!(get_chain(network, 9).head().height() + 2 <= saved.height);
-            network.cluster.crash_nodes(&peers).await;
-            for &peer in &peers[..7] {
-                network
-                    .cluster
-                    .restore_data(peer, DataImage::default())
-                    .await;
-                network.cluster.disks.get_mut(&peer).unwrap().log = Arc::default();
-            }
-            for &peer in &peers {
-                let allow_resume =
-                    |inputs: &mut NodeInputs| inputs.may_resume = Arc::new(true.into());
-                network
-                    .cluster
-                    .start_modified_node(peer, allow_resume)
-                    .await;
-            }
-            let has_advanced = |n: &Network| get_chain(n, 0).head().height() > saved.height;
-            network.wait_until(30_000, has_advanced).await;
-            let block = get_chain(network, 0).read_block(saved.height).unwrap();
-            assert_eq!(block.header, saved);
         });
     }
 }

@@ -135,6 +135,8 @@ fn saves_debits_that_arrive_in_reverse_nonce_order() {
 #[test]
 fn evicts_conflicts_overdrafts_and_expired_transactions() {
     run_network(&[SHARD], async |network| {
+        // The anchor of block 0 has aged during the start.
+        network.wait_until(3000, |n| n.anchor().height > 0).await;
         let anchor = network.anchor();
         let build =
             |nonce, amount: u64| network.build_transfer(&anchor, nonce, 600_000_000_000 + amount);

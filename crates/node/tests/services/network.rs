@@ -20,6 +20,8 @@ use shardnote_protocol::{
 };
 use std::{sync::Arc, time::Duration};
 
+/// Rule START-1: a committee that starts as a whole nullifies this many views.
+const START_VIEW_COUNT: u64 = 2;
 pub const SHARD: ChainId = ChainId::Shard(ShardId(0));
 pub const ZONE: ChainId = ChainId::Zone(ZoneId(0));
 pub const ALL_CHAINS: [ChainId; 3] = [ChainId::Root, ZONE, SHARD];
@@ -69,9 +71,9 @@ fn run_custom_network(
         }
         let is_ready = |network: &Network| {
             let mut nodes = network.cluster.nodes.values();
-            nodes.all(|node| node.chain.is_caught_up())
+            nodes.all(|node| node.chain.is_caught_up() && node.chain.view().0 > START_VIEW_COUNT)
         };
-        network.wait_until(3000, is_ready).await;
+        network.wait_until(5000, is_ready).await;
         // Rule ANCHOR-3: the first mint expires all earlier anchors.
         if ALL_CHAINS.iter().all(|chain| chains.contains(chain)) {
             let has_minted = |network: &Network| {

@@ -111,7 +111,6 @@ impl Fixture {
             held_votes: Arc::default(),
             peers: Arc::new(PeerTable::new(Vec::new())),
             has_free_space: Arc::new(|| true),
-            may_resume: Arc::default(),
         };
         let progress = Progress::new(0, replica.chain.head().digest, self.context.current());
         let pending = Arc::new(PendingBlocks::new(replica.log.clone()));

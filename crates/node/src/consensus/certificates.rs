@@ -1,0 +1,112 @@
+//! Simplex's certificates as evidence of how far a chain has come (rule START-1).
+
+use super::{
+    Digest, Scheme, Vote,
+    block::{convert_digest, convert_to_finalization},
+    journal::read_artifacts,
+};
+use crate::{
+    log::{EncodedCertificate, Log},
+    replica::Replica,
+    runtime::Runtime,
+};
+use commonware_codec::{Copying, Decode, Encode};
+use commonware_consensus::{
+    Viewable,
+    simplex::types::{Artifact, Certificate, Finalize, Notarize, Nullify},
+};
+use commonware_cryptography::certificate::Attestation;
+use commonware_parallel::Sequential;
+use commonware_storage::journal;
+use rand::CryptoRng;
+use shardnote_protocol::{certificate, digest, genesis::COMMITTEE_SIZE};
+
+/// A notarization, nullification or finalization of the node's chain.
+pub(crate) struct ViewCertificate(pub(super) Certificate<Scheme, Digest>);
+
+impl ViewCertificate {
+    /// The result is not verified.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        Certificate::decode_cfg(Copying(bytes), &COMMITTEE_SIZE)
+            .ok()
+            .map(Self)
+    }
+
+    /// Converts a verified `certificate` of the block with `digest`.
+    pub fn from_block(certificate: &certificate::Certificate, digest: digest::Digest) -> Self {
+        let finalization = convert_to_finalization(certificate, convert_digest(digest));
+        Self(Certificate::Finalization(finalization))
+    }
+
+    pub fn view(&self) -> u64 {
+        self.0.view().get()
+    }
+
+    pub fn is_finalization(&self) -> bool {
+        matches!(self.0, Certificate::Finalization(_))
+    }
+
+    pub fn encode(&self) -> EncodedCertificate {
+        let (view, encoding) = (self.view(), self.0.encode()[..].into());
+        EncodedCertificate { view, encoding }
+    }
+
+    /// Verifies the certificate as the node's next run of simplex would.
+    pub fn verify(&self, rng: &mut impl CryptoRng, replica: &Replica) -> bool {
+        let head_view = replica.chain.head().state.header.context.view;
+        (self.0).verify(
+            rng,
+            &Scheme::new(&replica.membership, head_view),
+            &Sequential,
+        )
+    }
+
+    /// Returns the encoded vote of the seat `index`, if that is among the signers.
+    pub fn extract_vote(&self, index: u8) -> Option<Vec<u8>> {
+        let votes = match &self.0 {
+            Certificate::Notarization(inner) => &inner.certificate,
+            Certificate::Nullification(inner) => &inner.certificate,
+            Certificate::Finalization(inner) => &inner.certificate,
+        };
+        let mut votes = votes.signers.iter().zip(votes.signatures.iter().cloned());
+        let (signer, signature) = votes.find(|(signer, _)| signer.get() == u32::from(index))?;
+        let attestation = Attestation { signer, signature };
+        let vote = match &self.0 {
+            Certificate::Notarization(inner) => Vote::Notarize(Notarize {
+                proposal: inner.proposal.clone(),
+                attestation,
+            }),
+            Certificate::Nullification(inner) => Vote::Nullify(Nullify {
+                round: inner.round,
+                attestation,
+            }),
+            Certificate::Finalization(inner) => Vote::Finalize(Finalize {
+                proposal: inner.proposal.clone(),
+                attestation,
+            }),
+        };
+        Some(vote.encode().to_vec())
+    }
+
+    /// Tells `log` that its journal has this certificate.
+    pub(super) fn record(&self, log: &Log) {
+        log.record_certificate(self.view(), || self.encode().encoding);
+    }
+}
+
+/// Finds the newest certificate in the journal of a `log` that has just been opened.
+pub(crate) async fn load_newest_certificate(
+    context: impl Runtime,
+    log: &Log,
+) -> Result<(), journal::Error> {
+    for artifact in read_artifacts(context, log.copy_journal()).await? {
+        let certificate = match artifact {
+            Artifact::Notarization(inner) => Certificate::Notarization(inner),
+            Artifact::Nullification(inner) => Certificate::Nullification(inner),
+            Artifact::Finalization(inner) => Certificate::Finalization(inner),
+            _ => continue,
+        };
+        ViewCertificate(certificate).record(log);
+    }
+    Ok(())
+}
