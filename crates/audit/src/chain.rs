@@ -11,6 +11,7 @@ use shardnote_protocol::{
     block::{Block, Body},
     chain::ChainId,
     header::Header,
+    recovery::{RecoveryEntry, RecoveryRecord},
     transaction::Transaction,
 };
 
@@ -29,6 +30,7 @@ pub(crate) struct ChainAudit<'a> {
     pub state: ChainState,
     /// The greatest height of each other chain that an executed block cites.
     pub cited_heights: BTreeMap<ChainId, u64>,
+    pub recovery_records: Vec<RecoveryRecord>,
     transaction_count: u64,
     /// Set by the first extension.
     min_end_height: Option<u64>,
@@ -57,6 +59,7 @@ impl<'a> ChainAudit<'a> {
             chain,
             state: executed.state,
             cited_heights: BTreeMap::new(),
+            recovery_records: Vec::new(),
             transaction_count: 0,
             min_end_height: None,
             pruned_block_count: 0,
@@ -273,6 +276,9 @@ impl<'a> ChainAudit<'a> {
             (self.cited_heights).extend(citations.iter().map(|cited| (cited.chain, cited.height)));
             self.transaction_count += block.body.transactions().len() as u64;
             self.pruned_block_count += u64::from(block.body.is_pruned());
+            if let Some(RecoveryEntry::Own(record)) = block.header.recovery_entry() {
+                self.recovery_records.push(record.clone());
+            }
             self.state = executed.state;
         }
         Ok(None)

@@ -137,6 +137,7 @@ pub fn audit_network(
         chains,
         violations,
         stale_chains,
+        recovery_records: (audits.into_iter().flat_map(|audit| audit.recovery_records)).collect(),
     })
 }
 

@@ -3,7 +3,9 @@
 use serde::Serialize;
 use shardnote_ledger::LedgerError;
 use shardnote_proof::VerifyError;
-use shardnote_protocol::{amount::Amount, chain::ChainId, transaction::TransactionId};
+use shardnote_protocol::{
+    amount::Amount, chain::ChainId, recovery::RecoveryRecord, transaction::TransactionId,
+};
 
 /// What an audit verified and found.
 #[derive(Clone, Debug)]
@@ -18,6 +20,8 @@ pub struct AuditReport {
     pub chains: Vec<ChainReport>,
     pub violations: Vec<Violation>,
     pub stale_chains: Vec<StaleChain>,
+    /// Rule RESTART-1: each may have undone payments that no other chain had recorded.
+    pub recovery_records: Vec<RecoveryRecord>,
 }
 
 /// The valid prefix of one chain.

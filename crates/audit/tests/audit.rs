@@ -186,6 +186,27 @@ fn audit_ledger(ledger: &TestLedger) -> AuditReport {
     audit_sources(&[&create_source(ledger)], ledger.now_ms, &[]).unwrap()
 }
 
+/// Rule RESTART-1.
+#[test]
+fn reports_each_recovery_record() {
+    let mut ledger = create_ledger();
+    let zone = ledger.network.genesis.get_parent(CHAIN).unwrap();
+    let mut records = Vec::new();
+    for (step_count, chain, parent) in
+        [(1, zone, ChainId::Root), (1, CHAIN, zone), (2, CHAIN, zone)]
+    {
+        ledger.advance_epoch(&[]);
+        let signed = ledger.create_record(chain, step_count);
+        ledger.accept_record(parent, &signed).unwrap();
+        ledger.apply_record(&signed.record).unwrap();
+        records.push(signed.record);
+    }
+    ledger.advance_epoch(&[]);
+    let report = audit_ledger(&ledger);
+    assert!(report.is_ok(), "{report:?}");
+    assert_eq!(report.recovery_records, records);
+}
+
 /// Asserts that the only violation is on `chain` and cites `rule`.
 fn assert_violation(report: &AuditReport, chain: ChainId, rule: &str) {
     let messages: Vec<_> = report.violations.iter().map(ToString::to_string).collect();

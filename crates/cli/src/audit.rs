@@ -24,6 +24,7 @@ use shardnote_store::FjallStore;
 use tokio::runtime::Handle;
 
 use crate::connection::Connection;
+use crate::recovery::{convert_record, describe_record};
 
 const STALL_TIMEOUT_EPOCH_COUNT: u64 = 15;
 
@@ -73,6 +74,7 @@ impl AuditCommand {
             "chains": report.chains,
             "violations": list_messages(&report.violations),
             "stale_chains": list_messages(&report.stale_chains),
+            "recovery_records": Vec::from_iter(report.recovery_records.iter().map(convert_record)),
         });
         Ok(Report::new(json, describe_report(&report)).with_success(is_ok))
     }
@@ -156,6 +158,7 @@ pub fn describe_report(report: &AuditReport) -> String {
             "{pruned_block_count} old blocks were pruned, and were checked against the chains that they cite."
         ));
     }
+    lines.extend(report.recovery_records.iter().map(describe_record));
     lines.extend(list_messages(&report.violations));
     lines.extend(list_messages(&report.stale_chains));
     let verdict = match (report.is_ok(), report.covers_all_shards) {

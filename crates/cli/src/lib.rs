@@ -7,6 +7,7 @@ mod connection;
 mod demo;
 mod devnet;
 mod genesis;
+mod recovery;
 mod servers;
 mod status;
 mod wallet;
@@ -48,6 +49,9 @@ pub enum Command {
     /// Replace the key of a node
     #[command(subcommand)]
     Committee(committee::CommitteeCommand),
+    /// Restart a chain that has lost the votes of 4 or more nodes
+    #[command(subcommand)]
+    Recovery(recovery::RecoveryCommand),
     /// Print the completion script of a shell
     Completions { shell: clap_complete::Shell },
 }
@@ -68,6 +72,7 @@ impl Command {
             Self::Ceremony(command) => command.run(),
             Self::Genesis(command) => command.run(),
             Self::Committee(command) => command.run(),
+            Self::Recovery(command) => command.run(),
             Self::Completions { shell } => generate_completions(shell),
         }
     }

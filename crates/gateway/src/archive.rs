@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use shardnote_api::ChainTip;
 use shardnote_history::{History, HistoryOptions, migrate_archive};
 use shardnote_protocol::block::Block;
-use shardnote_protocol::certificate::Segment;
+use shardnote_protocol::certificate::{CertificateVerifier, Segment};
 use shardnote_protocol::chain::{ChainId, NetworkId};
 use shardnote_protocol::committee_tracker::{CommitteeTracker, KnownChange};
 use shardnote_protocol::encoding::encode;
@@ -20,8 +20,8 @@ use shardnote_protocol::network::Network;
 use shardnote_protocol::settlement::Decision;
 use shardnote_protocol::tree::{Frontier, Group, GroupId};
 use shardnote_store::{
-    Durability, FjallStore, Store, StoreError, StoreReader, Table, WriteBatch, quarantine_store,
-    read_metadata,
+    Durability, FjallStore, Store, StoreError, StoreReader, Table, WriteBatch, check_files,
+    move_abandoned_files, quarantine_store, read_metadata,
 };
 use tokio::sync::watch;
 
@@ -29,6 +29,8 @@ use crate::{GatewayConfig, GatewayError};
 
 pub const STORE_DIRECTORY: &str = "archive";
 const HISTORY_DIRECTORY: &str = "history";
+pub const TABLE_DIRECTORY: &str = "tables";
+pub const TREE_DIRECTORY: &str = "trees";
 
 /// The keys of the gateway's own records in [`Table::Metadata`].
 #[derive(BorshSerialize)]
@@ -100,6 +102,24 @@ impl Archive {
         quarantine_store(&path).map_err(|source| GatewayError::File { path, source })
     }
 
+    /// Rule RESTART-2: moves the blocks of `chain` aside, with all that the gateway derives from blocks.
+    pub async fn remove_abandoned_branch(
+        config: &GatewayConfig,
+        chain: ChainId,
+    ) -> Result<(), GatewayError> {
+        let path = config.data_directory.clone();
+        // A task of the stopped gateway may still hold the archive.
+        while let Err(StoreError::Locked) = check_files(&path.join(STORE_DIRECTORY)) {
+            tokio::time::sleep(crate::RESTART_DELAY).await;
+        }
+        let history = format!("{HISTORY_DIRECTORY}/{chain}");
+        let names = [TABLE_DIRECTORY, TREE_DIRECTORY, &history, STORE_DIRECTORY];
+        let result = move_abandoned_files(&path, &names);
+        let destination = result.map_err(|source| GatewayError::File { path, source })?;
+        tracing::warn!(?destination, "moved the abandoned branch aside");
+        Ok(())
+    }
+
     fn load_archive(config: &GatewayConfig, network: &Network) -> Result<Self, GatewayError> {
         let genesis = network.genesis.clone();
         let followed_chains = config.list_followed_chains(&genesis)?;
@@ -164,6 +184,12 @@ impl Archive {
         let committees = CommitteeTracker::new(genesis.clone(), &network.key_changes);
         let stored = read_metadata::<Vec<KnownChange>>(&store, &encode(&MetadataKey::KeyChanges))?;
         committees.restore_changes(&stored.unwrap_or_default());
+        for header in chains
+            .values()
+            .filter_map(|chain| chain.stored_header.as_ref())
+        {
+            committees.observe_tip(header);
+        }
         Ok(Self {
             genesis,
             committees,

@@ -5,10 +5,12 @@
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use shardnote_history::verify_segments;
+use shardnote_protocol::chain::ChainId;
 use shardnote_protocol::compact::ChainHead;
 use shardnote_protocol::header::Header;
 use tokio::task::spawn_blocking;
 
+use crate::GatewayError;
 use crate::archive::Archive;
 use crate::committee::{Committee, SAMPLE_SIZE};
 use crate::monitoring::get_age_ms;
@@ -30,6 +32,27 @@ pub fn contradicts_header(header: &Header, archived: &Header) -> bool {
         Some(0) => header != archived,
         Some(1) => header.parent != archived.compute_digest(),
         _ => false,
+    }
+}
+
+/// Rule RESTART-2: learns the recovery record in `head`, and fails if the archive's newest block is on
+/// a branch that a known record abandons.
+pub fn check_abandonment(
+    archive: &Archive,
+    chain: ChainId,
+    head: &ChainHead,
+) -> Result<(), GatewayError> {
+    let committees = &archive.committees;
+    if (head.proof.header.last_record()).is_some_and(|record| committees.is_new_record(record)) {
+        // A head that verifies gives the tracker its record.
+        head.verify(committees, chain).ok();
+    }
+    match archive.get_newest_header(chain) {
+        Some(header) if committees.is_abandoned(chain, header.context.view) => {
+            let height = header.height;
+            Err(GatewayError::AbandonedBranch { chain, height })
+        }
+        _ => Ok(()),
     }
 }
 

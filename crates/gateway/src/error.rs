@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use shardnote_api::key_file::KeyFileError;
 use shardnote_api::server::TlsError;
-use shardnote_protocol::chain::{NetworkId, ShardId};
+use shardnote_protocol::chain::{ChainId, NetworkId, ShardId};
 use shardnote_protocol::genesis::COMMITTEE_SIZE;
 use shardnote_protocol::network::NetworkError;
 use shardnote_protocol::signature::PublicKey;
@@ -47,6 +47,10 @@ pub enum GatewayError {
     },
     #[error("the archive in data_directory failed")]
     Store(#[from] StoreError),
+    #[error(
+        "RESTART-2: a recovery record has abandoned the archived block of chain={chain} at height={height}"
+    )]
+    AbandonedBranch { chain: ChainId, height: u64 },
     #[error("cannot set up the runtime")]
     Runtime(#[source] io::Error),
     #[error("a task of the gateway failed")]

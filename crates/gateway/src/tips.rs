@@ -9,23 +9,25 @@ use shardnote_protocol::compact::ChainHead;
 use tokio::sync::watch;
 use tokio::time::{MissedTickBehavior, interval};
 
+use crate::GatewayError;
 use crate::archive::Archive;
 use crate::committee::{Committee, SAMPLE_SIZE};
-use crate::continuity::has_conflicting_head;
+use crate::continuity::{check_abandonment, has_conflicting_head};
 use crate::monitoring::Monitor;
 
 /// The highest verified head that was ahead of the archive when it arrived.
 pub type CertifiedTip = Option<Arc<ChainHead>>;
 
 /// Asks [`SAMPLE_SIZE`] nodes from `first_index` at once, and then the next node in each epoch. No
-/// request waits for another, so a correct node answers within that many epochs.
+/// request waits for another, so a correct node answers within that many epochs. Fails once a recovery
+/// record has abandoned the archive's newest block.
 pub async fn poll_tips(
     committee: Arc<Committee>,
     archive: Arc<Archive>,
     monitor: Arc<Monitor>,
     first_index: usize,
     tip: watch::Sender<CertifiedTip>,
-) -> Infallible {
+) -> Result<Infallible, GatewayError> {
     let chain = committee.chain;
     let mut clients = committee.clients.iter().cycle().skip(first_index);
     let (mut requests, mut request_count) = (FuturesUnordered::new(), SAMPLE_SIZE);
@@ -42,6 +44,7 @@ pub async fn poll_tips(
                 let tip_height = tip.borrow().as_ref().map_or(0, |head| head.proof.header.height);
                 let known_height = tip_height.max(archive.get_state(chain).height());
                 let Ok::<ChainHead, _>(head) = response else { continue };
+                check_abandonment(&archive, chain, &head)?;
                 if has_conflicting_head(&archive, &committee, &head).await {
                     monitor.record_conflict(chain);
                 } else if head.proof.header.height > known_height {

@@ -35,7 +35,7 @@ pub trait HistoryFiles: Send + Sync {
 }
 
 /// A directory of the file system. It keeps no file open.
-pub(crate) struct DirectoryFiles(PathBuf);
+pub(crate) struct DirectoryFiles(pub PathBuf);
 
 impl DirectoryFiles {
     /// Durably creates `directory` and its ancestors if they do not exist.

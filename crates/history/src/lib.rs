@@ -20,6 +20,7 @@ mod maintenance;
 mod memory_files;
 mod migration;
 mod ranking;
+mod read_only_files;
 mod reads;
 mod retention;
 mod rewrite;

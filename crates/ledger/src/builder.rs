@@ -14,6 +14,7 @@ use shardnote_protocol::{
         BlockContext, BlockVersion, ConfigurationStamp, Header, HeaderExtension, ShardStatus,
         Summary,
     },
+    recovery::{RecoveryEntry, RecoveryFields, RecoveryRecord, SignedRecord},
     settlement::BatchHeader,
     transaction::Transaction,
 };
@@ -22,6 +23,7 @@ use crate::{
     cited::CitedCommitteesBuilder,
     entries::{MemoryState, StateReader, StateWrites},
     error::LedgerError,
+    recovery::RecoveryBuilder,
     root::RootBuilder,
     shard::ShardBuilder,
     state::{ChainState, ChildProgress, StateData},
@@ -30,6 +32,9 @@ use crate::{
 
 /// The rest of a block holds the header, and on the root the decisions and statuses.
 const MAX_ENTRIES_SIZE: usize = MAX_BLOCK_SIZE - (1 << 20);
+
+/// A record is in a header, which other chains' blocks and wallets' responses repeat.
+const MAX_RECORD_SIZE: usize = 64 << 10;
 
 /// A block with its effect on the state.
 #[derive(Clone, Debug)]
@@ -66,12 +71,13 @@ pub struct BlockBuilder<'a> {
     max_version: BlockVersion,
     tier: TierBuilder<'a>,
     cited: CitedCommitteesBuilder<'a>,
+    pub(crate) recovery: RecoveryBuilder<'a>,
     entries_size: usize,
     max_entries_size: usize,
 }
 
 impl Slot<'_> {
-    /// The result has no cited committees; [`BlockBuilder::finish`] adds them. Version 4 needs
+    /// The result has no cited committees and no recovery fields; [`BlockBuilder::finish`] adds them. Version 4 needs
     /// `ledger_offset_ms` on a shard and the root.
     pub fn assemble_block(
         self,
@@ -97,6 +103,7 @@ impl Slot<'_> {
                     // Rule BLOCK-6.
                     stamp: ConfigurationStamp::from_genesis(self.genesis),
                     ledger_offset_ms: ledger_offset_ms.unwrap_or(0),
+                    recovery: RecoveryFields::default(),
                 })
             }),
         };
@@ -198,6 +205,7 @@ impl<'a> BlockBuilder<'a> {
             max_version,
             tier,
             cited: CitedCommitteesBuilder::new(slot, cited.clone()),
+            recovery: RecoveryBuilder::new(slot, parent),
             entries_size: 0,
             max_entries_size: MAX_ENTRIES_SIZE,
         })
@@ -239,6 +247,7 @@ impl<'a> BlockBuilder<'a> {
 
     fn add_mint(&mut self, proof: &Arc<HeaderProof>) -> Result<(), LedgerError> {
         let version = self.cited.slot.version;
+        self.recovery.check_proof(proof)?;
         let mut cited = self.cited.prepare_proof(proof)?;
         let proof = &cited
             .rewritten
@@ -249,11 +258,13 @@ impl<'a> BlockBuilder<'a> {
             _ => None,
         })?;
         self.cited.record_proof(cited);
+        self.recovery.record_proof(proof);
         Ok(())
     }
 
     /// Adds a shard's block to a zone block.
     pub fn add_shard_report(&mut self, report: &Arc<ShardReport>) -> Result<(), LedgerError> {
+        self.recovery.check_proof(&report.proof)?;
         let mut cited = self.cited.prepare_proof(&report.proof)?;
         let report = &match cited.rewritten.take() {
             None => report.clone(),
@@ -267,11 +278,13 @@ impl<'a> BlockBuilder<'a> {
             _ => None,
         })?;
         self.cited.record_proof(cited);
+        self.recovery.record_proof(&report.proof);
         Ok(())
     }
 
     /// Adds a zone's block to a root block.
     pub fn add_zone_report(&mut self, proof: &Arc<HeaderProof>) -> Result<(), LedgerError> {
+        self.recovery.check_proof(proof)?;
         let mut cited = self.cited.prepare_proof(proof)?;
         let proof = &cited
             .rewritten
@@ -282,7 +295,24 @@ impl<'a> BlockBuilder<'a> {
             _ => None,
         })?;
         self.cited.record_proof(cited);
+        self.recovery.record_proof(proof);
         Ok(())
+    }
+
+    /// Rule RESTART-1: accepts the record of a cited chain. It must precede the block's other entries.
+    pub fn accept_record(&mut self, signed: &SignedRecord) -> Result<(), LedgerError> {
+        let signed = self.cited.verify_record(signed)?;
+        check_limit(
+            get_encoded_size(&signed),
+            MAX_RECORD_SIZE,
+            "bytes of a record",
+        )?;
+        Ok(self.recovery.accept_record(signed)?)
+    }
+
+    /// Rule RESTART-1: makes the block the first one of the chain's own `record`.
+    pub fn apply_record(&mut self, record: &RecoveryRecord) -> Result<(), LedgerError> {
+        Ok(self.recovery.apply_record(record)?)
     }
 
     /// Adds all entries of `body`, and stops at the first that is rejected.
@@ -324,6 +354,10 @@ impl<'a> BlockBuilder<'a> {
         let digest = self.cited.state.compute_digest();
         executed.block.header.cited_committees = digest;
         executed.state.header.cited_committees = digest;
+        if let Some(extension) = &mut executed.block.header.extension {
+            extension.recovery = self.recovery.fields;
+            executed.state.header.extension = Some(extension.clone());
+        }
         executed.state.cited = self.cited.state;
         Ok(executed)
     }
@@ -366,6 +400,11 @@ pub fn execute_block(
 ) -> Result<ExecutedBlock, LedgerError> {
     let (version, context) = (block.header.version, block.header.context);
     let mut builder = BlockBuilder::with_version(version, genesis, parent, reader, context)?;
+    match block.header.recovery_entry() {
+        Some(RecoveryEntry::Own(record)) => builder.apply_record(record)?,
+        Some(RecoveryEntry::Accepted(signed)) => builder.accept_record(signed)?,
+        None => {}
+    }
     builder.add_entries(&block.body)?;
     let executed = builder.finish()?;
     if executed.block != *block {

@@ -19,6 +19,7 @@ use shardnote_protocol::{
     genesis::Genesis,
     header::{BlockVersion, CitedCommitteesDigest},
     key_change::{Seats, count_changes},
+    recovery::SignedRecord,
 };
 
 use crate::{
@@ -188,6 +189,24 @@ impl<'a> CitedCommitteesBuilder<'a> {
             // the chain may still have to cite.
             is_recorded: is_recorded && proof.descendants.is_empty(),
         })
+    }
+
+    /// Returns `signed` with exactly the key changes that the state lacks, once its approval is verified.
+    /// They are not recorded, because the chain may still have to cite blocks from before them.
+    pub fn verify_record(&self, signed: &SignedRecord) -> Result<SignedRecord, LedgerError> {
+        let (genesis, chain) = (self.slot.genesis, signed.record.chain);
+        let mut seats = self.state.load_seats(genesis, chain)?;
+        let mut approval = Cow::Borrowed(&signed.approval);
+        self.attach_changes(chain, &mut approval, count_changes(seats.last_change()))?;
+        for change in &approval.key_changes {
+            seats.apply_change(genesis, change)?;
+        }
+        if approval.is_legacy() || approval.last_change != seats.last_change() {
+            return Err(CertificateError::WrongKeyChanges.into());
+        }
+        let (record, approval) = (signed.record.clone(), approval.into_owned());
+        approval.verify_votes(genesis, &seats, &record.compute_digest(), BlockVersion::V4)?;
+        Ok(SignedRecord { record, approval })
     }
 
     /// Records the key changes of a proof that has entered the block.

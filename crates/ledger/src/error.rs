@@ -64,6 +64,8 @@ pub enum LedgerError {
     WrongNonce { nonce: u64, expected_nonce: u64 },
     #[error("CLEAR-2: the debit of amount={amount} exceeds the clear balance={balance}")]
     InsufficientBalance { amount: u64, balance: u64 },
+    #[error(transparent)]
+    Record(#[from] shardnote_protocol::recovery::RecordError),
     #[error("MINT-1: epoch={epoch} is not greater than minted_epoch={minted_epoch}")]
     EpochAlreadyMinted { epoch: u64, minted_epoch: u64 },
     #[error("MINT-1: the mint of epoch={epoch} is not the first entry of its block")]

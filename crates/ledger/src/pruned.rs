@@ -137,6 +137,9 @@ pub fn execute_pruned_block(
     let mut builder =
         BlockBuilder::with_version(header.version, genesis, &state, reader, header.context)?;
     builder.adopt_batches(batches);
+    builder
+        .recovery
+        .adopt_cited_branches(&parent.header, header);
     let mut executed = builder.finish()?;
     if header.chain == ChainId::Root {
         check_private_pool(header.version, state.shard_statuses())?;

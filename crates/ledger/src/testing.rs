@@ -14,6 +14,7 @@ use shardnote_protocol::{
     key_change::count_changes,
     note::Nullifier,
     pruning::Pruner,
+    recovery::{FIRST_VIEW_STEP, RecoveryRecord, SignedRecord, Source, UnknownCause},
     testing::{TestNetwork, generate_output},
     transaction::{Authorization, ClearDebit, Effects, ProofBytes, Transaction},
 };
@@ -109,6 +110,54 @@ impl TestLedger {
         builder.use_committees(&self.committees);
         fill(&mut builder)?;
         builder.finish()
+    }
+
+    /// Returns the signed record that continues `chain` from its newest block, in the first view
+    /// `step_count * FIRST_VIEW_STEP`.
+    pub fn create_record(&self, chain: ChainId, step_count: u64) -> SignedRecord {
+        let base = &self.chains[&chain].state.header;
+        let earlier_views = base
+            .last_record()
+            .map(|record| record.abandoned_views.clone());
+        let mut abandoned_views = earlier_views.unwrap_or_default();
+        abandoned_views.push(base.context.view + 1..step_count * FIRST_VIEW_STEP);
+        self.network.sign_record(RecoveryRecord {
+            chain,
+            base_height: base.height,
+            base_digest: base.compute_digest(),
+            abandoned_views,
+            unknown_sources: vec![(Source::Gateway(0), UnknownCause::Silent)],
+            nonces: Default::default(),
+            accepted_records: Vec::new(),
+        })
+    }
+
+    /// Finalizes the block of `record` on its chain.
+    pub fn apply_record(&mut self, record: &RecoveryRecord) -> Result<(), LedgerError> {
+        let TestChain { state, entries, .. } = &self.chains[&record.chain];
+        let parent = state.header.context;
+        let context = BlockContext {
+            timestamp_ms: parent.timestamp_ms + 1,
+            view: record.first_view(),
+            parent_view: parent.view,
+            ..parent
+        };
+        let mut builder = BlockBuilder::new(&self.network.genesis, state, entries, context)?;
+        builder.apply_record(record)?;
+        let executed = builder.finish()?;
+        self.finalize_block(executed);
+        Ok(())
+    }
+
+    /// Finalizes a block of `chain` that accepts `signed`.
+    pub fn accept_record(
+        &mut self,
+        chain: ChainId,
+        signed: &SignedRecord,
+    ) -> Result<(), LedgerError> {
+        let executed = self.build_block(chain, |builder| builder.accept_record(signed))?;
+        self.finalize_block(executed);
+        Ok(())
     }
 
     /// Makes `count` key changes on `chain`, of seats 0 to 9 in turn.

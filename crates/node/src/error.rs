@@ -41,6 +41,8 @@ pub enum NodeError {
     Store(#[from] StoreError),
     #[error("the system clock has stepped back by step={step:?}")]
     ClockStepped { step: Duration },
+    #[error("RESTART-2: a recovery record has abandoned the stored block at height={height}")]
+    AbandonedBranch { height: u64 },
     #[error(transparent)]
     Diverged(#[from] Divergence),
     #[error("STATE-3: no peer serves a state, so it was reset and is rebuilt from the history")]
@@ -61,6 +63,7 @@ impl NodeError {
             Self::Store(_)
             | Self::Log(LogError::Io(_))
             | Self::StateReset
+            | Self::AbandonedBranch { .. }
             | Self::TaskStopped { .. }
             | Self::ClockStepped { .. } => true,
             Self::File { cause, .. } => is_disk_fault(cause),

@@ -8,6 +8,7 @@ use crate::{
     log::{Log, LogFiles, derive_checksum_key},
     membership::{Membership, PeerId},
     peers::PeerTable,
+    record_requests::RecordRequests,
     recovery::run_replica,
     replica::{Replica, compare_log_with_store, restore_history},
     runtime::{Runtime, run_blocking},
@@ -69,6 +70,7 @@ pub struct RunningNode<S> {
     pub timing: Timing,
     /// What `start_services` returned beside the entry source.
     pub services: S,
+    pub record_requests: RecordRequests,
     pub task: NodeTask,
 }
 
@@ -189,16 +191,19 @@ pub fn start_node<E: Runtime, S, F: Display>(
         held_votes,
         peers: peers.clone(),
         has_free_space: inputs.has_free_space,
+        waiting_records: Mutex::default(),
         membership,
         committees,
     });
+    let (record_requests, requests) = RecordRequests::create_queue();
     let task = (context.child("replica"))
-        .spawn(move |context| run_replica(context, replica, network, recovery_channel));
+        .spawn(move |context| run_replica(context, replica, network, recovery_channel, requests));
     Ok(RunningNode {
         peers,
         timing,
         chain,
         services,
+        record_requests,
         task: NodeTask(task),
     })
 }

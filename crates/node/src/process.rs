@@ -28,7 +28,7 @@ use shardnote_health::NodeHealth;
 use shardnote_history::{History, HistoryOptions};
 use shardnote_ledger::list_checkpoint_entries;
 use shardnote_protocol::{chain::ChainId, network::Network};
-use shardnote_store::{FjallStore, StoreVerifier};
+use shardnote_store::{FjallStore, StoreVerifier, move_abandoned_files};
 use std::{
     convert::Infallible,
     fs::{self, File, TryLockError},
@@ -171,6 +171,13 @@ pub fn run(config: NodeConfig) -> Result<(), NodeError> {
         tracing::error!(%error, "the node failed: not signing until it has restarted");
         restart_state.file_failure_time = matches!(error, NodeError::File { .. })
             .then(|| restart_state.file_failure_time.unwrap_or_else(Instant::now));
+        if matches!(error, NodeError::AbandonedBranch { .. }) {
+            let (directory, names) = (&config.data_directory, [HISTORY_DIRECTORY, STORE_DIRECTORY]);
+            let destination = move_abandoned_files(directory, &names)
+                .map_err(NodeError::from_file_error(directory))?;
+            tracing::warn!(?destination, "moved the abandoned branch aside");
+            continue;
+        }
         if matches!(error, NodeError::ClockStepped { .. }) {
             continue;
         }
@@ -311,6 +318,7 @@ fn run_until_failure(
             network,
             membership.local_peer,
             Arc::new(node.services),
+            node.record_requests,
         );
         let store_directory = directory.join(STORE_DIRECTORY);
         select! {

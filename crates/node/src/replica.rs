@@ -14,8 +14,12 @@ use commonware_cryptography::Signer;
 use commonware_utils::sync::Mutex;
 use shardnote_api::GatewayClient;
 use shardnote_ledger::ExecutedBlock;
-use shardnote_protocol::{committee_tracker::CommitteeTracker, digest::Digest, encoding::encode};
+use shardnote_protocol::{
+    chain::ChainId, committee_tracker::CommitteeTracker, digest::Digest, encoding::encode,
+    recovery::SignedRecord,
+};
 use shardnote_store::{Store, StoreError, Table, WriteBatch, read_metadata};
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -31,6 +35,8 @@ pub(crate) struct Replica {
     pub staging_directory: PathBuf,
     pub peers: Arc<PeerTable>,
     pub has_free_space: Arc<dyn Fn() -> bool + Send + Sync>,
+    /// Rule RESTART-1: by cited chain, the newest signed record that an operator has submitted.
+    pub waiting_records: Mutex<BTreeMap<ChainId, SignedRecord>>,
 }
 
 /// A data directory may be a copy of another node's, so the key names the signer.
@@ -119,6 +125,10 @@ impl Replica {
             let mut branch = Branch::new(self.chain.head());
             // The last write of a stopped consensus run can overlap the catch-up that follows it.
             blocks.retain(|(block, _)| block.header.height > branch.head.height());
+            // An operator's import can overlap the start of a snapshot.
+            if !self.chain.has_state() {
+                return Ok(branch.head.height());
+            }
             for (block, _) in &blocks {
                 let executed = match find_execution(&block.header.compute_digest()) {
                     Some(executed) => executed,

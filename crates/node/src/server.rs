@@ -1,6 +1,6 @@
 //! The node's listener for gateways and operators: the gRPC service, metrics and probes.
 
-use crate::{NodeHandle, PeerId, mempool::RefusalReporter};
+use crate::{NodeHandle, PeerId, RecordRequests, mempool::RefusalReporter};
 use axum::{Router, extract::State, http::header, response::IntoResponse, routing::get};
 use shardnote_api::{
     ServerId,
@@ -8,6 +8,7 @@ use shardnote_api::{
         HealthSource, METRICS_CONTENT_TYPE, ServerRole, add_health_routes, encode_health_metrics,
         log_health_changes,
     },
+    recovery::{MAX_RECOVERY_REQUEST_BYTES, add_recovery_service},
     server::{OperatorAuthenticator, ServerOptions},
 };
 use shardnote_protocol::network::Network;
@@ -23,6 +24,7 @@ pub(crate) async fn serve_api(
     network: &Network,
     local_peer: PeerId,
     handle: Arc<NodeHandle>,
+    record_requests: RecordRequests,
 ) -> Infallible {
     let routes = Router::new()
         .route("/metrics", get(get_metrics))
@@ -37,6 +39,7 @@ pub(crate) async fn serve_api(
         authenticator: Some(Arc::new(authenticator)),
         reserved_descriptor_count: RESERVED_DESCRIPTOR_COUNT,
         counters: handle.server_counters.clone(),
+        max_request_bytes: Some(MAX_RECOVERY_REQUEST_BYTES),
         ..ServerOptions::default()
     };
     if let Some(mempool) = &handle.mempool {
@@ -46,6 +49,7 @@ pub(crate) async fn serve_api(
         });
     }
     let routes = add_health_routes(routes, &network_id, handle.clone());
+    let routes = add_recovery_service(routes, &network_id, Arc::new(record_requests));
     let epoch = Duration::from_millis(network.genesis.timing.epoch_ms);
     tokio::select! {
         never = log_health_changes(handle.clone(), epoch) => never,

@@ -96,6 +96,9 @@ pub trait CertificateVerifier {
         block_digest: &Digest,
         position: Position,
     ) -> Result<(), CertificateError>;
+
+    /// Receives each verified header that is presented as the newest of its chain.
+    fn observe_tip(&self, _header: &Header) {}
 }
 
 impl CertificateVerifier for Genesis {
@@ -118,6 +121,10 @@ impl<V: CertificateVerifier> CertificateVerifier for Arc<V> {
         position: Position,
     ) -> Result<(), CertificateError> {
         V::verify_certificate(self, certificate, block_digest, position)
+    }
+
+    fn observe_tip(&self, header: &Header) {
+        V::observe_tip(self, header);
     }
 }
 
@@ -295,7 +302,7 @@ impl HeaderProof {
     ) -> Result<Certified<&Header>, CertificateError> {
         let mut position = self.get_position(chain);
         position.is_tip = true;
-        self.verify_position(verifier, position)
+        (self.verify_position(verifier, position)).inspect(|header| verifier.observe_tip(header))
     }
 
     fn verify_position(

@@ -48,6 +48,8 @@ pub enum CertificateError {
     ReplacedKey { signer_index: u8, height: u64 },
     #[error("SEAT-6: replaced_count={replaced_count} signers used keys that have been replaced")]
     ReplacedCommittee { replaced_count: usize },
+    #[error("RESTART-2: a recovery record has abandoned the block of view={view}")]
+    AbandonedView { view: u64 },
     #[error("CERT-4: the header at height={height} does not follow the previous one")]
     BrokenLink { height: u64 },
     #[error("CERT-4: the segment is empty or does not start at expected_height={expected_height}")]

@@ -7,6 +7,7 @@
 //! | Known | The network file, or 4 announcements | An operator has applied it |
 //! | In effect | Votes that name it, or the announcements of rule SEAT-3 | No other change can take its position |
 
+mod abandoned_views;
 mod history;
 mod known_change;
 mod legacy;
@@ -24,9 +25,10 @@ use crate::{
     chain::ChainId,
     digest::Digest,
     genesis::Genesis,
-    header::BlockVersion,
+    header::{BlockVersion, Header},
     key_change::{ChangeId, KeyChange, MAX_KEY_CHANGE_PAGE_SIZE, Seats, count_changes},
 };
+use abandoned_views::KnownRecords;
 use history::History;
 pub use known_change::KnownChange;
 
@@ -35,6 +37,7 @@ pub use known_change::KnownChange;
 pub struct CommitteeTracker {
     genesis: Arc<Genesis>,
     histories: Arc<BTreeMap<ChainId, Mutex<History>>>,
+    records: Arc<KnownRecords>,
 }
 
 impl CommitteeTracker {
@@ -49,7 +52,11 @@ impl CommitteeTracker {
             (chain, Mutex::new(history))
         });
         let histories = Arc::new(histories.collect());
-        Self { genesis, histories }
+        Self {
+            genesis,
+            histories,
+            records: Arc::default(),
+        }
     }
 
     /// Returns the genesis of the tracked network.
@@ -234,12 +241,25 @@ impl CommitteeTracker {
 }
 
 impl CertificateVerifier for CommitteeTracker {
+    fn observe_tip(&self, header: &Header) {
+        if let Some(record) = header
+            .last_record()
+            .filter(|record| record.chain == header.chain)
+        {
+            self.adopt_record(record);
+        }
+    }
+
     fn verify_certificate(
         &self,
         certificate: &Certificate,
         block_digest: &Digest,
         position: Position,
     ) -> Result<(), CertificateError> {
+        if self.is_abandoned(position.chain, certificate.view) {
+            let view = certificate.view;
+            return Err(CertificateError::AbandonedView { view });
+        }
         let seats = self.find_signing_seats(position.chain, certificate)?;
         certificate.verify_votes(&self.genesis, &seats, block_digest, position.version)?;
         let mut history = self.lock_history(position.chain)?;

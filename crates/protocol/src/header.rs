@@ -9,6 +9,7 @@ use crate::{
     digest::Digest,
     field::FieldElement,
     genesis::{BlockTime, Genesis},
+    recovery::RecoveryFields,
     settlement::{AcceptMask, AnchorOpening, BatchContents, BatchHeader},
 };
 
@@ -71,6 +72,7 @@ pub struct HeaderExtension {
     /// Rule SEAL-4: ledger time minus the root's active time. It is 0 on a zone, which has no
     /// ledger time.
     pub ledger_offset_ms: u64,
+    pub recovery: RecoveryFields,
 }
 
 /// Rule BLOCK-6: names the configuration of the network under which a block is executed.

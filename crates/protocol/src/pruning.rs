@@ -205,7 +205,10 @@ impl PrunedBody {
             }
             _ => false,
         };
-        matches_tier && !header.records_key_change() && self.compute_digest() == header.body_digest
+        matches_tier
+            && !header.records_key_change()
+            && header.recovery_entry().is_none()
+            && self.compute_digest() == header.body_digest
     }
 }
 

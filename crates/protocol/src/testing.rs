@@ -21,6 +21,7 @@ use crate::{
     header::{BlockVersion, ConfigurationStamp, Header, HeaderExtension},
     key_change::{ChangeKind, KeyChange, Seats},
     keys::SpendingKey,
+    recovery::{RecoveryRecord, SignedRecord},
     signature::SigningKey,
     tag::TagSigningKey,
 };
@@ -148,15 +149,47 @@ impl TestNetwork {
             has_format_2: legacy_seats.and(last_change).is_some(),
             key_changes: Vec::new(),
         };
-        let namespace = certificate.get_finalize_namespace(&self.genesis, header.chain);
-        let message = certificate.encode_message(&header.compute_digest());
-        for index in signer_indexes {
-            let key = SigningKey::from_seed(&self.node_seeds[&header.chain][usize::from(index)]);
-            certificate
-                .signatures
-                .push((index, key.sign(&namespace, &message)));
-        }
+        self.add_signatures(
+            &mut certificate,
+            header.chain,
+            &header.compute_digest(),
+            signer_indexes,
+        );
         certificate
+    }
+
+    /// Returns `record` with the signatures of seats 0 to 6.
+    pub fn sign_record(&self, record: RecoveryRecord) -> SignedRecord {
+        let committee = self
+            .genesis
+            .get_committee(record.chain)
+            .expect("the chain is listed");
+        let mut approval = Certificate {
+            committee_version: committee.version,
+            view: 0,
+            parent_view: 0,
+            signatures: Vec::new(),
+            last_change: self.get_seats(record.chain).last_change(),
+            has_format_2: false,
+            key_changes: Vec::new(),
+        };
+        self.add_signatures(&mut approval, record.chain, &record.compute_digest(), 0..7);
+        SignedRecord { record, approval }
+    }
+
+    fn add_signatures(
+        &self,
+        certificate: &mut Certificate,
+        chain: ChainId,
+        digest: &Digest,
+        signer_indexes: impl IntoIterator<Item = u8>,
+    ) {
+        let namespace = certificate.get_finalize_namespace(&self.genesis, chain);
+        let message = certificate.encode_message(digest);
+        for index in signer_indexes {
+            let key = SigningKey::from_seed(&self.node_seeds[&chain][usize::from(index)]);
+            (certificate.signatures).push((index, key.sign(&namespace, &message)));
+        }
     }
 
     /// Returns the seats of `chain` after [`Self::key_changes`], without verifying their approvals.
@@ -222,6 +255,7 @@ impl TestNetwork {
         header.version = BlockVersion::V4;
         header.extension = Some(Box::new(HeaderExtension {
             stamp: ConfigurationStamp::from_genesis(&self.genesis),
+            recovery: Default::default(),
             ledger_offset_ms: 0,
         }));
     }

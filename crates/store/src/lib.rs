@@ -3,6 +3,7 @@
 //! [`Store`] is a synchronous key-value interface over a few fixed tables. [`FjallStore`]
 //! implements it on disk, and [`MemoryStore`] in memory for simulations.
 
+mod abandoned;
 mod absence_cache;
 mod background;
 mod compaction;
@@ -19,6 +20,7 @@ mod quarantine;
 mod sync_marker;
 mod verification;
 
+pub use abandoned::move_abandoned_files;
 pub use compaction::TableFile;
 pub use continuity::UNVERIFIED_STATE_KEY;
 pub use error::{StoreError, is_disk_fault};

@@ -12,6 +12,7 @@ mod lifecycle;
 mod light;
 mod operations;
 mod payments;
+mod recovery;
 mod root_outage;
 mod setup;
 mod streams;

@@ -54,7 +54,7 @@ pub struct TreeReader<'a> {
 
 impl Trees {
     pub fn open(data_directory: &Path, archive: Arc<Archive>) -> Result<Self, GatewayError> {
-        let path = data_directory.join("trees");
+        let path = data_directory.join(crate::archive::TREE_DIRECTORY);
         let chains = archive
             .list_chains()
             .filter(|chain| !matches!(chain, ChainId::Zone(_)));

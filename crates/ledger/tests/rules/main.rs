@@ -7,6 +7,8 @@ mod key_changes;
 mod ledger_time;
 mod legacy_cited_committees;
 mod legacy_key_changes;
+mod recovery;
+mod restart_model;
 mod settlement;
 mod shard;
 mod versions;

@@ -42,6 +42,15 @@ impl ViewCertificate {
         self.0.view().get()
     }
 
+    /// Returns the block that is notarized or finalized.
+    pub fn block_digest(&self) -> Option<digest::Digest> {
+        match &self.0 {
+            Certificate::Notarization(inner) => Some(digest::Digest(inner.proposal.payload.0)),
+            Certificate::Finalization(inner) => Some(digest::Digest(inner.proposal.payload.0)),
+            Certificate::Nullification(_) => None,
+        }
+    }
+
     pub fn is_finalization(&self) -> bool {
         matches!(self.0, Certificate::Finalization(_))
     }
@@ -94,19 +103,27 @@ impl ViewCertificate {
     }
 }
 
+/// Returns the certificates in the journal of `log`, by view.
+pub(crate) async fn list_certificates(
+    context: impl Runtime,
+    log: &Log,
+) -> Result<Vec<ViewCertificate>, journal::Error> {
+    let artifacts = read_artifacts(context, log.copy_journal()).await?;
+    let certificates = artifacts.into_iter().filter_map(|artifact| match artifact {
+        Artifact::Notarization(inner) => Some(Certificate::Notarization(inner)),
+        Artifact::Nullification(inner) => Some(Certificate::Nullification(inner)),
+        Artifact::Finalization(inner) => Some(Certificate::Finalization(inner)),
+        _ => None,
+    });
+    Ok(certificates.map(ViewCertificate).collect())
+}
+
 /// Finds the newest certificate in the journal of a `log` that has just been opened.
 pub(crate) async fn load_newest_certificate(
     context: impl Runtime,
     log: &Log,
 ) -> Result<(), journal::Error> {
-    for artifact in read_artifacts(context, log.copy_journal()).await? {
-        let certificate = match artifact {
-            Artifact::Notarization(inner) => Certificate::Notarization(inner),
-            Artifact::Nullification(inner) => Certificate::Nullification(inner),
-            Artifact::Finalization(inner) => Certificate::Finalization(inner),
-            _ => continue,
-        };
-        ViewCertificate(certificate).record(log);
-    }
+    let certificates = list_certificates(context, log).await?;
+    (certificates.iter()).for_each(|certificate| certificate.record(log));
     Ok(())
 }

@@ -20,6 +20,7 @@ use commonware_utils::channel::oneshot;
 use shardnote_protocol::{
     block::Block,
     genesis::{COMMITTEE_SIZE, MAX_FAULTY_COUNT},
+    recovery::RecoveryEntry,
 };
 use std::sync::Arc;
 
@@ -69,6 +70,10 @@ pub(super) async fn decide_notarize_vote(
         replica
             .committees
             .check_cited_signers(proof, block.header.version)
+    });
+    let signers = signers.and_then(|()| match block.header.recovery_entry() {
+        Some(RecoveryEntry::Accepted(signed)) => signed.verify(&replica.committees),
+        _ => Ok(()),
     });
     if let Err(error) = &signers {
         tracing::warn!(proposed.leader_index, %error, "the proposal cites a replaced committee");

@@ -8,6 +8,7 @@ mod legacy;
 pub(crate) mod page;
 mod record;
 mod start;
+mod stop;
 #[cfg(test)]
 mod tests;
 mod votes;
@@ -16,6 +17,7 @@ pub(crate) use files::KeyLogFiles;
 pub use files::{LogFiles, list_log_paths};
 pub(crate) use record::JournalFiles;
 pub(crate) use start::{EncodedCertificate, StartBound};
+pub(crate) use stop::PromiseConflict;
 pub(crate) use votes::{Bounds, Integrity, VoteId, VoteKind, Votes};
 
 use crate::{LogError, membership::Membership, watch::Watch};
@@ -40,6 +42,8 @@ pub(crate) struct Log {
     start_bound: Watch<Option<StartBound>>,
     /// The view of the last [`Self::permit_nullify_vote`].
     permitted_view: Watch<u64>,
+    /// Orders the start and the end of a promise (rule RESTART-1). Locked first.
+    promise_lock: Mutex<()>,
     /// Held by the run of consensus that uses the journal, until its last task has ended.
     pub journal_lock: Arc<tokio::sync::Mutex<()>>,
 }
@@ -127,6 +131,7 @@ impl Log {
             failure: Watch::default(),
             start_bound: Watch::default(),
             permitted_view: Watch::default(),
+            promise_lock: Mutex::default(),
             journal_lock: Arc::default(),
         })
     }

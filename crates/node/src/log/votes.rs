@@ -1,6 +1,7 @@
 //! Which votes a node has signed, and which it may sign.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use shardnote_protocol::digest::Digest;
 use std::collections::BTreeSet;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -23,6 +24,29 @@ pub(crate) enum Integrity {
     Intact,
     /// Rule LOG-6.
     Lost,
+    /// Rule RESTART-1: the node signs nothing until the chain has passed the record's first view.
+    Stopped(RecordPromise),
+}
+
+/// What a node must remember of the recovery record that it has signed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct RecordPromise {
+    pub record_digest: Digest,
+    pub first_view: u64,
+    /// Whether the log was lost before the signature.
+    pub has_lost_votes: bool,
+    /// The base view and the first view of the last record whose block the node has voted for.
+    pub voted_record: Option<(u64, u64)>,
+}
+
+impl Integrity {
+    pub fn has_lost_votes(self) -> bool {
+        match self {
+            Self::Intact => false,
+            Self::Lost => true,
+            Self::Stopped(promise) => promise.has_lost_votes,
+        }
+    }
 }
 
 /// The values that every record of the log repeats.

@@ -203,6 +203,20 @@ impl<E: Runtime> Recovery<E> {
         Ok(())
     }
 
+    /// Executes and stores the blocks of untrusted, whole `segments` up to their last certificate. They
+    /// must reach the head or its child.
+    pub(super) async fn import_segments(
+        &self,
+        segments: Vec<Segment<Block>>,
+    ) -> Result<Result<(), CertificateError>, NodeError> {
+        let first_block = segments.first().and_then(|segment| segment.blocks.first());
+        let mut run = BlockRun::new(first_block.map_or(0, |block| block.header.height));
+        if let Err(error) = self.extend_run(&mut run, segments).await {
+            return Ok(Err(error));
+        }
+        self.append_run(&mut run).await.map(|_| Ok(()))
+    }
+
     /// Executes and stores the certified blocks of `run`, and returns the new height.
     async fn append_run(&self, run: &mut BlockRun) -> Result<u64, NodeError> {
         let (replica, blocks) = (self.replica.clone(), run.take_certified_blocks());

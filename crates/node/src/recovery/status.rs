@@ -3,6 +3,7 @@
 use super::{
     Recovery,
     message::{PeerStatus, Request, Response},
+    restart::check_abandonment,
 };
 use crate::{
     NodeError, Phase, consensus::find_uncovered_vote, membership::PeerId, replica::Replica,
@@ -75,7 +76,10 @@ pub(super) fn answer_status(
     now: SystemTime,
 ) -> Response {
     let (chain, head) = (&replica.chain, replica.chain.head());
-    let certificate = (head.certificate.as_ref()).filter(|_| head.height() > known_height);
+    // Rule RESTART-2: a requester that is ahead may be on an abandoned branch.
+    let has_record = head.state.header.last_record().is_some();
+    let is_news = head.height() > known_height || has_record && head.height() < known_height;
+    let certificate = (head.certificate.as_ref()).filter(|_| is_news);
     Response::Status(PeerStatus {
         height: head.height(),
         head: certificate.map(|certificate| {
@@ -141,13 +145,16 @@ impl<E: Runtime> Recovery<E> {
             }
         };
         if let Some(proof) = status.head.take()
-            && proof.header.height > self.raise_tip_to_head()
+            && (proof.header.height > self.raise_tip_to_head()
+                || (proof.header.last_record())
+                    .is_some_and(|record| replica.committees.is_new_record(record)))
         {
             match proof.verify_tip(&replica.committees, peer.chain) {
                 Ok(header) => replica.peers.raise_tip(&header),
                 Err(error) => tracing::warn!(%peer, %error, "a peer's head is not certified"),
             }
         }
+        check_abandonment(replica)?;
         status.height = status.height.min(self.raise_tip_to_head());
         replica
             .peers

@@ -8,4 +8,5 @@ mod health;
 mod mempool;
 mod network;
 mod recovery;
+mod restart;
 mod slow_network;

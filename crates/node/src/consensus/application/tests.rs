@@ -110,6 +110,7 @@ impl Fixture {
             log: Arc::new(Log::open(Arc::new(MemoryLogFiles::default()), [0; 32]).unwrap()),
             held_votes: Arc::default(),
             peers: Arc::new(PeerTable::new(Vec::new())),
+            waiting_records: Default::default(),
             has_free_space: Arc::new(|| true),
         };
         let progress = Progress::new(0, replica.chain.head().digest, self.context.current());

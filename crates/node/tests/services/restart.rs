@@ -1,0 +1,918 @@
+//! Rules RESTART-1 and RESTART-2: the way back after 4 or more nodes have lost their votes.
+
+use crate::network::{ALL_CHAINS, Network, PRIMARY, SHARD, ZONE, run_standard_network};
+use futures::StreamExt;
+use shardnote_api::recovery::{
+    Acceptance, Proposal, RecoveryRequest, RecoveryResponse, encode_authorization,
+};
+use shardnote_history::{History, MemoryFiles};
+use shardnote_node::{
+    ChannelId, NodeError, NodeInputs, PeerId, Phase,
+    testing::{ClusterEndpoints, DataImage, list_peers},
+};
+use shardnote_protocol::{
+    chain::ChainId,
+    committee_tracker::CommitteeTracker,
+    header::Header,
+    recovery::{
+        FIRST_VIEW_STEP, RecordError, SignedRecord, Source,
+        UnknownCause::{self, Damaged, Empty, LostLog, Silent},
+    },
+    signature::SigningKey,
+};
+use shardnote_recovery::{Coordinator, Endpoints, RecoveryError};
+use std::{
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+/// The first byte of a finalize vote and of a finalization.
+const FINALIZE_TAG: u8 = 2;
+/// Those that [`Network::lose_finalizing_nodes`] saves.
+const TRANSFER_COUNT: u64 = 6;
+
+/// The operators of the nodes that run when it is created.
+struct Operators {
+    endpoints: ClusterEndpoints,
+    committees: CommitteeTracker,
+}
+
+impl Operators {
+    fn new(network: &Network) -> Self {
+        Self {
+            endpoints: network.cluster.create_endpoints(),
+            committees: network.cluster.network.create_tracker(),
+        }
+    }
+
+    fn coordinator(&self) -> Coordinator<'_, ClusterEndpoints> {
+        Coordinator {
+            endpoints: &self.endpoints,
+            committees: &self.committees,
+            max_poll_count: 12,
+        }
+    }
+
+    async fn propose_record(&self, chain: ChainId) -> Result<Proposal, RecoveryError> {
+        self.coordinator().propose_record(chain, Vec::new()).await
+    }
+
+    async fn sign_record(
+        &self,
+        network: &Network,
+        proposal: &Proposal,
+        indexes: Range<u8>,
+        causes: &[UnknownCause],
+    ) -> Result<(), RecoveryError> {
+        for index in indexes {
+            let key = get_key(network, proposal.record.chain, index);
+            self.coordinator()
+                .sign_record(proposal, &key, causes)
+                .await?;
+        }
+        Ok(())
+    }
+
+    async fn apply_record(&self, proposal: &Proposal) -> Result<u64, RecoveryError> {
+        self.coordinator().apply_record(proposal, None).await
+    }
+
+    async fn collect_approvals(&self, proposal: &Proposal) -> SignedRecord {
+        self.coordinator()
+            .collect_approvals(&proposal.record)
+            .await
+            .unwrap()
+    }
+
+    /// Runs all steps with the signers 0 to 6.
+    async fn recover_chain(
+        &self,
+        network: &Network,
+        chain: ChainId,
+        causes: &[UnknownCause],
+    ) -> Proposal {
+        let proposal = self.propose_record(chain).await.unwrap();
+        self.sign_record(network, &proposal, 0..7, causes)
+            .await
+            .unwrap();
+        self.apply_record(&proposal).await.unwrap();
+        proposal
+    }
+
+    /// Sends `request` to a node without the coordinator's checks, and expects a refusal with `text`.
+    async fn assert_refusal(
+        &self,
+        chain: ChainId,
+        index: u8,
+        request: RecoveryRequest,
+        text: &str,
+    ) {
+        let response = self
+            .endpoints
+            .call_node(chain, index, request)
+            .await
+            .unwrap();
+        let is_expected =
+            matches!(&response, RecoveryResponse::Refused(cause) if cause.contains(text));
+        assert!(is_expected, "expected={text:?} response={response:?}");
+    }
+
+    /// Returns the request with which the operator of a node asks it to sign `proposal`.
+    async fn authorize_record(
+        &self,
+        network: &Network,
+        proposal: &Proposal,
+        index: u8,
+    ) -> RecoveryRequest {
+        let (record, chain) = (&proposal.record, proposal.record.chain);
+        let response = self
+            .endpoints
+            .call_node(chain, index, RecoveryRequest::GetStatus)
+            .await;
+        let Ok(RecoveryResponse::Status(status)) = response else {
+            panic!("response={response:?}");
+        };
+        let (namespace, message) =
+            encode_authorization(self.committees.genesis().id(), record, status.nonce);
+        let signature = get_key(network, chain, index).sign(&namespace, &message);
+        RecoveryRequest::SignRecord(Box::new(proposal.clone()), signature)
+    }
+}
+
+fn get_key(network: &Network, chain: ChainId, index: u8) -> SigningKey {
+    SigningKey::from_seed(&network.cluster.network.node_seeds[&chain][usize::from(index)])
+}
+
+fn select_peers(chain: ChainId, indexes: Range<u8>) -> Vec<PeerId> {
+    indexes.map(|index| PeerId { chain, index }).collect()
+}
+
+fn list_causes(proposal: &Proposal, source: Source) -> Vec<UnknownCause> {
+    let sources = proposal.record.unknown_sources.iter();
+    Vec::from_iter(sources.filter_map(|(other, cause)| (*other == source).then_some(*cause)))
+}
+
+impl Network {
+    async fn start_seats(&mut self, chain: ChainId, indexes: Range<u8>) {
+        for peer in select_peers(chain, indexes) {
+            self.cluster.start_node(peer).await;
+        }
+    }
+
+    async fn stop_seats(&mut self, chain: ChainId, indexes: Range<u8>) {
+        self.cluster.stop_nodes(&select_peers(chain, indexes)).await;
+    }
+
+    async fn crash_seats(&mut self, chain: ChainId, indexes: Range<u8>) {
+        self.cluster
+            .crash_nodes(&select_peers(chain, indexes))
+            .await;
+    }
+
+    fn delete_logs(&mut self, chain: ChainId, indexes: Range<u8>) {
+        for peer in select_peers(chain, indexes) {
+            self.cluster.disks.get_mut(&peer).unwrap().log = Arc::default();
+        }
+    }
+
+    async fn wipe_seats(&mut self, chain: ChainId, indexes: Range<u8>) {
+        self.delete_logs(chain, indexes.clone());
+        for peer in select_peers(chain, indexes) {
+            self.cluster.restore_data(peer, DataImage::default()).await;
+        }
+    }
+
+    fn copy_data(&self, chain: ChainId, index: u8) -> DataImage {
+        self.cluster.disks[&PeerId { chain, index }].copy_data()
+    }
+
+    async fn restore_data(&mut self, chain: ChainId, index: u8, image: DataImage) {
+        self.cluster
+            .restore_data(PeerId { chain, index }, image)
+            .await;
+    }
+
+    /// Restarts `chain` without any log. Returns its last header.
+    async fn lose_all_logs(&mut self, chain: ChainId) -> Header {
+        let header = self.get_header(chain);
+        self.stop_seats(chain, 0..10).await;
+        self.delete_logs(chain, 0..10);
+        self.start_seats(chain, 0..10).await;
+        header
+    }
+
+    /// Saves the transfer with `nonce` on the shard, and returns the head after it.
+    async fn save_transfer(&self, nonce: u64) -> Header {
+        let transfer = [self.build_transfer(&self.anchor(), nonce, 25)];
+        assert_eq!(
+            self.submit_transactions(9, PRIMARY, &transfer).await,
+            [Ok(())]
+        );
+        self.wait_until_saved(&transfer).await;
+        self.sleep(100).await;
+        self.get_header(SHARD)
+    }
+
+    fn open_history(&self, files: impl Into<Arc<MemoryFiles>>, chain: ChainId) -> Arc<History> {
+        let genesis = self.cluster.network.genesis.clone();
+        History::open(files.into(), genesis, chain, self.cluster.history_options).unwrap()
+    }
+
+    async fn assert_stopped(&self, chain: ChainId) {
+        self.sleep(2000).await;
+        let header = self.get_header(chain);
+        self.sleep(8000).await;
+        assert_eq!(self.get_header(chain), header);
+    }
+
+    /// Checks that all running nodes vote and hold `saved`, and that the shield with `nonce` settles.
+    async fn assert_continues_after(&self, saved: &Header, nonce: u64) {
+        let is_current = |network: &Self| {
+            let mut nodes = network.cluster.nodes.values();
+            nodes.all(|node| node.chain.is_caught_up() && node.chain.has_full_history())
+        };
+        self.wait_until(30_000, is_current).await;
+        let get_leaf_count = |network: &Self| {
+            let header = network.get_header(SHARD);
+            header.shard_summary().unwrap().1.minted_seal.leaf_count
+        };
+        let (leaf_count, shield) = (get_leaf_count(self), [self.build_shield(nonce)]);
+        let batch_count = self.get_header(SHARD).shard_status().unwrap().batch_count;
+        assert_eq!(
+            self.submit_transactions(0, PRIMARY, &shield).await,
+            [Ok(())]
+        );
+        self.wait_until(15_000, |network| {
+            get_leaf_count(network) > leaf_count.max(batch_count)
+        })
+        .await;
+        for node in list_peers(saved.chain).filter_map(|peer| self.cluster.nodes.get(&peer)) {
+            assert_eq!(node.chain.read_block(saved.height).unwrap().header, *saved);
+        }
+    }
+
+    /// Stops the shard, and wipes its first `lost_count` nodes. Returns a header that only those had
+    /// finalized, and that no other chain cites.
+    async fn lose_finalizing_nodes(&mut self, lost_count: u8) -> Header {
+        let is_hidden = Arc::new(AtomicBool::new(false));
+        let filter_channels = |inputs: &mut NodeInputs| {
+            for id in [ChannelId::Votes, ChannelId::Certificates] {
+                let (mut channel, is_hidden) = (
+                    inputs.transport.channels.remove(&id).unwrap(),
+                    is_hidden.clone(),
+                );
+                let messages = channel.messages.filter(move |(_, message)| {
+                    std::future::ready(
+                        message[0] != FINALIZE_TAG || !is_hidden.load(Ordering::Relaxed),
+                    )
+                });
+                channel.messages = messages.boxed();
+                inputs.transport.channels.insert(id, channel);
+            }
+        };
+        self.stop_seats(SHARD, lost_count..10).await;
+        for peer in select_peers(SHARD, lost_count..10) {
+            self.cluster
+                .start_modified_node(peer, filter_channels)
+                .await;
+        }
+        let is_caught_up = |n: &Self| {
+            n.cluster
+                .nodes
+                .values()
+                .all(|node| node.chain.is_caught_up())
+        };
+        self.wait_until(20_000, is_caught_up).await;
+        self.sleep(3000).await;
+        self.stop_seats(ZONE, 0..10).await;
+        is_hidden.store(true, Ordering::Relaxed);
+        for nonce in 0..TRANSFER_COUNT {
+            let transfer = [self.build_transfer(&self.anchor(), nonce, 25)];
+            assert_eq!(
+                self.submit_transactions(0, PRIMARY, &transfer).await,
+                [Ok(())]
+            );
+            self.sleep(100).await;
+        }
+        self.sleep(100).await;
+        let saved = self.get_header(SHARD);
+        let last_node = &self.cluster.nodes[&PeerId {
+            chain: SHARD,
+            index: 9,
+        }];
+        let height = last_node.chain.head().height();
+        assert!(height + 2 < saved.height, "height={height} saved={saved:?}");
+        self.crash_seats(SHARD, 0..10).await;
+        self.wipe_seats(SHARD, 0..lost_count).await;
+        self.start_seats(ZONE, 0..10).await;
+        saved
+    }
+
+    /// Saves a transfer while the zone is down, and wipes the shard. Node 0 gets data from before the
+    /// transfer, after which the shard runs for `idle_ms`. Returns the last header, and the data of node 9.
+    async fn lose_uncited_transfer(&mut self, idle_ms: u64) -> (Header, DataImage) {
+        self.stop_seats(ZONE, 0..10).await;
+        self.sleep(2000).await;
+        let backup = self.copy_data(SHARD, 0);
+        self.save_transfer(0).await;
+        self.sleep(idle_ms).await;
+        self.stop_seats(SHARD, 0..10).await;
+        let image = self.copy_data(SHARD, 9);
+        let saved = self
+            .open_history(image.history.clone(), SHARD)
+            .head()
+            .unwrap();
+        self.wipe_seats(SHARD, 0..10).await;
+        self.restore_data(SHARD, 0, backup).await;
+        self.start_seats(ZONE, 0..10).await;
+        (saved, image)
+    }
+}
+
+/// Only the wiped nodes knew that the last blocks were final. The others hold them as notarized.
+#[test]
+fn a_record_keeps_the_blocks_that_only_the_wiped_nodes_had_finalized() {
+    for lost_count in [4, 6, 9] {
+        run_standard_network(&ALL_CHAINS, async |network| {
+            let saved = network.lose_finalizing_nodes(lost_count).await;
+            network.start_seats(SHARD, 0..10).await;
+            network.assert_stopped(SHARD).await;
+            let proposal = Operators::new(network)
+                .recover_chain(network, SHARD, &[LostLog])
+                .await;
+            assert!(proposal.branch.blocks.len() > 2, "lost_count={lost_count}");
+            assert_eq!(
+                proposal.record.unknown_sources.len(),
+                usize::from(lost_count)
+            );
+            network.assert_continues_after(&saved, TRANSFER_COUNT).await;
+        });
+    }
+}
+
+/// A proposer leaves out the notarized blocks, and the operators skip the coordinator's checks.
+#[test]
+fn a_node_refuses_a_base_below_its_finalize_vote_and_a_block_without_a_notarization() {
+    run_standard_network(&ALL_CHAINS, async |network| {
+        network.lose_finalizing_nodes(6).await;
+        network.start_seats(SHARD, 0..10).await;
+        let operators = Operators::new(network);
+        let proposal = operators.propose_record(SHARD).await.unwrap();
+        let (mut early, head) = (proposal.clone(), network.get_header(SHARD));
+        early.branch = Default::default();
+        (early.record.base_height, early.record.base_digest) = (head.height, head.compute_digest());
+        early.record.abandoned_views[0].start = head.context.view + 1;
+        let error = operators
+            .sign_record(network, &early, 0..1, &UnknownCause::ALL)
+            .await;
+        assert!(
+            matches!(error, Err(RecoveryError::LaterBlock { .. })),
+            "{error:?}"
+        );
+        for index in 6..10 {
+            let request = operators.authorize_record(network, &early, index).await;
+            operators
+                .assert_refusal(SHARD, index, request, "has voted for a block")
+                .await;
+        }
+        let mut forged = proposal.clone();
+        *forged.branch.notarization.last_mut().unwrap() ^= 1;
+        let request = operators.authorize_record(network, &forged, 0).await;
+        operators
+            .assert_refusal(SHARD, 0, request, "not notarized")
+            .await;
+        let request = operators.authorize_record(network, &proposal, 1).await;
+        operators
+            .assert_refusal(SHARD, 0, request, "not signed by this node's key")
+            .await;
+    });
+}
+
+#[test]
+fn each_tier_recovers_twice_from_one_store_with_three_nodes_down() {
+    for chain in ALL_CHAINS {
+        run_standard_network(&ALL_CHAINS, async |network| {
+            network.settle_batch(0, 10_000).await;
+            let mut running_count = 10;
+            for nonce in 1..3 {
+                network.stop_seats(chain, 0..running_count).await;
+                let images = (0..running_count).map(|index| network.copy_data(chain, index));
+                let get_head = |image: &DataImage| {
+                    network
+                        .open_history(image.history.clone(), chain)
+                        .head()
+                        .unwrap()
+                };
+                let image = images.max_by_key(|image| get_head(image).height).unwrap();
+                let saved = get_head(&image);
+                network.wipe_seats(chain, 0..10).await;
+                network.restore_data(chain, 6, image).await;
+                network.start_seats(chain, 0..7).await;
+                running_count = 7;
+                let proposal = Operators::new(network)
+                    .recover_chain(network, chain, &[LostLog, Silent])
+                    .await;
+                assert_eq!(proposal.record.first_view(), nonce * FIRST_VIEW_STEP);
+                if chain != SHARD || nonce == 2 {
+                    network.start_seats(chain, 7..10).await;
+                    running_count = 10;
+                }
+                network.assert_continues_after(&saved, nonce).await;
+            }
+        });
+    }
+}
+
+/// The only copy of a saved transfer is in the history of node 9, which has lost its store.
+#[test]
+fn a_damaged_or_unreadable_history_of_a_node_needs_a_decision() {
+    type Fault = fn(&MemoryFiles);
+    let faults: [Fault; 3] = [
+        |files| files.set_unreadable(true),
+        |files| {
+            files.modify_files(|_, bytes| {
+                let offset = bytes.len() / 2;
+                bytes[offset..]
+                    .iter_mut()
+                    .step_by(7)
+                    .for_each(|byte| *byte ^= 0xff);
+            })
+        },
+        |files| files.modify_files(|_, bytes| bytes.fill(0)),
+    ];
+    for (fault_index, inject_fault) in faults.into_iter().enumerate() {
+        run_standard_network(&ALL_CHAINS, async |network| {
+            let (saved, image) = network.lose_uncited_transfer(3000).await;
+            let history = image.history.clone();
+            inject_fault(&history);
+            let store = Default::default();
+            network
+                .restore_data(SHARD, 9, DataImage { store, history })
+                .await;
+            network.start_seats(SHARD, 0..10).await;
+            let (operators, node) = (
+                Operators::new(network),
+                Source::Node {
+                    chain: SHARD,
+                    index: 9,
+                },
+            );
+            let proposal = operators.propose_record(SHARD).await.unwrap();
+            assert!(proposal.record.base_height < saved.height);
+            assert_eq!(
+                list_causes(&proposal, node),
+                [Damaged, LostLog],
+                "fault_index={fault_index}"
+            );
+            let sources = vec![(node, Damaged)];
+            let mut concealing = proposal.clone();
+            concealing
+                .record
+                .unknown_sources
+                .retain(|source| *source != sources[0]);
+            for proposal in [&proposal, &concealing] {
+                let result = operators
+                    .sign_record(network, proposal, 0..1, &[LostLog, Silent, Empty])
+                    .await;
+                assert_eq!(
+                    result,
+                    Err(RecoveryError::UnknownSources {
+                        sources: sources.clone()
+                    })
+                );
+            }
+            let request = operators.authorize_record(network, &concealing, 9).await;
+            operators
+                .assert_refusal(SHARD, 9, request, "does not list")
+                .await;
+
+            network.stop_seats(SHARD, 9..10).await;
+            let (store, history) = (Default::default(), image.history);
+            network
+                .restore_data(SHARD, 9, DataImage { store, history })
+                .await;
+            network.start_seats(SHARD, 9..10).await;
+            let operators = Operators::new(network);
+            let result = operators
+                .sign_record(network, &proposal, 0..1, &UnknownCause::ALL)
+                .await;
+            assert!(
+                matches!(result, Err(RecoveryError::LaterBlock { .. })),
+                "{result:?}"
+            );
+            operators.recover_chain(network, SHARD, &[LostLog]).await;
+            network.assert_continues_after(&saved, 1).await;
+        });
+    }
+}
+
+#[test]
+fn a_silent_empty_or_unreadable_gateway_needs_a_decision_and_a_readable_one_supplies_blocks() {
+    run_standard_network(&ALL_CHAINS, async |network| {
+        let (saved, image) = network.lose_uncited_transfer(3000).await;
+        network.start_seats(SHARD, 0..10).await;
+        let files = Arc::new(image.history);
+        files.set_unreadable(true);
+        let history = network.open_history(files.clone(), SHARD);
+        let mut operators = Operators::new(network);
+        let rows = [
+            (None, Silent),
+            (
+                Some(network.open_history(MemoryFiles::default(), SHARD)),
+                Empty,
+            ),
+            (
+                Some(network.open_history(MemoryFiles::default(), ZONE)),
+                Empty,
+            ),
+            (Some(history.clone()), Damaged),
+        ];
+        for (gateway, cause) in rows {
+            operators.endpoints.gateways = vec![gateway];
+            let proposal = operators.propose_record(SHARD).await.unwrap();
+            let result = operators
+                .sign_record(network, &proposal, 0..1, &[LostLog])
+                .await;
+            let sources = vec![(Source::Gateway(0), cause)];
+            assert_eq!(result, Err(RecoveryError::UnknownSources { sources }));
+        }
+        files.set_unreadable(false);
+        history.retry_damaged_frames();
+        operators.recover_chain(network, SHARD, &[LostLog]).await;
+        network.assert_continues_after(&saved, 1).await;
+    });
+}
+
+/// The citing chain is down while the record is signed, so only its ledger can refuse it.
+#[test]
+fn a_chain_stays_stopped_without_a_copy_of_a_cited_block() {
+    for (chain, citing_chain) in [(SHARD, ZONE), (ZONE, ChainId::Root), (ChainId::Root, SHARD)] {
+        run_standard_network(&ALL_CHAINS, async |network| {
+            let backup = network.copy_data(chain, 0);
+            network.settle_batch(0, 10_000).await;
+            network.sleep(3000).await;
+            network.stop_seats(citing_chain, 0..10).await;
+            network.sleep(1500).await;
+            network.stop_seats(chain, 0..10).await;
+            let history = network.open_history(network.copy_data(chain, 9).history, chain);
+            network.wipe_seats(chain, 0..10).await;
+            network.restore_data(chain, 0, backup).await;
+            network.start_seats(chain, 0..10).await;
+            let operators = Operators::new(network);
+            let early = operators.propose_record(chain).await.unwrap();
+            assert_eq!(list_causes(&early, Source::Chain(citing_chain)), [Silent]);
+            operators
+                .sign_record(network, &early, 0..7, &[LostLog, Silent])
+                .await
+                .unwrap();
+            let result = operators.apply_record(&early).await;
+            assert!(
+                matches!(result, Err(RecoveryError::NotAccepted { .. })),
+                "{result:?}"
+            );
+
+            network.start_seats(citing_chain, 0..10).await;
+            let mut operators = Operators::new(network);
+            let signed = Box::new(operators.collect_approvals(&early).await);
+            for index in 0..10 {
+                let request = RecoveryRequest::AcceptRecord(signed.clone());
+                let response = operators
+                    .endpoints
+                    .call_node(citing_chain, index, request)
+                    .await;
+                assert_eq!(response, Ok(RecoveryResponse::Done));
+            }
+            network.assert_stopped(chain).await;
+            assert_eq!(
+                network
+                    .get_header(citing_chain)
+                    .get_cited_branch(chain)
+                    .accepted_record,
+                None
+            );
+            let result = operators.apply_record(&early).await;
+            let is_omitted =
+                |cause: &RecordError| matches!(cause, RecordError::OmittedBlock { .. });
+            assert!(
+                matches!(&result, Err(RecoveryError::Unacceptable { cause, .. }) if is_omitted(cause)),
+                "{result:?}"
+            );
+            let request =
+                RecoveryRequest::VoteForRecord(Box::new(early), Acceptance::Headers(Vec::new()));
+            operators
+                .assert_refusal(chain, 0, request, "do not show an acceptance")
+                .await;
+
+            operators.endpoints.gateways = vec![Some(history.clone())];
+            let proposal = operators.recover_chain(network, chain, &[LostLog]).await;
+            assert_eq!(proposal.record.first_view(), 2 * FIRST_VIEW_STEP);
+            network
+                .assert_continues_after(&history.head().unwrap(), 1)
+                .await;
+        });
+    }
+}
+
+/// Node 9 is down during the recovery, and holds more blocks than the new branch when it returns.
+#[test]
+fn a_node_with_an_abandoned_branch_misleads_nobody_and_follows_the_new_one() {
+    run_standard_network(&ALL_CHAINS, async |network| {
+        let (lost, image) = network.lose_uncited_transfer(20_000).await;
+        network.restore_data(SHARD, 9, image).await;
+        network.start_seats(SHARD, 0..9).await;
+        let proposal = Operators::new(network)
+            .recover_chain(network, SHARD, &[LostLog, Silent])
+            .await;
+        let saved = network.get_header(SHARD);
+        assert!(proposal.record.base_height < saved.height && saved.height < lost.height);
+        network.start_seats(SHARD, 9..10).await;
+        let peer = PeerId {
+            chain: SHARD,
+            index: 9,
+        };
+        let is_abandoned = |network: &Network| {
+            matches!(
+                network.cluster.nodes[&peer].failure(),
+                Some(NodeError::AbandonedBranch { .. })
+            )
+        };
+        network.wait_until(5000, is_abandoned).await;
+        network.stop_seats(SHARD, 9..10).await;
+        network.start_seats(SHARD, 9..10).await;
+        // The transfer with nonce 0 is undone.
+        network.assert_continues_after(&saved, 0).await;
+    });
+}
+
+#[test]
+fn a_recovery_survives_a_power_loss_after_each_step() {
+    run_standard_network(&ALL_CHAINS, async |network| {
+        let saved = network.lose_finalizing_nodes(6).await;
+        network.start_seats(SHARD, 0..10).await;
+        let cut_power = async |network: &mut Network| {
+            network.crash_seats(SHARD, 0..10).await;
+            network.start_seats(SHARD, 0..10).await;
+            network.assert_stopped(SHARD).await;
+            Operators::new(network)
+        };
+        let operators = Operators::new(network);
+        let proposal = operators.propose_record(SHARD).await.unwrap();
+        operators
+            .sign_record(network, &proposal, 0..4, &[LostLog])
+            .await
+            .unwrap();
+        let operators = cut_power(network).await;
+        let signer_indexes = vec![0, 1, 2, 3];
+        assert_eq!(
+            operators.apply_record(&proposal).await,
+            Err(RecoveryError::TooFewSigners { signer_indexes })
+        );
+        operators
+            .sign_record(network, &proposal, 6..9, &[LostLog])
+            .await
+            .unwrap();
+        let operators = cut_power(network).await;
+        let signed = operators.collect_approvals(&proposal).await;
+        let acceptance = operators
+            .coordinator()
+            .wait_for_acceptance(signed)
+            .await
+            .unwrap();
+        let operators = cut_power(network).await;
+        let request = RecoveryRequest::VoteForRecord(Box::new(proposal.clone()), acceptance);
+        for index in [0, 1, 2, 3, 6, 7, 8] {
+            let response = operators
+                .endpoints
+                .call_node(SHARD, index, request.clone())
+                .await;
+            assert!(
+                matches!(response, Ok(RecoveryResponse::Vote(..))),
+                "{response:?}"
+            );
+        }
+        let operators = cut_power(network).await;
+        operators.apply_record(&proposal).await.unwrap();
+        network.crash_seats(SHARD, 0..10).await;
+        network.start_seats(SHARD, 0..10).await;
+        network.assert_continues_after(&saved, TRANSFER_COUNT).await;
+        Operators::new(network)
+            .apply_record(&proposal)
+            .await
+            .unwrap();
+    });
+}
+
+#[test]
+fn of_competing_proposals_only_a_later_one_gets_the_signers_of_another() {
+    run_standard_network(&ALL_CHAINS, async |network| {
+        let saved = network.lose_all_logs(SHARD).await;
+        let operators = Operators::new(network);
+        let first = operators.propose_record(SHARD).await.unwrap();
+        let mut rival = first.clone();
+        rival.record.unknown_sources.reverse();
+        operators
+            .sign_record(network, &first, 0..5, &[LostLog])
+            .await
+            .unwrap();
+        operators
+            .sign_record(network, &rival, 5..10, &[LostLog])
+            .await
+            .unwrap();
+        let result = operators
+            .sign_record(network, &rival, 0..1, &[LostLog])
+            .await;
+        assert!(
+            matches!(result, Err(RecoveryError::Refused { .. })),
+            "{result:?}"
+        );
+        let later = operators.propose_record(SHARD).await.unwrap();
+        operators
+            .sign_record(network, &later, 0..7, &[LostLog])
+            .await
+            .unwrap();
+        let result = operators.apply_record(&first).await;
+        assert!(
+            matches!(result, Err(RecoveryError::TooFewSigners { .. })),
+            "{result:?}"
+        );
+        operators.apply_record(&later).await.unwrap();
+        // Nodes 7 to 9 have signed a record that is never applied.
+        network.assert_continues_after(&saved, 0).await;
+    });
+}
+
+/// After the second loss, the nodes are at the base again, as they were when they first signed.
+#[test]
+fn an_applied_record_gives_up_no_later_votes() {
+    run_standard_network(&ALL_CHAINS, async |network| {
+        network.lose_all_logs(SHARD).await;
+        let operators = Operators::new(network);
+        let proposal = operators.propose_record(SHARD).await.unwrap();
+        let recorded_request = operators.authorize_record(network, &proposal, 0).await;
+        let backup = network.copy_data(SHARD, 0);
+        operators
+            .sign_record(network, &proposal, 0..7, &[LostLog])
+            .await
+            .unwrap();
+        operators.apply_record(&proposal).await.unwrap();
+        network.stop_seats(SHARD, 0..10).await;
+        network.wipe_seats(SHARD, 0..10).await;
+        network.restore_data(SHARD, 0, backup).await;
+        network.start_seats(SHARD, 0..10).await;
+        network.assert_stopped(SHARD).await;
+        let operators = Operators::new(network);
+        operators
+            .assert_refusal(SHARD, 0, recorded_request, "for its current start")
+            .await;
+        let request = operators.authorize_record(network, &proposal, 0).await;
+        operators
+            .assert_refusal(SHARD, 0, request, "has restarted since the proposal")
+            .await;
+    });
+}
+
+#[test]
+fn all_tiers_recover_after_they_have_stopped_at_once() {
+    run_standard_network(&ALL_CHAINS, async |network| {
+        network.settle_batch(0, 10_000).await;
+        let mut saved_headers = Vec::new();
+        for chain in ALL_CHAINS {
+            saved_headers.push(network.lose_all_logs(chain).await);
+        }
+        let operators = Operators::new(network);
+        let zone = operators.propose_record(ZONE).await.unwrap();
+        operators
+            .sign_record(network, &zone, 0..7, &[LostLog])
+            .await
+            .unwrap();
+        let unrelated_root = operators.propose_record(ChainId::Root).await.unwrap();
+        let unrelated_root = network.cluster.network.sign_record(unrelated_root.record);
+        let result = operators
+            .coordinator()
+            .apply_record(&zone, Some(unrelated_root))
+            .await;
+        assert!(
+            matches!(
+                result,
+                Err(RecoveryError::TooFewVotes { vote_count: 0, .. })
+            ),
+            "{result:?}"
+        );
+
+        let zone_records = vec![operators.collect_approvals(&zone).await];
+        let root = operators
+            .coordinator()
+            .propose_record(ChainId::Root, zone_records)
+            .await
+            .unwrap();
+        operators
+            .sign_record(network, &root, 0..7, &[LostLog])
+            .await
+            .unwrap();
+        let root_record = operators.collect_approvals(&root).await;
+        operators
+            .coordinator()
+            .apply_record(&zone, Some(root_record))
+            .await
+            .unwrap();
+        operators.recover_chain(network, SHARD, &[LostLog]).await;
+        operators.apply_record(&root).await.unwrap();
+        for (nonce, saved) in (1..).zip(&saved_headers) {
+            network.assert_continues_after(saved, nonce).await;
+        }
+    });
+}
+
+#[test]
+fn a_stopped_chain_recovers_with_replaced_keys() {
+    run_standard_network(&ALL_CHAINS, async |network| {
+        let saved = network.lose_finalizing_nodes(5).await;
+        for peer in select_peers(SHARD, 0..3) {
+            network
+                .cluster
+                .replace_key(peer, [peer.index + 1; 32])
+                .await;
+        }
+        network.start_seats(SHARD, 0..10).await;
+        network.sleep(5000).await;
+        Operators::new(network)
+            .recover_chain(network, SHARD, &[LostLog])
+            .await;
+        network.assert_continues_after(&saved, TRANSFER_COUNT).await;
+    });
+}
+
+/// The logs of nodes 4 to 9 are intact, and cover blocks that their restored stores lack.
+#[test]
+fn intact_votes_above_every_copy_block_a_record_and_a_running_chain_needs_none() {
+    run_standard_network(&ALL_CHAINS, async |network| {
+        let result = Operators::new(network).propose_record(SHARD).await;
+        assert!(
+            matches!(result, Err(RecoveryError::ChainIsRunning { .. })),
+            "{result:?}"
+        );
+        network.stop_seats(ZONE, 0..10).await;
+        network.sleep(2000).await;
+        let backups = Vec::from_iter((0..10).map(|index| network.copy_data(SHARD, index)));
+        network.sleep(40_000).await;
+        network.crash_seats(SHARD, 0..10).await;
+        network.delete_logs(SHARD, 0..4);
+        for (index, backup) in (0..).zip(backups) {
+            network.restore_data(SHARD, index, backup).await;
+        }
+        network.start_seats(SHARD, 0..10).await;
+        let operators = Operators::new(network);
+        let proposal = operators.propose_record(SHARD).await.unwrap();
+        for index in 4..10 {
+            assert_eq!(
+                list_causes(
+                    &proposal,
+                    Source::Node {
+                        chain: SHARD,
+                        index
+                    }
+                ),
+                [Damaged]
+            );
+            let result = operators
+                .sign_record(network, &proposal, index..index + 1, &UnknownCause::ALL)
+                .await;
+            assert!(
+                matches!(result, Err(RecoveryError::Refused { .. })),
+                "{result:?}"
+            );
+        }
+    });
+}
+
+/// The 6 other nodes never restart, and are still in consensus when they sign.
+#[test]
+fn nodes_that_still_vote_stop_when_they_sign() {
+    run_standard_network(&ALL_CHAINS, async |network| {
+        let saved = network.save_transfer(0).await;
+        network.crash_seats(SHARD, 0..4).await;
+        network.wipe_seats(SHARD, 0..4).await;
+        network.start_seats(SHARD, 0..4).await;
+        network.assert_stopped(SHARD).await;
+        let (operators, peer) = (
+            Operators::new(network),
+            PeerId {
+                chain: SHARD,
+                index: 6,
+            },
+        );
+        assert_eq!(network.cluster.nodes[&peer].chain.phase(), Phase::Voting);
+        let proposal = operators.propose_record(SHARD).await.unwrap();
+        operators
+            .sign_record(network, &proposal, 0..7, &[LostLog])
+            .await
+            .unwrap();
+        network.sleep(2000).await;
+        assert_eq!(network.cluster.nodes[&peer].chain.phase(), Phase::Rejoining);
+        operators.apply_record(&proposal).await.unwrap();
+        network.assert_continues_after(&saved, 1).await;
+    });
+}

@@ -1,0 +1,348 @@
+//! The signed record with which a committee gives up lost votes (rule RESTART-1).
+//!
+//! A record names a *base* block and a *first view* far above every earlier vote. The chain continues
+//! with an empty child of the base in that view, and the views between the two are *abandoned*.
+
+use std::{fmt, ops::Range};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    certificate::{Certificate, CertificateError, CertificateVerifier, HeaderProof, Position},
+    chain::ChainId,
+    digest::Digest,
+    genesis::{COMMITTEE_SIZE, Genesis},
+    header::{BlockVersion, Header},
+};
+
+/// Every first view is a multiple of this. Consensus needs 348 years for it at 100 views a second.
+pub const FIRST_VIEW_STEP: u64 = 1 << 40;
+/// The most views that one record abandons, so that no record can use up all later first views.
+pub const MAX_ABANDONED_VIEW_COUNT: u64 = FIRST_VIEW_STEP << 11;
+/// Bounds the abandoned ranges, which every later header holds, and the unknown sources of a record.
+pub const MAX_RECORD_LIST_SIZE: usize = 1024;
+
+/// Where a block of a stopped chain, or a citation of it, may be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Source {
+    Node {
+        chain: ChainId,
+        index: u8,
+    },
+    /// By index in the network file.
+    Gateway(u16),
+    /// By position on the proposer's command line.
+    Backup(u16),
+    /// Fewer than 7 nodes of a citing chain have answered.
+    Chain(ChainId),
+}
+
+/// Why a source may hold, or have held, a block after the base.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum UnknownCause {
+    /// It does not answer.
+    Silent,
+    /// It cannot read a file, or knows of a later block that nobody can supply.
+    Damaged,
+    /// It has no block of the chain.
+    Empty,
+    /// The node has lost votes, and with them the blocks that only its log held.
+    LostLog,
+}
+
+/// What 7 seats sign.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RecoveryRecord {
+    pub chain: ChainId,
+    pub base_height: u64,
+    pub base_digest: Digest,
+    /// Those of the earlier records below the base, and last the views from the base to the first view.
+    pub abandoned_views: Vec<Range<u64>>,
+    pub unknown_sources: Vec<(Source, UnknownCause)>,
+    /// By seat, the random number of the node's current start. It dates the record after a lost log.
+    pub nonces: [u64; COMMITTEE_SIZE],
+    /// The signed records of stopped zones, which the root accepts in its own record's block.
+    pub accepted_records: Vec<RecordSummary>,
+}
+
+/// A record with the signatures of its seats.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedRecord {
+    pub record: RecoveryRecord,
+    /// Certifies the record's digest in view 0, in which consensus has no votes.
+    pub approval: Certificate,
+}
+
+/// What a header remembers of a record.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RecordSummary {
+    pub chain: ChainId,
+    pub digest: Digest,
+    pub abandoned_views: Vec<Range<u64>>,
+}
+
+/// How far a chain has cited another one.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CitedBranch {
+    pub chain: ChainId,
+    /// The highest view of a cited certificate.
+    pub view: u64,
+    pub accepted_record: Option<RecordSummary>,
+    /// For a shard, the digest of the root's last record that it has accepted.
+    pub accepted_root_record: Option<Digest>,
+}
+
+/// The part of a header that rule RESTART-1 needs.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RecoveryFields {
+    /// The last record of the chain itself.
+    pub last_record: Option<RecordSummary>,
+    /// In the order of the chains.
+    pub cited_branches: Vec<CitedBranch>,
+    /// A block with an entry is never pruned.
+    pub entry: Option<Box<RecoveryEntry>>,
+}
+
+/// A record in a block.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum RecoveryEntry {
+    /// The block is the first of this record, whose signers have certified it.
+    Own(RecoveryRecord),
+    /// The block accepts the record of a chain that it cites.
+    Accepted(SignedRecord),
+}
+
+/// Why a ledger refuses a record, or a block of another chain.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RecordError {
+    #[error("RESTART-1: the record of chain={chain} is malformed, or does not follow its base")]
+    Malformed { chain: ChainId },
+    #[error("RESTART-1: chain={chain} needs block_version=4 for a record")]
+    OldBlockVersion { chain: ChainId },
+    #[error("RESTART-1: chain={citing_chain} does not cite chain={chain}")]
+    NotCited {
+        chain: ChainId,
+        citing_chain: ChainId,
+    },
+    #[error(
+        "RESTART-1: the record of chain={chain} omits a cited block; cited_view={cited_view}. Restore a copy of it, and propose again"
+    )]
+    OmittedBlock { chain: ChainId, cited_view: u64 },
+    #[error(
+        "RESTART-1: a record of chain={chain} with first_view={first_view} is already accepted. Propose again"
+    )]
+    SupersededRecord { chain: ChainId, first_view: u64 },
+    #[error(
+        "RESTART-1: an accepted record of chain={chain} excludes the certificate of view={view}"
+    )]
+    AbandonedView { chain: ChainId, view: u64 },
+}
+
+/// Returns the chains whose blocks cite those of `chain`: its parent, or every shard for the root.
+pub fn list_citing_chains(genesis: &Genesis, chain: ChainId) -> Vec<ChainId> {
+    match genesis.get_parent(chain) {
+        Some(parent) => vec![parent],
+        None => genesis.list_shards().map(ChainId::Shard).collect(),
+    }
+}
+
+/// Returns the citing chains whose acceptance of `record` none of the verified `headers` shows. A shard's
+/// acceptance counts only in a header of its zone, so that the shard's own recovery cannot undo it.
+pub fn list_missing_acceptances(
+    genesis: &Genesis,
+    record: &RecordSummary,
+    headers: &[&Header],
+) -> Vec<ChainId> {
+    let shows_acceptance = |header: &Header, citing_chain| match citing_chain {
+        ChainId::Shard(_) => {
+            genesis.get_parent(citing_chain) == Some(header.chain)
+                && header.get_cited_branch(citing_chain).accepted_root_record == Some(record.digest)
+        }
+        _ => {
+            header.chain == citing_chain
+                && header
+                    .get_cited_branch(record.chain)
+                    .accepted_record
+                    .as_ref()
+                    == Some(record)
+        }
+    };
+    let mut chains = list_citing_chains(genesis, record.chain);
+    chains.retain(|chain| {
+        !headers
+            .iter()
+            .any(|header| shows_acceptance(header, *chain))
+    });
+    chains
+}
+
+impl UnknownCause {
+    pub const ALL: [Self; 4] = [Self::Silent, Self::Damaged, Self::Empty, Self::LostLog];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Silent => "silent",
+            Self::Damaged => "damaged",
+            Self::Empty => "empty",
+            Self::LostLog => "lost-log",
+        }
+    }
+}
+
+impl fmt::Display for Source {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Node { chain, index } => write!(formatter, "{chain}-{index}"),
+            Self::Gateway(index) => write!(formatter, "gateway-{index}"),
+            Self::Backup(index) => write!(formatter, "backup-{index}"),
+            Self::Chain(chain) => chain.fmt(formatter),
+        }
+    }
+}
+
+impl RecoveryRecord {
+    pub fn compute_digest(&self) -> Digest {
+        Digest::from_value("shardnote 4 recovery record", self)
+    }
+
+    pub fn base_view(&self) -> u64 {
+        (self.abandoned_views.last()).map_or(0, |views| views.start.saturating_sub(1))
+    }
+
+    pub fn first_view(&self) -> u64 {
+        self.abandoned_views.last().map_or(0, |views| views.end)
+    }
+
+    pub fn summarize(&self) -> RecordSummary {
+        RecordSummary {
+            chain: self.chain,
+            digest: self.compute_digest(),
+            abandoned_views: self.abandoned_views.clone(),
+        }
+    }
+
+    /// Returns the position at which the approval is verified.
+    pub fn get_position(&self) -> Position {
+        Position {
+            chain: self.chain,
+            height: self.base_height.saturating_add(1),
+            is_tip: true,
+            version: BlockVersion::V4,
+        }
+    }
+
+    /// No leader can reach a valid first view, so only signers can put a record in a block.
+    pub fn check_format(&self) -> Result<(), RecordError> {
+        let is_valid = self.base_view() < self.first_view()
+            && self.first_view() - self.base_view() <= MAX_ABANDONED_VIEW_COUNT
+            && self.first_view().is_multiple_of(FIRST_VIEW_STEP)
+            && self.abandoned_views.len().max(self.unknown_sources.len()) <= MAX_RECORD_LIST_SIZE
+            && (self.chain == ChainId::Root || self.accepted_records.is_empty());
+        let chain = self.chain;
+        is_valid
+            .then_some(())
+            .ok_or(RecordError::Malformed { chain })
+    }
+}
+
+impl SignedRecord {
+    /// Checks that 7 seats have signed the record. `verifier` must know their keys.
+    pub fn verify(&self, verifier: &impl CertificateVerifier) -> Result<(), CertificateError> {
+        let (digest, position) = (self.record.compute_digest(), self.record.get_position());
+        let approval = Certificate {
+            key_changes: Vec::new(),
+            ..self.approval.clone()
+        };
+        verifier.verify_certificate(&approval, &digest, position)
+    }
+}
+
+impl RecordSummary {
+    pub fn first_view(&self) -> u64 {
+        self.abandoned_views.last().map_or(0, |views| views.end)
+    }
+
+    pub fn abandons_view(&self, view: u64) -> bool {
+        (self.abandoned_views.iter()).any(|views| views.contains(&view))
+    }
+}
+
+impl CitedBranch {
+    /// A record must include every cited block, and follow the last accepted record.
+    ///
+    /// Views suffice: a notarized block descends from every block that is certified in a lower view,
+    /// unless a record between the two abandons that view.
+    pub fn check_record(&self, record: &RecordSummary) -> Result<(), RecordError> {
+        let (chain, cited_view) = (self.chain, self.view);
+        let first_view = (self.accepted_record.as_ref()).map_or(0, RecordSummary::first_view);
+        if record.first_view() <= first_view {
+            return Err(RecordError::SupersededRecord { chain, first_view });
+        }
+        if record.first_view() <= cited_view || record.abandons_view(cited_view) {
+            return Err(RecordError::OmittedBlock { chain, cited_view });
+        }
+        Ok(())
+    }
+
+    /// Refuses a proof of the old branch. The view of the certificate counts, because a record's block
+    /// also certifies ancestors that were only notarized.
+    ///
+    /// Another shard may refuse the root's record, and a later record may then restore the old branch
+    /// for some shards only. So a shard mints no seal at all below the first view.
+    pub fn check_proof(&self, proof: &HeaderProof) -> Result<(), RecordError> {
+        let (chain, view) = (self.chain, proof.certificate.view);
+        let is_refused = |record: &RecordSummary| {
+            record.abandons_view(view) || chain == ChainId::Root && view < record.first_view()
+        };
+        if self.accepted_record.as_ref().is_some_and(is_refused) {
+            return Err(RecordError::AbandonedView { chain, view });
+        }
+        // This chain's own recovery may have removed the block that accepted the record.
+        let cited_view = self.view;
+        match proof.header.abandons_view(cited_view) {
+            true => Err(RecordError::OmittedBlock { chain, cited_view }),
+            false => Ok(()),
+        }
+    }
+}
+
+impl RecoveryFields {
+    pub fn get_cited_branch(&self, chain: ChainId) -> CitedBranch {
+        let branch = (self.cited_branches.iter()).find(|branch| branch.chain == chain);
+        branch.cloned().unwrap_or(CitedBranch {
+            chain,
+            view: 0,
+            accepted_record: None,
+            accepted_root_record: None,
+        })
+    }
+}
+
+impl Header {
+    /// `None` below block version 4.
+    pub fn recovery_fields(&self) -> Option<&RecoveryFields> {
+        self.extension.as_ref().map(|extension| &extension.recovery)
+    }
+
+    /// Returns the last record of this chain up to this block.
+    pub fn last_record(&self) -> Option<&RecordSummary> {
+        self.recovery_fields()?.last_record.as_ref()
+    }
+
+    pub fn recovery_entry(&self) -> Option<&RecoveryEntry> {
+        self.recovery_fields()?.entry.as_deref()
+    }
+
+    /// Tells whether a record up to this block has removed the block of `view` from this chain.
+    pub fn abandons_view(&self, view: u64) -> bool {
+        (self.last_record()).is_some_and(|record| record.abandons_view(view))
+    }
+
+    /// Returns how far this block and its ancestors cite `chain`.
+    pub fn get_cited_branch(&self, chain: ChainId) -> CitedBranch {
+        match self.recovery_fields() {
+            Some(fields) => fields.get_cited_branch(chain),
+            None => RecoveryFields::default().get_cited_branch(chain),
+        }
+    }
+}

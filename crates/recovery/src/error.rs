@@ -1,0 +1,72 @@
+//! Why a step of a recovery has not succeeded.
+
+use std::fmt::Display;
+
+use shardnote_protocol::{
+    chain::ChainId,
+    genesis::QUORUM_SIZE,
+    recovery::{RecordError, Source, UnknownCause},
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RecoveryError {
+    #[error("the network has no chain={chain}")]
+    UnknownChain { chain: ChainId },
+    #[error("voter_count={voter_count} nodes of chain={chain} vote, so it needs no recovery")]
+    ChainIsRunning { chain: ChainId, voter_count: usize },
+    #[error(
+        "only node_count={node_count} nodes of chain={chain} answer and have its newest block; {QUORUM_SIZE} must. Start them, and wait until they have caught up"
+    )]
+    TooFewNodes { chain: ChainId, node_count: usize },
+    #[error(
+        "no source supplies the first blocks of chain={chain}. Restore a node's data directory, or pass a backup"
+    )]
+    NoBlock { chain: ChainId },
+    #[error("chain={citing_chain} refuses the record: {cause}")]
+    Unacceptable {
+        citing_chain: ChainId,
+        cause: RecordError,
+    },
+    #[error(transparent)]
+    Record(#[from] RecordError),
+    #[error(
+        "a source has a later block at height={height}, above base_height={base_height} or on another branch. Propose again"
+    )]
+    LaterBlock { height: u64, base_height: u64 },
+    #[error(
+        "these sources may hold saved payments that the record would undo: {}. Repair them and propose again, or accept that loss for each cause",
+        join_items(sources.iter().map(|(source, cause)| format!("{source} ({})", cause.name())))
+    )]
+    UnknownSources {
+        sources: Vec<(Source, UnknownCause)>,
+    },
+    #[error("the key has no seat in chain={chain}")]
+    NoSeat { chain: ChainId },
+    #[error("node={node} refuses: {cause}")]
+    Refused { node: Source, cause: String },
+    #[error(
+        "only the seats with signer_indexes={signer_indexes:?} have signed this record and answer; {QUORUM_SIZE} must"
+    )]
+    TooFewSigners { signer_indexes: Vec<u8> },
+    #[error(
+        "these chains have not accepted the record yet: {}. Each of them and its zone must be running; repeat the command then",
+        join_items(chains)
+    )]
+    NotAccepted { chains: Vec<ChainId> },
+    #[error(
+        "only vote_count={vote_count} signers have voted for the record's block; {QUORUM_SIZE} must: {}",
+        join_items(refusals)
+    )]
+    TooFewVotes {
+        vote_count: usize,
+        refusals: Vec<String>,
+    },
+    #[error(
+        "the record is applied, but chain={chain} has no later block yet. {QUORUM_SIZE} nodes with intact logs, such as its signers, must run"
+    )]
+    NotResumed { chain: ChainId },
+}
+
+fn join_items(items: impl IntoIterator<Item = impl Display>) -> String {
+    Vec::from_iter(items.into_iter().map(|item| item.to_string())).join(", ")
+}
