@@ -276,7 +276,7 @@ fn list_node_targets(fixture: &'static Fixture) -> Vec<Target> {
         encode(&(0u8, 1u64, vec![ledger.create_shard_report(block)])),
         encode(&(1u8, 1u64, 1u64)),
         encode(&(2u8, true)),
-        encode(&(3u8, root_proof)),
+        encode(&(3u8, &root_proof)),
         encode(&(4u8, Some(zone_proof), Some(root_status))),
     ];
     let (request, response) = ((0u8, 9u64), (1u8, 9u64));
@@ -286,7 +286,7 @@ fn list_node_targets(fixture: &'static Fixture) -> Vec<Target> {
             response,
             0u8,
             (5u64, Some(ledger.certify_block(block))),
-            (Some(7u64), Some(vec![1u8; 70])),
+            Some(vec![1u8; 70]),
             ([true; 3], [9u64; 11]),
         )),
         encode(&(response, 1u8, vec![&segment])),
@@ -299,7 +299,9 @@ fn list_node_targets(fixture: &'static Fixture) -> Vec<Target> {
         )),
         encode(&(response, 3u8, vec![(vec![1u8; 33], vec![2u8; 9])])),
         encode(&(request, 4u8)),
-        encode(&(response, 5u8, true, 5u64, 7u64, false)),
+        encode(&(response, 5u8, Some(root_proof))),
+        encode(&(response, 6u8, Some((Some(vec![1u8; 70]), true)))),
+        encode(&(request, 7u8, 5u64)),
         encode(&(2u8, ChainId::Root, 2u8, changes)),
     ];
     let blocks = fixture
