@@ -224,7 +224,7 @@ impl Workload {
         id: TransactionId,
         reply: Result<(), SubmitErrorCode>,
     ) {
-        use SubmitErrorCode::{Conflict, Overloaded, Unavailable, UnknownAnchor};
+        use SubmitErrorCode::{Conflict, Expired, Overloaded, Unavailable, UnknownAnchor};
         if let Err(Overloaded | Unavailable) = reply {
             self.checker.record_lack_of_capacity(now_ms);
         }
@@ -268,6 +268,10 @@ impl Workload {
                 // An earlier run on this network has used the nonce.
                 (Conflict, Some(ClearLeg::Shield { nonce, .. })) => {
                     *nonce += 1;
+                    self.ready_jobs.push_back((now_ms, job));
+                }
+                // Rule ANCHOR-3: a new shard's first mint expires the anchor.
+                (Expired, _) if purpose == Purpose::Funding => {
                     self.ready_jobs.push_back((now_ms, job));
                 }
                 _ => {}
