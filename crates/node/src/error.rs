@@ -41,8 +41,10 @@ pub enum NodeError {
     Store(#[from] StoreError),
     #[error("the system clock has stepped back by step={step:?}")]
     ClockStepped { step: Duration },
-    #[error("RESTART-2: a recovery record has abandoned the stored block at height={height}")]
-    AbandonedBranch { height: u64 },
+    #[error(
+        "RESTART-2: a recovery record has abandoned the stored block of chain={chain} at height={height}"
+    )]
+    AbandonedBranch { chain: ChainId, height: u64 },
     #[error(transparent)]
     Diverged(#[from] Divergence),
     #[error("STATE-3: no peer serves a state, so it was reset and is rebuilt from the history")]

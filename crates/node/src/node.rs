@@ -147,13 +147,14 @@ pub fn start_node<E: Runtime, S, F: Display>(
         let (log, interval) = (log.clone(), timing.timeouts().status_interval);
         (context.child("log_reader")).spawn(move |context| retry_log_reads(context, log, interval));
     }
+    let root_archive = RootArchive::new(inputs.root_history, inputs.has_free_space.clone());
     let service_inputs = ServiceInputs {
         timing: timing.clone(),
         genesis: genesis.clone(),
         committees: committees.clone(),
         local_peer,
         chain: chain.clone(),
-        root_archive: RootArchive::new(inputs.root_history, inputs.has_free_space.clone()),
+        root_archive: root_archive.clone(),
         peers: peers.clone(),
         worker_count: inputs.worker_count,
         gossip: open_channel(ChannelId::Gossip, committee),
@@ -192,6 +193,7 @@ pub fn start_node<E: Runtime, S, F: Display>(
         peers: peers.clone(),
         has_free_space: inputs.has_free_space,
         waiting_records: Mutex::default(),
+        root_archive,
         membership,
         committees,
     });

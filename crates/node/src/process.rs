@@ -171,9 +171,13 @@ pub fn run(config: NodeConfig) -> Result<(), NodeError> {
         tracing::error!(%error, "the node failed: not signing until it has restarted");
         restart_state.file_failure_time = matches!(error, NodeError::File { .. })
             .then(|| restart_state.file_failure_time.unwrap_or_else(Instant::now));
-        if matches!(error, NodeError::AbandonedBranch { .. }) {
-            let (directory, names) = (&config.data_directory, [HISTORY_DIRECTORY, STORE_DIRECTORY]);
-            let destination = move_abandoned_files(directory, &names)
+        if let NodeError::AbandonedBranch { chain, .. } = error {
+            let directory = &config.data_directory;
+            let names: &[_] = match chain == membership.local_peer.chain {
+                true => &[HISTORY_DIRECTORY, STORE_DIRECTORY],
+                false => &[ROOT_BLOCK_DIRECTORY],
+            };
+            let destination = move_abandoned_files(directory, names)
                 .map_err(NodeError::from_file_error(directory))?;
             tracing::warn!(?destination, "moved the abandoned branch aside");
             continue;

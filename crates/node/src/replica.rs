@@ -1,7 +1,7 @@
 //! The parts of a node that recovery and consensus share.
 
 use crate::{
-    Divergence, EntrySource, FinalizedChain, NodeError,
+    Divergence, EntrySource, FinalizedChain, NodeError, RootArchive,
     branch::Branch,
     chain::StoredBlock,
     held_votes::HeldVotes,
@@ -29,6 +29,7 @@ pub(crate) struct Replica {
     pub timing: Timing,
     pub chain: FinalizedChain,
     pub gateways: Vec<GatewayClient>,
+    pub root_archive: Arc<RootArchive>,
     pub source: Arc<dyn EntrySource>,
     pub log: Arc<Log>,
     pub held_votes: Arc<Mutex<HeldVotes>>,

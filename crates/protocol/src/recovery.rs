@@ -33,7 +33,7 @@ pub enum Source {
     Gateway(u16),
     /// By position on the proposer's command line.
     Backup(u16),
-    /// Fewer than 7 nodes of a citing chain have answered.
+    /// A citing chain, or for the root a zone.
     Chain(ChainId),
 }
 

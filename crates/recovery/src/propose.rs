@@ -12,7 +12,7 @@ use shardnote_protocol::{
     certificate::Linked,
     chain::ChainId,
     digest::Digest,
-    genesis::{COMMITTEE_SIZE, QUORUM_SIZE, WEAK_QUORUM_SIZE},
+    genesis::{QUORUM_SIZE, WEAK_QUORUM_SIZE},
     header::Header,
     recovery::{
         FIRST_VIEW_STEP, MAX_ABANDONED_VIEW_COUNT, RecordError, RecoveryRecord, SignedRecord,
@@ -49,7 +49,13 @@ impl<E: Endpoints> Coordinator<'_, E> {
         )
         .await;
 
-        let sources = self.list_block_sources(chain, &tips, &citing_chains);
+        // Zone nodes hold the root's recent blocks (rule RELAY-1).
+        let zones = genesis
+            .list_children(chain)
+            .filter(|_| chain == ChainId::Root);
+        let zones = join_all(zones.map(fetch_chain)).await;
+
+        let sources = list_block_sources(&tips, &zones);
         let statuses = self.synchronize_nodes(chain, &sources).await;
         let head = select_common_head(chain, &statuses)?;
         let branch = self.find_notarized_branch(head).await;
@@ -81,7 +87,12 @@ impl<E: Endpoints> Coordinator<'_, E> {
             base_height: base.height,
             base_digest: base.compute_digest(),
             abandoned_views,
-            unknown_sources: list_unknown_sources(base, &statuses, &tips, &citing_chains),
+            unknown_sources: list_unknown_sources(
+                base,
+                &statuses,
+                &tips,
+                citing_chains.iter().chain(&zones),
+            ),
             nonces: std::array::from_fn(get_nonce),
             accepted_records: (accepted_records.iter())
                 .map(|signed| signed.record.summarize())
@@ -109,33 +120,6 @@ impl<E: Endpoints> Coordinator<'_, E> {
             branch,
             accepted_records,
         })
-    }
-
-    /// Returns the sources outside the committee, each with the highest height that it may hold.
-    fn list_block_sources(
-        &self,
-        chain: ChainId,
-        tips: &[ArchiveTip],
-        citing_chains: &[(ChainId, SeatStatuses)],
-    ) -> Vec<(Source, u64)> {
-        let mut sources = Vec::from_iter(tips.iter().filter_map(|(archive, tip)| {
-            let tip = tip.as_ref().ok()?.as_ref()?;
-            Some((*archive, tip.claimed_height.unwrap_or(0).max(tip.height)))
-        }));
-        // Zone nodes hold the root's recent blocks, and so every seal that a shard has minted.
-        let heads = citing_chains
-            .iter()
-            .flat_map(|(_, seats)| seats.list_heads());
-        let summaries = heads.filter_map(|head| head.header.shard_summary());
-        if let Some(height) = summaries.map(|(_, summary)| summary.minted_epoch).max()
-            && chain == ChainId::Root
-        {
-            for chain in self.committees.genesis().list_children(chain) {
-                let nodes = (0..COMMITTEE_SIZE as u8).map(|index| Source::Node { chain, index });
-                sources.extend(nodes.map(|node| (node, height)));
-            }
-        }
-        sources
     }
 
     /// Returns the highest branch above `head` that 4 nodes, and so a correct one, have executed.
@@ -167,6 +151,21 @@ impl<E: Endpoints> Coordinator<'_, E> {
         }
         NotarizedBranch::default()
     }
+}
+
+/// Returns the sources outside the committee that answer, each with the highest height that it may hold.
+fn list_block_sources(
+    tips: &[ArchiveTip],
+    zones: &[(ChainId, SeatStatuses)],
+) -> Vec<(Source, u64)> {
+    let archives = tips.iter().filter_map(|(archive, tip)| {
+        let tip = tip.as_ref().ok()?.as_ref()?;
+        Some((*archive, tip.claimed_height.unwrap_or(0).max(tip.height)))
+    });
+    let nodes = zones.iter().flat_map(|&(chain, ref seats)| {
+        (seats.list_answers()).map(move |(index, _)| (Source::Node { chain, index }, u64::MAX))
+    });
+    archives.chain(nodes).collect()
 }
 
 /// Returns the head of at least 7 nodes. No other block can get 7 signatures as a base or its ancestor.
@@ -211,11 +210,11 @@ fn collect_branch(
 }
 
 /// A source is known only if it answers, has blocks, and shows that it has none after `base`.
-fn list_unknown_sources(
+fn list_unknown_sources<'a>(
     base: &Header,
     statuses: &SeatStatuses,
     tips: &[ArchiveTip],
-    citing_chains: &[(ChainId, SeatStatuses)],
+    other_chains: impl Iterator<Item = &'a (ChainId, SeatStatuses)>,
 ) -> Vec<(Source, UnknownCause)> {
     use UnknownCause::*;
     let may_exceed_base = |height: Option<u64>| height.is_none_or(|height| height > base.height);
@@ -244,7 +243,7 @@ fn list_unknown_sources(
         };
         sources.push((*archive, cause));
     }
-    for (chain, seats) in citing_chains {
+    for (chain, seats) in other_chains {
         if seats.list_answers().count() < QUORUM_SIZE {
             sources.push((Source::Chain(*chain), Silent));
         }

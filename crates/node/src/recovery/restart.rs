@@ -172,8 +172,13 @@ fn check_acceptance(
     (chains.is_empty().then_some(())).ok_or(Refusal::NotAccepted { chains })
 }
 
-/// Rule RESTART-2: fails if a known record has abandoned the head or the newest stored block.
+/// Rule RESTART-2: fails if a known record has abandoned the head, or the newest stored block of the
+/// node's chain or of the root.
 pub(super) fn check_abandonment(replica: &Replica) -> Result<(), NodeError> {
+    if let Some(height) = replica.root_archive.abandoned_height() {
+        let chain = ChainId::Root;
+        return Err(NodeError::AbandonedBranch { chain, height });
+    }
     let (head, stored_header) = (replica.chain.head(), replica.chain.history().head());
     replica.committees.observe_tip(&head.state.header);
     let mut headers = stored_header.iter().chain([&head.state.header]);
@@ -183,6 +188,7 @@ pub(super) fn check_abandonment(replica: &Replica) -> Result<(), NodeError> {
             .is_abandoned(header.chain, header.context.view)
     }) {
         Some(header) => Err(NodeError::AbandonedBranch {
+            chain: header.chain,
             height: header.height,
         }),
         None => Ok(()),

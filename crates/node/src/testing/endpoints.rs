@@ -17,6 +17,8 @@ pub struct ClusterEndpoints {
     context: Context,
     epoch: Duration,
     pub nodes: BTreeMap<PeerId, (RecordRequests, FinalizedChain)>,
+    /// The root's blocks on zone nodes.
+    pub root_histories: BTreeMap<PeerId, Arc<History>>,
     /// `None` is a gateway that does not answer.
     pub gateways: Vec<Option<Arc<History>>>,
 }
@@ -29,6 +31,11 @@ impl<S> Cluster<S> {
             epoch: Duration::from_millis(self.network.genesis.timing.epoch_ms),
             nodes: (nodes
                 .map(|(peer, node)| (*peer, (node.record_requests.clone(), node.chain.clone()))))
+            .collect(),
+            root_histories: (self
+                .nodes
+                .iter()
+                .filter_map(|(peer, node)| Some((*peer, node.root_history.clone()?))))
             .collect(),
             gateways: Vec::new(),
         }
@@ -91,6 +98,20 @@ impl Endpoints for ClusterEndpoints {
         chain: ChainId,
         heights: Range<u64>,
     ) -> Result<Vec<Segment<Block>>, ApiError> {
+        if let (
+            Source::Node {
+                chain: seat_chain,
+                index,
+            },
+            ChainId::Root,
+        ) = (source, chain)
+            && let Some(history) = self.root_histories.get(&PeerId {
+                chain: seat_chain,
+                index,
+            })
+        {
+            return Ok(history.read_frame(heights));
+        }
         let history = Some(self.get_history(source)?).filter(|history| history.chain() == chain);
         Ok(history
             .map(|history| history.read_frame(heights))

@@ -561,7 +561,8 @@ fn a_chain_stays_stopped_without_a_copy_of_a_cited_block() {
             network.wipe_seats(chain, 0..10).await;
             network.restore_data(chain, 0, backup).await;
             network.start_seats(chain, 0..10).await;
-            let operators = Operators::new(network);
+            let mut operators = Operators::new(network);
+            operators.endpoints.root_histories.clear();
             let early = operators.propose_record(chain).await.unwrap();
             assert_eq!(list_causes(&early, Source::Chain(citing_chain)), [Silent]);
             operators
@@ -915,4 +916,65 @@ fn nodes_that_still_vote_stop_when_they_sign() {
         operators.apply_record(&proposal).await.unwrap();
         network.assert_continues_after(&saved, 1).await;
     });
+}
+
+/// The shard is down while the root makes its last blocks, so only the zone's nodes hold them.
+#[test]
+fn zone_nodes_supply_the_roots_blocks_or_drop_those_that_a_record_abandons() {
+    for is_zone_silent in [false, true] {
+        run_standard_network(&ALL_CHAINS, async |network| {
+            let root = ChainId::Root;
+            network.stop_seats(SHARD, 0..10).await;
+            network.sleep(2000).await;
+            let backup = network.copy_data(root, 0);
+            network.sleep(5000).await;
+            let header = network.get_header(root);
+            network.sleep(1500).await;
+            network.stop_seats(root, 0..10).await;
+            network.stop_seats(ZONE, 0..10).await;
+            network.wipe_seats(root, 0..10).await;
+            network.restore_data(root, 0, backup).await;
+            network.start_seats(root, 0..10).await;
+            network.start_seats(SHARD, 0..10).await;
+            if !is_zone_silent {
+                network.start_seats(ZONE, 0..10).await;
+                Operators::new(network)
+                    .recover_chain(network, root, &[LostLog])
+                    .await;
+                return network.assert_continues_after(&header, 0).await;
+            }
+            let operators = Operators::new(network);
+            let proposal = operators.propose_record(root).await.unwrap();
+            assert_eq!(list_causes(&proposal, Source::Chain(ZONE)), [Silent]);
+            assert!(proposal.record.base_height < header.height);
+            (operators
+                .sign_record(network, &proposal, 0..7, &[LostLog, Silent])
+                .await)
+                .unwrap();
+            network.start_seats(ZONE, 0..10).await;
+            Operators::new(network)
+                .apply_record(&proposal)
+                .await
+                .unwrap();
+            let have_stopped = |network: &Network| {
+                list_peers(ZONE).all(|peer| network.cluster.nodes[&peer].needs_restart())
+            };
+            network.wait_until(5000, have_stopped).await;
+            network.stop_seats(ZONE, 0..10).await;
+            network.start_seats(ZONE, 0..10).await;
+            network
+                .assert_continues_after(&network.get_header(root), 0)
+                .await;
+            let (endpoints, height) = (network.cluster.create_endpoints(), header.height);
+            let chain = &network.cluster.nodes[&PeerId {
+                chain: root,
+                index: 0,
+            }]
+                .chain;
+            chain.wait_for_height(height + 3).await;
+            for history in endpoints.root_histories.values() {
+                assert_eq!(history.read_block(height), chain.read_block(height));
+            }
+        });
+    }
 }

@@ -111,6 +111,7 @@ impl Fixture {
             held_votes: Arc::default(),
             peers: Arc::new(PeerTable::new(Vec::new())),
             waiting_records: Default::default(),
+            root_archive: crate::RootArchive::new(None, Arc::new(|| true)),
             has_free_space: Arc::new(|| true),
         };
         let progress = Progress::new(0, replica.chain.head().digest, self.context.current());

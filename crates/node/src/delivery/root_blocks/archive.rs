@@ -5,14 +5,14 @@ use crate::{
     watch::Watch,
 };
 use shardnote_history::{History, HistoryOptions};
-use shardnote_protocol::{block::Block, certificate::Segment};
+use shardnote_protocol::{block::Block, certificate::Segment, committee_tracker::CommitteeTracker};
 use shardnote_store::StoreError;
 use std::{
     collections::VecDeque,
     num::NonZeroU32,
     ops::Range,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, Ordering},
     },
 };
@@ -33,6 +33,7 @@ pub struct RootArchive {
     has_free_space: Arc<dyn Fn() -> bool + Send + Sync>,
     queue: Watch<VecDeque<Vec<Segment<Block>>>>,
     has_failed: AtomicBool,
+    abandoned_height: OnceLock<u64>,
 }
 
 impl RootArchive {
@@ -50,12 +51,28 @@ impl RootArchive {
             history,
             has_free_space,
             queue: Watch::default(),
+            abandoned_height: OnceLock::new(),
         })
     }
 
     /// Like [`History::read_frame`].
     pub fn read_frame(&self, heights: Range<u64>) -> Vec<Segment<Block>> {
         (self.history.as_ref()).map_or(Vec::new(), |history| history.read_frame(heights))
+    }
+
+    /// Rule RESTART-2: notes whether a known record abandons the newest block. It must be called before
+    /// a block of the new branch is stored, because that would hide the old ones.
+    pub(crate) fn check_branch(&self, committees: &CommitteeTracker) {
+        if let Some(head) = self.history.as_ref().and_then(|history| history.head())
+            && committees.is_abandoned(head.chain, head.context.view)
+        {
+            self.abandoned_height.get_or_init(|| head.height);
+        }
+    }
+
+    /// The height of the block that [`Self::check_branch`] has found.
+    pub(crate) fn abandoned_height(&self) -> Option<u64> {
+        self.abandoned_height.get().copied()
     }
 
     /// Returns the parts of `heights` that are not stored, in ascending order. It does not block.

@@ -77,6 +77,10 @@ impl RootBlockCollector {
         }
     }
 
+    pub fn archive(&self) -> &RootArchive {
+        &self.archive
+    }
+
     /// Whether `index` is one of this node's senders.
     pub fn has_sender(&self, index: u8) -> bool {
         self.senders.contains_key(&index)
