@@ -51,9 +51,14 @@ impl<E: Endpoints> Coordinator<'_, E> {
             for (height, indexes) in groups {
                 has_imported |= self.import_blocks(chain, &sources, height, &indexes).await;
             }
-            let is_settled = statuses
-                .list_answers()
-                .all(|(_, status)| status.has_state && get_height(status) == max_height);
+            // Waiting helps a node that is behind, but not one that is ahead and cannot serve its blocks.
+            let min_height = heights.iter().min();
+            let lowest_count = heights
+                .iter()
+                .filter(|height| Some(*height) == min_height)
+                .count();
+            let is_settled = statuses.list_answers().all(|(_, status)| status.has_state)
+                && (lowest_count == heights.len() || lowest_count >= QUORUM_SIZE && poll_count > 0);
             // A node may claim an import that it does not make, so only verified heights are progress.
             poll_count = if heights > previous_heights {
                 0

@@ -406,6 +406,8 @@ impl<E: Runtime> Recovery<E> {
         {
             return Err(Refusal::UnsignedRecord);
         }
+        // The proposal lacks the blocks up to the head, so a power loss must not take them.
+        self.prepare_log(None).await?;
         let (log, first_view) = (replica.log.clone(), record.first_view());
         let stop_voting = move || log.stop_voting(&proposal.record);
         (run_blocking(&self.context, stop_voting).await).map_err(NodeError::from)??;

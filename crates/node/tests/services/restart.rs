@@ -706,6 +706,30 @@ fn a_recovery_survives_a_power_loss_after_each_step() {
     });
 }
 
+/// The nodes have the blocks below the base only from an import, which they have not synced.
+#[test]
+fn signers_keep_the_blocks_below_the_base_through_a_power_loss() {
+    run_standard_network(&ALL_CHAINS, async |network| {
+        let (saved, image) = network.lose_uncited_transfer(3000).await;
+        network.start_seats(SHARD, 0..10).await;
+        let mut operators = Operators::new(network);
+        operators.endpoints.gateways = vec![Some(network.open_history(image.history, SHARD))];
+        let proposal = operators.propose_record(SHARD).await.unwrap();
+        (operators
+            .sign_record(network, &proposal, 0..7, &[LostLog])
+            .await)
+            .unwrap();
+        network.crash_seats(SHARD, 0..10).await;
+        network.start_seats(SHARD, 0..10).await;
+        network.sleep(1000).await;
+        Operators::new(network)
+            .apply_record(&proposal)
+            .await
+            .unwrap();
+        network.assert_continues_after(&saved, 1).await;
+    });
+}
+
 #[test]
 fn of_competing_proposals_only_a_later_one_gets_the_signers_of_another() {
     run_standard_network(&ALL_CHAINS, async |network| {
