@@ -270,6 +270,9 @@ fn killed_payment_without_id_is_not_paid_again() {
     payer
         .run_command(&arguments)
         .expect_refusal("only continues");
+    (payer.run_command(&["cancel", "--id", "new"])).expect_success();
+    let refusal = payer.run_command(&arguments);
+    assert_eq!(refusal.json["error_code"], "payment_cancelled");
     assert_eq!(payee.fetch_balances(), ["10.00", "10.00", "0.00"]);
 }
 

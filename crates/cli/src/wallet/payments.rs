@@ -18,7 +18,7 @@ use shardnote_protocol::{
 use shardnote_wallet::{
     Callback, ErrorKind, Operation, Outcome, PaymentEvent, PaymentOptions, PaymentOutcome,
     PaymentRequest, PaymentState, PaymentStatus, Quote, Transfer, TransferAmount, WaitTarget,
-    Wallet, generate_payment_id,
+    Wallet, WalletError, generate_payment_id,
 };
 
 use super::{
@@ -204,7 +204,12 @@ impl SendClearArguments {
         {
             wallet.sync().await?;
             let lookup = wallet.read_payment(id).await;
-            lookup.context("--id only continues a clear transfer; a new one takes none")?;
+            let (state, _) =
+                lookup.context("--id only continues a clear transfer; a new one takes none")?;
+            ensure!(
+                state != PaymentState::Cancelled,
+                WalletError::PaymentCancelled
+            );
             ensure!(
                 !wallet.list_payment_parts(id).await?.is_empty(),
                 "another command is still preparing id=\"{id}\""
