@@ -7,6 +7,7 @@ use shardnote_protocol::{builder::PlannedOutput, encryption::OutputRole, text::P
 use crate::{
     error::{Result, WalletError},
     legacy::payment_ids::find_last_transfer,
+    orders::list_id_receipts,
     payment::{CANCELLATION_PART_INDEX, derive_cancellation_id, is_derived_id},
     payroll::run_barriers,
     plan::{DueRequest, Job, Operation, Step, check_lag},
@@ -81,9 +82,26 @@ pub(crate) async fn cancel_payment(
     }
 }
 
+/// Refuses an `id` that the wallet knows only as that of its own request. A cancellation stops no
+/// payer of a request, so its result would call a paid or payable order unpaid.
+fn check_not_request(store: &Store, id: &PaymentId) -> Result<()> {
+    let is_payment = store.read_payroll_state(id, false)?.is_some()
+        || read_single_state(store, id, false)?.is_some()
+        || store.read_part(&derive_cancellation_id(id), 0)?.is_some();
+    if is_payment || (store.read_request(id)?.is_none() && list_id_receipts(store, id)?.is_empty())
+    {
+        return Ok(());
+    }
+    Err(WalletError::from_invalid_argument(format!(
+        "id=\"{id}\" belongs to a request of this wallet, and a request cannot be cancelled; cancel an outgoing payment with the same id on the copy that made it"
+    )))
+}
+
 async fn run_steps(payer: &Payer, id: &PaymentId, options: &PaymentOptions) -> Result<()> {
     let (context, cancellation_id) = (&payer.context, derive_cancellation_id(id));
     let sync = (payer.await_backend(payer.backend.sync_before_spend(), options)).await?;
+    let owned_id = id.clone();
+    (context.read_store(move |store| check_not_request(store, &owned_id))).await?;
     wait_for_unknown_transfer(payer, id, sync, options).await?;
     let mut conflicts = ConflictCounter::default();
     loop {

@@ -218,3 +218,29 @@ async fn stale_copy_does_not_cancel_what_may_be_a_clear_transfer() {
     let canceller = harness.open_wallet("founder", &[&stale_gateway]).await;
     assert_eq!(cancel_id(&canceller, &id).await, Err("stale"));
 }
+
+/// A cancellation stops no payer of the wallet's own invoice, so it must not call that id unpaid.
+#[tokio::test]
+async fn id_of_an_own_request_is_cancelled_only_if_it_also_has_a_payment() {
+    let harness = Harness::start().await;
+    let customer = harness.create_founder(1000).await;
+    let (shop, mnemonic) = harness.create_wallet("shop", 0).await;
+    let invoice = issue_invoice(&shop, build_terms("paid", 100)).await;
+    pay_and_settle(&customer, &build_invoice_payment("purchase", &invoice)).await;
+    issue_invoice(&shop, build_terms("open", 12)).await;
+    let copy = harness.restore_wallet("copy", 0, &mnemonic).await;
+    for (wallet, id) in [(&shop, "open"), (&shop, "paid"), (&copy, "paid")] {
+        let result = cancel_id(wallet, &id.parse().unwrap()).await;
+        assert_eq!(result, Err("invalid_argument"), "id={id}");
+    }
+    assert_eq!(fetch_private_balance(&shop).await, 100);
+
+    let payee = harness.create_wallet("payee", 1).await.0;
+    harness.cut_off_shard(1);
+    harness.lock_chains().advance_epochs(12);
+    let repayment = build_request("paid", payee.address(), 7);
+    let outcome = shop.pay(&repayment, &build_delay_options()).await;
+    assert_eq!(outcome.unwrap().status, PaymentStatus::Refunded);
+    assert_eq!(cancel_id(&copy, &repayment.id).await, Ok(()));
+    assert_cancelled(&shop, &repayment).await;
+}
