@@ -21,9 +21,20 @@ payslip rule and three refusals are gone, so the three files that they wrongly r
 - An unknown label with a date ("Acme: January 2027") counts as a plain title, because it adds no case that a title lacks.
 - `单位` also introduces a company, so a value that ends like an organization's name is harmless.
 
-**Rejected.** Treating a row that equals the sum of the others as a balancing debit: wages of 10, 20 and 30 are ordinary.
+**Files written without sight of the code.** A model wrote 32 ordinary and 60 misleading files in five languages. The first reader
+demanded an option for 17 of the ordinary ones, and accepted 20 of the misleading ones. These rules followed, and the files are
+in `tests/payroll_files`:
+
+- A clerk's remark ("Notes", `备注`) is no memo. It was free text, so "already paid in cash" was paid. Its words must now be known to be harmless.
+- A constant status must be a known value, and two rows of one address without a name must agree in all but the sent memo.
+- A missing last page, a last amount that is cut off, leading zeros and a Chinese total in words that differs are doubts.
+- So is a first or last row with the sum of the others, as a batch's debit has. Wages of 10, 20 and 30 are ordinary, so it takes 3 other rows, or cents.
+
+The harmless lists generalize poorly. With all 32 files read, 11 of 12 new ordinary files still needed an option, until the lists
+grew again and name headers were recognized word by word. Expect a real export to need `--total` fairly often.
 
 **Cost.** Department titles, itemized rows, a worker without an amount, and an unknown name column in under 8 rows now need `--total`.
 The crate grew, because the harmless forms of titles and signature lines take more code than the deleted refusals.
 
-**Remaining case.** An unknown plain title on a first payroll in thousands, or on a file of only deductions, is paid as displayed.
+**Remaining case.** An unknown plain title on a first payroll in thousands, or on a file of only deductions, is paid as displayed. So are
+titles such as "Draft" and "Annual salaries", a remark in a title or after an approver's name, and a constant column under an unknown header, such as `D/C`.

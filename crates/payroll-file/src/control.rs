@@ -7,22 +7,43 @@ use std::collections::HashSet;
 
 use crate::{
     columns::Columns,
+    completeness::{
+        PAGE_WORDS, check_balancing_row, check_last_amount, check_padding, check_page_count,
+    },
     error::PayrollFileError,
-    headers::{HeaderKind, is_harmless_header, is_note_header, is_selector_header},
+    headers::{
+        HeaderKind, is_harmless_header, is_note_header, is_remark_header, is_row_number_header,
+        is_selector_header,
+    },
     margins::{Sums, check_margin},
     number::Number,
     persons::AddressRows,
     qualifiers::{changes_meaning, find_qualifier},
+    remarks::is_harmless_remark,
     table::{Cell, CellKind, Row, Table, fold_label},
     words::{
-        EXCLUSION_NOTES, PAYSLIP_WORDS, UNIT_LABELS, WordList, has_warning_word, list_words,
-        states_plain_unit,
+        EXCLUSION_NOTES, PAYSLIP_WORDS, UNIT_LABELS, WordList, has_date, has_warning_word,
+        list_words, states_plain_unit,
     },
 };
 
 /// From this many wages on, a column whose values all differ is an identifier.
 const MIN_IDENTIFIER_ROW_COUNT: usize = 8;
-const PAGE_WORDS: WordList = WordList::new("page of seite von página de 第 页 共");
+/// The values of a type that describes the worker or the account.
+const WORKER_KINDS: WordList = WordList::new(
+    "fulltime parttime permanent temporary casual contract contractor employee intern hourly salaried \
+     checking savings vollzeit teilzeit minijob cdi cdd fijo temporal 全职 兼职 正式 临时 实习 试用",
+);
+/// What a status, type or method may be in every row.
+const DUE_VALUES: WordList = WordList::new(
+    "approved active ok ready pending open new due unpaid submitted confirmed final valid regular normal \
+     salary salaries wage wages payroll pay net bonus monthly weekly hourly salaried employee permanent \
+     full part time contract sala credit c cr bank transfer direct deposit ach sepa bacs neft eft wire \
+     wallet shardnote checking savings current total payment payout staff \
+     aktiv freigegeben offen lohn gehalt überweisung actif validé salaire virement cdi \
+     activo aprobado pendiente nómina sueldo transferencia abono \
+     正常 在职 正式 已审核 待发放 待发 工资 奖金 代发 转账 银行 贷",
+);
 
 /// Why the sum of a file's amounts may not be what is due.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, thiserror::Error)]
@@ -46,6 +67,8 @@ impl Doubt {
 pub(crate) struct ClassifiedRows<'a> {
     /// At least one.
     pub wages: Vec<&'a Row>,
+    /// The amounts of the first and the last wage.
+    pub edge_amounts: [u64; 2],
     pub address_rows: &'a AddressRows<'a>,
     /// The totals and subtotals, which are correct.
     pub totals: Vec<&'a Row>,
@@ -114,25 +137,48 @@ pub(crate) fn list_doubts(
     for address_rows in rows.address_rows.list_shared() {
         doubts.extend(check_items(columns, address_rows));
     }
+    doubts.extend(check_page_count(rows.skipped));
+    doubts.extend(check_last_amount(table, columns, &rows.wages));
+    doubts.extend(check_padding(columns, &rows.wages));
+    doubts.extend(check_balancing_row(
+        &rows.wages,
+        rows.edge_amounts,
+        rows.sums.total,
+    ));
     doubts.sort_by_key(|doubt| doubt.line);
     doubts.dedup_by_key(|doubt| doubt.line);
     Ok(doubts)
 }
 
-/// Keeps symbols, because `($)` and `(¥)` label different tables.
+/// Omits page numbers. Keeps symbols, because `($)` and `(¥)` label different tables.
 fn fold_row(row: &Row) -> Vec<String> {
-    row.get_filled_cells().iter().map(Cell::fold_case).collect()
+    let is_page_number =
+        |cell: &Cell| cell.text.contains(char::is_alphabetic) && has_only_filler([cell]);
+    (row.get_filled_cells().iter())
+        .filter(|cell| !is_page_number(cell))
+        .map(Cell::fold_case)
+        .collect()
 }
 
 fn is_text(cell: &Cell) -> bool {
     !cell.text.is_empty() && cell.kind == CellKind::Text && Number::from_cell(cell).is_none()
 }
 
+/// A workbook stores a date as a count of days, which no time or percentage reaches.
+fn is_workbook_date(cell: &Cell) -> bool {
+    const YEAR_2000_IN_DAYS: f64 = 36_526.0;
+    cell.kind == CellKind::NonMonetaryNumber
+        && (cell.text.parse()).is_ok_and(|day_count: f64| day_count >= YEAR_2000_IN_DAYS)
+}
+
 /// Finds a separator, an unused row of a template and a page number.
 fn is_filler(row: &Row) -> bool {
-    let words: Vec<_> = row
-        .cells
-        .iter()
+    has_only_filler(&row.cells)
+}
+
+fn has_only_filler<'a>(cells: impl IntoIterator<Item = &'a Cell>) -> bool {
+    let words: Vec<_> = cells
+        .into_iter()
         .flat_map(|cell| list_words(&cell.text))
         .collect();
     let is_page = words
@@ -185,14 +231,30 @@ fn check_column(columns: &Columns, index: usize, wages: &[&Row]) -> Option<Doubt
     };
     let is_excluded = |row: &&&Row| EXCLUSION_NOTES.contains(&row.get_cell(index).text);
     if is_note_header(label) || Some(index) == columns.memo_index {
-        return wages
-            .iter()
-            .find(is_excluded)
-            .map(|row| build_doubt(row, ""));
+        // A remark on every wage singles out none, like a title.
+        let is_constant = wages.len() > 1
+            && (wages.iter()).all(|row| row.get_cell(index) == wages[0].get_cell(index));
+        let is_remark =
+            is_remark_header(label) && Some(index) != columns.memo_index && !is_constant;
+        let mut checked_texts = HashSet::new();
+        return (wages.iter())
+            .filter(|row| checked_texts.insert(&row.get_cell(index).text))
+            .find(|row| is_excluded(row) || is_remark && !is_harmless_remark(columns, row, index))
+            .map(|row| build_doubt(row, ", so the row may not be due"));
     }
     if is_harmless_header(label) {
-        return None;
+        // A remark can follow a name, as in "Bo (void)".
+        let has_exclusion = |row: &&&Row| {
+            let mut remarks = row.get_cell(index).text.split(['(', '（', '[']).skip(1);
+            remarks.any(|remark| EXCLUSION_NOTES.contains(remark))
+        };
+        return wages
+            .iter()
+            .find(has_exclusion)
+            .map(|row| build_doubt(row, ", so the row may not be due"));
     }
+    // "State tax" holds an amount.
+    let is_selector = is_selector_header(label) && !PAYSLIP_WORDS.matches_part(label);
     let first_cell = wages[0].get_cell(index);
     let first_text = first_cell.fold_case();
     let Some(other_row) = wages
@@ -201,21 +263,44 @@ fn check_column(columns: &Columns, index: usize, wages: &[&Row]) -> Option<Doubt
     else {
         let is_other_unit = UNIT_LABELS.matches_part(label) && !states_plain_unit(&first_cell.text);
         let has_warning = is_text(first_cell) && has_warning_word(&first_cell.text);
-        return (is_other_unit || has_warning || is_excluded(&&wages[0]))
+        let is_known =
+            |word: &String| DUE_VALUES.remove_from(word).is_empty() || states_plain_unit(word);
+        // "State" is more often a part of an address.
+        let is_unknown_status = is_selector
+            && is_text(first_cell)
+            && fold_label(label) != "state"
+            && !list_words(&first_cell.text).iter().all(is_known);
+        return (is_other_unit || has_warning || is_unknown_status || is_excluded(&&wages[0]))
             .then(|| build_doubt(wages[0], ""));
     };
-    let values: HashSet<_> = wages
-        .iter()
-        .map(|row| row.get_cell(index).fold_case())
-        .collect();
-    let is_identifier = wages.len() >= MIN_IDENTIFIER_ROW_COUNT && values.len() == wages.len();
-    let is_flag = values
-        .iter()
-        .all(|value| ["", "0", "1"].contains(&value.as_str()));
+    let cells = wages.iter().map(|row| row.get_cell(index));
+    let describes_worker = |cell: &Cell| {
+        let is_state_code = fold_label(label) == "state"
+            && cell.text.len() == 2
+            && cell.text.bytes().all(|byte| byte.is_ascii_uppercase());
+        is_state_code || WORKER_KINDS.contains(&cell.text)
+    };
+    if cells.clone().all(describes_worker) {
+        return None;
+    }
+    let is_identifier = || {
+        let mut values = HashSet::new();
+        wages.len() >= MIN_IDENTIFIER_ROW_COUNT
+            && cells.clone().all(|cell| values.insert(cell.fold_case()))
+    };
+    let is_flag = cells
+        .clone()
+        .all(|cell| ["", "0", "1"].contains(&cell.text.as_str()));
+    // A workbook's date in only some rows marks them, as under "Paid on".
+    let has_sparse_dates =
+        cells.clone().any(|cell| cell.text.is_empty()) && cells.clone().any(is_workbook_date);
     // A dash stands for 0 in accounting formats.
-    let has_text = (wages.iter().map(|row| row.get_cell(index)))
-        .any(|cell| is_text(cell) && !cell.text.trim_matches(['-', '–', '—', '/']).is_empty());
-    (is_selector_header(label) || is_flag || has_text && !is_identifier).then(|| {
+    let mut checked_texts = HashSet::new();
+    let has_text = (cells
+        .clone()
+        .filter(|cell| checked_texts.insert(&cell.text)))
+    .any(|cell| is_text(cell) && !cell.text.trim_matches(['-', '–', '—', '/']).is_empty());
+    (is_selector || is_flag || has_sparse_dates || has_text && !is_identifier()).then(|| {
         let detail = format!(
             ", but {:?} on line {}, so the rows may not all be due",
             first_cell.text, wages[0].line_number
@@ -227,15 +312,22 @@ fn check_column(columns: &Columns, index: usize, wages: &[&Row]) -> Option<Doubt
 /// Several rows of one address may be the items of a payslip, or an old and a new version of it.
 fn check_items(columns: &Columns, rows: &[&Row]) -> Option<Doubt> {
     let indexes = columns.list_other_indexes().chain(columns.memo_index);
-    let indexes: Vec<_> = indexes
-        .filter(|&index| columns.classify_column(index) != HeaderKind::Person)
-        .collect();
+    let (person_indexes, indexes): (Vec<_>, Vec<_>) = indexes
+        .filter(|&index| !is_row_number_header(columns.get_label(index)))
+        .partition(|&index| columns.classify_column(index) == HeaderKind::Person);
     rows[1..].iter().find_map(|row| {
         let index = indexes.iter().copied().find(|&index| {
             let cells = [rows[0], row].map(|row| row.get_cell(index));
             let is_note = is_note_header(columns.get_label(index)) || Some(index) == columns.memo_index;
-            let is_item = |cell: &&Cell| {
-                is_text(cell) && (!is_note || PAYSLIP_WORDS.matches_part(&cell.text) || has_warning_word(&cell.text))
+            // Without a name, any column that the payee does not receive may tell two persons apart.
+            let may_name_person = person_indexes.is_empty() && Some(index) != columns.memo_index;
+            let is_item = |cell: &&Cell| match is_note {
+                _ if may_name_person => true,
+                true => PAYSLIP_WORDS.matches_part(&cell.text) || has_warning_word(&cell.text),
+                false => {
+                    let is_period = columns.classify_column(index) == HeaderKind::Detail && has_date(&cell.text);
+                    is_text(cell) || is_period || is_workbook_date(cell)
+                }
             };
             cells.iter().any(is_item) && fold_label(&cells[0].text) != fold_label(&cells[1].text)
         })?;

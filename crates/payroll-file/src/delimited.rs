@@ -38,6 +38,7 @@ pub(crate) fn read_table(
     let mut table = Table {
         encoding: Some(encoding),
         delimiter: Some(delimiter),
+        lacks_final_line_break: !text.ends_with('\n'),
         is_encoding_guessed: !is_encoding_named && encoding != encoding_rs::UTF_8,
         ..Table::default()
     };

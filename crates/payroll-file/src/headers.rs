@@ -40,7 +40,9 @@ const HEADERS: [(HeaderKind, &str); 7] = [
         HeaderKind::Net,
         "net netpay netamount netsalary netwage netwages netpayable payable amountpayable topay \
          amounttopay amountdue takehomepay netto nettolohn auszahlung auszahlungsbetrag netàpayer \
-         neto líquido 实发 实发工资 实发金额 实付金额 實發 實發工資 實發金額",
+         neto líquido netoapagar netoapercibir netoarecibir líquidoapercibir líquidoapagar salarioneto \
+         sueldoneto salairenet netpayé montantnet nettogehalt nettobetrag überweisungsbetrag \
+         totalnet totalnetpay totalpayable totaltopay totalapagar totalàpayer 实发合计 实发数 实发薪资 实领 实领工资 實領 实发 实发工资 实发金额 实付金额 實發 實發工資 實發金額",
     ),
     (
         HeaderKind::Amount,
@@ -59,11 +61,14 @@ const HEADERS: [(HeaderKind, &str); 7] = [
          personalnummer nom prénom matricule nombre nome naam 姓名 名字 员工 員工 员工姓名 員工姓名 \
          工号 工號 员工编号 員工編號 \
          beneficiary beneficiaryname recipient recipientname accountname accountholder empname empcode \
-         employeecode givenname familyname persnr empfänger 户名 戶名 收款户名 收款人 收款人姓名 职工姓名",
+         employeecode givenname familyname persnr empfänger 户名 戶名 收款户名 收款人 收款人姓名 职工姓名 \
+         收款人户名 收款人名称 账户名称 emp contractor mitarbeitername mitarbeiternummer personalnr kontoinhaber \
+         salarié employé bénéficiaire nomprénom nometprénom empleado trabajador beneficiario apellido \
+         apellidos nombres nombrecompleto apellidosynombre nombreyapellidos noempleado",
     ),
     (
         HeaderKind::Detail,
-        "id date paydate period month year phone mobile reference datum 编号 編號 日期 月份 电话 手机号",
+        "id date paydate period month year phone mobile reference invoiceno invoicenumber datum 编号 編號 日期 月份 电话 手机号",
     ),
     (HeaderKind::Quantity, "hours days"),
     (
@@ -80,15 +85,35 @@ const HARMLESS_WORDS: WordList = WordList::new(
      division team section group branch site store location office city street address cost centre \
      center job title position role designation occupation grade level bank account iban bic date start \
      end hire joining birth posting period month year week phone mobile email e mail gender signature \
-     abteilung kostenstelle service poste departamento cargo \
+     manager supervisor badge doj dob father s ssn ni pan uan ifsc swift sort routing country region \
+     abteilung kostenstelle bereich gruppe tätigkeit beruf funktion standort filiale eintritt eintrittsdatum geburtsdatum \
+     steuerklasse krankenkasse anrede ort telefon unterschrift \
+     service poste qualification emploi fonction civilité établissement département banque d de entrée embauche \
+     naissance téléphone émargement \
+     departamento cargo puesto categoría área centro trabajo sucursal banco dni nif nie rfc curp nss \
+     cédula código fecha ingreso antigüedad correo teléfono firma \
+     職稱 職務 職位 崗位 銀行 帳號 電話 簽名 簽收 身分證 到職 性別 职级 项目组 联系 支行 名称 所在 所属 \
      部门 部門 科室 班组 车间 门店 岗位 职务 职位 职称 工种 开户行 开户银行 银行 账号 卡号 身份证 证件 号码 号 \
      入职 发放 日期 月份 电话 手机 邮箱 性别 领款人 本人 签名 签字 签收",
 );
+/// With [`NAME_FILLERS`], the words of a header such as "Name of staff" and "Nom du salarié".
+const NAME_WORDS: WordList = WordList::new(
+    "name names surname vorname nachname nom prénom nombre nombres apellido apellidos 姓名",
+);
+const NAME_FILLERS: WordList = WordList::new(
+    "of the and first last full legal employee staff worker contractor payee s und des mitarbeiter \
+     mitarbeiters et du de salarié bénéficiaire y del completo trabajador empleado 员工 职工 工人 人员",
+);
 /// By itself, each of these may head a column that says whether or how a row is paid.
 const HARMLESS_MODIFIERS: WordList =
-    WordList::new("pay payment payroll salary code paycode paymentcode salarycode");
-const NOTE_HEADERS: WordList = WordList::new(
-    "note notes memo comment comments remark remarks message reference verwendungszweck bemerkung 备注 備註 摘要 附言 用途",
+    WordList::new("d de pay payment payroll salary code paycode paymentcode salarycode");
+/// Text for the payee.
+const MEMO_HEADERS: WordList =
+    WordList::new("memo message reference narration verwendungszweck referencia 摘要 附言 用途");
+/// Text for the clerk, which may say that a row is not due.
+const REMARK_HEADERS: WordList = WordList::new(
+    "note notes comment comments remark remarks bemerkung bemerkungen hinweis kommentar commentaire \
+     observations remarque libellé motif concepto observaciones nota notas 备注 備註",
 );
 /// The words of a header whose column can exclude a row or change its unit.
 const SELECTOR_WORDS: WordList = WordList::new(
@@ -122,7 +147,10 @@ pub(crate) fn has_quantity_symbol(text: &str) -> bool {
 /// Tells whether a column only counts the rows.
 pub(crate) fn is_row_number_header(text: &str) -> bool {
     text == "#"
-        || ["no", "nr", "sn", "row", "line", "序号", "序號"].contains(&fold_label(text).as_str())
+        || [
+            "no", "nr", "lfdnr", "n", "srno", "slno", "sno", "sn", "row", "line", "序号", "序號",
+        ]
+        .contains(&fold_label(text).as_str())
 }
 
 /// Ignores a currency, as in "Amount (CNY)", but no other remark, as in "Amount (annual)".
@@ -138,8 +166,18 @@ pub(crate) fn classify_header(text: &str) -> HeaderKind {
         HeaderKind::Net | HeaderKind::Amount | HeaderKind::Earning if has_quantity_symbol(text) => {
             HeaderKind::Unknown
         }
+        HeaderKind::Unknown if is_name_header(text) => HeaderKind::Person,
         kind => kind,
     }
+}
+
+fn is_name_header(text: &str) -> bool {
+    let is_known = |word: &String| {
+        NAME_FILLERS
+            .remove_from(&NAME_WORDS.remove_from(word))
+            .is_empty()
+    };
+    list_words(text).iter().all(is_known) && NAME_WORDS.matches_part(text)
 }
 
 /// Tells whether a column only describes the payee or the period, so that its text may vary.
@@ -156,9 +194,15 @@ pub(crate) fn is_harmless_header(text: &str) -> bool {
 }
 
 pub(crate) fn is_note_header(text: &str) -> bool {
-    NOTE_HEADERS.contains(text)
+    MEMO_HEADERS.contains(text) || is_remark_header(text)
+}
+
+pub(crate) fn is_remark_header(text: &str) -> bool {
+    REMARK_HEADERS.contains(text)
 }
 
 pub(crate) fn is_selector_header(text: &str) -> bool {
-    SELECTOR_WORDS.matches_part(text) || UNIT_LABELS.matches_part(text)
+    // `项目` is an item of a payslip, but these name a project.
+    let is_project = WordList::new("项目名称 项目经理 项目负责人").contains(text);
+    SELECTOR_WORDS.matches_part(text) && !is_project || UNIT_LABELS.matches_part(text)
 }

@@ -5,6 +5,7 @@
 //! is not known to be harmless becomes a [`Doubt`], which a control total resolves.
 
 mod columns;
+mod completeness;
 mod control;
 mod delimited;
 mod error;
@@ -12,8 +13,10 @@ mod headers;
 mod margins;
 mod number;
 mod number_format;
+mod numerals;
 mod persons;
 mod qualifiers;
+mod remarks;
 mod rows;
 mod shifts;
 mod table;

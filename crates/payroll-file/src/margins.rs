@@ -9,11 +9,12 @@ use crate::{
     error::{PayrollFileError, RowError},
     headers::is_selector_header,
     number::{DecimalSeparator, Number},
+    numerals::parse_financial_numerals,
     table::{Cell, CellKind, Row},
-    totals::is_totals_label,
+    totals::{is_totals_label, is_totals_word},
     words::{
-        DEDUCTION_WORDS, HARMLESS_LABELS, UNIT_LABELS, WordList, has_date, has_warning_word,
-        list_words, states_plain_unit,
+        DEDUCTION_WORDS, HARMLESS_LABELS, MONTHS, SIGNATURE_FILLERS, UNIT_LABELS, WordList,
+        has_date, has_qualified_currency, has_warning_word, list_words, states_plain_unit,
     },
 };
 
@@ -21,9 +22,11 @@ use crate::{
 const SUM_WORDS: WordList = WordList::new(
     "grand batch control amount net pay payroll wages payments due to of 总金额 金额 实发 工资",
 );
+const NAME_PREPOSITIONS: WordList = WordList::new("by on von durch par à por");
 const SUM_LABELS: WordList = WordList::new("总金额 總金額 总额");
-const COUNT_LABELS: WordList =
-    WordList::new("count rows records employees workers headcount anzahl 笔数 人数");
+const COUNT_LABELS: WordList = WordList::new(
+    "count rows records employees workers headcount anzahl nombre empleados trabajadores 笔数 人数",
+);
 
 /// What a file may state about its wages.
 #[derive(Clone, Copy)]
@@ -67,16 +70,15 @@ fn is_known_label(text: &str) -> bool {
 }
 
 fn is_sum_label(text: &str) -> bool {
-    let is_label = |word: &str| is_totals_label(&Cell::from_text(word));
     let rests: Vec<_> = list_words(text)
         .iter()
         .map(|word| SUM_WORDS.remove_from(word))
         .collect();
-    (SUM_LABELS.matches_part(text) || rests.iter().any(|rest| is_label(rest)))
+    (SUM_LABELS.matches_part(text) || rests.iter().any(|rest| is_totals_word(rest)))
         && (SUM_LABELS.contains(text)
             || rests
                 .iter()
-                .all(|rest| is_label(rest) || states_plain_unit(rest)))
+                .all(|rest| is_totals_word(rest) || states_plain_unit(rest)))
 }
 
 /// Splits `A: 1  B: 2` into its labels and values. The colon of a time of day is no separator.
@@ -165,10 +167,15 @@ fn is_harmless(entry: &Entry, sums: Sums, allows_titles: bool) -> bool {
     let text = format!("{label} {}", value.text);
     let is_number = Number::from_cell(value).is_some();
     if has_warning_word(label)
+        || parse_financial_numerals(&value.text).is_some_and(|stated| stated != sums.total)
         || !is_number && has_warning_word(&value.text)
         || is_selector_header(label) && !UNIT_LABELS.matches_part(label)
     {
         return false;
+    }
+    if parse_financial_numerals(&value.text).is_some() && HARMLESS_LABELS.matches_part(&value.text)
+    {
+        return true;
     }
     if HARMLESS_LABELS.matches_part(label)
         && !COUNT_LABELS.matches_part(label)
@@ -198,6 +205,7 @@ fn is_harmless(entry: &Entry, sums: Sums, allows_titles: bool) -> bool {
         has_date(word) || word.starts_with(|character: char| character.is_ascii_digit())
     });
     match (label.is_empty(), allows_titles) {
+        (_, true) if has_qualified_currency(&text) => false,
         (true, true) => true,
         (false, true) => has_date(&value.text) || is_sum_label(label),
         // A signature line has no colon, and a totals label may lack its value.
@@ -205,24 +213,24 @@ fn is_harmless(entry: &Entry, sums: Sums, allows_titles: bool) -> bool {
             is_date
                 || HARMLESS_LABELS.contains(&value.text)
                 || is_sum_label(&value.text)
-                || starts_with_signature(&words)
+                || is_signature_line(&words)
         }
         (false, false) => is_sum_label(label) || is_date && !words.is_empty(),
     }
 }
 
-/// Finds "Prepared by Ana Li" and "制表人".
-fn starts_with_signature(words: &[String]) -> bool {
-    match words {
-        [word] => HARMLESS_LABELS
-            .remove_from(word)
-            .trim_end_matches('人')
-            .is_empty(),
-        [first, second, ..] => {
-            HARMLESS_LABELS.contains(first) && ["by", "on", "von"].contains(&second.as_str())
-        }
-        [] => true,
-    }
+/// Finds "Prepared by Ana Li", "Erstellt am 31.01.2027" and "制表人".
+fn is_signature_line(words: &[String]) -> bool {
+    let is_known = |word: &String| {
+        let rest = SIGNATURE_FILLERS.remove_from(&HARMLESS_LABELS.remove_from(word));
+        (MONTHS.remove_from(&rest).bytes()).all(|byte| byte.is_ascii_digit())
+    };
+    let introduces_name = matches!(words, [first, second, ..]
+        if HARMLESS_LABELS.contains(first) && NAME_PREPOSITIONS.contains(second));
+    // "Hamburg, den 31.01.2027" names the place of a signature.
+    let is_place_and_date = matches!(words, [_, article, day, .., year]
+        if ["den", "le"].contains(&article.as_str()) && day.parse::<u8>().is_ok() && has_date(year));
+    introduces_name || is_place_and_date || words.iter().all(is_known)
 }
 
 /// Returns the doubts about `rows`. Text that has no label is a title if `allows_titles`, and otherwise

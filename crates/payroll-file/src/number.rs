@@ -61,10 +61,13 @@ impl<'a> Number<'a> {
         let is_other_numeral = |character: char| {
             character.is_numeric() && !matches!(character, '0'..='9' | '０'..='９')
         };
-        if cell.text.contains(is_other_numeral) {
+        if !cell.text.contains(char::is_numeric) || cell.text.contains(is_other_numeral) {
             return None;
         }
-        let text = remove_abbreviation_points(&cell.text.nfkc().collect::<String>())?;
+        let text = match cell.text.is_ascii() {
+            true => remove_abbreviation_points(&cell.text)?,
+            false => remove_abbreviation_points(&cell.text.nfkc().collect::<String>())?,
+        };
         let text = expand_exponent(&text).unwrap_or(text);
         let is_magnitude_edge =
             |character: char| character.is_ascii_digit() || ".,".contains(character);

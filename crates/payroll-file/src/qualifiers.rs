@@ -4,7 +4,7 @@ use crate::{
     headers::{HeaderKind, classify_header, has_quantity_symbol},
     number::Number,
     table::{Row, fold_label},
-    words::{DEDUCTION_WORDS, states_plain_unit},
+    words::{DEDUCTION_WORDS, HARMLESS_LABELS, has_date, states_plain_unit},
 };
 
 /// Returns a further label of the column `amount_index` and its row, such as "Year to date" above "Net".
@@ -24,7 +24,8 @@ pub(crate) fn find_qualifier<'a>(
             let (index, cell) = cells.rev().find(|(_, cell)| !cell.text.is_empty())?;
             // Net pay follows a group of deductions, and is never a part of it.
             let ends_earlier = index < amount_index && DEDUCTION_WORDS.contains(&cell.text);
-            (index >= money_indexes[0] && !ends_earlier).then_some((&rows[0], cell))
+            (index >= money_indexes[0] && !ends_earlier && !states_date(&cell.text))
+                .then_some((&rows[0], cell))
         });
     let labels_below = (leading_rows[header_index..].windows(2))
         .take_while(|rows| are_adjacent(rows) && !names_person(header, &rows[1]))
@@ -34,6 +35,20 @@ pub(crate) fn find_qualifier<'a>(
     (labels_above.chain(labels_below))
         .map(|(row, cell)| (row, cell.text.as_str()))
         .find(|(_, label)| changes_meaning(header_text, label))
+}
+
+/// Finds "Date: 2027-01-31" and "2027年1月", but not a year by itself, which may label an annual sum.
+fn states_date(text: &str) -> bool {
+    let date = match text.split_once([':', '：']) {
+        Some((label, date)) if HARMLESS_LABELS.matches_part(label) => date,
+        _ => text,
+    };
+    let runs = date.split(|character: char| !character.is_ascii_digit());
+    has_date(date)
+        && matches!(runs.filter(|run| !run.is_empty()).count(), 2 | 3)
+        && date
+            .chars()
+            .all(|character| character.is_ascii_digit() || " ./-年月日份".contains(character))
 }
 
 /// In a text file, a row with a line break in a cell takes several lines.

@@ -147,6 +147,7 @@ impl<'a, P> RowReader<'a, P> {
         let memos = self.rows.iter().map(|row| row.memo.to_string());
         let rows = ClassifiedRows {
             wages: self.wages.iter().map(|&(row, _)| row).collect(),
+            edge_amounts: [0, self.rows.len() - 1].map(|index| self.rows[index].amount),
             address_rows: &self.address_rows,
             totals: self.totals_rows.iter().map(|totals| totals.row).collect(),
             skipped: &self.skipped_rows,

@@ -62,6 +62,8 @@ pub(crate) struct Table {
     pub encoding: Option<&'static Encoding>,
     /// Of a text file.
     pub delimiter: Option<char>,
+    /// Of a text file.
+    pub lacks_final_line_break: bool,
     /// Whether the bytes are also valid text in other encodings.
     pub is_encoding_guessed: bool,
 }
@@ -113,6 +115,11 @@ impl Cell {
 
 /// Folds letter case, full-width forms, spaces and punctuation, for comparing headers and labels.
 pub(crate) fn fold_label(text: &str) -> String {
+    if text.is_ascii() {
+        let mut label = text.to_ascii_lowercase();
+        label.retain(|character| character.is_ascii_alphanumeric());
+        return label;
+    }
     text.nfkc()
         .filter(|character| character.is_alphanumeric())
         .flat_map(char::to_lowercase)

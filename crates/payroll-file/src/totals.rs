@@ -2,10 +2,13 @@
 
 use std::collections::HashMap;
 
-use crate::table::{Cell, Row, Table, fold_label};
+use crate::{
+    table::{Cell, Row, Table, fold_label},
+    words::is_ideographic,
+};
 
 /// Labels that mark a totals row even where its amount could be one wage, folded.
-const TOTALS_LABELS: [&str; 20] = [
+const TOTALS_LABELS: [&str; 22] = [
     "total",
     "totals",
     "subtotal",
@@ -19,6 +22,7 @@ const TOTALS_LABELS: [&str; 20] = [
     "gesamtbetrag",
     "totales",
     "totale",
+    "totaux",
     "totaal",
     "итого",
     "合计",
@@ -26,15 +30,26 @@ const TOTALS_LABELS: [&str; 20] = [
     "总计",
     "總計",
     "小计",
+    "小計",
 ];
 
-/// Also accepts a label with a name, such as `Kitchen Total`. `Sum` is a surname too.
+/// `word` must be folded.
+pub(crate) fn is_totals_word(word: &str) -> bool {
+    TOTALS_LABELS.contains(&word)
+}
+
+/// Also accepts a label with a name, such as `Kitchen Total` and `厨房小计`. `Sum` is a surname too.
 pub(crate) fn is_totals_label(cell: &Cell) -> bool {
-    let words = cell.text.split_whitespace().map(fold_label);
-    (words
-        .filter(|word| word != "sum")
-        .chain([fold_label(&cell.text)]))
-    .any(|label| TOTALS_LABELS.contains(&label.as_str()))
+    let is_label = |text: &str| {
+        (TOTALS_LABELS.iter())
+            .any(|&label| text == label || is_ideographic(label) && text.ends_with(label))
+    };
+    // Most cells of a large file are numbers.
+    cell.text.contains(char::is_alphabetic)
+        && (cell.text.split_whitespace().map(fold_label))
+            .filter(|word| word != "sum")
+            .chain([fold_label(&cell.text)])
+            .any(|label| is_label(&label))
 }
 
 /// Returns the lines of those `wages` that have a totals label by itself, or any one and the sum of
@@ -69,8 +84,7 @@ pub(crate) fn list_totals_with_address(
     }
     candidates.retain(|&(row, section_index, address, amount)| {
         let mut labels = row.cells.iter().map(|cell| fold_label(&cell.text));
-        let has_bare_label =
-            labels.any(|label| label != "sum" && TOTALS_LABELS.contains(&label.as_str()));
+        let has_bare_label = labels.any(|label| label != "sum" && is_totals_word(&label));
         if has_bare_label && !groups.is_empty() {
             return true;
         }

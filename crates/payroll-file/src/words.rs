@@ -33,12 +33,25 @@ pub(crate) const HARMLESS_LABELS: WordList = WordList(
      organisation department branch site location address phone tel email contact bank account batch \
      reference ref no number id page report title payroll wages salaries sep prepared preparer author \
      created generated printed exported issued approved approver authorized authorised checked reviewed \
-     verified signed signature manager accountant director endofreport \
+     verified signed signature manager accountant director endofreport frequency schedule run signatory \
+     ein abn pan tan vat fax website user \
      datum zeitraum monat abrechnungsmonat firma seite erstellt geprüft genehmigt unterschrift \
-     période mois société fecha periodo empresa página \
+     abrechnungszeitraum jahr stand ort berater mandant betriebsnummer steuernummer arbeitgeber \
+     auftraggeber abteilung bearbeiter sachbearbeiter ersteller gedruckt druckdatum zahltag freigegeben \
+     freigabe rechnerisch stempel geschäftsführer geschäftsführung buchhaltung \
+     période mois société année entreprise employeur établissement adresse siret siren ape naf responsable fait \
+     établi édité imprimé préparé vérifié validé approuvé visa cachet gérant direction directeur comptable \
+     fecha periodo empresa página período mes año cif nif rfc ruc nit cuit ordenante razón gerencia dirección domicilio \
+     elaboró revisó autorizó elaborado revisado autorizado aprobado sello gerente contador \
      日期 时间 時間 月份 年月 期间 期間 周期 公司 企业 部门 部門 编制单位 填报单位 制表单位 单位名称 银行 \
      账号 批次 编号 制表 製表 填表 编制 审核 審核 复核 审批 批准 核准 经理 经办 负责人 主管 会计 财务 出纳 \
-     签字 签名 簽名 盖章 大写",
+     签字 签名 簽名 盖章 大写 大寫 覆核 經理 經辦 負責人 會計 財務 出納 董事长 领导 人事 所属期 制单 \
+     名称 组长 理事长 专管员 劳资 厂长 店长 校长 主任",
+);
+/// May stand between the labels of a signature line, as in "Firma y sello de la empresa".
+pub(crate) const SIGNATURE_FILLERS: WordList = WordList(
+    "and of the on at by finance financial hr general managing chief name stamp und am um den der des \
+     et du de la le l paie bon pour paiement y el del vo bo 人 总 總 单位",
 );
 /// Introduce the unit of the amounts.
 pub(crate) const UNIT_LABELS: WordList = WordList(
@@ -47,17 +60,21 @@ pub(crate) const UNIT_LABELS: WordList = WordList(
 );
 /// May stand between a unit's label and the currency.
 const UNIT_FILLERS: WordList = WordList(
-    "all alle are is in en of stated shown expressed wage wages payroll amount 金额 金額 货币",
+    "all alle are is in en of stated shown expressed wage wages salary salaries pay net payroll amount 金额 金額 货币",
 );
 const CURRENCY_NAMES: WordList = WordList(
     "yuan euro euros dollar dollars pound pounds franc francs franken rupees shillings pesos naira \
      人民币元 元人民币 人民幣 新台幣",
 );
+const CURRENCY_COUNTRIES: WordList =
+    WordList("us canadian australian singapore british swiss indian kenyan mexican");
 /// In Chinese, the label of a unit also introduces an organization.
 const ORGANIZATION_SUFFIXES: WordList = WordList("公司 合作社 集团 中心 学校 医院 厂 店 局");
 pub(crate) const MONTHS: WordList = WordList(
     "january february march april may june july august september october november december \
-     jan feb mar apr jun jul aug sep sept oct nov dec",
+     jan feb mar apr jun jul aug sep sept oct nov dec januar februar märz mai juni juli oktober dezember \
+     janvier février mars avril juin juillet août septembre octobre novembre décembre \
+     enero febrero marzo abril mayo junio julio agosto septiembre octubre noviembre diciembre",
 );
 
 /// Returns the folded runs of letters and digits of `text`.
@@ -70,7 +87,7 @@ pub(crate) fn list_words(text: &str) -> Vec<String> {
         .collect()
 }
 
-fn is_ideographic(word: &str) -> bool {
+pub(crate) fn is_ideographic(word: &str) -> bool {
     word.starts_with(|character| matches!(character, '\u{4e00}'..='\u{9fff}'))
 }
 
@@ -139,6 +156,28 @@ pub(crate) fn states_plain_unit(text: &str) -> bool {
             || CURRENCY_NAMES.contains(&rest)
             || is_organization(&rest)
     })
+}
+
+/// Finds a currency with an unknown qualifier, which may be a multiple, as in "k€" and "en miles de pesos".
+pub(crate) fn has_qualified_currency(text: &str) -> bool {
+    let is_currency = |word: &str| is_currency_label(word) || CURRENCY_NAMES.contains(word);
+    // `MX$` names a country.
+    let has_prefix = |word: &str| {
+        (word.strip_prefix(['k', 'K', 'M', 'T']))
+            .is_some_and(|rest| is_currency(rest) && !(rest.len() == 2 && rest.ends_with('$')))
+    };
+    let text = text.replace('(', " in ");
+    let words: Vec<_> = text
+        .split(|character: char| character.is_whitespace() || "'’.,)".contains(character))
+        .filter(|word| !["", "of", "de", "d"].contains(word))
+        .collect();
+    words.iter().any(|word| has_prefix(word))
+        || words.windows(3).any(|words| {
+            ["in", "en"].contains(&words[0].to_lowercase().as_str())
+                && is_currency(words[2])
+                && !states_plain_unit(words[1])
+                && !CURRENCY_COUNTRIES.contains(words[1])
+        })
 }
 
 fn is_year(digits: &str) -> bool {

@@ -56,7 +56,7 @@ fn reads_rows_whose_cells_fit_their_columns() {
         "Account,Net pay,Hours\n@1,1234.50,160\n@2,987,160",
         "Account,Net pay,Employee ID\n@1,1234.50,101\n@2,987,102",
         "Account,Name,Position,Net pay,Note\n@1,x,Cook,1234.50,2027\n@2,y,Cook,987,2027",
-        "Account,Net pay,Note\n@1,1234.50,x,\n@2,987,y,",
+        "Account,Net pay,Memo\n@1,1234.50,x,\n@2,987,y,",
         "Account,Hours,Net pay,Phone\n@1,1,1234.50,\n@2,160,987.00,+4930123",
         "Account,Hours,Net pay,Reference\n@1,1,1234.50,PAY-001\n@2,160,987.00,PAY-002",
         "Account,Hours,Net pay,Period\n@1,1,1234.50,JAN 2027\n@2,160,987.00,JAN 2027",
@@ -426,7 +426,7 @@ fn refuses_a_row_whose_amount_may_be_a_neighbouring_cell() {
         assert_text_result(text, None, None);
     }
     for note in ["100% bonus", "123 Main St", "555.123.4567", "138 0013 8000"] {
-        let text = format!("Account,Net pay,Note\n@1,80,{note}");
+        let text = format!("Account,Net pay,Memo\n@1,80,{note}");
         assert_eq!(read_text(&text), Ok(vec![(1, 8_000)]));
     }
 }

@@ -91,7 +91,7 @@ fn reads_columns_that_describe_the_worker_without_a_total() {
         "Bank name",
         "E-mail",
         "Hire date",
-        "Note",
+        "Memo",
         "岗位",
         "身份证号",
         "开户行",
@@ -144,6 +144,7 @@ fn a_unit_or_a_remark_outside_the_table_requires_a_total() {
         ",,Deductions",
         "Total deductions,350",
         "Total 1960.50",
+        "应发合计：2521.50",
         "Employees: 3",
         "Period: January (amounts in fils)",
     ];

@@ -2,6 +2,7 @@
 
 mod ambiguity;
 mod control;
+mod corpus;
 mod units;
 
 use std::io::{Cursor, Read, Write};
@@ -57,7 +58,7 @@ fn reads_the_same_wages_from_every_layout() {
         "工号,姓名,钱包地址,实发金额（元）\n1,张三,@1,\"￥1,234.50\"\n2,李四,@2,９８７\n合计,,,2221.50\n",
         "to,amount\n@1,1'234.500\nSubtotal,1234.50\nto,amount\n@2,987\nSubtotal,987\nTotal,2221.50\n",
         "to,amount\n@1,1234.50\n@2,987\nYhteensä,2221.50\n",
-        "to,amount,note\n@1,1234.50,\"two\nlines\"\n@2,987,\n",
+        "to,amount,memo\n@1,1234.50,\"two\nlines\"\n@2,987,\n",
     ] {
         assert_eq!(read_text(text), Ok(EXPECTED.into()), "{text}");
     }
