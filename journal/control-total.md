@@ -31,9 +31,11 @@ in `tests/payroll_files`:
 - So is a first or last row with the sum of the others, as a batch's debit has. Wages of 10, 20 and 30 are ordinary, so it takes 3 other rows, or cents.
 
 The harmless lists generalize poorly. With all 32 files read, 11 of 12 new ordinary files still needed an option, until the lists
-grew again and name headers were recognized word by word. Expect a real export to need `--total` fairly often.
+grew again and name headers were recognized word by word. Then 7 of 10 further ones did, mostly for one unknown header. Now one
+word for a workplace makes a header harmless, and a first text column with distinct values holds the names if no other column does.
+No fresh files have tested that. Expect a real export to need `--total` often.
 
-**Cost.** Department titles, itemized rows, a worker without an amount, and an unknown name column in under 8 rows now need `--total`.
+**Cost.** Department titles, itemized rows, a worker without an amount, and an unusual remark now need `--total`.
 The crate grew, because the harmless forms of titles and signature lines take more code than the deleted refusals.
 
 **Remaining case.** An unknown plain title on a first payroll in thousands, or on a file of only deductions, is paid as displayed. So are

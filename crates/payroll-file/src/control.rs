@@ -34,6 +34,7 @@ const WORKER_KINDS: WordList = WordList::new(
     "fulltime parttime permanent temporary casual contract contractor employee intern hourly salaried \
      checking savings vollzeit teilzeit minijob cdi cdd fijo temporal 全职 兼职 正式 临时 实习 试用",
 );
+const FLAG_VALUES: WordList = WordList::new("yes y true x ja oui sí si 是");
 /// What a status, type or method may be in every row.
 const DUE_VALUES: WordList = WordList::new(
     "approved active ok ready pending open new due unpaid submitted confirmed final valid regular normal \
@@ -280,12 +281,16 @@ fn check_column(columns: &Columns, index: usize, wages: &[&Row]) -> Option<Doubt
             && cell.text.bytes().all(|byte| byte.is_ascii_uppercase());
         is_state_code || WORKER_KINDS.contains(&cell.text)
     };
-    if cells.clone().all(describes_worker) {
+    let describes_wages = || {
+        fold_label(label) == "description"
+            && (wages.iter()).all(|row| is_harmless_remark(columns, row, index))
+    };
+    if cells.clone().all(describes_worker) || describes_wages() {
         return None;
     }
     let is_identifier = || {
         let mut values = HashSet::new();
-        wages.len() >= MIN_IDENTIFIER_ROW_COUNT
+        (wages.len() >= MIN_IDENTIFIER_ROW_COUNT || may_hold_names(columns, index, wages))
             && cells.clone().all(|cell| values.insert(cell.fold_case()))
     };
     let is_flag = cells
@@ -307,6 +312,20 @@ fn check_column(columns: &Columns, index: usize, wages: &[&Row]) -> Option<Doubt
         );
         build_doubt(other_row, &detail)
     })
+}
+
+/// Under an unknown header, the names are the first text of each row, and precede the address.
+fn may_hold_names(columns: &Columns, index: usize, wages: &[&Row]) -> bool {
+    let is_first_text = |row: &&Row| {
+        let cell = row.get_cell(index);
+        row.cells.iter().position(is_text) == Some(index) && !EXCLUSION_NOTES.contains(&cell.text)
+    };
+    columns.header.is_some()
+        && index < columns.address_index
+        && (columns.list_other_indexes())
+            .all(|index| columns.classify_column(index) != HeaderKind::Person)
+        && wages.iter().all(is_first_text)
+        && !(wages.iter()).any(|row| FLAG_VALUES.contains(&row.get_cell(index).text))
 }
 
 /// Several rows of one address may be the items of a payslip, or an old and a new version of it.

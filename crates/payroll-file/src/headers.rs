@@ -3,7 +3,7 @@
 use crate::{
     number::is_currency_label,
     table::fold_label,
-    words::{UNIT_LABELS, WordList, list_words},
+    words::{UNIT_LABELS, WordList, has_warning_word, list_words},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -101,8 +101,13 @@ const NAME_WORDS: WordList = WordList::new(
     "name names surname vorname nachname nom prénom nombre nombres apellido apellidos 姓名",
 );
 const NAME_FILLERS: WordList = WordList::new(
-    "of the and first last full legal employee staff worker contractor payee s und des mitarbeiter \
+    "of the and first last full legal other given employee staff worker contractor payee s und des mitarbeiter \
      mitarbeiters et du de salarié bénéficiaire y del completo trabajador empleado 员工 职工 工人 人员",
+);
+/// One of these makes a header harmless whatever else it has, as in "Work location".
+const WORKPLACE_WORDS: WordList = WordList::new(
+    "department dept division team location site station branch office title position role trade \
+     occupation designation abteilung standort fonction emploi departamento puesto 部门 部門 岗位 职务",
 );
 /// By itself, each of these may head a column that says whether or how a row is paid.
 const HARMLESS_MODIFIERS: WordList =
@@ -186,11 +191,12 @@ pub(crate) fn is_harmless_header(text: &str) -> bool {
     matches!(
         classify_header(text),
         HeaderKind::Person | HeaderKind::Detail
-    ) || !words.is_empty()
-        && !HARMLESS_MODIFIERS.contains(text)
-        && words
-            .iter()
-            .all(|word| HARMLESS_WORDS.remove_from(word).is_empty())
+    ) || WORKPLACE_WORDS.matches_part(text) && !is_selector_header(text) && !has_warning_word(text)
+        || !words.is_empty()
+            && !HARMLESS_MODIFIERS.contains(text)
+            && words
+                .iter()
+                .all(|word| HARMLESS_WORDS.remove_from(word).is_empty())
 }
 
 pub(crate) fn is_note_header(text: &str) -> bool {

@@ -8,7 +8,7 @@ use crate::{
 };
 
 /// Labels that mark a totals row even where its amount could be one wage, folded.
-const TOTALS_LABELS: [&str; 22] = [
+const TOTALS_LABELS: [&str; 23] = [
     "total",
     "totals",
     "subtotal",
@@ -17,6 +17,7 @@ const TOTALS_LABELS: [&str; 22] = [
     "grandtotal",
     "sum",
     "summe",
+    "summen",
     "gesamt",
     "gesamtsumme",
     "gesamtbetrag",

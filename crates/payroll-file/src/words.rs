@@ -38,7 +38,7 @@ pub(crate) const HARMLESS_LABELS: WordList = WordList(
      datum zeitraum monat abrechnungsmonat firma seite erstellt geprüft genehmigt unterschrift \
      abrechnungszeitraum jahr stand ort berater mandant betriebsnummer steuernummer arbeitgeber \
      auftraggeber abteilung bearbeiter sachbearbeiter ersteller gedruckt druckdatum zahltag freigegeben \
-     freigabe rechnerisch stempel geschäftsführer geschäftsführung buchhaltung \
+     freigabe rechnerisch stempel geschäftsleitung geschäftsführer geschäftsführung buchhaltung \
      période mois société année entreprise employeur établissement adresse siret siren ape naf responsable fait \
      établi édité imprimé préparé vérifié validé approuvé visa cachet gérant direction directeur comptable \
      fecha periodo empresa página período mes año cif nif rfc ruc nit cuit ordenante razón gerencia dirección domicilio \

@@ -12,15 +12,15 @@ fn list_files(corpus: &str) -> impl Iterator<Item = (&str, &str)> {
 
 #[test]
 fn reads_ordinary_files_without_a_total() {
-    let expected = Ok(vec![(1, 125_000), (2, 98_050), (3, 70_000)]);
-    let failures: Vec<_> = list_files(include_str!("ordinary_files.txt"))
-        .map(|(name, text)| (name, read_text(text)))
-        .filter(|(_, result)| {
-            let mut result = result.clone();
-            result.iter_mut().for_each(|wages| wages.sort());
-            result != expected
-        })
-        .collect();
+    let expected = [(1, 125_000), (2, 98_050), (3, 70_000)];
+    let mut failures = Vec::new();
+    for (name, text) in list_files(include_str!("ordinary_files.txt")) {
+        let mut result = read_text(text);
+        result.iter_mut().for_each(|wages| wages.sort());
+        if result.as_deref() != Ok(&expected[..text.matches('@').count()]) {
+            failures.push((name, result));
+        }
+    }
     assert!(failures.is_empty(), "{failures:#?}");
 }
 
