@@ -122,6 +122,16 @@ fn get_clear_gain(effects: &Effects, fee: u64) -> i128 {
 }
 
 impl Checker {
+    /// Tells whether every owned shard has entered block version 4, which expires its earlier anchors (rule ANCHOR-3).
+    pub fn has_lasting_anchors(&self) -> bool {
+        (self.shards.values()).all(|shard| {
+            shard
+                .head
+                .as_ref()
+                .is_some_and(|head| head.extension.is_some())
+        })
+    }
+
     /// Returns the anchor of the newest block of an owned shard, once one is observed.
     pub fn get_anchor_opening(&self, shard: ShardId) -> Option<AnchorOpening> {
         self.shards.get(&shard)?.head.as_ref()?.anchor_opening()

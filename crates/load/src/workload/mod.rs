@@ -188,9 +188,9 @@ impl Workload {
         self.building_count + self.queue.active_count
     }
 
-    /// Tells whether all opening notes are spendable.
+    /// Tells whether all opening notes are spendable, under anchors that a first mint will not expire.
     pub fn is_funded(&self) -> bool {
-        self.missing_opening_note_count == 0
+        self.missing_opening_note_count == 0 && self.checker.has_lasting_anchors()
     }
 
     /// Lets the first payers start to prove at `start_ms`.
