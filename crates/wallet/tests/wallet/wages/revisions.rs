@@ -296,7 +296,14 @@ async fn revision_without_a_wage_refuses_a_single_payment() {
         matches!(result, Err(WalletError::PayrollIdReused)),
         "{result:?}"
     );
-    assert_eq!(pay_wages(&employer, Some(ID), &wages).await, 2);
+    // The second invoice polls during the first one's proof, and each poll would add an epoch.
+    harness.lock_chains().is_clock_stopped = true;
+    let plan = plan_wages(&employer, Some(ID), &wages).await.unwrap();
+    assert_eq!(plan.due_count, 2);
+    (employer.run_payroll(&plan, &build_saved_options()).await).unwrap();
+    drop(plan);
+    harness.lock_chains().is_clock_stopped = false;
+    assert_eq!(pay_wages(&employer, Some(ID), &wages).await, 0);
 }
 
 #[tokio::test]
