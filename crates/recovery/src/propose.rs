@@ -58,8 +58,9 @@ impl<E: Endpoints> Coordinator<'_, E> {
         let sources = list_block_sources(&tips, &zones);
         let statuses = self.synchronize_nodes(chain, &sources).await;
         let head = select_common_head(chain, &statuses)?;
-        let branch = self.find_notarized_branch(head).await;
-        let base = branch.blocks.last().map_or(head, |block| &block.header);
+        let branch = self.find_notarized_branch(chain, head).await;
+        let base = branch.blocks.last().map(|block| &block.header).or(head);
+        let base = base.ok_or(RecoveryError::NoBlock { chain })?;
         base.recovery_fields()
             .ok_or(RecordError::OldBlockVersion { chain })?;
 
@@ -123,9 +124,13 @@ impl<E: Endpoints> Coordinator<'_, E> {
     }
 
     /// Returns the highest branch above `head` that 4 nodes, and so a correct one, have executed.
-    async fn find_notarized_branch(&self, head: &Header) -> NotarizedBranch {
+    async fn find_notarized_branch(
+        &self,
+        chain: ChainId,
+        head: Option<&Header>,
+    ) -> NotarizedBranch {
         let (mut blocks, mut notarizations) = (BTreeMap::new(), Vec::new());
-        for result in (self.call_committee(head.chain, &RecoveryRequest::ListLoggedBlocks)).await {
+        for result in (self.call_committee(chain, &RecoveryRequest::ListLoggedBlocks)).await {
             if let Ok(RecoveryResponse::LoggedBlocks(logged_blocks, certificates)) = result {
                 let logged_blocks = logged_blocks.into_iter().filter(Linked::matches_header);
                 blocks.extend(logged_blocks.map(|block| (block.header.compute_digest(), block)));
@@ -144,7 +149,7 @@ impl<E: Endpoints> Coordinator<'_, E> {
                 notarization,
             };
             let request = RecoveryRequest::CheckBranch(branch.clone());
-            let results = self.call_committee(head.chain, &request).await;
+            let results = self.call_committee(chain, &request).await;
             if results.iter().flatten().count() >= WEAK_QUORUM_SIZE {
                 return branch;
             }
@@ -168,8 +173,12 @@ fn list_block_sources(
     archives.chain(nodes).collect()
 }
 
-/// Returns the head of at least 7 nodes. No other block can get 7 signatures as a base or its ancestor.
-fn select_common_head(chain: ChainId, statuses: &SeatStatuses) -> Result<&Header, RecoveryError> {
+/// Returns the head of at least 7 nodes, or `None` if that is block 0. No other block can get 7
+/// signatures as a base or its ancestor.
+fn select_common_head(
+    chain: ChainId,
+    statuses: &SeatStatuses,
+) -> Result<Option<&Header>, RecoveryError> {
     let answers = || statuses.list_answers().map(|(_, status)| status);
     let voter_count = answers().filter(|status| status.is_voting).count();
     if voter_count >= QUORUM_SIZE {
@@ -185,7 +194,7 @@ fn select_common_head(chain: ChainId, statuses: &SeatStatuses) -> Result<&Header
         .map(|head| (count_holders(*head), *head))
         .max_by_key(|(count, _)| *count)
     {
-        Some((QUORUM_SIZE.., head)) => head.ok_or(RecoveryError::NoBlock { chain }),
+        Some((QUORUM_SIZE.., head)) => Ok(head),
         best => {
             let node_count = best.map_or(0, |(count, _)| count);
             Err(RecoveryError::TooFewNodes { chain, node_count })
@@ -197,10 +206,11 @@ fn select_common_head(chain: ChainId, statuses: &SeatStatuses) -> Result<&Header
 fn collect_branch(
     blocks: &BTreeMap<Digest, Block>,
     mut digest: Digest,
-    head: &Header,
+    head: Option<&Header>,
 ) -> Option<Vec<Block>> {
-    let (head_digest, mut branch) = (head.compute_digest(), Vec::new());
-    while digest != head_digest {
+    let (head_digest, mut branch) = (head.map(Header::compute_digest), Vec::<Block>::new());
+    let is_first = |block: &Block| head.is_none() && block.header.height == 1;
+    while Some(digest) != head_digest && !branch.last().is_some_and(is_first) {
         let block = blocks.get(&digest)?;
         digest = block.header.parent;
         branch.push(block.clone());

@@ -730,6 +730,22 @@ fn signers_keep_the_blocks_below_the_base_through_a_power_loss() {
     });
 }
 
+/// No store has been synced since block 0, so only the 6 logs hold the chain.
+#[test]
+fn a_new_chain_recovers_from_its_logs_alone() {
+    run_standard_network(&ALL_CHAINS, async |network| {
+        let saved = network.save_transfer(0).await;
+        network.crash_seats(SHARD, 0..10).await;
+        network.wipe_seats(SHARD, 0..4).await;
+        network.start_seats(SHARD, 0..10).await;
+        assert_eq!(network.get_header(SHARD).height, 0);
+        Operators::new(network)
+            .recover_chain(network, SHARD, &[LostLog])
+            .await;
+        network.assert_continues_after(&saved, 1).await;
+    });
+}
+
 #[test]
 fn of_competing_proposals_only_a_later_one_gets_the_signers_of_another() {
     run_standard_network(&ALL_CHAINS, async |network| {
