@@ -290,8 +290,9 @@ def check_load(scenario: Scenario) -> Cases:
     fee_total = sum(map(sum_fees, scenario.snapshots.values()))
     for call in scenario.load_calls:
         # The generator of 0.1.0 reports the wallets' transactions under `supply`.
-        is_current = Path(call.executable).parent == scenario.recorder.executable.parent
-        reply, expected_prefix = call.reply, "unknown_transaction:" if is_current else "supply:"
+        is_first_release = Path(call.executable).parent == scenario.first_release_directory
+        expected_prefix = "supply:" if is_first_release else "unknown_transaction:"
+        reply = call.reply
         yield None if reply.get("outcomes", {}).get("settled") else f"no load: {reply}"
         for violation in reply.get("violations", []):
             if match := re.search(r"sum to total=(\d+); expected supply=(\d+)", violation):

@@ -12,7 +12,12 @@ from pathlib import Path
 
 from .checks import CHECKS, check_load, list_all_payments, measure_settlement, summarize_outcomes
 from .devnet import BENCH_NAME, Devnet
-from .outcomes import check_invoice_outcomes, check_payment_outcomes, check_payroll_outcomes
+from .outcomes import (
+    check_cancellations,
+    check_invoice_outcomes,
+    check_payment_outcomes,
+    check_payroll_outcomes,
+)
 from .privacy import check_privacy
 from .recorder import Json, Recorder, ScenarioError
 from .scenario import Scenario
@@ -53,6 +58,7 @@ def evaluate_promises(scenario: Scenario) -> Json:
         "payment_outcomes": check_payment_outcomes,
         "payroll_outcomes": check_payroll_outcomes,
         "invoice_outcomes": check_invoice_outcomes,
+        "cancellations": check_cancellations,
         "privacy": check_privacy,
     }
     if scenario.devnet.load_rate:

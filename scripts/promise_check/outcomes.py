@@ -35,21 +35,41 @@ def check_payment_outcomes(scenario: Scenario) -> Cases:
 
 
 def check_payroll_outcomes(scenario: Scenario) -> Cases:
-    """A payroll is `paid` only after its last receipt, and a marked wage is never received."""
+    """`paid` follows the last receipt, and a marked or withdrawn wage is never received."""
+    excluded_wages = scenario.marked_wages + scenario.withdrawn_wages
     for payroll_id, call in scenario.payroll_lookups:
         last_receipt_time = max(
             find_receipt_time(scenario, wage)
             for wage in scenario.payrolls[payroll_id]
-            if wage not in scenario.marked_wages
+            if wage not in excluded_wages
         )
         is_early = call.reply.get("outcome") == "paid" and call.end_time < last_receipt_time
         yield f"{payroll_id} was paid before its last receipt: {call}" if is_early else None
     for payroll_id, call in dict(scenario.payroll_lookups).items():
         yield compare_values(f"last outcome of {payroll_id}", call.reply.get("outcome"), "paid")
     yield None if scenario.marked_wages else "no wage was marked as paid"
-    for wage in scenario.marked_wages:
+    yield None if scenario.withdrawn_wages else "no wage was withdrawn"
+    for wage in excluded_wages:
         yield compare_values(
-            "receipt of a marked wage", find_receipt_time(scenario, wage), math.inf
+            "receipt of a marked or withdrawn wage", find_receipt_time(scenario, wage), math.inf
+        )
+    for call in scenario.outdated_payroll_calls:
+        yield compare_values(
+            "error_code of an outdated file", call.reply.get("error_code"), "payroll_changed"
+        )
+
+
+def check_cancellations(scenario: Scenario) -> Cases:
+    """A cancelled id is final, and its repetition on any device pays nothing."""
+    for payment in scenario.cancelled_payments:
+        reply = payment.lookups[-1].reply
+        yield compare_values(
+            f"status and final of {payment.id}",
+            (reply.get("status"), reply.get("final")),
+            ("cancelled", True),
+        )
+        yield compare_values(
+            f"receipt of {payment.id}", find_receipt_time(scenario, payment), math.inf
         )
 
 

@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
+from pathlib import Path
 
 from .clients import AMOUNT_RANGE, NETWORK_ARGUMENTS, Payment, Wallet, draw_payment
 from .devnet import (
@@ -61,6 +62,10 @@ class Scenario:
         self.payrolls: dict[str, list[Payment]] = {}
         self.payroll_lookups: list[tuple[str, Call]] = []
         self.marked_wages: list[Payment] = []
+        self.withdrawn_wages: list[Payment] = []
+        # The runs of a payroll file from before its amendment.
+        self.outdated_payroll_calls: list[Call] = []
+        self.cancelled_payments: list[Payment] = []
         self.checkout = Checkout(self.shop, self.members[0])
         # The intervals in which at least 7 nodes of each committee and 4 gateways are up.
         self.healthy_windows: dict[str, tuple[float, float]] = {}
@@ -73,6 +78,8 @@ class Scenario:
         self.restore_time = 0.0
         self.refund_snapshots: list[Snapshot] = []
         self.load_calls: list[Call] = []
+        # The directory of the executables of 0.1.0, if the run upgrades from that release.
+        self.first_release_directory: Path | None = None
         self._stop_event = threading.Event()
         self._load_end_event = threading.Event()
 
@@ -244,10 +251,12 @@ class Scenario:
         self._start_phase("shard-1 is down beyond refund_timeout")
         self.devnet.send_signal(list_nodes("shard-1"), signal.SIGKILL)
         # These are sent before, near and after refund_timeout, so some are minted.
+        payments = []
         for index in range(5):
             payer = self.members[2] if index % 2 else self.light
             payment = draw_payment(self.generator, payer, self.shop)
             payment.is_refund_final = True
+            payments.append(payment)
             self.payments.append(payment)
             start_time = time.time()
             device = self.generator.choice(payer.list_devices())
@@ -260,17 +269,52 @@ class Scenario:
         self.devnet.restart_processes(list_nodes("shard-1"))
         self.devnet.wait_until_recovered()
         self.refund_snapshots = map_concurrently(take_snapshot, self.employer.list_devices())
-        for unpaid_wage in self.refund_snapshots[0].balance["unpaid_wages"][:1]:
+        unpaid_wages = self.refund_snapshots[0].balance["unpaid_wages"]
+        for unpaid_wage in unpaid_wages[:1]:
             self._mark_wage(unpaid_wage)
+        for unpaid_wage in unpaid_wages[1:2]:
+            self._withdraw_wage(unpaid_wage)
+        map_concurrently(self._cancel_refunded_payment, payments[-2:])
+
+    def _find_wage(self, unpaid_wage: Json) -> Payment:
+        amount = parse_amount(unpaid_wage["amount"])
+        return next(wage for wage in self.payrolls[unpaid_wage["id"]] if wage.amount == amount)
 
     def _mark_wage(self, unpaid_wage: Json) -> None:
-        payroll_id, amount = unpaid_wage["id"], parse_amount(unpaid_wage["amount"])
         self.employer.run_action(
-            "mark-paid", "--id", payroll_id, "--part", str(unpaid_wage["part_index"])
+            "mark-paid", "--id", unpaid_wage["id"], "--part", str(unpaid_wage["part_index"])
         ).require_reply()
-        wage = next(wage for wage in self.payrolls[payroll_id] if wage.amount == amount)
+        wage = self._find_wage(unpaid_wage)
         wage.is_refund_final = True
         self.marked_wages.append(wage)
+
+    def _withdraw_wage(self, unpaid_wage: Json) -> None:
+        """Amends the payroll with a file that lacks the wage, and then runs the outdated file."""
+        payroll_id, wage = unpaid_wage["id"], self._find_wage(unpaid_wage)
+        wage.is_refund_final = True
+        self.withdrawn_wages.append(wage)
+        lookup = self.employer.run_action("payment", "--id", payroll_id).require_reply()
+        all_wages = self.payrolls[payroll_id]
+        kept_wages = [row for row in all_wages if row is not wage]
+        self._write_payroll_file(payroll_id, kept_wages)
+        self._run_payroll(
+            payroll_id, "--amend", str(lookup["revision"]), "--repay-refunded", "--allow-delay"
+        ).require_reply()
+        self._write_payroll_file(payroll_id, all_wages)
+        self.outdated_payroll_calls += self._run_payroll_on_all_devices(
+            payroll_id, "--repay-refunded", "--allow-delay"
+        )
+        self._write_payroll_file(payroll_id, kept_wages)
+
+    def _cancel_refunded_payment(self, payment: Payment) -> None:
+        """Cancels the id of `payment` if it is refunded, and then repeats it on every device."""
+        payment.fetch_outcome(payment.payer)
+        if payment.lookups[-1].reply.get("status") != "refunded":
+            return
+        payment.payer.run_action("cancel", "--id", payment.id).require_reply()
+        self.cancelled_payments.append(payment)
+        for device in payment.payer.list_devices():
+            payment.send_once("--allow-delay", device=device)
 
     def _run_total_outage(self) -> None:
         self._start_phase("all processes are killed; 7 of each committee return")
@@ -298,6 +342,9 @@ class Scenario:
             for index in range(WAGE_COUNT)
         ]
         self.payrolls[payroll_id] = wages
+        self._write_payroll_file(payroll_id, wages)
+
+    def _write_payroll_file(self, payroll_id: str, wages: list[Payment]) -> None:
         rows = [f"{wage.destination},{format_amount(wage.amount)},{wage.memo}\n" for wage in wages]
         path = self.recorder.directory / f"{payroll_id}.csv"
         path.write_text("Address,Amount,Note\n" + "".join(rows))

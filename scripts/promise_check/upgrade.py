@@ -19,6 +19,9 @@ LIGHT_FUNDING = OPENING_BALANCE * 9 // 10
 def read_stored_state(wallet: Wallet) -> Json:
     """Returns the balances and the history that `wallet` prints while all gateways are down."""
     reply = wallet.run_action("balance").reply | wallet.fetch_history().reply
+    for entry in reply.get("payments", []):
+        # Releases before 0.4.0 do not print it.
+        entry.pop("final", None)
     return {key: reply[key] for key in ("private", "clear", "pending", "payments") if key in reply}
 
 
@@ -27,8 +30,10 @@ class UpgradeScenario(Scenario):
         super().__init__(devnet, seed)
         self.old_executable, self.new_executable = old_executable, self.recorder.executable
         version = subprocess.check_output([old_executable, "--version"], text=True).split()[-1]
-        # Its light wallets become scan wallets, and it cannot read later blocks.
+        # Its light wallets become scan wallets.
         self._is_first_release = version == "0.1.0"
+        if self._is_first_release:
+            self.first_release_directory = old_executable.parent
         self.upgrade_cases: list[str | None] = []
         self._old_light_wallets = [
             Wallet(self.recorder, f"old-light-{shard}", shard, is_light=True) for shard in range(2)
@@ -137,9 +142,7 @@ class UpgradeScenario(Scenario):
             )
         call = self.devnet.inspect_network("audit", self.old_executable)
         self.upgrade_cases.append(
-            compare_values(
-                "exit_status of the old audit", call.exit_status, int(self._is_first_release)
-            )
+            compare_values("exit_status of the old audit", call.exit_status, 1)
         )
 
     def _open_light_account(self) -> None:
