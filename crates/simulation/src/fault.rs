@@ -16,7 +16,11 @@ pub enum DiskOutcome {
     Intact,
     /// The data directory is as it was at the node's previous crash, or else before the first fault.
     RolledBack,
+    /// Like `RolledBack`, together with the log.
+    RestoredMachine,
     Wiped,
+    /// The data directory is intact, and the log is gone.
+    LostLog,
     /// A new machine: only the key is left, without its log.
     Replaced,
     /// One sector of the log is overwritten.
@@ -38,6 +42,11 @@ pub enum FaultKind {
     /// As many consecutive nodes from the current leader lose power as the fault lists.
     LeaderCrash,
     Crash(DiskOutcome),
+    /// Copies the machines of the next leaders, and restores them in a power loss of the committee, so that
+    /// no peer remembers their last votes. With `stalls_chain`, 4 other nodes are down in between.
+    RecentRollback {
+        stalls_chain: bool,
+    },
     FullDisk,
     /// Cuts the nodes off from all other nodes, in one or both directions.
     Partition {
@@ -66,6 +75,10 @@ pub enum FaultKind {
     },
     /// Flips bits in the history of the whole running committee. The listed nodes also lose a sector.
     HistoryDamage,
+    /// Every read of the history fails. With `reboots`, the nodes also start in that state.
+    UnreadableHistory {
+        reboots: bool,
+    },
     /// Steps the system clocks of running nodes, which must ignore it.
     ClockStep {
         error_ms: i64,
@@ -105,7 +118,7 @@ impl FaultKind {
     pub fn generate(is_mild: bool, rng: &mut impl Rng) -> Self {
         use DiskOutcome::*;
         let errors_ms = [YEAR_MS, -YEAR_MS, 15_000, -15_000, 700, -3000];
-        match rng.random_range(0..if is_mild { 22 } else { 24 }) {
+        match rng.random_range(0..if is_mild { 25 } else { 30 }) {
             0..2 => Self::LeaderCrash,
             2..6 => Self::Crash(choose_value(
                 &[Intact, Intact, RolledBack, Wiped, Replaced],
@@ -151,6 +164,16 @@ impl FaultKind {
                 restart_count: choose_value(&[4, 6, 9, 9], rng),
                 stops_old_node: rng.random(),
             },
+            22..24 => Self::Crash(choose_value(
+                &[RestoredMachine, RestoredMachine, LostLog],
+                rng,
+            )),
+            24 => Self::UnreadableHistory {
+                reboots: rng.random(),
+            },
+            25..28 => Self::RecentRollback {
+                stalls_chain: rng.random_ratio(2, 3),
+            },
             _ => Self::LossyLinks {
                 loss_probability: choose_value(&[0.02, 0.1, 0.3], rng),
                 max_extra_delay_ms: choose_value(&[0, 50, 400], rng),
@@ -162,6 +185,8 @@ impl FaultKind {
         match self {
             Self::LeaderCrash => "leader_crash",
             Self::Crash(_) => "crash",
+            Self::RecentRollback { .. } => "recent_rollback",
+            Self::UnreadableHistory { .. } => "unreadable_history",
             Self::FullDisk => "full_disk",
             Self::Partition { .. } => "partition",
             Self::LossyLinks { .. } => "lossy_links",

@@ -289,6 +289,7 @@ impl Run {
             let tip_height = self.digests[&chain].len() as u64;
             (self.health).observe_committee(&self.nodes, chain, tip_height, now_ms);
         }
+        self.nodes.rebooted_nodes.clear();
         self.health.probe_nodes(&self.nodes, now_ms);
         for (id, reply) in self.replies.1.try_iter() {
             self.workload.record_reply(now_ms, id, reply);
@@ -370,7 +371,11 @@ impl Run {
         violations.extend(self.health.violations);
         let is_correct = |peer| !self.nodes.adversary.controls_node(peer);
         let mut accusations = self.nodes.network.list_accusations();
-        accusations.retain(|&(accuser, accused)| is_correct(accuser) && is_correct(accused));
+        accusations.retain(|&(accuser, accused)| {
+            is_correct(accuser)
+                && is_correct(accused)
+                && !self.nodes.monitor.has_contradicted_forgotten_vote(accused)
+        });
         violations.extend(accusations.first().map(|(accuser, accused)| {
             let pair_count = accusations.len();
             format!("accusation: correct node={accuser} blocked correct node={accused}; pair_count={pair_count}")

@@ -61,12 +61,23 @@ impl Scenario {
                 false => choose_value(&[1, 2, 3, 3, 4, 5, 7, 10, 10, 10], rng),
             };
             if node_count > 0 {
+                let (nodes, kind) = (
+                    choose_nodes(chain, node_count, rng),
+                    FaultKind::generate(is_mild, rng),
+                );
+                // A certificate reveals an older copy of a running chain's log.
+                let length_ms = match kind {
+                    FaultKind::RecentRollback {
+                        stalls_chain: false,
+                    } => length_ms % 200,
+                    _ => length_ms,
+                };
                 scenario.faults.push(Fault {
                     chain,
                     start_ms,
                     end_ms: duration_ms.min(start_ms + length_ms),
-                    nodes: choose_nodes(chain, node_count, rng),
-                    kind: FaultKind::generate(is_mild, rng),
+                    nodes,
+                    kind,
                 });
             }
             start_ms += rng.random_range(1..max_gap_ms);

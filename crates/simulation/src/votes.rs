@@ -1,6 +1,6 @@
 //! Observes the votes that correct nodes put on the wire.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use commonware_codec::{Copying, DecodeExt};
 use commonware_consensus::{Epochable, Viewable, simplex};
@@ -24,6 +24,16 @@ pub struct VoteMonitor {
     /// The votes that the checker has not seen yet.
     votes: Mutex<Vec<Vote>>,
     invalid_blocks: Mutex<BTreeMap<Digest, Attack>>,
+    finalize_votes: Mutex<BTreeMap<PeerId, FinalizeVotes>>,
+}
+
+/// Rule START-2 lets a node nullify a view whose finalize vote a rollback has erased.
+#[derive(Default)]
+struct FinalizeVotes {
+    views: BTreeSet<u64>,
+    /// The last of `views` at the node's last rollback.
+    rollback_view: u64,
+    is_contradicted: bool,
 }
 
 /// Returns the scheme with which `peer` signs votes that name `last_change`. `keys` are those of genesis.
@@ -42,6 +52,32 @@ impl VoteMonitor {
         self.invalid_blocks.lock().insert(digest, attack);
     }
 
+    pub fn record_rollback(&self, peer: PeerId) {
+        let mut finalize_votes = self.finalize_votes.lock();
+        let votes = finalize_votes.entry(peer).or_default();
+        votes.rollback_view = votes.views.last().copied().unwrap_or(0);
+    }
+
+    /// Tells whether `peer` has nullified a view in which it had a finalize vote before a rollback.
+    pub fn has_contradicted_forgotten_vote(&self, peer: PeerId) -> bool {
+        (self.finalize_votes.lock().get(&peer)).is_some_and(|votes| votes.is_contradicted)
+    }
+
+    /// Returns false for a conflicting vote that rule START-2 allows.
+    fn track_finalize_votes(&self, signer: PeerId, vote: &WireVote) -> bool {
+        let (mut finalize_votes, view) = (self.finalize_votes.lock(), vote.view().get());
+        let votes = finalize_votes.entry(signer).or_default();
+        match vote {
+            WireVote::Finalize(_) => drop(votes.views.insert(view)),
+            WireVote::Nullify(_) if view <= votes.rollback_view && votes.views.contains(&view) => {
+                votes.is_contradicted = true;
+                return false;
+            }
+            _ => {}
+        }
+        true
+    }
+
     /// Records the vote in `packet` of a correct node, if it holds one.
     pub fn observe_packet(&self, packet: &Packet) {
         if packet.channel != ChannelId::Votes {
@@ -49,6 +85,9 @@ impl VoteMonitor {
         }
         let vote = WireVote::decode(split_key_prefix(&packet.message).1)
             .expect("the node sends valid votes");
+        if !self.track_finalize_votes(packet.sender, &vote) {
+            return;
+        }
         self.votes.lock().push(Vote {
             chain: packet.sender.chain,
             signer_index: packet.sender.index,

@@ -8,7 +8,7 @@ use std::{
 use rand::{RngExt, seq::IteratorRandom};
 use shardnote_node::{
     PeerId,
-    testing::{DataImage, list_peers},
+    testing::{DataImage, MemoryLogFiles, list_peers},
 };
 use shardnote_protocol::{chain::ChainId, genesis::MAX_FAULTY_COUNT};
 use shardnote_store::{Durability, Store, StoreReader, Table, UNVERIFIED_STATE_KEY, WriteBatch};
@@ -20,10 +20,18 @@ const SECTOR_SIZE: usize = 512;
 /// Above the size of a checksummed cell, so that each node can correct its flips alone.
 const BIT_FLIP_DISTANCE: usize = 5000;
 
+/// A copy of a node's disks. The default is a new machine.
+#[derive(Default)]
+pub(super) struct MachineImage {
+    data: DataImage,
+    log: MemoryLogFiles,
+    has_damaged_history: bool,
+}
+
 #[derive(Default)]
 pub(super) struct DiskRecords {
-    /// The data directory of each node at its backup or previous crash, and whether its history was damaged.
-    images: BTreeMap<PeerId, (DataImage, bool)>,
+    /// Each machine at its backup or previous crash.
+    images: BTreeMap<PeerId, MachineImage>,
     /// The nodes that have lost data, and do not vote with their whole history yet.
     rejoining_nodes: BTreeSet<PeerId>,
     /// The nodes whose history may have a destroyed sector that they have not noticed.
@@ -37,11 +45,19 @@ fn has_all_data(node: &Node) -> bool {
 }
 
 impl Nodes {
-    /// Copies every data directory, before the first fault.
+    /// Copies every machine, before the first fault.
     pub fn create_backups(&mut self) {
-        let images =
-            (self.cluster.disks.iter()).map(|(peer, disk)| (*peer, (disk.copy_data(), false)));
+        let images = (self.cluster.disks.keys()).map(|peer| (*peer, self.copy_machine(*peer)));
         self.disk_records.images = images.collect();
+    }
+
+    pub(super) fn copy_machine(&self, peer: PeerId) -> MachineImage {
+        let disk = &self.cluster.disks[&peer];
+        MachineImage {
+            data: disk.copy_data(),
+            log: (*disk.log).clone(),
+            has_damaged_history: self.disk_records.damaged_nodes.contains(&peer),
+        }
     }
 
     pub(super) fn record_restored_nodes(&mut self) {
@@ -81,40 +97,55 @@ impl Nodes {
 
     /// Changes the disk of a stopped node. A loss that [`Self::may_lose_data`] forbids leaves it intact.
     pub(super) fn apply_disk_outcome(&mut self, peer: PeerId, outcome: DiskOutcome) {
-        let records = &mut self.disk_records;
-        let image = (
-            self.cluster.disks[&peer].copy_data(),
-            records.damaged_nodes.contains(&peer),
-        );
-        let (name, image) = match (outcome, records.images.insert(peer, image)) {
-            (DiskOutcome::Intact, _) => return,
-            (DiskOutcome::DamagedLog, _) => return self.damage_log(peer),
-            (DiskOutcome::DamagedState, _) => return self.damage_state(peer),
-            _ if !self.may_lose_data(peer) => return,
-            (DiskOutcome::RolledBack, Some(image)) => ("rolled_back_disk", image),
-            (DiskOutcome::Replaced, _) => return self.replace_machine(peer),
-            _ => ("wiped_disk", Default::default()),
-        };
-        self.count_fault(name);
-        self.restore_image(peer, image);
+        let image = self.copy_machine(peer);
+        match (outcome, self.disk_records.images.insert(peer, image)) {
+            (DiskOutcome::Intact, _) => {}
+            (DiskOutcome::DamagedLog, _) => self.damage_log(peer),
+            (DiskOutcome::DamagedState, _) => self.damage_state(peer),
+            _ if !self.may_lose_data(peer) => {}
+            (DiskOutcome::RolledBack, Some(image)) => {
+                self.count_fault("rolled_back_disk");
+                self.restore_data(peer, image);
+            }
+            (DiskOutcome::RestoredMachine, Some(image)) => self.restore_machine(peer, image),
+            (DiskOutcome::Replaced, _) => self.replace_machine(peer),
+            (DiskOutcome::LostLog, _) => {
+                self.count_fault("lost_log");
+                self.restore_log(peer, MemoryLogFiles::default());
+            }
+            _ => {
+                self.count_fault("wiped_disk");
+                self.restore_data(peer, MachineImage::default());
+            }
+        }
     }
 
     pub(super) fn replace_machine(&mut self, peer: PeerId) {
         self.count_fault("replaced_machine");
-        self.cluster
-            .disks
-            .get_mut(&peer)
-            .expect("the node exists")
-            .log = Arc::default();
-        self.restore_image(peer, Default::default());
+        self.restore_log(peer, MemoryLogFiles::default());
+        self.restore_data(peer, MachineImage::default());
     }
 
-    fn restore_image(&mut self, peer: PeerId, (image, is_damaged): (DataImage, bool)) {
+    pub(super) fn restore_machine(&mut self, peer: PeerId, mut image: MachineImage) {
+        self.count_fault("restored_machine");
+        self.monitor.record_rollback(peer);
+        self.restore_log(peer, std::mem::take(&mut image.log));
+        self.restore_data(peer, image);
+    }
+
+    fn restore_log(&mut self, peer: PeerId, log: MemoryLogFiles) {
+        self.disk_records.rejoining_nodes.insert(peer);
+        (self.cluster.disks.get_mut(&peer).expect("the node exists")).log = Arc::new(log);
+    }
+
+    fn restore_data(&mut self, peer: PeerId, image: MachineImage) {
         let records = &mut self.disk_records;
         records.rejoining_nodes.insert(peer);
         records.damaged_nodes.remove(&peer);
-        records.damaged_nodes.extend(is_damaged.then_some(peer));
-        (self.cluster.disks.get_mut(&peer).expect("the node exists")).restore_data(image);
+        (records.damaged_nodes).extend(image.has_damaged_history.then_some(peer));
+        // The copy may be from a time at which reads failed.
+        image.data.history.set_unreadable(false);
+        (self.cluster.disks.get_mut(&peer).expect("the node exists")).restore_data(image.data);
     }
 
     /// Damages one of the last pages that were written, which hold the newest votes, or any page.

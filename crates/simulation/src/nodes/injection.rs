@@ -21,6 +21,15 @@ impl Nodes {
                     .await;
             }
             FaultKind::Crash(_) => victims = self.crash_nodes(victims).await,
+            FaultKind::RecentRollback { stalls_chain } => {
+                victims = (self.begin_rollback(fault_index, fault.chain, stalls_chain)).await;
+            }
+            FaultKind::UnreadableHistory { reboots } => {
+                self.set_history_unreadable(&victims, true);
+                if reboots {
+                    self.reboot_nodes(victims.clone()).await;
+                }
+            }
             FaultKind::FullDisk => victims.retain(|peer| self.set_free_space(*peer, false)),
             FaultKind::LossyLinks { .. } => victims = list_peers(fault.chain).collect(),
             FaultKind::Partition { .. }
@@ -91,6 +100,10 @@ impl Nodes {
         }
         match fault.kind {
             FaultKind::SlowDisk { .. } => self.set_disk_latency(&victims, 0),
+            FaultKind::UnreadableHistory { .. } => self.set_history_unreadable(&victims, false),
+            FaultKind::RecentRollback { .. } => {
+                self.end_rollback(fault_index, fault.chain, victims).await
+            }
             FaultKind::FailedSync {
                 ends_with_power_loss: true,
                 ..
@@ -116,6 +129,14 @@ impl Nodes {
     /// Returns the previous value.
     fn set_free_space(&self, peer: PeerId, has_free_space: bool) -> bool {
         (self.cluster.disks[&peer].has_free_space).swap(has_free_space, Ordering::Relaxed)
+    }
+
+    fn set_history_unreadable(&self, peers: &[PeerId], is_unreadable: bool) {
+        for peer in peers {
+            self.cluster.disks[peer]
+                .history
+                .set_unreadable(is_unreadable);
+        }
     }
 
     fn set_disk_latency(&self, peers: &[PeerId], latency_ms: u64) {

@@ -9,7 +9,10 @@ use shardnote_node::{
 };
 use shardnote_protocol::{chain::ChainId, testing::TestNetwork};
 
-use self::{disks::DiskRecords, procedures::Procedure};
+use self::{
+    disks::{DiskRecords, MachineImage},
+    procedures::Procedure,
+};
 use super::{
     adversary::Adversary,
     fault::DiskOutcome,
@@ -20,6 +23,7 @@ use super::{
 mod disks;
 mod injection;
 mod procedures;
+mod rollback;
 
 /// How long a node's process waits after a failure.
 const RESTART_DELAY_MS: u64 = 500;
@@ -47,6 +51,10 @@ pub struct Nodes {
     /// When each node that has stopped by itself starts again.
     restart_times_ms: BTreeMap<PeerId, u64>,
     disk_records: DiskRecords,
+    /// The copies that each active rollback will restore, by the index of the fault.
+    rollback_images: BTreeMap<usize, Vec<(PeerId, MachineImage)>>,
+    /// The nodes that a fault has restarted at its end, until their health has been sampled.
+    pub rebooted_nodes: Vec<PeerId>,
 }
 
 impl Nodes {
@@ -71,6 +79,8 @@ impl Nodes {
             memberships: BTreeMap::new(),
             restart_times_ms: BTreeMap::new(),
             disk_records: DiskRecords::default(),
+            rollback_images: BTreeMap::new(),
+            rebooted_nodes: Vec::new(),
         }
     }
 
@@ -84,6 +94,7 @@ impl Nodes {
     /// Tells whether an active fault makes `peer` fail.
     pub fn is_victim(&self, peer: PeerId) -> bool {
         self.restart_times_ms.contains_key(&peer)
+            || self.rebooted_nodes.contains(&peer)
             || self.victims.values().any(|nodes| nodes.contains(&peer))
     }
 
