@@ -115,10 +115,17 @@ pub fn choose_value<T: Copy>(values: &[T], rng: &mut impl Rng) -> T {
 
 impl FaultKind {
     /// If `is_mild`, the result makes only the listed nodes fail, or one node at a time.
-    pub fn generate(is_mild: bool, rng: &mut impl Rng) -> Self {
+    /// `has_rollbacks` adds restored machines, lost logs and unreadable histories.
+    pub fn generate(is_mild: bool, has_rollbacks: bool, rng: &mut impl Rng) -> Self {
         use DiskOutcome::*;
         let errors_ms = [YEAR_MS, -YEAR_MS, 15_000, -15_000, 700, -3000];
-        match rng.random_range(0..if is_mild { 25 } else { 30 }) {
+        let kind_count = match (is_mild, has_rollbacks) {
+            (true, false) => 22,
+            (false, false) => 24,
+            (true, true) => 25,
+            (false, true) => 30,
+        };
+        match rng.random_range(0..kind_count) {
             0..2 => Self::LeaderCrash,
             2..6 => Self::Crash(choose_value(
                 &[Intact, Intact, RolledBack, Wiped, Replaced],
@@ -164,7 +171,7 @@ impl FaultKind {
                 restart_count: choose_value(&[4, 6, 9, 9], rng),
                 stops_old_node: rng.random(),
             },
-            22..24 => Self::Crash(choose_value(
+            22..24 if has_rollbacks => Self::Crash(choose_value(
                 &[RestoredMachine, RestoredMachine, LostLog],
                 rng,
             )),

@@ -42,6 +42,8 @@ use super::{
 };
 
 const TICK: Duration = Duration::from_millis(10);
+/// Every second group of this many seeds also draws rollbacks, which make the other faults rarer.
+const SEED_GROUP_SIZE: u64 = 12;
 const SHARD_COUNT: u8 = 2;
 const TRANSFERS_PER_SECOND: f64 = 3.0;
 const PROBES_PER_SECOND: f64 = 0.3;
@@ -84,7 +86,8 @@ pub fn run_seed(setup: &Setup, seed: u64, options: &SimulationOptions) -> SeedRe
         let get_first_index = || rng.random_range(0..COMMITTEE_SIZE);
         Scenario::with_hostile_leaders(genesis, Strategy::Censoring, get_first_index)
     } else {
-        Scenario::generate(genesis, traffic_ms, &mut rng)
+        let has_rollbacks = seed / SEED_GROUP_SIZE % 2 == 1;
+        Scenario::generate(genesis, traffic_ms, has_rollbacks, &mut rng)
     };
     tracing::debug!(byzantine_nodes = ?scenario.byzantine_nodes, zone_count, "drew the scenario");
     create_runner(seed).start(|context| async move {

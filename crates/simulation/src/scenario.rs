@@ -35,7 +35,12 @@ impl Scenario {
     ///
     /// In half of the scenarios no committee has more than 3 faulty nodes at a time, Byzantine ones
     /// included, so that the settlement time is promised throughout.
-    pub fn generate(genesis: &Genesis, duration_ms: u64, rng: &mut impl Rng) -> Self {
+    pub fn generate(
+        genesis: &Genesis,
+        duration_ms: u64,
+        has_rollbacks: bool,
+        rng: &mut impl Rng,
+    ) -> Self {
         let chains: Vec<_> = genesis.list_chains().collect();
         let mut scenario = Self {
             byzantine_nodes: BTreeMap::new(),
@@ -63,7 +68,7 @@ impl Scenario {
             if node_count > 0 {
                 let (nodes, kind) = (
                     choose_nodes(chain, node_count, rng),
-                    FaultKind::generate(is_mild, rng),
+                    FaultKind::generate(is_mild, has_rollbacks, rng),
                 );
                 // A certificate reveals an older copy of a running chain's log.
                 let length_ms = match kind {

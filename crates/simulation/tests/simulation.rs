@@ -8,7 +8,7 @@ static SETUP: LazyLock<Setup> = LazyLock::new(Setup::generate);
 
 const OPTIONS: SimulationOptions = SimulationOptions {
     first_seed: 0,
-    seed_count: 12,
+    seed_count: 16,
     seconds: 30,
     thread_count: 0,
     node_logs: false,
