@@ -44,3 +44,10 @@ Certificates replace the claimed views of the old rejoin. Nobody can inflate the
 Peers still return the last vote that they have received, from memory. That stops a key that runs twice, which no start rule covers. A
 node that is shown to be rolled back is no witness, so 4 such nodes stop their chain even if all 10 answer: the other 6 share only 3
 signers with a certificate, and those may be Byzantine.
+
+## Simulation
+
+A planted bug that ignores the start bound first showed in seed 44, after 20 seeds with rollbacks that missed it. A double vote needs a restored
+leader that had already proposed in the forgotten view, and a certificate with a forgotten signature reveals every older copy. The fault
+therefore restores the next leaders after a short stall, during a power loss of their peers. Drawn in every seed, the new faults displaced 5
+rare kinds from the first 12 seeds, so only half of the seeds have them.
