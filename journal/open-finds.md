@@ -9,3 +9,13 @@ Models that tested or fixed the product found these.
 | Repeating a light request takes over 25 s with 1 of 4 gateways paused | Once |
 | A new gateway cannot read a stopped zone's pruned blocks, because its restarted nodes serve no head | By reading |
 | A wiped node whose file lacks changes of all 9 other seats finds no peer. The current file ends that | On real processes |
+| Cancelling a payment that is pending in this directory and has reached no node blocks its notes for up to 120 epochs. `cancel` on another copy ends that | On real processes |
+| The message of `stale` advises `--allow-delay` in commands that lack it, and that of `unknown_cursor` advises skipping ids that refund events share | On real processes |
+| `"new_sale": true` gets 503 from a scan wallet's `serve` that has lost all gateways | On real processes |
+| A light wallet's amendment that loses a race reports its unsaved `revision` in the error. `payment` is correct | Once |
+| A light wallet's `serve` syncs for a chosen id and for some lookups, which shows their times to its gateway | By reading |
+| A payment that `recover` credits to a request is `recovered`, for no request, on other devices | By reading |
+| After an amendment, a copy without the newest file lists withdrawn refunded wages as unpaid until the payroll ends | By reading |
+| A node's recovery service is unauthenticated, accepts 48 MiB and has 16 queue slots, so a client that reaches it can delay a recovery | By reading |
+| With 64 busy shards, the batches of read fences cost a gateway up to 2.1 cores | Once, with mock nodes at optimization level 1 |
+| No test replaces `copy_that_an_earlier_release_has_synced_pays_a_refunded_invoice`, or covers a recovery with full disks or an outdated network file | By reading |

@@ -8,3 +8,9 @@ The branch `later-fixes` (be848ed) was lost. Its fixes concerned mechanisms that
 It left two faults unfixed. Seed 1580 of its simulation halted a zone, with several nodes lacking block 1; two halts of that kind were
 found here and fixed. Seed 1012 stalled a shard for 12 s, probably through timeout backoff after a partial restart. At d9b5e93 the
 same seed delays a shard's block by 4.4 s and two transfers to 3.8 s, and the cause is not established.
+
+## Recoveries in the simulation
+
+Commit 26a66fd draws repeated and interrupted recovery records in the simulation, and has a planted bug for them. It is merged without its
+changes, because it has not run beside the draws of rollbacks, and its seed 72 timed out before any fault. On 18 seeds it found three
+bugs, which are fixed. It did not catch the removal of the signer's check for a later vote in 8 seeds.
