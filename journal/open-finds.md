@@ -19,3 +19,5 @@ Models that tested or fixed the product found these.
 | A node's recovery service is unauthenticated, accepts 48 MiB and has 16 queue slots, so a client that reaches it can delay a recovery | By reading |
 | With 64 busy shards, the batches of read fences cost a gateway up to 2.1 cores | Once, with mock nodes at optimization level 1 |
 | No test replaces `copy_that_an_earlier_release_has_synced_pays_a_refunded_invoice`, or covers a recovery with full disks or an outdated network file | By reading |
+| For up to 5 epochs after all nodes of a shard stop, `status` says that its members can pay | On real processes |
+| Three tests lost strictness with rule START-1 and block version 4: `replay_asks_each_slow_source_once` accepts 2 senders instead of 3, the lying witnesses of `cluster/status.rs` are 2 for 10 s instead of 3 for 75 s, and the service tests start after the first mint | By reading |
