@@ -103,6 +103,9 @@ pub fn run_seed(setup: &Setup, seed: u64, options: &SimulationOptions) -> SeedRe
             nodes,
         };
         (run.advance_until("funding", |run| run.workload.is_funded())).await;
+        if !scenario.faults.is_empty() {
+            run.nodes.plan_recoveries(seed, run.time_ms(), traffic_ms);
+        }
         run.apply_faults(&scenario, traffic_ms).await;
         let is_settled = |run: &Run| run.workload.is_drained() && run.health.is_recovered();
         run.advance_until("settlement", is_settled).await;
@@ -283,6 +286,7 @@ impl Run {
         let now_ms = self.time_ms();
         self.nodes.restart_failed_nodes(now_ms).await;
         self.nodes.advance_procedures().await;
+        self.nodes.advance_recovery(now_ms).await;
         self.vote_count += (self.nodes.monitor).report_votes(self.workload.checker_mut());
         for chain in self.genesis.list_chains() {
             self.observe_chain(chain, now_ms);

@@ -63,6 +63,15 @@ impl Nodes {
             && self.has_other_history(peer)
     }
 
+    pub(super) fn has_damaged_history(&self, chain: ChainId) -> bool {
+        self.disk_records.damaged_heights.contains_key(&chain)
+    }
+
+    /// Counts `peer` as lost until it votes with its whole history.
+    pub(super) fn record_lost_data(&mut self, peer: PeerId) {
+        self.disk_records.rejoining_nodes.insert(peer);
+    }
+
     fn has_other_history(&self, peer: PeerId) -> bool {
         let records = &self.disk_records;
         records

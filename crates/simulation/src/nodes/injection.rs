@@ -10,6 +10,9 @@ use crate::fault::{DiskOutcome, Fault, FaultKind, StoragePart};
 
 impl Nodes {
     pub async fn begin_fault(&mut self, fault_index: usize, fault: &Fault) {
+        if self.is_recovering(fault.chain) {
+            return;
+        }
         (self.network).set_faults(fault_index, fault.list_link_faults(&self.keys.genesis));
         let mut victims = fault.nodes.clone();
         match fault.kind {

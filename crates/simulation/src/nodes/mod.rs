@@ -9,7 +9,7 @@ use shardnote_node::{
 };
 use shardnote_protocol::{chain::ChainId, testing::TestNetwork};
 
-use self::{disks::DiskRecords, procedures::Procedure};
+use self::{disks::DiskRecords, procedures::Procedure, recoveries::RecoveryProcedure};
 use super::{
     adversary::Adversary,
     fault::DiskOutcome,
@@ -20,6 +20,7 @@ use super::{
 mod disks;
 mod injection;
 mod procedures;
+mod recoveries;
 
 /// How long a node's process waits after a failure.
 const RESTART_DELAY_MS: u64 = 500;
@@ -40,6 +41,7 @@ pub struct Nodes {
     victims: BTreeMap<usize, Vec<PeerId>>,
     /// By the index of the fault.
     procedures: BTreeMap<usize, Procedure>,
+    recovery: Option<RecoveryProcedure>,
     /// The index of the fault that has set each wrong clock.
     clock_faults: BTreeMap<PeerId, usize>,
     /// Of the nodes whose network file has a key change.
@@ -67,6 +69,7 @@ impl Nodes {
             fault_counts: BTreeMap::new(),
             victims: BTreeMap::new(),
             procedures: BTreeMap::new(),
+            recovery: None,
             clock_faults: BTreeMap::new(),
             memberships: BTreeMap::new(),
             restart_times_ms: BTreeMap::new(),
