@@ -10,6 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 use shardnote_api::{ClientOptions, GatewayClient, server::raise_descriptor_limit};
 use shardnote_command::files::edit_toml;
@@ -77,7 +78,7 @@ fn limits_hold_and_health_follows_faults() {
     let proxy = Proxy::install(&devnet, false).unwrap();
     runtime.block_on(devnet.start()).unwrap();
     check_isolated_nodes(&devnet, &proxy);
-    check_replaced_history(&devnet);
+    check_replaced_history(&devnet, &runtime);
 }
 
 /// Four accounts submit debits that can never execute, through the gateway of an honest payer.
@@ -312,7 +313,8 @@ fn check_isolated_nodes(devnet: &Devnet, proxy: &Proxy) {
 }
 
 /// The shard's nodes start again from the genesis, while the gateways keep their archives.
-fn check_replaced_history(devnet: &Devnet) {
+/// No gateway and no zone node answers meanwhile, or the nodes would continue the old chain (rule START-1).
+fn check_replaced_history(devnet: &Devnet, runtime: &Runtime) {
     let [running, stopped] =
         ["gateway-0", "gateway-2"].map(|name| devnet.find_process(name).unwrap());
     let nodes: Vec<_> = devnet.list_nodes(SHARD).collect();
@@ -321,6 +323,12 @@ fn check_replaced_history(devnet: &Devnet) {
     devnet.kill_processes([stopped]).unwrap();
     let old_height = fetch_height();
     devnet.kill_processes(nodes.iter().copied()).unwrap();
+    let other_gateways = ["gateway-1", "gateway-3"].map(|name| devnet.find_process(name).unwrap());
+    let zone_nodes = devnet.list_nodes("zone-0".parse().unwrap());
+    devnet
+        .kill_processes(zone_nodes.chain(other_gateways))
+        .unwrap();
+    devnet.signal_process(running, Signal::SIGSTOP).unwrap();
     for node in &nodes {
         let directory = node.get_directory(devnet.directory());
         fs::remove_dir_all(node.get_data_directory(devnet.directory())).unwrap();
@@ -330,6 +338,14 @@ fn check_replaced_history(devnet: &Devnet) {
         run_command(&directory, "node --config config.toml --initialize", true);
         devnet.start_process(node).unwrap();
     }
+    for node in &nodes {
+        wait_until(devnet, || {
+            runtime
+                .block_on(devnet.fetch_status(node))
+                .is_ok_and(|status| status.height() > 2)
+        });
+    }
+    devnet.signal_process(running, Signal::SIGCONT).unwrap();
     let expected_text = "archive_conflict: the archive contradicts a certified block of shard-0";
     wait_for_page(devnet, running, "/ready", 503, expected_text);
     assert!(fetch_height() < old_height);
