@@ -22,3 +22,7 @@ gateway that sent its first chunk, which ends after at most one round for each g
 The default timeout does not end a download that advances, because a first payment could then never complete in one command.
 
 **Cost.** A client process that is stopped but whose kernel answers now keeps an idle connection until the server needs its slot.
+
+**Open.** A payment through `serve` during a sweep's download at 300 kB/s settled when this design landed. After the read fence and the
+other wallet changes it got no response in 3 of 3 runs, while the wallet was not stale and had no record of the payment. An untested
+guess is that its requests queue behind chunks of 2 s on the shared connection.
