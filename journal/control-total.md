@@ -38,5 +38,9 @@ No fresh files have tested that. Expect a real export to need `--total` often.
 **Cost.** Department titles, itemized rows, a worker without an amount, and an unusual remark now need `--total`.
 The crate grew, because the harmless forms of titles and signature lines take more code than the deleted refusals.
 
-**Remaining case.** An unknown plain title on a first payroll in thousands, or on a file of only deductions, is paid as displayed. So are
-titles such as "Draft" and "Annual salaries", a remark in a title or after an approver's name, and a constant column under an unknown header, such as `D/C`.
+**Reservations.** Five of the 60 misleading files were still paid: titles such as "Draft, do not pay" and "Annual salaries", a remark in
+a title or after an approver's name, and a constant `D/C` column. A list of harmless title words would refuse every title with the name of a
+business, which no list holds. So titles stay harmless by default, and a list of negations and document states adds a doubt. A signer's
+label now accepts one name and no further phrase, which needs no word list. The 13 files that test this were written with sight of the rules.
+
+**Remaining case.** A title in unknown words on a draft, on a first payroll in thousands, or on a file of only deductions is paid as displayed.

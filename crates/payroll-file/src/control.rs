@@ -22,8 +22,8 @@ use crate::{
     remarks::is_harmless_remark,
     table::{Cell, CellKind, Row, Table, fold_label},
     words::{
-        EXCLUSION_NOTES, PAYSLIP_WORDS, UNIT_LABELS, WordList, has_date, has_warning_word,
-        list_words, states_plain_unit,
+        EXCLUSION_NOTES, PAYSLIP_WORDS, UNIT_LABELS, WordList, has_date, has_reservation,
+        has_warning_word, list_words, states_plain_unit,
     },
 };
 
@@ -34,6 +34,8 @@ const WORKER_KINDS: WordList = WordList::new(
     "fulltime parttime permanent temporary casual contract contractor employee intern hourly salaried \
      checking savings vollzeit teilzeit minijob cdi cdd fijo temporal 全职 兼职 正式 临时 实习 试用",
 );
+/// Marks the rows of a direct debit or of a journal.
+const DEBIT_MARKS: WordList = WordList::new("d dr db dbit soll débit debe 借");
 const FLAG_VALUES: WordList = WordList::new("yes y true x ja oui sí si 是");
 /// What a status, type or method may be in every row.
 const DUE_VALUES: WordList = WordList::new(
@@ -263,7 +265,10 @@ fn check_column(columns: &Columns, index: usize, wages: &[&Row]) -> Option<Doubt
         .find(|row| row.get_cell(index).fold_case() != first_text)
     else {
         let is_other_unit = UNIT_LABELS.matches_part(label) && !states_plain_unit(&first_cell.text);
-        let has_warning = is_text(first_cell) && has_warning_word(&first_cell.text);
+        let has_warning = is_text(first_cell)
+            && (has_warning_word(&first_cell.text)
+                || has_reservation(&first_cell.text) && !is_selector);
+        let is_debit = DEBIT_MARKS.contains(&first_cell.text);
         let is_known =
             |word: &String| DUE_VALUES.remove_from(word).is_empty() || states_plain_unit(word);
         // "State" is more often a part of an address.
@@ -271,8 +276,12 @@ fn check_column(columns: &Columns, index: usize, wages: &[&Row]) -> Option<Doubt
             && is_text(first_cell)
             && fold_label(label) != "state"
             && !list_words(&first_cell.text).iter().all(is_known);
-        return (is_other_unit || has_warning || is_unknown_status || is_excluded(&&wages[0]))
-            .then(|| build_doubt(wages[0], ""));
+        return (is_other_unit
+            || has_warning
+            || is_debit
+            || is_unknown_status
+            || is_excluded(&&wages[0]))
+        .then(|| build_doubt(wages[0], ""));
     };
     let cells = wages.iter().map(|row| row.get_cell(index));
     let describes_worker = |cell: &Cell| {

@@ -122,7 +122,7 @@ const REMARK_HEADERS: WordList = WordList::new(
 );
 /// The words of a header whose column can exclude a row or change its unit.
 const SELECTOR_WORDS: WordList = WordList::new(
-    "status state type kind item mode method ccy debit credit 状态 类型 方式 项目 借贷",
+    "status state type kind item mode method ccy debit credit dc cd drcr crdr soll haben débit crédit sens debe haber 状态 类型 方式 项目 借贷",
 );
 
 const OPENING_BRACKETS: [char; 3] = ['(', '（', '['];

@@ -14,7 +14,8 @@ use crate::{
     totals::{is_totals_label, is_totals_word},
     words::{
         DEDUCTION_WORDS, HARMLESS_LABELS, MONTHS, SIGNATURE_FILLERS, UNIT_LABELS, WordList,
-        has_date, has_qualified_currency, has_warning_word, list_words, states_plain_unit,
+        has_date, has_qualified_currency, has_reservation, has_warning_word, is_ideographic,
+        list_words, states_plain_unit,
     },
 };
 
@@ -23,6 +24,14 @@ const SUM_WORDS: WordList = WordList::new(
     "grand batch control amount net pay payroll wages payments due to of 总金额 金额 实发 工资",
 );
 const NAME_PREPOSITIONS: WordList = WordList::new("by on von durch par à por");
+/// Labels whose value is a person's name.
+const SIGNER_LABELS: WordList = WordList::new(
+    "by approved approver prepared preparer checked reviewed signed signature geprüft genehmigt freigegeben \
+     unterschrift par visa por 制表 审核 审批 批准 复核",
+);
+/// The most words of a name, as in "Dr. Ana Maria Ruiz".
+const MAX_NAME_WORD_COUNT: usize = 4;
+const MAX_NAME_IDEOGRAPH_COUNT: usize = 4;
 const SUM_LABELS: WordList = WordList::new("总金额 總金額 总额");
 const COUNT_LABELS: WordList = WordList::new(
     "count rows records employees workers headcount anzahl nombre empleados trabajadores 笔数 人数",
@@ -167,6 +176,10 @@ fn is_harmless(entry: &Entry, sums: Sums, allows_titles: bool) -> bool {
     let text = format!("{label} {}", value.text);
     let is_number = Number::from_cell(value).is_some();
     if has_warning_word(label)
+        || has_reservation(&text)
+            && parse_financial_numerals(&value.text).is_none()
+            && !is_sum_label(label)
+        || SIGNER_LABELS.matches_part(label) && !is_signature(&value.text)
         || parse_financial_numerals(&value.text).is_some_and(|stated| stated != sums.total)
         || !is_number && has_warning_word(&value.text)
         || is_selector_header(label) && !UNIT_LABELS.matches_part(label)
@@ -213,24 +226,54 @@ fn is_harmless(entry: &Entry, sums: Sums, allows_titles: bool) -> bool {
             is_date
                 || HARMLESS_LABELS.contains(&value.text)
                 || is_sum_label(&value.text)
-                || is_signature_line(&words)
+                || is_signature_line(&value.text)
         }
         (false, false) => is_sum_label(label) || is_date && !words.is_empty(),
     }
 }
 
 /// Finds "Prepared by Ana Li", "Erstellt am 31.01.2027" and "制表人".
-fn is_signature_line(words: &[String]) -> bool {
-    let is_known = |word: &String| {
-        let rest = SIGNATURE_FILLERS.remove_from(&HARMLESS_LABELS.remove_from(word));
-        (MONTHS.remove_from(&rest).bytes()).all(|byte| byte.is_ascii_digit())
-    };
+fn is_signature_line(text: &str) -> bool {
+    let words = &list_words(text)[..];
     let introduces_name = matches!(words, [first, second, ..]
         if HARMLESS_LABELS.contains(first) && NAME_PREPOSITIONS.contains(second));
     // "Hamburg, den 31.01.2027" names the place of a signature.
     let is_place_and_date = matches!(words, [_, article, day, .., year]
         if ["den", "le"].contains(&article.as_str()) && day.parse::<u8>().is_ok() && has_date(year));
-    introduces_name || is_place_and_date || words.iter().all(is_known)
+    introduces_name && is_signature(text) || is_place_and_date || words.iter().all(is_known_word)
+}
+
+/// Accepts a word of a signature line other than a name: a label, a role, a filler or a part of a date.
+fn is_known_word(word: &String) -> bool {
+    let rest = SIGNATURE_FILLERS.remove_from(&HARMLESS_LABELS.remove_from(word));
+    (MONTHS.remove_from(&rest).chars())
+        .all(|character| character.is_ascii_digit() || "年月日".contains(character))
+}
+
+/// Tells whether the unknown words of `text` can be one name. A further phrase is a remark.
+fn is_signature(text: &str) -> bool {
+    let text: String = text.nfkc().collect();
+    let phrases = (text.split(" - ")).flat_map(|part| part.split([';', '(', '–', '—', '!', '。']));
+    let mut names = phrases
+        .map(|phrase| {
+            Vec::from_iter(
+                list_words(phrase)
+                    .into_iter()
+                    .filter(|word| !is_known_word(word) && !NAME_PREPOSITIONS.contains(word)),
+            )
+        })
+        .filter(|words| !words.is_empty());
+    let is_name = |words: Vec<String>| match is_ideographic(&words[0]) {
+        true => {
+            SIGNATURE_FILLERS
+                .remove_from(&HARMLESS_LABELS.remove_from(&words.concat()))
+                .chars()
+                .count()
+                <= MAX_NAME_IDEOGRAPH_COUNT
+        }
+        false => words.len() <= MAX_NAME_WORD_COUNT,
+    };
+    names.next().is_none_or(is_name) && names.next().is_none()
 }
 
 /// Returns the doubts about `rows`. Text that has no label is a title if `allows_titles`, and otherwise

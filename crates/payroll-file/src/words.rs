@@ -1,7 +1,7 @@
 //! The words that the reader knows outside the table's addresses and amounts.
 //!
-//! The lists of harmless words may grow. [`has_warning_word`] is frozen: no list of dangerous words is
-//! complete, so it can only demand a control total, and never makes a file acceptable.
+//! The lists of harmless words may grow. No list of dangerous words is complete, so
+//! [`has_warning_word`] and [`has_reservation`] can only demand a control total, and never make a file acceptable.
 
 use unicode_normalization::UnicodeNormalization;
 
@@ -17,6 +17,18 @@ pub(crate) const DEDUCTION_WORDS: WordList =
 const SCALE_WORDS: WordList = WordList(
     "cent cents centimes centavos pence fen paise kobo minor 分 角 \
      000s hundreds thousand thousands lakhs millions teur tsd 百元 千元 万元 萬元",
+);
+/// Negates the text around it, or describes a document that is not an order to pay one period.
+const RESERVATION_WORDS: WordList = WordList(
+    "not don never except excluding only draft preliminary provisional proposed proposal preview test sample \
+     example template estimate estimated forecast budget simulation unapproved awaiting pending rejected void \
+     cancelled canceled superseded obsolete hold already cash paidon annual annualized yearly annum ytd \
+     todate cumulative \
+     nicht kein keine außer nur entwurf vorläufig probeabrechnung muster storniert bereits jahresgehälter \
+     jahresgehalt jahreslohn kumuliert \
+     pas sauf brouillon provisoire prévisionnel annulé déjà annuel annuels annuelle annuelles cumul cumulé \
+     nopagar excepto salvo borrador preliminar prueba anulado anulada pendiente anual anuales acumulado \
+     请勿 請勿 不要 不发 不予 暂不 暂缓 除外 草稿 初稿 草案 测试 測試 样表 模板 预算 测算 试算 作废 待审 未审 已发 年薪 全年 累计",
 );
 /// Marks a row that is not due, if a note has nothing else.
 pub(crate) const EXCLUSION_NOTES: WordList = WordList(
@@ -138,6 +150,11 @@ pub(crate) fn has_warning_word(text: &str) -> bool {
     DEDUCTION_WORDS.matches_part(text)
         || SCALE_WORDS.matches_part(text)
         || text.split(is_separator).any(is_thousands)
+}
+
+/// Finds a sign that the text outside the table withholds the payment, or limits it to some rows.
+pub(crate) fn has_reservation(text: &str) -> bool {
+    RESERVATION_WORDS.matches_part(text)
 }
 
 /// Tells whether `text` names nothing but a currency or a period, as in "All amounts in EUR" and "单位：元".
