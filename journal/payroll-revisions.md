@@ -47,6 +47,10 @@ A repeated payroll of 0.3.0 that the ledger already shows as paid saves no revis
 count on the ledger, and its repetition saves one, which ends `unknown` on every copy. That replaces the view-only dry run, which
 trusted any file.
 
+An interrupted old payroll first accepted any file with every attempted wage and enough rows, so an outdated file could withdraw an unsent
+wage without `--amend`. The migration now keeps the wages of the directory's last file, and a run must have them all. A copy without them still
+accepts the file. Demanding `--amend 0` there was built first, but it breaks the documented repetition after a restore, and the user would have no more facts than the wallet.
+
 Schema 11 kept only the newest count of a payout. If a count fell between two payouts, and neither a split nor the directory's own last
 run had the higher one, a migrated directory keeps the status of 0.3.0 while a restore says `unknown`. Only a rescan could find it.
 

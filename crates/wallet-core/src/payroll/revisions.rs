@@ -50,6 +50,7 @@ pub(super) fn select_revision(
     }
     let known_wages = find_newest_wages(store, file, history)?;
     let difference = compare_file(file, matching, known_wages.as_deref());
+    // Rule LOCK-12: another copy has only the count of an earlier release to check the file against.
     let is_verified = known_wages.is_some() || matches!(history.version, PayrollVersion::Legacy(_));
     if is_verified && difference.missing_wage_count == 0 && history.amendment_height.is_none() {
         return Ok(Some(build_revision(number + 1, RevisionKind::Append)));
@@ -90,13 +91,18 @@ fn find_newest_wages(
     file: &PayrollFile,
     history: &PayrollHistory,
 ) -> Result<Option<Vec<Digest>>> {
-    let PayrollVersion::Saved(revision) = history.version else {
-        return Ok(None);
+    let attempted_digests = history.list_digests(|_| true);
+    let revision = match history.version {
+        PayrollVersion::Unsaved => return Ok(None),
+        PayrollVersion::Legacy(counts) => {
+            return store.find_legacy_wages(&file.id, counts, attempted_digests);
+        }
+        PayrollVersion::Saved(revision) => revision,
     };
     let first_rows = (file.digests.wage_digests).get(..revision.wage_count as usize);
     let candidates = [
         store.read_payroll_file(&file.id, revision.digest)?,
-        Some(history.list_digests(|_| true)),
+        Some(attempted_digests),
         first_rows.map(<[_]>::to_vec),
     ];
     Ok((candidates.into_iter().flatten())

@@ -86,6 +86,27 @@ impl Store<'_> {
         Ok(splits)
     }
 
+    /// Returns the digests of all wages of the payroll `id`, if this directory can show that none is missing.
+    ///
+    /// They are those of its last file, with `attempted_digests` that the file lacks.
+    pub(crate) fn find_legacy_wages(
+        &self,
+        id: &PaymentId,
+        counts: LegacyCounts,
+        attempted_digests: Vec<Digest>,
+    ) -> Result<Option<Vec<Digest>>> {
+        let mut digests = self.sql.query_rows(
+            "SELECT wage_digest FROM legacy_wages WHERE id = ?1",
+            &[&Blob(id)],
+            |row| row.get_blob::<Digest>(0),
+        )?;
+        let listed_digests: HashSet<_> = digests.iter().copied().collect();
+        digests
+            .extend((attempted_digests.iter()).filter(|digest| !listed_digests.contains(digest)));
+        let is_complete = (counts.highest_count).is_some_and(|count| digests.len() >= count);
+        Ok(is_complete.then_some(digests))
+    }
+
     pub(super) fn read_legacy_counts(&self, id: &PaymentId) -> Result<LegacyCounts> {
         let mut counts: Vec<(u64, bool, usize)> = self.sql.query_rows(
             "SELECT height, is_saved, wage_count FROM legacy_wage_counts WHERE id = ?1",

@@ -42,6 +42,16 @@ INSERT INTO legacy_wage_counts
     SELECT id, accepted_height, 0, accepted_wage_count FROM payroll_plans
     WHERE accepted_wage_count IS NOT NULL;
 
+-- The wages of the file with which release 0.3.0 or earlier last ran each payroll in this directory.
+CREATE TABLE legacy_wages (
+    id BLOB NOT NULL,
+    line_number INTEGER NOT NULL,
+    wage_digest BLOB NOT NULL,
+    PRIMARY KEY (id, line_number)
+) STRICT, WITHOUT ROWID;
+
+INSERT INTO legacy_wages SELECT id, line_number, wage_digest FROM wage_lines;
+
 -- A run that saved no wage has no other record of its height.
 INSERT OR IGNORE INTO payroll_openings
     SELECT id, accepted_height FROM payroll_plans AS plan
