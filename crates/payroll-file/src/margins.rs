@@ -240,11 +240,13 @@ fn is_signature_line(text: &str) -> bool {
     // "Hamburg, den 31.01.2027" names the place of a signature.
     let is_place_and_date = matches!(words, [_, article, day, .., year]
         if ["den", "le"].contains(&article.as_str()) && day.parse::<u8>().is_ok() && has_date(year));
-    introduces_name && is_signature(text) || is_place_and_date || words.iter().all(is_known_word)
+    introduces_name && is_signature(text)
+        || is_place_and_date
+        || words.iter().all(|word| is_known_word(word))
 }
 
 /// Accepts a word of a signature line other than a name: a label, a role, a filler or a part of a date.
-fn is_known_word(word: &String) -> bool {
+fn is_known_word(word: &str) -> bool {
     let rest = SIGNATURE_FILLERS.remove_from(&HARMLESS_LABELS.remove_from(word));
     (MONTHS.remove_from(&rest).chars())
         .all(|character| character.is_ascii_digit() || "年月日".contains(character))
