@@ -22,5 +22,4 @@ Models that tested or fixed the product found these.
 | For up to 5 epochs after all nodes of a shard stop, `status` says that its members can pay | On real processes |
 | Three tests lost strictness with rule START-1 and block version 4: `replay_asks_each_slow_source_once` accepts 2 senders instead of 3, the lying witnesses of `cluster/status.rs` are 2 for 10 s instead of 3 for 75 s, and the service tests start after the first mint | By reading |
 | An invoice with `--expires-in` that is issued while its shard's clock is behind becomes `unpaid` later by that error | On real processes |
-| A payment that is sealed in time, but minted after an outage that outlasts its invoice, is `paid_late` although it was never `unpaid` | On real processes |
 | The comment of `check_replaced_history` says that nodes would continue the old chain. They probably halt with lost logs, and no test covers that | By reading |

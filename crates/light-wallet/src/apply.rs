@@ -93,6 +93,7 @@ pub(crate) fn apply_income(store: &Store, hit: &Hit, opened: &OpenedNote) -> Res
     {
         payment.payee = None;
     }
+    store.write_save_time(hit.output.commitment, hit.batch.save_time_ms)?;
     store.insert_payment(&mark_saved(store, payment, &hit.batch), None, None)
 }
 

@@ -79,12 +79,11 @@ fn sum_amounts(payments: &[Payment]) -> u64 {
     (payments.iter()).fold(0, |total, payment| total.saturating_add(payment.amount))
 }
 
-/// Rule REQ-4: tells whether one of `payments` arrived after the last block that can save a payment of
-/// `uri`. It may have paid another copy's later invoice of the order, after this one was unpaid.
-fn is_paid_late(store: &Store, uri: &PaymentUri, payments: &[Payment]) -> bool {
-    let window_ms = store.account.genesis.timing.anchor_window_ms;
-    uri.expires_at_ms.is_some_and(|expiry_ms| {
-        (payments.iter()).any(|payment| payment.timestamp_ms > expiry_ms.saturating_add(window_ms))
+/// Rule REQ-4: a late payment has paid another copy's later invoice of the order, and `uri` may have
+/// been unpaid before.
+fn is_paid_late(store: &Store, uri: &PaymentUri, payments: &[Payment]) -> Result<bool> {
+    (payments.iter()).try_fold(false, |is_late, payment| {
+        Ok(is_late || store.is_payment_late(uri, payment)?)
     })
 }
 
@@ -104,7 +103,7 @@ fn build_entry(store: &Store, id: &PaymentId, uri: &PaymentUri) -> Result<Reques
         match uri.amount {
             Some(amount) if received < amount => RequestStatus::Underpaid,
             Some(amount) if received > amount => RequestStatus::Overpaid,
-            _ if is_paid_late(store, uri, &payments) => RequestStatus::PaidLate,
+            _ if is_paid_late(store, uri, &payments)? => RequestStatus::PaidLate,
             _ => RequestStatus::Paid,
         }
     };

@@ -371,8 +371,12 @@ impl World {
     }
 
     pub async fn create_wallet(self: &Arc<Self>) -> Device {
+        self.create_wallet_of_kind(WalletKind::Light).await
+    }
+
+    pub async fn create_wallet_of_kind(self: &Arc<Self>, kind: WalletKind) -> Device {
         let keys = KeySource::New {
-            kind: WalletKind::Light,
+            kind,
             shard: HOME_SHARD,
         };
         self.create_device(keys, ReadMethod::Query, None).await

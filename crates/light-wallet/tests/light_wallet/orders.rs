@@ -6,9 +6,10 @@ use shardnote_light_wallet::ReadMethod;
 use shardnote_protocol::{
     amount::Amount,
     builder::PlannedOutput,
+    chain::ChainId,
     digest::derive_secret,
     encoding::encode,
-    keys::Diversifier,
+    keys::{Diversifier, WalletKind},
     request::{PaymentUri, RequestKind, get_expiry_interval, get_tag_period},
 };
 use shardnote_wallet_core::{
@@ -16,7 +17,7 @@ use shardnote_wallet_core::{
     TransferAmount, WaitTarget,
 };
 
-use crate::harness::{Device, EPOCH, REMOTE_SHARD, World, build_options};
+use crate::harness::{Device, EPOCH, HOME_SHARD, REMOTE_SHARD, World, build_options};
 
 pub fn build_terms(amount: u64) -> RequestTerms {
     RequestTerms {
@@ -302,39 +303,80 @@ async fn request_with_an_empty_memo_repeats_one_without_a_memo() {
     assert_eq!(shop.create_request(terms).await.unwrap().uri, entry.uri);
 }
 
-/// Rule REQ-4. A copy does not know the later expiry that another copy has given its order.
-#[tokio::test(start_paused = true)]
-async fn unpaid_order_is_paid_late_through_a_later_invoice_of_another_copy() {
-    let world = World::start().await;
-    let shop = world.create_wallet().await;
-    let copy = shop.copy_database();
+async fn fetch_status(device: &Device) -> (RequestStatus, Outcome) {
+    device.sync().await.unwrap();
+    let entry = device.get_request(build_terms(12).id).await.unwrap();
+    (entry.status, entry.outcome.unwrap())
+}
+
+async fn issue_expiring_invoice(shop: &Device, epoch_count: u32) -> PaymentUri {
     let terms = RequestTerms {
-        lifetime: Some((200 * EPOCH).into()),
+        lifetime: Some((epoch_count * EPOCH).into()),
         ..build_terms(12)
     };
-    let fetch_status = async |device: &Device| {
-        device.sync().await.unwrap();
-        let entry = device.get_request(terms.id.clone()).await.unwrap();
-        (entry.status, entry.outcome.unwrap())
+    let entry = shop.create_request(terms).await.unwrap();
+    PaymentUri::parse_payee(&entry.uri, shop.genesis().id()).unwrap()
+}
+
+fn save_invoice_payment(world: &World, invoice: &PaymentUri) {
+    let output = match invoice.tag_key {
+        Some(_) => world.plan_income(0, invoice, 12, world.day()),
+        None => invoice.plan_output(12),
     };
-    shop.create_request(terms.clone()).await.unwrap();
+    world.save_transactions([world.build_transaction(REMOTE_SHARD, vec![output])]);
+}
+
+/// Rule REQ-4. A copy does not know the later expiry that another copy has given its order.
+async fn check_late_payment(kind: WalletKind, clock_step_back_ms: u64) {
+    let world = World::start().await;
+    let shop = world.create_wallet_of_kind(kind).await;
+    let copy = shop.copy_database();
+    issue_expiring_invoice(&shop, 200).await;
     world.wait_for_epochs(180).await;
-    let entry = copy.create_request(terms.clone()).await.unwrap();
+    let invoice = issue_expiring_invoice(&copy, 200).await;
     world.wait_for_epochs(160).await;
     assert_eq!(
         fetch_status(&shop).await,
         (RequestStatus::Expired, Outcome::Unpaid)
     );
-    let invoice = PaymentUri::parse_payee(&entry.uri, shop.genesis().id()).unwrap();
-    world.pay_request(&invoice, 12).await;
+    world.lock_ledger().chains.now_ms -= clock_step_back_ms;
+    world.wait_for_epochs(2).await;
+    save_invoice_payment(&world, &invoice);
+    world.wait_for_epochs(2).await;
     assert_eq!(
-        fetch_status(&shop).await,
-        (RequestStatus::PaidLate, Outcome::Paid)
+        [fetch_status(&shop).await, fetch_status(&copy).await],
+        [RequestStatus::PaidLate, RequestStatus::Paid].map(|status| (status, Outcome::Paid)),
+        "{kind:?}"
     );
-    assert_eq!(
-        fetch_status(&copy).await,
-        (RequestStatus::Paid, Outcome::Paid)
-    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn unpaid_order_is_paid_late_through_a_later_invoice_of_another_copy() {
+    check_late_payment(WalletKind::Light, 0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn payment_is_late_after_all_clocks_have_gone_back() {
+    for kind in [WalletKind::Light, WalletKind::Scan] {
+        check_late_payment(kind, 300_000).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn payment_that_an_outage_delays_is_not_late() {
+    for kind in [WalletKind::Light, WalletKind::Scan] {
+        let world = World::start().await;
+        let shop = world.create_wallet_of_kind(kind).await;
+        let invoice = issue_expiring_invoice(&shop, 5).await;
+        world.cut_off_chains(&[ChainId::Shard(HOME_SHARD)]);
+        save_invoice_payment(&world, &invoice);
+        world.wait_for_epochs(150).await;
+        assert_eq!(fetch_status(&shop).await.1, Outcome::Wait, "{kind:?}");
+        world.cut_off_chains(&[]);
+        world.wait_for_epochs(2).await;
+        let expected = (RequestStatus::Paid, Outcome::Paid);
+        assert_eq!(fetch_status(&shop).await, expected, "{kind:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

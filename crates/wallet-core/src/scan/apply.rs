@@ -98,7 +98,14 @@ impl BlockApplier<'_> {
                     self.insert_note(opening, leaf, TreeKind::Receipt)?;
                 }
             }
-            self.receive_notes(batch.notes, leaf, TreeKind::Receipt, &HashSet::new())?;
+            let (notes, save_time_ms) = (batch.notes, batch.decision.batch.save_time_ms());
+            self.receive_notes(
+                notes,
+                leaf,
+                TreeKind::Receipt,
+                save_time_ms,
+                &HashSet::new(),
+            )?;
             (self.store).append_leaf(self.cursor, TreeKind::Receipt, batch.leaf_hash)?;
         }
         Ok(())
@@ -153,8 +160,14 @@ impl BlockApplier<'_> {
             self.store.add_fee_income(self.header, fees)?;
         }
         if let Some(batch) = self.header.batch_header() {
-            let leaf = batch.local_leaf();
-            self.receive_notes(notes, leaf, TreeKind::Local, &change_commitments)?;
+            let (leaf, save_time_ms) = (batch.local_leaf(), batch.save_time_ms());
+            self.receive_notes(
+                notes,
+                leaf,
+                TreeKind::Local,
+                save_time_ms,
+                &change_commitments,
+            )?;
             (self.store).append_leaf(self.cursor, TreeKind::Local, leaf.compute_hash())?;
         }
         Ok(())
@@ -229,6 +242,7 @@ impl BlockApplier<'_> {
         notes: Vec<FoundNote>,
         leaf: Leaf,
         tree: TreeKind,
+        save_time_ms: u64,
         change_commitments: &HashSet<FieldElement>,
     ) -> Result<()> {
         let account = self.store.account;
@@ -258,6 +272,7 @@ impl BlockApplier<'_> {
                         secret.derive_address(account.shard, opened.diversifier),
                     ));
                 }
+                self.store.write_save_time(commitment, save_time_ms)?;
                 self.store
                     .insert_payment(&self.mark_saved(payment), None, None)?;
             }

@@ -1,9 +1,9 @@
 //! Rule REQ-2: the two expiries of a request, and when no payment of it can arrive any more.
 
-use shardnote_protocol::{header::Header, request::PaymentUri};
+use shardnote_protocol::{field::FieldElement, header::Header, request::PaymentUri};
 
-use super::{Lifetime, Store};
-use crate::error::Result;
+use super::{Lifetime, Store, sql::Blob};
+use crate::{error::Result, payment::Payment};
 
 /// The two times of the newest seal that the wallet knows.
 struct SealTime {
@@ -94,8 +94,7 @@ impl Store<'_> {
 
     /// Tells whether the wallet has read every payment of `request` that any shard can ever settle.
     ///
-    /// By rules TAG-3 and ANCHOR-3, its last batch is one anchor window after the ledger expiry, and
-    /// by rule MASK-5 a seal that is `refund_timeout` later refunds that batch.
+    /// By rule MASK-5, a seal that is `refund_timeout` after its last save time refunds its last batch.
     pub fn is_expiry_final(&self, request: &PaymentUri) -> Result<bool> {
         let times_ms = (
             self.get_final_time_ms(request),
@@ -112,9 +111,41 @@ impl Store<'_> {
             .map(|time_ms| seal_times.map_or(time_ms, |[_, root]| root.to_timestamp_ms(time_ms))))
     }
 
+    /// Records the save time of the batch of the incoming payment with `commitment`.
+    pub fn write_save_time(&self, commitment: FieldElement, save_time_ms: u64) -> Result<()> {
+        self.sql.execute_statement(
+            "INSERT OR IGNORE INTO income_save_times VALUES (?1, ?2)",
+            &[&Blob(commitment), &save_time_ms.min(i64::MAX as u64)],
+        )
+    }
+
+    /// Rule REQ-4: tells whether `payment` was saved after the last save time of `request`. An
+    /// earlier one settles before [`Self::is_expiry_final`] holds, or never.
+    ///
+    /// Release 0.3.0 stored no save time, and its payments keep their status.
+    pub fn is_payment_late(&self, request: &PaymentUri, payment: &Payment) -> Result<bool> {
+        let (Some(last_ms), Some((commitment, _))) =
+            (self.get_last_save_time_ms(request), &payment.output)
+        else {
+            return Ok(false);
+        };
+        let save_time_ms = self.sql.query_first_row(
+            "SELECT save_time_ms FROM income_save_times WHERE commitment = ?1",
+            &[&Blob(commitment)],
+            |row| row.get::<u64>(0),
+        )?;
+        Ok(save_time_ms.is_some_and(|time_ms| time_ms > last_ms))
+    }
+
+    /// Rules TAG-3 and ANCHOR-3: returns the last ledger time at which a block can save a payment
+    /// of `request`.
+    fn get_last_save_time_ms(&self, request: &PaymentUri) -> Option<u64> {
+        let window_ms = self.account.genesis.timing.anchor_window_ms;
+        Some((request.resolve_ledger_expiry_ms()?).saturating_add(window_ms))
+    }
+
     fn get_final_time_ms(&self, request: &PaymentUri) -> Option<u64> {
-        let timing = &self.account.genesis.timing;
-        let expiry_ms = request.resolve_ledger_expiry_ms()?;
-        Some(expiry_ms.saturating_add(timing.anchor_window_ms + timing.refund_timeout_ms))
+        let timeout_ms = self.account.genesis.timing.refund_timeout_ms;
+        Some((self.get_last_save_time_ms(request)?).saturating_add(timeout_ms))
     }
 }

@@ -51,6 +51,7 @@ const MIGRATIONS: &[Migration] = &[
     |sql| {
         sql.run_script(include_str!("schema_intents.sql"))?;
         sql.run_script(include_str!("schema_ledger_time.sql"))?;
+        sql.run_script(include_str!("schema_save_times.sql"))?;
         sql.run_script(include_str!("schema_fees.sql"))?;
         sql.run_script(include_str!("schema_revisions.sql"))?;
         Ok(())
