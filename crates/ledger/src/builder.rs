@@ -104,6 +104,7 @@ impl Slot<'_> {
                     stamp: ConfigurationStamp::from_genesis(self.genesis),
                     ledger_offset_ms: ledger_offset_ms.unwrap_or(0),
                     recovery: RecoveryFields::default(),
+                    draining_shards: Vec::new(),
                 })
             }),
         };

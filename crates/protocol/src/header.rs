@@ -73,6 +73,16 @@ pub struct HeaderExtension {
     /// ledger time.
     pub ledger_offset_ms: u64,
     pub recovery: RecoveryFields,
+    /// In the order of the shards. Empty except on the root.
+    pub draining_shards: Vec<DrainingShard>,
+}
+
+/// Rule MASK-6: a shard whose backlog the root has recently been deciding.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DrainingShard {
+    pub shard: ShardId,
+    /// Of the last seal that decided a late batch of the shard.
+    pub active_time_ms: u64,
 }
 
 /// Rule BLOCK-6: names the configuration of the network under which a block is executed.
@@ -375,6 +385,11 @@ impl Header {
     /// Returns [`HeaderExtension::ledger_offset_ms`], or `None` below version 4.
     pub fn ledger_offset_ms(&self) -> Option<u64> {
         Some(self.extension.as_ref()?.ledger_offset_ms)
+    }
+
+    /// Returns [`HeaderExtension::draining_shards`], or none below version 4.
+    pub fn draining_shards(&self) -> &[DrainingShard] {
+        (self.extension.as_ref()).map_or(&[], |extension| &extension.draining_shards)
     }
 
     /// Returns what decides the expiry of the block's anchor.

@@ -257,6 +257,7 @@ impl TestNetwork {
             stamp: ConfigurationStamp::from_genesis(&self.genesis),
             recovery: Default::default(),
             ledger_offset_ms: 0,
+            draining_shards: Vec::new(),
         }));
     }
 

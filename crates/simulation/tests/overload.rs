@@ -468,9 +468,8 @@ fn a_transfer_is_refused_or_settles_in_time_while_a_backlog_drains() {
 }
 
 /// The zone is away for 19 s. From 3 s after its return, an idle shard gets transfers.
-/// Known issue: the root knows only old mints of the busy shard, so rule MASK-1 clears its bit.
+/// The root knows only old mints of the busy shard, whose bit therefore needs rule MASK-6.
 #[test]
-#[should_panic(expected = "accepted transfers to the busy shard are refunded")]
 fn a_transfer_is_not_refunded_while_the_backlog_of_its_destination_drains() {
     let conditions = Conditions {
         shard_count: 2,
@@ -487,12 +486,13 @@ fn a_transfer_is_not_refunded_while_the_backlog_of_its_destination_drains() {
             (OTHER_SHARD, Shape::Pay, other_count),
         ]
     });
-    for record in records.iter().filter(|record| record.shard == OTHER_SHARD) {
-        assert!(
-            record.accept_mask.is_none_or(|mask| mask.accepts(SHARD)),
-            "accepted transfers to the busy shard are refunded: {record:?}"
-        );
-    }
+    let masks = (records.iter().filter(|record| record.shard == OTHER_SHARD))
+        .filter_map(|record| record.accept_mask);
+    let accepts_shard: Vec<_> = masks.map(|mask| mask.accepts(SHARD)).collect();
+    assert_eq!(
+        accepts_shard, [true; 10],
+        "transfers to the busy shard are refunded or undecided"
+    );
 }
 
 /// The load rises from `initial_count` transfers in each tick to three times the zone's capacity.

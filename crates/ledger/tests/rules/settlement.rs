@@ -103,29 +103,83 @@ fn a_correction_of_the_root_does_not_revive_an_expired_batch() {
             "version={version} corrections_ms={corrections_ms:?}"
         );
 
-        let (genesis, root) = (&ledger.network.genesis, &ledger.chains[&ChainId::Root]);
-        assert_eq!(root.state.header.version, version);
-        assert_eq!(root.state.header.uncorrected_clock, None);
-        for blocks in [root.blocks.clone(), ledger.prune_chain(ChainId::Root)] {
-            let (mut state, entries) = (
-                create_genesis_block(genesis, ChainId::Root).state,
-                MemoryState::default(),
-            );
-            for block in &blocks[1..] {
-                let block: Block = decode(&encode(block)).unwrap();
-                state = match &block.body {
-                    Body::Pruned(body) => {
-                        execute_pruned_block(genesis, &state, &entries, &block.header, body)
-                            .unwrap()
-                            .0
-                    }
-                    _ => execute_block(genesis, &state, &entries, &block).unwrap(),
-                }
-                .state;
-            }
-            assert_eq!(state, root.state);
-        }
+        let header = &ledger.chains[&ChainId::Root].state.header;
+        assert_eq!(
+            (header.version, &header.uncorrected_clock),
+            (version, &None)
+        );
+        assert_root_replays(&ledger);
     }
+}
+
+/// Executes the root's blocks again, whole and pruned.
+fn assert_root_replays(ledger: &TestLedger) {
+    let (genesis, root) = (&ledger.network.genesis, &ledger.chains[&ChainId::Root]);
+    for blocks in [root.blocks.clone(), ledger.prune_chain(ChainId::Root)] {
+        let (mut state, entries) = (
+            create_genesis_block(genesis, ChainId::Root).state,
+            MemoryState::default(),
+        );
+        for block in &blocks[1..] {
+            let block: Block = decode(&encode(block)).unwrap();
+            state = match &block.body {
+                Body::Pruned(body) => {
+                    execute_pruned_block(genesis, &state, &entries, &block.header, body)
+                        .unwrap()
+                        .0
+                }
+                _ => execute_block(genesis, &state, &entries, &block).unwrap(),
+            }
+            .state;
+        }
+        assert_eq!(state, root.state);
+    }
+}
+
+/// MASK-6. For 20 epochs shard 0 saves batches and mints nothing. Then its zone takes one of its
+/// batches in each of 3 epochs, and later another zone's shard saves a batch.
+#[test]
+fn a_shard_keeps_its_bit_while_its_backlog_drains() {
+    // Whether the zone took the batches on time; the epochs without a report; the mask.
+    let rows = [
+        (BlockVersion::V4, false, 0, 0b1111),
+        (BlockVersion::V4, false, 9, 0b1111),
+        (BlockVersion::V4, false, 10, 0b1110),
+        (BlockVersion::V4, true, 0, 0b1110),
+        (BlockVersion::V2, false, 0, 0b1110),
+    ];
+    for (version, is_on_time, silent_epoch_count, expected_mask) in rows {
+        let mut ledger = create_ledger();
+        ledger.block_version = version;
+        (0..2).for_each(|_| ledger.advance_epoch(&[]));
+        for epoch in 0..23 {
+            save_shield(&mut ledger, SHARD, epoch + 1);
+            if is_on_time || epoch >= 20 {
+                report_next_batch(&mut ledger);
+            }
+            ledger.advance_epoch(&[SHARD_CHAIN]);
+        }
+        (0..silent_epoch_count).for_each(|_| ledger.advance_epoch(&[SHARD_CHAIN]));
+        save_shield(&mut ledger, ShardId(2), 1);
+        ledger.advance_epoch(&[SHARD_CHAIN]);
+        let decision = list_decisions(&ledger).pop().unwrap();
+        assert_eq!(
+            (decision.batch.source_shard, decision.accept_mask.0),
+            (ShardId(2), expected_mask),
+            "version={version} is_on_time={is_on_time} silent_epoch_count={silent_epoch_count}"
+        );
+        assert_root_replays(&ledger);
+    }
+}
+
+/// Finalizes a zone block with the next batch of shard 0.
+fn report_next_batch(ledger: &mut TestLedger) {
+    let height = ledger.chains[&ZONE_CHAIN].state.children()[0].height as usize;
+    let mut blocks = ledger.chains[&SHARD_CHAIN].blocks[height + 1..].iter();
+    let block = blocks.find(|block| block.header.batch_header().is_some());
+    let report = ledger.create_shard_report(block.unwrap());
+    let executed = ledger.build_block(ZONE_CHAIN, |builder| builder.add_shard_report(&report));
+    ledger.finalize_block(executed.unwrap());
 }
 
 /// SPEND-1 and SEAL-3, under random partitions of every tier.

@@ -6,7 +6,7 @@ use shardnote_ledger::{BlockBuilder, check_transaction, execute_block, testing::
 use shardnote_protocol::{
     chain::ChainId,
     encoding::{decode, encode},
-    header::{BlockVersion, Header, HeaderExtension},
+    header::{BlockVersion, DrainingShard, Header, HeaderExtension},
     request::get_anchor_day,
     tag::Tag,
 };
@@ -77,9 +77,9 @@ fn a_shard_enters_version_4_exactly_with_a_seal_of_version_4() {
     assert_breaks_rule(result, "BLOCK-5");
 }
 
-/// BLOCK-6 and SEAL-4.
+/// BLOCK-6, SEAL-4 and MASK-6.
 #[test]
-fn rejects_a_changed_stamp_or_ledger_offset() {
+fn rejects_a_changed_header_extension() {
     let mut ledger = create_ledger();
     ledger.advance_epoch(&[]);
     let changes: [fn(&mut HeaderExtension); _] = [
@@ -88,6 +88,12 @@ fn rejects_a_changed_stamp_or_ledger_offset() {
         |extension| extension.stamp.fee += 1,
         |extension| extension.stamp.protocol_version += 1,
         |extension| extension.ledger_offset_ms += 1,
+        |extension| {
+            extension.draining_shards.push(DrainingShard {
+                shard: SHARD,
+                active_time_ms: 0,
+            })
+        },
     ];
     let genesis = &ledger.network.genesis;
     for (chain, TestChain { state, entries, .. }) in &ledger.chains {
