@@ -6,7 +6,6 @@
 //! the gateway then screens what the nodes have refused and submits it again.
 
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
 
 use shardnote_api::service::count_invalid_results;
 use shardnote_api::{SubmitError, SubmitErrorCode, SubmitResult};
@@ -14,11 +13,12 @@ use shardnote_proof::Verifier;
 use shardnote_protocol::genesis::Genesis;
 use shardnote_protocol::transaction::Transaction;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, timeout};
+
+use super::io::{ForwardingIo, await_until};
 
 /// This many `Invalid` answers within one epoch are a flood.
 const FLOOD_THRESHOLD: usize = 20;
-const SCREENING_EPOCHS: u32 = 30;
+const SCREENING_EPOCHS: u64 = 30;
 
 /// The screen of one shard.
 pub struct ProofScreen {
@@ -26,15 +26,15 @@ pub struct ProofScreen {
     verifier: Option<Arc<Verifier>>,
     /// Shared by all shards.
     workers: Arc<Semaphore>,
-    epoch: Duration,
+    epoch_ms: u64,
     detector: Mutex<FloodDetector>,
 }
 
 #[derive(Default)]
 struct FloodDetector {
-    window_end: Option<Instant>,
+    window_end_ms: u64,
     invalid_count: usize,
-    screening_end: Option<Instant>,
+    screening_end_ms: u64,
 }
 
 impl ProofScreen {
@@ -47,7 +47,7 @@ impl ProofScreen {
         Self {
             verifier: verifier.ok().map(Arc::new),
             workers: Arc::new(Semaphore::new(worker_count)),
-            epoch: Duration::from_millis(genesis.timing.epoch_ms),
+            epoch_ms: genesis.timing.epoch_ms,
             detector: Mutex::default(),
         }
     }
@@ -57,69 +57,67 @@ impl ProofScreen {
         Self {
             verifier: self.verifier.clone(),
             workers: self.workers.clone(),
-            epoch: self.epoch,
+            epoch_ms: self.epoch_ms,
             detector: Mutex::default(),
         }
     }
 
-    pub fn record_invalid_answers(&self, invalid_count: usize) {
+    /// Starts or extends the screening after many `Invalid` answers, and at once if a node refuses
+    /// further unscreened submissions.
+    pub(super) fn record_answers(&self, answers: &[SubmitResult], now_ms: u64) {
         let mut detector = self.detector.lock().expect("no update panics");
-        let now = Instant::now();
-        if detector.window_end < Some(now) {
-            (detector.window_end, detector.invalid_count) = (Some(now + self.epoch), 0);
+        if detector.window_end_ms <= now_ms {
+            (detector.window_end_ms, detector.invalid_count) = (now_ms + self.epoch_ms, 0);
         }
-        detector.invalid_count += invalid_count;
-        if detector.invalid_count >= FLOOD_THRESHOLD {
-            detector.screening_end = Some(now + self.epoch * SCREENING_EPOCHS);
+        detector.invalid_count += count_invalid_results(answers);
+        let mut errors = answers.iter().filter_map(|answer| answer.as_ref().err());
+        if detector.invalid_count >= FLOOD_THRESHOLD || errors.any(SubmitError::is_exhausted_budget)
+        {
+            detector.screening_end_ms = now_ms + self.epoch_ms * SCREENING_EPOCHS;
         }
     }
 
-    /// Starts screening at once, because a node has refused further unscreened submissions.
-    pub fn start_screening(&self) {
-        self.record_invalid_answers(FLOOD_THRESHOLD);
-    }
-
-    pub fn is_screening(&self) -> bool {
-        self.detector
-            .lock()
-            .expect("no update panics")
-            .screening_end
-            > Some(Instant::now())
+    pub(super) fn is_screening(&self, now_ms: u64) -> bool {
+        let detector = self.detector.lock().expect("no update panics");
+        now_ms < detector.screening_end_ms
     }
 
     /// Returns a result for each of `transactions`.
-    pub async fn check_transactions(&self, transactions: &Arc<[Transaction]>) -> Vec<SubmitResult> {
+    pub(super) async fn check_transactions(
+        &self,
+        io: &impl ForwardingIo,
+        transactions: Vec<Arc<Transaction>>,
+    ) -> Vec<SubmitResult> {
+        let transaction_count = transactions.len();
         let Some(verifier) = self.verifier.clone() else {
-            return vec![Ok(()); transactions.len()];
+            return vec![Ok(()); transaction_count];
         };
-        let Some(results) = self
-            .verify_transactions(verifier, transactions.clone())
-            .await
-        else {
+        let Some(results) = self.verify_transactions(io, verifier, transactions).await else {
             let detail = "the gateway's proof verification is saturated";
             let refusal = SubmitError::new(SubmitErrorCode::Overloaded, detail);
-            return vec![Err(refusal); transactions.len()];
+            return vec![Err(refusal); transaction_count];
         };
-        self.record_invalid_answers(count_invalid_results(&results));
+        self.record_answers(&results, io.time_ms());
         results
     }
 
     /// Returns `None` if no worker becomes free within an epoch.
     async fn verify_transactions(
         &self,
+        io: &impl ForwardingIo,
         verifier: Arc<Verifier>,
-        transactions: Arc<[Transaction]>,
+        transactions: Vec<Arc<Transaction>>,
     ) -> Option<Vec<SubmitResult>> {
-        let _worker = timeout(self.epoch, self.workers.acquire()).await.ok()?;
+        let deadline_ms = io.time_ms() + self.epoch_ms;
+        let _worker = await_until(io, deadline_ms, self.workers.acquire()).await?;
         let verify = move || {
-            let results = verifier.verify_transactions(&transactions.iter().collect::<Vec<_>>());
-            results
-                .into_iter()
+            let transactions: Vec<_> = transactions.iter().map(Arc::as_ref).collect();
+            (verifier.verify_transactions(&transactions).into_iter())
                 .map(|result| {
                     result.map_err(|error| SubmitError::new(SubmitErrorCode::Invalid, error))
                 })
                 .collect()
         };
-        tokio::task::spawn_blocking(verify).await.ok()
+        io.run_blocking(verify).await
     }
 }
