@@ -16,6 +16,8 @@ use crate::{builder::Slot, state::ChainState};
 pub(crate) struct RecoveryBuilder<'a> {
     slot: Slot<'a>,
     parent_view: u64,
+    /// The record that the record of a child must inherit.
+    applied_root_record: Option<RecordSummary>,
     /// The cited height of each chain that this one cites. It covers the citations of blocks below
     /// version 4, which record no view.
     cited_heights: Vec<(ChainId, u64)>,
@@ -31,6 +33,7 @@ impl<'a> RecoveryBuilder<'a> {
         Self {
             slot,
             parent_view: header.context.view,
+            applied_root_record: header.get_applied_root_record(),
             cited_heights: (reports.map(|child| (child.chain, child.height)).chain(mint)).collect(),
             fields: RecoveryFields {
                 entry: None,
@@ -64,6 +67,7 @@ impl<'a> RecoveryBuilder<'a> {
     pub fn accept_record(&mut self, signed: SignedRecord) -> Result<(), RecordError> {
         let record = &signed.record;
         self.check_entry(record)?;
+        record.check_inheritance(self.applied_root_record.as_ref())?;
         let branch = self.check_acceptance(record.summarize())?;
         let is_omitted = |&(chain, height): &(ChainId, u64)| {
             chain == record.chain && height > record.base_height
@@ -95,8 +99,21 @@ impl<'a> RecoveryBuilder<'a> {
             .map(|accepted| self.check_acceptance(accepted))
             .collect();
         (branches?.into_iter()).for_each(|branch| self.store_branch(branch));
+        (record.inherited_records.iter())
+            .try_for_each(|inherited| self.inherit_record(inherited))?;
         self.fields.last_record = Some(record.summarize());
         self.fields.entry = Some(Box::new(RecoveryEntry::Own(record.clone())));
+        Ok(())
+    }
+
+    /// Accepts an applied record of another chain, unless the base has it or a later one.
+    fn inherit_record(&mut self, record: &RecordSummary) -> Result<(), RecordError> {
+        let mut branch = self.fields.get_cited_branch(record.chain);
+        if !branch.has_accepted(record) {
+            branch.check_record(record)?;
+            branch.accepted_record = Some(record.clone());
+            self.store_branch(branch);
+        }
         Ok(())
     }
 

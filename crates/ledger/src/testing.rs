@@ -129,6 +129,10 @@ impl TestLedger {
             unknown_sources: vec![(Source::Gateway(0), UnknownCause::Silent)],
             nonces: Default::default(),
             accepted_records: Vec::new(),
+            inherited_records: Vec::from_iter(
+                (self.network.genesis.get_parent(chain))
+                    .and_then(|parent| self.chains[&parent].state.header.get_applied_root_record()),
+            ),
         })
     }
 

@@ -63,6 +63,9 @@ pub struct RecoveryRecord {
     pub nonces: [u64; COMMITTEE_SIZE],
     /// The signed records of stopped zones, which the root accepts in its own record's block.
     pub accepted_records: Vec<RecordSummary>,
+    /// The applied records of other chains, whose acceptance the abandoned blocks may have held. The
+    /// record's block accepts them again. A zone also inherits the root's, to require it of its shards.
+    pub inherited_records: Vec<RecordSummary>,
 }
 
 /// A record with the signatures of its seats.
@@ -132,6 +135,13 @@ pub enum RecordError {
         "RESTART-1: a record of chain={chain} with first_view={first_view} is already accepted. Propose again"
     )]
     SupersededRecord { chain: ChainId, first_view: u64 },
+    #[error(
+        "RESTART-1: the record of chain={chain} does not inherit that of applied_chain={applied_chain}. Propose again while that chain and the parent answer"
+    )]
+    MissingInheritance {
+        chain: ChainId,
+        applied_chain: ChainId,
+    },
     #[error(
         "RESTART-1: an accepted record of chain={chain} excludes the certificate of view={view}"
     )]
@@ -231,12 +241,27 @@ impl RecoveryRecord {
         }
     }
 
+    /// A parent accepts this record only if it inherits the parent's [`Header::get_applied_root_record`].
+    /// Otherwise a shard and its zone could both lose that acceptance, and mint an abandoned seal.
+    pub fn check_inheritance(&self, applied: Option<&RecordSummary>) -> Result<(), RecordError> {
+        match applied {
+            Some(record) if !self.inherited_records.contains(record) => {
+                Err(RecordError::MissingInheritance {
+                    chain: self.chain,
+                    applied_chain: record.chain,
+                })
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// No leader can reach a valid first view, so only signers can put a record in a block.
     pub fn check_format(&self) -> Result<(), RecordError> {
         let is_valid = self.base_view() < self.first_view()
             && self.first_view() - self.base_view() <= MAX_ABANDONED_VIEW_COUNT
             && self.first_view().is_multiple_of(FIRST_VIEW_STEP)
             && self.abandoned_views.len().max(self.unknown_sources.len()) <= MAX_RECORD_LIST_SIZE
+            && self.inherited_records.len() <= MAX_RECORD_LIST_SIZE
             && (self.chain == ChainId::Root || self.accepted_records.is_empty());
         let chain = self.chain;
         is_valid
@@ -284,6 +309,13 @@ impl CitedBranch {
         Ok(())
     }
 
+    /// Tells whether `record` or a later one is accepted.
+    pub fn has_accepted(&self, record: &RecordSummary) -> bool {
+        (self.accepted_record.as_ref()).is_some_and(|accepted| {
+            accepted == record || accepted.first_view() > record.first_view()
+        })
+    }
+
     /// Refuses a proof of the old branch. The view of the certificate counts, because a record's block
     /// also certifies ancestors that were only notarized.
     ///
@@ -327,6 +359,16 @@ impl Header {
     /// Returns the last record of this chain up to this block.
     pub fn last_record(&self) -> Option<&RecordSummary> {
         self.recovery_fields()?.last_record.as_ref()
+    }
+
+    /// Returns the root's last record, on the root, or the one that a zone has inherited. A shard also
+    /// accepts records that are never applied, so its header shows none.
+    pub fn get_applied_root_record(&self) -> Option<RecordSummary> {
+        match self.chain {
+            ChainId::Root => self.last_record().cloned(),
+            ChainId::Zone(_) => self.get_cited_branch(ChainId::Root).accepted_record,
+            ChainId::Shard(_) => None,
+        }
     }
 
     pub fn recovery_entry(&self) -> Option<&RecoveryEntry> {

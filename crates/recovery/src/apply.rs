@@ -73,10 +73,8 @@ impl<E: Endpoints> Coordinator<'_, E> {
         signed: SignedRecord,
     ) -> Result<Acceptance, RecoveryError> {
         let (genesis, summary) = (self.committees.genesis(), signed.record.summarize());
-        let (chain, request) = (
-            summary.chain,
-            RecoveryRequest::AcceptRecord(Box::new(signed)),
-        );
+        let (chain, record) = (summary.chain, signed.record.clone());
+        let request = RecoveryRequest::AcceptRecord(Box::new(signed));
         // The root knows no shard's keys, so the zones show what their shards have accepted.
         let showing_chains = match genesis.get_parent(chain) {
             Some(parent) => vec![parent],
@@ -88,12 +86,13 @@ impl<E: Endpoints> Coordinator<'_, E> {
                 let (citing_chain, branch) =
                     (head.header.chain, head.header.get_cited_branch(chain));
                 if branch.accepted_record.as_ref() != Some(&summary) {
-                    (branch.check_record(&summary)).map_err(|cause| {
-                        RecoveryError::Unacceptable {
+                    let applied = head.header.get_applied_root_record();
+                    (branch.check_record(&summary))
+                        .and_then(|()| record.check_inheritance(applied.as_ref()))
+                        .map_err(|cause| RecoveryError::Unacceptable {
                             citing_chain,
                             cause,
-                        }
-                    })?;
+                        })?;
                 }
             }
             let heads = self.fetch_heads(&showing_chains).await;

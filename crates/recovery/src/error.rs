@@ -27,6 +27,14 @@ pub enum RecoveryError {
         citing_chain: ChainId,
         cause: RecordError,
     },
+    #[error(
+        "the block at height={height} cites a branch that a record of applied_chain={applied_chain} has abandoned, so an earlier record has abandoned that block too. Empty the data directories that hold it, and propose again"
+    )]
+    AbandonedCitation { applied_chain: ChainId, height: u64 },
+    #[error(
+        "the proposal and the sources differ in the last record of applied_chain={applied_chain}. Propose again"
+    )]
+    OtherInheritance { applied_chain: ChainId },
     #[error(transparent)]
     Record(#[from] RecordError),
     #[error(

@@ -7,6 +7,7 @@
 mod apply;
 mod blocks;
 mod error;
+mod inheritance;
 mod propose;
 mod seats;
 mod sign;

@@ -15,12 +15,16 @@ use shardnote_protocol::{
     genesis::{QUORUM_SIZE, WEAK_QUORUM_SIZE},
     header::Header,
     recovery::{
-        FIRST_VIEW_STEP, MAX_ABANDONED_VIEW_COUNT, RecordError, RecoveryRecord, SignedRecord,
-        Source, UnknownCause, list_citing_chains,
+        FIRST_VIEW_STEP, MAX_ABANDONED_VIEW_COUNT, RecordError, RecordSummary, RecoveryRecord,
+        SignedRecord, Source, UnknownCause, list_citing_chains,
     },
 };
 
-use crate::{Coordinator, Endpoints, RecoveryError, seats::SeatStatuses};
+use crate::{
+    Coordinator, Endpoints, RecoveryError,
+    inheritance::{can_inherit, list_inherited_records},
+    seats::SeatStatuses,
+};
 
 /// Bounds the work that one faulty node can cause with invented notarizations.
 const MAX_NOTARIZATION_COUNT: usize = 256;
@@ -49,20 +53,30 @@ impl<E: Endpoints> Coordinator<'_, E> {
         )
         .await;
 
-        // Zone nodes hold the root's recent blocks (rule RELAY-1).
-        let zones = genesis
-            .list_children(chain)
-            .filter(|_| chain == ChainId::Root);
-        let zones = join_all(zones.map(fetch_chain)).await;
+        let children = join_all(genesis.list_children(chain).map(fetch_chain)).await;
+        // Zone nodes hold the root's recent blocks (rule RELAY-1), and the root has no parent.
+        let (zones, parents) = match chain {
+            ChainId::Root => (&children[..], &[][..]),
+            _ => (&[][..], &citing_chains[..]),
+        };
 
-        let sources = list_block_sources(&tips, &zones);
+        let sources = list_block_sources(&tips, zones);
         let statuses = self.synchronize_nodes(chain, &sources).await;
         let head = select_common_head(chain, &statuses)?;
-        let branch = self.find_notarized_branch(chain, head).await;
+        let inherited_records =
+            list_inherited_records(chain, head, parents.iter().chain(&children));
+        let branch = (self.find_notarized_branch(chain, head, &inherited_records)).await;
         let base = branch.blocks.last().map(|block| &block.header).or(head);
         let base = base.ok_or(RecoveryError::NoBlock { chain })?;
         base.recovery_fields()
             .ok_or(RecordError::OldBlockVersion { chain })?;
+        if let Some(record) = (inherited_records.iter()).find(|record| !can_inherit(base, record)) {
+            let (applied_chain, height) = (record.chain, base.height);
+            return Err(RecoveryError::AbandonedCitation {
+                applied_chain,
+                height,
+            });
+        }
 
         let citing_heads = (citing_chains.iter()).filter_map(|(_, seats)| seats.find_newest_head());
         let cited_branches = Vec::from_iter(
@@ -92,12 +106,13 @@ impl<E: Endpoints> Coordinator<'_, E> {
                 base,
                 &statuses,
                 &tips,
-                citing_chains.iter().chain(&zones),
+                citing_chains.iter().chain(&children),
             ),
             nonces: std::array::from_fn(get_nonce),
             accepted_records: (accepted_records.iter())
                 .map(|signed| signed.record.summarize())
                 .collect(),
+            inherited_records,
         };
         record.check_format()?;
         let summary = record.summarize();
@@ -123,11 +138,13 @@ impl<E: Endpoints> Coordinator<'_, E> {
         })
     }
 
-    /// Returns the highest branch above `head` that 4 nodes, and so a correct one, have executed.
+    /// Returns the highest branch above `head` that 4 nodes, and so a correct one, have executed. A branch
+    /// that cannot inherit `inherited_records` was never final, because a conflicting one accepted them.
     async fn find_notarized_branch(
         &self,
         chain: ChainId,
         head: Option<&Header>,
+        inherited_records: &[RecordSummary],
     ) -> NotarizedBranch {
         let (mut blocks, mut notarizations) = (BTreeMap::new(), Vec::new());
         for result in (self.call_committee(chain, &RecoveryRequest::ListLoggedBlocks)).await {
@@ -144,6 +161,10 @@ impl<E: Endpoints> Coordinator<'_, E> {
             let Some(blocks) = collect_branch(&blocks, digest, head) else {
                 continue;
             };
+            let base = &blocks[blocks.len() - 1].header;
+            if !(inherited_records.iter()).all(|record| can_inherit(base, record)) {
+                continue;
+            }
             let branch = NotarizedBranch {
                 blocks,
                 notarization,

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use shardnote_api::recovery::{Proposal, RecoveryRequest, RecoveryResponse, encode_authorization};
 use shardnote_protocol::{
-    recovery::{Source, UnknownCause},
+    recovery::{RecordSummary, Source, UnknownCause},
     signature::SigningKey,
 };
 
@@ -13,8 +13,8 @@ use crate::{Coordinator, Endpoints, RecoveryError};
 impl<E: Endpoints> Coordinator<'_, E> {
     /// Makes the node of `key` stop voting and sign `proposal`, and returns that node.
     ///
-    /// The proposer is not trusted, so this reads all sources again. It fails if one has a later block,
-    /// or if one is unknown, now or in the proposal, for a cause outside `accepted_causes`.
+    /// The proposer is not trusted, so this reads all sources again. It fails if one has a later block or
+    /// shows other records to inherit, or if one is unknown, now or in the proposal, for a cause outside `accepted_causes`.
     pub async fn sign_record(
         &self,
         proposal: &Proposal,
@@ -36,6 +36,17 @@ impl<E: Endpoints> Coordinator<'_, E> {
                 height,
                 base_height,
             });
+        }
+        // A zone may have applied a record that the root's accepts since the proposal.
+        let is_omitted = |found: &&RecordSummary| {
+            !record.inherited_records.contains(found) && !record.accepted_records.contains(found)
+        };
+        let is_unproven = |listed: &&RecordSummary| !current.inherited_records.contains(listed);
+        if let Some(other) = (current.inherited_records.iter().find(is_omitted))
+            .or_else(|| record.inherited_records.iter().find(is_unproven))
+        {
+            let applied_chain = other.chain;
+            return Err(RecoveryError::OtherInheritance { applied_chain });
         }
         let sources = record
             .unknown_sources

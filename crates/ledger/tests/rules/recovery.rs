@@ -292,3 +292,35 @@ fn a_verifier_that_has_seen_the_new_branch_refuses_the_old_one() {
     assert_breaks_rule(old_proof.verify(&tracker, SHARD_CHAIN), "RESTART-2");
     base.verify(&tracker, SHARD_CHAIN).unwrap();
 }
+
+/// The records are signed without reading any other chain, so only the ledgers can refuse them.
+#[test]
+fn the_record_of_a_zone_and_then_of_its_shard_must_inherit_the_last_record_of_the_root() {
+    let mut ledger = create_running_ledger();
+    let abandoned_seal = extend_chain(&mut ledger.clone(), ChainId::Root);
+    let mut minting_ledger = ledger.clone();
+    cite_block(&mut minting_ledger, SHARD_CHAIN, &abandoned_seal).unwrap();
+    // The shard and its zone have lost the blocks that accepted this record.
+    let root_record = ledger.create_record(ChainId::Root, 1).record;
+    ledger.apply_record(&root_record).unwrap();
+    for (chain, parent) in [(ZONE_CHAIN, ChainId::Root), (SHARD_CHAIN, ZONE_CHAIN)] {
+        let signed = ledger.create_record(chain, 1);
+        let mut record = signed.record.clone();
+        record.inherited_records.clear();
+        let result = ledger.accept_record(parent, &ledger.network.sign_record(record));
+        let error = result.unwrap_err();
+        assert!(error.to_string().contains("does not inherit"), "{error}");
+        ledger.accept_record(parent, &signed).unwrap();
+        ledger.apply_record(&signed.record).unwrap();
+    }
+    assert_breaks_rule(
+        cite_block(&mut ledger, SHARD_CHAIN, &abandoned_seal),
+        "RESTART-1",
+    );
+    let seal = extend_chain(&mut ledger, ChainId::Root);
+    cite_block(&mut ledger, SHARD_CHAIN, &seal).unwrap();
+
+    let mut record = minting_ledger.create_record(SHARD_CHAIN, 1).record;
+    record.inherited_records = vec![root_record.summarize()];
+    assert_breaks_rule(minting_ledger.apply_record(&record), "RESTART-1");
+}

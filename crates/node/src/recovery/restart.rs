@@ -27,8 +27,11 @@ use shardnote_protocol::{
     },
     chain::ChainId,
     digest::Digest,
-    header::BlockContext,
-    recovery::{RecoveryRecord, SignedRecord, Source, UnknownCause, list_missing_acceptances},
+    header::{BlockContext, Header},
+    recovery::{
+        RecordError, RecordSummary, RecoveryRecord, SignedRecord, Source, UnknownCause,
+        list_missing_acceptances,
+    },
     signature::{PublicKey, Signature},
 };
 use std::{convert::Infallible, sync::Arc};
@@ -70,6 +73,8 @@ enum Refusal {
     Promise(#[from] PromiseConflict),
     #[error(transparent)]
     Certificate(#[from] CertificateError),
+    #[error(transparent)]
+    Record(#[from] RecordError),
     #[error(transparent)]
     Ledger(#[from] LedgerError),
     /// Stops the node.
@@ -170,6 +175,25 @@ fn check_acceptance(
         }
     };
     (chains.is_empty().then_some(())).ok_or(Refusal::NotAccepted { chains })
+}
+
+/// The root's `header` must accept the last record of each zone, unless it cites that zone's old branch.
+/// The headers of `acceptance` show those records even if the zones were silent during the proposal.
+fn check_zone_records(header: &Header, acceptance: &Acceptance) -> Result<(), RecordError> {
+    let (Acceptance::Headers(proofs), ChainId::Root) = (acceptance, header.chain) else {
+        return Ok(());
+    };
+    let mut records = proofs.iter().filter_map(|proof| proof.header.last_record());
+    let is_missing = |record: &&RecordSummary| {
+        record.chain != header.chain
+            && (header.get_cited_branch(record.chain).check_record(record)).is_ok()
+    };
+    records.find(is_missing).map_or(Ok(()), |record| {
+        Err(RecordError::MissingInheritance {
+            chain: header.chain,
+            applied_chain: record.chain,
+        })
+    })
 }
 
 /// Rule RESTART-2: fails if a known record has abandoned the head, or the newest stored block of the
@@ -393,6 +417,10 @@ impl<E: Runtime> Recovery<E> {
             return Err(Refusal::StaleRecord);
         }
         self.build_record_block(&proposal).await?;
+        // No notarized block holds the chain's own record, so the head has the base's.
+        let applied = replica.chain.head().state.header.get_applied_root_record();
+        (proposal.accepted_records.iter())
+            .try_for_each(|signed| signed.record.check_inheritance(applied.as_ref()))?;
         let damage = (Source::Node { chain, index }, UnknownCause::Damaged);
         if get_claimed_height(replica).is_none_or(|height| height > record.base_height)
             && !record.unknown_sources.contains(&damage)
@@ -427,6 +455,7 @@ impl<E: Runtime> Recovery<E> {
         log.record_promise().ok_or(Refusal::OtherRecord)?;
         check_acceptance(replica, &proposal.record, &acceptance)?;
         let block = self.build_record_block(&proposal).await?;
+        check_zone_records(&block.header, &acceptance)?;
         let summary = proposal.record.summarize();
         let record_vote = move || log.vote_for_record(&proposal.record);
         if !(run_blocking(&self.context, record_vote).await).map_err(NodeError::from)? {

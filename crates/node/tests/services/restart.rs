@@ -1,6 +1,7 @@
 //! Rules RESTART-1 and RESTART-2: the way back after 4 or more nodes have lost their votes.
 
 use crate::network::{ALL_CHAINS, Network, PRIMARY, SHARD, ZONE, run_standard_network};
+use commonware_p2p::simulated::Link;
 use futures::StreamExt;
 use shardnote_api::recovery::{
     Acceptance, Proposal, RecoveryRequest, RecoveryResponse, encode_authorization,
@@ -8,7 +9,7 @@ use shardnote_api::recovery::{
 use shardnote_history::{History, MemoryFiles};
 use shardnote_node::{
     ChannelId, NodeError, NodeInputs, PeerId, Phase,
-    testing::{ClusterEndpoints, DataImage, list_peers},
+    testing::{ClusterEndpoints, DEFAULT_LINK, DataImage, list_peers},
 };
 use shardnote_protocol::{
     chain::ChainId,
@@ -1017,4 +1018,103 @@ fn zone_nodes_supply_the_roots_blocks_or_drop_those_that_a_record_abandons() {
             }
         });
     }
+}
+
+impl Network {
+    /// Cuts or restores all links between two chains.
+    async fn set_chain_links(&self, chains: [ChainId; 2], link: Option<Link>) {
+        for sender in chains.into_iter().flat_map(list_peers) {
+            for receiver in self.cluster.list_neighbors(sender) {
+                if receiver.chain != sender.chain && chains.contains(&receiver.chain) {
+                    (self.cluster.set_link(sender, receiver, link.clone())).await;
+                }
+            }
+        }
+    }
+
+    /// Restarts each chain of `backups` without logs, and with no data but its backup on node 0.
+    async fn lose_blocks_after(&mut self, backups: Vec<(ChainId, DataImage)>) {
+        let chains = Vec::from_iter(backups.iter().map(|(chain, _)| *chain));
+        for (chain, backup) in backups {
+            self.stop_seats(chain, 0..10).await;
+            self.wipe_seats(chain, 0..10).await;
+            self.restore_data(chain, 0, backup).await;
+        }
+        for chain in chains {
+            self.start_seats(chain, 0..10).await;
+        }
+    }
+}
+
+/// Recovers `chain`, and then `losing_chains`, which lose all blocks that show its record's acceptance.
+/// The last of them cites `chain`, and then reaches only a node with the abandoned branch.
+fn assert_acceptance_survives_a_loss(chain: ChainId, losing_chains: &[ChainId]) {
+    run_standard_network(&ALL_CHAINS, async |network| {
+        let (lower_chains, upper_chains) = ([SHARD, ZONE], [ZONE, ChainId::Root]);
+        for chains in [lower_chains, upper_chains] {
+            network.set_chain_links(chains, None).await;
+        }
+        network.sleep(2000).await;
+        let copy_backup = |chain: &ChainId| (*chain, network.copy_data(*chain, 0));
+        let (backup, later_backups) = (
+            copy_backup(&chain),
+            losing_chains.iter().map(copy_backup).collect(),
+        );
+        network.sleep(8000).await;
+        let abandoned_image = network.copy_data(chain, 9);
+        network.lose_blocks_after(vec![backup]).await;
+        if chain != SHARD {
+            (network.set_chain_links(lower_chains, Some(DEFAULT_LINK))).await;
+        }
+        let operators = Operators::new(network);
+        let proposal = operators.recover_chain(network, chain, &[LostLog]).await;
+        let saved = network.get_header(chain);
+
+        network.lose_blocks_after(later_backups).await;
+        for &losing_chain in losing_chains {
+            (Operators::new(network).recover_chain(network, losing_chain, &[LostLog])).await;
+        }
+        network.stop_seats(chain, 0..10).await;
+        network.restore_data(chain, 9, abandoned_image).await;
+        network.start_seats(chain, 9..10).await;
+        for chains in [lower_chains, upper_chains] {
+            network.set_chain_links(chains, Some(DEFAULT_LINK)).await;
+        }
+        network.sleep(8000).await;
+        let citing_header = network.get_header(losing_chains[losing_chains.len() - 1]);
+        let cited_view = citing_header.get_cited_branch(chain).view;
+        assert!(
+            !proposal.record.summarize().abandons_view(cited_view),
+            "chain={} cites the abandoned cited_view={cited_view}",
+            citing_header.chain
+        );
+
+        network.start_seats(chain, 0..9).await;
+        for _ in 0..10 {
+            network.sleep(1000).await;
+            let nodes = network.cluster.nodes.iter();
+            let failed_peers =
+                Vec::from_iter(nodes.filter_map(|(peer, node)| node.failure().and(Some(*peer))));
+            network.cluster.stop_nodes(&failed_peers).await;
+            for peer in failed_peers {
+                network.cluster.start_node(peer).await;
+            }
+        }
+        network.assert_continues_after(&saved, 0).await;
+    });
+}
+
+#[test]
+fn a_shard_mints_no_abandoned_seal_after_it_and_its_zone_have_lost_the_acceptance() {
+    assert_acceptance_survives_a_loss(ChainId::Root, &[ZONE, SHARD]);
+}
+
+#[test]
+fn a_zone_cites_no_abandoned_block_after_it_has_lost_the_acceptance() {
+    assert_acceptance_survives_a_loss(SHARD, &[ZONE]);
+}
+
+#[test]
+fn the_root_cites_no_abandoned_block_after_it_has_lost_the_acceptance() {
+    assert_acceptance_survives_a_loss(ZONE, &[ChainId::Root]);
 }
