@@ -1,13 +1,17 @@
 //! A slow disk. Blocking tasks take no simulated time, so this layer delays their start.
 
+use super::pauses::{PauseSchedule, Pauses};
 use crate::{
     PeerId,
     runtime::{ClockLayer, Layer},
 };
-use commonware_runtime::{Clock, Handle, Spawner, deterministic::Context};
+use commonware_runtime::{Clock, Handle, Spawner, Supervisor, deterministic::Context};
 use commonware_utils::sync::Mutex;
 use std::{
-    sync::atomic::{AtomicBool, AtomicU64, Ordering},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering},
+    },
     time::Duration,
 };
 use tracing::{Instrument, Span};
@@ -20,6 +24,7 @@ pub struct DiskLatency {
     /// The arguments of [`Self::stall_sync_after`], until that sync.
     stall: Mutex<Option<(u32, u64)>>,
     repeats_stall: AtomicBool,
+    pauses: Arc<PauseSchedule>,
     span: Span,
 }
 
@@ -27,6 +32,7 @@ impl DiskLatency {
     pub(super) fn new(clock: Context, peer: PeerId) -> Self {
         let latency_ms = AtomicU64::default();
         Self {
+            pauses: PauseSchedule::new(clock.child("pauses")),
             clock,
             latency_ms,
             stall: Mutex::default(),
@@ -37,6 +43,11 @@ impl DiskLatency {
 
     pub fn set_latency_ms(&self, latency_ms: u64) {
         self.latency_ms.store(latency_ms, Ordering::Relaxed);
+    }
+
+    /// Starts the first of `pauses` now. `None` ends them, once the current one is over.
+    pub fn set_pauses(&self, pauses: Option<Pauses>) {
+        self.pauses.set_pauses(pauses);
     }
 
     /// Makes the sync after the next `success_count` ones take `stall_ms`.
@@ -79,12 +90,13 @@ impl Layer for DiskLatency {
             },
         };
         let delay = (delay_ms > 0).then(|| self.clock.sleep(Duration::from_millis(delay_ms)));
-        let span = self.span.clone();
+        let (span, pauses) = (self.span.clone(), self.pauses.clone());
         runtime.spawn(move |runtime| async move {
             if let Some(delay) = delay {
                 delay.await;
             }
-            task(runtime).instrument(span).await
+            let task = async move { task(runtime).await };
+            pauses.run_task(task).instrument(span).await
         })
     }
 }
