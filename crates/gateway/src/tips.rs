@@ -29,21 +29,27 @@ pub async fn poll_tips(
     tip: watch::Sender<CertifiedTip>,
 ) -> Result<Infallible, GatewayError> {
     let chain = committee.chain;
-    let mut clients = committee.clients.iter().cycle().skip(first_index);
+    let mut clients = committee
+        .clients
+        .iter()
+        .enumerate()
+        .cycle()
+        .skip(first_index);
     let (mut requests, mut request_count) = (FuturesUnordered::new(), SAMPLE_SIZE);
     let mut ticks = interval(committee.epoch);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         tokio::select! {
             _ = ticks.tick() => {
-                for client in clients.by_ref().take(std::mem::replace(&mut request_count, 1)) {
-                    requests.push(client.get_head());
+                for (node_index, client) in clients.by_ref().take(std::mem::replace(&mut request_count, 1)) {
+                    requests.push(async move { (node_index, client.get_head().await) });
                 }
             }
-            Some(response) = requests.next() => {
+            Some((node_index, response)) = requests.next() => {
                 let tip_height = tip.borrow().as_ref().map_or(0, |head| head.proof.header.height);
                 let known_height = tip_height.max(archive.get_state(chain).height());
                 let Ok::<ChainHead, _>(head) = response else { continue };
+                monitor.record_node_contact(chain, node_index, true);
                 check_abandonment(&archive, chain, &head)?;
                 if has_conflicting_head(&archive, &committee, &head).await {
                     monitor.record_conflict(chain);

@@ -19,6 +19,8 @@ pub struct FollowedChain {
     pub idle_ms: u64,
     /// For how long no node's stream had delivered when the newest block arrived.
     pub stream_idle_ms: u64,
+    /// The connection to each node has failed since the newest block arrived.
+    pub has_lost_nodes: bool,
     /// The newest root height that `head` of a shard has minted, and otherwise 0.
     pub minted_epoch: u64,
     /// The newest header from a node whose certificate the gateway has verified.
@@ -111,6 +113,12 @@ pub fn assess_gateway(observation: &GatewayObservation) -> Health {
             "stalled",
             "the archive has no recent block of",
             |time, chain| chain.head.height > 0 && chain.is_stalled(time),
+        ),
+        (
+            Warning,
+            "nodes_lost",
+            "the gateway has lost its connections to all nodes of",
+            |time, chain| chain.has_lost_nodes && !chain.is_stalled(time),
         ),
         (
             stale_severity,

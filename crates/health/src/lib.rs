@@ -22,7 +22,7 @@ pub use gateway::{FollowedChain, GatewayObservation, assess_gateway};
 pub use network::assess_network;
 pub use node::{NodeHealth, NodeObservation, NodePhase, assess_node};
 pub use observation::{LedgerObservation, NetworkObservation, ShardObservation};
-pub use progress::{ObservationTime, Tip};
+pub use progress::{ObservationTime, ProgressWatch, Tip};
 pub use submissions::{SubmissionCounts, SubmissionWindow};
 pub use summary::{Summary, SummaryLevel, summarize_chain, summarize_network};
 
@@ -109,8 +109,8 @@ impl Health {
         );
     }
 
-    /// Whether [`Self::add_listed_problem`] has listed `subject` in the problem with `code`.
-    fn lists_subject(&self, code: &str, subject: impl ToString) -> bool {
+    /// Whether the problem with `code` lists `subject`.
+    pub fn lists_subject(&self, code: &str, subject: impl ToString) -> bool {
         let name = subject.to_string();
         (self.problems.iter().filter(|problem| problem.code == code))
             .any(|problem| problem.detail.split([' ', ',']).any(|word| word == name))

@@ -160,7 +160,7 @@ fn add_settlement_problems(
     }
     if let Some(names) = join_shards(&|shard| observation.lacks_gateway(shard)) {
         let detail =
-            format!("members cannot pay, because no gateway has a recent block of {names}");
+            format!("members cannot pay, because no gateway receives new blocks of {names}");
         health.add_problem(Critical, "shard_not_served", detail);
     }
 }

@@ -108,7 +108,7 @@ pub struct NetworkObservation {
     /// By the name of each public operator, the health of its gateways that have answered with a
     /// current root block. `None` unless the observer has asked all of them.
     pub operators: Option<BTreeMap<String, Vec<Health>>>,
-    /// For each chain that an asked gateway follows, whether one of them has a recent block of it.
+    /// For each chain that an asked gateway follows, whether one of them receives its blocks.
     pub gateway_progress: BTreeMap<ChainId, bool>,
     /// `gateway_progress` covers every gateway of the network.
     pub has_asked_all_gateways: bool,

@@ -1,7 +1,12 @@
 //! When a certified block counts as recent.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
+use shardnote_protocol::chain::ChainId;
 use shardnote_protocol::header::Header;
+
+use crate::Health;
 
 /// A block is recent within this many epochs of the observer's clock, in either direction.
 const MAX_AGE_EPOCH_COUNT: u64 = 5;
@@ -63,5 +68,37 @@ impl ObservationTime {
     pub(crate) fn is_behind(self, head: Tip, certified_tip: Tip) -> bool {
         head.height < certified_tip.height
             && head.timestamp_ms.abs_diff(certified_tip.timestamp_ms) > self.max_age_ms()
+    }
+}
+
+/// Decides from repeated answers of one gateway whether each chain advances now. One block alone
+/// proves nothing: the last block of a stopped chain stays recent for some epochs, and an old one
+/// looks recent to a clock that is behind.
+#[derive(Default)]
+pub struct ProgressWatch {
+    first_heights: BTreeMap<ChainId, u64>,
+}
+
+impl ProgressWatch {
+    /// Returns whether `chain` advances, or `None` if only a later answer can tell. `tip` and
+    /// `gateway` are the gateway's newest answers.
+    pub fn observe_tip(
+        &mut self,
+        time: ObservationTime,
+        chain: ChainId,
+        tip: Tip,
+        gateway: &Health,
+    ) -> Option<bool> {
+        let first_height = *self.first_heights.entry(chain).or_insert(tip.height);
+        // Payments settle through a zone and the root whether or not the gateway reaches them.
+        let is_lost =
+            matches!(chain, ChainId::Shard(_)) && gateway.lists_subject("nodes_lost", chain);
+        if !time.is_recent(tip) {
+            Some(false)
+        } else if tip.height > first_height {
+            Some(true)
+        } else {
+            is_lost.then_some(false)
+        }
     }
 }

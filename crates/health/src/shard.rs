@@ -24,15 +24,19 @@ impl NetworkObservation {
     pub(crate) fn check_shard_advances(&self, shard: &ShardObservation) -> Option<bool> {
         match self.get_condition(shard.chain()) {
             Some(condition) => Some(condition != Stalled),
-            None if self.time.is_recent(shard.tip) => Some(true),
-            None => self.gateway_progress.get(&shard.chain()).copied(),
+            None => match self.gateway_progress.get(&shard.chain()) {
+                // Either the shard has just stopped, or the asked gateways are cut off from it.
+                Some(false) if self.time.is_recent(shard.tip) => None,
+                None if self.time.is_recent(shard.tip) => Some(true),
+                has_progress => has_progress.copied(),
+            },
         }
     }
 
-    /// Whether `shard` advances and yet no gateway of the network has a recent block of it.
+    /// Whether no gateway of the network receives blocks of `shard`, although it may advance.
     pub(crate) fn lacks_gateway(&self, shard: &ShardObservation) -> bool {
         self.has_asked_all_gateways
-            && self.check_shard_advances(shard) == Some(true)
+            && self.check_shard_advances(shard) != Some(false)
             && self.gateway_progress.get(&shard.chain()) != Some(&true)
     }
 

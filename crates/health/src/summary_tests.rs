@@ -285,3 +285,42 @@ fn a_recent_report_of_a_shard_proves_that_its_zone_advances() {
     let is_recent = |index| TIME.is_recent(ledger.find_tip(ChainId::Zone(ZoneId(index))).unwrap());
     assert_eq!([0, 1, 2].map(is_recent), [true, false, true]);
 }
+
+#[test]
+fn only_a_new_block_proves_that_a_chain_advances() {
+    let next = Tip {
+        height: CURRENT.height + 1,
+        ..CURRENT
+    };
+    let mut lost = Health::default();
+    lost.add_listed_problem(
+        Severity::Warning,
+        "nodes_lost",
+        "of",
+        [SHARD, ZONE].into_iter(),
+    );
+    let connected = Health::default();
+    for (chain, tips, gateway, expected) in [
+        (SHARD, [CURRENT, CURRENT], &connected, None),
+        (SHARD, [CURRENT, next], &connected, Some(true)),
+        (SHARD, [OLD, OLD], &connected, Some(false)),
+        (SHARD, [CURRENT, FUTURE], &connected, Some(false)),
+        (SHARD, [CURRENT, CURRENT], &lost, Some(false)),
+        (SHARD, [CURRENT, next], &lost, Some(true)),
+        (ZONE, [CURRENT, CURRENT], &lost, None),
+    ] {
+        let mut watch = ProgressWatch::default();
+        let verdicts = tips.map(|tip| watch.observe_tip(TIME, chain, tip, gateway));
+        assert_eq!(verdicts[1], expected, "chain={chain} tips={tips:?}");
+    }
+}
+
+#[test]
+fn a_recent_report_does_not_outweigh_a_gateway_without_new_blocks() {
+    let mut network = observe_network();
+    network.committees.clear();
+    network.has_asked_all_gateways = false;
+    network.gateway_progress.insert(SHARD, false);
+    let expected = "It is not known whether members of shard 0 can pay";
+    assert_eq!(summarize_observation(&network).text, expected);
+}

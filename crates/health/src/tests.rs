@@ -290,6 +290,10 @@ fn assesses_a_gateway() {
             "warning:stalled",
         ),
         (
+            |gateway| gateway.chains[0].has_lost_nodes = true,
+            "warning:nodes_lost",
+        ),
+        (
             |gateway| gateway.chains[0].stream_idle_ms = 5001,
             "warning:no_block_stream",
         ),
@@ -317,6 +321,7 @@ fn assesses_a_gateway() {
         certified_tip: CURRENT,
         idle_ms: 0,
         stream_idle_ms: 0,
+        has_lost_nodes: false,
         minted_epoch: 0,
         has_conflict: false,
         missing_height_count: 0,

@@ -21,7 +21,8 @@ use shardnote_command::{
 };
 use shardnote_health::{
     CommitteeHealth, Health, LedgerObservation, MemberHealth, NetworkObservation, NodeHealth,
-    ObservationTime, Problem, Summary, Tip, assess_committee, assess_network, summarize_network,
+    ObservationTime, Problem, ProgressWatch, Summary, Tip, assess_committee, assess_network,
+    summarize_network,
 };
 use shardnote_protocol::{
     chain::{ChainId, NetworkId},
@@ -31,6 +32,9 @@ use shardnote_protocol::{
 };
 
 use crate::connection::Connection;
+
+/// A block that is 5 epochs ahead of the local clock stays recent for this long.
+const MAX_WATCH_EPOCH_COUNT: u64 = 10;
 
 /// The arguments of `shardnote status`.
 #[derive(Args)]
@@ -59,6 +63,8 @@ pub struct StatusCommand {
 struct Status {
     ok: bool,
     summary: Summary,
+    /// The age of the oldest block that shows a chain to advance. `None` if no chain does.
+    evidence_age_ms: Option<u64>,
     network_id: NetworkId,
     problems: Vec<Problem>,
     /// `None` if `--gateway` replaces the gateways of the network file.
@@ -92,9 +98,9 @@ struct GatewayRow {
     /// With the time of its arrival, so that ages exclude the timeout of another gateway.
     #[serde(skip)]
     ledger: Option<(ObservationTime, LedgerObservation)>,
-    /// For each chain that it follows, whether it has a recent block.
+    /// For each chain that it follows, its newest block and whether it advances.
     #[serde(skip)]
-    progress: Vec<(ChainId, bool)>,
+    progress: Vec<(ChainId, Tip, bool)>,
 }
 
 #[derive(Serialize)]
@@ -180,9 +186,17 @@ impl StatusCommand {
         let has_asked_all_gateways = self.connection.gateways.is_empty();
         let operators = has_asked_all_gateways.then(|| operators.collect());
         let mut gateway_progress = BTreeMap::new();
-        for (chain, is_recent) in gateways.iter().flat_map(|row| &row.progress) {
-            *gateway_progress.entry(*chain).or_default() |= *is_recent;
+        let mut advancing_tips = BTreeMap::<_, Tip>::new();
+        for &(chain, tip, is_advancing) in gateways.iter().flat_map(|row| &row.progress) {
+            *gateway_progress.entry(chain).or_default() |= is_advancing;
+            if is_advancing {
+                let newest_tip = advancing_tips.entry(chain).or_default();
+                *newest_tip = tip.max(*newest_tip);
+            }
         }
+        let report_time = get_time(network);
+        let evidence_ages =
+            (advancing_tips.into_values()).map(|tip| report_time.compute_age_ms(tip));
         let observation = NetworkObservation {
             time,
             ledger,
@@ -198,6 +212,7 @@ impl StatusCommand {
         let status = Status {
             ok: health.is_serving(),
             summary: summarize_network(&observation, &health),
+            evidence_age_ms: evidence_ages.max(),
             network_id: *network.genesis.id(),
             problems: health.problems,
             serving_operator_count: observation.count_serving_operators(),
@@ -219,59 +234,79 @@ fn get_time(network: &Network) -> ObservationTime {
     }
 }
 
-/// Returns the gateway's newest root block, once it has advanced or is not recent. One block alone
-/// proves no progress, because an old one looks recent to a clock that is behind.
-async fn observe_ledger(
+/// One gateway's view of the ledger.
+struct GatewayView {
+    /// When the answers were requested, so that ages exclude the timeout of another gateway.
+    time: ObservationTime,
+    ledger: LedgerObservation,
+    /// For each followed chain, its newest block and whether it advances.
+    progress: Vec<(ChainId, Tip, bool)>,
+}
+
+/// Asks the gateway until each of its chains has a new block or is known to have none.
+async fn observe_gateway(
     network: &Network,
     url: &str,
     options: &ClientOptions,
-) -> Result<(ObservationTime, LedgerObservation)> {
-    let mut first_height = None;
+) -> (Result<GatewayView>, Result<Health, ApiError>) {
+    let mut watch = ProgressWatch::default();
+    let mut last_round_time = None;
     loop {
-        let status = fetch_network_status(network, url, options.clone()).await?;
-        let ledger =
-            LedgerObservation::new(&network.genesis, &status).context("the status has no seal")?;
-        let (time, tip) = (get_time(network), ledger.root_tip);
-        if tip.height > *first_height.get_or_insert(tip.height) || !time.is_recent(tip) {
-            return Ok((time, ledger));
+        let (status, health) = join!(
+            fetch_network_status(network, url, options.clone()),
+            fetch_gateway_health(network, url, options.clone())
+        );
+        let ledger = status.and_then(|status| {
+            LedgerObservation::new(&network.genesis, &status).context("the status has no seal")
+        });
+        let (time, ledger) = match ledger {
+            Ok(ledger) => (get_time(network), ledger),
+            Err(error) => return (Err(error), health),
+        };
+        // After the ledger, so that a shard which has just resumed is not recent only in that.
+        let tips = fetch_chain_tips(network, url, options.clone()).await;
+        let convert_tip = |tip: ChainTip| {
+            let (height, timestamp_ms) = (tip.height, tip.timestamp_ms);
+            (
+                tip.chain,
+                Tip {
+                    height,
+                    timestamp_ms,
+                },
+            )
+        };
+        let mut tips = BTreeMap::from_iter(tips.into_iter().flatten().map(convert_tip));
+        tips.insert(ChainId::Root, ledger.root_tip);
+        let problems = health.clone().unwrap_or_default();
+        // The tips are not certified, so a faulty gateway could postpone the verdict forever.
+        let is_last_round = time.now_ms
+            > *last_round_time.get_or_insert(time.now_ms + MAX_WATCH_EPOCH_COUNT * time.epoch_ms);
+        let verdicts = Vec::from_iter(tips.into_iter().map(|(chain, tip)| {
+            let verdict = watch.observe_tip(time, chain, tip, &problems);
+            Some((chain, tip, verdict.or(is_last_round.then_some(false))?))
+        }));
+        if let Some(progress) = verdicts.into_iter().collect() {
+            return (
+                Ok(GatewayView {
+                    time,
+                    ledger,
+                    progress,
+                }),
+                health,
+            );
         }
         tokio::time::sleep(Duration::from_millis(time.epoch_ms) / 4).await;
     }
 }
 
-async fn fetch_progress(
-    network: &Network,
-    url: &str,
-    options: &ClientOptions,
-) -> Vec<(ChainId, bool)> {
-    let time = get_time(network);
-    let tips = fetch_chain_tips(network, url, options.clone()).await;
-    let assess_tip = |tip: ChainTip| {
-        let (height, timestamp_ms) = (tip.height, tip.timestamp_ms);
-        (
-            tip.chain,
-            time.is_recent(Tip {
-                height,
-                timestamp_ms,
-            }),
-        )
-    };
-    tips.into_iter().flatten().map(assess_tip).collect()
-}
-
 async fn ask_gateway(network: &Network, url: &String, options: &ClientOptions) -> GatewayRow {
-    let (ledger, health) = join!(
-        observe_ledger(network, url, options),
-        fetch_gateway_health(network, url, options.clone())
-    );
-    let error = (ledger.as_ref().err().map(ToString::to_string))
+    let (view, health) = observe_gateway(network, url, options).await;
+    let error = (view.as_ref().err().map(ToString::to_string))
         .or(health.as_ref().err().map(ToString::to_string));
-    let ledger = ledger.ok();
-    // After the ledger, so that a shard which has just resumed is not recent only in that.
-    let progress = match ledger {
-        Some(_) => fetch_progress(network, url, options).await,
-        None => Vec::new(),
-    };
+    let (ledger, progress) = (view.ok())
+        .map(|view| ((view.time, view.ledger), view.progress))
+        .unzip();
+    let progress = progress.unwrap_or_default();
     let operator = (network.operators.iter()).find(|operator| operator.urls.contains(url));
     GatewayRow {
         url: url.clone(),

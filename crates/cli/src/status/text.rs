@@ -26,6 +26,10 @@ pub(super) fn format_status(status: &Status) -> String {
         text += &format!("\nNodes with release {version}: {node_count}");
     }
     text += &format_node_problems(&status.nodes);
+    if let Some(age_ms) = status.evidence_age_ms {
+        let age = format_seconds(age_ms);
+        text += &format!("\nEach advancing chain has shown a block of the last {age}.");
+    }
     text += &format!("\n\n{}.", status.summary.text);
     text + &format_problems(&status.problems)
 }
@@ -51,6 +55,10 @@ pub(super) fn format_node_problems(nodes: &[NodeRow]) -> String {
     .collect()
 }
 
+fn format_seconds(duration_ms: u64) -> String {
+    format!("{:.1} s", duration_ms as f64 / 1000.0)
+}
+
 fn format_problems(problems: &[Problem]) -> String {
     (problems
         .iter()
@@ -67,7 +75,6 @@ fn format_chain_table(rows: &[ChainRow], nodes: &[NodeRow]) -> String {
             false => format!("{progress}{voting:>8}{ready:>7}  {stop:<12}  {wipe}\n"),
         }
     };
-    let format_seconds = |duration_ms: u64| format!("{:.1} s", duration_ms as f64 / 1000.0);
     let format_count = |count| format!("{count}/{COMMITTEE_SIZE}");
     let mut text = format_row([
         "CHAIN",

@@ -322,7 +322,18 @@ fn check_replaced_history(devnet: &Devnet, runtime: &Runtime) {
         || fetch_status(devnet, "--safe-to-stop shard-0-0")["nodes"][9]["height"].as_u64();
     devnet.kill_processes([stopped]).unwrap();
     let old_height = fetch_height();
+    let evidence_age_ms = fetch_status(devnet, "")["evidence_age_ms"].as_u64();
+    assert!(evidence_age_ms.is_some());
     devnet.kill_processes(nodes.iter().copied()).unwrap();
+    // The shard's last block is still recent.
+    let status = fetch_status(devnet, "");
+    let summary = status["summary"]["text"].as_str().unwrap();
+    assert!(
+        ["Nobody can pay", "Members of shard 0 cannot pay"]
+            .iter()
+            .any(|text| summary.starts_with(text)),
+        "{status}"
+    );
     let other_gateways = ["gateway-1", "gateway-3"].map(|name| devnet.find_process(name).unwrap());
     let zone_nodes = devnet.list_nodes("zone-0".parse().unwrap());
     devnet

@@ -32,6 +32,7 @@ use shardnote_pir::operator::{TableMetrics, Tables};
 use shardnote_proof::{KEY_DIRECTORY_NAME, get_key_path};
 use shardnote_protocol::block::Block;
 use shardnote_protocol::chain::ChainId;
+use shardnote_protocol::genesis::COMMITTEE_SIZE;
 use shardnote_protocol::header::Header;
 use shardnote_protocol::transaction::Shape;
 use tokio::task::spawn_blocking;
@@ -82,6 +83,8 @@ struct ChainRecord {
     stream_time: Option<Instant>,
     /// The time from `stream_time` to the last delivery.
     stream_idle_ms: u64,
+    /// By signer index, whether the node's connection has failed since the last delivery.
+    lost_nodes: [bool; COMMITTEE_SIZE],
     submissions: SubmissionWindow,
 }
 
@@ -112,6 +115,7 @@ impl Monitor {
                     delivery_time: Instant::now(),
                     stream_time: None,
                     stream_idle_ms: 0,
+                    lost_nodes: Default::default(),
                     submissions: SubmissionWindow::new(archive.genesis.timing.epoch_ms),
                 }),
             };
@@ -162,11 +166,17 @@ impl Monitor {
     pub fn record_delivery(&self, chain: ChainId, is_fallback: bool) {
         let mut record = self.lock_record(chain);
         record.delivery_time = Instant::now();
+        record.lost_nodes = Default::default();
         if !is_fallback {
             record.stream_time = Some(record.delivery_time);
         }
         record.stream_idle_ms =
             (record.stream_time).map_or(u64::MAX, |time| time.elapsed().as_millis() as u64);
+    }
+
+    /// Records whether the last request to the node at `node_index` of `chain` has reached it.
+    pub fn record_node_contact(&self, chain: ChainId, node_index: usize, is_reachable: bool) {
+        self.lock_record(chain).lost_nodes[node_index] = !is_reachable;
     }
 
     pub fn record_blocks(&self, blocks: &[Block]) {
@@ -233,6 +243,7 @@ impl Monitor {
             chain,
             idle_ms: record.delivery_time.elapsed().as_millis() as u64,
             stream_idle_ms: record.stream_idle_ms,
+            has_lost_nodes: record.lost_nodes.iter().all(|&is_lost| is_lost),
             minted_epoch: shard_summary.map_or(0, |(_, summary)| summary.minted_epoch),
             head: Tip {
                 height: head.height,
