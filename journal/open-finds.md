@@ -10,7 +10,6 @@ Models that tested or fixed the product found these.
 | A new gateway cannot read a stopped zone's pruned blocks, because its restarted nodes serve no head | By reading |
 | A wiped node whose file lacks changes of all 9 other seats finds no peer. The current file ends that | On real processes |
 | Cancelling a payment that is pending in this directory and has reached no node blocks its notes for up to 120 epochs. `cancel` on another copy ends that | On real processes |
-| The message of `stale` advises `--allow-delay` in commands that lack it, and that of `unknown_cursor` advises skipping ids that refund events share | On real processes |
 | `"new_sale": true` gets 503 from a scan wallet's `serve` that has lost all gateways | On real processes |
 | A light wallet's amendment that loses a race reports its unsaved `revision` in the error. `payment` is correct | Once |
 | A light wallet's `serve` syncs for a chosen id and for some lookups, which shows their times to its gateway | By reading |

@@ -169,6 +169,7 @@ def check_cancellation(customer, shop, address):
     for _ in range(2):
         result = customer.call("POST", "/v1/payments/{id}/cancel", key="rent")
         assert (result["status"], result["outcome"]) == ("cancelled", "unpaid"), result
+        assert result["direction"] == "outgoing" and "invoice with this id stays payable" in result["notice"], result
     assert customer.pay("/v1/payments", "rent", {"to": address, "amount": "1"}, 409)["error_code"] == "payment_cancelled"
     # An invoice needs no key.
     invoice = shop.call("POST", "/v1/requests", {"amount": "2"}, "order-2")

@@ -2,20 +2,23 @@
 
 use std::sync::Arc;
 
-use shardnote_protocol::{builder::PlannedOutput, encryption::OutputRole, text::PaymentId};
+use shardnote_protocol::{
+    address::Address, builder::PlannedOutput, encryption::OutputRole, text::PaymentId,
+};
 
 use crate::{
     error::{Result, WalletError},
     legacy::payment_ids::find_last_transfer,
+    order_tag::{derive_order_id, find_lock_id},
     orders::list_id_receipts,
-    payment::{CANCELLATION_PART_INDEX, derive_cancellation_id, is_derived_id},
+    payment::{CANCELLATION_PART_INDEX, Payment, derive_cancellation_id, is_derived_id},
     payroll::run_barriers,
     plan::{DueRequest, Job, Operation, Step, check_lag},
     spend::{
         ConflictCounter, Payer, PaymentEvent, PaymentOptions, WaitTarget, has_conflict,
         read_single_state, verify_transfers, wait_for_payment, wait_until_saved,
     },
-    status::{Outcome, PaymentState, PaymentStatus},
+    status::{Direction, Outcome, PaymentState, PaymentStatus},
     store::{Store, SyncState},
 };
 
@@ -82,26 +85,37 @@ pub(crate) async fn cancel_payment(
     }
 }
 
-/// Refuses an `id` that the wallet knows only as that of its own request. A cancellation stops no
-/// payer of a request, so its result would call a paid or payable order unpaid.
-fn check_not_request(store: &Store, id: &PaymentId) -> Result<()> {
-    let is_payment = store.read_payroll_state(id, false)?.is_some()
-        || read_single_state(store, id, false)?.is_some()
-        || store.read_part(&derive_cancellation_id(id), 0)?.is_some();
-    if is_payment || (store.read_request(id)?.is_none() && list_id_receipts(store, id)?.is_empty())
-    {
+/// Refuses an `id` that has no outgoing payment, and that the wallet knows from a request or an incoming
+/// payment. A cancellation affects neither, so `cancelled` would call a paid or payable order unpaid.
+pub(crate) fn check_not_incoming(store: &Store, id: &PaymentId) -> Result<()> {
+    let is_outgoing =
+        !store.list_attempts(id)?.is_empty() || store.read_payroll_state(id, false)?.is_some();
+    if is_outgoing || !is_incoming_id(store, id)? {
         return Ok(());
     }
-    Err(WalletError::from_invalid_argument(format!(
-        "id=\"{id}\" belongs to a request of this wallet, and a request cannot be cancelled; cancel an outgoing payment with the same id on the copy that made it"
-    )))
+    Err(WalletError::IncomingId { id: id.clone() })
+}
+
+/// Tells whether `id` is that of a request or an incoming payment, or the payer's default id of either.
+fn is_incoming_id(store: &Store, id: &PaymentId) -> Result<bool> {
+    if store.read_request(id)?.is_some() || !list_id_receipts(store, id)?.is_empty() {
+        return Ok(true);
+    }
+    let order_id = find_lock_id(id);
+    let is_order_address = |address: &Address| derive_order_id(address) == order_id;
+    let is_receipt = |payment: &Payment| {
+        payment.direction == Direction::Incoming
+            && (payment.id == *id || payment.address().is_some_and(is_order_address))
+    };
+    Ok(store.list_payments()?.iter().any(is_receipt)
+        || (store.list_requests()?.iter()).any(|(_, request)| is_order_address(&request.address)))
 }
 
 async fn run_steps(payer: &Payer, id: &PaymentId, options: &PaymentOptions) -> Result<()> {
     let (context, cancellation_id) = (&payer.context, derive_cancellation_id(id));
     let sync = (payer.await_backend(payer.backend.sync_before_spend(), options)).await?;
     let owned_id = id.clone();
-    (context.read_store(move |store| check_not_request(store, &owned_id))).await?;
+    (context.read_store(move |store| check_not_incoming(store, &owned_id))).await?;
     wait_for_unknown_transfer(payer, id, sync, options).await?;
     let mut conflicts = ConflictCounter::default();
     loop {

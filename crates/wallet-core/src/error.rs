@@ -285,6 +285,10 @@ pub enum WalletError {
     #[error("the payment with id=\"{id}\" has reached its payee, so it cannot be cancelled")]
     AlreadyPaid { id: PaymentId },
     #[error(
+        "id=\"{id}\" belongs to a request or an incoming payment of this wallet, and neither can be cancelled: a request stays payable until it expires, and received money stays received; this copy has no outgoing payment with that id"
+    )]
+    IncomingId { id: PaymentId },
+    #[error(
         "the id is not cancelled after timeout={timeout:?}, and may still be paid; repeating the call continues the cancellation"
     )]
     CancellationPending { timeout: Duration },
@@ -326,7 +330,7 @@ pub enum WalletError {
     )]
     OwnInvoice,
     #[error(
-        "cursor={cursor} does not match the history of this copy of the wallet; read from cursor 0, and skip the payment ids that are already recorded"
+        "cursor={cursor} does not match the history of this copy of the wallet; read from cursor 0, and skip each entry that is already recorded: an incoming one with the same id, or any other with the same id, part_index, height and is_refund"
     )]
     UnknownCursor { cursor: u64 },
     #[error(

@@ -3,6 +3,7 @@
 use shardnote_protocol::text::PaymentId;
 
 use crate::{
+    cancel::check_not_incoming,
     error::{Result, WalletError},
     legacy::payment_ids::find_last_transfer,
     payment::Payment,
@@ -35,6 +36,14 @@ pub(crate) async fn look_up_payment(
         }
         result => result?,
     };
+    // A copy that lacked the request may have cancelled its id.
+    if state == PaymentState::Cancelled && parts.is_empty() {
+        let id = id.clone();
+        (payer
+            .context
+            .read_store(move |store| check_not_incoming(store, &id)))
+        .await?;
+    }
     // A later revision can add wages to a paid payroll.
     let is_open_payroll = state.outcome() == Outcome::Paid && parts.iter().any(Payment::is_wage);
     let is_final = state.is_final() && !is_open_payroll;

@@ -3,10 +3,15 @@
 use shardnote_wallet::WalletError;
 
 /// Returns what the user can do about `error`, in terms of the command's options.
-pub(super) fn get_advice(error: &WalletError) -> Option<String> {
+/// `has_allow_delay` tells whether the command has `--allow-delay`.
+pub(super) fn get_advice(error: &WalletError, has_allow_delay: bool) -> Option<String> {
     use WalletError::*;
     Some(match error {
-        Stale { .. } | ChainBehind { .. } => "retry later or pass --allow-delay".into(),
+        Stale { .. } | ChainBehind { .. } if has_allow_delay => {
+            "retry later, or pass --allow-delay to pay what is due now".into()
+        }
+        Stale { .. } | ChainBehind { .. } => "retry later".into(),
+        IncomingId { .. } => "`requests` and `history` show its status".into(),
         MissingShard => "pass the shard of `create` as --shard".into(),
         WrongShard { expected_shard, .. } => format!("restore them with --shard {expected_shard}"),
         NotLight => {
@@ -60,6 +65,8 @@ pub(super) fn get_advice(error: &WalletError) -> Option<String> {
     })
 }
 
+/// Explains `cancelled` for an id without a payment, which its user may have taken from an order.
+pub(super) const UNUSED_ID_NOTICE: &str = "This wallet has made no payment with this id, and now cannot make one. Nothing else is cancelled: an invoice with this id stays payable, and incoming payments and payments with other ids are unaffected.";
 pub(super) const STALE_WARNING: &str = "warning: no gateway proves that the wallet has the newest block, so newer payments may be missing; the shard is stalled, or the gateways are behind";
 /// Shown each time a former light wallet is opened.
 pub(super) const FORMER_LIGHT_WALLET_NOTICE: &str = "\

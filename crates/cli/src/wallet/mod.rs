@@ -88,7 +88,7 @@ enum Action {
     Send(payments::SendArguments),
     /// Sync and print the status of one of the wallet's payments
     Payment(payments::LookupArguments),
-    /// Make it final, for one fee, that no copy of the wallet pays an id
+    /// Make it final, for one fee, that no copy of the wallet makes an outgoing payment with an id
     Cancel(payments::CancelArguments),
     /// Move a public amount from the clear to the private balance
     Shield(payments::MoveArguments),
@@ -118,6 +118,7 @@ impl WalletCommand {
     /// Runs the command.
     pub fn run(self) -> Result<Report> {
         let location = &self.location;
+        let has_allow_delay = self.action.has_allow_delay();
         block_on(async {
             let open_wallet_or_till = || location.open_wallet();
             let open_wallet = async || {
@@ -178,7 +179,17 @@ impl WalletCommand {
                 }
             }
         })
-        .or_else(Failure::report_error)
+        .or_else(|error| Failure::report_error(error, has_allow_delay))
+    }
+}
+
+impl Action {
+    fn has_allow_delay(&self) -> bool {
+        use Action::{Payroll, Send, SendClear, Shield, Sweep, Unshield};
+        matches!(
+            self,
+            Send(_) | Shield(_) | Unshield(_) | SendClear(_) | Payroll(_) | Sweep(_)
+        )
     }
 }
 

@@ -62,7 +62,7 @@ pub(super) struct LookupArguments {
 
 #[derive(Args)]
 pub(super) struct CancelArguments {
-    /// The id of a payment or a payroll. This copy of the wallet need not know it
+    /// The id of an outgoing payment or a payroll, never of an invoice. This copy of the wallet need not know it
     #[arg(long, value_name = "KEY")]
     id: PaymentId,
     /// Stop waiting after this many seconds [default: 150 epochs]
@@ -336,8 +336,10 @@ impl LookupArguments {
         let sync = sync_or_read_stored_state(wallet).await?;
         let LookupResult {
             id,
+            direction,
             status,
             outcome,
+            notice,
             revision,
             parts,
             finality,
@@ -348,7 +350,10 @@ impl LookupArguments {
         let mut json = json!(sync);
         (json["id"], json["status"], json["parts"]) = (json!(id), json!(status), json!(parts));
         (json["as_of"], json["final"]) = (json!(finality.as_of), json!(finality.is_final));
-        json["outcome"] = json!(outcome);
+        (json["direction"], json["outcome"]) = (json!(direction), json!(outcome));
+        if let Some(notice) = notice {
+            json["notice"] = json!(notice);
+        }
         if let Some(revision) = revision {
             merge_json(&mut json, &revision);
             print_progress(&describe_revision(&revision, sync.height));
@@ -366,6 +371,7 @@ impl LookupArguments {
             _ if status == PaymentState::Unknown => {
                 "Unknown: this copy cannot tell whether all is paid. Repeating this id pays nothing twice."
             }
+            _ if let Some(notice) = notice => notice,
             _ if status == PaymentState::Cancelled => {
                 "Cancelled: no copy of the wallet can pay what is unpaid of this id."
             }
@@ -377,7 +383,10 @@ impl LookupArguments {
         });
         Ok(build_report(
             &json,
-            format!("Payment {id}: {status}"),
+            match notice {
+                Some(_) => format!("Outgoing payments with id {id}: {status}"),
+                None => format!("Payment {id}: {status}"),
+            },
             sync.failure.as_ref(),
         ))
     }

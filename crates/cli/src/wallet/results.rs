@@ -7,14 +7,14 @@ use serde_json::{Value, json};
 use shardnote_command::output::{Report, describe_error, print_progress};
 use shardnote_protocol::{amount::Amount, text::PaymentId};
 use shardnote_wallet::{
-    Balance, ErrorKind, Finality, Outcome, Payment, PaymentOutcome, PaymentState, PaymentStatus,
-    PayrollPlan, PayrollRevision, PlanDigest, Quote, SyncState, UnpaidWage, WageResult, Wallet,
-    WalletError,
+    Balance, Direction, ErrorKind, Finality, Outcome, Payment, PaymentOutcome, PaymentState,
+    PaymentStatus, PayrollPlan, PayrollRevision, PlanDigest, Quote, SyncState, UnpaidWage,
+    WageResult, Wallet, WalletError,
 };
 
 use super::{
     error_codes,
-    messages::{get_advice, remove_rule_ids},
+    messages::{UNUSED_ID_NOTICE, get_advice, remove_rule_ids},
 };
 
 /// Why a command or a request failed.
@@ -70,8 +70,12 @@ pub(super) struct PaymentResult {
 #[derive(Serialize)]
 pub(super) struct LookupResult {
     pub id: String,
+    /// Always `outgoing`: the answer covers no request and no incoming payment with the same id.
+    pub direction: Direction,
     pub status: PaymentState,
     pub outcome: Outcome,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub notice: Option<&'static str>,
     /// Only a payroll has one.
     #[serde(flatten)]
     pub revision: Option<PayrollRevision>,
@@ -140,7 +144,7 @@ impl Failure {
     }
 
     /// Turns an error of the wallet into the report of a failed command, and passes others on.
-    pub fn report_error(error: anyhow::Error) -> anyhow::Result<Report> {
+    pub fn report_error(error: anyhow::Error, has_allow_delay: bool) -> anyhow::Result<Report> {
         let message = describe_error(&error);
         let Some(cause) = error.downcast_ref::<WalletError>() else {
             anyhow::bail!(remove_rule_ids(&message));
@@ -149,7 +153,7 @@ impl Failure {
             error: format_error_message(&message, cause),
             ..Self::new(cause)
         };
-        if let Some(advice) = get_advice(cause) {
+        if let Some(advice) = get_advice(cause, has_allow_delay) {
             failure.error += &format!("; {advice}");
         }
         let text = failure.payment.as_ref().map(PaymentResult::format_text);
@@ -326,8 +330,11 @@ impl LookupResult {
     ) -> Result<Self, WalletError> {
         let lookup = wallet.look_up_payment(id, sync).await?;
         let parts = (lookup.parts.iter()).map(|part| PartResult::new(wallet, part));
+        let is_unused = lookup.state == PaymentState::Cancelled && lookup.parts.is_empty();
         Ok(Self {
             id: id.to_string(),
+            direction: Direction::Outgoing,
+            notice: is_unused.then_some(UNUSED_ID_NOTICE),
             status: lookup.state,
             outcome: lookup.outcome,
             finality: lookup.finality,

@@ -44,6 +44,15 @@ async fn cancellation_ends_a_pending_payment_on_any_device() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn id_of_an_incoming_payment_is_not_cancelled() {
+    let world = World::start().await;
+    let phone = world.create_funded_wallet(100).await;
+    let receipt_id = phone.list_payments().await.unwrap()[0].id.to_string();
+    assert_eq!(cancel_id(&phone, &receipt_id).await, Err("incoming_id"));
+    assert_eq!(phone.sync_and_verify().await, 100);
+}
+
+#[tokio::test(start_paused = true)]
 async fn only_a_refunded_payment_of_another_device_is_cancelled() {
     let world = World::start().await;
     let phone = world.create_funded_wallet(100).await;

@@ -87,6 +87,8 @@ define_error_codes! {
         "No gateway gave a usable answer.",
     Self::HistoryConflict { .. } => Conflict "history_conflict"
         "The network has certified a history that lacks a block which the wallet has verified.",
+    Self::IncomingId { .. } => InvalidInput "incoming_id"
+        "The id is that of a request or an incoming payment, and only an outgoing payment can be cancelled.",
     Self::InsufficientClearFunds { .. } => InsufficientFunds "insufficient_clear_funds"
         "The clear balance does not cover the amount and the fee.",
     Self::InsufficientPrivateFunds { .. } => InsufficientFunds "insufficient_private_funds"

@@ -221,19 +221,42 @@ async fn stale_copy_does_not_cancel_what_may_be_a_clear_transfer() {
 
 /// A cancellation stops no payer of the wallet's own invoice, so it must not call that id unpaid.
 #[tokio::test]
-async fn id_of_an_own_request_is_cancelled_only_if_it_also_has_a_payment() {
+async fn id_of_a_request_or_receipt_is_cancelled_only_if_it_also_has_an_outgoing_payment() {
     let harness = Harness::start().await;
     let customer = harness.create_founder(1000).await;
     let (shop, mnemonic) = harness.create_wallet("shop", 0).await;
     let invoice = issue_invoice(&shop, build_terms("paid", 100)).await;
     pay_and_settle(&customer, &build_invoice_payment("purchase", &invoice)).await;
-    issue_invoice(&shop, build_terms("open", 12)).await;
+    let open = issue_invoice(&shop, build_terms("open", 12)).await;
+    shop.sync().await.unwrap();
     let copy = harness.restore_wallet("copy", 0, &mnemonic).await;
-    for (wallet, id) in [(&shop, "open"), (&shop, "paid"), (&copy, "paid")] {
+    let receipt_id = shop.list_payments().await.unwrap()[0].id.to_string();
+    let paid_default_id = shop.select_payment_id(&invoice).await.unwrap().to_string();
+    let open_default_id = customer.select_payment_id(&open).await.unwrap().to_string();
+    for (wallet, id) in [
+        (&shop, "open"),
+        (&shop, "paid"),
+        (&copy, "paid"),
+        (&shop, &receipt_id),
+        (&copy, &receipt_id),
+        (&copy, &paid_default_id),
+        (&shop, &open_default_id),
+    ] {
         let result = cancel_id(wallet, &id.parse().unwrap()).await;
-        assert_eq!(result, Err("invalid_argument"), "id={id}");
+        assert_eq!(result, Err("incoming_id"), "id={id}");
     }
     assert_eq!(fetch_private_balance(&shop).await, 100);
+
+    // The copy cannot know the unpaid order. Every wallet that does never calls it cancelled.
+    let open_id = "open".parse().unwrap();
+    assert_eq!(cancel_id(&copy, &open_id).await, Ok(()));
+    assert_eq!(cancel_id(&shop, &open_id).await, Err("incoming_id"));
+    pay_and_settle(&customer, &build_invoice_payment("later", &open)).await;
+    for wallet in [&shop, &copy] {
+        let sync = wallet.sync().await.unwrap();
+        let lookup = wallet.look_up_payment(&open_id, sync).await;
+        assert_eq!(lookup.unwrap_err().code(), "incoming_id");
+    }
 
     let payee = harness.create_wallet("payee", 1).await.0;
     harness.cut_off_shard(1);
