@@ -11,6 +11,7 @@ use shardnote_protocol::{amount::Amount, chain::ChainId};
 
 use super::{LoadOptions, LoadResult, LoadRun, Measurement};
 use crate::{
+    affinity::CoreAssignment,
     network::{
         BenchmarkNetwork, NetworkSettings, find_shardnote_executable, generate_benchmark_network,
         open_devnet,
@@ -95,6 +96,8 @@ pub struct LoadCommand {
     start_at: Option<u32>,
     #[command(flatten)]
     settings: NetworkSettings,
+    #[command(flatten)]
+    cores: CoreAssignment,
 }
 
 /// The arguments of `shardnote-bench merge`.
@@ -147,6 +150,7 @@ impl LoadCommand {
             Some(directory) => {
                 let network = BenchmarkNetwork::open(directory)?;
                 let options = self.create_options(traffic, &network);
+                self.cores.move_generator()?;
                 block_on(cancel_on_signal(async {
                     LoadRun::prepare(network, options).await?.run(None).await
                 }))?
@@ -235,8 +239,9 @@ impl LoadCommand {
             "Starting {} processes",
             devnet.list_processes().count()
         ));
+        block_on(cancel_on_signal(self.cores.start_devnet(&mut devnet)))?;
+        self.cores.move_generator()?;
         block_on(cancel_on_signal(async {
-            devnet.start().await?;
             let network = BenchmarkNetwork::open(directory)?;
             let options = self.create_options(traffic, &network);
             LoadRun::prepare(network, options)

@@ -11,7 +11,10 @@ use std::{
 
 use anyhow::{Result, ensure};
 use futures::{StreamExt, stream::BoxStream};
-use shardnote_api::{ApiError, ClientOptions, GatewayClient, SegmentStream, SubmitErrorCode};
+use shardnote_api::{
+    ApiError, ClientOptions, GatewayClient, SegmentStream, SubmitError, SubmitErrorCode,
+    SubmitResult,
+};
 use shardnote_checker::CheckedSegment;
 use shardnote_protocol::{
     certificate::Segment,
@@ -122,21 +125,21 @@ impl Gateways {
         &self,
         shard: ShardId,
         entries: Vec<(TransactionId, Arc<Transaction>)>,
-    ) -> Vec<(TransactionId, Result<(), SubmitErrorCode>)> {
+    ) -> Vec<(TransactionId, SubmitResult)> {
         let (ids, transactions): (Vec<_>, Vec<_>) = (entries.into_iter())
             .map(|(id, transaction)| (id, Arc::unwrap_or_clone(transaction)))
             .unzip();
         let route = &self.routes[&ChainId::Shard(shard)];
         let (client, ticket) = route.client();
         let replies = match client.submit_transactions(&transactions).await {
-            Ok(results) => (results.into_iter())
-                .map(|result| result.map_err(|error| error.code))
-                .collect(),
-            Err(ApiError::Overloaded { .. }) => vec![Err(SubmitErrorCode::Overloaded); ids.len()],
+            Ok(results) => results,
+            Err(ApiError::Overloaded { detail }) => {
+                vec![Err(SubmitError::new(SubmitErrorCode::Overloaded, detail)); ids.len()]
+            }
             Err(error) => {
                 tracing::debug!(%shard, %error, "a submission failed");
                 route.report_failure(ticket);
-                vec![Err(SubmitErrorCode::Unavailable); ids.len()]
+                vec![Err(SubmitError::new(SubmitErrorCode::Unavailable, error)); ids.len()]
             }
         };
         ids.into_iter().zip(replies).collect()

@@ -3,6 +3,7 @@
 //! One task owns the workload. Others follow chains and submit, and a thread pool builds
 //! transactions; all of them report to it through one channel.
 
+mod affinity;
 mod calibration;
 mod command;
 mod cpu;
@@ -10,6 +11,7 @@ mod gateways;
 mod histogram;
 mod measurement;
 pub mod network;
+mod node_metrics;
 mod replicas;
 pub mod simulator;
 mod wallets;
@@ -26,7 +28,7 @@ pub use command::{LoadCommand, MergeCommand};
 use futures::{FutureExt, future::try_join_all};
 pub use histogram::{Histogram, LatencySummary};
 pub use measurement::{Measurement, split_into_windows};
-use shardnote_api::{MAX_SUBMIT_COUNT, SubmitErrorCode};
+use shardnote_api::{MAX_SUBMIT_COUNT, SubmitResult};
 use shardnote_checker::{CheckedSegment, Checker, History, Origin, Property};
 use shardnote_command::{
     get_unix_time_ms,
@@ -47,7 +49,7 @@ pub use wallets::create_wallet_report;
 
 use self::{
     calibration::measure_proving_delay_ms, cpu::CpuSample, gateways::Gateways,
-    replicas::check_replicas, wallets::RealWallets,
+    node_metrics::MetricsSnapshot, replicas::check_replicas, wallets::RealWallets,
 };
 use crate::{
     network::{BenchmarkNetwork, list_interleaved_shards},
@@ -108,6 +110,8 @@ pub struct LoadResult {
     pub wallet_latencies_ms: Vec<u32>,
     /// The mean number of busy cores of each role that runs on this machine.
     pub cpu_cores: BTreeMap<String, f64>,
+    /// The stages and counters of each tier's nodes. Only the generator of shard 0 reads them.
+    pub tiers: Option<serde_json::Value>,
 }
 
 /// Unix time that never steps.
@@ -118,7 +122,7 @@ enum Message {
     /// With the time of its arrival.
     Segment(u64, CheckedSegment),
     Built(Vec<BuiltTransaction>),
-    Replies(Vec<(TransactionId, Result<(), SubmitErrorCode>)>),
+    Replies(Vec<(TransactionId, SubmitResult)>),
 }
 
 /// A run whose opening notes exist. It outlasts the failure of any gateway or chain.
@@ -197,6 +201,14 @@ impl LoadOptions {
 }
 
 impl Clock {
+    /// Returns at once if `time_ms` has passed. Even an empty sleep waits for the runtime's timer,
+    /// which would limit a schedule to one event for each turn of a busy runtime.
+    async fn sleep_until(self, time_ms: u64) {
+        if let delay_ms @ 1.. = time_ms.saturating_sub(self.time_ms()) {
+            sleep(Duration::from_millis(delay_ms)).await;
+        }
+    }
+
     fn time_ms(&self) -> u64 {
         self.1 + self.0.elapsed().as_millis() as u64
     }
@@ -364,6 +376,7 @@ impl LoadRun {
         self.workload.start_traffic(start_ms - proving_delay_ms);
         let wallets = self.wallets.take().expect("a run starts once");
         let wallet_task = tokio::spawn(wallets.run(self.clock, start_ms, end_ms));
+        let tier_task = tokio::spawn(self.observe_tiers());
         self.run_until(start_ms).await;
         let first_sample = CpuSample::take(devnet);
         self.run_until(start_ms + self.duration_ms / 4).await;
@@ -407,8 +420,27 @@ impl LoadRun {
             funds_waits_ms: self.workload.get_funds_waits_ms().to_vec(),
             wallet_latencies_ms: wallet_results.latencies_ms,
             cpu_cores,
+            tiers: tier_task.await?,
             history: self.workload.finish(finish_ms),
         })
+    }
+
+    /// Describes what the nodes do between the first and the last transfer's due time.
+    fn observe_tiers(&self) -> impl Future<Output = Option<serde_json::Value>> + use<> {
+        let (clock, start_ms, duration_ms) = (self.clock, self.start_ms, self.duration_ms);
+        let is_first_part = (self.workload.checker().list_owned_shards()).contains(&ShardId(0));
+        let processes = is_first_part.then(|| self.network.processes.clone());
+        async move {
+            let processes = processes?;
+            clock.sleep_until(start_ms).await;
+            let earlier = MetricsSnapshot::fetch(&processes).await;
+            clock.sleep_until(start_ms + duration_ms).await;
+            Some(
+                MetricsSnapshot::fetch(&processes)
+                    .await
+                    .describe_since(&earlier),
+            )
+        }
     }
 
     async fn create_opening_notes(&mut self, timeout_ms: u64) -> Result<()> {
@@ -476,7 +508,7 @@ impl LoadRun {
             Message::Replies(replies) => {
                 let now_ms = self.clock.time_ms();
                 for (id, reply) in replies {
-                    self.workload.record_reply(now_ms, id, reply);
+                    self.workload.record_result(now_ms, id, reply);
                 }
             }
         }

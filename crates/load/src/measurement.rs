@@ -11,7 +11,7 @@ use shardnote_protocol::chain::{NetworkId, ShardId};
 use super::{Histogram, LatencySummary, LoadResult};
 use crate::workload::HOT_SHARD;
 
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 const WINDOW_MS: u64 = 5000;
 /// The windows of all shards together round latencies up to this, to keep the file small.
 const WINDOW_RESOLUTION_MS: u32 = 10;
@@ -44,7 +44,10 @@ pub struct Measurement {
     transfers_per_seal: Histogram,
     /// By group and name.
     counts: BTreeMap<String, BTreeMap<String, u64>>,
+    /// By cause and source shard.
+    refusal_causes: BTreeMap<String, BTreeMap<ShardId, u64>>,
     cpu_cores: BTreeMap<String, f64>,
+    tiers: Option<Value>,
     violations: Vec<String>,
 }
 
@@ -189,6 +192,10 @@ impl Measurement {
         let epoch_ms = history.genesis.timing.epoch_ms;
         let steady_period = start_ms + 2 * epoch_ms..start_ms + duration_ms;
         let seals = (history.seals.iter()).filter(|seal| steady_period.contains(&seal.observed_ms));
+        let mut refusal_causes = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for ((shard, cause), count) in &result.counters.refusal_causes {
+            (refusal_causes.entry(cause.clone()).or_default()).insert(*shard, *count);
+        }
         Self {
             format_version: FORMAT_VERSION,
             run: RunIdentity {
@@ -208,7 +215,9 @@ impl Measurement {
             shard_windows: shard_windows.collect(),
             transfers_per_seal: seals.map(|seal| seal.transfer_count as u32).collect(),
             counts: collect_counts(result),
+            refusal_causes,
             cpu_cores: result.cpu_cores.clone(),
+            tiers: result.tiers.clone(),
             violations: history.list_violations(unhealthy_intervals),
         }
     }
@@ -252,6 +261,10 @@ impl Measurement {
                 *totals.entry(name).or_default() += count;
             }
         }
+        for (cause, counts) in part.refusal_causes {
+            self.refusal_causes.entry(cause).or_default().extend(counts);
+        }
+        self.tiers = self.tiers.take().or(part.tiers);
         for (role, core_count) in part.cpu_cores {
             *self.cpu_cores.entry(role).or_default() += core_count;
         }
@@ -318,7 +331,9 @@ impl Measurement {
                 "median": seals.get_percentile(50),
                 "max": seals.get_percentile(100),
             },
+            "refusal_causes": self.refusal_causes,
             "cpu_cores": cpu_cores,
+            "tiers": self.tiers,
             "epoch_ms": epoch_ms,
             "start_ms": start_ms,
             "proving_delay_ms": self.proving_delay_ms,

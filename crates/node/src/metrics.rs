@@ -1,7 +1,8 @@
 //! The Prometheus metrics of the mempool, of delivery and of views. None depends on a private value.
 
+use crate::stage_metrics::StageHistogram;
 use commonware_runtime::{
-    Metrics,
+    Clock, Metrics,
     telemetry::metrics::{Counter, Gauge, Histogram, MetricsExt},
 };
 
@@ -19,6 +20,8 @@ pub(crate) struct MempoolMetrics {
     pub verified_batches: Counter,
     pub late_verified_transactions: Counter,
     pub invalid_transactions: Counter,
+    pub pooled: StageHistogram,
+    pub proposed: StageHistogram,
 }
 
 pub(crate) struct DeliveryMetrics {
@@ -28,10 +31,13 @@ pub(crate) struct DeliveryMetrics {
     pub invalid_messages: Counter,
     pub root_block_requests: Counter,
     pub seals_without_blocks: Counter,
+    pub report_arrival: StageHistogram,
+    pub seal_arrival: StageHistogram,
 }
 
 impl MempoolMetrics {
-    pub fn register(context: &impl Metrics) -> Self {
+    pub fn register(context: &(impl Metrics + Clock)) -> Self {
+        let stage = |name, help| StageHistogram::register(context, name, help);
         let counter = |name, help| context.counter(name, help);
         Self {
             pooled_transactions: context.gauge("pooled_transactions", "Verified and not final"),
@@ -59,12 +65,18 @@ impl MempoolMetrics {
                 "First seen in a proposed block, and so verified before the vote",
             ),
             invalid_transactions: counter("invalid_transactions", "Rejected by the verifier"),
+            pooled: stage(
+                "pooled",
+                "From a transaction's arrival until it is verified",
+            ),
+            proposed: stage("proposed", "From a transaction's arrival until its block"),
         }
     }
 }
 
 impl DeliveryMetrics {
-    pub fn register(context: &impl Metrics) -> Self {
+    pub fn register(context: &(impl Metrics + Clock)) -> Self {
+        let stage = |name, help| StageHistogram::register(context, name, help);
         Self {
             received_reports: context.counter("received_reports", "Received from child chains"),
             new_reports: context.counter("new_reports", "Verified and buffered"),
@@ -72,6 +84,8 @@ impl DeliveryMetrics {
             invalid_messages: context.counter("invalid_messages", "Caused a ban of their sender"),
             root_block_requests: context.counter("root_block_requests", "Pulls sent to the root"),
             seals_without_blocks: context.counter("seals_without_blocks", "Relayed when overdue"),
+            report_arrival: stage("report_arrival", "Age of a child's block when it arrives"),
+            seal_arrival: stage("seal_arrival", "Age of a root block when it arrives"),
         }
     }
 }

@@ -12,6 +12,7 @@ use crate::{
     recovery::run_replica,
     replica::{Replica, compare_log_with_store, restore_history},
     runtime::{Runtime, run_blocking},
+    stage_metrics::StepMetrics,
     timing::Timing,
     transport::{Channel, ChannelId, CommitteeChannel, Transport},
 };
@@ -183,6 +184,7 @@ pub fn start_node<E: Runtime, S, F: Display>(
             NodeError::Services { cause }
         })?;
     let replica = Arc::new(Replica {
+        metrics: StepMetrics::register(&context),
         timing: timing.clone(),
         chain: chain.clone(),
         gateways: inputs.gateways,

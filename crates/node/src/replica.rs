@@ -8,6 +8,7 @@ use crate::{
     log::{Log, VoteId},
     membership::Membership,
     peers::PeerTable,
+    stage_metrics::StepMetrics,
     timing::{Timeouts, Timing},
 };
 use commonware_cryptography::Signer;
@@ -27,6 +28,7 @@ pub(crate) struct Replica {
     pub membership: Arc<Membership>,
     pub committees: Arc<CommitteeTracker>,
     pub timing: Timing,
+    pub metrics: StepMetrics,
     pub chain: FinalizedChain,
     pub gateways: Vec<GatewayClient>,
     pub root_archive: Arc<RootArchive>,

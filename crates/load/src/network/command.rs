@@ -3,6 +3,7 @@
 use std::{
     fs::{self, File},
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -17,6 +18,7 @@ use shardnote_proof::{KEY_DIRECTORY_NAME, get_key_path};
 use shardnote_protocol::{chain::ChainId, genesis::Genesis, transaction::Shape};
 
 use super::{Hosts, NetworkSettings, generate_benchmark_network, open_devnet};
+use crate::node_metrics::MetricsSnapshot;
 
 /// The subcommands of `shardnote-bench network`. None of them contacts another host's shell.
 #[derive(Subcommand)]
@@ -52,6 +54,15 @@ pub enum NetworkCommand {
         /// Lay out the checkpoint like a store of many years, with compactions into its bottom level due
         #[arg(long, conflicts_with = "rejoin")]
         aged: bool,
+    },
+    /// Show how long each stage of a transfer and of a consensus step takes, from the nodes' metrics
+    Stages {
+        /// The directory of a running network or devnet
+        #[arg(long = "dir")]
+        directory: PathBuf,
+        /// Observe the next SECONDS [default: the time since each node's start]
+        #[arg(long)]
+        seconds: Option<u32>,
     },
 }
 
@@ -98,6 +109,22 @@ impl NetworkCommand {
                 let names: Vec<_> = started.iter().map(|process| &process.name).collect();
                 Ok(json!({ "started": names }))
             }
+            Self::Stages { directory, seconds } => block_on(async {
+                let processes = Manifest::read(&directory)?.processes;
+                let mut earlier = MetricsSnapshot::default();
+                if let Some(seconds) = seconds {
+                    earlier = MetricsSnapshot::fetch(&processes).await;
+                    tokio::time::sleep(Duration::from_secs(seconds.into())).await;
+                }
+                let tiers = MetricsSnapshot::fetch(&processes)
+                    .await
+                    .describe_since(&earlier);
+                ensure!(
+                    tiers != json!({}),
+                    "no node of directory={directory:?} answers"
+                );
+                Ok(tiers)
+            }),
         }
     }
 }

@@ -22,7 +22,9 @@ use shardnote_command::{
     files::{edit_toml, read_network, read_toml, write_toml},
     output::print_progress,
 };
-use shardnote_devnet::{Devnet, NETWORK_FILE_NAME, NetworkPlan, Placement, generate_network};
+use shardnote_devnet::{
+    Devnet, Manifest, NETWORK_FILE_NAME, NetworkPlan, Placement, Process, generate_network,
+};
 use shardnote_gateway::GatewayConfig;
 use shardnote_ledger::create_checkpoint;
 use shardnote_protocol::{
@@ -86,6 +88,7 @@ struct BenchmarkFile {
 pub struct BenchmarkNetwork {
     pub directory: PathBuf,
     pub network: Network,
+    pub processes: Vec<Process>,
     pub members: Members,
     pub simulator: Arc<Simulator>,
     /// Of n URLs, the one at index i follows the root and the shards that equal i modulo n.
@@ -219,6 +222,7 @@ impl BenchmarkNetwork {
             .with_context(|| format!("cannot read {trapdoor_path:?}"))?;
         Ok(Self {
             directory: directory.into(),
+            processes: Manifest::read(directory)?.processes,
             members: Members::new(file.member_secret.0, network.genesis.shards.len()),
             network,
             simulator: Arc::new(simulator),

@@ -70,6 +70,8 @@ pub struct WorkloadOptions {
 pub struct WorkloadCounters {
     /// Error replies to measured transactions, including those that were retried.
     pub refusal_counts: BTreeMap<SubmitErrorCode, u64>,
+    /// The same replies by source shard and by message, with `N` in place of each number.
+    pub refusal_causes: BTreeMap<(ShardId, String), u64>,
     /// For each measured transaction that was given up, the time from its due time to the reply.
     pub refusal_delays_ms: Vec<u32>,
     pub resubmission_count: u64,

@@ -10,7 +10,7 @@ use std::{
 };
 
 use rand::RngExt;
-use shardnote_api::SubmitErrorCode;
+use shardnote_api::{SubmitErrorCode, SubmitResult};
 use shardnote_checker::{OutputOpening, Property, Request};
 use shardnote_protocol::{
     builder::ClearLeg,
@@ -49,6 +49,20 @@ pub(super) struct SubmissionQueue {
     refused_ids: BTreeMap<ShardId, VecDeque<TransactionId>>,
     /// The submissions that are neither abandoned nor probes.
     pub active_count: usize,
+}
+
+/// Replaces each word of `message` that has a digit with `N`, so that refusals of one cause are equal.
+fn remove_values(message: &str) -> String {
+    let words = message.split_inclusive(|character: char| !character.is_ascii_alphanumeric());
+    words
+        .map(|word| {
+            let stem = word.trim_end_matches(|character: char| !character.is_ascii_alphanumeric());
+            match stem.contains(|character: char| character.is_ascii_digit()) {
+                true => format!("N{}", &word[stem.len()..]),
+                false => word.to_owned(),
+            }
+        })
+        .collect()
 }
 
 impl Submission {
@@ -217,6 +231,21 @@ impl Workload {
         transactions
     }
 
+    /// Like [`Self::record_reply`], and also counts the cause of a refusal.
+    pub fn record_result(&mut self, now_ms: u64, id: TransactionId, result: SubmitResult) {
+        let count_refusals = |workload: &Self| workload.counters.refusal_counts.values().sum();
+        let previous_count: u64 = count_refusals(self);
+        let reply = result.as_ref().map_err(|error| error.code);
+        self.record_reply(now_ms, id, reply.copied());
+        if let (Err(error), Some(submission)) = (result, self.queue.submissions.get(&id))
+            && count_refusals(self) > previous_count
+        {
+            let shard = submission.built.transaction.effects.shard;
+            let key = (shard, remove_values(&error.detail));
+            *self.counters.refusal_causes.entry(key).or_default() += 1;
+        }
+    }
+
     /// Records a reply. Report a request that failed as a whole as `Unavailable`.
     pub fn record_reply(
         &mut self,
@@ -278,5 +307,14 @@ impl Workload {
             }
         }
         self.queue.set_timer(id, None);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn refusals_of_one_cause_have_one_text() {
+        let text = super::remove_values("age_ms=1200 of id=0af3 exceeds timeout=2.5s");
+        assert_eq!(text, "age_ms=N of id=N exceeds timeout=N.N");
     }
 }

@@ -154,6 +154,7 @@ impl Driver {
     fn finish(mut self) -> LoadResult {
         self.run_until(Workload::is_drained);
         LoadResult {
+            tiers: None,
             start_ms: self.ledger.network.genesis.timestamp_ms,
             duration_ms: 5000,
             proving_delay_ms: STEP_MS,

@@ -81,9 +81,11 @@ impl Finalizer {
             let run = self.archive.wait_for_run().await;
             let (replica, pending) = (self.replica.clone(), self.pending.clone());
             let height = run_blocking(context, move || {
-                run.iter()
-                    .for_each(|(block, _)| replica.log.add_block(block));
-                replica.append_blocks(run, |digest| pending.get_execution(digest))
+                let blocks = Vec::from_iter(run.iter().map(|(block, _)| block.clone()));
+                blocks.iter().for_each(|block| replica.log.add_block(block));
+                let result = replica.append_blocks(run, |digest| pending.get_execution(digest));
+                (blocks.iter()).for_each(|block| replica.metrics.observe_stored_block(block));
+                result
             })
             .await?;
             self.archive.release_blocks(height);

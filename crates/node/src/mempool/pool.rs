@@ -104,6 +104,10 @@ impl Pool {
         self.finalized_ids.get(id).is_some()
     }
 
+    pub fn get_entry(&self, id: &TransactionId) -> Option<&Entry> {
+        self.entries.get(self.ids.get(id)?)
+    }
+
     pub fn get_relay_state_mut(&mut self, id: &TransactionId) -> Option<&mut RelayState> {
         Some(&mut self.entries.get_mut(self.ids.get(id)?)?.relay)
     }

@@ -87,6 +87,7 @@ impl Fixture {
         let membership =
             Membership::new(network.genesis.clone(), &[], &network.node_seeds[&chain][1]);
         let replica = Replica {
+            metrics: crate::stage_metrics::StepMetrics::register(&self.context),
             staging_directory: std::env::temp_dir(),
             gateways: Vec::new(),
             membership: Arc::new(membership.unwrap()),
