@@ -4,15 +4,18 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{Either, select};
+use futures::future::join3;
 use shardnote_protocol::committee_tracker::CommitteeTracker;
 
 use crate::environment::{get_time_ms, measure_elapsed};
 use crate::scrub::Scrubber;
 use crate::{Environment, History};
 
-/// How often the age of ranges is examined, and failed reads and rewrites are tried again.
+/// How often the age of ranges is examined, and failed rewrites are tried again.
 const RETRY_INTERVAL_EPOCH_COUNT: u32 = 32;
+/// Failed reads are tried again every half epoch, because settlement waits for the newest blocks. The
+/// pause is at least this many times the duration of the last attempt, which counts up to an epoch.
+const READ_RETRY_PAUSE_RATIO: u32 = 32;
 
 /// Runs for ever: a failed rewrite loses nothing, and is tried again.
 ///
@@ -30,18 +33,13 @@ pub async fn run_maintenance(
         let mut scrubber =
             Scrubber::new(history, min_scrub_bytes_per_epoch, get_time_ms(environment));
         loop {
-            for epoch_index in 0..RETRY_INTERVAL_EPOCH_COUNT {
-                environment.sleep(epoch).await;
-                let history = history.clone();
-                let advance = move || {
-                    if epoch_index == 0 {
-                        history.retry_damaged_frames();
-                    }
-                    scrubber.advance_epoch(&history);
-                    scrubber
-                };
-                scrubber = environment.run_blocking(advance).await;
-            }
+            environment.sleep(epoch).await;
+            let history = history.clone();
+            let advance = move || {
+                scrubber.advance_epoch(&history);
+                scrubber
+            };
+            scrubber = environment.run_blocking(advance).await;
         }
     };
     let rewrite = async {
@@ -56,8 +54,24 @@ pub async fn run_maintenance(
             }
         }
     };
-    match select(Box::pin(scrub), Box::pin(rewrite)).await {
-        Either::Left((never, _)) | Either::Right((never, _)) => never,
+    let retry = retry_failed_reads(environment, history, epoch);
+    let (never, _, _): (_, Infallible, _) = join3(scrub, rewrite, retry).await;
+    never
+}
+
+async fn retry_failed_reads(
+    environment: &impl Environment,
+    history: &Arc<History>,
+    epoch: Duration,
+) -> Infallible {
+    loop {
+        let start_time = environment.now();
+        if history.has_failed_reads() {
+            let history = history.clone();
+            (environment.run_blocking(move || history.retry_damaged_frames())).await;
+        }
+        let pause = measure_elapsed(environment, start_time, epoch) * READ_RETRY_PAUSE_RATIO;
+        environment.sleep(pause.max(epoch / 2)).await;
     }
 }
 

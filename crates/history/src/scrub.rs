@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use crate::file_name::FileName;
+use crate::frame_file::FileFault;
 use crate::history::{History, lock};
 
 /// A pass takes at most this many epochs, which is 3.5 days of 1 s epochs.
@@ -75,6 +76,13 @@ impl History {
         while cursor.height < heights.end {
             self.check_next_frame(&mut cursor);
         }
+    }
+
+    /// Tells whether [`Self::retry_damaged_frames`] has anything to read. It does not block.
+    pub(crate) fn has_failed_reads(&self) -> bool {
+        let catalog = lock(&self.catalog);
+        !catalog.damaged.is_empty()
+            || (catalog.faulty_logs.values()).any(|fault| *fault == FileFault::Unreadable)
     }
 
     /// Reads the damaged frames and unreadable files again, and serves those whose failure was transient.

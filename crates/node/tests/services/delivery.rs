@@ -1,6 +1,7 @@
 use crate::network::{
     ALL_CHAINS, Network, PRIMARY, SHARD, ZONE, get_shard_peer, run_network, run_standard_network,
 };
+use futures::future::join;
 use shardnote_node::{
     PeerId,
     testing::{DEFAULT_LINK, list_peers},
@@ -177,5 +178,27 @@ fn a_shard_holds_transactions_back_after_a_stall_for_at_most_3_epochs() {
             .find(|block| !block.body.transactions().is_empty());
         let delay_ms = get_time_ms(saving.unwrap()) - first_ms.unwrap();
         assert!((3000..5000).contains(&delay_ms), "delay_ms={delay_ms}");
+    });
+}
+
+/// No node of the shard can read the block with the batch, so none can report it.
+#[test]
+fn a_batch_settles_in_time_after_a_transient_read_error_on_all_nodes() {
+    run_standard_network(&ALL_CHAINS, async |network| {
+        let set_unreadable = |is_unreadable| {
+            for peer in list_peers(SHARD) {
+                (network.cluster.disks[&peer].history).set_unreadable(is_unreadable);
+            }
+        };
+        set_unreadable(true);
+        let end_fault = async {
+            network.sleep(1500).await;
+            set_unreadable(false);
+        };
+        let (settlement_ms, ()) = join(network.settle_batch(0, 40_000), end_fault).await;
+        assert!(
+            (1500..3000).contains(&settlement_ms),
+            "settlement_ms={settlement_ms}"
+        );
     });
 }
