@@ -28,6 +28,10 @@ pub(super) enum PoolRefusal {
     WaitingDebit,
     #[error("another pending transaction uses the same nullifier or nonce")]
     Conflict,
+    #[error(
+        "another pending transaction uses the same nullifier or nonce at height={height}, but may have expired by anchor_height={anchor_height}"
+    )]
+    OutdatedConflict { anchor_height: u64, height: u64 },
 }
 
 pub(super) struct Entry {
@@ -47,6 +51,8 @@ struct ClassIndex {
 
 /// The indexes map to an entry's sequence number, which is its order of arrival.
 pub(super) struct Pool {
+    /// The last finalized block whose saved and expired transactions have been removed.
+    pub height: u64,
     entries: BTreeMap<u64, Entry>,
     next_sequence: u64,
     ids: HashMap<TransactionId, u64>,
@@ -58,8 +64,9 @@ pub(super) struct Pool {
 }
 
 impl Pool {
-    pub fn new() -> Self {
+    pub fn new(height: u64) -> Self {
         Self {
+            height,
             entries: BTreeMap::new(),
             next_sequence: 0,
             ids: HashMap::new(),
@@ -135,7 +142,14 @@ impl Pool {
         limit: usize,
     ) -> Result<(), PoolRefusal> {
         if self.list_conflicts(transaction).next().is_some() {
-            return Err(PoolRefusal::Conflict);
+            let (anchor_height, height) = (transaction.effects.anchor_height, self.height);
+            return Err(match anchor_height > height {
+                true => PoolRefusal::OutdatedConflict {
+                    anchor_height,
+                    height,
+                },
+                false => PoolRefusal::Conflict,
+            });
         }
         if self.count_executable() >= limit {
             return Err(PoolRefusal::Full { limit });

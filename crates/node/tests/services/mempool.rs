@@ -355,3 +355,26 @@ fn node_that_has_not_caught_up_does_not_answer() {
         assert!(node.services.read_segment(1).unwrap_err().is_retryable());
     });
 }
+
+/// The client has seen its first transaction expire, and node 0 has not.
+#[test]
+fn a_node_that_is_behind_reports_no_final_conflict_with_an_expired_transaction() {
+    run_network(&[SHARD], async |network| {
+        let height = network.anchor().height;
+        (network.wait_until(2000, |network| network.anchor().height > height)).await;
+        let (peer, old_anchor) = (get_shard_peer(0), network.anchor());
+        network.sleep(7000).await;
+        network.cluster.set_all_links(peer, None).await;
+        let expiring = [network.build_transfer(&old_anchor, 0, 5)];
+        let results = network.submit_transactions(0, PRIMARY, &expiring).await;
+        assert_eq!(results, [Ok(())]);
+        network.sleep(2300).await;
+        let results = network.submit_transactions(1, PRIMARY, &expiring).await;
+        assert_eq!(results, [Err(Expired)]);
+
+        let anchor = network.get_header(SHARD).anchor_opening().unwrap();
+        let replacement = [network.build_transfer(&anchor, 0, 5)];
+        let results = network.submit_transactions(0, PRIMARY, &replacement).await;
+        assert_eq!(results, [Err(UnknownAnchor)]);
+    });
+}
