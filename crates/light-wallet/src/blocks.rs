@@ -260,7 +260,7 @@ impl OperatorPool {
         else {
             return Ok(Vec::new());
         };
-        let conflict = || WalletError::HistoryConflict {
+        let conflict = || WalletError::ConflictingBlock {
             height: start.height,
         };
         let frontier = checkpoint

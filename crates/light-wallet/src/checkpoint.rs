@@ -67,6 +67,11 @@ pub(crate) fn get_leaf_counts(cursor: &Cursor) -> LeafCounts {
     }
 }
 
+/// Unlike heights, views also order the blocks of a recovered chain after the abandoned ones.
+fn get_view(cursor: &Cursor) -> u64 {
+    (cursor.header.as_ref()).map_or(0, |header| header.context.view)
+}
+
 /// Fails if two certified blocks cannot belong to one chain. Otherwise returns the leaf counts of
 /// the older one if `groups` lack its path to the newer one.
 fn connect_cursors(
@@ -92,7 +97,7 @@ fn connect_cursors(
         }
     }
     if !is_consistent {
-        return Err(WalletError::HistoryConflict {
+        return Err(WalletError::ConflictingBlock {
             height: stored.height(),
         });
     }
@@ -133,7 +138,7 @@ impl OperatorPool {
             if context.clock.unix_time_ms() > overdue_at_ms
                 && !Arc::ptr_eq(&gateway, &source)
                 && let Ok(other) = request(gateway).await
-                && other.0.cursor.height() > checkpoint.cursor.height()
+                && get_view(&other.0.cursor) > get_view(&checkpoint.cursor)
             {
                 if other.0.cursor.timestamp_ms() > overdue_at_ms {
                     source.mark_failed();
@@ -236,15 +241,16 @@ impl OperatorPool {
             let reply = gateway.await_with_timeout(timeout, call).await?;
             self.record_reply();
             let served = Cursor::from_checkpoint(reply.update.checkpoint.clone());
-            if let Err(conflict) = connect_cursors(stored, &served, &CompleteGroups::new()) {
-                reply
-                    .update
-                    .checkpoint
-                    .verify(context.committees(), request.shard)?;
-                return Err(conflict.into());
-            }
-            if served.height() >= min_height.max(stored.height()) {
+            let is_conflicting = connect_cursors(stored, &served, &CompleteGroups::new()).is_err();
+            if !is_conflicting && served.height() >= min_height.max(stored.height()) {
                 break reply;
+            }
+            // Rule WALLET-4: its header may have a recovery record that abandons the cursor.
+            (reply.update.checkpoint).verify(context.committees(), request.shard)?;
+            context.read_cursor().await?;
+            if is_conflicting {
+                let height = served.height();
+                return Err(GatewayFault::ConflictingHistory { height }.into());
             }
             if served.height() < stored.height() && served.timestamp_ms() > stored.timestamp_ms() {
                 return Err(GatewayFault::OtherHistory {
@@ -314,10 +320,11 @@ impl OperatorPool {
         loop {
             let commit = Arc::clone(&commit);
             let missing_path;
-            (missing_path, groups) = self
-                .context
-                .write_store(move |store| Ok((commit(store, &groups)?, groups)))
-                .await?;
+            let write = move |store: &Store| Ok((commit(store, &groups)?, groups));
+            (missing_path, groups) = match self.context.write_store(write).await {
+                Err(error) => return Err(self.context.confirm_conflict(error).await),
+                Ok(result) => result,
+            };
             let Some(old_counts) = missing_path else {
                 return Ok(());
             };

@@ -136,6 +136,6 @@ impl OperatorPool {
         }
         checkpoint
             .rewind_frontier(TreeKind::Receipt, leaf_count)
-            .ok_or(WalletError::HistoryConflict { height })
+            .ok_or(WalletError::ConflictingBlock { height })
     }
 }

@@ -170,7 +170,10 @@ impl OperatorPool {
                 self.lock_state().timeout = fast_timeout;
             }
         }
-        result
+        match result {
+            Err(error) => Err(self.context.confirm_conflict(error).await),
+            result => result,
+        }
     }
 
     /// Runs `attempt` until a group of operators succeeds. It replaces a peer that is reported

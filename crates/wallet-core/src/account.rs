@@ -38,6 +38,8 @@ pub struct Account {
     /// The other shards on which this process has seen a note of these keys.
     pub other_shards: Mutex<BTreeSet<ShardId>>,
     pub fences: FenceTracker,
+    /// Set once this process has confirmed that the network lacks the stored block at this height.
+    pub(crate) conflict_height: OnceLock<u64>,
     /// Caches [`Self::derive_default_address`].
     pub default_address: OnceLock<Address>,
 }

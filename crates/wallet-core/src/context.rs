@@ -111,6 +111,7 @@ impl Context {
         self.read_store(move |store| store.list_parts(&id)).await
     }
 
+    /// Rule WALLET-4: after a history conflict it stores that conflict, and fails without calling `run`.
     async fn run_transaction<T: MaybeSend + 'static>(
         &self,
         access: Access,
@@ -118,23 +119,37 @@ impl Context {
     ) -> Result<T> {
         let context = self.clone();
         let work = move || {
-            // A fence that passes after the snapshot is taken may be ahead of it.
-            let (now, epoch) = (
-                context.clock.monotonic_time(),
-                context.get_epoch_duration(1),
-            );
-            let fence_height = context.account.fences.get_passed_height(now, epoch);
-            let transaction = context.storage.begin_transaction(access)?;
-            let value = run(&Store {
-                sql: &*transaction,
-                storage: &*context.storage,
-                account: &context.account,
-                now_ms: context.clock.unix_time_ms(),
-                fence_height,
-            })?;
-            transaction.commit()?;
-            Ok(value)
+            let result = context.run_blocking_transaction(access, |store| {
+                store.check_history()?;
+                run(store)
+            });
+            if let Err(WalletError::HistoryConflict { height }) = result {
+                // If the write fails, this process still refuses, and the next one finds the conflict again.
+                let write = |store: &Store| store.write_history_conflict(height);
+                context.run_blocking_transaction(Access::Write, write).ok();
+            }
+            result
         };
         self.executor.run_blocking(work).await
+    }
+
+    fn run_blocking_transaction<T>(
+        &self,
+        access: Access,
+        run: impl FnOnce(&Store) -> Result<T>,
+    ) -> Result<T> {
+        // A fence that passes after the snapshot is taken may be ahead of it.
+        let (now, epoch) = (self.clock.monotonic_time(), self.get_epoch_duration(1));
+        let fence_height = self.account.fences.get_passed_height(now, epoch);
+        let transaction = self.storage.begin_transaction(access)?;
+        let value = run(&Store {
+            sql: &*transaction,
+            storage: &*self.storage,
+            account: &self.account,
+            now_ms: self.clock.unix_time_ms(),
+            fence_height,
+        })?;
+        transaction.commit()?;
+        Ok(value)
     }
 }

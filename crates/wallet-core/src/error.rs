@@ -181,9 +181,14 @@ pub enum WalletError {
     #[error("the restore is incomplete, so the balance is unknown; a sync resumes it")]
     RestoreIncomplete,
     #[error(
-        "the network has certified a conflicting history, which lacks the block at height={height} that this wallet has verified; if the ledger was reset, restore the wallet into a new directory"
+        "the network has certified a conflicting history, which lacks the block at height={height} that this wallet has verified, so its stored payments and balances may be undone; restore the wallet into a new directory"
     )]
     HistoryConflict { height: u64 },
+    /// Only [`Self::HistoryConflict`] says that the nodes confirm it.
+    #[error(
+        "a gateway serves certified data that does not fit the block at height={height} that this wallet has verified"
+    )]
+    ConflictingBlock { height: u64 },
     #[error(transparent)]
     GatewayConfiguration(ApiError),
     #[error("every gateway is unreachable or failed: {}", join_messages(failures))]
@@ -456,7 +461,10 @@ impl WalletError {
 
     /// Tells whether a sync failed only because of the gateways, so that the next one may succeed.
     pub fn is_gateway_failure(&self) -> bool {
-        matches!(self, Self::GatewaysFailed { .. })
+        matches!(
+            self,
+            Self::GatewaysFailed { .. } | Self::ConflictingBlock { .. }
+        )
     }
 
     /// Returns the payment that a failed call may still make. For an error of `Wallet::pay`, `None`

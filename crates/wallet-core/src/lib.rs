@@ -20,6 +20,7 @@
 pub mod account;
 pub mod backend;
 mod cancel;
+mod conflict;
 pub mod context;
 mod disclosure;
 pub mod error;

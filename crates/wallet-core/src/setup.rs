@@ -245,6 +245,7 @@ fn create_account(key: ViewOnlyKey, secret: &Secret, committees: CommitteeTracke
         profile: key.profile,
         till_key: secret.till_key().cloned(),
         other_shards: Default::default(),
+        conflict_height: Default::default(),
         fences: Default::default(),
         default_address: Default::default(),
     }

@@ -66,6 +66,8 @@ pub enum Fault {
     DropSubmissions,
     /// It forwards a transaction, reports it as expired and ends the stream.
     FalseRejection,
+    /// It gets no fence, like a gateway of blocks that the nodes have abandoned.
+    NoFences,
 }
 
 pub struct MemoryGateway {
@@ -147,6 +149,9 @@ impl MemoryGateway {
         match fault {
             Some(Fault::Unreachable) => Err(ApiError::Unreachable {
                 detail: "connection refused".into(),
+            }),
+            Some(Fault::NoFences) if method.ends_with("/GetFence") => Err(ApiError::NotFound {
+                detail: "no quorum".into(),
             }),
             Some(Fault::Silent) => std::future::pending().await,
             Some(Fault::SilentPeers)

@@ -156,6 +156,29 @@ impl World {
         world
     }
 
+    /// Returns a copy of the network whose shards save transactions, and whose root seals no epoch.
+    pub fn fork_ledger(&self) -> Arc<Self> {
+        let fork = Arc::new(Self {
+            network: self.network.clone(),
+            hidden_commitments: Mutex::default(),
+            clock_offset_ms: AtomicI64::default(),
+            key_download_time: Mutex::default(),
+            ledger: Mutex::new(self.lock_ledger().copy_chains()),
+            faults: Mutex::default(),
+            calls: Mutex::default(),
+            payer_counters: Mutex::default(),
+            started_at: self.started_at,
+        });
+        let world = Arc::clone(&fork);
+        tokio::spawn(async move {
+            loop {
+                tokio::time::sleep(EPOCH / BLOCKS_PER_EPOCH).await;
+                world.lock_ledger().save_mempool();
+            }
+        });
+        fork
+    }
+
     async fn run_ledger(self: Arc<Self>) {
         for block_index in 1.. {
             tokio::time::sleep(EPOCH / BLOCKS_PER_EPOCH).await;

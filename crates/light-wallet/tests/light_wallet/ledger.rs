@@ -23,7 +23,7 @@ use crate::harness::HOME_SHARD;
 
 pub const OPERATOR_COUNT: usize = 5;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Tree {
     frontier: Frontier,
     leaves: Vec<FieldElement>,
@@ -111,6 +111,16 @@ impl Ledger {
             home_offset_ms: 0,
             receipts: BTreeMap::new(),
             proofs: RefCell::default(),
+        }
+    }
+
+    /// Returns a copy of the chains, whose operators have no tables.
+    pub fn copy_chains(&self) -> Self {
+        Self {
+            chains: self.chains.clone(),
+            receipts: self.receipts.clone(),
+            trees: self.trees.clone(),
+            ..Self::new(self.chains.network.clone())
         }
     }
 

@@ -79,17 +79,17 @@ async fn replaced_history_is_an_error() {
     // The new history is first shorter than the one that the wallet has verified, and then longer.
     let new_world = World::start().await;
     new_world.skip_to_midnight(1, 400);
-    let copy = phone.copy_to(&new_world);
     new_world
-        .pay_request(&copy.read_default_request().await.unwrap(), 10)
+        .pay_request(&phone.read_default_request().await.unwrap(), 10)
         .await;
     for _ in 0..2 {
-        let error = copy.sync().await.unwrap_err();
-        assert!(error.to_string().contains("conflicting history"), "{error}");
+        let copy = phone.copy_to(&new_world);
+        assert_eq!(copy.sync().await.unwrap_err().code(), "history_conflict");
+        let error = copy.open_again().list_payments().await.unwrap_err();
+        assert_eq!(error.code(), "history_conflict");
         new_world.save_traffic(8);
         new_world.wait_for_epochs(60).await;
     }
-    assert_eq!(copy.read_history().await, ["incoming private 50 settled"]);
 }
 
 #[tokio::test(start_paused = true)]

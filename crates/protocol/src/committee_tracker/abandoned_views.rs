@@ -37,6 +37,11 @@ impl CommitteeTracker {
             .is_none_or(|known| known.first_view() < record.first_view())
     }
 
+    /// Tells whether any record of `chain` is known.
+    pub fn has_record(&self, chain: ChainId) -> bool {
+        self.records.lock().contains_key(&chain)
+    }
+
     /// Tells whether a known record has removed the block of `view` from `chain`.
     pub fn is_abandoned(&self, chain: ChainId, view: u64) -> bool {
         (self.records.lock().get(&chain)).is_some_and(|record| record.abandons_view(view))

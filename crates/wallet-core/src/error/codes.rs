@@ -83,10 +83,10 @@ define_error_codes! {
         "The id is empty.",
     Self::FundsLocked { .. } => Unavailable "funds_locked"
         "Other payments held the funds or the id until the timeout. Nothing was submitted.",
-    Self::GatewaysFailed { .. } => Unavailable "gateways_failed"
+    Self::GatewaysFailed { .. } | Self::ConflictingBlock { .. } => Unavailable "gateways_failed"
         "No gateway gave a usable answer.",
     Self::HistoryConflict { .. } => Conflict "history_conflict"
-        "The network has certified a history that lacks a block which the wallet has verified.",
+        "The network's history lacks a block that the wallet has verified. The directory gives no more answers; restore the wallet into a new one.",
     Self::IncomingId { .. } => InvalidInput "incoming_id"
         "The id is that of a request or an incoming payment, and only an outgoing payment can be cancelled.",
     Self::InsufficientClearFunds { .. } => InsufficientFunds "insufficient_clear_funds"

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use futures::{StreamExt, stream::FuturesUnordered};
 use rand::RngExt;
 use shardnote_api::ApiError;
-use shardnote_protocol::fence::FenceRequest;
+use shardnote_protocol::{fence::FenceRequest, header::Header};
 
 use crate::{
     context::Context, error::GatewayFault, fence_tracker::VerifiedFence, gateways::Gateway,
@@ -16,10 +16,17 @@ const TIMEOUT_EPOCH_COUNT: u32 = 6;
 /// A light wallet shows its connections to another operator only after this long (rule LIGHT-5).
 const LIGHT_FAILOVER_EPOCH_COUNT: u32 = 3;
 
-/// Returns the first valid fence of any gateway. It asks the next gateway after a failure or a
-/// delay, and keeps waiting for the earlier ones, because a stalled shard delays all of them.
+/// Returns a new fence of the process.
 pub(super) async fn fetch_fence(context: &Context) -> Option<VerifiedFence> {
     let index = context.fences().begin_request();
+    let height = fetch_fenced_header(context).await?.height;
+    (context.fences()).update(|state| state.final_height = state.final_height.max(height));
+    Some(VerifiedFence { index, height })
+}
+
+/// Returns the block of the first valid fence of any gateway. It asks the next gateway after a failure
+/// or a delay, and keeps waiting for the earlier ones, because a stalled shard delays all of them.
+pub(crate) async fn fetch_fenced_header(context: &Context) -> Option<Header> {
     let (clock, gateways) = (&context.clock, context.gateways.list_by_preference());
     let next_delay = context.get_epoch_duration(1) / 4;
     let mut delay = match context.account.is_light() {
@@ -36,12 +43,9 @@ pub(super) async fn fetch_fence(context: &Context) -> Option<VerifiedFence> {
         }
         let timeout = std::mem::replace(&mut delay, next_delay);
         match clock.run_with_timeout(timeout, calls.next()).await {
-            Some(Some((rank, Ok(height)))) => {
+            Some(Some((rank, Ok(header)))) => {
                 (gateways[..rank].iter()).for_each(|gateway| gateway.mark_failed());
-                context
-                    .fences()
-                    .update(|state| state.final_height = state.final_height.max(height));
-                return Some(VerifiedFence { index, height });
+                return Some(header);
             }
             // No gateway has a fence of a stalled shard.
             Some(Some((_, Err(GatewayFault::Api(ApiError::NotFound { .. }))))) | None => {}
@@ -51,8 +55,8 @@ pub(super) async fn fetch_fence(context: &Context) -> Option<VerifiedFence> {
     }
 }
 
-/// Returns the height of the fence's block. Each gateway gets its own nonce, which links nothing.
-async fn request_fence(context: &Context, gateway: &Gateway) -> Result<u64, GatewayFault> {
+/// Returns the header of the fence's block. Each gateway gets its own nonce, which links nothing.
+async fn request_fence(context: &Context, gateway: &Gateway) -> Result<Header, GatewayFault> {
     let request = FenceRequest {
         shard: context.shard(),
         nonce: rand::rng().random(),
@@ -62,6 +66,7 @@ async fn request_fence(context: &Context, gateway: &Gateway) -> Result<u64, Gate
     let timeout = wait.max(gateway.proxy_timeout);
     let fence = gateway.await_while_receiving(timeout, call).await?;
     let account = Arc::clone(&context.account);
-    let verify = move || fence.verify(&account.committees, &request);
+    let verify =
+        move || (fence.verify(&account.committees, &request)).map(|_| fence.block.proof.header);
     Ok(context.executor.run_blocking(verify).await?)
 }

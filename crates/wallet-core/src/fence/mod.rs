@@ -7,6 +7,7 @@ mod fetch;
 mod schedule;
 
 use self::fetch::fetch_fence;
+pub(crate) use self::fetch::fetch_fenced_header;
 pub use self::schedule::FenceSchedule;
 use crate::{context::Context, error::Result, fence_tracker::FenceTracker, store::SyncState};
 

@@ -6,7 +6,7 @@ use std::{sync::Arc, time::Duration};
 use futures::{SinkExt, channel::mpsc::Sender};
 use shardnote_api::{ApiError, ChainTip};
 use shardnote_protocol::{
-    certificate::{Linked, Segment},
+    certificate::{CertificateVerifier, Linked, Segment},
     chain::ChainId,
     compact::{CompactBlock, CompactEpoch},
     header::Header,
@@ -82,7 +82,10 @@ impl<'a> Download<'a> {
         if (1..=self.height()).contains(&tip.height) && tip.timestamp_ms > self.timestamp_ms() {
             let blocks = self.require_blocks(source, tip.height).await?;
             if blocks[0].header.context.timestamp_ms > self.timestamp_ms() {
-                return Err(GatewayFault::ConflictingHistory { height: tip.height });
+                return Err(GatewayFault::OtherHistory {
+                    height: tip.height,
+                    verified_height: self.height(),
+                });
             }
         }
         for segment_index in 0u64.. {
@@ -243,6 +246,9 @@ impl<'a> Download<'a> {
         let verified = context
             .executor
             .run_blocking(move || segment.verify(&account.committees, chain, height));
-        Ok(Some(verified.await?.into_inner().blocks))
+        let blocks = verified.await?.into_inner().blocks;
+        // Rule WALLET-4: a recovery record can abandon the cursor.
+        (context.committees()).observe_tip(blocks[blocks.len() - 1].header());
+        Ok(Some(blocks))
     }
 }

@@ -87,8 +87,11 @@ impl Backend for ScanBackend {
 
     fn prepare_spend(&self) -> BoxFuture<'_, Result<()>> {
         Box::pin(async {
-            self.scan_to_tip().await.0?;
-            self.check_old_cursor().await
+            // Rule WALLET-4: the fence shows a recovery before a gateway can serve its abandoned blocks.
+            if !self.scan_if_outdated().await? {
+                self.scan_to_tip().await.0?;
+            }
+            Ok(())
         })
     }
 
@@ -99,7 +102,7 @@ impl Backend for ScanBackend {
     fn poll_transactions(&self) -> BoxFuture<'_, Result<()>> {
         Box::pin(async {
             self.scan_next_blocks().await?;
-            self.check_old_cursor().await
+            self.scan_if_outdated().await.map(drop)
         })
     }
 

@@ -81,13 +81,15 @@ impl ScanBackend {
         state.inspect_err(|_| fences.update(FenceState::record_failure))
     }
 
-    /// Rule WALLET-3: a payer fetches a fence only if its clock calls the newest block old.
-    pub(super) async fn check_old_cursor(&self) -> Result<()> {
+    /// Rule WALLET-3: a payer fetches a fence only if its clock calls the newest block old. Tells whether
+    /// it has done so, and scanned.
+    pub(super) async fn scan_if_outdated(&self) -> Result<bool> {
         let is_outdated = self.context.read_store(|store| store.is_anchor_outdated());
-        if is_outdated.await? && !self.context.fences().is_polled() {
+        let needs_fence = is_outdated.await? && !self.context.fences().is_polled();
+        if needs_fence {
             self.scan_past_fence().await?;
         }
-        Ok(())
+        Ok(needs_fence)
     }
 
     async fn run_with_fence(
@@ -172,7 +174,9 @@ impl ScanBackend {
             }
             _ => times.last_progress = Some((state.height, download_end)),
         }
-        outcome?;
+        if let Err(error) = outcome {
+            return Err(context.confirm_conflict(error).await);
+        }
         self.submitter
             .resubmit_transactions(state.timestamp_ms, times.pause_end)
             .await?;

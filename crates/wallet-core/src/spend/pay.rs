@@ -140,7 +140,9 @@ pub(crate) async fn add_payment_state(
         cause.kind(),
         ErrorKind::Conflict | ErrorKind::InvalidInput | ErrorKind::ViewOnly
     );
-    if is_refusal || cause.unfinished_payment().is_some() {
+    // The network's history may still save a transaction whose anchor it shares with the wallet's.
+    let is_undecidable = may_be_stored && matches!(cause, WalletError::HistoryConflict { .. });
+    if (is_refusal && !is_undecidable) || cause.unfinished_payment().is_some() {
         return cause;
     }
     let owned_id = id.clone();

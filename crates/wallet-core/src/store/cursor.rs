@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use shardnote_protocol::{
+    certificate::CertificateVerifier,
     chain::ShardId,
     compact::{Checkpoint, NetworkStatus},
     encoding::{deserialize_trailing, serialize_trailing},
@@ -167,13 +168,18 @@ impl ShardStatuses {
 }
 
 impl Store<'_> {
+    /// Rule RESTART-2: the process then refuses the certificates that the cursor's header abandons.
     pub fn read_cursor(&self) -> Result<Cursor> {
-        let cursor = self
-            .sql
-            .query_first_row("SELECT cursor FROM sync_state", &[], |row| row.get_blob(0))?;
-        cursor.ok_or(WalletError::Corrupt {
+        let cursor: Option<Cursor> =
+            self.sql
+                .query_first_row("SELECT cursor FROM sync_state", &[], |row| row.get_blob(0))?;
+        let cursor = cursor.ok_or(WalletError::Corrupt {
             detail: "the sync cursor is missing",
-        })
+        })?;
+        if let Some(header) = &cursor.header {
+            self.account.committees.observe_tip(header);
+        }
+        Ok(cursor)
     }
 
     /// Returns the age of the cursor by this machine's clock, if that exceeds `refund_timeout`.

@@ -267,27 +267,19 @@ async fn repeated_output_counts_once() {
 #[tokio::test]
 async fn replaced_history_is_reported_whether_shorter_or_longer() {
     let harness = Harness::start().await;
-    let other_history = harness.start_stale_gateway().await;
+    let other_history = harness.start_fork_gateway().await;
     harness.create_founder(1000).await;
     harness.lock_chains().advance_epochs(5);
-    let wallet = harness
-        .open_wallet("founder", &[&other_history, &harness.gateway])
-        .await;
-    wallet.sync().await.unwrap();
     other_history.lock_chains().ledger.now_ms = harness.lock_chains().ledger.now_ms;
     for epoch_count in [1, 20] {
-        other_history.lock_chains().advance_epochs(epoch_count);
-        let error = harness
-            .open_wallet("founder", &[&other_history])
-            .await
-            .sync()
-            .await
-            .unwrap_err();
-        assert!(
-            error.to_string().contains("conflicts with the history"),
-            "{error}"
-        );
+        let name = format!("copy-{epoch_count}");
+        let wallet = (harness.restore_wallet(&name, 0, &harness.founder_mnemonic)).await;
         assert_eq!(fetch_private_balance(&wallet).await, 1000);
+        other_history.lock_chains().advance_epochs(epoch_count);
+        let wallet = harness.open_wallet(&name, &[&other_history]).await;
+        assert_eq!(wallet.sync().await.unwrap_err().code(), "history_conflict");
+        let error = harness.open_wallet(&name, &[]).await.get_balance().await;
+        assert_eq!(error.err().unwrap().code(), "history_conflict");
     }
 }
 

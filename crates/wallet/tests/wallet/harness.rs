@@ -163,6 +163,12 @@ impl Harness {
         MockGateway::start_behind(share_ledger(ledger, true), Arc::clone(&self.chains)).await
     }
 
+    /// Starts a gateway of a copy of the present state, with its own nodes.
+    pub async fn start_fork_gateway(&self) -> MockGateway {
+        let ledger = self.lock_chains().ledger.clone();
+        MockGateway::start(share_ledger(ledger, true)).await
+    }
+
     pub fn build_setup(&self, name: &str, shard: u8) -> WalletSetup {
         WalletSetup {
             key_derivation: KeyDerivation::Minimal,
