@@ -32,6 +32,14 @@ pub struct ProvingKeyCache(Arc<Mutex<HashMap<Digest, KeySlot>>>);
 /// Only the calls that need this key wait while it is loaded.
 type KeySlot = Arc<OnceCell<Arc<ProvingKey>>>;
 
+impl ProvingKeyCache {
+    /// Tells whether a wallet is proving with one of the keys.
+    pub fn is_in_use(&self) -> bool {
+        let slots = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        (slots.values().filter_map(|slot| slot.get())).any(|key| Arc::strong_count(key) > 1)
+    }
+}
+
 pub(crate) struct NativeProver {
     pub genesis: Arc<Genesis>,
     pub cache: ProvingKeyCache,

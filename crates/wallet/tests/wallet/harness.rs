@@ -60,6 +60,7 @@ fn share_ledger(ledger: TestLedger, is_clock_stopped: bool) -> Arc<Mutex<Chains>
         mempool: Vec::new(),
         cut_off_chains: Vec::new(),
         is_clock_stopped,
+        proving_keys: ProvingKeyCache::default(),
     }))
 }
 
@@ -103,12 +104,13 @@ impl Harness {
             nodes: nodes.collect(),
             genesis: Arc::clone(&genesis),
         };
+        let proving_keys = chains.lock().unwrap().proving_keys.clone();
         let harness = Self {
             directory: tempfile::tempdir().unwrap(),
             gateway,
             founder_mnemonic,
+            proving_keys,
             chains,
-            proving_keys: ProvingKeyCache::default(),
         };
         fs::write(harness.get_path("network.toml"), network.to_toml()).unwrap();
         symlink(
