@@ -5,6 +5,8 @@
 //! each selection and stripe. A plain answer is these sums. A batch answer is fixed XOR
 //! combinations of them.
 
+use std::sync::LazyLock;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use shardnote_protocol::digest::Digest;
 
@@ -45,7 +47,13 @@ impl BatchSize {
     pub(crate) const ALL: [Self; 4] = [Self::Rows8, Self::Rows32, Self::Rows128, Self::Rows512];
 
     /// Returns, for each equation, one bit for each sum.
-    pub(crate) fn derive_coefficients(self) -> Vec<Vec<u32>> {
+    pub(crate) fn get_coefficients(self) -> &'static [Vec<u32>] {
+        static COEFFICIENTS: LazyLock<[Vec<Vec<u32>>; 4]> =
+            LazyLock::new(|| BatchSize::ALL.map(BatchSize::derive_coefficients));
+        &COEFFICIENTS[self as usize]
+    }
+
+    fn derive_coefficients(self) -> Vec<Vec<u32>> {
         let shape = Shape::Batch(self);
         let mut hasher = blake3::Hasher::new_derive_key("shardnote 2 batch query coefficients");
         let mut stream = hasher.update(&[self as u8]).finalize_xof();
@@ -93,10 +101,15 @@ impl Shape {
 }
 
 impl Layout {
+    /// Returns the number of rows that one word of each stripe covers.
+    pub fn word_row_count(&self) -> usize {
+        WORD_RUN_COUNT * self.stripe_count
+    }
+
     /// Returns the length of a selection. The bit of a run and a stripe is bit `run % 32` of word
     /// `run / 32 * stripe_count + stripe`.
     pub fn word_count(&self) -> usize {
-        self.row_count.div_ceil(WORD_RUN_COUNT * self.stripe_count) * self.stripe_count
+        self.row_count.div_ceil(self.word_row_count()) * self.stripe_count
     }
 
     /// Row `i` is in stripe `(i + rotation) % stripe_count`, where the rotation is that of its run.

@@ -150,7 +150,7 @@ impl PlannedQuery {
         let layout = self.get_layout(manifest_digest, shape);
         let coefficients = match shape {
             Shape::Plain { .. } => None,
-            Shape::Batch(size) => Some(size.derive_coefficients()),
+            Shape::Batch(size) => Some(size.get_coefficients()),
         };
         let (mut stripe_loads, mut basis) = (vec![0; layout.stripe_count], Basis::default());
         for row_index in remaining_rows.range(self.span_rows.clone()) {
@@ -206,18 +206,14 @@ impl PlannedQuery {
 
     /// Gauss-Jordan elimination over GF(2), after which `rows[i]` is the row of target `i`.
     fn eliminate_rows(&self, size: BatchSize, rows: &mut [Vec<u8>]) {
-        let select_bits = |words: Vec<u32>| -> Vec<u8> {
+        let select_bits = |words: &Vec<u32>| -> Vec<u8> {
             (self
                 .targets
                 .iter()
-                .map(|target| get_bit(&words, target.sum_index)))
+                .map(|target| get_bit(words, target.sum_index)))
             .collect()
         };
-        let mut matrix: Vec<_> = size
-            .derive_coefficients()
-            .into_iter()
-            .map(select_bits)
-            .collect();
+        let mut matrix: Vec<_> = size.get_coefficients().iter().map(select_bits).collect();
         for column in 0..self.targets.len() {
             let pivot_index = (column..rows.len())
                 .find(|&index| matrix[index][column] == 1)

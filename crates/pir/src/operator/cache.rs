@@ -107,6 +107,10 @@ impl TableCache {
         self.entries.weight()
     }
 
+    pub fn contains(&self, key: CacheKey) -> bool {
+        self.entries.contains_key(&key)
+    }
+
     pub fn get<T: CacheValue>(&self, key: CacheKey) -> Option<Arc<T>> {
         self.entries.get(&key).map(downcast_value)
     }

@@ -11,10 +11,12 @@ mod files;
 mod kernel;
 mod manifests;
 mod note_table;
+mod pass;
 mod protocol;
 mod rows;
 mod seals;
 mod source;
+mod span_rows;
 mod tables;
 mod tag_table;
 

@@ -4,8 +4,10 @@ use std::slice::ChunksExact;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::kernel::COLUMN_SIZE;
 use crate::table::{NODE_SIZE, Node, TableInfo, get_path_size, hash_children, hash_payload};
+
+/// Every row size is a multiple of this, and so of the kernel's line size.
+const ROW_SIZE_STEP: usize = 256;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct Table {
@@ -20,7 +22,8 @@ impl Table {
         let payload_sizes = payloads
             .iter()
             .map(|payload| payload.as_ref().len() + path_size);
-        let row_size = (payload_sizes.fold(min_row_size, usize::max)).next_multiple_of(COLUMN_SIZE);
+        let row_size =
+            (payload_sizes.fold(min_row_size, usize::max)).next_multiple_of(ROW_SIZE_STEP);
         let mut rows = vec![0; payloads.len() * row_size];
         let mut offset = row_size - path_size;
         let mut nodes = Vec::with_capacity(payloads.len());

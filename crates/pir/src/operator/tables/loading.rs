@@ -86,6 +86,10 @@ impl Tables {
         Ok(summary)
     }
 
+    pub(in crate::operator) fn is_cached(&self, key: CacheKey) -> bool {
+        self.cache.contains(key)
+    }
+
     pub(in crate::operator) fn get_note_table(&self, end: u64) -> Result<Arc<Table>> {
         let [table_key, index_key] = self.use_page_keys(end);
         self.cache.get_or_load(table_key, || {

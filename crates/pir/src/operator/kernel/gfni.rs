@@ -1,0 +1,225 @@
+//! The kernel for AVX-512 with GFNI.
+//!
+//! `gf2p8affineqb` multiplies 8 bit matrices of 8 by 8 with 8 bytes each. A matrix is one byte of a
+//! *group* of 8 rows, and the bytes are what 8 sums select of that group. So one instruction does the
+//! work of 512 byte XORs. The rows are transposed on the fly, so tables have one format on every CPU.
+//!
+//! Reading a chunk from memory takes about as long as multiplying it, so the next chunk is transposed
+//! in small steps between the multiplications.
+
+use std::{
+    arch::x86_64::*,
+    array,
+    cell::RefCell,
+    mem::{swap, transmute},
+    ops::Range,
+};
+
+use super::{BLOCK_ROW_COUNT, LINE_SIZE, RowSum};
+
+/// With fewer sums, plain XORs cost less than the transposition.
+pub const MIN_SUM_COUNT: usize = 3;
+/// The lines of each row that are transposed at once. Shorter reads waste memory bandwidth.
+const CHUNK_LINE_COUNT: usize = 16;
+/// The number of groups by which the prefetches precede the transposition.
+const PREFETCH_GROUP_DISTANCE: usize = 1;
+const MAX_GROUP_COUNT: usize = BLOCK_ROW_COUNT / 8;
+
+type Line = [u8; LINE_SIZE];
+/// One line of each of 8 rows or sums, in some order of their bytes.
+type Tile = [__m512i; 8];
+/// For each pair of groups, the selection bytes of 8 sums.
+type Selections = [[i64; 2]; MAX_GROUP_COUNT / 2];
+
+thread_local! {
+    /// The matrices of two chunks, each by line and then by group.
+    static MATRICES: RefCell<Vec<Tile>> = const { RefCell::new(Vec::new()) };
+}
+
+pub fn is_supported() -> bool {
+    is_x86_feature_detected!("gfni") && is_x86_feature_detected!("avx512bw")
+}
+
+#[inline(always)]
+fn load_line(line: Option<&Line>) -> __m512i {
+    // SAFETY: both types have 64 bytes and no invalid values.
+    unsafe { transmute::<Line, __m512i>(*line.unwrap_or(&[0; _])) }
+}
+
+/// Rotates the 7-bit index of every byte left by one bit. The index is that of its vector, followed by
+/// its offset in its 16-byte lane.
+#[inline]
+#[target_feature(enable = "avx512bw,gfni")]
+fn rotate_bytes([a, b, c, d, e, f, g, h]: Tile) -> Tile {
+    [
+        _mm512_unpacklo_epi8(a, e),
+        _mm512_unpackhi_epi8(a, e),
+        _mm512_unpacklo_epi8(b, f),
+        _mm512_unpackhi_epi8(b, f),
+        _mm512_unpacklo_epi8(c, g),
+        _mm512_unpackhi_epi8(c, g),
+        _mm512_unpacklo_epi8(d, h),
+        _mm512_unpackhi_epi8(d, h),
+    ]
+}
+
+/// Word `2l + w` of vector `v` of the result has byte `16l + 2v + w` of each of `lines`.
+#[inline]
+#[target_feature(enable = "avx512bw,gfni")]
+fn interleave_lines(lines: Tile) -> Tile {
+    rotate_bytes(rotate_bytes(rotate_bytes(lines)))
+}
+
+/// `sums` has at most 8 elements.
+#[target_feature(enable = "avx512bw,gfni")]
+fn interleave_selections(sums: &[RowSum]) -> Selections {
+    let lines = array::from_fn(|index| load_line(sums.get(index).map(|sum| &sum.selection)));
+    // SAFETY: both types have 512 bytes and no invalid values.
+    let lanes = unsafe { transmute::<Tile, [[[i64; 2]; 4]; 8]>(interleave_lines(lines)) };
+    array::from_fn(|pair| lanes[pair % 8][pair / 8])
+}
+
+/// Turns one chunk of the rows into matrices, group by group.
+struct Transposer<'a> {
+    rows: &'a [&'a [u8]],
+    lines: Range<usize>,
+    group_count: usize,
+    matrices: &'a mut [Tile],
+    next_group: usize,
+}
+
+impl Transposer<'_> {
+    /// Transposes the remaining groups before `end_group`.
+    #[inline]
+    #[target_feature(enable = "avx512bw,gfni")]
+    fn advance_to(&mut self, end_group: usize) {
+        static ZERO_LINES: [Line; CHUNK_LINE_COUNT] = [[0; _]; _];
+        let bit_selectors = _mm512_set1_epi64(0x0102_0408_1020_4080);
+        let line_count = self.lines.len().min(CHUNK_LINE_COUNT);
+        for group in self.next_group..end_group {
+            let (mut rows, mut later_rows) =
+                ([&ZERO_LINES[..line_count]; 8], [ZERO_LINES.as_ptr(); 8]);
+            for index in 0..8 {
+                let get_lines = |group: usize| {
+                    let lines = self.rows.get(8 * group + index)?.as_chunks().0;
+                    lines.get(self.lines.start..)?.get(..line_count)
+                };
+                rows[index] = get_lines(group).unwrap_or(rows[index]);
+                later_rows[index] = get_lines(group + PREFETCH_GROUP_DISTANCE)
+                    .map_or(later_rows[index], <[Line]>::as_ptr);
+            }
+            for line_offset in 0..line_count {
+                let mut vectors = [bit_selectors; 8];
+                for index in 0..8 {
+                    // The instruction takes the last byte of a matrix for bit 0.
+                    vectors[7 - index] = load_line(rows[index].get(line_offset));
+                    _mm_prefetch::<_MM_HINT_T0>(later_rows[index].wrapping_add(line_offset).cast());
+                }
+                let tile = &mut self.matrices[line_offset * self.group_count + group];
+                for (matrix, words) in tile.iter_mut().zip(&interleave_lines(vectors)) {
+                    *matrix = _mm512_gf2p8affine_epi64_epi8::<0>(bit_selectors, *words);
+                }
+            }
+        }
+        self.next_group = end_group;
+    }
+}
+
+/// Adds `matrices` to the line at `line_index` of `sums`, which fill `N` tiles. With 2 tiles, each load of
+/// a matrix serves two multiplications.
+#[inline]
+#[target_feature(enable = "avx512bw,gfni")]
+fn accumulate_line<const N: usize>(
+    matrices: &[Tile],
+    selections: &[Selections; N],
+    sums: &mut [RowSum],
+    line_index: usize,
+) {
+    for sum in sums.iter() {
+        _mm_prefetch::<_MM_HINT_T1>(
+            sum.sum
+                .as_ptr()
+                .wrapping_add((line_index + 1) * LINE_SIZE)
+                .cast(),
+        );
+    }
+    let mut products = [[_mm512_setzero_si512(); 8]; N];
+    for ([first_tile, second_tile], pair) in
+        matrices.as_chunks().0.iter().zip(0..MAX_GROUP_COUNT / 2)
+    {
+        for (products, selections) in products.iter_mut().zip(selections) {
+            let [first, second] = selections[pair];
+            let (first, second) = (_mm512_set1_epi64(first), _mm512_set1_epi64(second));
+            for index in 0..8 {
+                const XOR_OF_3: i32 = 0x96;
+                products[index] = _mm512_ternarylogic_epi64::<XOR_OF_3>(
+                    products[index],
+                    _mm512_gf2p8affine_epi64_epi8::<0>(first, first_tile[index]),
+                    _mm512_gf2p8affine_epi64_epi8::<0>(second, second_tile[index]),
+                );
+            }
+        }
+    }
+    for (tile_index, products) in products.into_iter().enumerate() {
+        // With the 3 rotations of the rows, these complete a cycle of 7.
+        let products = rotate_bytes(interleave_lines(products));
+        for (sum, product) in sums[8 * tile_index..].iter_mut().zip(&products) {
+            let line = &mut sum.sum.as_chunks_mut().0[line_index];
+            let value = _mm512_xor_si512(load_line(Some(line)), *product);
+            // SAFETY: as in `load_line`.
+            *line = unsafe { transmute::<__m512i, Line>(value) };
+        }
+    }
+}
+
+/// See [`super::accumulate_rows`]. `sums` must not be empty.
+#[target_feature(enable = "avx512bw,gfni")]
+pub fn accumulate_rows(rows: &[&[u8]], sums: &mut [RowSum]) {
+    let (line_count, group_count) = (sums[0].sum.len() / LINE_SIZE, rows.len().div_ceil(16) * 2);
+    let selections = Vec::from_iter(sums.chunks(8).map(|sums| interleave_selections(sums)));
+    let mut buffer = MATRICES.take();
+    buffer.resize(
+        2 * CHUNK_LINE_COUNT * MAX_GROUP_COUNT,
+        [_mm512_setzero_si512(); 8],
+    );
+    let (mut matrices, mut next_matrices) = buffer.split_at_mut(CHUNK_LINE_COUNT * MAX_GROUP_COUNT);
+    let mut lines = 0..0;
+    loop {
+        let next_lines = lines.end..line_count.min(lines.end + CHUNK_LINE_COUNT);
+        let mut transposer = Transposer {
+            rows,
+            lines: next_lines.clone(),
+            group_count,
+            matrices: next_matrices,
+            next_group: 0,
+        };
+        let step_count = if next_lines.is_empty() {
+            0
+        } else {
+            group_count
+        };
+        // The steps for each call of `accumulate_line`, in units of 2^-16.
+        let step_rate = (step_count << 16) / (lines.len() * sums.len().div_ceil(16)).max(1);
+        let mut due_steps = 0;
+        for (line_index, matrices) in lines.zip(matrices.chunks(group_count.max(1))) {
+            let matrices = &matrices[..group_count];
+            for (sums, selections) in sums.chunks_mut(16).zip(selections.chunks(2)) {
+                due_steps += step_rate;
+                transposer.advance_to(due_steps >> 16);
+                match selections.try_into() {
+                    Ok(selections) => accumulate_line::<2>(matrices, selections, sums, line_index),
+                    Err(_) => {
+                        accumulate_line(matrices, array::from_ref(&selections[0]), sums, line_index)
+                    }
+                }
+            }
+        }
+        if next_lines.is_empty() {
+            break;
+        }
+        transposer.advance_to(step_count);
+        lines = next_lines;
+        swap(&mut matrices, &mut next_matrices);
+    }
+    MATRICES.set(buffer);
+}

@@ -1,0 +1,147 @@
+//! The kernel without intrinsics. Its functions are inlined into callers with wider vectors.
+//!
+//! For many sums it computes all 16 combinations of each 4 rows once (the method of Four Russians),
+//! so that a sum then costs one XOR for 4 rows, from the L1 cache.
+
+use std::hint::black_box;
+
+use super::{BlockSelection, LINE_SIZE, RowSum};
+
+/// The rows that are processed at once.
+const WORD_ROW_COUNT: usize = u32::BITS as usize;
+/// The most bytes of a row that are processed at once.
+const MAX_COLUMN_SIZE: usize = 4 * LINE_SIZE;
+const GROUP_ROW_COUNT: usize = 4;
+const GROUP_COUNT: usize = WORD_ROW_COUNT / GROUP_ROW_COUNT;
+/// The combinations take 120 XORs, and save 8 for each sum.
+const MIN_COMBINED_SUM_COUNT: usize = 16;
+
+#[repr(align(64))]
+struct Combinations([u8; (MAX_COLUMN_SIZE << GROUP_ROW_COUNT) * GROUP_COUNT]);
+
+/// See [`super::accumulate_rows`].
+#[inline(always)]
+pub fn accumulate_rows(rows: &[&[u8]], sums: &mut [RowSum]) {
+    let row_size = sums.first().map_or(0, |sum| sum.sum.len());
+    let buffer = &mut Combinations([0; _]);
+    for (word_index, rows) in rows.chunks(WORD_ROW_COUNT).enumerate() {
+        // Reading the rows in order loads them into the L2 cache faster than 32 strided streams do.
+        for row in rows {
+            let lines = row.as_chunks::<LINE_SIZE>().0;
+            black_box(lines.iter().fold(0, |sum, line| sum ^ line[0]));
+        }
+        for offset in (0..row_size).step_by(MAX_COLUMN_SIZE) {
+            match row_size - offset {
+                64 => accumulate_column::<64>(rows, word_index, offset, sums, buffer),
+                128 => accumulate_column::<128>(rows, word_index, offset, sums, buffer),
+                192 => accumulate_column::<192>(rows, word_index, offset, sums, buffer),
+                _ => accumulate_column::<MAX_COLUMN_SIZE>(rows, word_index, offset, sums, buffer),
+            }
+        }
+    }
+}
+
+#[inline(always)]
+fn xor_columns<const SIZE: usize>(mut left: [u8; SIZE], right: &[u8; SIZE]) -> [u8; SIZE] {
+    for index in 0..SIZE {
+        left[index] ^= right[index];
+    }
+    left
+}
+
+#[inline(always)]
+fn get_column<'a, const SIZE: usize>(
+    rows: &[&'a [u8]],
+    index: usize,
+    offset: usize,
+) -> &'a [u8; SIZE] {
+    let column = rows
+        .get(index)
+        .and_then(|row| row.get(offset..)?.first_chunk());
+    column.unwrap_or(&[0; SIZE])
+}
+
+/// Adds `SIZE` bytes from `offset` of `rows`, which are those of the selections' word at `word_index`.
+#[inline(always)]
+fn accumulate_column<const SIZE: usize>(
+    rows: &[&[u8]],
+    word_index: usize,
+    offset: usize,
+    sums: &mut [RowSum],
+    buffer: &mut Combinations,
+) {
+    let columns = buffer.0.as_chunks_mut::<SIZE>().0;
+    let groups = &mut columns.as_chunks_mut::<{ 1 << GROUP_ROW_COUNT }>().0[..GROUP_COUNT];
+    let is_combined = sums.len() >= MIN_COMBINED_SUM_COUNT;
+    let targets = sums.iter_mut().filter_map(|RowSum { selection, sum }| {
+        let bits = u32::from_le_bytes(selection.as_chunks().0[word_index]);
+        Some((bits, sum[offset..].first_chunk_mut::<SIZE>()?))
+    });
+    if !is_combined {
+        for (mut bits, target) in targets {
+            let mut column = *target;
+            while bits != 0 {
+                column = xor_columns(
+                    column,
+                    get_column(rows, bits.trailing_zeros() as usize, offset),
+                );
+                bits &= bits - 1;
+            }
+            *target = column;
+        }
+        return;
+    }
+    for (group_index, group) in groups.iter_mut().enumerate() {
+        group[0] = [0; SIZE];
+        for bit in 0..GROUP_ROW_COUNT {
+            let column = *get_column(rows, group_index * GROUP_ROW_COUNT + bit, offset);
+            for subset in 0..1 << bit {
+                group[subset | 1 << bit] = xor_columns(column, &group[subset]);
+            }
+        }
+    }
+    for (bits, target) in targets {
+        let mut column = *target;
+        for (group_index, group) in groups.iter().enumerate() {
+            let subset = (bits as usize >> (group_index * GROUP_ROW_COUNT)) % group.len();
+            column = xor_columns(column, &group[subset]);
+        }
+        *target = column;
+    }
+}
+
+/// Returns the bits of `word` that `mask` has set, as its lowest bits.
+pub fn extract_bits(word: u64, mut mask: u64) -> u64 {
+    (0..mask.count_ones()).fold(0, |bits, rank| {
+        let bit = word >> mask.trailing_zeros() & 1;
+        mask &= mask - 1;
+        bits | bit << rank
+    })
+}
+
+/// See [`super::compress_selection`].
+#[inline(always)]
+pub fn compress_selection(
+    selection: &[u8],
+    mask: &[u64],
+    output: &mut [BlockSelection],
+    extract_bits: impl Fn(u64, u64) -> u64,
+) {
+    let words = output.as_flattened_mut().as_chunks_mut().0;
+    let (mut pending_bits, mut bit_count) = (0u64, 0);
+    for (&word, &mask) in selection.as_chunks().0.iter().zip(mask) {
+        let (word_index, offset) = (bit_count / 64, bit_count % 64);
+        let Some(target) = words.get_mut(word_index) else {
+            return;
+        };
+        let bits = u128::from(extract_bits(u64::from_le_bytes(word), mask)) << offset;
+        pending_bits |= bits as u64;
+        *target = pending_bits.to_le_bytes();
+        bit_count += mask.count_ones() as usize;
+        pending_bits = std::hint::select_unpredictable(
+            bit_count / 64 > word_index,
+            (bits >> 64) as u64,
+            pending_bits,
+        );
+    }
+}
