@@ -27,7 +27,8 @@ use crate::calls::{
 use crate::error::describe_root_cause;
 use crate::portable::BoxFuture;
 use crate::resolver::Resolver;
-use crate::server::{TlsError, read_ca_certificates};
+use crate::server::relay::{RELAYED_CLIENT_HEADER, format_relayed_client};
+use crate::server::{ClientQuota, TlsError, read_ca_certificates};
 use crate::session::{AuthenticatedChannel, Credentials};
 use crate::{
     ApiError, CONNECTION_WINDOW_BYTES, KEEPALIVE_INTERVAL, KEEPALIVE_TIMEOUT, ResponseStream,
@@ -279,13 +280,24 @@ impl GrpcTransport {
     fn clone_connection(&self) -> Connection {
         self.connection.lock().expect("no holder panics").clone()
     }
-}
 
-impl Transport for GrpcTransport {
-    fn call(
+    /// Makes a unary call to another process of the own operator, which counts it against `client`.
+    pub fn relay_call(
         &self,
         method: &'static str,
         request: Bytes,
+        client: &ClientQuota,
+    ) -> BoxFuture<'_, Result<Bytes, ApiError>> {
+        let mut request = Request::new(request);
+        let value = format_relayed_client(client).parse();
+        (request.metadata_mut()).insert(RELAYED_CLIENT_HEADER, value.expect("the value is ASCII"));
+        self.send_request(method, request, Duration::ZERO)
+    }
+
+    fn send_request(
+        &self,
+        method: &'static str,
+        request: Request<Bytes>,
         wait: Duration,
     ) -> BoxFuture<'_, Result<Bytes, ApiError>> {
         let new_byte_count = Arc::new(AtomicU64::new(0));
@@ -299,12 +311,23 @@ impl Transport for GrpcTransport {
                 create_ready_client(service).await?,
                 PathAndQuery::from_static(method),
             );
-            client.unary(Request::new(request), path, BytesCodec).await
+            client.unary(request, path, BytesCodec).await
         };
         let request_timeout = self.options.request_timeout;
         Box::pin(async move {
             await_slow_response(call, &new_byte_count, request_timeout, wait, sleep).await
         })
+    }
+}
+
+impl Transport for GrpcTransport {
+    fn call(
+        &self,
+        method: &'static str,
+        request: Bytes,
+        wait: Duration,
+    ) -> BoxFuture<'_, Result<Bytes, ApiError>> {
+        self.send_request(method, Request::new(request), wait)
     }
 
     fn received_byte_count(&self) -> u64 {

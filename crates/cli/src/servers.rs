@@ -74,6 +74,8 @@ impl GatewayCommand {
         let tls_paths =
             (config.tls.iter_mut()).flat_map(|tls| [&mut tls.certificate_file, &mut tls.key_file]);
         let required_paths = [&mut config.network_file, &mut config.data_directory];
+        let required_paths =
+            (required_paths.into_iter()).filter(|path| !path.as_os_str().is_empty());
         let optional_paths = (config.key_file.iter_mut()).chain(&mut config.ca_certificate_file);
         for path in tls_paths.chain(required_paths).chain(optional_paths) {
             *path = directory.join(&*path);

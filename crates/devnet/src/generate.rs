@@ -15,7 +15,7 @@ use shardnote_command::{
     files::{create_directory, create_empty_directory, write_secret, write_toml},
     get_core_count, get_unix_time_ms,
 };
-use shardnote_gateway::GatewayConfig;
+use shardnote_gateway::{GatewayConfig, GatewayRole};
 use shardnote_node::NodeConfig;
 use shardnote_proof::{KEY_DIRECTORY_NAME, ProvingKey, write_key_files};
 use shardnote_protocol::{
@@ -38,6 +38,7 @@ use super::{
     },
     operators::register_operators,
     ports::{PORTS_PER_PROCESS, reserve_free_ports},
+    roles::RoleCounts,
 };
 
 /// The shard on which the treasury holds the supply.
@@ -73,7 +74,10 @@ pub struct NetworkPlan<'a> {
     pub kind: NetworkKind,
     pub shard_count: usize,
     pub zone_count: usize,
+    /// The number of operators.
     pub gateway_count: usize,
+    /// With `None`, each operator runs one process with all roles.
+    pub roles: Option<RoleCounts>,
     pub fee: Amount,
     /// `None` chooses 1 s, or more on loopback if this machine has few cores for its nodes.
     pub epoch_ms: Option<u64>,
@@ -99,6 +103,7 @@ impl NetworkPlan<'_> {
             shard_count,
             zone_count,
             gateway_count: 1,
+            roles: None,
             fee: Amount(1),
             epoch_ms: None,
             placement: Placement::Loopback { base_port: None },
@@ -120,6 +125,7 @@ impl NetworkPlan<'_> {
                 "{name}={count} is not between 1 and {limit}"
             );
         }
+        (self.roles).map_or(Ok(()), |roles| roles.validate(self.zone_count))?;
         let epoch_ms = self.epoch_ms();
         ensure!(
             EPOCH_RANGE_MS.contains(&epoch_ms),
@@ -151,7 +157,8 @@ impl NetworkPlan<'_> {
     }
 
     fn process_count(&self) -> usize {
-        self.node_count() + self.gateway_count
+        self.node_count()
+            + self.gateway_count * self.roles.map_or(1, |roles| roles.list_parts(0).count())
     }
 
     fn base_port(&self) -> Option<u16> {
@@ -308,20 +315,27 @@ fn place_processes(plan: &NetworkPlan<'_>, keys: &CommitteeKeys) -> Result<Manif
                 signer_index,
                 public_key: key.public_key,
             };
-            (format!("{chain}-{signer_index}"), Some(member))
+            (format!("{chain}-{signer_index}"), Some(member), None)
         })
     });
-    let gateways = (0..plan.gateway_count).map(|index| (format!("gateway-{index}"), None));
+    let gateways = (0..plan.gateway_count).flat_map(|index| match plan.roles {
+        None => vec![(format!("gateway-{index}"), None, None)],
+        Some(roles) => Vec::from_iter(roles.list_parts(index).map(|part| {
+            let name = format!("gateway-{index}-{}-{}", part.role.name(), part.index);
+            (name, None, Some(part))
+        })),
+    });
     let processes = nodes.chain(gateways).enumerate();
     Ok(Manifest {
         format_version: MANIFEST_VERSION,
         has_fixed_ports: plan.base_port().is_some(),
         processes: processes
-            .map(|(index, (name, member))| Process {
+            .map(|(index, (name, member, part))| Process {
                 name,
                 host: plan.get_host(index),
                 port: ports[index],
                 member,
+                part,
             })
             .collect(),
     })
@@ -352,6 +366,17 @@ fn write_process_files(
         config.allow_benchmark_network = allow_benchmark_network;
         // All wallets of a devnet share one client address.
         config.limits = Limits::for_bulk_clients();
+        if let Some((part, roles)) = process.part.zip(plan.roles) {
+            config.role = part.role;
+            match part.role {
+                GatewayRole::Serving => config.data_directory.clear(),
+                GatewayRole::Ingest => {
+                    config.followed_shards =
+                        roles.list_followed_shards(part.index, plan.shard_count, plan.zone_count);
+                }
+                GatewayRole::All | GatewayRole::Sync => {}
+            }
+        }
         (plan.customize_gateway)(&mut config);
         return write_toml(&config_path, &config);
     };

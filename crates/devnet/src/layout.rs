@@ -13,6 +13,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use shardnote_command::files::{read_toml, write_toml};
+use shardnote_gateway::GatewayRole;
 use shardnote_protocol::{chain::ChainId, network::NodeEndpoint, signature::PublicKey};
 
 /// The name of the network file in a network's directory.
@@ -41,13 +42,26 @@ pub struct Manifest {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Process {
-    /// Such as `root-0`, `zone-1-9`, `shard-0-3` or `gateway-0`.
+    /// Such as `root-0`, `zone-1-9`, `shard-0-3`, `gateway-0` or `gateway-0-serving-1`.
     pub name: String,
     pub host: String,
     /// The gRPC port. A node accepts its peers on the next one.
     pub port: u16,
     /// `None` for a gateway.
     pub member: Option<Member>,
+    /// Set for one of several gateway processes of an operator.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub part: Option<GatewayPart>,
+}
+
+/// The position of a gateway process among those of its operator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GatewayPart {
+    pub operator_index: usize,
+    pub role: GatewayRole,
+    /// Among the operator's processes with `role`.
+    pub index: usize,
 }
 
 /// The position of a node in the genesis.
@@ -85,7 +99,10 @@ impl Manifest {
     }
 
     pub(crate) fn list_gateway_urls(&self) -> Vec<String> {
-        let gateways = self.processes.iter().filter(|entry| entry.is_gateway());
+        let gateways = self
+            .processes
+            .iter()
+            .filter(|entry| entry.gateway_role().is_some_and(GatewayRole::is_public));
         gateways.map(Process::api_url).collect()
     }
 
@@ -108,6 +125,19 @@ impl Process {
     /// Tells whether this is a gateway instead of a node.
     pub fn is_gateway(&self) -> bool {
         self.member.is_none()
+    }
+
+    /// Returns the role of a gateway.
+    pub fn gateway_role(&self) -> Option<GatewayRole> {
+        (self.is_gateway()).then(|| self.part.map_or(GatewayRole::All, |part| part.role))
+    }
+
+    /// Returns the name of a gateway's operator.
+    pub fn get_operator_name(&self) -> String {
+        (self.part).map_or_else(
+            || self.name.clone(),
+            |part| format!("gateway-{}", part.operator_index),
+        )
     }
 
     /// Returns the chain of a node.

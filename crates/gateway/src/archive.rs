@@ -23,13 +23,14 @@ use shardnote_store::{
     Durability, FjallStore, Store, StoreError, StoreReader, Table, WriteBatch, check_files,
     move_abandoned_files, quarantine_store, read_metadata,
 };
-use tokio::sync::watch;
 
-use crate::{GatewayConfig, GatewayError};
+use crate::{GatewayConfig, GatewayError, GatewayRole};
 
 pub const STORE_DIRECTORY: &str = "archive";
 const HISTORY_DIRECTORY: &str = "history";
 pub const TABLE_DIRECTORY: &str = "tables";
+/// The file in which a sync process names the last recovery record of the root.
+pub const ROOT_RECORD_FILE: &str = "root-record";
 pub const TREE_DIRECTORY: &str = "trees";
 
 /// The keys of the gateway's own records in [`Table::Metadata`].
@@ -62,7 +63,7 @@ impl ChainState {
 }
 
 struct FollowedChain {
-    state: watch::Sender<Arc<ChainState>>,
+    state: Mutex<Arc<ChainState>>,
     history: Arc<History>,
     /// The newest readable block of `history` at the start. It is ahead of a lost state.
     stored_header: Option<Header>,
@@ -107,13 +108,24 @@ impl Archive {
         config: &GatewayConfig,
         chain: ChainId,
     ) -> Result<(), GatewayError> {
+        // Without an archive, only the tables of a sync process depend on a branch, and on the root's alone.
+        if !config.role.has_archive() && (config.role, chain) != (GatewayRole::Sync, ChainId::Root)
+        {
+            return Ok(());
+        }
         let path = config.data_directory.clone();
         // A task of the stopped gateway may still hold the archive.
         while let Err(StoreError::Locked) = check_files(&path.join(STORE_DIRECTORY)) {
             tokio::time::sleep(crate::RESTART_DELAY).await;
         }
         let history = format!("{HISTORY_DIRECTORY}/{chain}");
-        let names = [TABLE_DIRECTORY, TREE_DIRECTORY, &history, STORE_DIRECTORY];
+        let names = [
+            TABLE_DIRECTORY,
+            ROOT_RECORD_FILE,
+            TREE_DIRECTORY,
+            &history,
+            STORE_DIRECTORY,
+        ];
         let result = move_abandoned_files(&path, &names);
         let destination = result.map_err(|source| GatewayError::File { path, source })?;
         tracing::warn!(?destination, "moved the abandoned branch aside");
@@ -165,7 +177,7 @@ impl Archive {
                     .iter()
                     .for_each(|header| history.raise_head(header));
                 let stored_header = history.head();
-                let state = watch::Sender::new(Arc::new(state));
+                let state = Mutex::new(Arc::new(state));
                 chains.insert(
                     chain,
                     FollowedChain {
@@ -218,10 +230,6 @@ impl Archive {
         self.chains.keys().copied()
     }
 
-    pub fn is_followed(&self, chain: ChainId) -> bool {
-        self.chains.contains_key(&chain)
-    }
-
     /// Returns the blocks of `chain`, which must be followed.
     pub fn get_history(&self, chain: ChainId) -> &Arc<History> {
         &self.chains[&chain].history
@@ -229,7 +237,11 @@ impl Archive {
 
     /// Returns the state of `chain`, which must be followed.
     pub fn get_state(&self, chain: ChainId) -> Arc<ChainState> {
-        self.chains[&chain].state.borrow().clone()
+        self.chains[&chain]
+            .state
+            .lock()
+            .expect("no update panics")
+            .clone()
     }
 
     /// Returns the newest header that the archive holds of `chain`, which must be followed. After a loss
@@ -243,17 +255,13 @@ impl Archive {
         headers.max_by_key(|header| header.height).cloned()
     }
 
-    /// Returns the block of the state of `chain`, which must be followed.
-    pub fn get_tip(&self, chain: ChainId) -> ChainTip {
-        self.build_tip(chain, self.get_state(chain).header.as_ref())
+    /// Returns the block of [`Self::get_newest_header`] of each chain.
+    pub fn list_stored_tips(&self) -> Vec<ChainTip> {
+        (self.list_chains().map(|chain| self.get_stored_tip(chain))).collect()
     }
 
-    /// Returns the block of [`Self::get_newest_header`].
-    pub fn get_stored_tip(&self, chain: ChainId) -> ChainTip {
-        self.build_tip(chain, self.get_newest_header(chain).as_ref())
-    }
-
-    fn build_tip(&self, chain: ChainId, header: Option<&Header>) -> ChainTip {
+    fn get_stored_tip(&self, chain: ChainId) -> ChainTip {
+        let header = self.get_newest_header(chain);
         let (height, timestamp_ms) = header.map_or((0, self.genesis.timestamp_ms), |header| {
             (header.height, header.context.timestamp_ms)
         });
@@ -263,13 +271,6 @@ impl Archive {
             timestamp_ms,
             claimed_height: self.get_history(chain).get_claimed_height().ok(),
         }
-    }
-
-    /// Returns once the state of `chain`, which must be followed, has reached `height`.
-    pub async fn wait_for_height(&self, chain: ChainId, height: u64) {
-        let mut state = self.chains[&chain].state.subscribe();
-        // The wait cannot fail, because `self` owns the sender.
-        drop(state.wait_for(|state| state.height() >= height).await);
     }
 
     /// Stores a verified segment that starts at or before the block after the state of `chain`, and
@@ -321,7 +322,7 @@ impl Archive {
             &state,
             Durability::Buffered,
         )?;
-        self.chains[&chain].state.send_replace(Arc::new(state));
+        *self.chains[&chain].state.lock().expect("no update panics") = Arc::new(state);
         Ok(())
     }
 }

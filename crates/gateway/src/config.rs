@@ -15,16 +15,67 @@ use shardnote_protocol::operator::OperatorKey;
 
 use crate::GatewayError;
 
+/// The part of an operator's work that one process does.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum GatewayRole {
+    #[default]
+    All,
+    /// Follows chains, archives them, recovers their tags and batches read fences.
+    Ingest,
+    /// Takes the connections of wallets and other operators.
+    Serving,
+    /// Holds the light wallets' tables.
+    Sync,
+}
+
+impl GatewayRole {
+    pub fn is_all(&self) -> bool {
+        *self == Self::All
+    }
+
+    /// Whether the network file lists the process, so that wallets connect to it.
+    pub fn is_public(self) -> bool {
+        matches!(self, Self::All | Self::Serving)
+    }
+
+    pub(crate) fn has_archive(self) -> bool {
+        matches!(self, Self::All | Self::Ingest)
+    }
+
+    /// Returns the name in the configuration.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::All => "all",
+            Self::Ingest => "ingest",
+            Self::Serving => "serving",
+            Self::Sync => "sync",
+        }
+    }
+}
+
 /// The settings of a gateway. Unknown keys are an error.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct GatewayConfig {
+    /// What this process does. The default is everything.
+    #[serde(default, skip_serializing_if = "GatewayRole::is_all")]
+    pub role: GatewayRole,
+    /// For the roles `serving` and `sync`: the operator's ingest processes. Together they must follow
+    /// every shard, and should do so twice.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub ingest_urls: Vec<String>,
+    /// For the role `serving`: the operator's sync processes.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sync_urls: Vec<String>,
     /// The network file. The proving keys are in `parameters/` beside it.
     pub network_file: PathBuf,
     /// The operator's key file, with mode 600; the network file must list its keys. A gateway
     /// without one shares the nodes' quota for unauthenticated clients and serves no light wallet.
     pub key_file: Option<PathBuf>,
-    /// Holds the archive, which the gateway rebuilds from the nodes if it is lost.
+    /// Holds the archive, which the gateway rebuilds from the nodes if it is lost. It is empty for
+    /// the role `serving`, which writes no file.
+    #[serde(default)]
     pub data_directory: PathBuf,
     /// Serves gRPC, the status page, metrics and health checks.
     pub listen_address: SocketAddr,
@@ -95,6 +146,9 @@ impl GatewayConfig {
     /// Returns a configuration with the default of every optional setting.
     pub fn new(network_file: PathBuf, data_directory: PathBuf, listen_address: SocketAddr) -> Self {
         Self {
+            role: GatewayRole::All,
+            ingest_urls: Vec::new(),
+            sync_urls: Vec::new(),
             network_file,
             key_file: None,
             data_directory,
@@ -132,6 +186,59 @@ impl GatewayConfig {
             accepts_browsers: true,
             ..ServerOptions::default()
         })
+    }
+
+    /// Whether the process builds the light wallets' tables, if it has an operator key.
+    pub(crate) fn has_tables(&self) -> bool {
+        matches!(self.role, GatewayRole::All | GatewayRole::Sync)
+            && self.table_cache_bytes > 0
+            && self.followed_shards.is_none()
+    }
+
+    /// Fails if a key that `role` needs is missing, or if one is set that it would ignore.
+    pub(crate) fn check_role(&self) -> Result<(), GatewayError> {
+        use GatewayRole::{All, Ingest, Serving, Sync};
+        let has_directory = !self.data_directory.as_os_str().is_empty();
+        // Whether the key is set, the roles that need it, and the further roles that allow it.
+        let rules: [(_, _, &[_], &[_]); _] = [
+            (
+                "key_file",
+                self.key_file.is_some(),
+                &[Ingest, Serving, Sync],
+                &[All],
+            ),
+            ("data_directory", has_directory, &[All, Ingest, Sync], &[]),
+            (
+                "ingest_urls",
+                !self.ingest_urls.is_empty(),
+                &[Serving, Sync],
+                &[],
+            ),
+            ("sync_urls", !self.sync_urls.is_empty(), &[Serving], &[]),
+            (
+                "followed_shards",
+                self.followed_shards.is_some(),
+                &[],
+                &[All, Ingest],
+            ),
+            (
+                "keep_whole_blocks",
+                self.keep_whole_blocks,
+                &[],
+                &[All, Ingest],
+            ),
+        ];
+        let role = self.role.name();
+        for (key, is_set, needing_roles, allowing_roles) in rules {
+            match (is_set, needing_roles.contains(&self.role)) {
+                (false, true) => return Err(GatewayError::MissingKey { role, key }),
+                (true, false) if !allowing_roles.contains(&self.role) => {
+                    return Err(GatewayError::UnusedKey { role, key });
+                }
+                _ => {}
+            }
+        }
+        Ok(())
     }
 
     pub(crate) fn list_followed_chains(

@@ -31,6 +31,18 @@ pub enum GatewayError {
     PlaintextOffLoopback { address: SocketAddr },
     #[error("forward_node_count={forward_node_count} is not between 1 and {COMMITTEE_SIZE}")]
     ForwardNodeCount { forward_node_count: usize },
+    #[error("role={role:?} needs the key {key}")]
+    MissingKey {
+        role: &'static str,
+        key: &'static str,
+    },
+    #[error("role={role:?} does not use the key {key}; remove it")]
+    UnusedKey {
+        role: &'static str,
+        key: &'static str,
+    },
+    #[error("an entry of ingest_urls or sync_urls is unusable")]
+    UpstreamUrl(#[source] shardnote_api::ApiError),
     #[error("followed_shards names shard={shard}, which does not exist")]
     UnknownShard { shard: ShardId },
     #[error(transparent)]

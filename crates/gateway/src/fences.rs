@@ -9,20 +9,21 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use shardnote_api::ApiError;
-use shardnote_protocol::chain::ShardId;
+use shardnote_protocol::chain::{ChainId, ShardId};
+use shardnote_protocol::committee_tracker::CommitteeTracker;
 use shardnote_protocol::digest::Digest;
 use shardnote_protocol::fence::{
-    Fence, FenceVote, FencedBlock, MAX_NONCE_COUNT, NoncePath, NonceTree,
+    Fence, FenceRequest, FenceVote, FencedBlock, MAX_NONCE_COUNT, NoncePath, NonceTree,
 };
 use shardnote_protocol::genesis::{COMMITTEE_SIZE, QUORUM_SIZE};
 use shardnote_protocol::signature::PublicKey;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::archive::Archive;
 use crate::committee::Committee;
+use crate::ledger::Ledger;
 use crate::paying::PaymentReader;
-use crate::reads::read_header_proof;
+use crate::upstream::UpstreamPool;
 
 const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(50);
 /// The limit of the batches in progress, and of the unanswered calls to each node.
@@ -36,6 +37,33 @@ struct QueuedNonce {
     reply: oneshot::Sender<(NoncePath, BatchResult)>,
 }
 
+/// Where a process gets its fences.
+pub enum FenceSource {
+    /// By followed shard.
+    Nodes(BTreeMap<ShardId, FenceBatcher>),
+    /// One ingest process batches the nonces of all of the operator's processes.
+    Ingest(Arc<UpstreamPool>, Arc<PaymentReader>),
+}
+
+impl FenceSource {
+    /// Returns a fence of a followed shard, whose block this process can serve.
+    pub async fn fetch_fence(&self, request: FenceRequest) -> Result<Fence, ApiError> {
+        match self {
+            Self::Nodes(batchers) => batchers[&request.shard].fetch_fence(request.nonce).await,
+            Self::Ingest(pool, payments) => {
+                let call = pool.call_copies(ChainId::Shard(request.shard), |copy| {
+                    copy.client.get_fence(&request, Duration::ZERO)
+                });
+                let fence = call.await?;
+                let tip = payments.wait_for_tip(request.shard, fence.block.proof.header.height);
+                (timeout(pool.epoch * TIMEOUT_EPOCH_COUNT, tip).await)
+                    .map_err(|_| build_timeout_error())??;
+                Ok(fence)
+            }
+        }
+    }
+}
+
 /// The queue of one shard's nonces.
 pub struct FenceBatcher {
     queue: mpsc::Sender<QueuedNonce>,
@@ -45,7 +73,8 @@ pub struct FenceBatcher {
 struct VoteCollector {
     shard: ShardId,
     committee: Arc<Committee>,
-    archive: Arc<Archive>,
+    tracker: CommitteeTracker,
+    ledger: Arc<Ledger>,
     payments: Arc<PaymentReader>,
     /// By signer index.
     call_permits: Vec<Arc<Semaphore>>,
@@ -56,7 +85,8 @@ impl FenceBatcher {
     pub fn new(
         shard: ShardId,
         committee: Arc<Committee>,
-        archive: Arc<Archive>,
+        tracker: CommitteeTracker,
+        ledger: Arc<Ledger>,
         payments: Arc<PaymentReader>,
     ) -> (Self, impl Future<Output = Infallible>) {
         let (queue, receiver) = mpsc::channel(MAX_NONCE_COUNT);
@@ -65,7 +95,8 @@ impl FenceBatcher {
         let collector = VoteCollector {
             shard,
             committee,
-            archive,
+            tracker,
+            ledger,
             payments,
             call_permits: (0..COMMITTEE_SIZE).map(create_permits).collect(),
         };
@@ -73,7 +104,7 @@ impl FenceBatcher {
     }
 
     /// Returns a fence whose block this gateway can serve.
-    pub async fn fetch_fence(&self, nonce: [u8; 32]) -> Result<Fence, ApiError> {
+    async fn fetch_fence(&self, nonce: [u8; 32]) -> Result<Fence, ApiError> {
         let (reply, receiver) = oneshot::channel();
         (self.queue.try_send(QueuedNonce { nonce, reply })).map_err(|_| ApiError::Overloaded {
             detail: format!("FENCE-2: max_nonce_count={MAX_NONCE_COUNT} nonces are waiting"),
@@ -165,9 +196,9 @@ impl VoteCollector {
         // The call outlives its batch: a node closes a connection on which many calls are cancelled.
         let call = tokio::spawn(async move { (client.sign_fence(&root).await, permit).0 });
         let vote = call.await.ok()?.ok()?;
-        let seats = (self.archive.committees).get_newest_seats(self.committee.chain);
+        let seats = self.tracker.get_newest_seats(self.committee.chain);
         let key = seats.ok()?.members[index];
-        (vote.is_signed_by(&key, &self.archive.genesis, self.shard, &root)).then_some((vote, key))
+        (vote.is_signed_by(&key, &self.ledger.genesis, self.shard, &root)).then_some((vote, key))
     }
 
     /// Returns `None` unless the block's certificate shows a wallet the keys of 7 `votes`.
@@ -176,12 +207,12 @@ impl VoteCollector {
         height: u64,
         votes: BTreeMap<u8, (FenceVote, PublicKey)>,
     ) -> Result<Option<FencedBlock>, ApiError> {
-        let (archive, chain) = (self.archive.clone(), self.committee.chain);
-        let read = tokio::task::spawn_blocking(move || read_header_proof(&archive, chain, height));
+        let (ledger, chain) = (self.ledger.clone(), self.committee.chain);
+        let read = tokio::task::spawn_blocking(move || ledger.read_header_proof(chain, height));
         let Ok(proof) = read.await else {
             return Ok(None);
         };
-        let (proof, committees) = (proof?, &self.archive.committees);
+        let (proof, committees) = (proof?, &self.tracker);
         let Ok(seats) = committees.find_signing_seats(chain, &proof.certificate) else {
             return Ok(None);
         };

@@ -13,6 +13,7 @@ mod shard;
 mod submissions;
 mod summary;
 mod text;
+mod upstream;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
@@ -25,6 +26,7 @@ pub use observation::{LedgerObservation, NetworkObservation, ShardObservation};
 pub use progress::{ObservationTime, ProgressWatch, Tip};
 pub use submissions::{SubmissionCounts, SubmissionWindow};
 pub use summary::{Summary, SummaryLevel, summarize_chain, summarize_network};
+pub use upstream::{UpstreamObservation, add_upstream_problems};
 
 /// How serious a problem is, from least to most.
 #[derive(

@@ -122,7 +122,7 @@ impl MerklePath {
 }
 
 /// All nodes of the tree over one batch's commitments.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct BatchTree {
     levels: Vec<Vec<FieldElement>>,
 }

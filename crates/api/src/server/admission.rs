@@ -21,6 +21,7 @@ use super::ServerOptions;
 use super::clients::ClientTable;
 use super::connections::{ConnectionHandle, ConnectionTable, SendTimer};
 use super::quota::ClientQuota;
+use super::relay::find_relayed_quota;
 use super::responses::{ConnectionQuota, ResponseReservation};
 use super::web::{answer_preflight, build_cors_headers};
 use crate::session::{CHALLENGE_PATH, SESSION_HEADER};
@@ -139,7 +140,15 @@ impl ConnectionContext {
             let authenticator = options.authenticator.as_ref()?;
             let operator_index =
                 authenticator.authenticate_request(path, headers, admit_verification)?;
-            return Some(clients.operators[operator_index].clone());
+            let quota = clients.operators[operator_index].clone();
+            if authenticator.is_own_operator(operator_index)
+                && let Some(relayed_quota) = find_relayed_quota(clients, headers)
+            {
+                // The connection is the operator's, whichever clients it carries.
+                self.assign_owner(&quota).ok()?;
+                return Some(relayed_quota);
+            }
+            return Some(quota);
         }
         if PROBE_PATHS.contains(&path) {
             return Some(clients.probes.get_quota(address));

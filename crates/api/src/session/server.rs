@@ -76,6 +76,11 @@ impl OperatorAuthenticator {
         &self.operators
     }
 
+    /// Whether the server is a gateway of the operator at `operator_index`.
+    pub(crate) fn is_own_operator(&self, operator_index: usize) -> bool {
+        self.server == ServerId::Gateway(self.operators[operator_index].public_key)
+    }
+
     fn find_operator_index(&self, key: PublicKey) -> Option<usize> {
         (self.operators.iter()).position(|operator| operator.public_key == key)
     }

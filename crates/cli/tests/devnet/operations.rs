@@ -227,6 +227,7 @@ fn check_wallet_server(test_devnet: &TestDevnet, limited_executable: &Path) {
         host: "127.0.0.1".into(),
         port: port.unwrap(),
         member: None,
+        part: None,
     };
     let connect = |_| TcpStream::connect((&*process.host, process.port));
     let idle_connections: Vec<_> = (0..1100).flat_map(connect).collect();

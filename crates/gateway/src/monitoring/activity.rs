@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use serde::Serialize;
-use shardnote_protocol::block::{Block, Body};
 use shardnote_protocol::chain::{ChainId, ShardId};
 use shardnote_protocol::settlement::Decision;
+
+use crate::feed::BlockRecord;
 
 /// The length of the window in epochs.
 const WINDOW_EPOCHS: u64 = 60;
@@ -15,14 +16,18 @@ const BUCKETS_PER_EPOCH: u64 = 100;
 
 /// What the window keeps of a block.
 #[derive(Clone)]
-struct BlockRecord {
-    height: u64,
-    timestamp_ms: u64,
-    transaction_count: u64,
-    minted_epoch: u64,
+struct WindowRecord {
+    block: BlockRecord,
     /// That of the parent block, if the gateway has seen it.
     previous_minted_epoch: Option<u64>,
-    decisions: Vec<Decision>,
+}
+
+impl std::ops::Deref for WindowRecord {
+    type Target = BlockRecord;
+
+    fn deref(&self) -> &BlockRecord {
+        &self.block
+    }
 }
 
 /// The time from a batch's block to the mint on each other shard that accepts it, by block
@@ -37,7 +42,7 @@ pub struct SettlementLatency {
 #[derive(Clone)]
 pub struct RecentActivity {
     epoch_ms: u64,
-    blocks: BTreeMap<ChainId, VecDeque<BlockRecord>>,
+    blocks: BTreeMap<ChainId, VecDeque<WindowRecord>>,
 }
 
 impl RecentActivity {
@@ -48,29 +53,24 @@ impl RecentActivity {
         }
     }
 
-    pub fn add_block(&mut self, block: &Block) {
-        let Block { header, body } = block;
-        let timestamp_ms = header.context.timestamp_ms;
-        let records = self.blocks.entry(header.chain).or_default();
-        let parent = records
-            .back()
-            .filter(|record| record.height + 1 == header.height);
-        records.push_back(BlockRecord {
-            previous_minted_epoch: parent.map(|record| record.minted_epoch),
-            height: header.height,
+    /// Ignores a block that is not above the last one of `chain`.
+    pub fn add_block(&mut self, chain: ChainId, block: BlockRecord) {
+        let BlockRecord {
+            height,
             timestamp_ms,
-            transaction_count: body.transactions().len() as u64,
-            minted_epoch: header
-                .shard_summary()
-                .map_or(0, |(_, summary)| summary.minted_epoch),
-            decisions: if let Body::Root(body) = body {
-                body.decisions.clone()
-            } else {
-                Vec::new()
-            },
+            ..
+        } = block;
+        let records = self.blocks.entry(chain).or_default();
+        if records.back().is_some_and(|record| record.height >= height) {
+            return;
+        }
+        let parent = records.back().filter(|record| record.height + 1 == height);
+        records.push_back(WindowRecord {
+            previous_minted_epoch: parent.map(|record| record.minted_epoch),
+            block,
         });
         // A decision is needed until its last mint, however late that is.
-        let window_start_ms = match header.chain {
+        let window_start_ms = match chain {
             ChainId::Root => 0,
             _ => timestamp_ms.saturating_sub(WINDOW_EPOCHS * self.epoch_ms),
         };
@@ -79,7 +79,7 @@ impl RecentActivity {
         }
     }
 
-    fn list_shard_records(&self) -> impl Iterator<Item = (ShardId, &VecDeque<BlockRecord>)> {
+    fn list_shard_records(&self) -> impl Iterator<Item = (ShardId, &VecDeque<WindowRecord>)> {
         self.blocks
             .iter()
             .filter_map(|(chain, records)| match chain {
@@ -90,11 +90,11 @@ impl RecentActivity {
 
     /// Returns the period before `now_ms` that the window covers. It is shorter after a start.
     pub fn measure_window_ms(&self, now_ms: u64) -> u64 {
-        let measure_chain = |records: &VecDeque<BlockRecord>| match records[0].previous_minted_epoch
-        {
-            Some(_) => u64::MAX,
-            None => now_ms.saturating_sub(records[0].timestamp_ms),
-        };
+        let measure_chain =
+            |records: &VecDeque<WindowRecord>| match records[0].previous_minted_epoch {
+                Some(_) => u64::MAX,
+                None => now_ms.saturating_sub(records[0].timestamp_ms),
+            };
         let window_ms = self
             .list_shard_records()
             .map(|(_, records)| measure_chain(records))

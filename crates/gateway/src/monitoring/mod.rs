@@ -26,11 +26,11 @@ use shardnote_api::health::{HealthSource, METRICS_CONTENT_TYPE, add_health_route
 use shardnote_api::server::ServerCounters;
 use shardnote_health::{
     FollowedChain, GatewayObservation, Health, ObservationTime, SubmissionWindow, Tip,
-    assess_gateway,
+    add_upstream_problems, assess_gateway,
 };
+use shardnote_history::Coverage;
 use shardnote_pir::operator::{TableMetrics, Tables};
 use shardnote_proof::{KEY_DIRECTORY_NAME, get_key_path};
-use shardnote_protocol::block::Block;
 use shardnote_protocol::chain::ChainId;
 use shardnote_protocol::genesis::COMMITTEE_SIZE;
 use shardnote_protocol::header::Header;
@@ -44,14 +44,16 @@ use self::node_probe::NodeProbe;
 use self::operator_probe::OperatorProbes;
 use self::report::StatusReport;
 use crate::GatewayError;
-use crate::archive::Archive;
 use crate::committee::Committees;
+use crate::feed::BlockRecord;
+use crate::ledger::{Ledger, Source};
+use crate::upstream::UpstreamPool;
 
 const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'";
 
 /// Collects measurements and serves them.
 pub struct Monitor {
-    archive: Arc<Archive>,
+    ledger: Arc<Ledger>,
     chains: BTreeMap<ChainId, ChainMonitor>,
     operators: OperatorProbes,
     has_operator_key: bool,
@@ -59,6 +61,8 @@ pub struct Monitor {
     counters: Counters,
     /// Unset if the gateway serves no light wallet.
     tables: OnceLock<Arc<Tables>>,
+    /// Set if other processes hold the tables. It is empty for an ingest process, which needs none.
+    sync_pool: OnceLock<Arc<UpstreamPool>>,
     /// A leaf count that the tables had not reached, and when the root was seen to have it.
     awaited_leaf_count: Mutex<(u64, Instant)>,
     activity: Mutex<RecentActivity>,
@@ -97,7 +101,7 @@ pub fn get_age_ms(timestamp_ms: u64) -> u64 {
 
 impl Monitor {
     pub fn new(
-        archive: Arc<Archive>,
+        ledger: Arc<Ledger>,
         committees: Arc<Committees>,
         server_counters: Arc<ServerCounters>,
         has_operator_key: bool,
@@ -116,32 +120,45 @@ impl Monitor {
                     stream_time: None,
                     stream_idle_ms: 0,
                     lost_nodes: Default::default(),
-                    submissions: SubmissionWindow::new(archive.genesis.timing.epoch_ms),
+                    submissions: SubmissionWindow::new(ledger.genesis.timing.epoch_ms),
                 }),
             };
             (chain, monitor)
         };
-        let epoch = Duration::from_millis(archive.genesis.timing.epoch_ms);
+        let epoch = Duration::from_millis(ledger.genesis.timing.epoch_ms);
         Self {
             operators: OperatorProbes::start(&committees.operators, epoch),
-            chains: archive
+            chains: ledger
                 .genesis
                 .list_chains()
                 .map(create_chain_monitor)
                 .collect(),
             has_operator_key,
             lacks_proving_key: AtomicBool::new(false),
-            activity: Mutex::new(RecentActivity::new(archive.genesis.timing.epoch_ms)),
+            activity: Mutex::new(RecentActivity::new(ledger.genesis.timing.epoch_ms)),
             counters: Counters::new(server_counters),
             cached_report: Default::default(),
             tables: OnceLock::new(),
+            sync_pool: OnceLock::new(),
             awaited_leaf_count: Mutex::new((0, Instant::now())),
-            archive,
+            ledger,
         }
     }
 
     pub fn watch_tables(&self, tables: Arc<Tables>) {
         self.tables.get_or_init(|| tables);
+    }
+
+    pub fn watch_sync_pool(&self, pool: Arc<UpstreamPool>) {
+        self.sync_pool.get_or_init(|| pool);
+    }
+
+    /// Without an archive, nothing is missing or damaged.
+    fn get_coverage(&self, chain: ChainId) -> Coverage {
+        match self.ledger.source() {
+            Source::Archive(reader) => reader.archive.get_history(chain).coverage(),
+            Source::Ingest(_) => Coverage::default(),
+        }
     }
 
     fn table_metrics(&self) -> Option<TableMetrics> {
@@ -156,7 +173,7 @@ impl Monitor {
         };
         let mut awaited = self.awaited_leaf_count.lock().expect("no update panics");
         if tables.leaf_count() >= awaited.0 {
-            let root = self.archive.get_state(ChainId::Root);
+            let root = self.ledger.get_state(ChainId::Root);
             *awaited = (root.frontier.leaf_count(), Instant::now());
         }
         awaited.1.elapsed()
@@ -179,9 +196,9 @@ impl Monitor {
         self.lock_record(chain).lost_nodes[node_index] = !is_reachable;
     }
 
-    pub fn record_blocks(&self, blocks: &[Block]) {
+    pub fn record_blocks(&self, chain: ChainId, blocks: &[BlockRecord]) {
         let mut activity = self.activity.lock().expect("no update panics");
-        blocks.iter().for_each(|block| activity.add_block(block));
+        (blocks.iter().cloned()).for_each(|block| activity.add_block(chain, block));
     }
 
     pub fn record_invalid_response(&self, chain: ChainId) {
@@ -229,15 +246,15 @@ impl Monitor {
         // The age of the Unix epoch is the current time.
         ObservationTime {
             now_ms: get_age_ms(0),
-            epoch_ms: self.archive.genesis.timing.epoch_ms,
+            epoch_ms: self.ledger.genesis.timing.epoch_ms,
         }
     }
 
     fn observe_chain(&self, chain: ChainId) -> FollowedChain {
         let record = *self.lock_record(chain);
-        let head = self.archive.get_tip(chain);
-        let coverage = self.archive.get_history(chain).coverage();
-        let state = self.archive.get_state(chain);
+        let head = self.ledger.get_tip(chain);
+        let coverage = self.get_coverage(chain);
+        let state = self.ledger.get_state(chain);
         let shard_summary = state.header.as_ref().and_then(Header::shard_summary);
         FollowedChain {
             chain,
@@ -245,10 +262,7 @@ impl Monitor {
             stream_idle_ms: record.stream_idle_ms,
             has_lost_nodes: record.lost_nodes.iter().all(|&is_lost| is_lost),
             minted_epoch: shard_summary.map_or(0, |(_, summary)| summary.minted_epoch),
-            head: Tip {
-                height: head.height,
-                timestamp_ms: head.timestamp_ms,
-            },
+            head,
             certified_tip: record.certified_tip,
             has_conflict: record.has_conflict,
             missing_height_count: coverage.missing_height_count,
@@ -282,7 +296,7 @@ impl Monitor {
             .route("/status.json", get(serve_report))
             .route("/metrics", get(serve_metrics))
             .with_state(self.clone());
-        add_health_routes(router, self.archive.genesis.id(), self.clone())
+        add_health_routes(router, self.ledger.genesis.id(), self.clone())
     }
 
     /// Checks once in each epoch that the proving keys beside `network_file` can be opened.
@@ -295,7 +309,7 @@ impl Monitor {
             let is_missing = move |shape| File::open(get_key_path(&directory, shape)).is_err();
             let lacks_key = spawn_blocking(|| Shape::ALL.into_iter().any(is_missing)).await?;
             self.lacks_proving_key.store(lacks_key, Ordering::Relaxed);
-            sleep(Duration::from_millis(self.archive.genesis.timing.epoch_ms)).await;
+            sleep(Duration::from_millis(self.ledger.genesis.timing.epoch_ms)).await;
         }
     }
 
@@ -303,7 +317,7 @@ impl Monitor {
         // A task of its own, so that a cancelled request cannot make the next one query all nodes again.
         let refresh_report = async move {
             let mut cached = self.cached_report.lock().await;
-            let epoch = Duration::from_millis(self.archive.genesis.timing.epoch_ms);
+            let epoch = Duration::from_millis(self.ledger.genesis.timing.epoch_ms);
             match &*cached {
                 Some((built_at, report)) if built_at.elapsed() < epoch => report.clone(),
                 _ => {
@@ -322,10 +336,10 @@ impl HealthSource for Monitor {
     type Report = Health;
 
     fn assess_health(&self) -> Health {
-        assess_gateway(&GatewayObservation {
+        let mut health = assess_gateway(&GatewayObservation {
             time: self.get_time(),
             chains: self
-                .archive
+                .ledger
                 .list_chains()
                 .map(|chain| self.observe_chain(chain))
                 .collect(),
@@ -336,8 +350,15 @@ impl HealthSource for Monitor {
             peer_reachability: self.operators.get_peer_reachability(),
             has_operator_key: self.has_operator_key,
             lacks_proving_key: self.lacks_proving_key.load(Ordering::Relaxed),
-            has_tables: self.tables.get().is_some(),
-        })
+            has_tables: self.tables.get().is_some() || self.sync_pool.get().is_some(),
+        });
+        if let Source::Ingest(pool) = self.ledger.source() {
+            let syncs =
+                (self.sync_pool.get()).map_or_else(Vec::new, |pool| pool.list_observations());
+            let chains = Vec::from_iter(self.ledger.list_chains());
+            add_upstream_problems(&mut health, &chains, &pool.list_observations(), &syncs);
+        }
+        health
     }
 }
 
@@ -347,13 +368,8 @@ async fn serve_report(State(monitor): State<Arc<Monitor>>) -> impl IntoResponse 
 
 async fn serve_metrics(State(monitor): State<Arc<Monitor>>) -> impl IntoResponse {
     let report = monitor.clone().get_report().await;
-    let damaged_frame_counts = (monitor.archive.list_chains()).map(|chain| {
-        monitor
-            .archive
-            .get_history(chain)
-            .coverage()
-            .damaged_frame_total
-    });
+    let damaged_frame_counts =
+        (monitor.ledger.list_chains()).map(|chain| monitor.get_coverage(chain).damaged_frame_total);
     (
         [(header::CONTENT_TYPE, METRICS_CONTENT_TYPE)],
         monitor.counters.encode_metrics(

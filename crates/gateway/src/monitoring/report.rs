@@ -16,8 +16,7 @@ use shardnote_protocol::header::Summary as BlockSummary;
 use super::activity::{RecentActivity, SettlementLatency};
 use super::node_probe::NodeProbe;
 use super::{Monitor, get_age_ms};
-use crate::archive::Archive;
-use crate::reads::read_network_status;
+use crate::ledger::Ledger;
 
 /// The body of `/status.json`.
 #[derive(Serialize)]
@@ -100,18 +99,18 @@ pub struct SupplyReport {
 
 impl StatusReport {
     pub(super) async fn collect(monitor: &Monitor) -> Self {
-        let genesis = &monitor.archive.genesis;
+        let genesis = &monitor.ledger.genesis;
         let activity = monitor.activity.lock().expect("no update panics").clone();
-        let (archive, time) = (monitor.archive.clone(), monitor.get_time());
+        let (ledger, time) = (monitor.ledger.clone(), monitor.get_time());
         let now_ms = time.now_ms;
         let window_ms = activity.measure_window_ms(now_ms);
         let compute = move || {
-            let has_root_block = archive.get_state(ChainId::Root).height() > 0;
+            let has_root_block = ledger.get_state(ChainId::Root).height() > 0;
             let status = has_root_block
-                .then(|| read_network_status(&archive).ok())
+                .then(|| ledger.read_newest_status().ok())
                 .flatten();
             (
-                status.and_then(|status| LedgerObservation::new(&archive.genesis, &status)),
+                status.and_then(|status| LedgerObservation::new(&ledger.genesis, &status)),
                 activity.compute_settlement_latency(now_ms),
                 activity,
             )
@@ -119,10 +118,10 @@ impl StatusReport {
         let (ledger, settlement_latency, activity) = tokio::task::spawn_blocking(compute)
             .await
             .unwrap_or_else(|_| (None, None, RecentActivity::new(time.epoch_ms)));
-        let gateway_progress = (monitor.archive.list_chains())
+        let gateway_progress = (monitor.ledger.list_chains())
             .map(|chain| (chain, time.is_recent(monitor.observe_chain(chain).head)))
             .collect();
-        let assessments = (monitor.archive.list_chains())
+        let assessments = (monitor.ledger.list_chains())
             .map(|chain| assess_chain(monitor, ledger.as_ref(), chain));
         let committees: BTreeMap<_, _> = join_all(assessments).await.into_iter().collect();
         let (supply, gateway) = (
@@ -147,7 +146,7 @@ impl StatusReport {
             has_asked_all_gateways: false,
         };
         let health = assess_network(&observation);
-        let chains: Vec<_> = (monitor.archive.list_chains())
+        let chains: Vec<_> = (monitor.ledger.list_chains())
             .map(|chain| ChainReport::new(monitor, &activity, chain, &observation, &health))
             .collect();
         let report_operator = |name: &String| OperatorReport {
@@ -174,7 +173,7 @@ impl StatusReport {
                 .sum(),
             chains,
             settlement_latency,
-            batches: BatchReport::new(&monitor.archive),
+            batches: BatchReport::new(&monitor.ledger),
             supply,
         }
     }
@@ -209,12 +208,12 @@ impl ChainReport {
     ) -> Self {
         let committee = &observation.committees[&chain];
         let (health, summary) = summarize_chain(observation, network_health, chain);
-        let tip = monitor.archive.get_tip(chain);
+        let tip = monitor.ledger.get_tip(chain);
         let block_age_ms = get_age_ms(tip.timestamp_ms);
         Self {
             chain,
-            parent: monitor.archive.genesis.get_parent(chain).map(|parent| {
-                if monitor.archive.is_followed(parent) {
+            parent: monitor.ledger.genesis.get_parent(chain).map(|parent| {
+                if monitor.ledger.is_followed(parent) {
                     parent
                 } else {
                     ChainId::Root
@@ -225,7 +224,7 @@ impl ChainReport {
             is_settling: observation.is_settling(chain),
             height: tip.height,
             block_age_ms,
-            transaction_count: monitor.archive.get_state(chain).transaction_count,
+            transaction_count: monitor.ledger.get_state(chain).transaction_count,
             transactions_per_second: activity.compute_throughput(chain, block_age_ms),
             voting_count: committee.voting_count,
             ready_count: committee.ready_count,
@@ -239,13 +238,13 @@ impl ChainReport {
 }
 
 impl BatchReport {
-    fn new(archive: &Archive) -> Self {
+    fn new(ledger: &Ledger) -> Self {
         let (mut burned_count, mut certified_count, mut minted_count) = (0u64, 0u64, u64::MAX);
-        let root = archive.get_state(ChainId::Root);
-        for chain in archive.list_chains() {
+        let root = ledger.get_state(ChainId::Root);
+        for chain in ledger.list_chains() {
             match (
                 chain,
-                archive
+                ledger
                     .get_state(chain)
                     .header
                     .as_ref()

@@ -1,18 +1,20 @@
-//! Keeps the tables up with the archive, and their files intact. No failure here stops the gateway.
+//! Keeps the tables up with the ledger, and their files intact. No failure here stops the gateway.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use shardnote_pir::PayerCiphertext;
 use shardnote_pir::operator::{EpochSource, SealedEpoch, TableError, Tables};
 use shardnote_protocol::chain::{ChainId, ShardId};
 use tokio::sync::watch;
-use tokio::task::spawn_blocking;
+use tokio::task::{JoinError, spawn_blocking};
 use tokio::time::{Instant, sleep};
 
 use super::Task;
-use crate::reads::SegmentReader;
+use crate::ledger::{Ledger, Seal};
+use crate::queries::PayerCiphertextsQuery;
 
 /// After each page, the scrub sleeps for this many times as long as the page took.
 const SCRUB_IDLE_FACTOR: u32 = 20;
@@ -20,15 +22,41 @@ const SCRUB_IDLE_FACTOR: u32 = 20;
 const SCRUB_INTERVAL_EPOCHS: u32 = 600;
 /// The time until a page is tried again whose blocks were missing, or whose files were not written.
 const REPAIR_RETRY_EPOCHS: u32 = 30;
+/// One step appends at most this many epochs, which it reads concurrently.
+const MAX_STEP_EPOCH_COUNT: u64 = 16;
 
-pub struct ArchiveSource(pub Arc<SegmentReader>);
+pub struct LedgerSource(pub Arc<Ledger>);
 
-impl EpochSource for ArchiveSource {
+fn convert_seal(
+    Seal {
+        status,
+        first_position,
+        batches,
+    }: Seal,
+) -> SealedEpoch {
+    let header = status.proof.header;
+    SealedEpoch {
+        epoch: header.height,
+        time_ms: (header.ledger_time_ms()).unwrap_or(header.context.timestamp_ms),
+        leaf_count: first_position + batches.len() as u64,
+        lookup_keys: Some(
+            batches
+                .iter()
+                .map(|(_, batch)| batch.lookup_keys.clone())
+                .collect(),
+        ),
+        batches: (batches
+            .iter()
+            .map(|(decision, batch)| (*decision, batch.outputs.clone())))
+        .collect(),
+    }
+}
+
+impl EpochSource for LedgerSource {
     fn read_epochs(&self, first_epoch: u64) -> Result<Vec<SealedEpoch>, TableError> {
-        let epoch = self.0.read_epoch(first_epoch);
-        let epoch =
-            epoch.map_err(|_| TableError::Source(format!("it lacks epoch={first_epoch}")))?;
-        Ok(vec![epoch.into()])
+        let seal = self.0.read_seal(first_epoch);
+        let seal = seal.map_err(|_| TableError::Source(format!("it lacks epoch={first_epoch}")))?;
+        Ok(vec![convert_seal(seal)])
     }
 
     fn read_payer_ciphertexts(
@@ -37,20 +65,34 @@ impl EpochSource for ArchiveSource {
         height: u64,
     ) -> Result<Vec<PayerCiphertext>, TableError> {
         let chain = ChainId::Shard(shard);
-        let body = (self.0.read_body(chain, height)).ok_or_else(|| {
-            TableError::Source(format!("it lacks height={height} of chain={chain}"))
-        })?;
-        let outputs = body
-            .transactions()
-            .iter()
-            .flat_map(|transaction| &transaction.effects.outputs);
-        Ok(outputs.map(|output| output.payer_ciphertext).collect())
+        (self.0.run_query(chain, PayerCiphertextsQuery(height)))
+            .map_err(|_| TableError::Source(format!("it lacks height={height} of chain={chain}")))
     }
+}
+
+/// Returns the epoch at `first_epoch`, and those after it that can be read without waiting.
+async fn wait_for_epochs(
+    ledger: &Arc<Ledger>,
+    first_epoch: u64,
+) -> Result<Vec<SealedEpoch>, JoinError> {
+    let first_seal = ledger.wait_for_seal(first_epoch).await;
+    let root_height = ledger.get_state(ChainId::Root).height();
+    let reads =
+        (first_epoch + 1..=root_height.min(first_epoch + MAX_STEP_EPOCH_COUNT - 1)).map(|epoch| {
+            let ledger = ledger.clone();
+            spawn_blocking(move || ledger.read_seal(epoch))
+        });
+    let later_seals = try_join_all(reads).await?.into_iter().map_while(Result::ok);
+    Ok([first_seal]
+        .into_iter()
+        .chain(later_seals)
+        .map(convert_seal)
+        .collect())
 }
 
 pub async fn extend_tables(
     tables: Arc<Tables>,
-    reader: Arc<SegmentReader>,
+    ledger: Arc<Ledger>,
     leaf_count: watch::Sender<u64>,
     epoch: Duration,
 ) -> Task {
@@ -58,9 +100,8 @@ pub async fn extend_tables(
     loop {
         // Rebuilding a missing page can reach later pages that are stored.
         next_epoch = tables.resume_epoch().max(next_epoch);
-        let epochs = reader.clone().wait_for_epochs(next_epoch).await;
+        let mut epochs = wait_for_epochs(&ledger, next_epoch).await?;
         next_epoch += epochs.len() as u64;
-        let mut epochs: Vec<_> = epochs.into_iter().map(SealedEpoch::from).collect();
         for attempt_count in 1u64.. {
             let (tables, epochs) = (tables.clone(), std::mem::take(&mut epochs));
             let Err(error) = spawn_blocking(move || tables.append_epochs(epochs)).await? else {

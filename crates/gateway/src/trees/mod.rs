@@ -1,4 +1,4 @@
-//! Paths and past frontiers of the shards' local trees and of the root's receipt tree.
+//! The complete groups of the shards' local trees and of the root's receipt tree.
 //!
 //! The files are derived from the archive. A group that is missing or damaged is computed again,
 //! by the read that needs it or by [`maintain_trees`].
@@ -20,8 +20,7 @@ use shardnote_protocol::field::FieldElement;
 use shardnote_protocol::header::Header;
 use shardnote_protocol::poseidon::Domain;
 use shardnote_protocol::settlement::{Decision, Leaf};
-use shardnote_protocol::spend_context::LeafPath;
-use shardnote_protocol::tree::{ARITY, Frontier, Group, GroupId, LEDGER_TREE_DEPTH};
+use shardnote_protocol::tree::{ARITY, Group, GroupId, LEDGER_TREE_DEPTH};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
@@ -43,7 +42,7 @@ pub struct Trees {
 }
 
 /// Reads one tree. Its methods may block.
-pub struct TreeReader<'a> {
+struct GroupReader<'a> {
     trees: &'a Trees,
     chain: ChainId,
     /// The leaves of the last segment that was read, from `first_position`.
@@ -65,9 +64,17 @@ impl Trees {
         Ok(Self { archive, files })
     }
 
-    /// `chain` is the root or a followed shard.
-    pub fn get_reader(&self, chain: ChainId) -> TreeReader<'_> {
-        TreeReader {
+    /// Returns the complete groups with `ids` of `chain`, the root or a followed shard. It may block.
+    pub fn read_groups(&self, chain: ChainId, ids: &[GroupId]) -> Result<Vec<Group>, ApiError> {
+        let mut reader = self.get_reader(chain);
+        let groups: Option<_> = ids.iter().map(|&id| reader.read_group(id)).collect();
+        groups.ok_or_else(|| ApiError::NotFound {
+            detail: format!("the gateway has not yet built the tree of chain={chain}"),
+        })
+    }
+
+    fn get_reader(&self, chain: ChainId) -> GroupReader<'_> {
+        GroupReader {
             trees: self,
             chain,
             leaves: Vec::new(),
@@ -100,44 +107,7 @@ impl Trees {
     }
 }
 
-impl TreeReader<'_> {
-    /// Returns the frontier at `leaf_count`, which the archive must have reached.
-    pub fn read_frontier(&mut self, leaf_count: u64) -> Result<Frontier, ApiError> {
-        let state = self.trees.archive.get_state(self.chain);
-        let frontier = state.frontier.rewind(leaf_count, |id| self.read_group(id));
-        frontier.ok_or_else(|| self.build_error())
-    }
-
-    /// Returns the leaf at `position` under `frontier`, or `None` if that tree has fewer leaves.
-    pub fn read_leaf_path(
-        &mut self,
-        frontier: &Frontier,
-        position: u64,
-    ) -> Result<Option<LeafPath>, ApiError> {
-        if position >= frontier.leaf_count() {
-            return Ok(None);
-        }
-        let id = GroupId::from_position(position, 0);
-        let child_index = position as usize % ARITY;
-        let leaf_hash = if id.get_positions().end <= frontier.leaf_count() {
-            self.read_group(id).map(|group| group[child_index])
-        } else {
-            Some(frontier.levels()[0][child_index])
-        };
-        let path = frontier.compute_path(position, |id| self.read_group(id));
-        let (leaf_hash, path) = leaf_hash.zip(path).ok_or_else(|| self.build_error())?;
-        Ok(Some(LeafPath { leaf_hash, path }))
-    }
-
-    fn build_error(&self) -> ApiError {
-        ApiError::NotFound {
-            detail: format!(
-                "the gateway has not yet built the tree of chain={}",
-                self.chain
-            ),
-        }
-    }
-
+impl GroupReader<'_> {
     fn read_group(&mut self, id: GroupId) -> Option<Group> {
         let file = &self.trees.files[&self.chain];
         if let Some(group) = file.read_group(id) {

@@ -56,7 +56,7 @@ pub fn derive_operator_key(index: usize) -> OperatorKey {
     OperatorKey::from_seed(&[index as u8; 32])
 }
 
-async fn run_proxy(listener: TcpListener, target: watch::Receiver<Option<SocketAddr>>) {
+pub async fn run_proxy(listener: TcpListener, target: watch::Receiver<Option<SocketAddr>>) {
     let mut connections = JoinSet::new();
     while let Ok((mut client, _)) = listener.accept().await {
         let mut target = target.clone();
@@ -115,14 +115,19 @@ impl OperatorNetwork {
             .join(format!("gateway-{index}"))
     }
 
+    pub fn write_key_file(&self, index: usize) -> PathBuf {
+        let key_file = self.get_data_directory(index).with_extension("key");
+        fs::write(&key_file, format!("{index:02x}").repeat(32)).unwrap();
+        fs::set_permissions(&key_file, Permissions::from_mode(0o600)).unwrap();
+        key_file
+    }
+
     /// Starts or restarts gateways, and waits until their tables have every leaf.
     pub async fn start_gateways(&mut self, indexes: impl IntoIterator<Item = usize>) {
         for index in indexes {
             self.gateways[index] = None;
             let data_directory = self.get_data_directory(index);
-            let key_file = data_directory.with_extension("key");
-            fs::write(&key_file, format!("{index:02x}").repeat(32)).unwrap();
-            fs::set_permissions(&key_file, Permissions::from_mode(0o600)).unwrap();
+            let key_file = self.write_key_file(index);
             let gateway = self.network.start_gateway_with(|config| {
                 (config.data_directory, config.key_file) = (data_directory, Some(key_file));
             });

@@ -19,6 +19,8 @@ pub struct SealedEpoch {
     /// The number of leaves of the receipt tree, `batches` included.
     pub leaf_count: u64,
     pub batches: Vec<(Decision, Vec<CompactOutput>)>,
+    /// For each batch, the lookup key of each output. With `None`, the tables recover them.
+    pub lookup_keys: Option<Vec<Vec<Option<LookupKey>>>>,
 }
 
 /// The archive of a gateway. Both methods may block, but do not wait for missing blocks.
@@ -53,6 +55,7 @@ impl From<CompactEpoch> for SealedEpoch {
             time_ms: (epoch.header.ledger_time_ms()).unwrap_or(epoch.header.context.timestamp_ms),
             leaf_count: epoch.header.seal().map_or(0, |seal| seal.leaf_count),
             batches: epoch.decisions.into_iter().zip(epoch.outputs).collect(),
+            lookup_keys: None,
         }
     }
 }
@@ -64,20 +67,34 @@ impl SealedEpoch {
 
     /// Hashes the batches and recovers their lookup keys.
     pub(super) fn prepare_leaves(self) -> Vec<PreparedLeaf> {
-        let prepare_leaf = |(decision, outputs): (Decision, _)| PreparedLeaf {
+        let prepare_leaf = |(index, (decision, outputs)): (usize, (Decision, _))| PreparedLeaf {
             hash: decision.leaf().compute_hash(),
             epoch: self.epoch,
             seal_time_ms: self.time_ms,
-            batch: PreparedBatch::new(&decision, self.epoch, outputs),
+            batch: PreparedBatch::new(
+                &decision,
+                self.epoch,
+                outputs,
+                self.lookup_keys.as_ref().map(|keys| &keys[index][..]),
+            ),
         };
-        self.batches.into_par_iter().map(prepare_leaf).collect()
+        self.batches
+            .into_par_iter()
+            .enumerate()
+            .map(prepare_leaf)
+            .collect()
     }
 }
 
 impl PreparedBatch {
     /// Returns `None` for a batch with unsigned tags, and for one whose outputs do not hash to its
     /// root. Only a captured shard certifies the latter, and it would invalidate its whole row.
-    fn new(decision: &Decision, epoch: u64, outputs: Vec<CompactOutput>) -> Option<Self> {
+    fn new(
+        decision: &Decision,
+        epoch: u64,
+        outputs: Vec<CompactOutput>,
+        lookup_keys: Option<&[Option<LookupKey>]>,
+    ) -> Option<Self> {
         if !outputs.iter().all(CompactOutput::has_signed_tag) {
             return None;
         }
@@ -93,10 +110,13 @@ impl PreparedBatch {
         let tree = info.build_tree(0, &outputs, &[])?;
         (tree.root == decision.batch.contents.root).then(|| Self {
             info,
-            lookup_keys: outputs
-                .par_iter()
-                .map(CompactOutput::recover_lookup_key)
-                .collect(),
+            lookup_keys: match lookup_keys {
+                Some(keys) => keys.to_vec(),
+                None => outputs
+                    .par_iter()
+                    .map(CompactOutput::recover_lookup_key)
+                    .collect(),
+            },
             outputs,
             tree,
         })

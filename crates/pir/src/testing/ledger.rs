@@ -102,6 +102,7 @@ impl SyntheticLedger {
             .collect();
         self.epoch += 1;
         self.operators.append_epoch(SealedEpoch {
+            lookup_keys: None,
             epoch: self.epoch,
             time_ms,
             leaf_count: self.frontier.leaf_count(),

@@ -1,0 +1,104 @@
+//! The ingest role: follows chains into the archive, and serves the operator's other processes.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use futures::{StreamExt, stream};
+use shardnote_api::proto::ingest_server::Ingest;
+use shardnote_api::proto::{Empty, Payload};
+use shardnote_api::service::{PayloadStream, get_client_quota};
+use shardnote_protocol::signature::PublicKey;
+use tokio::sync::broadcast;
+use tokio::task::{JoinSet, spawn_blocking};
+use tonic::{Request, Response, Status};
+
+use crate::GatewayError;
+use crate::committee::Committees;
+use crate::feed::FeedUpdate;
+use crate::follower::Follower;
+use crate::history::HistoryTasks;
+use crate::ledger::Ledger;
+use crate::monitoring::Monitor;
+use crate::publisher::Publisher;
+use crate::queries::ArchiveReader;
+use crate::trees::maintain_trees;
+
+/// About 1.5 s of the peak. A subscriber that is further behind must subscribe again.
+const MAX_UNSENT_UPDATE_COUNT: usize = 1024;
+
+/// Adds the tasks that extend and maintain the archive of `reader` to `tasks`.
+pub fn start_following(
+    reader: ArchiveReader,
+    ledger: Arc<Ledger>,
+    monitor: Arc<Monitor>,
+    committees: &Committees,
+    tasks: &mut JoinSet<Result<Infallible, GatewayError>>,
+) -> Arc<Publisher> {
+    tasks.spawn(maintain_trees(reader.trees.clone()));
+    let history_tasks = Arc::new(HistoryTasks::new(reader.archive.clone(), monitor.clone()));
+    let subscribers = broadcast::Sender::new(MAX_UNSENT_UPDATE_COUNT);
+    let publisher = Arc::new(Publisher {
+        reader,
+        ledger,
+        monitor,
+        subscribers,
+    });
+    for chain in publisher.ledger.list_chains() {
+        let committee = committees.get_committee(chain);
+        tasks.spawn(history_tasks.clone().maintain_chain(committee.clone()));
+        tasks.spawn(Follower::new(committee, publisher.clone()).follow_chain());
+    }
+    publisher
+}
+
+pub struct IngestService {
+    pub publisher: Arc<Publisher>,
+    pub operator: PublicKey,
+}
+
+impl IngestService {
+    fn check_operator<T>(&self, request: &Request<T>) -> Result<(), Status> {
+        if get_client_quota(request)?.operator() == Some(self.operator) {
+            return Ok(());
+        }
+        Err(Status::failed_precondition(
+            "only a process with the key_file of this gateway may use its feed",
+        ))
+    }
+}
+
+#[tonic::async_trait]
+impl Ingest for IngestService {
+    type SubscribeStream = PayloadStream;
+
+    async fn subscribe(&self, request: Request<Empty>) -> Result<Response<PayloadStream>, Status> {
+        self.check_operator(&request)?;
+        // The states are read afterwards, so that no update falls between the two.
+        let (receiver, ledger) = (
+            self.publisher.subscribers.subscribe(),
+            &self.publisher.ledger,
+        );
+        let encode_state =
+            |chain| Ok(FeedUpdate::from_state(chain, ledger.get_state(chain)).to_payload());
+        let states = Vec::from_iter(ledger.list_chains().map(encode_state));
+        let updates =
+            stream::try_unfold(receiver, async |mut receiver| match receiver.recv().await {
+                Ok(payload) => Ok(Some((payload, receiver))),
+                Err(error) => Err(Status::unavailable(format!(
+                    "the subscription has ended: {error}"
+                ))),
+            });
+        Ok(Response::new(stream::iter(states).chain(updates).boxed()))
+    }
+
+    /// The sender has already applied the limits of its client, and its scheduler bounds the reads.
+    async fn read(&self, request: Request<Payload>) -> Result<Response<Payload>, Status> {
+        self.check_operator(&request)?;
+        let publisher = self.publisher.clone();
+        let answer =
+            spawn_blocking(move || publisher.reader.answer_request(request.get_ref())).await;
+        Ok(Response::new(
+            answer.map_err(|_| Status::internal("the query failed"))??,
+        ))
+    }
+}

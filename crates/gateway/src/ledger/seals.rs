@@ -1,0 +1,136 @@
+//! Joins a root block with the batches that it decides.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use shardnote_api::ApiError;
+use shardnote_protocol::chain::ChainId;
+use shardnote_protocol::compact::NetworkStatus;
+use shardnote_protocol::encryption::CompactOutput;
+use shardnote_protocol::settlement::{BatchHeader, Decision};
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+
+use super::Ledger;
+use crate::feed::Batch;
+use crate::queries::{BatchesQuery, OutputsQuery, Query, require_record};
+
+/// A seal whose blocks are missing is tried again after an epoch divided by this.
+const RETRIES_PER_EPOCH: u32 = 8;
+/// One query returns at most this many outputs, or one batch.
+const MAX_QUERY_OUTPUT_COUNT: u32 = 1 << 14;
+
+/// A root block with everything that it decides.
+pub struct Seal {
+    /// Its proof has the root block's header.
+    pub status: NetworkStatus,
+    /// The position in the receipt tree of the first of `batches`.
+    pub first_position: u64,
+    pub batches: Vec<(Decision, Arc<Batch>)>,
+}
+
+impl Ledger {
+    /// Returns the seal at `epoch` once the root has reached it and all of its batches can be read.
+    /// The ledger must follow every shard.
+    pub async fn wait_for_seal(self: &Arc<Self>, epoch: u64) -> Seal {
+        self.wait_for_height(ChainId::Root, epoch).await;
+        loop {
+            let (ledger, missing_block) = (self.clone(), self.find_awaited_block(epoch));
+            let read = async {
+                if let Ok(Ok(seal)) = spawn_blocking(move || ledger.read_seal(epoch)).await {
+                    return Some(seal);
+                }
+                sleep(self.epoch() / RETRIES_PER_EPOCH).await;
+                None
+            };
+            // A shard block that is only late arrives sooner than the query can fail.
+            let seal = match missing_block {
+                None => read.await,
+                Some((chain, height)) => tokio::select! {
+                    seal = read => seal,
+                    () = self.wait_for_height(chain, height) => None,
+                },
+            };
+            if let Some(seal) = seal {
+                return seal;
+            }
+        }
+    }
+
+    /// Returns a shard block that a recent seal decides, and that the ledger has not reached.
+    fn find_awaited_block(&self, epoch: u64) -> Option<(ChainId, u64)> {
+        let (block, _) = self.get_entry(ChainId::Root, epoch)?;
+        self.find_unreached_block(&block.decisions)
+    }
+
+    /// Returns the block of one of `decisions` that the ledger has not reached.
+    pub fn find_unreached_block(&self, decisions: &[Decision]) -> Option<(ChainId, u64)> {
+        (decisions.iter().map(|decision| get_source(&decision.batch)))
+            .find(|&(chain, height)| self.get_state(chain).height() < height)
+    }
+
+    /// Returns the seal at `epoch`, unless a block of it is missing. It may block.
+    pub fn read_seal(&self, epoch: u64) -> Result<Seal, ApiError> {
+        let block = self.read_block(ChainId::Root, epoch)?;
+        let headers = Vec::from_iter(block.decisions.iter().map(|decision| decision.batch));
+        let batches = self.collect_batches(&headers, |batch| batch, BatchesQuery)?;
+        let leaf_count = require_record(block.proof.header.seal())?.leaf_count;
+        Ok(Seal {
+            status: require_record(block.status.clone())?,
+            first_position: leaf_count.saturating_sub(batches.len() as u64),
+            batches: block.decisions.iter().copied().zip(batches).collect(),
+        })
+    }
+
+    /// Returns the batch of a followed shard. It may block.
+    pub fn read_batch(&self, header: BatchHeader) -> Result<Arc<Batch>, ApiError> {
+        require_record(
+            self.collect_batches(&[header], |batch| batch, BatchesQuery)?
+                .pop(),
+        )
+    }
+
+    /// Returns the outputs of each of `decisions`, without recovering a tag. It may block.
+    pub fn read_outputs(
+        &self,
+        decisions: &[Decision],
+    ) -> Result<Vec<Vec<CompactOutput>>, ApiError> {
+        let headers = Vec::from_iter(decisions.iter().map(|decision| decision.batch));
+        self.collect_batches(&headers, |batch| batch.outputs.clone(), OutputsQuery)
+    }
+
+    /// Converts the batches that are in memory, and queries the others shard by shard.
+    fn collect_batches<T, Q: Query<Answer = Vec<T>>>(
+        &self,
+        headers: &[BatchHeader],
+        convert_batch: impl Fn(Arc<Batch>) -> T,
+        create_query: impl Fn(Vec<BatchHeader>) -> Q,
+    ) -> Result<Vec<T>, ApiError> {
+        let (mut results, mut missing_indexes) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        for (index, header) in headers.iter().enumerate() {
+            let (chain, height) = get_source(header);
+            let batch = self.get_entry(chain, height).and_then(|(_, batch)| batch);
+            if batch.is_none() {
+                missing_indexes.entry(chain).or_default().push(index);
+            }
+            results.push(batch.map(&convert_batch));
+        }
+        for (chain, indexes) in missing_indexes {
+            let output_counts = indexes
+                .iter()
+                .map(|&index| headers[index].contents.output_count);
+            let batch_count = MAX_QUERY_OUTPUT_COUNT / output_counts.fold(1, u32::max);
+            for indexes in indexes.chunks(batch_count.max(1) as usize) {
+                let query = create_query(indexes.iter().map(|&index| headers[index]).collect());
+                for (&index, result) in indexes.iter().zip(self.run_query(chain, query)?) {
+                    results[index] = Some(result);
+                }
+            }
+        }
+        require_record(results.into_iter().collect())
+    }
+}
+
+fn get_source(batch: &BatchHeader) -> (ChainId, u64) {
+    (ChainId::Shard(batch.source_shard), batch.height)
+}

@@ -1,0 +1,80 @@
+//! The recent blocks of all chains. The oldest arrival leaves first.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardnote_protocol::chain::ChainId;
+use shardnote_protocol::encryption::CompactOutput;
+use shardnote_protocol::header::Header;
+use shardnote_protocol::tag::LookupKey;
+use tokio::time::Instant;
+
+use crate::feed::{Batch, FeedBlock};
+
+/// About 12 s of the peak. A payment is followed from its anchor, which is usually 2 s old.
+const MAX_BYTE_COUNT: usize = 256 << 20;
+const MAX_AGE_EPOCHS: u32 = 60;
+
+/// A block with its batch.
+pub(super) type Entry = (Arc<FeedBlock>, Option<Arc<Batch>>);
+
+pub(super) struct BlockWindow {
+    max_age: Duration,
+    entries: BTreeMap<(ChainId, u64), Entry>,
+    arrivals: VecDeque<(Instant, (ChainId, u64))>,
+    byte_count: usize,
+}
+
+impl BlockWindow {
+    pub fn new(epoch: Duration) -> Self {
+        Self {
+            max_age: epoch * MAX_AGE_EPOCHS,
+            entries: BTreeMap::new(),
+            arrivals: VecDeque::new(),
+            byte_count: 0,
+        }
+    }
+
+    pub fn get_entry(&self, chain: ChainId, height: u64) -> Option<&Entry> {
+        self.entries.get(&(chain, height))
+    }
+
+    pub fn insert_entry(&mut self, entry: Entry, now: Instant) {
+        let key = (entry.0.proof.header.chain, entry.0.proof.header.height);
+        if self.entries.contains_key(&key) {
+            return;
+        }
+        self.byte_count += estimate_byte_count(&entry);
+        self.entries.insert(key, entry);
+        self.arrivals.push_back((now, key));
+        while let Some(&(arrival_time, key)) = self.arrivals.front()
+            && (self.byte_count > MAX_BYTE_COUNT || now > arrival_time + self.max_age)
+        {
+            self.arrivals.pop_front();
+            self.byte_count -= self
+                .entries
+                .remove(&key)
+                .as_ref()
+                .map_or(0, estimate_byte_count);
+        }
+    }
+}
+
+fn estimate_byte_count((block, batch): &Entry) -> usize {
+    /// The certificate, the map entry and the smallest batch tree.
+    const FIXED_BYTE_COUNT: usize = 2048;
+    /// An output's tree nodes take less than 48 bytes.
+    const OUTPUT_BYTE_COUNT: usize = size_of::<(CompactOutput, Option<LookupKey>)>() + 48;
+    let status_byte_count =
+        |status: &shardnote_protocol::compact::NetworkStatus| size_of_val(&*status.shards);
+    FIXED_BYTE_COUNT
+        + size_of::<FeedBlock>()
+        + 2 * block.proof.descendants.len() * size_of::<Header>()
+        + size_of_val(&*block.transactions)
+        + size_of_val(&*block.decisions)
+        + block.status.as_ref().map_or(0, status_byte_count)
+        + batch
+            .as_ref()
+            .map_or(0, |batch| batch.outputs.len() * OUTPUT_BYTE_COUNT)
+}

@@ -1,0 +1,271 @@
+//! The reads that only the holder of an archive can answer. Each may block.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use rayon::prelude::*;
+use shardnote_api::ApiError;
+use shardnote_api::proto::Payload;
+use shardnote_api::service::decode_request;
+use shardnote_history::SEGMENT_LIMIT;
+use shardnote_pir::PayerCiphertext;
+use shardnote_protocol::block::{Block, Body};
+use shardnote_protocol::certificate::Segment;
+use shardnote_protocol::chain::ChainId;
+use shardnote_protocol::compact::CompactBlock;
+use shardnote_protocol::encoding::encode;
+use shardnote_protocol::encryption::CompactOutput;
+use shardnote_protocol::settlement::BatchHeader;
+use shardnote_protocol::tree::{Group, GroupId};
+use shardnote_store::ScanLimit;
+
+use crate::archive::Archive;
+use crate::feed::{Batch, FeedBlock, FeedBuilder, list_outputs};
+use crate::trees::{Trees, find_first_height};
+
+/// Root blocks are small beside the outputs that they decide, so fewer bytes of them fill a segment.
+const ROOT_SEGMENT_LIMIT: ScanLimit = ScanLimit {
+    max_bytes: SEGMENT_LIMIT.max_bytes / 4,
+    ..SEGMENT_LIMIT
+};
+/// A restore downloads one segment of headers for each step of its binary search.
+const HEADER_SEGMENT_LIMIT: ScanLimit = ScanLimit {
+    max_count: 32,
+    ..SEGMENT_LIMIT
+};
+
+/// Answers queries in the process that holds the archive.
+#[derive(Clone)]
+pub struct ArchiveReader {
+    pub archive: Arc<Archive>,
+    pub trees: Arc<Trees>,
+    pub builder: FeedBuilder,
+}
+
+/// A read of one chain.
+pub trait Query: BorshSerialize + BorshDeserialize + Send + Sync + 'static {
+    /// Identifies the type in a request.
+    const KIND: u8;
+    type Answer: BorshSerialize + BorshDeserialize + Send + 'static;
+
+    /// The archive of `reader` follows `chain`.
+    fn answer(self, reader: &ArchiveReader, chain: ChainId) -> Result<Self::Answer, ApiError>;
+}
+
+/// The block at a height.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct BlockQuery(pub u64);
+
+impl Query for BlockQuery {
+    const KIND: u8 = 0;
+    type Answer = FeedBlock;
+
+    fn answer(self, reader: &ArchiveReader, chain: ChainId) -> Result<FeedBlock, ApiError> {
+        let history = reader.archive.get_history(chain);
+        let block = require_record(history.read_block(self.0))?;
+        let proof = require_record(history.read_header_proof(self.0))?;
+        Ok(reader.builder.build_block(&block, proof))
+    }
+}
+
+/// Complete groups of the chain's tree.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct GroupsQuery(pub Vec<GroupId>);
+
+impl Query for GroupsQuery {
+    const KIND: u8 = 1;
+    type Answer = Vec<Group>;
+
+    fn answer(self, reader: &ArchiveReader, chain: ChainId) -> Result<Vec<Group>, ApiError> {
+        reader.trees.read_groups(chain, &self.0)
+    }
+}
+
+/// The outputs of some batches of a shard.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct OutputsQuery(pub Vec<BatchHeader>);
+
+impl Query for OutputsQuery {
+    const KIND: u8 = 2;
+    type Answer = Vec<Vec<CompactOutput>>;
+
+    fn answer(self, reader: &ArchiveReader, _: ChainId) -> Result<Self::Answer, ApiError> {
+        require_record(
+            self.0
+                .iter()
+                .map(|batch| reader.read_outputs(batch))
+                .collect(),
+        )
+    }
+}
+
+/// Like [`OutputsQuery`], with the lookup keys and trees.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct BatchesQuery(pub Vec<BatchHeader>);
+
+impl Query for BatchesQuery {
+    const KIND: u8 = 3;
+    type Answer = Vec<Arc<Batch>>;
+
+    fn answer(self, reader: &ArchiveReader, chain: ChainId) -> Result<Self::Answer, ApiError> {
+        let batches = OutputsQuery(self.0).answer(reader, chain)?.into_par_iter();
+        Ok(batches
+            .map(|outputs| Arc::new(reader.builder.build_batch(outputs)))
+            .collect())
+    }
+}
+
+/// The payer ciphertexts of the shard block at a height.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct PayerCiphertextsQuery(pub u64);
+
+impl Query for PayerCiphertextsQuery {
+    const KIND: u8 = 4;
+    type Answer = Vec<PayerCiphertext>;
+
+    fn answer(self, reader: &ArchiveReader, chain: ChainId) -> Result<Self::Answer, ApiError> {
+        let block = require_record(reader.archive.get_history(chain).read_block(self.0))?;
+        let transactions = block.body.transactions().iter();
+        let outputs = transactions.flat_map(|transaction| &transaction.effects.outputs);
+        Ok(outputs.map(|output| output.payer_ciphertext).collect())
+    }
+}
+
+/// The root blocks from a height, for their conversion to compact epochs.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct RootSegmentQuery(pub u64);
+
+impl Query for RootSegmentQuery {
+    const KIND: u8 = 5;
+    type Answer = Segment<Block>;
+
+    fn answer(self, reader: &ArchiveReader, chain: ChainId) -> Result<Self::Answer, ApiError> {
+        require_record((reader.archive.get_history(chain)).read_segment(self.0, ROOT_SEGMENT_LIMIT))
+    }
+}
+
+/// What a segment of one chain holds of each block.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum SegmentForm {
+    Blocks,
+    Headers,
+    CompactBlocks,
+}
+
+/// The encoded segment from a height, with its block count.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct SegmentQuery(pub SegmentForm, pub u64);
+
+impl Query for SegmentQuery {
+    const KIND: u8 = 6;
+    type Answer = (Vec<u8>, u64);
+
+    fn answer(self, reader: &ArchiveReader, chain: ChainId) -> Result<Self::Answer, ApiError> {
+        fn encode_segment<T: BorshSerialize>(segment: &Segment<T>) -> (Vec<u8>, u64) {
+            (encode(segment), segment.blocks.len() as u64)
+        }
+        let (history, Self(form, start_height)) = (reader.archive.get_history(chain), self);
+        let read_blocks = || require_record(history.read_segment(start_height, SEGMENT_LIMIT));
+        Ok(match form {
+            SegmentForm::Blocks => encode_segment(&read_blocks()?),
+            SegmentForm::Headers => encode_segment(&require_record(
+                history.read_headers(start_height, HEADER_SEGMENT_LIMIT),
+            )?),
+            SegmentForm::CompactBlocks => {
+                let Segment {
+                    blocks,
+                    descendants,
+                    certificate,
+                } = read_blocks()?;
+                let blocks = blocks.iter().filter_map(CompactBlock::from_block).collect();
+                encode_segment(&Segment {
+                    blocks,
+                    descendants,
+                    certificate,
+                })
+            }
+        })
+    }
+}
+
+/// The compressed frame with the newest blocks of some heights.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct FrameQuery(pub Range<u64>);
+
+impl Query for FrameQuery {
+    const KIND: u8 = 7;
+    type Answer = Vec<u8>;
+
+    fn answer(self, reader: &ArchiveReader, chain: ChainId) -> Result<Vec<u8>, ApiError> {
+        let frame = reader.archive.get_history(chain).read_frame(self.0);
+        Ok(Payload::from_frame(&frame).data.into())
+    }
+}
+
+impl ArchiveReader {
+    /// Answers the encoding of a [`Query::KIND`], a chain and a query.
+    pub fn answer_request(&self, request: &Payload) -> Result<Payload, ApiError> {
+        // The first byte is the format version.
+        match request.data.get(1).copied() {
+            Some(BlockQuery::KIND) => self.answer_query::<BlockQuery>(request),
+            Some(GroupsQuery::KIND) => self.answer_query::<GroupsQuery>(request),
+            Some(OutputsQuery::KIND) => self.answer_query::<OutputsQuery>(request),
+            Some(BatchesQuery::KIND) => self.answer_query::<BatchesQuery>(request),
+            Some(PayerCiphertextsQuery::KIND) => {
+                self.answer_query::<PayerCiphertextsQuery>(request)
+            }
+            Some(RootSegmentQuery::KIND) => self.answer_query::<RootSegmentQuery>(request),
+            Some(SegmentQuery::KIND) => self.answer_query::<SegmentQuery>(request),
+            Some(FrameQuery::KIND) => self.answer_query::<FrameQuery>(request),
+            kind => Err(ApiError::Rejected {
+                detail: format!("no query has kind={kind:?}"),
+            }),
+        }
+    }
+
+    fn answer_query<Q: Query>(&self, request: &Payload) -> Result<Payload, ApiError> {
+        let (_, chain, query): (u8, ChainId, Q) = decode_request(request)?;
+        require_record(self.archive.list_chains().find(|&other| other == chain))?;
+        Ok(Payload::from_value(&query.answer(self, chain)?))
+    }
+
+    /// Reads the outputs of `batch` from its shard, or from its zone if the shard is cut off.
+    fn read_outputs(&self, batch: &BatchHeader) -> Option<Vec<CompactOutput>> {
+        let history = self.archive.get_history(ChainId::Shard(batch.source_shard));
+        (history
+            .read_block(batch.height)
+            .as_ref()
+            .and_then(list_outputs))
+        .or_else(|| self.read_zone_outputs(batch))
+    }
+
+    fn read_zone_outputs(&self, batch: &BatchHeader) -> Option<Vec<CompactOutput>> {
+        let shard = batch.source_shard;
+        let zone = self.archive.genesis.get_parent(ChainId::Shard(shard))?;
+        let history = self.archive.get_history(zone);
+        let has_batch = |height| {
+            let header = history.read_block(height).ok_or(())?.header;
+            let mut statuses = header.zone_summary().ok_or(())?.shards.iter();
+            Ok::<_, ()>(
+                statuses.any(|status| status.shard == shard && status.batch_count > batch.index),
+            )
+        };
+        let heights = 1..self.archive.get_state(zone).height() + 1;
+        let zone_height = find_first_height(heights, has_batch).ok()?;
+        let Body::Zone(reports) = history.read_block(zone_height)?.body else {
+            return None;
+        };
+        let source = (ChainId::Shard(shard), batch.height);
+        let report = (reports.iter())
+            .find(|report| (report.proof.header.chain, report.proof.header.height) == source)?;
+        Some(report.outputs.clone())
+    }
+}
+
+/// Unwraps a record below the newest height. A failure sends the client to another gateway.
+pub fn require_record<T>(record: Option<T>) -> Result<T, ApiError> {
+    record.ok_or_else(|| ApiError::NotFound {
+        detail: "the gateway is still fetching a block that the answer needs".into(),
+    })
+}

@@ -1,0 +1,156 @@
+//! Keeps the ledger of a serving or sync process current.
+//!
+//! It receives the feed of every ingest process at once and applies the first copy of each update,
+//! so the loss of one process costs no time. It verifies nothing: ingest has, and wallets do.
+
+use std::convert::Infallible;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use borsh::BorshDeserialize;
+use futures::TryStreamExt;
+use futures::future::try_join_all;
+use prost::Message;
+use shardnote_api::proto::Payload;
+use shardnote_api::service::decode_request;
+use shardnote_api::{ApiError, Transport};
+use shardnote_protocol::chain::ChainId;
+use shardnote_protocol::encoding::encode;
+use tokio::time::sleep;
+
+use crate::GatewayError;
+use crate::feed::{FeedUpdate, UpdateHeader};
+use crate::ledger::Ledger;
+use crate::monitoring::Monitor;
+use crate::upstream::{Upstream, UpstreamPool};
+
+const SUBSCRIBE_METHOD: &str = "/shardnote.v1.Ingest/Subscribe";
+/// A subscription that has failed is repeated after an epoch divided by this.
+const RETRIES_PER_EPOCH: u32 = 8;
+
+pub struct Subscriber {
+    pub pool: Arc<UpstreamPool>,
+    pub ledger: Arc<Ledger>,
+    pub monitor: Arc<Monitor>,
+}
+
+/// Why a subscription has ended.
+enum Failure {
+    Stream(ApiError),
+    Gateway(GatewayError),
+}
+
+impl From<ApiError> for Failure {
+    fn from(error: ApiError) -> Self {
+        Self::Stream(error)
+    }
+}
+
+impl Subscriber {
+    /// Runs until a recovery abandons a block of the ledger.
+    pub async fn follow_feeds(self) -> Result<Infallible, GatewayError> {
+        let feeds = (0..self.pool.upstreams.len()).map(|index| self.follow_feed(index));
+        Ok(try_join_all(feeds).await?[0])
+    }
+
+    async fn follow_feed(&self, index: usize) -> Result<Infallible, GatewayError> {
+        let (upstream, mut failure_count) = (&self.pool.upstreams[index], 0u64);
+        loop {
+            let Err(failure) = self.read_feed(upstream, &mut failure_count).await;
+            upstream.clear_chains();
+            failure_count += 1;
+            match failure {
+                Failure::Gateway(error) => return Err(error),
+                Failure::Stream(error) if failure_count.is_power_of_two() => {
+                    tracing::warn!(index, failure_count, %error, "the feed of an entry of ingest_urls has failed");
+                }
+                Failure::Stream(_) => {}
+            }
+            sleep(self.ledger.epoch() / RETRIES_PER_EPOCH).await;
+        }
+    }
+
+    async fn read_feed(
+        &self,
+        upstream: &Upstream,
+        failure_count: &mut u64,
+    ) -> Result<Infallible, Failure> {
+        let build_error = |error: &dyn std::error::Error| ApiError::InvalidResponse {
+            detail: error.to_string(),
+        };
+        let mut messages = (upstream
+            .transport
+            .open_stream(SUBSCRIBE_METHOD, Default::default()))
+        .await?;
+        while let Some(message) = messages.try_next().await? {
+            let payload = Payload::decode(message).map_err(|error| build_error(&error))?;
+            let (_, header) = <(u8, UpdateHeader)>::deserialize(&mut &payload.data[..])
+                .map_err(|error| build_error(&error))?;
+            upstream.record_block(header.chain, header.timestamp_ms);
+            if self.is_news(&header) {
+                let (_, update): (UpdateHeader, _) = decode_request(&payload)?;
+                self.apply_update(&update).map_err(Failure::Gateway)?;
+            }
+            *failure_count = 0;
+        }
+        let detail = "the server ended the stream".into();
+        Err(ApiError::Unreachable { detail }.into())
+    }
+
+    fn is_news(&self, &UpdateHeader { chain, view, .. }: &UpdateHeader) -> bool {
+        self.ledger.is_followed(chain)
+            && (self.ledger.get_state(chain).header.as_ref())
+                .is_none_or(|header| view > header.context.view)
+    }
+
+    fn apply_update(&self, update: &FeedUpdate) -> Result<(), GatewayError> {
+        let chain = update.chain;
+        // Rule RESTART-2.
+        if let Some(header) = &self.ledger.get_state(chain).header
+            && (update.state.header.as_ref())
+                .is_some_and(|newest| newest.abandons_view(header.context.view))
+        {
+            let height = header.height;
+            return Err(GatewayError::AbandonedBranch { chain, height });
+        }
+        self.monitor.record_blocks(chain, &update.contents.records);
+        if self.ledger.apply_update(update) {
+            self.monitor.record_delivery(chain, false);
+        }
+        Ok(())
+    }
+}
+
+/// Rule RESTART-2 for the tables of a sync process, which may have been stopped during a recovery.
+/// The file at `path` names the root's last recovery record when they were begun. Fails once that differs.
+pub async fn check_root_record(
+    ledger: Arc<Ledger>,
+    path: PathBuf,
+) -> Result<Infallible, GatewayError> {
+    let (chain, mut stored_record) = (ChainId::Root, std::fs::read(&path).ok());
+    loop {
+        let state = ledger.get_state(chain);
+        if let Some(header) = &state.header {
+            let record = encode(&header.last_record());
+            match &stored_record {
+                Some(stored) if *stored == record => {}
+                Some(_) => {
+                    return Err(GatewayError::AbandonedBranch {
+                        chain,
+                        height: header.height,
+                    });
+                }
+                None => {
+                    let result = std::fs::write(&path, &record)
+                        .and_then(|()| std::fs::File::open(&path)?.sync_all());
+                    result.map_err(|source| GatewayError::File {
+                        path: path.clone(),
+                        source,
+                    })?;
+                    stored_record = Some(record);
+                }
+            }
+        }
+        ledger.wait_for_height(chain, state.height() + 1).await;
+    }
+}

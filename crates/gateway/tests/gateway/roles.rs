@@ -1,0 +1,365 @@
+//! An operator whose roles run apart must answer as one process with all roles does.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt};
+use shardnote_api::proto::Payload;
+use shardnote_api::{ApiError, ClientOptions, Credentials, FollowEvent, GatewayClient, ServerId};
+use shardnote_gateway::{GatewayConfig, GatewayRole};
+use shardnote_protocol::chain::ChainId;
+use shardnote_protocol::genesis::Timing;
+use shardnote_protocol::spend_context::{FollowRequest, LeafCounts, SpendContextRequest};
+use tokio::net::TcpListener;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+
+use crate::fences::wait_for_fence;
+use crate::harness::*;
+use crate::operator_network::*;
+
+const INGEST_NAMES: [&str; 4] = ["ingest-0a", "ingest-0b", "ingest-1a", "ingest-1b"];
+const SYNC_NAMES: [&str; 2] = ["sync-a", "sync-b"];
+
+/// Operator 0 has two ingest partitions of one shard, and two copies of every role.
+struct SplitOperator {
+    operators: OperatorNetwork,
+    processes: BTreeMap<&'static str, RunningGateway>,
+    /// The URL of each internal process, and where it leads.
+    proxies: BTreeMap<&'static str, (String, watch::Sender<Option<std::net::SocketAddr>>)>,
+    _tasks: JoinSet<()>,
+}
+
+impl SplitOperator {
+    async fn start() -> Self {
+        let mut network = MockNetwork::start_with(2, 2, |parameters| {
+            parameters.timing = Timing::from_epoch_ms(QUERY_EPOCH_MS)
+        });
+        network.run_epochs(20);
+        let (mut proxies, mut tasks) = (BTreeMap::new(), JoinSet::new());
+        for name in INGEST_NAMES.into_iter().chain(SYNC_NAMES) {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let (url, target) = (
+                format!("http://{}", listener.local_addr().unwrap()),
+                watch::Sender::new(None),
+            );
+            tasks.spawn(run_proxy(listener, target.subscribe()));
+            proxies.insert(name, (url, target));
+        }
+        let operators = OperatorNetwork::create(network).await;
+        let mut split = Self {
+            operators,
+            processes: BTreeMap::new(),
+            proxies,
+            _tasks: tasks,
+        };
+        for name in INGEST_NAMES
+            .into_iter()
+            .chain(SYNC_NAMES)
+            .chain(["serving"])
+        {
+            split.start_process(name).await;
+        }
+        split.operators.proxy_targets[0].send_replace(Some(split.processes["serving"].address));
+        split
+    }
+
+    async fn start_process(&mut self, name: &'static str) {
+        let list_urls = |names: &[&str]| {
+            names
+                .iter()
+                .map(|name| self.proxies[*name].0.clone())
+                .collect()
+        };
+        let gateway = self.operators.network.start_gateway_with(|config| {
+            config.key_file = Some(self.operators.write_key_file(0));
+            config.data_directory.set_file_name(name);
+            if let Some(index) = INGEST_NAMES.iter().position(|other| *other == name) {
+                config.role = GatewayRole::Ingest;
+                config.followed_shards = Some(vec![[SHARD, OTHER_SHARD][index / 2]]);
+            } else if SYNC_NAMES.contains(&name) {
+                (config.role, config.ingest_urls) = (GatewayRole::Sync, list_urls(&INGEST_NAMES));
+            } else {
+                (config.role, config.ingest_urls) =
+                    (GatewayRole::Serving, list_urls(&INGEST_NAMES));
+                (config.sync_urls, config.data_directory) =
+                    (list_urls(&SYNC_NAMES), Default::default());
+            }
+        });
+        let gateway = gateway.await;
+        if let Some((_, target)) = self.proxies.get(name) {
+            target.send_replace(Some(gateway.address));
+        }
+        self.processes.insert(name, gateway);
+    }
+
+    fn client(&self) -> &GatewayClient {
+        &self.processes["serving"].client
+    }
+
+    /// Waits until `name` has every block and tree, so that it can replace the other copy.
+    async fn wait_for_process(&self, name: &str) {
+        let (network, process) = (&self.operators.network, &self.processes[name]);
+        if SYNC_NAMES.contains(&name) {
+            return wait_for_metric(
+                process,
+                "table_leaves",
+                self.operators.frontier().leaf_count(),
+            )
+            .await;
+        }
+        for tip in process.client.list_chain_tips().await.unwrap() {
+            network.assert_follows(process, tip.chain).await;
+        }
+    }
+
+    /// Follows a payment from its submission to its mint, and verifies each event.
+    async fn assert_pays(&mut self) {
+        let client = self.client().clone();
+        let network = &mut self.operators.network;
+        let (genesis, old_counts) = (
+            network.genesis.clone(),
+            LeafCounts {
+                local: 3,
+                receipt: 5,
+            },
+        );
+        let transactions = network.generate_payments(SHARD, 3);
+        let request = FollowRequest {
+            transaction: transactions[1].clone(),
+            old_counts,
+        };
+        let events = client.submit_and_follow(&request).await.unwrap();
+        let transactions = Vec::from_iter(transactions.into_iter().map(Arc::new));
+        network
+            .ledger
+            .save_transactions(SHARD, &transactions)
+            .unwrap();
+        network.run_epochs(4);
+        let mut events: Vec<_> = tokio::time::timeout(TIMEOUT, events.try_collect())
+            .await
+            .unwrap()
+            .unwrap();
+        assert!(events.contains(&FollowEvent::Submitted(Ok(()))));
+        events.retain(|event| !matches!(event, FollowEvent::Submitted(_)));
+        let [
+            FollowEvent::Saved(saved),
+            FollowEvent::Decided(decided),
+            FollowEvent::Minted(_),
+        ] = &events[..]
+        else {
+            panic!("expected Saved, Decided and Minted")
+        };
+        let (batch, _) = saved
+            .verify(&genesis, &request.transaction.effects, old_counts)
+            .unwrap();
+        (decided.verify(&genesis, &batch, saved.update.checkpoint.leaf_counts())).unwrap();
+    }
+
+    /// Compares each kind of read with the answer of operator 1, which is one process.
+    async fn assert_reads_match(&self) {
+        let (network, reference) = (
+            &self.operators.network,
+            self.operators.gateways[1].as_ref().unwrap(),
+        );
+        network.assert_follows_all(reference).await;
+        network.assert_follows_all(&self.processes["serving"]).await;
+        let read_all = async |client: &GatewayClient| {
+            let old_counts = LeafCounts {
+                local: 1,
+                receipt: 2,
+            };
+            let request = SpendContextRequest {
+                shard: OTHER_SHARD,
+                old_counts,
+                read_batch_count: Some(0),
+            };
+            let context = client.get_spend_context(&request).await.unwrap();
+            context.verify(&network.genesis, &request).unwrap();
+            let segments = client.stream_compact_epochs(1).await.unwrap();
+            let epochs =
+                segments.flat_map(|segment| futures::stream::iter(segment.unwrap().blocks));
+            let epochs: Vec<_> = epochs
+                .take(network.get_height(ChainId::Root) as usize)
+                .collect()
+                .await;
+            let frame = client.get_frame(SHARD_CHAIN, 2..3).await.unwrap();
+            let tips = client.list_chain_tips().await.unwrap();
+            (
+                context.update.checkpoint.leaf_counts(),
+                context.update.receipt_path,
+                epochs,
+                frame[0].blocks.clone(),
+                client.get_network_status().await.unwrap().shards,
+                Vec::from_iter(tips.iter().map(|tip| (tip.chain, tip.height))),
+            )
+        };
+        assert!(read_all(self.client()).await == read_all(&reference.client).await);
+        wait_for_fence(network, self.client()).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn the_loss_of_any_one_process_behind_a_serving_process_changes_no_answer() {
+    let mut split = SplitOperator::start().await;
+    split.operators.start_gateways(1..4).await;
+    for name in INGEST_NAMES.into_iter().chain(SYNC_NAMES) {
+        split.wait_for_process(name).await;
+    }
+    for name in ["ingest-0a", "ingest-0b", "ingest-1b", "sync-a", "sync-b"] {
+        split.processes.remove(name);
+        split.assert_pays().await;
+        split.assert_reads_match().await;
+        split.operators.wait_for_tables().await;
+        for other in SYNC_NAMES.into_iter().filter(|other| *other != name) {
+            split.wait_for_process(other).await;
+        }
+        // The first transaction is in the archives only, and the last one came through the feed.
+        let blocks = split.operators.network.ledger.chains[&SHARD_CHAIN]
+            .blocks
+            .iter();
+        let indexes = [
+            0,
+            blocks
+                .map(|block| block.body.transactions().len())
+                .sum::<usize>()
+                - 1,
+        ];
+        let peer = &split.operators.gateways[1].as_ref().unwrap().client;
+        split
+            .operators
+            .assert_finds(split.client(), DEFAULT_PEERS, &indexes)
+            .await;
+        split
+            .operators
+            .assert_finds(peer, [0, 2, 3], &indexes)
+            .await;
+        split.start_process(name).await;
+        split.wait_for_process(name).await;
+        wait_until(async || {
+            let health = split.client().get_health().await.unwrap();
+            (!health.has_problem("upstream_unreachable")).then_some(())
+        })
+        .await;
+    }
+    assert!(
+        !split
+            .operators
+            .network
+            .directory
+            .path()
+            .join("serving")
+            .exists()
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_new_serving_process_answers_for_a_stopped_shard_and_reports_a_lost_partition() {
+    let mut split = SplitOperator::start().await;
+    split.operators.start_gateways([1]).await;
+    for name in INGEST_NAMES {
+        split.wait_for_process(name).await;
+    }
+    split.start_process("serving").await;
+    split.assert_reads_match().await;
+
+    split
+        .processes
+        .retain(|name, _| !name.starts_with("ingest-1"));
+    split.assert_pays().await;
+    let result = (split.client()).get_blocks(ChainId::Shard(OTHER_SHARD), 1, Duration::ZERO);
+    assert!(matches!(result.await, Err(ApiError::NotFound { .. })));
+    wait_until(async || {
+        let health = split.client().get_health().await.unwrap();
+        (health.lists_subject("upstream_unreachable", "ingest_urls[2]")).then_some(())
+    })
+    .await;
+    let tips = split.client().list_chain_tips().await.unwrap();
+    assert!(tips.len() == 3 && tips.iter().all(|tip| tip.claimed_height.is_none()));
+}
+
+#[tokio::test]
+async fn the_feed_is_only_for_the_own_operator() {
+    let mut operators = OperatorNetwork::create(start_query_network()).await;
+    operators.start_gateways([0]).await;
+    let server = ServerId::Gateway(derive_operator_key(0).public_key());
+    for (operator_index, expected) in [(None, false), (Some(1), false), (Some(0), true)] {
+        let credentials = operator_index.map(|index| Credentials {
+            key: derive_operator_key(index),
+            server,
+        });
+        let options = ClientOptions {
+            credentials,
+            ..Default::default()
+        };
+        let client = (operators.network).create_client(
+            &format!("http://{}", operators.entry_gateway().address),
+            &options,
+        );
+        let subscription =
+            (client.transport()).open_stream("/shardnote.v1.Ingest/Subscribe", Default::default());
+        assert_eq!(subscription.await.is_ok(), expected);
+        // The frame of the root's first block.
+        let query = (7u8, ChainId::Root, 1..2u64);
+        let answer = client.call_with_payload::<Vec<u8>>(
+            "/shardnote.v1.Ingest/Read",
+            &query,
+            Duration::ZERO,
+        );
+        let frame = answer
+            .await
+            .map(|data| Payload { data: data.into() }.decode_frame().unwrap());
+        assert_eq!(frame.is_ok_and(|frame| frame.len() == 1), expected);
+    }
+}
+
+#[tokio::test]
+async fn a_missing_or_unused_key_of_a_role_is_an_error() {
+    let operators = OperatorNetwork::create(MockNetwork::start()).await;
+    let rows: [(fn(&mut GatewayConfig), _); _] = [
+        (
+            |config| config.key_file = None,
+            r#"role="serving" needs the key key_file"#,
+        ),
+        (
+            |config| config.ingest_urls.clear(),
+            r#"role="serving" needs the key ingest_urls"#,
+        ),
+        (
+            |config| config.data_directory = "data".into(),
+            r#"role="serving" does not use the key data_directory; remove it"#,
+        ),
+        (
+            |config| config.followed_shards = Some(vec![SHARD]),
+            r#"role="serving" does not use the key followed_shards; remove it"#,
+        ),
+        (
+            |config| config.role = GatewayRole::Sync,
+            r#"role="sync" needs the key data_directory"#,
+        ),
+        (
+            |config| config.ingest_urls[0] = "ingest".into(),
+            "an entry of ingest_urls or sync_urls is unusable",
+        ),
+    ];
+    for (edit, expected) in rows {
+        let urls = vec![format!(
+            "http://{}",
+            operators.network.build_config().listen_address
+        )];
+        let mut config = GatewayConfig {
+            role: GatewayRole::Serving,
+            key_file: Some(operators.write_key_file(0)),
+            data_directory: Default::default(),
+            ingest_urls: urls.clone(),
+            sync_urls: urls,
+            ..operators.network.build_config()
+        };
+        edit(&mut config);
+        assert_eq!(
+            open_gateway(config).await.err().unwrap().to_string(),
+            expected
+        );
+    }
+}
