@@ -23,6 +23,8 @@ const FIRST_OVERLOAD_DELAY: Duration = Duration::from_millis(50);
 
 pub struct Gateway {
     pub client: GatewayClient,
+    /// Has its own connection, so that no other response waits behind a chunk of a proving key.
+    pub download_client: GatewayClient,
     pub url: String,
     /// See [`crate::platform::Connector::get_proxy_timeout`].
     pub proxy_timeout: Duration,
@@ -141,11 +143,13 @@ impl Gateways {
         let mut distinct_urls = HashSet::new();
         urls.retain(|url| distinct_urls.insert(normalize_url(url)));
         let gateways = urls.into_iter().map(|url| {
-            let transport = platform.connector.create_transport(&url, genesis.id());
-            let transport = transport.map_err(WalletError::GatewayConfiguration)?;
+            let create_client = || match platform.connector.create_transport(&url, genesis.id()) {
+                Ok(transport) => Ok(GatewayClient::from_transport(transport, genesis.id())),
+                Err(error) => Err(WalletError::GatewayConfiguration(error)),
+            };
             Ok(Arc::new(Gateway {
-                client: GatewayClient::from_transport(transport, genesis.id())
-                    .with_committees(committees),
+                client: create_client()?.with_committees(committees),
+                download_client: create_client()?,
                 url,
                 proxy_timeout: platform.connector.get_proxy_timeout(),
                 clock: Arc::clone(&platform.clock),
@@ -176,7 +180,7 @@ impl Gateways {
             .sort_by_cached_key(|gateway| urls.iter().position(|url| gateway.has_url(url)));
     }
 
-    /// Returns the bytes of unary responses from all gateways.
+    /// Returns the bytes of unary responses from all gateways, except those of proving keys.
     pub fn count_received_bytes(&self) -> u64 {
         let transports = self.0.iter().map(|gateway| gateway.client.transport());
         transports

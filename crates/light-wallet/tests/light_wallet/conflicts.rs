@@ -10,7 +10,6 @@ use shardnote_protocol::{
 };
 use shardnote_wallet_core::{
     PaymentState, PaymentStatus::Settled, SyncState, WaitTarget, WalletError, platform::Connector,
-    setup::KeySource,
 };
 
 use crate::{
@@ -54,21 +53,7 @@ impl Scenario {
     /// Without `has_record`, the nodes have forgotten the old branch without notice.
     async fn start(kind: WalletKind, has_record: bool) -> Self {
         let world = World::start().await;
-        let shard = HOME_SHARD;
-        let new_wallet = world.prepare_wallet(KeySource::New { kind, shard }).await;
-        let unaffected =
-            (world.restore_mnemonic(new_wallet.mnemonic.unwrap(), ReadMethod::Query)).await;
-        unaffected.sync().await.unwrap();
-        let request = unaffected.read_default_request().await.unwrap();
-        match request.tag_key {
-            Some(_) => world.save_income(HOME_SHARD, &request, 100),
-            None => world.save_transactions([
-                world.build_transaction(HOME_SHARD, vec![request.plan_output(100)])
-            ]),
-        }
-        world.wait_for_epochs(2).await;
-        unaffected.sync().await.unwrap();
-
+        let unaffected = world.create_funded_wallet_of(kind, 100).await;
         let old_branch = world.fork_ledger();
         if has_record {
             let chains = &mut world.lock_ledger().chains;

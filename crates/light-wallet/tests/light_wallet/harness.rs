@@ -4,7 +4,7 @@ use std::{
     collections::{BTreeMap, HashSet},
     ops::Deref,
     sync::{
-        Arc, Mutex, MutexGuard,
+        Arc, Mutex, MutexGuard, OnceLock,
         atomic::{AtomicI64, Ordering},
     },
     time::Duration,
@@ -66,6 +66,8 @@ pub struct World {
     pub clock_offset_ms: AtomicI64,
     /// How long the next load of a proving key takes.
     pub key_download_time: Mutex<Option<Duration>>,
+    /// Devices download the proving key of this shape from their gateways.
+    pub downloaded_shape: OnceLock<Shape>,
     ledger: Mutex<Ledger>,
     faults: Mutex<[Option<Fault>; OPERATOR_COUNT]>,
     calls: Mutex<Vec<Call>>,
@@ -134,6 +136,7 @@ impl World {
             hidden_commitments: Mutex::default(),
             clock_offset_ms: AtomicI64::default(),
             key_download_time: Mutex::default(),
+            downloaded_shape: OnceLock::new(),
             ledger: Mutex::new(Ledger::new(test_network)),
             faults: Mutex::default(),
             calls: Mutex::default(),
@@ -163,6 +166,7 @@ impl World {
             hidden_commitments: Mutex::default(),
             clock_offset_ms: AtomicI64::default(),
             key_download_time: Mutex::default(),
+            downloaded_shape: OnceLock::new(),
             ledger: Mutex::new(self.lock_ledger().copy_chains()),
             faults: Mutex::default(),
             calls: Mutex::default(),
@@ -405,6 +409,23 @@ impl World {
         self.create_device(keys, ReadMethod::Query, None).await
     }
 
+    /// Returns a synced wallet of `kind` with one note of `value` from its own shard.
+    pub async fn create_funded_wallet_of(self: &Arc<Self>, kind: WalletKind, value: u64) -> Device {
+        let shard = HOME_SHARD;
+        let keys = KeySource::New { kind, shard };
+        let device = self.create_device(keys, ReadMethod::Query, None).await;
+        let request = device.read_default_request().await.unwrap();
+        match kind {
+            WalletKind::Light => self.save_income(shard, &request, value),
+            WalletKind::Scan => self.save_transactions([
+                self.build_transaction(shard, vec![request.plan_output(value)])
+            ]),
+        }
+        self.wait_for_epochs(2).await;
+        device.sync().await.unwrap();
+        device
+    }
+
     /// Returns a synced wallet with one note of `value`.
     pub async fn create_funded_wallet(self: &Arc<Self>, value: u64) -> Device {
         let device = self.create_wallet().await;
@@ -543,9 +564,12 @@ impl Executor for Host {
 impl Prover for Host {
     fn load_key<'a>(
         &'a self,
-        _: Shape,
-        _: BoxFuture<'a, Result<Vec<u8>>>,
+        shape: Shape,
+        download_key: BoxFuture<'a, Result<Vec<u8>>>,
     ) -> BoxFuture<'a, Result<()>> {
+        if self.0.downloaded_shape.get() == Some(&shape) {
+            return Box::pin(async { download_key.await.map(drop) });
+        }
         let download_time = self.0.key_download_time.lock().unwrap().take();
         Box::pin(async move {
             if let Some(duration) = download_time {

@@ -10,6 +10,7 @@ mod gateway;
 mod harness;
 mod interleavings;
 mod issuing;
+mod key_downloads;
 mod ledger;
 mod model;
 mod observer;

@@ -13,8 +13,11 @@ use crate::{
 
 /// The first chunk after each failure. It takes 8 s at the slowest supported rate.
 const MIN_CHUNK_BYTES: u64 = 32 << 10;
-/// Chunks are sized to take this long, so a failure loses little, and other calls wait little.
+/// Chunks are sized to take this long, so a failure loses little.
 const TARGET_CHUNK_DURATION: Duration = Duration::from_secs(2);
+/// While the wallet makes other calls, a chunk takes only this much longer than the fastest one. Those
+/// calls wait that long for each response if all connections share one queue.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(200);
 const MAX_CHUNK_GROWTH: u64 = 4;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -104,16 +107,25 @@ impl KeyDownload<'_> {
         gateway: Arc<Gateway>,
         key: &mut PartialKey,
     ) -> Result<(), AttemptError> {
-        let (clock, mut chunk_size) = (&self.payer.context.clock, MIN_CHUNK_BYTES);
+        let (clock, gateways) = (&self.payer.context.clock, &self.payer.context.gateways);
+        let (mut chunk_size, mut min_duration) = (MIN_CHUNK_BYTES, Duration::MAX);
+        let (mut other_byte_count, mut shared_until) = (0, Duration::ZERO);
         loop {
             let (offset, started_at) = (key.contents.len() as u64, clock.monotonic_time());
-            let request = || {
-                gateway
-                    .client
-                    .get_proving_key_chunk(self.shape, offset, chunk_size)
-            };
+            let client = &gateway.download_client;
+            let request = || client.get_proving_key_chunk(self.shape, offset, chunk_size);
             let chunk = gateway.retry_while_overloaded(request).await?;
-            chunk_size = select_chunk_size(chunk_size, clock.measure_since(started_at));
+            let (now, duration) = (clock.monotonic_time(), clock.measure_since(started_at));
+            min_duration = min_duration.min(duration);
+            if gateways.count_received_bytes() != other_byte_count {
+                other_byte_count = gateways.count_received_bytes();
+                shared_until = now + TARGET_CHUNK_DURATION;
+            }
+            let target_duration = match now < shared_until {
+                true => min_duration + MAX_QUEUE_DELAY,
+                false => TARGET_CHUNK_DURATION,
+            };
+            chunk_size = select_chunk_size(chunk_size, duration, target_duration);
             (self.payer.prover)
                 .write_partial_key(self.shape, offset, chunk.data.to_vec())
                 .await?;
@@ -133,9 +145,9 @@ impl KeyDownload<'_> {
     }
 }
 
-fn select_chunk_size(last_size: u64, last_duration: Duration) -> u64 {
-    let size = last_size * TARGET_CHUNK_DURATION.as_millis() as u64
-        / (last_duration.as_millis() as u64).max(1);
+fn select_chunk_size(last_size: u64, last_duration: Duration, target_duration: Duration) -> u64 {
+    let size =
+        last_size * target_duration.as_millis() as u64 / (last_duration.as_millis() as u64).max(1);
     size.clamp(
         MIN_CHUNK_BYTES,
         MAX_FILE_CHUNK_BYTES.min(last_size * MAX_CHUNK_GROWTH),
@@ -155,7 +167,11 @@ mod tests {
             (1024, 260_000, 32),
         ] {
             assert_eq!(
-                select_chunk_size(last_kib << 10, Duration::from_millis(last_ms)),
+                select_chunk_size(
+                    last_kib << 10,
+                    Duration::from_millis(last_ms),
+                    TARGET_CHUNK_DURATION
+                ),
                 expected_kib << 10
             );
         }
