@@ -127,7 +127,8 @@ export const chinese: Messages = {
     empty_id: "请输入名称。",
     funds_locked: "上一笔付款仍在处理中，请在到账后重试。",
     gateways_failed: "无法连接网络。请检查连接后重试。",
-    history_conflict: "网络记录与此钱包保存的记录不一致，请联系合作社。",
+    history_conflict:
+      "网络已撤销此钱包见过的区块，其付款记录和余额可能有误。请从此设备移除钱包，再用助记词恢复。",
     insufficient_private_funds: "余额不足以支付金额和手续费。",
     invalid_amount: "请输入金额，例如 1250.50。最多两位小数，不要使用千位分隔符。",
     invalid_network: "此网站的网络文件缺失或无效，请联系合作社。",

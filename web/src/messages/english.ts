@@ -137,7 +137,8 @@ export const english = {
     empty_id: "Enter a name.",
     funds_locked: "An earlier payment is still pending. Try again when it has settled.",
     gateways_failed: "The network cannot be reached. Check your connection and try again.",
-    history_conflict: "The network contradicts what this wallet has seen. Contact your cooperative.",
+    history_conflict:
+      "The network has undone blocks that this wallet had seen, so its payments and balance may be wrong. Remove the wallet from this device, and restore it with your recovery words.",
     insufficient_private_funds: "Your balance does not cover the amount and the fee.",
     invalid_amount: "Enter an amount such as 1250.50, with at most 2 decimals and no thousands separator.",
     invalid_network: "This site's network file is missing or invalid. Contact your cooperative.",

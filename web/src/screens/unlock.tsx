@@ -29,7 +29,13 @@ export function Stopped({ failure }: { failure: Failure }) {
   return (
     <Screen title={messages.value.stoppedTitle} hasLogo onBack={null}>
       <FailureNotice failure={failure} />
-      <Form submitLabel={messages.value.reopen} onSubmit={lockWallet} />
+      {failure.code === "history_conflict" ? (
+        <a class="button" href={formatRoute("remove")}>
+          {messages.value.removeTitle}
+        </a>
+      ) : (
+        <Form submitLabel={messages.value.reopen} onSubmit={lockWallet} />
+      )}
     </Screen>
   );
 }

@@ -67,6 +67,8 @@ export class SyncSchedule {
       return true;
     } catch (error) {
       const failure = convertToFailure(error);
+      // Rule WALLET-4: the page must stop showing the stored balance and payments.
+      if (failure.code === "history_conflict") this.report({ fatalFailure: failure });
       const syncFailure = failure.code === "gateways_failed" ? undefined : failure;
       this.report({ isSyncing: false, connection: "offline", syncFailure });
       return false;

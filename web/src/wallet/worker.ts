@@ -116,7 +116,12 @@ const api = {
     const key = await deriveKey(passphrase, await readHeader());
     const records = await claimRecords();
     if (records.length === 0) throw { code: "corrupt" } satisfies Failure;
-    await startWallet(await WebWallet.open(host, new Prover(), key, records, networkText));
+    const opening = WebWallet.open(host, new Prover(), key, records, networkText);
+    await startWallet(
+      await opening.catch((error) =>
+        error?.code === "history_conflict" ? stopWallet(error) : Promise.reject(error),
+      ),
+    );
   },
 
   async changePassphrase(oldPassphrase: string, newPassphrase: string): Promise<void> {
