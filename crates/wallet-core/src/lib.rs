@@ -74,8 +74,9 @@ pub mod types {
         requests::{RequestEntry, RequestTerms},
         revision::PlanDigest,
         spend::{
-            ActivePayment, PaymentEvent, PaymentOptions, PaymentOutcome, ProvenTransaction, Quote,
-            Recovery, Sweeper, Transfer, TransferAmount, WaitTarget,
+            ActivePayment, ConfirmedPayment, PaymentEvent, PaymentOptions, PaymentOutcome,
+            PaymentReview, ProvenTransaction, Quote, Recovery, Sweeper, Transfer, TransferAmount,
+            WaitTarget,
         },
         status::{Direction, Outcome, PaymentKind, PaymentState, PaymentStatus, RequestStatus},
         store::{ChainLag, Finality, HistoryQuery, Lifetime, PartSelector, SyncState},

@@ -74,6 +74,9 @@ Note: this light wallet of an earlier release is now a scan wallet, with all its
 To use a light wallet again, `create --light` a new one, `send --all` to it, and replace your requests.
 Old requests still pay this wallet, so keep its mnemonic. The new wallet does not know its payment ids.";
 
+pub(super) const WHOLE_BALANCE_NOTICE: &str =
+    "Note: the payee learns your whole balance, so use --all only for a wallet of your own.";
+
 /// Shown with each standing request of a light wallet.
 pub(super) const STANDING_REQUEST_WARNING: &str = "\
 warning: give this request to one payer only, and never publish it: its holders can see when it is paid.";

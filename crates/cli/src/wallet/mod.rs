@@ -1,6 +1,7 @@
 //! `shardnote wallet`: arguments in, library calls, reports out. `docs/wallet.md` describes it.
 
 mod account;
+mod confirmation;
 mod disclosure;
 mod error_codes;
 mod messages;

@@ -16,14 +16,16 @@ use shardnote_protocol::{
     text::{Memo, PaymentId},
 };
 use shardnote_wallet::{
-    Callback, ErrorKind, Operation, Outcome, PaymentEvent, PaymentOptions, PaymentOutcome,
-    PaymentRequest, PaymentState, PaymentStatus, Quote, Transfer, TransferAmount, WaitTarget,
-    Wallet, WalletError, generate_payment_id,
+    Callback, ConfirmedPayment, ErrorKind, Operation, Outcome, PaymentEvent, PaymentOptions,
+    PaymentOutcome, PaymentRequest, PaymentState, PaymentStatus, Quote, Transfer, TransferAmount,
+    WaitTarget, Wallet, WalletError, generate_payment_id,
 };
 
 use super::{
     account::sync_or_read_stored_state,
+    confirmation::confirm_transfer,
     error_codes,
+    messages::WHOLE_BALANCE_NOTICE,
     progress::ProgressPrinter,
     results::{Failure, LookupResult, PaymentResult, build_report},
     results::{describe_revision, merge_json},
@@ -49,6 +51,9 @@ pub(super) struct SendArguments {
     /// Print the amount and the fees, and pay nothing
     #[arg(long = "dry-run")]
     is_dry_run: bool,
+    /// Print the amount and the fees, and ask before paying; the proof is made meanwhile
+    #[arg(long = "confirm", conflicts_with = "is_dry_run")]
+    needs_confirmation: bool,
     #[command(flatten)]
     common: WaitArguments,
 }
@@ -133,7 +138,9 @@ enum WaitArgument {
 impl SendArguments {
     pub async fn send_private(self, wallet: &Wallet) -> Result<Report> {
         let _active = match &self.id {
-            Some(id) if !self.is_dry_run => Some(wallet.begin_payment(id).await?),
+            Some(id) if !self.is_dry_run && !self.needs_confirmation => {
+                Some(wallet.begin_payment(id).await?)
+            }
             _ => None,
         };
         let is_id_implicit = self.id.is_none();
@@ -154,6 +161,14 @@ impl SendArguments {
         let options = self
             .common
             .build_options(ProgressPrinter::default().to_callback());
+        if self.needs_confirmation {
+            let options = PaymentOptions {
+                is_id_implicit,
+                ..options
+            };
+            let payment = confirm_transfer(wallet, transfer, &options).await?;
+            return (self.common.pay_request(wallet, payment, is_id_implicit)).await;
+        }
         let (request, amount) = wallet.prepare_transfer(transfer, &options).await?;
         if self.is_dry_run || self.sends_all {
             let quote = wallet.quote_request(&request, amount, &options).await?;
@@ -164,14 +179,12 @@ impl SendArguments {
                 return Ok(Report::new(json, text));
             }
             print_progress(&text);
-            print_progress(
-                "Note: the payee learns your whole balance, so use --all only for a wallet of your own.",
-            );
+            print_progress(WHOLE_BALANCE_NOTICE);
         } else if self.amount.is_none() {
             print_progress(&format!("The request is for {amount}."));
         }
         self.common
-            .pay_request(wallet, request, is_id_implicit)
+            .pay_request(wallet, request.into(), is_id_implicit)
             .await
     }
 }
@@ -268,14 +281,15 @@ impl WaitArguments {
             id: id.unwrap_or_else(generate_payment_id),
             operation,
         };
-        self.pay_request(wallet, request, is_id_implicit).await
+        self.pay_request(wallet, request.into(), is_id_implicit)
+            .await
     }
 
     /// Fails unless the payment reaches the requested status, and reports its id either way.
     async fn pay_request(
         self,
         wallet: &Wallet,
-        request: PaymentRequest,
+        payment: ConfirmedPayment,
         is_id_implicit: bool,
     ) -> Result<Report> {
         let options = PaymentOptions {
@@ -289,7 +303,7 @@ impl WaitArguments {
             unprinted_report = report.print().is_err().then_some(report);
             unprinted_report.is_none()
         };
-        match (wallet.pay_and_deliver(&request, &options, interrupt, print_outcome)).await {
+        match (wallet.pay_confirmed(payment, &options, interrupt, print_outcome)).await {
             Ok(outcome) => Ok(unprinted_report.unwrap_or_else(|| {
                 Report::already_printed().with_success(describe_failure(outcome.status).is_none())
             })),

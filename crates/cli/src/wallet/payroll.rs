@@ -252,13 +252,8 @@ fn describe_plan(plan: &PayrollResult, reading: &Reading) -> String {
 }
 
 fn ask_for_confirmation() -> Result<()> {
-    print_progress("Pay? [y/N]");
-    let mut answer = String::new();
-    io::stdin()
-        .read_line(&mut answer)
-        .context("cannot read the answer from stdin")?;
     ensure!(
-        ["y", "yes"].contains(&answer.trim().to_lowercase().as_str()),
+        super::confirmation::read_confirmation()?,
         "the payroll was not confirmed, and nothing was paid{}",
         if io::stdin().is_terminal() {
             ""

@@ -2,6 +2,7 @@
 
 mod batch;
 mod clear;
+mod confirm;
 mod guard;
 mod key_download;
 mod options;
@@ -19,12 +20,14 @@ use shardnote_protocol::keys::SpendingKey;
 pub(crate) use self::{
     batch::{finish_pending_transactions, run_batch, wait_for_sweeps},
     clear::verify_transfers,
+    confirm::{prove_until_confirmed, review_transfer},
     pay::{ActiveIds, add_payment_state, pay, read_single_state},
     recover::recover_notes,
     transfer::{prepare_transfer, quote_transfer, select_payment_id},
     wait::{has_conflict, wait_for_payment, wait_until_saved, wait_until_saved_since},
 };
 pub use self::{
+    confirm::{ConfirmedPayment, PaymentReview},
     options::{PaymentEvent, PaymentOptions, WaitTarget},
     pay::{ActivePayment, PaymentOutcome},
     prove::ProvenTransaction,

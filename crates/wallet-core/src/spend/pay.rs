@@ -9,7 +9,7 @@ use futures::future::{Either, select};
 use shardnote_protocol::text::PaymentId;
 
 use super::{
-    ConflictCounter, Payer, PaymentEvent, PaymentOptions,
+    ConfirmedPayment, ConflictCounter, Payer, PaymentEvent, PaymentOptions, ProvenTransaction,
     clear::{find_unverified_transfer, verify_interrupted_transfers, verify_transfers},
     guard::{check_interrupted_payments, record_shown_result},
     transfer::prove_with_current_amount,
@@ -100,13 +100,13 @@ struct CallState<'a> {
 /// `deliver` gets the result, and tells whether the user has it.
 pub(crate) async fn pay(
     payer: &Payer,
-    request: &PaymentRequest,
+    ConfirmedPayment { request, proof }: ConfirmedPayment,
     options: &PaymentOptions,
     interrupt: impl Future<Output = ()>,
     deliver: impl FnOnce(&PaymentOutcome) -> bool,
 ) -> Result<PaymentOutcome> {
     let mut state = CallState::default();
-    let payment = make_payment(payer, request, options, &mut state);
+    let payment = make_payment(payer, &request, proof, options, &mut state);
     let result = match select(pin!(interrupt), pin!(payment)).await {
         Either::Left(_) => Err(WalletError::Interrupted),
         Either::Right((result, _)) => result,
@@ -171,6 +171,7 @@ pub(crate) async fn add_payment_state(
 async fn make_payment<'a>(
     payer: &'a Payer,
     request: &PaymentRequest,
+    mut early_proof: Option<ProvenTransaction>,
     options: &PaymentOptions,
     call: &mut CallState<'a>,
 ) -> Result<PaymentOutcome> {
@@ -178,7 +179,10 @@ async fn make_payment<'a>(
     let mut conflicts = ConflictCounter::default();
     loop {
         call.stored_id = None;
-        let proven = prove_with_current_amount(payer, &mut request, options).await?;
+        let proven = match early_proof.take() {
+            None => prove_with_current_amount(payer, &mut request, options).await?,
+            proven => proven,
+        };
         let started_at = payer.context.clock.monotonic_time();
         let id = proven
             .as_ref()

@@ -160,6 +160,16 @@ pub(crate) async fn quote_transfer(
     options: &PaymentOptions,
 ) -> Result<Quote> {
     finish_pending_transactions(payer, options).await?;
+    quote_stored_notes(payer, id, operation, amount).await
+}
+
+/// Like [`quote_transfer`], without a request.
+pub(super) async fn quote_stored_notes(
+    payer: &Payer,
+    id: &PaymentId,
+    operation: Option<&Operation>,
+    amount: Amount,
+) -> Result<Quote> {
     if let Some(operation) = operation.cloned() {
         let request = PaymentRequest {
             id: id.clone(),

@@ -1,0 +1,129 @@
+//! A payment is priced without a sync, proved during its confirmation, and submitted on Pay.
+
+use std::{future::pending, time::Duration};
+
+use shardnote_protocol::{chain::ChainId, keys::WalletKind, request::RequestKind};
+use shardnote_wallet_core::{
+    ConfirmedPayment, PaymentOptions, PaymentStatus, Transfer, TransferAmount, WalletError,
+};
+
+use crate::harness::*;
+
+/// Reviews a payment of `amount` to another shard, and answers `is_confirmed` after `delay`.
+async fn answer_review(
+    device: &Device,
+    amount: u64,
+    delay: Duration,
+    is_confirmed: bool,
+) -> Option<ConfirmedPayment> {
+    let transfer = Transfer {
+        id: "lunch".parse().unwrap(),
+        payee: device.world.create_payee(REMOTE_SHARD),
+        amount: TransferAmount::Exact(amount),
+        memo: Default::default(),
+    };
+    let options = PaymentOptions::default();
+    let review = device.review_transfer(transfer, &options).await.unwrap();
+    let confirmation = async {
+        tokio::time::sleep(delay).await;
+        is_confirmed
+    };
+    (device.prove_until_confirmed(review, &options, confirmation)).await
+}
+
+async fn pay_confirmed(
+    device: &Device,
+    payment: ConfirmedPayment,
+) -> Result<PaymentStatus, WalletError> {
+    let options = PaymentOptions::default();
+    let outcome = device.pay_confirmed(payment, &options, pending(), |_| true);
+    Ok(outcome.await?.status)
+}
+
+fn take_methods(world: &World) -> Vec<&'static str> {
+    world.take_calls().iter().map(|call| call.method).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn reopened_wallet_pays_with_one_call_before_pay_and_one_after() {
+    // The first delay ends during the proof.
+    for delay in [EPOCH / 10, 2 * EPOCH] {
+        let world = World::start().await;
+        let phone = world.create_funded_wallet(100).await.open_again();
+        world.wait_for_epochs(50).await;
+        world.take_calls();
+        assert_eq!(phone.get_balance().await.unwrap().private.0, 100);
+        let payment = answer_review(&phone, 10, delay, true).await.unwrap();
+        assert!(payment.proof.is_some());
+        assert_eq!(take_methods(&world), ["GetSpendContext"]);
+        let status = pay_confirmed(&phone, payment).await.unwrap();
+        assert_eq!(status, PaymentStatus::Settled);
+        assert_eq!(take_methods(&world), ["SubmitAndFollow"]);
+        assert_eq!(phone.sync_and_verify().await, 90 - FEE);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn declined_payment_is_neither_stored_nor_submitted() {
+    for kind in [WalletKind::Scan, WalletKind::Light] {
+        let world = World::start().await;
+        let device = world.create_funded_wallet_of(kind, 100).await;
+        for delay in [EPOCH / 10, 2 * EPOCH, 15 * EPOCH, 60 * EPOCH] {
+            assert!(answer_review(&device, 10, delay, false).await.is_none());
+            device.sync().await.unwrap();
+            assert!(
+                !take_methods(&world)
+                    .iter()
+                    .any(|method| method.starts_with("Submit"))
+            );
+            assert_eq!(
+                device.read_history().await,
+                ["incoming private 100 settled"]
+            );
+        }
+        let status = device.pay_member("lunch", REMOTE_SHARD, 100 - FEE).await;
+        assert_eq!(status, PaymentStatus::Settled);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn sweeps_wait_for_the_confirmation() {
+    let world = World::start().await;
+    let phone = world.create_wallet().await;
+    let request = phone.issue_request(RequestKind::Standing).await;
+    (0..10).for_each(|_| world.save_income(HOME_SHARD, &request, 10));
+    world.wait_for_epochs(2).await;
+    // The wallet knows none of these notes, so the review syncs.
+    let payment = answer_review(&phone, 95, 5 * EPOCH, true).await.unwrap();
+    assert!(!take_methods(&world).contains(&"SubmitAndFollow"));
+    let status = pay_confirmed(&phone, payment).await.unwrap();
+    assert_eq!(status, PaymentStatus::Settled);
+    assert_eq!(phone.sync_and_verify().await, 5 - 2 * FEE);
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_confirmation_has_a_new_proof_and_sees_a_new_outage() {
+    let world = World::start().await;
+    let phone = world.create_funded_wallet(100).await;
+    let payment = answer_review(&phone, 10, 15 * EPOCH, true).await;
+    assert!(payment.unwrap().proof.is_some());
+
+    world.cut_off_chains(&[ChainId::Shard(REMOTE_SHARD)]);
+    let payment = answer_review(&phone, 10, 15 * EPOCH, true).await.unwrap();
+    let error = pay_confirmed(&phone, payment).await.unwrap_err();
+    assert_eq!(error.code(), "chain_behind");
+}
+
+#[tokio::test(start_paused = true)]
+async fn early_proof_pays_nothing_that_another_device_has_paid() {
+    for kind in [WalletKind::Scan, WalletKind::Light] {
+        let world = World::start().await;
+        let phone = world.create_funded_wallet_of(kind, 100).await;
+        let tablet = phone.copy_database();
+        let payment = answer_review(&phone, 10, EPOCH, true).await.unwrap();
+        tablet.pay_member("lunch", REMOTE_SHARD, 10).await;
+        let status = pay_confirmed(&phone, payment).await.unwrap();
+        assert_eq!(status, PaymentStatus::Settled);
+        assert_eq!(phone.get_balance().await.unwrap().private.0, 90 - FEE);
+    }
+}
