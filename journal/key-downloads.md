@@ -23,6 +23,17 @@ The default timeout does not end a download that advances, because a first payme
 
 **Cost.** A client process that is stopped but whose kernel answers now keeps an idle connection until the server needs its slot.
 
-**Open.** A payment through `serve` during a sweep's download at 300 kB/s settled when this design landed. After the read fence and the
-other wallet changes it got no response in 3 of 3 runs, while the wallet was not stale and had no record of the payment. An untested
-guess is that its requests queue behind chunks of 2 s on the shared connection.
+## Other calls during a download
+
+**Problem.** A payment through `serve` during a sweep's download at 300 kB/s got no response within 50 s. Every response waited behind a
+chunk of 2 s on the one connection. A poll has three round trips in sequence, a submission times out after 2 epochs, and a sync that takes
+over 3 epochs starts another round.
+
+| Option | Verdict |
+|---|---|
+| A second connection | Kept. It is enough where each connection has its own queue, but not behind one deep queue, and a browser chooses its own connections |
+| Chunks of 0.2 s always | At a round trip of 0.3 s they shrink to the minimum, and the key takes minutes (derived) |
+| Chunks of the fastest chunk's duration plus 0.2 s, while other calls receive data | Kept. An idle wallet still uses chunks of 2 s |
+
+With both, that payment took 0.9 s on a devnet with real proofs, against 0.7 s without a download (one run). Behind one shared queue it
+takes 2.2 s in simulated time.
