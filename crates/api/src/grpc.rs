@@ -13,6 +13,7 @@ use hyper_util::rt::TokioIo;
 use shardnote_protocol::chain::NetworkId;
 use tokio::time::sleep;
 use tokio_socks::tcp::Socks5Stream;
+use tokio_util::io::{InspectReader, InspectWriter};
 use tonic::body::Body;
 use tonic::service::interceptor::InterceptedService;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
@@ -49,7 +50,28 @@ pub struct ClientOptions {
     pub socks5_proxy: Option<String>,
     /// Authenticates every request as an operator's, which then has its own quota on the server.
     pub credentials: Option<Credentials>,
+    /// Counts the TCP payload of both directions, unless `socks5_proxy` is set.
+    pub tcp_byte_counter: Option<ByteCounter>,
 }
+
+/// A number of bytes. Clones share it, and only they are equal.
+#[derive(Clone, Debug, Default)]
+pub struct ByteCounter(Arc<AtomicU64>);
+
+impl ByteCounter {
+    /// Returns the bytes so far.
+    pub fn byte_count(&self) -> u64 {
+        self.0.load(Ordering::Relaxed)
+    }
+}
+
+impl PartialEq for ByteCounter {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
+impl Eq for ByteCounter {}
 
 impl Default for ClientOptions {
     fn default() -> Self {
@@ -59,6 +81,7 @@ impl Default for ClientOptions {
             ca_certificate_pem: None,
             socks5_proxy: None,
             credentials: None,
+            tcp_byte_counter: None,
         }
     }
 }
@@ -178,7 +201,16 @@ pub(crate) fn create_connection(
             let mut connector = HttpConnector::new_with_resolver(tower::service_fn(resolve_name));
             connector.enforce_http(false);
             connector.set_nodelay(true);
-            connector
+            let counter = options.tcp_byte_counter.clone();
+            let count_bytes = move |bytes: &[u8]| {
+                if let Some(ByteCounter(count)) = &counter {
+                    count.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+                }
+            };
+            MapResponse::new(connector, move |stream: TokioIo<tokio::net::TcpStream>| {
+                let reader = InspectReader::new(stream.into_inner(), count_bytes.clone());
+                TokioIo::new(InspectWriter::new(reader, count_bytes))
+            })
         }),
         Some(proxy) => endpoint.connect_with_connector_lazy(tower::service_fn(move |uri| {
             connect_through_proxy(proxy.clone(), uri, default_port)
@@ -248,7 +280,9 @@ pub(crate) async fn await_response<T>(
 
 /// The [`Transport`] of native programs.
 pub struct GrpcTransport {
-    connection: Mutex<Connection>,
+    /// `None` until a call needs it. A wallet uses few of its gateways, and a connection costs a task
+    /// and a TLS configuration.
+    connection: Mutex<Option<Connection>>,
     /// `None` if the connection belongs to another client.
     endpoint: Option<(String, NetworkId)>,
     options: ClientOptions,
@@ -256,29 +290,39 @@ pub struct GrpcTransport {
 }
 
 impl GrpcTransport {
-    /// Creates a transport that connects on first use. It must be called inside a Tokio runtime.
+    /// Creates a transport that connects on first use.
     pub fn new(
         url: &str,
         network_id: &NetworkId,
         options: &ClientOptions,
     ) -> Result<Self, ApiError> {
+        check_url(url)?;
         Ok(Self {
+            connection: Mutex::default(),
             endpoint: Some((url.into(), *network_id)),
-            ..Self::from_connection(create_connection(url, network_id, options)?, options)
+            options: options.clone(),
+            received_byte_count: Arc::default(),
         })
     }
 
     pub(crate) fn from_connection(connection: Connection, options: &ClientOptions) -> Self {
         Self {
-            connection: Mutex::new(connection),
+            connection: Mutex::new(Some(connection)),
             endpoint: None,
             options: options.clone(),
             received_byte_count: Arc::default(),
         }
     }
 
+    /// It must be called inside a Tokio runtime.
     fn clone_connection(&self) -> Connection {
-        self.connection.lock().expect("no holder panics").clone()
+        let mut connection = self.connection.lock().expect("no holder panics");
+        let open_connection = || {
+            let (url, network_id) = self.endpoint.as_ref().expect("a shared connection stays");
+            create_connection(url, network_id, &self.options)
+                .unwrap_or_else(|error| create_failing_connection(&error, network_id))
+        };
+        connection.get_or_insert_with(open_connection).clone()
     }
 
     /// Makes a unary call to another process of the own operator, which counts it against `client`.
@@ -335,10 +379,8 @@ impl Transport for GrpcTransport {
     }
 
     fn reconnect(&self) {
-        if let Some((url, network_id)) = &self.endpoint
-            && let Ok(connection) = create_connection(url, network_id, &self.options)
-        {
-            *self.connection.lock().expect("no holder panics") = connection;
+        if self.endpoint.is_some() {
+            *self.connection.lock().expect("no holder panics") = None;
         }
     }
 

@@ -10,8 +10,9 @@ use axum::Router;
 use axum::http::{StatusCode, header::CONTENT_TYPE};
 use axum::routing::get;
 use borsh::BorshSerialize;
+use nix::time::ClockId;
 use prometheus_client::encoding::text::encode_registry;
-use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
@@ -198,6 +199,10 @@ pub fn encode_health_metrics(prefix: &str, health: &Health, refusals: &RefusalLo
         "Refusals by limit and owner",
         refusal_counts,
     );
+    if let Ok(time) = ClockId::CLOCK_PROCESS_CPUTIME_ID.now() {
+        let seconds = ConstCounter::new(Duration::from(time).as_secs_f64());
+        registry.register("cpu_seconds", "The CPU time of the process", seconds);
+    }
     let mut text = String::new();
     encode_registry(&mut text, &registry).expect("writing to a String cannot fail");
     text

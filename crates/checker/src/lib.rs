@@ -9,6 +9,7 @@
 
 mod health;
 mod history;
+mod invoices;
 mod notes;
 mod progress;
 mod replicas;
@@ -26,6 +27,7 @@ use std::sync::Arc;
 
 pub use health::{HealthReport, HealthSubject};
 pub use history::{History, NEVER, Outcome, SealRecord, TransferRecord, UnhealthyInterval};
+pub use invoices::PayeeView;
 pub use replicas::{MIN_REPLICA_COUNT, Replica};
 pub use segment::CheckedSegment;
 pub use settlement::{NoteLocation, SpendableNote};
@@ -45,6 +47,7 @@ pub use votes::{Vote, VoteKind};
 pub use wallets::WalletReport;
 
 use self::{
+    invoices::InvoiceModel,
     notes::NoteTable,
     progress::ProgressLog,
     root::RootModel,
@@ -118,6 +121,7 @@ pub struct Checker {
     transfers: Vec<TransferRecord>,
     votes: VoteLog,
     wallets: WalletModel,
+    invoices: InvoiceModel,
     events: Vec<Event>,
     refusal_times_ms: BTreeSet<u64>,
 }
@@ -188,6 +192,7 @@ impl Checker {
             transfers: Vec::new(),
             votes: VoteLog::default(),
             wallets: WalletModel::default(),
+            invoices: InvoiceModel::default(),
             events: Vec::new(),
             refusal_times_ms: BTreeSet::new(),
             genesis,
@@ -337,6 +342,7 @@ impl Checker {
         }
         self.wallets
             .check_reports(&self.notes, &mut self.violations);
+        self.invoices.check_views(&mut self.violations);
         self.check_decided_batches();
         self.check_supply();
         History {

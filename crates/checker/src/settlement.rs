@@ -293,6 +293,7 @@ impl Checker {
             self.transfers[index].set_released(settled_ms, spendable.is_refund);
         }
         self.wallets.release_note(settled_ms, &spendable);
+        self.invoices.release_note(settled_ms, &spendable);
         self.events.push(Event::Spendable(Box::new(spendable)));
     }
 }

@@ -24,11 +24,15 @@ fn shorten_timeouts(options: ClientOptions) -> ClientOptions {
 }
 
 /// Returns a client of the gateway at `url`.
-pub fn connect_to_gateway(network: &Network, url: &str) -> Result<GatewayClient, ApiError> {
+pub fn connect_to_gateway(
+    network: &Network,
+    url: &str,
+    options: &ClientOptions,
+) -> Result<GatewayClient, ApiError> {
     GatewayClient::new(
         url,
         network.genesis.id(),
-        &shorten_timeouts(ClientOptions::default()),
+        &shorten_timeouts(options.clone()),
     )
 }
 

@@ -78,6 +78,8 @@ pub struct NetworkPlan<'a> {
     pub gateway_count: usize,
     /// With `None`, each operator runs one process with all roles.
     pub roles: Option<RoleCounts>,
+    /// Further operators, each of which runs one process with all roles. They are the last processes.
+    pub extra_gateway_count: usize,
     pub fee: Amount,
     /// `None` chooses 1 s, or more on loopback if this machine has few cores for its nodes.
     pub epoch_ms: Option<u64>,
@@ -104,6 +106,7 @@ impl NetworkPlan<'_> {
             zone_count,
             gateway_count: 1,
             roles: None,
+            extra_gateway_count: 0,
             fee: Amount(1),
             epoch_ms: None,
             placement: Placement::Loopback { base_port: None },
@@ -118,7 +121,11 @@ impl NetworkPlan<'_> {
         for (name, count, limit) in [
             ("shard_count", self.shard_count, MAX_SHARD_COUNT),
             ("zone_count", self.zone_count, self.shard_count),
-            ("gateway_count", self.gateway_count, MAX_GATEWAY_COUNT),
+            (
+                "gateway_count",
+                self.gateway_count + self.extra_gateway_count,
+                MAX_GATEWAY_COUNT,
+            ),
         ] {
             ensure!(
                 (1..=limit).contains(&count),
@@ -158,6 +165,7 @@ impl NetworkPlan<'_> {
 
     fn process_count(&self) -> usize {
         self.node_count()
+            + self.extra_gateway_count
             + self.gateway_count * self.roles.map_or(1, |roles| roles.list_parts(0).count())
     }
 
@@ -318,7 +326,10 @@ fn place_processes(plan: &NetworkPlan<'_>, keys: &CommitteeKeys) -> Result<Manif
             (format!("{chain}-{signer_index}"), Some(member), None)
         })
     });
-    let gateways = (0..plan.gateway_count).flat_map(|index| match plan.roles {
+    let gateways = (0..plan.gateway_count + plan.extra_gateway_count).flat_map(|index| match plan
+        .roles
+        .filter(|_| index < plan.gateway_count)
+    {
         None => vec![(format!("gateway-{index}"), None, None)],
         Some(roles) => Vec::from_iter(roles.list_parts(index).map(|part| {
             let name = format!("gateway-{index}-{}-{}", part.role.name(), part.index);
@@ -336,6 +347,7 @@ fn place_processes(plan: &NetworkPlan<'_>, keys: &CommitteeKeys) -> Result<Manif
                 port: ports[index],
                 member,
                 part,
+                has_tls: false,
             })
             .collect(),
     })

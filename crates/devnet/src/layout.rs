@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
+use shardnote_api::ClientOptions;
 use shardnote_command::files::{read_toml, write_toml};
 use shardnote_gateway::GatewayRole;
 use shardnote_protocol::{chain::ChainId, network::NodeEndpoint, signature::PublicKey};
@@ -20,6 +21,8 @@ use shardnote_protocol::{chain::ChainId, network::NodeEndpoint, signature::Publi
 pub const NETWORK_FILE_NAME: &str = "network.toml";
 /// The name of the manifest in a network's directory.
 pub const MANIFEST_FILE_NAME: &str = "devnet.toml";
+/// The only certificate authority of a network whose gateways have TLS.
+pub const CA_CERTIFICATE_FILE_NAME: &str = "ca-certificate.pem";
 /// Locked by a command that starts or stops the devnet.
 pub const LOCK_FILE_NAME: &str = "devnet.lock";
 pub(crate) const TREASURY_MNEMONIC_PATH: &str = "treasury/mnemonic";
@@ -49,6 +52,9 @@ pub struct Process {
     pub port: u16,
     /// `None` for a gateway.
     pub member: Option<Member>,
+    /// Whether `port` serves TLS, under [`CA_CERTIFICATE_FILE_NAME`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_tls: bool,
     /// Set for one of several gateway processes of an operator.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub part: Option<GatewayPart>,
@@ -71,6 +77,12 @@ pub struct Member {
     pub chain: ChainId,
     pub signer_index: u8,
     pub public_key: PublicKey,
+}
+
+/// Returns the options with which a client trusts the gateways of the network in `directory`.
+pub fn read_client_options(directory: &Path) -> Result<ClientOptions> {
+    let path = Some(directory.join(CA_CERTIFICATE_FILE_NAME)).filter(|path| path.exists());
+    Ok(ClientOptions::from_ca_certificate_file(path.as_deref())?)
 }
 
 impl Manifest {
@@ -147,7 +159,8 @@ impl Process {
 
     /// Returns the URL of the gRPC service.
     pub fn api_url(&self) -> String {
-        format!("http://{}:{}", self.host, self.port)
+        let scheme = if self.has_tls { "https" } else { "http" };
+        format!("{scheme}://{}:{}", self.host, self.port)
     }
 
     /// Returns the port on which a node accepts its peers.

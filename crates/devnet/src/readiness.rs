@@ -67,7 +67,7 @@ impl Devnet {
             let status = fetch_node_status(&self.network, &url, &Default::default()).await;
             return status.map(ProcessStatus::Node);
         }
-        let tips = connect_to_gateway(&self.network, &url)?
+        let tips = connect_to_gateway(&self.network, &url, &self.client_options)?
             .list_chain_tips()
             .await?;
         let root_tip = tips.iter().find(|tip| tip.chain == ChainId::Root);
@@ -154,7 +154,7 @@ impl Devnet {
         url: &str,
         start_ms: u64,
     ) -> Result<Option<String>, ApiError> {
-        let gateway = connect_to_gateway(&self.network, url)?;
+        let gateway = connect_to_gateway(&self.network, url, &self.client_options)?;
         let tips = gateway.list_chain_tips().await?;
         if let Some(tip) = tips.iter().find(|tip| tip.timestamp_ms < start_ms) {
             let (chain, height) = (tip.chain, tip.height);

@@ -68,7 +68,7 @@ async fn probe_process(devnet: &Devnet, process: &Process) -> Option<HealthRepor
             HealthSubject::Node { chain, height }
         }
         None => {
-            let tips = (connect_to_gateway(network, &url)
+            let tips = (connect_to_gateway(network, &url, &Default::default())
                 .ok()?
                 .list_chain_tips()
                 .await)

@@ -6,12 +6,15 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, value_parser};
 use serde_json::Value;
 use shardnote_checker::UnhealthyInterval;
-use shardnote_command::{block_on, cancel_on_signal, output::print_progress};
+use shardnote_command::{
+    block_on, cancel_on_signal, output::print_progress, raise_open_file_limit,
+};
 use shardnote_protocol::{amount::Amount, chain::ChainId};
 
 use super::{LoadOptions, LoadResult, LoadRun, Measurement};
 use crate::{
     affinity::CoreAssignment,
+    member_path::{LEAD_IN_MS, LEAD_OUT_MS},
     network::{
         BenchmarkNetwork, NetworkSettings, find_shardnote_executable, generate_benchmark_network,
         open_devnet,
@@ -19,6 +22,8 @@ use crate::{
     workload::{MAX_MEMBER_INDEX, SyntheticTraffic, Trace, Traffic},
 };
 
+/// The gateway operators of a new network with light wallets.
+const LIGHT_WALLET_OPERATOR_COUNT: usize = 5;
 const MAX_RATE: u64 = 1_000_000;
 const MAX_SECONDS: u64 = 24 * 60 * 60;
 
@@ -26,8 +31,14 @@ const MAX_SECONDS: u64 = 24 * 60 * 60;
 #[derive(Args)]
 pub struct LoadCommand {
     /// Transfers per second of the whole network; a trace has its own
-    #[arg(long, required_unless_present = "trace", value_parser = value_parser!(u64).range(1..=MAX_RATE))]
+    #[arg(long, required_unless_present_any = ["trace", "member_rate"], value_parser = value_parser!(u64).range(1..=MAX_RATE))]
     rate: Option<u64>,
+    /// Of --rate, which defaults to it, the transfers per second that light wallets pay and wait for; only their proofs are simulated
+    #[arg(long, value_name = "RATE", conflicts_with_all = ["trace", "balances"], value_parser = value_parser!(u64).range(1..=MAX_RATE))]
+    member_rate: Option<u64>,
+    /// The pairs of light wallets of the whole network that pay invoices as `shardnote wallet` processes, with real proofs
+    #[arg(long = "wallet-pairs", value_name = "N", conflicts_with_all = ["trace", "balances"], value_parser = value_parser!(u16).range(1..=1024))]
+    wallet_pair_count: Option<u16>,
     /// How long the traffic lasts; later rows of a trace are left out
     #[arg(long, required_unless_present = "trace", value_parser = value_parser!(u64).range(1..=MAX_SECONDS))]
     seconds: Option<u64>,
@@ -51,13 +62,13 @@ pub struct LoadCommand {
     /// Give shard 0 this many transfers per second; the other shards share --rate equally
     #[arg(long, value_name = "RATE", conflicts_with = "trace", value_parser = value_parser!(u32).range(1..=MAX_RATE as i64))]
     hot_shard_rate: Option<u32>,
-    /// A planned outage with its recovery, in seconds from the first transfer, such as shard-3:30:55 or all:30:55; settlement time is not checked for the transfers that it affects
+    /// A planned outage with its recovery, in seconds from the first transfer, such as shard-3:30:55 or all:30:55; settlement time is not checked for the transfers that it affects. With none:30:55 every committee stays healthy, and only the figures of light wallets are split
     #[arg(long = "outage", value_name = "CHAIN:START:END")]
     outages: Vec<Outage>,
     /// Let one employer pay this many wages after a quarter of the run
     #[arg(long = "payroll", value_name = "ROWS", default_value_t = 0, conflicts_with = "trace", value_parser = value_parser!(u32).range(0..=10_000_000))]
     payroll_row_count: u32,
-    /// The wallets that pay each other with real proofs [default: 2 in part 0, if a gateway follows every chain]
+    /// The scan wallets that pay each other with real proofs [default: 2 in part 0, if a gateway follows every chain and there is no light wallet]
     #[arg(long = "wallets", value_name = "N", value_parser = value_parser!(u8).range(0..=64))]
     wallet_count: Option<u8>,
     /// The delay before a simulated proof is submitted [default: that of the real prover on 4 cores]
@@ -110,10 +121,16 @@ pub struct MergeCommand {
 
 #[derive(Clone, Copy)]
 struct Outage {
-    /// `None` for all chains.
-    chain: Option<ChainId>,
+    chains: UnhealthyChains,
     start_seconds: u32,
     end_seconds: u32,
+}
+
+#[derive(Clone, Copy)]
+enum UnhealthyChains {
+    None,
+    One(ChainId),
+    All,
 }
 
 impl FromStr for Outage {
@@ -129,7 +146,11 @@ impl FromStr for Outage {
             "start={start} is not before end={end}"
         );
         Ok(Self {
-            chain: (chain != "all").then(|| chain.parse()).transpose()?,
+            chains: match chain {
+                "none" => UnhealthyChains::None,
+                "all" => UnhealthyChains::All,
+                _ => UnhealthyChains::One(chain.parse()?),
+            },
             start_seconds,
             end_seconds,
         })
@@ -146,7 +167,8 @@ impl LoadCommand {
         };
         // An unwritable path must not cost a whole run.
         write_output("")?;
-        let result = match &self.network_directory {
+        raise_open_file_limit();
+        let mut result = match &self.network_directory {
             Some(directory) => {
                 let network = BenchmarkNetwork::open(directory)?;
                 let options = self.create_options(traffic, &network);
@@ -157,21 +179,44 @@ impl LoadCommand {
             }
             None => self.run_on_new_network(traffic)?,
         };
-        let intervals = self.outages.iter().map(|outage| UnhealthyInterval {
-            chain: outage.chain,
-            start_ms: result.start_ms + u64::from(outage.start_seconds) * 1000,
-            end_ms: result.start_ms + u64::from(outage.end_seconds) * 1000,
-        });
-        let measurement = Measurement::new(&result, &intervals.collect::<Vec<_>>());
+        let mut intervals = Vec::new();
+        for outage in &self.outages {
+            let offsets_ms =
+                u64::from(outage.start_seconds) * 1000..u64::from(outage.end_seconds) * 1000;
+            result.member_path.add_outage(offsets_ms.clone());
+            intervals.push(UnhealthyInterval {
+                chain: match outage.chains {
+                    UnhealthyChains::None => continue,
+                    UnhealthyChains::One(chain) => Some(chain),
+                    UnhealthyChains::All => None,
+                },
+                start_ms: result.start_ms + offsets_ms.start,
+                end_ms: result.start_ms + offsets_ms.end,
+            });
+        }
+        let measurement = Measurement::new(&result, &intervals);
         write_output(&serde_json::to_string(&measurement)?)?;
         Ok(measurement.to_report())
+    }
+
+    fn has_light_wallets(&self) -> bool {
+        self.member_rate.is_some() || self.wallet_pair_count.is_some()
     }
 
     fn create_traffic(&self) -> Result<Traffic> {
         let duration_ms = self.seconds.unwrap_or(MAX_SECONDS) * 1000;
         let Some(path) = &self.trace else {
-            let defaults = SyntheticTraffic::new(self.rate.unwrap_or(0) as f64, duration_ms);
+            let member_rate = self.member_rate.unwrap_or(0);
+            let rate = self.rate.unwrap_or(member_rate);
+            ensure!(
+                member_rate <= rate,
+                "member_rate={member_rate} is more than rate={rate}, of which it is a part"
+            );
+            let defaults = SyntheticTraffic::new(rate as f64, duration_ms);
             return Ok(Traffic::Synthetic(SyntheticTraffic {
+                member_transfers_per_second: member_rate as f64,
+                lead_in_ms: self.member_rate.map_or(0, |_| LEAD_IN_MS),
+                lead_out_ms: self.member_rate.map_or(0, |_| LEAD_OUT_MS),
                 hot_shard_transfers_per_second: self.hot_shard_rate.map(f64::from),
                 member_count: self.member_count.unwrap_or(defaults.member_count),
                 cross_shard_share: (self.cross_shard_percent)
@@ -198,7 +243,8 @@ impl LoadCommand {
     fn create_options(&self, traffic: Traffic, network: &BenchmarkNetwork) -> LoadOptions {
         let defaults = LoadOptions::new(traffic);
         let part_index = self.part_index.unwrap_or(0);
-        let has_wallets = part_index == 0 && !network.network.gateways.is_empty();
+        let has_wallets =
+            part_index == 0 && !network.network.gateways.is_empty() && !self.has_light_wallets();
         let default_wallet_count = if has_wallets {
             defaults.wallet_count
         } else {
@@ -212,6 +258,7 @@ impl LoadCommand {
             start_ms: self.start_at.map(|seconds| u64::from(seconds) * 1000),
             proving_delay_ms: self.proving_delay_ms,
             wallet_count: self.wallet_count.map_or(default_wallet_count, usize::from),
+            wallet_pair_count: self.wallet_pair_count.map_or(0, usize::from),
             payroll_row_count: if part_index == 0 {
                 self.payroll_row_count as usize
             } else {
@@ -228,6 +275,10 @@ impl LoadCommand {
             .tempdir()?;
         let directory = (self.keep_directory.as_deref()).unwrap_or(temporary_directory.path());
         let settings = NetworkSettings {
+            gateway_count: (self.settings.gateway_count).or(self
+                .has_light_wallets()
+                .then_some(LIGHT_WALLET_OPERATOR_COUNT)),
+            has_tls: self.settings.has_tls || self.has_light_wallets(),
             // A balances file leaves nothing for fees.
             fee: (self.settings.fee).or(self.balances.as_ref().map(|_| Amount(0))),
             ..self.settings.clone()

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, time::Instant};
 
 use nix::{
+    sys::resource::{UsageWho, getrusage},
     time::ClockId,
     unistd::{Pid, getpid},
 };
@@ -15,7 +16,12 @@ pub(crate) struct CpuSample {
     seconds: BTreeMap<(&'static str, Pid), f64>,
 }
 
-fn read_cpu_seconds(pid: Pid) -> Option<f64> {
+/// Returns the highest resident size that this process has had.
+pub(crate) fn read_peak_memory_bytes() -> u64 {
+    getrusage(UsageWho::RUSAGE_SELF).map_or(0, |usage| usage.max_rss() as u64 * 1024)
+}
+
+pub(crate) fn read_cpu_seconds(pid: Pid) -> Option<f64> {
     let time = ClockId::pid_cpu_clock_id(pid).ok()?.now().ok()?;
     Some(std::time::Duration::from(time).as_secs_f64())
 }

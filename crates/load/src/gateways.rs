@@ -75,7 +75,7 @@ impl Gateways {
         let committees = CommitteeTracker::new(genesis.clone(), &network.network.key_changes);
         let options = ClientOptions {
             request_timeout: Duration::from_millis(2 * genesis.timing.epoch_ms),
-            ..ClientOptions::default()
+            ..network.client_options.clone()
         };
         let connect = |urls: &[String]| -> Result<Vec<_>, ApiError> {
             let urls = urls.iter();

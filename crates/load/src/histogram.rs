@@ -54,6 +54,16 @@ impl Histogram {
         Some(entry.map_or(0, |(value, _)| *value)).filter(|value| *value != NEVER)
     }
 
+    /// Returns the mean of the finite values, if there is one.
+    pub fn compute_finite_mean(&self) -> Option<u64> {
+        let sum: u64 = self
+            .0
+            .range(..NEVER)
+            .map(|(&value, count)| u64::from(value) * count)
+            .sum();
+        sum.checked_div(self.count() - self.infinite_count())
+    }
+
     /// Returns the count and percentiles.
     pub fn to_summary(&self) -> LatencySummary {
         LatencySummary {

@@ -10,6 +10,8 @@ mod cpu;
 mod gateways;
 mod histogram;
 mod measurement;
+mod member_path;
+mod metrics_client;
 pub mod network;
 mod node_metrics;
 mod replicas;
@@ -19,17 +21,22 @@ pub mod workload;
 
 use std::{
     collections::BTreeMap,
+    ops::Range,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
 pub use command::{LoadCommand, MergeCommand};
-use futures::{FutureExt, future::try_join_all};
+use futures::{
+    FutureExt,
+    future::{OptionFuture, try_join_all},
+};
 pub use histogram::{Histogram, LatencySummary};
 pub use measurement::{Measurement, split_into_windows};
+pub use member_path::MemberMeasurement;
 use shardnote_api::{MAX_SUBMIT_COUNT, SubmitResult};
-use shardnote_checker::{CheckedSegment, Checker, History, Origin, Property};
+use shardnote_checker::{CheckedSegment, Checker, History, Origin, Property, TransferRecord};
 use shardnote_command::{
     get_unix_time_ms,
     output::{describe_error, print_progress},
@@ -48,8 +55,13 @@ use tokio::{
 pub use wallets::create_wallet_report;
 
 use self::{
-    calibration::measure_proving_delay_ms, cpu::CpuSample, gateways::Gateways,
-    node_metrics::MetricsSnapshot, replicas::check_replicas, wallets::RealWallets,
+    calibration::measure_proving_delay_ms,
+    cpu::CpuSample,
+    gateways::Gateways,
+    member_path::{MemberOptions, MemberPath, Recorder},
+    node_metrics::MetricsSnapshot,
+    replicas::check_replicas,
+    wallets::RealWallets,
 };
 use crate::{
     network::{BenchmarkNetwork, list_interleaved_shards},
@@ -84,6 +96,8 @@ pub struct LoadOptions {
     pub proving_delay_ms: Option<u64>,
     /// The number of wallets that pay each other with real proofs.
     pub wallet_count: usize,
+    /// The pairs of `shardnote wallet` processes of the whole network that pay invoices.
+    pub wallet_pair_count: usize,
     /// The number of wages that one employer pays when a quarter of the run has passed.
     pub payroll_row_count: usize,
     /// After the traffic, the run ends once no note has become spendable for this many epochs.
@@ -97,7 +111,10 @@ pub struct LoadOptions {
 /// What a [`LoadRun`] observed. Times are milliseconds since the Unix epoch.
 pub struct LoadResult {
     pub history: History,
-    /// When the first transfer was due.
+    /// The due times of the measured transfers. It leaves out the lead-in and the lead-out.
+    pub measured_period_ms: Range<u64>,
+    pub member_path: MemberMeasurement,
+    /// When the first measured transfer was due.
     pub start_ms: u64,
     pub duration_ms: u64,
     pub proving_delay_ms: u64,
@@ -122,6 +139,8 @@ enum Message {
     /// With the time of its arrival.
     Segment(u64, CheckedSegment),
     Built(Vec<BuiltTransaction>),
+    /// An observation of a light wallet.
+    Update(Box<dyn FnOnce(&mut Checker) + Send>),
     Replies(Vec<(TransactionId, SubmitResult)>),
 }
 
@@ -136,6 +155,9 @@ pub struct LoadRun {
     gateways: Arc<Gateways>,
     /// Until the run starts.
     wallets: Option<RealWallets>,
+    member_path: Option<Arc<MemberPath>>,
+    /// The unmeasured traffic before `start_ms`.
+    lead_in_ms: u64,
     tasks: JoinSet<()>,
     sender: Sender<Message>,
     receiver: Receiver<Message>,
@@ -161,6 +183,7 @@ impl LoadOptions {
             start_ms: None,
             proving_delay_ms: None,
             wallet_count: 2,
+            wallet_pair_count: 0,
             payroll_row_count: 0,
             drain_timeout_epoch_count: 15,
             follows_zones: false,
@@ -197,6 +220,13 @@ impl LoadOptions {
             }
         }
         Ok(delays_ms)
+    }
+}
+
+impl LoadResult {
+    fn list_measured_transfers(&self) -> impl Iterator<Item = &TransferRecord> + Clone {
+        (self.history.transfers.iter())
+            .filter(|record| self.measured_period_ms.contains(&record.scheduled_ms))
     }
 }
 
@@ -268,13 +298,24 @@ impl LoadRun {
         let owned_shards = list_interleaved_shards(shard_count, part_index, part_count);
         let gateways = Arc::new(Gateways::new(&network, owned_shards[0])?);
         let proving_delays_ms = options.calibrate_delays(&network)?;
-        let mut origin = Origin::genesis();
-        if !options.is_network_new {
+        let synthetic_traffic = match options.traffic {
+            Traffic::Synthetic(traffic) => Some(traffic),
+            Traffic::Trace(_) => None,
+        };
+        let member_traffic = synthetic_traffic.filter(|traffic| {
+            traffic.member_transfers_per_second > 0.0 || options.wallet_pair_count > 0
+        });
+        let mut checkpoints = Vec::new();
+        if !options.is_network_new || member_traffic.is_some() {
             print_progress("Waiting until every shard mints");
             let waits = (genesis.list_shards())
                 .map(|shard| wait_for_checkpoint(&gateways, shard, epoch_ms));
-            origin = Origin::from_checkpoints(try_join_all(waits).await?);
+            checkpoints = try_join_all(waits).await?;
         }
+        let origin = match options.is_network_new {
+            true => Origin::genesis(),
+            false => Origin::from_checkpoints(checkpoints.clone()),
+        };
         let mut checker = Checker::new(Arc::clone(&genesis), origin, owned_shards.clone());
         for (index, wallet) in options.external_wallets.iter().enumerate() {
             let name = format!("external-{index}");
@@ -286,6 +327,20 @@ impl LoadRun {
 
         let clock = Clock(Instant::now(), get_unix_time_ms());
         let (sender, receiver) = channel(CHANNEL_CAPACITY);
+        let (mut member_path, mut external_payments) = (None, wallets.list_opening_payments());
+        if let Some(traffic) = member_traffic {
+            let member_options = MemberOptions {
+                traffic,
+                wallet_pair_count: options.wallet_pair_count,
+                checkpoints,
+                proving_delay_ms: proving_delays_ms[Shape::Pay as usize],
+            };
+            let recorder = Recorder::new(clock, sender.clone());
+            let (path, outputs) =
+                MemberPath::create(&network, member_options, &mut checker, recorder).await?;
+            member_path = Some(path);
+            external_payments.extend(outputs);
+        }
         let mut tasks = JoinSet::new();
         let is_followed =
             |chain: &ChainId| options.follows_zones || !matches!(chain, ChainId::Zone(_));
@@ -301,7 +356,8 @@ impl LoadRun {
             ));
         }
         let (duration_ms, rate) = options.describe_traffic(shard_count);
-        let has_hot_shard = matches!(&options.traffic, Traffic::Synthetic(traffic) if traffic.hot_shard_transfers_per_second.is_some());
+        let has_hot_shard = synthetic_traffic
+            .is_some_and(|traffic| traffic.hot_shard_transfers_per_second.is_some());
         let workload_options = WorkloadOptions {
             members: network.members.clone(),
             seed: options.seed,
@@ -309,7 +365,7 @@ impl LoadRun {
             circuit_check_period: (rate / part_count as f64 / CIRCUIT_CHECKS_PER_SECOND)
                 .ceil()
                 .max(1.0) as u64,
-            external_payments: wallets.list_opening_payments(),
+            external_payments,
         };
         let simulator = Arc::clone(&network.simulator);
         let mut run = Self {
@@ -327,6 +383,8 @@ impl LoadRun {
             clock,
             gateways,
             wallets: Some(wallets),
+            member_path,
+            lead_in_ms: synthetic_traffic.map_or(0, |traffic| traffic.lead_in_ms),
             tasks,
             sender,
             receiver,
@@ -340,7 +398,16 @@ impl LoadRun {
         };
         run.create_opening_notes(SETUP_TIMEOUT_EPOCH_COUNT * epoch_ms)
             .await?;
-        let earliest_start_ms = clock.time_ms() + run.proving_delay_ms + epoch_ms / 2;
+        if let Some(member_path) = run.member_path.clone() {
+            print_progress("Syncing the light wallets that pay first");
+            let task = tokio::spawn(member_path.sync_payers());
+            while !task.is_finished() {
+                run.run_tick().await;
+            }
+            task.await??;
+        }
+        let earliest_start_ms =
+            clock.time_ms() + run.lead_in_ms + run.proving_delay_ms + epoch_ms / 2;
         run.start_ms = options.start_ms.unwrap_or(earliest_start_ms);
         ensure!(
             run.start_ms >= earliest_start_ms,
@@ -373,7 +440,14 @@ impl LoadRun {
     ) -> Result<LoadResult> {
         let (start_ms, end_ms) = (self.start_ms, self.start_ms + self.duration_ms);
         let proving_delay_ms = self.proving_delay_ms;
-        self.workload.start_traffic(start_ms - proving_delay_ms);
+        self.workload
+            .start_traffic(start_ms - self.lead_in_ms - proving_delay_ms);
+        let member_run = OptionFuture::from(
+            self.member_path
+                .take()
+                .map(|path| path.run(start_ms..end_ms)),
+        );
+        let member_task = tokio::spawn(member_run);
         let wallets = self.wallets.take().expect("a run starts once");
         let wallet_task = tokio::spawn(wallets.run(self.clock, start_ms, end_ms));
         let tier_task = tokio::spawn(self.observe_tiers());
@@ -386,7 +460,10 @@ impl LoadRun {
             .await;
         let cpu_cores = CpuSample::take(devnet).compute_core_counts(&first_sample);
         self.run_until(end_ms).await;
-        while !wallet_task.is_finished() || (&mut completion).now_or_never().is_none() {
+        while !wallet_task.is_finished()
+            || !member_task.is_finished()
+            || (&mut completion).now_or_never().is_none()
+        {
             self.run_tick().await;
         }
         let wallet_results = wallet_task.await?;
@@ -411,6 +488,12 @@ impl LoadRun {
             }
         }
         Ok(LoadResult {
+            member_path: member_task.await?.unwrap_or_default(),
+            // A payroll or a trace may end after `end_ms`.
+            measured_period_ms: match self.lead_in_ms {
+                0 => 0..u64::MAX,
+                _ => start_ms..end_ms,
+            },
             start_ms,
             duration_ms: self.duration_ms,
             proving_delay_ms,
@@ -430,13 +513,14 @@ impl LoadRun {
         let (clock, start_ms, duration_ms) = (self.clock, self.start_ms, self.duration_ms);
         let is_first_part = (self.workload.checker().list_owned_shards()).contains(&ShardId(0));
         let processes = is_first_part.then(|| self.network.processes.clone());
+        let client = self.network.metrics_client.clone();
         async move {
             let processes = processes?;
             clock.sleep_until(start_ms).await;
-            let earlier = MetricsSnapshot::fetch(&processes).await;
+            let earlier = MetricsSnapshot::fetch(&client, &processes).await;
             clock.sleep_until(start_ms + duration_ms).await;
             Some(
-                MetricsSnapshot::fetch(&processes)
+                MetricsSnapshot::fetch(&client, &processes)
                     .await
                     .describe_since(&earlier),
             )
@@ -505,6 +589,7 @@ impl LoadRun {
                     self.workload.add_transaction(transaction);
                 }
             }
+            Message::Update(update) => update(self.workload.checker_mut()),
             Message::Replies(replies) => {
                 let now_ms = self.clock.time_ms();
                 for (id, reply) in replies {

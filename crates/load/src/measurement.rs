@@ -8,11 +8,11 @@ use serde_json::{Value, json};
 use shardnote_checker::{NEVER, Outcome, TransferRecord, UnhealthyInterval};
 use shardnote_protocol::chain::{NetworkId, ShardId};
 
-use super::{Histogram, LatencySummary, LoadResult};
+use super::{Histogram, LatencySummary, LoadResult, MemberMeasurement};
 use crate::workload::HOT_SHARD;
 
 const FORMAT_VERSION: u32 = 2;
-const WINDOW_MS: u64 = 5000;
+pub(crate) const WINDOW_MS: u64 = 5000;
 /// The windows of all shards together round latencies up to this, to keep the file small.
 const WINDOW_RESOLUTION_MS: u32 = 10;
 /// A run that takes longer than this to drain has a backlog, which lowers its throughput.
@@ -48,6 +48,7 @@ pub struct Measurement {
     refusal_causes: BTreeMap<String, BTreeMap<ShardId, u64>>,
     cpu_cores: BTreeMap<String, f64>,
     tiers: Option<Value>,
+    member_path: MemberMeasurement,
     violations: Vec<String>,
 }
 
@@ -95,14 +96,14 @@ fn describe_windows(windows: impl Iterator<Item = LatencySummary> + Clone) -> Va
     })
 }
 
-fn round_to_hundredths(value: f64) -> f64 {
+pub(crate) fn round_to_hundredths(value: f64) -> f64 {
     (value * 100.0).round() / 100.0
 }
 
 fn collect_latencies(result: &LoadResult) -> BTreeMap<String, Histogram> {
     let mut histograms = BTreeMap::<_, Histogram>::new();
     let mut add_value = |name, value| histograms.entry(name).or_default().add_value(value);
-    for record in &result.history.transfers {
+    for record in result.list_measured_transfers() {
         let TransferRecord {
             source,
             destination,
@@ -149,8 +150,8 @@ fn collect_latencies(result: &LoadResult) -> BTreeMap<String, Histogram> {
 
 fn collect_counts(result: &LoadResult) -> BTreeMap<String, BTreeMap<String, u64>> {
     let mut outcomes = BTreeMap::new();
-    for run in (result.history.transfers).chunk_by(|first, second| first.outcome == second.outcome)
-    {
+    let transfers = Vec::from_iter(result.list_measured_transfers());
+    for run in transfers.chunk_by(|first, second| first.outcome == second.outcome) {
         *outcomes.entry(to_snake_case(&run[0].outcome)).or_default() += run.len() as u64;
     }
     let counters = &result.counters;
@@ -182,9 +183,9 @@ impl Measurement {
             duration_ms,
             ..
         } = result;
-        let transfers = &history.transfers;
+        let transfers = result.list_measured_transfers();
         let shard_windows = result.owned_shards.iter().map(|shard| {
-            let records = transfers.iter().filter(|record| record.source == *shard);
+            let records = transfers.clone().filter(|record| record.source == *shard);
             let windows = split_into_windows(records, *start_ms, 1);
             (*shard, windows.iter().map(Histogram::to_summary).collect())
         });
@@ -206,18 +207,19 @@ impl Measurement {
                 duration_ms: *duration_ms,
             },
             proving_delay_ms: result.proving_delay_ms,
-            last_settled_ms: (transfers.iter())
+            last_settled_ms: (transfers.clone())
                 .filter(|record| record.outcome == Outcome::Settled)
                 .map(|record| record.scheduled_ms + u64::from(record.settle_delay_ms))
                 .fold(*start_ms, u64::max),
             latencies: collect_latencies(result),
-            windows: split_into_windows(transfers, *start_ms, WINDOW_RESOLUTION_MS),
+            windows: split_into_windows(transfers.clone(), *start_ms, WINDOW_RESOLUTION_MS),
             shard_windows: shard_windows.collect(),
             transfers_per_seal: seals.map(|seal| seal.transfer_count as u32).collect(),
             counts: collect_counts(result),
             refusal_causes,
             cpu_cores: result.cpu_cores.clone(),
             tiers: result.tiers.clone(),
+            member_path: result.member_path.clone(),
             violations: history.list_violations(unhealthy_intervals),
         }
     }
@@ -264,6 +266,7 @@ impl Measurement {
         for (cause, counts) in part.refusal_causes {
             self.refusal_causes.entry(cause).or_default().extend(counts);
         }
+        self.member_path.add_part(part.member_path);
         self.tiers = self.tiers.take().or(part.tiers);
         for (role, core_count) in part.cpu_cores {
             *self.cpu_cores.entry(role).or_default() += core_count;
@@ -338,6 +341,10 @@ impl Measurement {
             "start_ms": start_ms,
             "proving_delay_ms": self.proving_delay_ms,
         });
+        let transfers_per_second = summary.count as f64 * 1000.0 / duration_ms as f64;
+        for (key, value) in self.member_path.to_report(transfers_per_second) {
+            report[key] = value;
+        }
         for (group, counts) in &self.counts {
             report[group] = json!(counts);
         }

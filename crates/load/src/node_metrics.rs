@@ -1,19 +1,13 @@
 //! Sums the stage histograms and the counters of a network's nodes, by tier.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use futures::future::join_all;
 use serde_json::{Value, json};
 use shardnote_devnet::Process;
 use shardnote_protocol::chain::ChainId;
-use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    net::TcpStream,
-    time::timeout,
-};
 
-/// A paused or cut-off server is left out after this time.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
+use crate::metrics_client::MetricsClient;
 
 /// The values on one node's `/metrics`, by name with labels.
 type Samples = BTreeMap<String, f64>;
@@ -22,26 +16,16 @@ type Samples = BTreeMap<String, f64>;
 #[derive(Default)]
 pub(crate) struct MetricsSnapshot(BTreeMap<(&'static str, String), Samples>);
 
-/// Returns the HTTP response to a request for `/metrics`, or `None` after any failure.
-pub(crate) async fn fetch_metrics_text(host: &str, port: u16) -> Option<String> {
-    let fetch_text = async {
-        let (mut stream, mut text) = (TcpStream::connect((host, port)).await?, String::new());
-        stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").await?;
-        stream.read_to_string(&mut text).await.map(|_| text)
-    };
-    timeout(REQUEST_TIMEOUT, fetch_text).await.ok()?.ok()
-}
-
 impl MetricsSnapshot {
     /// Asks every node among `processes`.
-    pub async fn fetch(processes: &[Process]) -> Self {
+    pub async fn fetch(client: &MetricsClient, processes: &[Process]) -> Self {
         let nodes = processes.iter().map(|process| async {
             let tier = match process.chain()? {
                 ChainId::Shard(_) => "shard",
                 ChainId::Zone(_) => "zone",
                 ChainId::Root => "root",
             };
-            let text = fetch_metrics_text(&process.host, process.port).await?;
+            let text = client.fetch_text(process).await?;
             Some(((tier, process.name.clone()), parse_samples(&text)))
         });
         Self(join_all(nodes).await.into_iter().flatten().collect())

@@ -7,10 +7,11 @@ use futures::future::join_all;
 use shardnote_checker::{Checker, NEVER, WalletReport};
 use shardnote_command::output::{describe_error, print_progress};
 use shardnote_devnet::{NETWORK_FILE_NAME, WALLET_PASSPHRASE, trace_payment};
-use shardnote_protocol::{address::Address, chain::ShardId, text::Memo};
+use shardnote_protocol::{
+    builder::PlannedOutput, chain::ShardId, encryption::OutputRole, text::Memo,
+};
 use shardnote_wallet::{
-    Direction, KeyDerivation, PaymentKind, PaymentStatus, Wallet, WalletError, WalletOptions,
-    WalletSetup,
+    Direction, KeyDerivation, PaymentKind, PaymentStatus, Wallet, WalletError, WalletSetup,
 };
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
@@ -82,7 +83,7 @@ impl RealWallets {
             .prefix("shardnote-wallets-")
             .tempdir()?;
         let network_file = network.directory.join(NETWORK_FILE_NAME);
-        let options = WalletOptions::default();
+        let options = network.build_wallet_options();
         let mut wallets = Vec::new();
         for (index, shard) in (0..wallet_count).zip(shards.iter().cycle()) {
             let name = get_name(index);
@@ -105,10 +106,12 @@ impl RealWallets {
         })
     }
 
-    pub fn list_opening_payments(&self) -> Vec<(Address, u64)> {
+    pub fn list_opening_payments(&self) -> Vec<PlannedOutput> {
         let wallets = self.wallets.iter();
         wallets
-            .map(|wallet| (wallet.address(), OPENING_BALANCE))
+            .map(|wallet| {
+                PlannedOutput::new(wallet.address(), OPENING_BALANCE, OutputRole::Payment)
+            })
             .collect()
     }
 

@@ -235,7 +235,8 @@ impl StartFinder {
     }
 }
 
-fn create_account(key: ViewOnlyKey, secret: &Secret, committees: CommitteeTracker) -> Account {
+/// Returns the account of `secret`, from which `key` must derive.
+pub fn create_account(key: ViewOnlyKey, secret: &Secret, committees: CommitteeTracker) -> Account {
     Account {
         genesis: Arc::clone(committees.genesis()),
         committees,

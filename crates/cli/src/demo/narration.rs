@@ -172,7 +172,7 @@ fn abbreviate_elements(elements: impl Iterator<Item = FieldElement>) -> String {
 impl ChainObserver {
     fn start(devnet: &Devnet, chain: ChainId) -> Result<Self> {
         let network = devnet.network();
-        let gateway = connect_to_gateway(network, &network.gateways[0])?;
+        let gateway = connect_to_gateway(network, &network.gateways[0], &Default::default())?;
         let genesis = network.genesis.clone();
         let (sender, observations) = mpsc::channel(OBSERVATION_QUEUE_SIZE);
         let mut task = JoinSet::new();

@@ -228,6 +228,7 @@ fn check_wallet_server(test_devnet: &TestDevnet, limited_executable: &Path) {
         port: port.unwrap(),
         member: None,
         part: None,
+        has_tls: false,
     };
     let connect = |_| TcpStream::connect((&*process.host, process.port));
     let idle_connections: Vec<_> = (0..1100).flat_map(connect).collect();

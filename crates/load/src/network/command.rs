@@ -11,14 +11,18 @@ use clap::Subcommand;
 use rayon::prelude::*;
 use serde_json::{Value, json};
 use shardnote_command::block_on;
-use shardnote_devnet::{Devnet, MANIFEST_FILE_NAME, Manifest, NETWORK_FILE_NAME, Process};
+use shardnote_devnet::{
+    CA_CERTIFICATE_FILE_NAME, Devnet, MANIFEST_FILE_NAME, Manifest, NETWORK_FILE_NAME, Process,
+};
 use shardnote_ledger::list_checkpoint_entries;
 use shardnote_node::{NodeConfig, load_checkpoint, open_store};
 use shardnote_proof::{KEY_DIRECTORY_NAME, get_key_path};
 use shardnote_protocol::{chain::ChainId, genesis::Genesis, transaction::Shape};
 
-use super::{Hosts, NetworkSettings, generate_benchmark_network, open_devnet};
-use crate::node_metrics::MetricsSnapshot;
+use super::{
+    Hosts, NetworkSettings, faults::FaultArguments, generate_benchmark_network, open_devnet,
+};
+use crate::{metrics_client::MetricsClient, node_metrics::MetricsSnapshot};
 
 /// The subcommands of `shardnote-bench network`. None of them contacts another host's shell.
 #[derive(Subcommand)]
@@ -28,8 +32,8 @@ pub enum NetworkCommand {
         /// The new directory
         #[arg(long = "dir")]
         directory: PathBuf,
-        /// Lines of "HOST [node|gateway|shard-gateway]" [default: this machine]
-        #[arg(long = "hosts", value_name = "FILE", conflicts_with = "gateway_count")]
+        /// Lines of "HOST [node|gateway|shard-gateway|serving|ingest|sync] [operator=INDEX] [site=NAME]" [default: this machine]
+        #[arg(long = "hosts", value_name = "FILE", conflicts_with_all = ["gateway_count", "serving_count", "copy_count", "sync_count"])]
         hosts_path: Option<PathBuf>,
         /// The first of the consecutive ports on the hosts, 2 for each process
         #[arg(long, default_value_t = 7000, requires = "hosts_path")]
@@ -55,6 +59,8 @@ pub enum NetworkCommand {
         #[arg(long, conflicts_with = "rejoin")]
         aged: bool,
     },
+    /// Run one host's share of a fault schedule: a lost site, and a slow host in every zone
+    Faults(FaultArguments),
     /// Show how long each stage of a transfer and of a consensus step takes, from the nodes' metrics
     Stages {
         /// The directory of a running network or devnet
@@ -109,14 +115,18 @@ impl NetworkCommand {
                 let names: Vec<_> = started.iter().map(|process| &process.name).collect();
                 Ok(json!({ "started": names }))
             }
+            Self::Faults(arguments) => arguments.run(),
             Self::Stages { directory, seconds } => block_on(async {
-                let processes = Manifest::read(&directory)?.processes;
+                let (processes, client) = (
+                    Manifest::read(&directory)?.processes,
+                    MetricsClient::new(None)?,
+                );
                 let mut earlier = MetricsSnapshot::default();
                 if let Some(seconds) = seconds {
-                    earlier = MetricsSnapshot::fetch(&processes).await;
+                    earlier = MetricsSnapshot::fetch(&client, &processes).await;
                     tokio::time::sleep(Duration::from_secs(seconds.into())).await;
                 }
-                let tiers = MetricsSnapshot::fetch(&processes)
+                let tiers = MetricsSnapshot::fetch(&client, &processes)
                     .await
                     .describe_since(&earlier);
                 ensure!(
@@ -154,6 +164,13 @@ fn install_host(
         for path in paths.iter().filter(|path| directory.join(path).exists()) {
             copy_file(directory, data_directory, path)?;
         }
+    }
+    if directory.join(CA_CERTIFICATE_FILE_NAME).exists() {
+        copy_file(
+            directory,
+            data_directory,
+            Path::new(CA_CERTIFICATE_FILE_NAME),
+        )?;
     }
     copy_file(directory, data_directory, Path::new(NETWORK_FILE_NAME))?;
     let nodes = template

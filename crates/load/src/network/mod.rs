@@ -6,9 +6,13 @@
 //! ```
 
 mod command;
+mod faults;
 mod hosts;
+mod tls;
 
 use std::{
+    collections::{BTreeMap, BTreeSet},
+    num::NonZeroUsize,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -18,12 +22,14 @@ use clap::Args;
 pub use command::NetworkCommand;
 pub use hosts::Hosts;
 use serde::{Deserialize, Serialize};
+use shardnote_api::{ClientOptions, Limits};
 use shardnote_command::{
     files::{edit_toml, read_network, read_toml, write_toml},
     output::print_progress,
 };
 use shardnote_devnet::{
-    Devnet, Manifest, NETWORK_FILE_NAME, NetworkPlan, Placement, Process, generate_network,
+    Devnet, Manifest, NETWORK_FILE_NAME, NetworkPlan, Placement, Process, RoleCounts,
+    generate_network, read_client_options,
 };
 use shardnote_gateway::GatewayConfig;
 use shardnote_ledger::create_checkpoint;
@@ -31,15 +37,17 @@ use shardnote_protocol::{
     amount::Amount,
     chain::ShardId,
     digest::Digest,
-    genesis::{GenesisParameters, NetworkKind},
+    genesis::{GenesisCheckpoint, NetworkKind},
     network::Network,
 };
+use shardnote_wallet::WalletOptions;
 
-use crate::{simulator::Simulator, workload::Members};
+use crate::{metrics_client::MetricsClient, simulator::Simulator, workload::Members};
 
 const BENCHMARK_FILE_NAME: &str = "benchmark.toml";
 const BENCHMARK_FILE_VERSION: u32 = 1;
 const TRAPDOOR_FILE_NAME: &str = "trapdoor";
+const MAX_GATEWAY_CONNECTION_COUNT: u32 = 250_000;
 const SHARDS_PER_ZONE: usize = 8;
 
 /// The shape of a new benchmark network. `Default` is one shard with the defaults of the flags.
@@ -53,9 +61,24 @@ pub struct NetworkSettings {
     /// The number of zones [default: one for every 8 shards]
     #[arg(long = "zones", value_name = "N")]
     pub zone_count: Option<usize>,
-    /// The number of gateways on one machine [default: 1]
+    /// The number of gateway operators on one machine [default: 1, or 5 with light wallets]
     #[arg(long = "gateways", value_name = "N")]
     pub gateway_count: Option<usize>,
+    /// Run each operator's roles apart, with this many serving processes [default: one process with all roles]
+    #[arg(long = "serving-processes", value_name = "N")]
+    pub serving_count: Option<usize>,
+    /// Divide the zones among this many ingest partitions of each operator [default: 1]
+    #[arg(long = "ingest-partitions", value_name = "N")]
+    pub partition_count: Option<NonZeroUsize>,
+    /// The ingest processes of each partition [default: 2]
+    #[arg(long = "ingest-copies", value_name = "N", requires = "serving_count")]
+    pub copy_count: Option<usize>,
+    /// The sync processes of each operator [default: 1]
+    #[arg(long = "sync-processes", value_name = "N", requires = "serving_count")]
+    pub sync_count: Option<usize>,
+    /// Let the wallets' gateways serve TLS, under an authority of the network's own [default: with light wallets]
+    #[arg(long = "tls")]
+    pub has_tls: bool,
     /// The epoch, with which all timeouts scale [default: 1000, or more with few cores]
     #[arg(long)]
     pub epoch_ms: Option<u64>,
@@ -71,6 +94,9 @@ pub struct NetworkSettings {
     /// The clear accounts that each shard has at genesis
     #[arg(long = "checkpoint-accounts", value_name = "N")]
     pub checkpoint_account_count: Option<u32>,
+    /// Take the shards' checkpoints from this network file, instead of hashing their entries again
+    #[arg(long = "checkpoints-from", value_name = "FILE", conflicts_with_all = ["checkpoint_nullifier_count", "checkpoint_account_count"])]
+    pub checkpoint_network_file: Option<PathBuf>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -81,6 +107,9 @@ struct BenchmarkFile {
     /// Of n URLs, the one at index i follows the root and the shards that equal i modulo n.
     /// The network file lists only the gateways that follow every chain.
     shard_gateways: Vec<String>,
+    /// The hosts of each site.
+    #[serde(default)]
+    sites: BTreeMap<String, BTreeSet<String>>,
 }
 
 /// What a load generator needs of a benchmark network.
@@ -89,10 +118,15 @@ pub struct BenchmarkNetwork {
     pub directory: PathBuf,
     pub network: Network,
     pub processes: Vec<Process>,
+    /// With these, a client trusts the gateways.
+    pub client_options: ClientOptions,
+    pub(crate) metrics_client: MetricsClient,
     pub members: Members,
     pub simulator: Arc<Simulator>,
     /// Of n URLs, the one at index i follows the root and the shards that equal i modulo n.
     pub shard_gateways: Vec<String>,
+    /// The hosts of each site.
+    pub sites: BTreeMap<String, BTreeSet<String>>,
 }
 
 /// Returns the shards that equal `index` modulo `modulus`. Each such set has about the same load.
@@ -117,20 +151,62 @@ pub fn open_devnet(directory: &Path) -> Result<Devnet> {
 }
 
 impl NetworkSettings {
-    fn add_checkpoints(&self, parameters: &mut GenesisParameters) {
+    /// Returns a checkpoint for each shard, or none at all.
+    fn list_checkpoints(&self, shard_count: usize) -> Result<Vec<GenesisCheckpoint>> {
+        if let Some(path) = &self.checkpoint_network_file {
+            let genesis = read_network(path)?.genesis;
+            let checkpoints = (genesis.shards.iter()).map_while(|shard| shard.checkpoint.clone());
+            let checkpoints: Vec<_> = checkpoints.take(shard_count).collect();
+            ensure!(
+                checkpoints.len() == shard_count,
+                "{path:?} has {} checkpoints; expected shard_count={shard_count}",
+                checkpoints.len()
+            );
+            return Ok(checkpoints);
+        }
         let nullifier_count = self.checkpoint_nullifier_count.unwrap_or(0);
         let account_count = self.checkpoint_account_count.unwrap_or(0);
         if (nullifier_count, account_count) == (0, 0) {
-            return;
+            return Ok(Vec::new());
         }
-        for (shard, index) in parameters.shards.iter_mut().zip(0..) {
+        let checkpoints = (0..shard_count).map(|index| {
             print_progress(&format!("Hashing the checkpoint of shard-{index}"));
-            shard.checkpoint = Some(create_checkpoint(
-                ShardId(index),
-                nullifier_count,
-                account_count,
-            ));
-        }
+            create_checkpoint(ShardId(index as u8), nullifier_count, account_count)
+        });
+        Ok(checkpoints.collect())
+    }
+
+    /// Returns `None` if each operator runs one process.
+    fn count_roles(&self, hosts: Option<&Hosts>) -> Result<Option<RoleCounts>> {
+        let defaults = RoleCounts::default();
+        let partition_count = (self.partition_count).map_or(defaults.partition_count, usize::from);
+        let roles = match hosts {
+            Some(hosts) => hosts.count_roles(partition_count)?,
+            None => self.serving_count.map(|serving_count| RoleCounts {
+                serving_count,
+                partition_count,
+                copy_count: self.copy_count.unwrap_or(defaults.copy_count),
+                sync_count: self.sync_count.unwrap_or(defaults.sync_count),
+            }),
+        };
+        ensure!(
+            roles.is_some() || self.partition_count.is_none(),
+            "--ingest-partitions needs --serving-processes, or ingest hosts"
+        );
+        Ok(roles)
+    }
+}
+
+/// All wallets of a generator share its address, so one client may use the whole gateway.
+fn build_gateway_limits() -> Limits {
+    let limits = Limits::for_bulk_clients();
+    Limits {
+        max_connections: MAX_GATEWAY_CONNECTION_COUNT,
+        client_max_connections: MAX_GATEWAY_CONNECTION_COUNT,
+        client_max_requests: 4 * MAX_GATEWAY_CONNECTION_COUNT,
+        client_requests_per_second: 4 * MAX_GATEWAY_CONNECTION_COUNT,
+        client_max_buffered_bytes: limits.max_buffered_bytes,
+        ..limits
     }
 }
 
@@ -144,33 +220,44 @@ pub fn generate_benchmark_network(
     let shard_count = settings.shard_count.unwrap_or(1);
     let zone_count = (settings.zone_count).unwrap_or(shard_count.div_ceil(SHARDS_PER_ZONE));
     let member_secret = Digest(rand::random());
+    let shard_gateway_count = hosts.map_or(0, |hosts| hosts.shard_gateways.len());
     let defaults = NetworkPlan::new(shard_count, zone_count);
     let plan = NetworkPlan {
         kind: NetworkKind::Benchmark,
-        gateway_count: hosts.map_or(settings.gateway_count.unwrap_or(1), Hosts::count_gateways),
+        gateway_count: hosts.map_or(settings.gateway_count.unwrap_or(1), Hosts::count_operators),
+        roles: settings.count_roles(hosts)?,
+        extra_gateway_count: shard_gateway_count,
         fee: settings.fee.unwrap_or(defaults.fee),
         epoch_ms: settings.epoch_ms,
         placement: hosts.map_or(Placement::Loopback { base_port: None }, Hosts::to_placement),
-        customize_genesis: &|parameters| {
-            parameters.name = "benchmark".into();
-            Members::new(member_secret.0, shard_count).add_funders(parameters);
-            settings.add_checkpoints(parameters);
-        },
         customize_node: &|config| {
             if let Some(thread_count) = settings.node_thread_count {
                 config.worker_thread_count = thread_count.into();
             }
         },
-        // A benchmark network holds no real money, and its hosts have no certificates.
-        customize_gateway: &|config| config.behind_tls_proxy = hosts.is_some(),
+        customize_gateway: &|config| {
+            // A benchmark network holds no real money, so it may serve plaintext on any interface.
+            config.behind_tls_proxy = hosts.is_some();
+            config.limits = build_gateway_limits();
+        },
         ..defaults
     };
     plan.validate()?;
-    let shard_gateway_count = hosts.map_or(0, |hosts| hosts.shard_gateways.len());
     ensure!(
         shard_gateway_count <= shard_count,
         "shard_gateway_count={shard_gateway_count} is more than shard_count={shard_count}"
     );
+    let checkpoints = settings.list_checkpoints(shard_count)?;
+    let plan = NetworkPlan {
+        customize_genesis: &|parameters| {
+            parameters.name = "benchmark".into();
+            Members::new(member_secret.0, shard_count).add_funders(parameters);
+            for (shard, checkpoint) in parameters.shards.iter_mut().zip(&checkpoints) {
+                shard.checkpoint = Some(checkpoint.clone());
+            }
+        },
+        ..plan
+    };
     print_progress("Generating the circuit keys and the genesis");
     let (simulator, proving_keys) = Simulator::generate(&mut rand::rng());
     let manifest = generate_network(directory, &plan, &proving_keys)?;
@@ -196,17 +283,28 @@ pub fn generate_benchmark_network(
             }
         },
     )?;
+    if settings.has_tls {
+        tls::enable_tls(directory)?;
+    }
     let trapdoor_path = directory.join(TRAPDOOR_FILE_NAME);
     (simulator.save(&trapdoor_path)).with_context(|| format!("cannot write {trapdoor_path:?}"))?;
     let file = BenchmarkFile {
         format_version: BENCHMARK_FILE_VERSION,
         member_secret,
         shard_gateways,
+        sites: hosts.map(|hosts| hosts.sites.clone()).unwrap_or_default(),
     };
     write_toml(&directory.join(BENCHMARK_FILE_NAME), &file)
 }
 
 impl BenchmarkNetwork {
+    pub(crate) fn build_wallet_options(&self) -> WalletOptions {
+        WalletOptions {
+            client: self.client_options.clone(),
+            ..WalletOptions::default()
+        }
+    }
+
     /// Reads a directory that [`generate_benchmark_network`] wrote.
     pub fn open(directory: &Path) -> Result<Self> {
         let file: BenchmarkFile = read_toml(&directory.join(BENCHMARK_FILE_NAME))
@@ -220,13 +318,17 @@ impl BenchmarkNetwork {
         let trapdoor_path = directory.join(TRAPDOOR_FILE_NAME);
         let simulator = Simulator::load(&trapdoor_path)
             .with_context(|| format!("cannot read {trapdoor_path:?}"))?;
+        let client_options = read_client_options(directory)?;
         Ok(Self {
+            metrics_client: MetricsClient::new(client_options.ca_certificate_pem.as_deref())?,
+            client_options,
             directory: directory.into(),
             processes: Manifest::read(directory)?.processes,
             members: Members::new(file.member_secret.0, network.genesis.shards.len()),
             network,
             simulator: Arc::new(simulator),
             shard_gateways: file.shard_gateways,
+            sites: file.sites,
         })
     }
 }

@@ -88,13 +88,17 @@ impl TransactionFactory {
             membership: memberships.next(),
         });
         let outputs = job_outputs.iter().zip(1..).map(|(output, part_index)| {
-            let address = match &output.payment.payee {
-                Payee::Member(member) => self.get_address(*member),
-                Payee::External(address) => (**address).clone(),
+            let planned = match &output.payment.payee {
+                Payee::Member(member) => PlannedOutput::new(
+                    self.get_address(*member),
+                    output.payment.amount,
+                    OutputRole::Payment,
+                ),
+                Payee::External(planned) => (**planned).clone(),
             };
             PlannedOutput {
                 part_index,
-                ..PlannedOutput::new(address, output.payment.amount, OutputRole::Payment)
+                ..planned
             }
         });
         let plan = TransactionPlan {

@@ -1,6 +1,9 @@
 //! Payments of one payer, and the tree of transactions that makes many of them in parallel.
 
-use shardnote_protocol::{address::Address, builder::ClearLeg, transaction::Shape};
+use shardnote_protocol::{
+    builder::{ClearLeg, PlannedOutput},
+    transaction::Shape,
+};
 
 use super::holdings::HeldNote;
 
@@ -11,7 +14,7 @@ const FAN_OUT: usize = Shape::Payout.output_count() - 1;
 pub(super) enum Payee {
     Member(u64),
     /// A real wallet.
-    External(Box<Address>),
+    External(Box<PlannedOutput>),
 }
 
 #[derive(Clone)]

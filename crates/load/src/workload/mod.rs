@@ -28,8 +28,12 @@ use rand_chacha::ChaCha20Rng;
 use shardnote_api::SubmitErrorCode;
 use shardnote_checker::{CheckedSegment, Checker, Event, History, SpendableNote};
 use shardnote_protocol::{
-    address::Address, builder::ClearLeg, chain::ShardId, encryption::OutputRole,
-    field::FieldElement, keys::Diversifier, transaction::Shape,
+    builder::{ClearLeg, PlannedOutput},
+    chain::ShardId,
+    encryption::OutputRole,
+    field::FieldElement,
+    keys::Diversifier,
+    transaction::Shape,
 };
 pub use synthetic::{HOT_SHARD, SyntheticTraffic};
 pub use trace::{Trace, TraceError, TraceRow};
@@ -62,7 +66,7 @@ pub struct WorkloadOptions {
     /// The transactions of one member in this many are checked against the real circuit.
     pub circuit_check_period: u64,
     /// Opening notes of real wallets on owned shards.
-    pub external_payments: Vec<(Address, u64)>,
+    pub external_payments: Vec<PlannedOutput>,
 }
 
 /// What a workload did beside its transfers.
@@ -302,10 +306,10 @@ impl Workload {
             Source::Trace(source) => source.take_opening_payments(shard),
         };
         let external_payments = self.options.external_payments.iter();
-        for (address, amount) in external_payments.filter(|(address, _)| address.shard == shard) {
+        for output in external_payments.filter(|output| output.address.shard == shard) {
             payments.push(Payment {
-                payee: Payee::External(Box::new(address.clone())),
-                amount: *amount,
+                payee: Payee::External(Box::new(output.clone())),
+                amount: output.value,
             });
         }
         self.missing_opening_note_count += payments.len();

@@ -34,6 +34,12 @@ pub struct SyntheticTraffic {
     pub transfers_per_second: f64,
     /// Gives shard 0 this rate instead. The others then share `transfers_per_second` equally.
     pub hot_shard_transfers_per_second: Option<f64>,
+    /// The part of the total rate that light wallets make during `duration_ms`, which a workload
+    /// therefore leaves out.
+    pub member_transfers_per_second: f64,
+    /// Unmeasured traffic at the total rate, before and after `duration_ms`.
+    pub lead_in_ms: u64,
+    pub lead_out_ms: u64,
     pub duration_ms: u64,
     /// At least the shard count.
     pub member_count: u64,
@@ -78,6 +84,9 @@ impl SyntheticTraffic {
         Self {
             transfers_per_second,
             hot_shard_transfers_per_second: None,
+            member_transfers_per_second: 0.0,
+            lead_in_ms: 0,
+            lead_out_ms: 0,
             duration_ms,
             member_count: 40_000_000,
             cross_shard_share: 0.4,
@@ -93,7 +102,15 @@ impl SyntheticTraffic {
             .sum()
     }
 
-    fn compute_shard_rate(&self, shard: ShardId, shard_count: usize) -> f64 {
+    /// Tells whether a light wallet makes the transfer with `index`, which is due at `offset_ms`.
+    fn is_member_transfer(&self, index: u64, offset_ms: u64, total_rate: f64) -> bool {
+        let count_before =
+            |index: u64| (index as f64 * self.member_transfers_per_second / total_rate) as u64;
+        (self.lead_in_ms..self.lead_in_ms + self.duration_ms).contains(&offset_ms)
+            && count_before(index + 1) > count_before(index)
+    }
+
+    pub(crate) fn compute_shard_rate(&self, shard: ShardId, shard_count: usize) -> f64 {
         let (rate, last_index) = (self.transfers_per_second, (shard_count - 1) as f64);
         match self.hot_shard_transfers_per_second {
             Some(hot_rate) if shard == HOT_SHARD => hot_rate,
@@ -198,6 +215,9 @@ impl SyntheticSource {
         let is_due = |offset_ms: &u64| *offset_ms <= elapsed_ms;
         while let Some(offset_ms) = self.transfer_offset_ms().filter(is_due) {
             self.transfer_count += 1;
+            if (self.traffic).is_member_transfer(self.transfer_count, offset_ms, self.total_rate) {
+                continue;
+            }
             let source = self.draw_source();
             if !repeat_refused(source, offset_ms) {
                 arrivals.push((
@@ -224,7 +244,8 @@ impl SyntheticSource {
     /// Arrivals are evenly spaced, and each goes to a random shard.
     fn get_offset_ms(&self, index: u64, network_rate: f64) -> Option<u64> {
         let offset_ms = (index as f64 + 0.5) * 1000.0 / (network_rate * self.share);
-        (offset_ms < self.traffic.duration_ms as f64).then_some(offset_ms as u64)
+        let end_ms = self.traffic.lead_in_ms + self.traffic.duration_ms + self.traffic.lead_out_ms;
+        (offset_ms < end_ms as f64).then_some(offset_ms as u64)
     }
 
     fn draw_source(&mut self) -> ShardId {

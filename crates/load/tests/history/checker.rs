@@ -1,7 +1,9 @@
 //! Correct histories pass, and each check fires on a history that breaks it.
 
 use shardnote_api::SubmitErrorCode;
-use shardnote_checker::{CheckedSegment, Outcome, UnhealthyInterval, Vote, VoteKind, WalletReport};
+use shardnote_checker::{
+    CheckedSegment, Outcome, PayeeView, UnhealthyInterval, Vote, VoteKind, WalletReport,
+};
 use shardnote_protocol::{
     block::Block,
     certificate::Segment,
@@ -426,6 +428,42 @@ fn compares_wallet_reports_with_the_ledger() {
             sent_amounts: sent_amounts.into(),
             received_amounts: received_amounts.into(),
             final_balance: Some(balance),
+        });
+        match expected_text {
+            None => drop(scenario.assert_no_violation(&[])),
+            Some(text) => scenario.assert_violation("wallet_view", text),
+        }
+    }
+}
+
+#[test]
+fn compares_payee_views_with_the_ledger() {
+    let rows = [
+        (1, true, AMOUNT, AMOUNT, None),
+        (0, false, 0, 0, None),
+        (1, true, 0, 0, Some("omits a settled payment")),
+        (0, true, 0, 0, Some("the ledger has not settled")),
+        (
+            1,
+            true,
+            2 * AMOUNT,
+            2 * AMOUNT,
+            Some("the ledger has not settled"),
+        ),
+        (1, true, AMOUNT, 0, Some("shows a balance")),
+    ];
+    for (epoch_count, has_shown_payment, received, balance, expected_text) in rows {
+        let mut scenario = Scenario::new();
+        let owner = scenario.save_transfer().owner;
+        scenario.checker.add_invoice(owner);
+        scenario.run_epochs(epoch_count, &[]);
+        let started_ms = scenario.ledger.now_ms + 1;
+        scenario.checker.record_payee_view(PayeeView {
+            owner,
+            started_ms,
+            has_shown_payment,
+            received,
+            balance,
         });
         match expected_text {
             None => drop(scenario.assert_no_violation(&[])),

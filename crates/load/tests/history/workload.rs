@@ -155,6 +155,8 @@ impl Driver {
         self.run_until(Workload::is_drained);
         LoadResult {
             tiers: None,
+            measured_period_ms: 0..u64::MAX,
+            member_path: Default::default(),
             start_ms: self.ledger.network.genesis.timestamp_ms,
             duration_ms: 5000,
             proving_delay_ms: STEP_MS,

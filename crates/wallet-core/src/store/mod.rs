@@ -36,7 +36,7 @@ pub use self::{
     payments::{HistoryQuery, UndecidedPayment},
     requests::Lifetime,
     reservations::{Reservation, ReservationTerms, Resource},
-    schema::{Identity, create_database, has_wallet, open_database},
+    schema::{Identity, create_database, has_wallet, insert_wallet, migrate_schema, open_database},
     tags::check_unexpired,
     tills::{Retirement, Till},
     wages::{Attempt, PartSelector},

@@ -80,7 +80,7 @@ fn read_schema_version(sql: &dyn SqlTransaction) -> Result<u32> {
 }
 
 /// Applies the migrations that the database lacks, unless another process has.
-fn migrate_schema(sql: &dyn SqlTransaction) -> Result<()> {
+pub fn migrate_schema(sql: &dyn SqlTransaction) -> Result<()> {
     let schema_version = read_schema_version(sql)?;
     let migrations =
         MIGRATIONS
@@ -127,6 +127,19 @@ pub fn create_database(
         return Ok(false);
     }
     migrate_schema(&*sql)?;
+    insert_wallet(storage, sql, identity, cursor, account, initialize).map(|()| true)
+}
+
+/// Completes [`create_database`] in `sql`, which has applied [`migrate_schema`] to an empty database,
+/// and commits. A load generator migrates once, and copies that database for each wallet.
+pub fn insert_wallet(
+    storage: &dyn Storage,
+    sql: Box<dyn SqlTransaction + '_>,
+    identity: &Identity,
+    cursor: &Cursor,
+    account: &Account,
+    initialize: impl FnOnce(&Store) -> Result<()>,
+) -> Result<()> {
     sql.execute_statement("INSERT INTO wallet VALUES (?1)", &[&Blob(identity)])?;
     sql.execute_statement(
         "INSERT INTO sync_state (cursor) VALUES (?1)",
@@ -140,8 +153,7 @@ pub fn create_database(
         now_ms: cursor.timestamp_ms(),
         fence_height: None,
     })?;
-    sql.commit()?;
-    Ok(true)
+    sql.commit()
 }
 
 /// Migrates the wallet that `storage` holds, and returns its identity and the key changes it knows.

@@ -1,0 +1,225 @@
+//! Light wallets in memory. They run the production core, and only their proofs are simulated.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, AtomicU64, Ordering},
+};
+
+use shardnote_api::{ByteCounter, ClientOptions};
+use shardnote_light_wallet::{LightBackend, ReadMethod, initialize_store};
+use shardnote_protocol::{
+    builder::PlannedOutput,
+    chain::ShardId,
+    committee_tracker::CommitteeTracker,
+    compact::Checkpoint,
+    encoding::{decode, encode},
+    genesis::Genesis,
+    keys::{WalletKind, WalletProfile},
+    network::Network,
+    request::{PaymentUri, get_tag_period},
+};
+use shardnote_wallet::{KeyDerivation, MemoryStorage, WalletOptions};
+use shardnote_wallet_core::{
+    Wallet,
+    context::Context,
+    error::Result,
+    gateways::Gateways,
+    keystore::{EncryptedSecret, Secret},
+    platform::{BlockingTask, BoxFuture, Executor, Platform},
+    setup::{UnlockedWallet, create_account},
+    store::{Cursor, Identity, create_database},
+};
+
+use super::{
+    prover::{ProverContext, SimulatedProver},
+    recorder::Recorder,
+};
+use crate::network::BenchmarkNetwork;
+
+/// The balance of each wallet that pays first.
+pub(super) const OPENING_BALANCE: u64 = 10_000_000_000;
+
+/// Creates and opens the wallets of one generator.
+pub(super) struct DeviceFactory {
+    network: Network,
+    client_options: ClientOptions,
+    /// The block at which new wallets start, by shard index.
+    cursors: Vec<Cursor>,
+    /// Stands for the encrypted keys of every wallet, which stay unlocked in their [`Device`].
+    encrypted_secret: Vec<u8>,
+    prover_context: Arc<ProverContext>,
+}
+
+/// A closed wallet.
+pub(super) struct Device {
+    pub shard: ShardId,
+    secret: Secret,
+    storage: Arc<MemoryStorage>,
+}
+
+/// An open wallet. Like a new `shardnote wallet` process, it shares no connection, TLS ticket or
+/// verified certificate with another.
+pub(super) struct Session {
+    pub wallet: Wallet,
+    byte_counter: ByteCounter,
+    prover: Arc<SimulatedProver>,
+}
+
+/// The database is in memory, so no task of the core blocks for long.
+struct InlineExecutor;
+
+impl DeviceFactory {
+    /// `checkpoints` has one verified checkpoint for each shard, in order.
+    pub fn new(
+        network: &BenchmarkNetwork,
+        checkpoints: Vec<Checkpoint>,
+        proving_delay_ms: u64,
+        recorder: Arc<Recorder>,
+    ) -> Result<Self> {
+        let secret = EncryptedSecret::encrypt(&Secret::Seed([0; _]), "", KeyDerivation::Minimal);
+        Ok(Self {
+            network: Network {
+                // Each session copies the network, and no wallet contacts a node.
+                nodes: Vec::new(),
+                ..network.network.clone()
+            },
+            client_options: network.client_options.clone(),
+            cursors: (checkpoints.into_iter().map(Cursor::from_checkpoint)).collect(),
+            encrypted_secret: encode(&secret),
+            prover_context: Arc::new(ProverContext {
+                network_id: *network.network.genesis.id(),
+                simulator: Arc::clone(&network.simulator),
+                delay_ms: proving_delay_ms,
+                recorder,
+                last_checked_interval: AtomicU64::default(),
+            }),
+        })
+    }
+
+    pub fn genesis(&self) -> &Genesis {
+        &self.network.genesis
+    }
+
+    pub fn proving_delay_ms(&self) -> u64 {
+        self.prover_context.delay_ms
+    }
+
+    /// Returns the ledger day at which the new wallets of `shard` start.
+    fn get_first_day(&self, shard: ShardId) -> u64 {
+        let header = self.cursors[usize::from(shard.0)].header.as_ref();
+        let time_ms = header.and_then(|header| header.ledger_time_ms());
+        get_tag_period(time_ms.expect("a shard that has minted has a ledger time"))
+    }
+
+    /// Returns the tagged output that pays the opening balance to the unpaid `request`.
+    pub fn plan_opening_payment(&self, request: &PaymentUri) -> PlannedOutput {
+        let (network_id, day) = (
+            self.genesis().id(),
+            self.get_first_day(request.address.shard),
+        );
+        PlannedOutput {
+            tag: (request.tag_key).map(|key| key.derive_signing_key(network_id, day, 0)),
+            ..request.plan_output(OPENING_BALANCE)
+        }
+    }
+
+    /// Creates a light wallet with new keys on `shard`, without a request.
+    pub fn create_device(&self, shard: ShardId) -> Result<Device> {
+        let profile = WalletProfile {
+            kind: WalletKind::Light,
+            shard,
+            first_day: self.get_first_day(shard) as u16,
+        };
+        let secret = Secret::ProfiledSeed(rand::random(), profile);
+        let account = create_account(secret.derive_keys(shard).0, &secret, self.create_tracker());
+        let storage = MemoryStorage::new()?;
+        create_database(
+            &storage,
+            &self.create_identity(shard),
+            &self.cursors[usize::from(shard.0)],
+            &account,
+            |store| initialize_store(store, ReadMethod::Query),
+        )?;
+        Ok(Device {
+            shard,
+            secret,
+            storage: Arc::new(storage),
+        })
+    }
+
+    fn create_tracker(&self) -> CommitteeTracker {
+        CommitteeTracker::new(Arc::clone(&self.network.genesis), &self.network.key_changes)
+    }
+
+    fn create_identity(&self, shard: ShardId) -> Identity {
+        Identity {
+            shard,
+            was_light: false,
+            network_text: String::new(),
+            network_location: Vec::new(),
+            encrypted_secret: decode(&self.encrypted_secret).expect("the factory has encoded it"),
+        }
+    }
+
+    /// Opens `device` for a call that pays nothing.
+    pub fn open_session(&self, device: &Device) -> Result<Session> {
+        self.open_paying_session(device, 0)
+    }
+
+    /// Opens `device` for a payment that it submits at `pay_ms`, or once it has its proof.
+    pub fn open_paying_session(&self, device: &Device, pay_ms: u64) -> Result<Session> {
+        let byte_counter = ByteCounter::default();
+        let options = WalletOptions {
+            client: ClientOptions {
+                tcp_byte_counter: Some(byte_counter.clone()),
+                ..self.client_options.clone()
+            },
+            ..WalletOptions::default()
+        };
+        let (platform, committees) = (Platform::from(&options), self.create_tracker());
+        let (key, spending_key) = device.secret.derive_keys(device.shard);
+        let mut unlocked = UnlockedWallet {
+            context: Context {
+                gateways: Gateways::new(&self.network, &committees, &platform)?,
+                account: Arc::new(create_account(key, &device.secret, committees)),
+                clock: platform.clock,
+                executor: Arc::new(InlineExecutor),
+                storage: device.storage.clone(),
+            },
+            network: self.network.clone(),
+            has_chosen_gateways: false,
+            identity: self.create_identity(device.shard),
+            spending_key,
+        };
+        let backend = Arc::new(LightBackend::new(&mut unlocked, None));
+        let prover = Arc::new(SimulatedProver {
+            context: Arc::clone(&self.prover_context),
+            pay_ms,
+            has_proved: AtomicBool::default(),
+        });
+        Ok(Session {
+            wallet: Wallet::new(unlocked, backend, prover.clone()),
+            byte_counter,
+            prover,
+        })
+    }
+}
+
+impl Session {
+    /// Returns the TCP payload that the session has sent and received, which includes TLS.
+    pub fn byte_count(&self) -> u64 {
+        self.byte_counter.byte_count()
+    }
+
+    /// Tells whether the checker has a transaction of this session.
+    pub fn has_proved(&self) -> bool {
+        self.prover.has_proved.load(Ordering::Relaxed)
+    }
+}
+
+impl Executor for InlineExecutor {
+    fn run_task(&self, task: Box<dyn BlockingTask>) -> BoxFuture<'static, ()> {
+        task();
+        Box::pin(async {})
+    }
+}

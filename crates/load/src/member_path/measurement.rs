@@ -1,0 +1,321 @@
+//! The figures of the member path by 5 s window, in a form that can be merged.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
+
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value, json};
+use shardnote_checker::NEVER;
+
+use super::schedule::{INVOICE_LEAD_MS, LEAD_IN_MS, LEAD_OUT_MS};
+use crate::{
+    Histogram,
+    measurement::{WINDOW_MS, round_to_hundredths},
+};
+
+/// Every other role is that of a gateway process.
+pub(super) const GENERATOR_ROLE: &str = "generator";
+/// The sampled windows before the first payment.
+const LEAD_IN_WINDOW_COUNT: usize = (LEAD_IN_MS / WINDOW_MS) as usize;
+/// Those of them that end before the first invoice.
+const BASELINE_WINDOW_COUNT: usize =
+    LEAD_IN_WINDOW_COUNT - INVOICE_LEAD_MS.end.div_ceil(WINDOW_MS) as usize;
+
+/// `docs/benchmarks.md` defines these.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Figure {
+    InvoiceMs,
+    PayerLagMs,
+    PreparationMs,
+    PayerMs,
+    PayeeMs,
+    PayeeWithProvingMs,
+    PayerBytes,
+    WalletBytes,
+    SyncMs,
+    SyncBytes,
+    ProcessSendMs,
+    ProcessPayeeMs,
+    ProcessSpendMs,
+}
+
+type Figures = BTreeMap<Figure, Histogram>;
+
+/// What the light wallets of one or more generators observed.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MemberMeasurement {
+    windows: Vec<Figures>,
+    failure_counts: BTreeMap<String, u64>,
+    counts: BTreeMap<String, u64>,
+    /// By role, the CPU seconds between the [`Self::list_sample_times_ms`].
+    cpu_seconds: BTreeMap<String, Vec<f64>>,
+    /// The indexes of the windows that overlap an outage.
+    outage_windows: BTreeSet<usize>,
+}
+
+/// Rounds `value` up to 3 significant digits, which keeps the histograms small.
+fn round_up(value: u64) -> u32 {
+    let unit = 10u64.pow(value.max(1).ilog10().saturating_sub(2));
+    value.next_multiple_of(unit).min(u64::from(NEVER - 1)) as u32
+}
+
+fn add_figures(total: &mut Figures, figures: &Figures) {
+    for (&figure, histogram) in figures {
+        total.entry(figure).or_default().add_histogram(histogram);
+    }
+}
+
+impl MemberMeasurement {
+    /// Returns the boundaries of the windows of `period_ms`, its lead-in and its lead-out.
+    pub(crate) fn list_sample_times_ms(period_ms: &Range<u64>) -> Vec<u64> {
+        let first_ms = period_ms.start - LEAD_IN_WINDOW_COUNT as u64 * WINDOW_MS;
+        (first_ms..=period_ms.end + LEAD_OUT_MS)
+            .step_by(WINDOW_MS as usize)
+            .collect()
+    }
+
+    pub(super) fn add_value(&mut self, offset_ms: u64, figure: Figure, value: Option<u64>) {
+        let window = self.get_window((offset_ms / WINDOW_MS) as usize);
+        window
+            .entry(figure)
+            .or_default()
+            .add_value(value.map_or(NEVER, round_up));
+    }
+
+    /// Returns the failures of `step` so far.
+    pub(super) fn add_failure(&mut self, step: &str) -> u64 {
+        let count = self.failure_counts.entry(step.into()).or_default();
+        *count += 1;
+        *count
+    }
+
+    pub(super) fn add_count(&mut self, name: &str, count: u64) {
+        *self.counts.entry(name.into()).or_default() += count;
+    }
+
+    pub(super) fn add_cpu_seconds(&mut self, role: &str, samples: &[f64]) {
+        let totals = self.cpu_seconds.entry(role.into()).or_default();
+        totals.resize(totals.len().max(samples.len()), 0.0);
+        for (total, seconds) in totals.iter_mut().zip(samples) {
+            *total += seconds;
+        }
+    }
+
+    /// Declares an outage, in milliseconds from the first payment.
+    pub(crate) fn add_outage(&mut self, offsets_ms: Range<u64>) {
+        let end = (offsets_ms.end.div_ceil(WINDOW_MS) as usize).min(self.windows.len());
+        self.outage_windows
+            .extend((offsets_ms.start / WINDOW_MS) as usize..end);
+    }
+
+    /// Adds the measurement of another generator of the same run.
+    pub(crate) fn add_part(&mut self, part: Self) {
+        for (index, figures) in part.windows.iter().enumerate() {
+            add_figures(self.get_window(index), figures);
+        }
+        for (step, count) in part.failure_counts {
+            *self.failure_counts.entry(step).or_default() += count;
+        }
+        for (name, count) in part.counts {
+            self.add_count(&name, count);
+        }
+        for (role, samples) in part.cpu_seconds {
+            self.add_cpu_seconds(&role, &samples);
+        }
+        self.outage_windows.extend(part.outage_windows);
+    }
+
+    /// Returns the keys of the report. `transfers_per_second` is the rate of the whole load.
+    pub(crate) fn to_report(&self, transfers_per_second: f64) -> Map<String, Value> {
+        if self.windows.is_empty() {
+            return Map::new();
+        }
+        // A period that contains `None` also has the CPU time of the lead-in and the lead-out.
+        let describe = |is_included: &dyn Fn(Option<usize>) -> bool| {
+            self.describe_period(is_included, transfers_per_second)
+        };
+        let describe_fully = |is_included: &dyn Fn(Option<usize>) -> bool| {
+            let (mut description, distributions) = describe(is_included);
+            description.insert("distributions".into(), distributions);
+            description
+        };
+        let mut windows = BTreeMap::<_, Vec<_>>::new();
+        for index in 0..self.windows.len() {
+            for (key, value) in describe(&|other| other == Some(index)).0 {
+                windows.entry(key).or_default().push(value);
+            }
+        }
+        let (mut report, distributions) = describe(&|_| true);
+        let mut details = json!({
+            "distributions": distributions,
+            "windows": windows,
+            "failures": self.failure_counts,
+            "counts": self.counts,
+            "cpu": self.describe_roles(report.get("member_payment_count").and_then(Value::as_u64)),
+        });
+        if !self.outage_windows.is_empty() {
+            let is_outage = |index: Option<usize>| {
+                index.is_some_and(|index| self.outage_windows.contains(&index))
+            };
+            details["during_outage"] = describe_fully(&is_outage).into();
+            details["outside_outage"] = describe_fully(&|index| !is_outage(index)).into();
+        }
+        report.insert("member_path".into(), details);
+        report
+    }
+
+    fn get_window(&mut self, index: usize) -> &mut Figures {
+        self.windows
+            .resize_with(self.windows.len().max(index + 1), Figures::new);
+        &mut self.windows[index]
+    }
+
+    fn describe_roles(&self, payment_count: Option<u64>) -> Value {
+        let describe_role = |samples: &[f64]| {
+            let (baseline_seconds, wallet_seconds) = self.split_cpu_seconds(samples, &|_| true);
+            let to_cores = |seconds: f64| round_to_hundredths(seconds * 1000.0 / WINDOW_MS as f64);
+            let wallet_ms = payment_count.map(|count| 1000.0 * wallet_seconds / count as f64);
+            json!({
+                "cores_without_wallets": to_cores(baseline_seconds),
+                "max_cores": to_cores(samples.iter().copied().fold(0.0, f64::max)),
+                "wallet_ms_per_payment": wallet_ms.map(round_to_hundredths),
+            })
+        };
+        let roles = self.cpu_seconds.iter();
+        roles
+            .map(|(role, samples)| (role, describe_role(samples)))
+            .collect()
+    }
+
+    /// Returns the CPU seconds of a window without light wallets, and those beyond that in the
+    /// windows whose index `is_included`. The lead-in and the lead-out have the index `None`.
+    fn split_cpu_seconds(
+        &self,
+        samples: &[f64],
+        is_included: &dyn Fn(Option<usize>) -> bool,
+    ) -> (f64, f64) {
+        let baseline_samples = samples.iter().take(BASELINE_WINDOW_COUNT);
+        let baseline_seconds = baseline_samples.sum::<f64>() / BASELINE_WINDOW_COUNT as f64;
+        let get_window_index = |index: usize| {
+            (index.checked_sub(LEAD_IN_WINDOW_COUNT)).filter(|&index| index < self.windows.len())
+        };
+        let wallet_seconds = (samples.iter().enumerate())
+            .filter(|&(index, _)| is_included(get_window_index(index)))
+            .map(|(_, seconds)| seconds - baseline_seconds);
+        (baseline_seconds, wallet_seconds.sum())
+    }
+
+    /// Returns the main figures and the distributions of the windows whose index `is_included`.
+    fn describe_period(
+        &self,
+        is_included: &dyn Fn(Option<usize>) -> bool,
+        transfers_per_second: f64,
+    ) -> (Map<String, Value>, Value) {
+        let mut figures = Figures::new();
+        for (index, window) in self.windows.iter().enumerate() {
+            if is_included(Some(index)) {
+                add_figures(&mut figures, window);
+            }
+        }
+        let mut description = Map::new();
+        if let Some(payments) = figures.get(&Figure::PayerMs) {
+            let window_transfer_count = transfers_per_second * WINDOW_MS as f64 / 1000.0;
+            let cpu_ms = (self.cpu_seconds.iter())
+                .filter(|(role, _)| *role != GENERATOR_ROLE)
+                .map(|(_, samples)| {
+                    let (baseline_seconds, wallet_seconds) =
+                        self.split_cpu_seconds(samples, is_included);
+                    baseline_seconds / window_transfer_count
+                        + wallet_seconds / payments.count() as f64
+                })
+                .reduce(|total, seconds| total + seconds)
+                .map(|seconds| 1000.0 * seconds);
+            let get_p99 = |figure| {
+                json!(
+                    figures
+                        .get(&figure)
+                        .and_then(|values| values.get_percentile(99))
+                )
+            };
+            let mean_bytes = figures
+                .get(&Figure::WalletBytes)
+                .and_then(Histogram::compute_finite_mean);
+            description.extend(
+                [
+                    ("member_payment_count", json!(payments.count())),
+                    ("payer_p99_ms", get_p99(Figure::PayerMs)),
+                    ("payee_p99_ms", get_p99(Figure::PayeeMs)),
+                    (
+                        "payee_with_proving_p99_ms",
+                        get_p99(Figure::PayeeWithProvingMs),
+                    ),
+                    (
+                        "gateway_cpu_ms_per_payment",
+                        json!(cpu_ms.map(round_to_hundredths)),
+                    ),
+                    ("wallet_bytes_per_payment", json!(mean_bytes)),
+                ]
+                .map(|(key, value)| (key.into(), value)),
+            );
+        }
+        let distributions: BTreeMap<_, _> = figures
+            .iter()
+            .map(|(figure, values)| {
+                let distribution = json!({
+                    "count": values.count(),
+                    "infinite_count": values.infinite_count(),
+                    "mean": values.compute_finite_mean(),
+                    "p50": values.get_percentile(50),
+                    "p99": values.get_percentile(99),
+                    "max": values.get_percentile(100),
+                });
+                (figure, distribution)
+            })
+            .collect();
+        (description, json!(distributions))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn divides_baseline_cpu_by_all_transfers_and_the_rest_by_payments() {
+        let [mut first, mut second] = <[MemberMeasurement; 2]>::default();
+        for offset_ms in (0..10_000).step_by(100) {
+            first.add_value(offset_ms, Figure::PayerMs, Some(1001));
+            second.add_value(
+                offset_ms,
+                Figure::PayerMs,
+                (offset_ms < 5000).then_some(900),
+            );
+        }
+        second.add_cpu_seconds("gateway_ingest", &[4.0, 4.0, 4.0, 4.0, 4.0, 4.0]);
+        second.add_cpu_seconds("gateway_serving", &[0.0, 2.0, 1.5, 3.0, 5.0, 1.5]);
+        first.add_cpu_seconds(GENERATOR_ROLE, &[1.0, 1.0, 1.0, 9.0, 9.0, 1.0]);
+        second.add_outage(6000..7000);
+        first.add_part(serde_json::from_value(json!(second)).unwrap());
+        let report = first.to_report(1000.0);
+        let details = &report["member_path"];
+        assert_eq!(details["cpu"]["generator"]["wallet_ms_per_payment"], 80.0);
+        let rows = [
+            (&json!(report), json!(36.0), json!(null)),
+            (&details["outside_outage"], json!(31.0), json!(1010)),
+            (&details["during_outage"], json!(41.0), json!(null)),
+            (
+                &details["windows"],
+                json!([21.0, 41.0]),
+                json!([1010, null]),
+            ),
+        ];
+        for (period, expected_cpu_ms, expected_p99_ms) in rows {
+            assert_eq!(period["gateway_cpu_ms_per_payment"], expected_cpu_ms);
+            assert_eq!(period["payer_p99_ms"], expected_p99_ms);
+        }
+    }
+}

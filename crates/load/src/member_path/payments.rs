@@ -1,0 +1,275 @@
+//! Open-loop payments between light wallets in memory.
+//!
+//! Each payee is a new wallet. After its wait it becomes the next payer of its shard, if this
+//! generator owns that shard.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use rand::{RngExt, distr::weighted::WeightedIndex};
+use shardnote_checker::{PayeeView, Property};
+use shardnote_protocol::{
+    amount::Amount,
+    chain::ShardId,
+    request::{PaymentUri, RequestKind},
+    text::{Memo, PaymentId},
+};
+use shardnote_wallet::{
+    PaymentOptions, PaymentStatus, RequestEntry, RequestStatus, RequestTerms, Transfer,
+    TransferAmount, generate_payment_id,
+};
+use tokio::task::JoinSet;
+
+use super::{
+    device::{Device, DeviceFactory, Session},
+    measurement::Figure,
+    payers::{Payer, PayerPools},
+    recorder::{Recorder, join_tasks, propagate_panic},
+    schedule::{CONFIRMATION_MS, INVOICE_LEAD_MS, WAIT_MS, list_offsets_ms},
+};
+use crate::workload::SyntheticTraffic;
+
+pub(super) struct MemberPayments {
+    pub traffic: SyntheticTraffic,
+    pub pools: Arc<PayerPools>,
+    pub factory: Arc<DeviceFactory>,
+    pub recorder: Arc<Recorder>,
+}
+
+/// One payment of the schedule.
+#[derive(Clone, Copy)]
+struct Arrival {
+    /// When the payer presses Pay, from the start of the run and in Unix time.
+    offset_ms: u64,
+    due_ms: u64,
+    source: ShardId,
+    destination: ShardId,
+}
+
+/// A payee with an open invoice.
+struct Payee {
+    device: Device,
+    session: Session,
+    id: PaymentId,
+    invoice: PaymentUri,
+}
+
+/// What a payer has achieved. A step that has failed leaves its field empty.
+#[derive(Default)]
+struct PayerProgress {
+    /// Whether the checker has the transaction.
+    has_proved: bool,
+    /// The part of connecting and proving that preceded Pay.
+    hidden_ms: u64,
+    settled_ms: Option<u64>,
+    byte_count: Option<u64>,
+}
+
+#[derive(Default)]
+struct PayeeProgress {
+    paid_ms: Option<u64>,
+    byte_count: Option<u64>,
+}
+
+impl MemberPayments {
+    /// The first Pay is at `start_ms`. Returns after the last wait.
+    pub async fn run(self: &Arc<Self>, start_ms: u64) {
+        let (sources, rates): (Vec<_>, Vec<_>) = self.pools.list_rates().unzip();
+        let source_index = WeightedIndex::new(rates).expect("a generator owns a shard");
+        let (shard_count, mut tasks) = (self.factory.genesis().shards.len(), JoinSet::new());
+        let (rate, clock) = (self.pools.payments_per_second(), self.recorder.clock);
+        for offset_ms in list_offsets_ms(rate, self.traffic.duration_ms) {
+            let due_ms = start_ms + offset_ms;
+            clock.sleep_until(due_ms - INVOICE_LEAD_MS.end).await;
+            let source = sources[rand::rng().sample(&source_index)];
+            let mut destination = usize::from(source.0);
+            if shard_count > 1 && rand::random_bool(self.traffic.cross_shard_share) {
+                destination = (destination + rand::random_range(1..shard_count)) % shard_count;
+            }
+            tasks.spawn(Arc::clone(self).run_payment(Arrival {
+                offset_ms,
+                due_ms,
+                source,
+                destination: ShardId(destination as u8),
+            }));
+            while let Some(result) = tasks.try_join_next() {
+                propagate_panic(result);
+            }
+        }
+        join_tasks(tasks).await;
+    }
+
+    /// Latencies start at `arrival.due_ms`, also if the invoice, the proof or the generator is late.
+    async fn run_payment(self: Arc<Self>, arrival: Arrival) {
+        let Arrival {
+            offset_ms, due_ms, ..
+        } = arrival;
+        let (mut payer, mut payee) = (PayerProgress::default(), PayeeProgress::default());
+        let (recorder, invoice_ms) = (&self.recorder, due_ms - rand::random_range(INVOICE_LEAD_MS));
+        recorder.clock.sleep_until(invoice_ms).await;
+        let creation = self.create_invoice(arrival.destination);
+        if let Some(waiting_payee) = recorder.run_step("invoice", due_ms, creation).await {
+            recorder.record_delay(offset_ms, Figure::InvoiceMs, invoice_ms);
+            let payment = self.pay_invoice(arrival, waiting_payee.invoice.clone(), &mut payer);
+            let wait = self.wait_for_payment(waiting_payee, &mut payee);
+            tokio::join!(
+                recorder.run_step("payment", due_ms, payment),
+                recorder.run_step("wait", due_ms, wait)
+            );
+        }
+        if !payer.has_proved {
+            let Arrival {
+                source,
+                destination,
+                ..
+            } = arrival;
+            recorder
+                .update_checker(move |checker| {
+                    checker.record_unsent_transfer(due_ms, source, destination)
+                })
+                .await;
+        }
+        let since_pay = |time_ms: Option<u64>| Some(time_ms?.saturating_sub(due_ms));
+        let payee_ms = since_pay(payee.paid_ms);
+        let byte_counts = payer.byte_count.zip(payee.byte_count);
+        let mut measurement = recorder.lock_measurement();
+        for (figure, value) in [
+            (Figure::PayerMs, since_pay(payer.settled_ms)),
+            (Figure::PayeeMs, payee_ms),
+            (
+                Figure::PayeeWithProvingMs,
+                payee_ms.map(|time_ms| time_ms + payer.hidden_ms),
+            ),
+            (Figure::PayerBytes, payer.byte_count),
+            (
+                Figure::WalletBytes,
+                byte_counts.map(|(first, second)| first + second),
+            ),
+        ] {
+            measurement.add_value(offset_ms, figure, value);
+        }
+    }
+
+    /// The invoice has no amount, because its payer is chosen later.
+    async fn create_invoice(&self, shard: ShardId) -> Result<Payee> {
+        let device = self.factory.create_device(shard)?;
+        let (session, id) = (self.factory.open_session(&device)?, generate_payment_id());
+        let terms = RequestTerms {
+            id: id.clone(),
+            kind: RequestKind::Invoice,
+            amount: None,
+            memo: None,
+            lifetime: None,
+        };
+        let uri = session.wallet.create_new_sale(terms).await?.uri;
+        let invoice = PaymentUri::parse_payee(&uri, self.factory.genesis().id())?;
+        let owner = invoice.address.owner;
+        (self
+            .recorder
+            .update_checker(move |checker| checker.add_invoice(owner)))
+        .await;
+        Ok(Payee {
+            device,
+            session,
+            id,
+            invoice,
+        })
+    }
+
+    async fn pay_invoice(
+        &self,
+        arrival: Arrival,
+        invoice: PaymentUri,
+        progress: &mut PayerProgress,
+    ) -> Result<()> {
+        let Arrival {
+            offset_ms,
+            due_ms,
+            source,
+            ..
+        } = arrival;
+        let (recorder, clock) = (&self.recorder, self.recorder.clock);
+        let scan_ms = due_ms - CONFIRMATION_MS;
+        clock.sleep_until(scan_ms).await;
+        recorder.record_delay(offset_ms, Figure::PayerLagMs, scan_ms);
+        let payer = (self.pools.take_payer(source))
+            .with_context(|| format!("every payer of shard-{source} has a payment in progress"))?;
+        let session = self.factory.open_paying_session(&payer.device, due_ms)?;
+        let (wallet, options) = (&session.wallet, PaymentOptions::default());
+        let transfer = Transfer {
+            id: wallet.select_payment_id(&invoice).await?,
+            payee: invoice,
+            amount: TransferAmount::Exact(payer.next_amount()),
+            memo: Memo::default(),
+        };
+        let (request, amount) = wallet.prepare_transfer(transfer, &options).await?;
+        let proof = wallet.prove_transaction(&request, &options).await;
+        progress.has_proved = session.has_proved();
+        let proven = proof?.context("the wallet has already paid the new invoice")?;
+        recorder.record_delay(offset_ms, Figure::PreparationMs, scan_ms);
+        progress.hidden_ms = clock.time_ms().min(due_ms).saturating_sub(scan_ms);
+        clock.sleep_until(due_ms).await;
+        let id = wallet.submit_transaction(proven, &options).await?;
+        let status = wallet.wait_for_payment(&id, &options).await?;
+        ensure!(
+            status == PaymentStatus::Settled,
+            "the payment has status={status}"
+        );
+        progress.settled_ms = Some(clock.time_ms());
+        progress.byte_count = Some(session.byte_count());
+        let balance = payer.balance - amount.0 - self.factory.genesis().fee.0;
+        if wallet.get_balance().await?.private != Amount(balance) {
+            let detail = "a light wallet's balance has not fallen by its payment and one fee";
+            (recorder.record_violation(Property::WalletView, detail.into())).await;
+        }
+        self.pools.return_payer(Payer { balance, ..payer });
+        Ok(())
+    }
+
+    /// A payee whose wait has missed the payment then syncs, as its user would, so the checker can
+    /// always tell what it must show.
+    async fn wait_for_payment(&self, payee: Payee, progress: &mut PayeeProgress) -> Result<()> {
+        let (wallet, recorder) = (&payee.session.wallet, &self.recorder);
+        let mut record_status = |entry: &RequestEntry| {
+            if entry.status == RequestStatus::Paid {
+                progress.paid_ms.get_or_insert(recorder.clock.time_ms());
+            }
+        };
+        let duration = Duration::from_millis(WAIT_MS);
+        let wait = wallet.wait_for_request(payee.id.clone(), duration, &mut record_status);
+        let result = wait.await.map_err(Into::into).and_then(|entry| {
+            let status = entry.status;
+            ensure!(
+                status == RequestStatus::Paid,
+                "the wait ended with status={status}"
+            );
+            Ok(entry)
+        });
+        progress.byte_count = Some(payee.session.byte_count());
+        let started_ms = recorder.clock.time_ms();
+        let entry = match recorder.count_failure("unpaid_after_wait", result) {
+            Some(entry) => entry,
+            None => {
+                wallet.sync().await?;
+                wallet.get_request(payee.id).await?
+            }
+        };
+        record_status(&entry);
+        let view = PayeeView {
+            owner: payee.invoice.address.owner,
+            started_ms,
+            has_shown_payment: progress.paid_ms.is_some(),
+            received: entry.received.0,
+            balance: wallet.get_balance().await?.private.0,
+        };
+        (recorder.update_checker(move |checker| checker.record_payee_view(view))).await;
+        recorder
+            .lock_measurement()
+            .add_count("checked_payee_views", 1);
+        self.pools.add_payee(Payer {
+            device: payee.device,
+            balance: view.balance,
+        });
+        Ok(())
+    }
+}

@@ -1,0 +1,114 @@
+//! Passes the wallets' observations to the measurement and to the checker.
+
+use std::{
+    sync::{Mutex, MutexGuard},
+    time::Duration,
+};
+
+use anyhow::Context;
+use shardnote_checker::{Checker, Property};
+use shardnote_command::output::{describe_error, print_progress};
+use tokio::{
+    sync::mpsc::Sender,
+    task::{JoinError, JoinSet},
+    time::timeout,
+};
+
+use super::{
+    measurement::{Figure, MemberMeasurement},
+    schedule::TIMEOUT_MS,
+};
+use crate::{Clock, Message};
+
+/// Further failures of one step are only counted.
+const MAX_PRINTED_FAILURE_COUNT: u64 = 3;
+
+/// Collects the observations of all wallets of one generator.
+pub(crate) struct Recorder {
+    pub(super) clock: Clock,
+    sender: Sender<Message>,
+    measurement: Mutex<MemberMeasurement>,
+}
+
+impl Recorder {
+    pub fn new(clock: Clock, sender: Sender<Message>) -> Self {
+        Self {
+            clock,
+            sender,
+            measurement: Mutex::default(),
+        }
+    }
+
+    pub fn lock_measurement(&self) -> MutexGuard<'_, MemberMeasurement> {
+        self.measurement.lock().expect("no holder panics")
+    }
+
+    /// Records `value` for an operation that was due `offset_ms` after the start. `None` is infinite.
+    pub(super) fn record_value(&self, offset_ms: u64, figure: Figure, value: Option<u64>) {
+        self.lock_measurement().add_value(offset_ms, figure, value);
+    }
+
+    /// Records the time since `start_ms`.
+    pub(super) fn record_delay(&self, offset_ms: u64, figure: Figure, start_ms: u64) {
+        self.record_value(
+            offset_ms,
+            figure,
+            Some(self.clock.time_ms().saturating_sub(start_ms)),
+        );
+    }
+
+    /// Runs the operation `step` until [`TIMEOUT_MS`] after `due_ms`, and counts its failure.
+    pub(super) async fn run_step<T>(
+        &self,
+        step: &str,
+        due_ms: u64,
+        operation: impl Future<Output = anyhow::Result<T>>,
+    ) -> Option<T> {
+        let remaining_ms = (due_ms + TIMEOUT_MS).saturating_sub(self.clock.time_ms());
+        let result = timeout(Duration::from_millis(remaining_ms), Box::pin(operation)).await;
+        self.count_failure(
+            step,
+            result
+                .with_context(|| format!("it has not ended within timeout_ms={TIMEOUT_MS}"))
+                .flatten(),
+        )
+    }
+
+    /// Counts an error as a failure of `step`.
+    pub(super) fn count_failure<T>(&self, step: &str, result: anyhow::Result<T>) -> Option<T> {
+        let count_error = |error: &anyhow::Error| {
+            if self.lock_measurement().add_failure(step) <= MAX_PRINTED_FAILURE_COUNT {
+                print_progress(&format!(
+                    "A light wallet failed at step={step}: {}",
+                    describe_error(error)
+                ));
+            }
+        };
+        result.inspect_err(count_error).ok()
+    }
+
+    /// The checker runs `update` before it observes any block that arrives after this call.
+    pub(super) async fn update_checker(&self, update: impl FnOnce(&mut Checker) + Send + 'static) {
+        // The receiver is gone once the run has ended.
+        let _ = self.sender.send(Message::Update(Box::new(update))).await;
+    }
+
+    pub(super) async fn record_violation(&self, property: Property, detail: String) {
+        self.update_checker(move |checker| checker.record_violation(property, detail))
+            .await;
+    }
+}
+
+/// Ignores a cancellation, which every task gets when a signal shuts the runtime down.
+pub(super) fn propagate_panic(result: Result<(), JoinError>) {
+    if let Err(Ok(panic)) = result.map_err(JoinError::try_into_panic) {
+        std::panic::resume_unwind(panic);
+    }
+}
+
+/// Waits for all `tasks`. Unlike [`JoinSet::join_all`], it does not panic if one is cancelled.
+pub(super) async fn join_tasks(mut tasks: JoinSet<()>) {
+    while let Some(result) = tasks.join_next().await {
+        propagate_panic(result);
+    }
+}
