@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 use shardnote_api::key_file::read_key_file;
-use shardnote_api::server::{OperatorAuthenticator, ServerOptions};
+use shardnote_api::server::{OperatorAuthenticator, Priority, ServerOptions};
 use shardnote_api::{Limits, ServerId, TlsFiles};
 use shardnote_protocol::chain::{ChainId, ShardId};
 use shardnote_protocol::genesis::{COMMITTEE_SIZE, Genesis, QUORUM_SIZE};
@@ -125,6 +125,21 @@ fn get_default_table_cache_bytes() -> u64 {
     8 << 30
 }
 
+/// Returns the priority of the reads for the gRPC method at `path`.
+fn get_priority(path: &str) -> Priority {
+    match path
+        .strip_prefix("/shardnote.v1.")
+        .and_then(|method| method.split_once('/'))
+    {
+        Some(("Tables", _) | ("Gateway", "GetSegment" | "StreamSegments" | "GetFrame")) => {
+            Priority::Sync
+        }
+        // A first payment waits for its proving key, but the responses are large.
+        Some(("Records", _) | ("Gateway", "GetProvingKey")) => Priority::Wait,
+        _ => Priority::Payment,
+    }
+}
+
 /// The file descriptors of the archive and the tables.
 const STORE_DESCRIPTOR_COUNT: u64 = 256;
 
@@ -184,6 +199,7 @@ impl GatewayConfig {
             tls_acceptor: self.tls.as_ref().map(TlsFiles::load_acceptor).transpose()?,
             is_behind_proxy: self.behind_tls_proxy,
             accepts_browsers: true,
+            get_priority: Some(get_priority),
             ..ServerOptions::default()
         })
     }

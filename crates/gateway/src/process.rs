@@ -330,12 +330,14 @@ impl Assembly {
                 .spawn(check_root_record(self.ledger.clone(), path));
         }
         let (key, ledger) = (operator_key.as_ref(), self.ledger.clone());
+        let scheduler = &self.settings.server_options.scheduler;
         let Some(tables) = TableService::start(
             config,
             network,
             key,
             client_options,
             ledger,
+            scheduler,
             &mut self.tasks,
         )?
         else {

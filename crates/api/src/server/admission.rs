@@ -18,11 +18,13 @@ use tonic::{Code, Status};
 use tower::ServiceExt;
 
 use super::ServerOptions;
+use super::backlog::Backlog;
 use super::clients::ClientTable;
 use super::connections::{ConnectionHandle, ConnectionTable, SendTimer};
 use super::quota::ClientQuota;
 use super::relay::find_relayed_quota;
 use super::responses::{ConnectionQuota, ResponseReservation};
+use super::scheduler::Priority;
 use super::web::{answer_preflight, build_cors_headers};
 use crate::session::{CHALLENGE_PATH, SESSION_HEADER};
 use crate::{ApiError, MAX_REQUEST_BYTES};
@@ -52,13 +54,14 @@ pub(super) struct ServerContext {
 pub(super) struct ConnectionContext {
     pub(super) server: Arc<ServerContext>,
     pub(super) handle: Arc<ConnectionHandle>,
+    pub(super) backlog: Arc<Backlog>,
     /// Notified when a request starts.
     pub(super) activity: Notify,
     peer_address: IpAddr,
     /// The quota against whose `client_max_connections` this connection counts.
     owner: Mutex<Option<(Arc<ClientQuota>, OwnedSemaphorePermit)>>,
-    /// By client id. A proxy's connection carries several clients.
-    quotas: Mutex<HashMap<u64, Weak<ConnectionQuota>>>,
+    /// By client id and priority. A proxy's connection carries several clients.
+    quotas: Mutex<HashMap<(u64, Priority), Weak<ConnectionQuota>>>,
 }
 
 impl ConnectionContext {
@@ -66,6 +69,7 @@ impl ConnectionContext {
         Self {
             handle: server.connections.insert_connection(peer_address),
             server,
+            backlog: Backlog::new(),
             activity: Notify::new(),
             peer_address,
             owner: Mutex::default(),
@@ -190,14 +194,16 @@ impl ConnectionContext {
         Ok(())
     }
 
-    fn get_connection_quota(&self, client: &Arc<ClientQuota>) -> Arc<ConnectionQuota> {
+    fn get_connection_quota(&self, client: &Arc<ClientQuota>, path: &str) -> Arc<ConnectionQuota> {
+        let get_priority = self.server.options.get_priority;
+        let priority = get_priority.map_or(Priority::Payment, |get_priority| get_priority(path));
         let mut quotas = self.quotas.lock().expect("no update panics");
-        if let Some(quota) = quotas.get(&client.id()).and_then(Weak::upgrade) {
+        if let Some(quota) = quotas.get(&(client.id(), priority)).and_then(Weak::upgrade) {
             return quota;
         }
-        let quota = ConnectionQuota::new(client.clone());
+        let quota = ConnectionQuota::new(client.clone(), priority);
         quotas.retain(|_, quota| quota.strong_count() > 0);
-        quotas.insert(client.id(), Arc::downgrade(&quota));
+        quotas.insert((client.id(), priority), Arc::downgrade(&quota));
         quota
     }
 
@@ -237,7 +243,8 @@ impl ConnectionContext {
         .map_err(|_| ApiError::Unreachable {
             detail: format!("the request body took longer than timeout={REQUEST_BODY_TIMEOUT:?}"),
         })??;
-        let quota = self.get_connection_quota(&quota);
+        let quota = self.get_connection_quota(&quota, parts.uri.path());
+        let backlog = self.backlog.clone();
         parts.extensions.insert(quota.clone());
         let Ok(mut response) = self
             .server
@@ -251,7 +258,12 @@ impl ConnectionContext {
                 // The request counts against `client_max_requests` until its response body is dropped.
                 let _ = (&request_permit, &request_reference);
                 let frame = frame.map_data(|data| {
-                    Bytes::from_owner(UnsentFrame::new(data, quota.clone(), &handle))
+                    Bytes::from_owner(UnsentFrame::new(
+                        data,
+                        quota.clone(),
+                        &handle,
+                        backlog.clone(),
+                    ))
                 });
                 drop(reservation.take());
                 frame
@@ -327,16 +339,24 @@ async fn read_body(
 struct UnsentFrame {
     data: Bytes,
     quota: Arc<ConnectionQuota>,
+    backlog: Arc<Backlog>,
     _timer: SendTimer,
 }
 
 impl UnsentFrame {
-    fn new(data: Bytes, quota: Arc<ConnectionQuota>, connection: &Arc<ConnectionHandle>) -> Self {
+    fn new(
+        data: Bytes,
+        quota: Arc<ConnectionQuota>,
+        connection: &Arc<ConnectionHandle>,
+        backlog: Arc<Backlog>,
+    ) -> Self {
+        backlog.add_frame(&quota.client, data.len());
         quota.add_unsent_bytes(data.len());
         Self {
             _timer: connection.start_send_timer(data.len()),
             data,
             quota,
+            backlog,
         }
     }
 }
@@ -349,6 +369,7 @@ impl AsRef<[u8]> for UnsentFrame {
 
 impl Drop for UnsentFrame {
     fn drop(&mut self) {
+        self.backlog.remove_frame(self.data.len());
         self.quota.remove_unsent_bytes(self.data.len());
     }
 }

@@ -4,14 +4,12 @@ use std::collections::HashMap;
 use std::net::{IpAddr, Ipv6Addr};
 use std::sync::{Arc, Mutex};
 
-use tokio::sync::Semaphore;
-
 use super::ServerOptions;
-use super::quota::{ClientQuota, QuotaPool};
+use super::quota::{ClientQuota, QuotaPool, create_read_permits};
 
 const CLIENT_PREFIX_LENGTH: u32 = 64;
 const MAX_TRACKED_CLIENT_COUNT: usize = 100_000;
-/// The blocking reads of all operators, and separately of all other clients.
+/// The blocking reads with one priority of all operators, and separately of all other clients.
 pub(super) const CONCURRENT_READS: usize = 16;
 
 /// Returns an IPv4 `address` unchanged, and the first `prefix_length` bits of an IPv6 one.
@@ -63,9 +61,15 @@ pub(super) struct ClientTable {
 
 impl ClientTable {
     pub(super) fn new(options: &ServerOptions, connection_capacity: u32) -> Self {
-        let create_reads = || Arc::new(Semaphore::new(CONCURRENT_READS));
+        let create_reads = || create_read_permits(CONCURRENT_READS);
         let create_pool = |owner: &str, limits, reads| {
-            QuotaPool::new(owner.into(), limits, reads, options.counters.clone())
+            QuotaPool::new(
+                owner.into(),
+                limits,
+                reads,
+                options.scheduler.clone(),
+                options.counters.clone(),
+            )
         };
         let operators = (options.authenticator.as_ref()).map_or(&[][..], |entry| entry.operators());
         let operator_reads = create_reads();

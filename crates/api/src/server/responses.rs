@@ -7,24 +7,30 @@ use std::time::Duration;
 
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, watch};
 use tokio::task::{JoinError, JoinSet, spawn_blocking};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
+use super::backlog::SHORTAGE_POLL_INTERVAL;
+use super::clients::CONCURRENT_READS;
 use super::quota::ClientQuota;
+use super::scheduler::Priority;
 use crate::ApiError;
 
 /// A connection may exceed its client's limit only while less than one part in this many of
 /// `max_buffered_bytes` is in use.
 const SPARE_BUFFER_DIVISOR: usize = 4;
-/// The pool notifies no waiting request, because every response of the server would wake them all.
-const POOL_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A read in progress counts as a full segment or chunk until its size is known.
+const EXPECTED_READ_BYTES: usize = 1 << 20;
+/// How long a request waits while more than half of `max_buffered_bytes` is in use.
+const POOL_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// A client's quota, as one of its connections uses it. A handler finds an `Arc` of it in the
+/// A client's quota, as one of its connections uses it for one priority. A handler finds an `Arc` of it in the
 /// request's extensions.
 ///
 /// Many members may share a client's address. So a request that waits for unsent responses holds
 /// nothing that another connection needs.
 pub struct ConnectionQuota {
-    client: Arc<ClientQuota>,
+    pub(super) client: Arc<ClientQuota>,
+    priority: Priority,
     /// Notifies only when it falls to 0.
     unsent_bytes: watch::Sender<usize>,
     /// Only the first request of each queue competes with the client's other connections.
@@ -62,9 +68,10 @@ impl Drop for ResponseReservation {
 }
 
 impl ConnectionQuota {
-    pub(super) fn new(client: Arc<ClientQuota>) -> Arc<Self> {
+    pub(super) fn new(client: Arc<ClientQuota>, priority: Priority) -> Arc<Self> {
         Arc::new(Self {
             client,
+            priority,
             unsent_bytes: watch::Sender::new(0),
             read_queue: Mutex::default(),
             reservation_queue: Mutex::default(),
@@ -94,12 +101,16 @@ impl ConnectionQuota {
         // keep its position in the queues.
         let (quota, mut tasks) = (self.clone(), JoinSet::new());
         tasks.spawn(async move {
-            let reservation = (quota.reserve_bytes(&quota.read_queue, &quota.reads, 0)).await?;
-            let permit = quota.pool.reads.clone().acquire_owned().await;
+            let index = quota.priority as usize;
+            let reservation =
+                (quota.reserve_bytes(&quota.read_queue, &quota.reads[index], 0)).await?;
+            let acquire_permit = || quota.pool.reads[index].clone().acquire_owned();
+            let permit = quota.wait_for_pool_room(acquire_permit).await;
+            let task_permit = quota.pool.scheduler.acquire_permit(quota.priority).await;
             quota.check_response_size(0)?;
-            // The closure owns both permits, because a cancelled request does not stop a blocking task.
+            // The closure owns the permits, because a cancelled request does not stop a blocking task.
             let task = spawn_blocking(move || {
-                let _permits = (reservation, permit);
+                let _permits = (reservation, permit, task_permit);
                 let value = read()?;
                 (quota.count_pending_response(get_size(&value))).map(|pending| (value, pending))
             });
@@ -117,6 +128,26 @@ impl ConnectionQuota {
         self.run_sized_read(read, T::encoded_len).await
     }
 
+    /// Returns the result of `acquire` at a time when less than half of `max_buffered_bytes` is in use,
+    /// or after [`POOL_TIMEOUT`]. Meanwhile the stalled connections close. A payment does not wait.
+    async fn wait_for_pool_room<F: Future>(&self, acquire: impl Fn() -> F) -> F::Output {
+        let (pool, deadline) = (&self.pool, Instant::now() + POOL_TIMEOUT);
+        loop {
+            let permit = acquire().await;
+            let read_count = CONCURRENT_READS - pool.reads[self.priority as usize].available_permits();
+            let used_bytes = pool.unsent_bytes.load(Ordering::Relaxed) + read_count.saturating_sub(1) * EXPECTED_READ_BYTES;
+            if self.priority == Priority::Payment
+                || used_bytes < pool.limits.max_buffered_bytes as usize / 2
+                || Instant::now() >= deadline
+            {
+                return permit;
+            }
+            drop(permit);
+            pool.shortage.renew();
+            sleep(SHORTAGE_POLL_INTERVAL).await;
+        }
+    }
+
     /// Fails unless `max_buffered_bytes` has room for `byte_count` more bytes of this client.
     fn check_response_size(&self, byte_count: usize) -> Result<(), ApiError> {
         // An empty pool takes a response of any size.
@@ -132,6 +163,7 @@ impl ConnectionQuota {
         self: &Arc<Self>,
         byte_count: usize,
     ) -> Result<Arc<ResponseReservation>, ApiError> {
+        self.wait_for_pool_room(|| std::future::ready(())).await;
         (self.reserve_bytes(&self.reservation_queue, &self.reservations, byte_count)).await
     }
 
@@ -198,10 +230,15 @@ impl ConnectionQuota {
         let mut client_bytes = self.client.unsent_bytes.subscribe();
         let mut own_bytes = self.unsent_bytes.subscribe();
         while !self.has_vacancy() {
+            // A connection that waits for its own responses closes no other.
+            let is_blocked_by_others = *own_bytes.borrow() == 0 && self.pool.operator.is_none();
+            if is_blocked_by_others {
+                self.shortage.renew();
+            }
             tokio::select! {
                 _ = client_bytes.changed() => {}
                 _ = own_bytes.changed() => {}
-                () = sleep(POOL_POLL_INTERVAL) => {}
+                () = sleep(SHORTAGE_POLL_INTERVAL), if is_blocked_by_others => {}
             }
         }
     }
@@ -247,14 +284,17 @@ mod tests {
 
     use super::*;
     use crate::server::Limits;
-    use crate::server::clients::{CONCURRENT_READS, ClientTable};
+    use crate::server::clients::ClientTable;
     use crate::server::quota::CONCURRENT_READS_PER_CLIENT;
 
     /// hyper drops a handler when its client resets the stream.
     #[tokio::test]
     async fn cancelled_reads_count_against_their_client_until_they_end() {
         let clients = ClientTable::new(&Default::default(), 16);
-        let quota = ConnectionQuota::new(clients.unauthenticated.get_quota([127, 0, 0, 1].into()));
+        let quota = ConnectionQuota::new(
+            clients.unauthenticated.get_quota([127, 0, 0, 1].into()),
+            Priority::Payment,
+        );
         let mut blockers = Vec::new();
         for _ in 0..CONCURRENT_READS {
             let (blocker, receiver) = std::sync::mpsc::channel::<()>();
@@ -263,7 +303,7 @@ mod tests {
             let result = tokio::time::timeout(Duration::from_millis(5), read).await;
             assert!(result.is_err());
         }
-        let running_count = CONCURRENT_READS - quota.pool.reads.available_permits();
+        let running_count = CONCURRENT_READS - quota.pool.reads[0].available_permits();
         assert_eq!(running_count, CONCURRENT_READS_PER_CLIENT);
     }
 
@@ -273,7 +313,10 @@ mod tests {
         let (clients, limits) = (ClientTable::new(&Default::default(), 16), Limits::default());
         let fill_buffer = |address: [u8; 4]| {
             Vec::from_iter(std::iter::from_fn(|| {
-                let quota = ConnectionQuota::new(clients.unauthenticated.get_quota(address.into()));
+                let quota = ConnectionQuota::new(
+                    clients.unauthenticated.get_quota(address.into()),
+                    Priority::Payment,
+                );
                 let reservation =
                     tokio::task::unconstrained(quota.reserve_response(RESPONSE_BYTES));
                 reservation.now_or_never().map(Result::unwrap)

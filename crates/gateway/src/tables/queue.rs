@@ -4,12 +4,13 @@ use std::num::NonZero;
 use std::sync::Arc;
 
 use shardnote_api::ApiError;
-use shardnote_api::server::ResponseReservation;
+use shardnote_api::server::{Priority, ResponseReservation, Scheduler};
 use shardnote_pir::operator::{Job, MAX_BATCH_JOB_COUNT, TableError, Tables};
 use tokio::sync::{Mutex, mpsc, oneshot};
-use tokio::task::{JoinSet, spawn_blocking};
+use tokio::task::JoinSet;
 
 use super::{Task, convert_error};
+use crate::GatewayRole;
 use crate::queue_share::{Reservation, SharedCapacity};
 
 /// The jobs that wait for a worker or run. A client may hold no more than remain free.
@@ -26,13 +27,27 @@ pub struct JobQueue {
 }
 
 impl JobQueue {
-    pub fn start(tables: &Arc<Tables>, tasks: &mut JoinSet<Task>) -> Self {
+    pub fn start(
+        tables: &Arc<Tables>,
+        role: GatewayRole,
+        scheduler: &Arc<Scheduler>,
+        tasks: &mut JoinSet<Task>,
+    ) -> Self {
         let (sender, receiver) = mpsc::channel(MAX_QUEUED_JOB_COUNT);
         let receiver = Arc::new(Mutex::new(receiver));
         let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
-        // The other half of the cores follows the chains and forwards transactions.
-        for _ in 0..core_count.div_ceil(2) {
-            tasks.spawn(run_worker(tables.clone(), receiver.clone()));
+        // With all roles, the other half of the cores follows the chains and forwards transactions.
+        let worker_count = if role == GatewayRole::Sync {
+            core_count
+        } else {
+            core_count.div_ceil(2)
+        };
+        for _ in 0..worker_count {
+            tasks.spawn(run_worker(
+                tables.clone(),
+                scheduler.clone(),
+                receiver.clone(),
+            ));
         }
         Self {
             sender,
@@ -65,7 +80,11 @@ impl JobQueue {
 }
 
 /// Takes all waiting jobs at once, so that batches grow with the load.
-async fn run_worker(tables: Arc<Tables>, queue: Arc<Mutex<mpsc::Receiver<QueuedJob>>>) -> Task {
+async fn run_worker(
+    tables: Arc<Tables>,
+    scheduler: Arc<Scheduler>,
+    queue: Arc<Mutex<mpsc::Receiver<QueuedJob>>>,
+) -> Task {
     loop {
         let mut batch = Vec::new();
         if queue
@@ -80,7 +99,9 @@ async fn run_worker(tables: Arc<Tables>, queue: Arc<Mutex<mpsc::Receiver<QueuedJ
         batch.retain(|(_, (reply, ..))| !reply.is_closed());
         let (jobs, replies): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
         let tables = tables.clone();
-        let answers = spawn_blocking(move || tables.answer_jobs(jobs)).await?;
+        let answers = scheduler
+            .run_task(Priority::TablePass, move || tables.answer_jobs(jobs))
+            .await?;
         for ((reply, _reservation, _share), answer) in replies.into_iter().zip(answers) {
             // The client may have cancelled its request.
             drop(reply.send(answer));

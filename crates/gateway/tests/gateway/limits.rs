@@ -381,9 +381,7 @@ async fn many_addresses_that_read_nothing_leave_room_for_small_responses() {
         let address = format!("192.0.2.{index}");
         unread_responses.push(open_unread_stream(&network, &gateway, address).await);
     }
-    let min_bytes = f64::from(MAX_BUFFERED_BYTES / 2);
-    wait_until(async || (gateway.get_metric("unsent_bytes").await? >= min_bytes).then_some(()))
-        .await;
+    wait_for_unsent_bytes(&gateway, MAX_BUFFERED_BYTES / 2).await;
     for _ in 0..10 {
         tokio::time::sleep(Duration::from_millis(50)).await;
         let unsent_bytes = gateway.get_metric("unsent_bytes").await.unwrap();
@@ -393,6 +391,19 @@ async fn many_addresses_that_read_nothing_leave_room_for_small_responses() {
         );
         gateway.client.get_network().await.unwrap();
     }
+}
+
+/// Waits until `min_bytes` are unsent, or have been, so that the gateway has closed a connection.
+async fn wait_for_unsent_bytes(gateway: &RunningGateway, min_bytes: u32) {
+    wait_until(async || {
+        let has_closed = gateway
+            .get_page("/metrics")
+            .await
+            .1
+            .contains("unread_responses");
+        (has_closed || gateway.get_metric("unsent_bytes").await? >= min_bytes.into()).then_some(())
+    })
+    .await;
 }
 
 /// Requests the shard's blocks on a new connection, with `address` as its `x-forwarded-for` header.
@@ -421,7 +432,6 @@ async fn open_unread_stream(
 }
 
 #[tokio::test]
-#[should_panic(expected = "unread responses cause the refusal of a large response")]
 async fn many_addresses_that_read_nothing_leave_room_for_large_responses() {
     let mut network = MockNetwork::start();
     network.save_payments(SHARD, 2048);
@@ -447,7 +457,6 @@ async fn many_addresses_that_read_nothing_leave_room_for_large_responses() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "unread connections block their address")]
 async fn many_unread_connections_delay_no_other_connection_of_their_address() {
     const MAX_BUFFERED_BYTES: u32 = 64 << 20;
     let mut network = MockNetwork::start();
@@ -463,16 +472,14 @@ async fn many_unread_connections_delay_no_other_connection_of_their_address() {
     for _ in 0..40 {
         unread_responses.push(open_unread_stream(&network, &gateway, "127.0.0.1".into()).await);
     }
-    let min_bytes = f64::from(MAX_BUFFERED_BYTES / 4);
-    wait_until(async || (gateway.get_metric("unsent_bytes").await? >= min_bytes).then_some(()))
-        .await;
+    wait_for_unsent_bytes(&gateway, MAX_BUFFERED_BYTES / 4).await;
     let read_repeatedly = async {
         for _ in 0..5 {
             let segment = gateway.client.get_blocks(SHARD_CHAIN, 1, Duration::ZERO);
             assert!(segment.await.unwrap().is_some());
         }
     };
-    // The server closes the unread connections only after 120 s.
-    (tokio::time::timeout(Duration::from_secs(3), read_repeatedly).await)
+    // The timeout for unread responses is 120 s.
+    (tokio::time::timeout(TIMEOUT, read_repeatedly).await)
         .expect("unread connections block their address");
 }
