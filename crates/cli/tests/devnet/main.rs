@@ -13,6 +13,7 @@ mod light;
 mod operations;
 mod payments;
 mod recovery;
+mod roles;
 mod root_outage;
 mod setup;
 mod streams;

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::num::NonZeroU32;
+use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -214,6 +215,14 @@ impl MockNetwork {
             directory.join("data"),
             ([127, 0, 0, 1], 0).into(),
         )
+    }
+
+    /// Writes the key whose seed repeats `seed_byte`, and returns its path.
+    pub fn write_key_file(&self, name: &str, seed_byte: u8) -> PathBuf {
+        let path = self.directory.path().join(name);
+        std::fs::write(&path, format!("{seed_byte:02x}").repeat(32)).unwrap();
+        std::fs::set_permissions(&path, PermissionsExt::from_mode(0o600)).unwrap();
+        path
     }
 
     /// Applies `edit` to the network file of the gateways that start later.

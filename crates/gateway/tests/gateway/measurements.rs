@@ -11,6 +11,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use shardnote_api::proto::{self, Payload};
 use shardnote_api::{GatewayClient, Limits, MAX_REQUEST_BYTES, NETWORK_ID_HEADER};
+use shardnote_gateway::GatewayConfig;
 use shardnote_protocol::chain::{ChainId, ShardId};
 use shardnote_protocol::encoding::get_encoded_size;
 use shardnote_protocol::fence::FenceRequest;
@@ -28,9 +29,9 @@ const PAYMENTS_PER_BLOCK: usize = 32;
 const CONFIG_VARIABLE: &str = "SHARDNOTE_TEST_GATEWAY_CONFIG";
 
 /// A gateway in a process of its own, so that its memory and CPU time can be told apart.
-struct GatewayProcess {
-    url: String,
-    client: GatewayClient,
+pub struct GatewayProcess {
+    pub url: String,
+    pub client: GatewayClient,
     child: Child,
 }
 
@@ -46,9 +47,19 @@ impl GatewayProcess {
     async fn start(network: &MockNetwork, name: &str, limits: Limits) -> Self {
         let mut config = network.build_config();
         config.data_directory.set_file_name(name);
-        config.listen_address = reserve_port().local_addr().unwrap();
         config.limits = limits;
-        let child = Command::new(std::env::current_exe().unwrap())
+        Self::spawn(network, config, &[]).await
+    }
+
+    /// Starts the process on `cores`, or on all if there are none.
+    pub async fn spawn(network: &MockNetwork, mut config: GatewayConfig, cores: &[String]) -> Self {
+        config.listen_address = reserve_port().local_addr().unwrap();
+        let mut command = Command::new(std::env::current_exe().unwrap());
+        if !cores.is_empty() {
+            command = Command::new("taskset");
+            command.args(["-c", &cores.join(",")]).arg(std::env::current_exe().unwrap());
+        }
+        let child = command
             .args(["run_gateway_process", "--ignored"])
             .env(CONFIG_VARIABLE, toml::to_string(&config).unwrap())
             .stdout(Stdio::null())
@@ -61,24 +72,25 @@ impl GatewayProcess {
         Self { url, client, child }
     }
 
-    fn describe_usage(&self) -> String {
-        let read_file = |name| {
-            std::fs::read_to_string(format!("/proc/{}/{name}", self.child.id().unwrap())).unwrap()
-        };
-        let (stat, status) = (read_file("stat"), read_file("status"));
-        let ticks: f64 = stat
-            .split(' ')
-            .skip(13)
-            .take(2)
-            .map(|field| field.parse::<f64>().unwrap())
-            .sum();
+    fn read_proc_file(&self, name: &str) -> String {
+        std::fs::read_to_string(format!("/proc/{}/{name}", self.child.id().unwrap())).unwrap()
+    }
+
+    pub fn read_cpu_seconds(&self) -> f64 {
+        let stat = self.read_proc_file("stat");
+        let ticks = stat.split(' ').skip(13).take(2);
+        ticks.map(|field| field.parse::<f64>().unwrap()).sum::<f64>() / 100.0
+    }
+
+    pub fn describe_usage(&self) -> String {
+        let status = self.read_proc_file("status");
         let peak_memory = status
             .lines()
             .find_map(|line| line.strip_prefix("VmHWM:"))
             .unwrap();
         format!(
             "cpu_seconds={:.1} peak_memory={}",
-            ticks / 100.0,
+            self.read_cpu_seconds(),
             peak_memory.trim()
         )
     }

@@ -1,8 +1,6 @@
 //! 5 operators on a mock network. Each is behind a TCP proxy, so that its URL survives a restart.
 
-use std::fs::{self, Permissions};
 use std::net::SocketAddr;
-use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::sync::{Mutex, mpsc};
 use std::time::{Duration, Instant};
@@ -116,10 +114,7 @@ impl OperatorNetwork {
     }
 
     pub fn write_key_file(&self, index: usize) -> PathBuf {
-        let key_file = self.get_data_directory(index).with_extension("key");
-        fs::write(&key_file, format!("{index:02x}").repeat(32)).unwrap();
-        fs::set_permissions(&key_file, Permissions::from_mode(0o600)).unwrap();
-        key_file
+        (self.network).write_key_file(&format!("gateway-{index}.key"), index as u8)
     }
 
     /// Starts or restarts gateways, and waits until their tables have every leaf.
