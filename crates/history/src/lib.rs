@@ -10,6 +10,7 @@ mod backfill;
 mod catalog;
 mod cells;
 mod environment;
+pub mod fetcher;
 mod file_name;
 mod files;
 mod frame;

@@ -134,8 +134,10 @@ impl ConnectionQuota {
         let (pool, deadline) = (&self.pool, Instant::now() + POOL_TIMEOUT);
         loop {
             let permit = acquire().await;
-            let read_count = CONCURRENT_READS - pool.reads[self.priority as usize].available_permits();
-            let used_bytes = pool.unsent_bytes.load(Ordering::Relaxed) + read_count.saturating_sub(1) * EXPECTED_READ_BYTES;
+            let read_count =
+                CONCURRENT_READS - pool.reads[self.priority as usize].available_permits();
+            let used_bytes = pool.unsent_bytes.load(Ordering::Relaxed)
+                + read_count.saturating_sub(1) * EXPECTED_READ_BYTES;
             if self.priority == Priority::Payment
                 || used_bytes < pool.limits.max_buffered_bytes as usize / 2
                 || Instant::now() >= deadline

@@ -9,11 +9,17 @@ use crate::support::TestDevnet;
 /// With 4 operators, every light sync needs each of them, so no other operator hides a failure.
 #[test]
 fn losing_any_one_gateway_process_fails_no_payment() {
-    let network = TestDevnet::start_with_options("--gateways 4 --serving-processes 2 --sync-processes 2");
+    let network =
+        TestDevnet::start_with_options("--gateways 4 --serving-processes 2 --sync-processes 2");
     let devnet = network.open();
     let create_wallet = |name: &str, shard: u8| {
-        let arguments = format!("wallet --dir {name} create --light --network net/network.toml --shard {shard}");
-        network.run(&arguments)["address"].as_str().unwrap().to_owned()
+        let arguments = format!(
+            "wallet --dir {name} create --light --network net/network.toml --shard {shard}"
+        );
+        network.run(&arguments)["address"]
+            .as_str()
+            .unwrap()
+            .to_owned()
     };
     let (payer, payee) = (create_wallet("payer", 0), create_wallet("payee", 1));
     network.run(&format!("devnet fund --dir net --to {payer} --amount 100"));
@@ -32,7 +38,9 @@ fn losing_any_one_gateway_process_fails_no_payment() {
                 let process = devnet.find_process(name).unwrap();
                 devnet.signal_process(process, signal).unwrap();
             });
-            network.run(&format!("wallet --dir payer send --to {payee} --amount 10 --id {index}"))
+            network.run(&format!(
+                "wallet --dir payer send --to {payee} --amount 10 --id {index}"
+            ))
         });
         assert_eq!(payment["status"], "settled", "name={name}");
     }

@@ -57,7 +57,9 @@ impl GatewayProcess {
         let mut command = Command::new(std::env::current_exe().unwrap());
         if !cores.is_empty() {
             command = Command::new("taskset");
-            command.args(["-c", &cores.join(",")]).arg(std::env::current_exe().unwrap());
+            command
+                .args(["-c", &cores.join(",")])
+                .arg(std::env::current_exe().unwrap());
         }
         let child = command
             .args(["run_gateway_process", "--ignored"])
@@ -79,7 +81,10 @@ impl GatewayProcess {
     pub fn read_cpu_seconds(&self) -> f64 {
         let stat = self.read_proc_file("stat");
         let ticks = stat.split(' ').skip(13).take(2);
-        ticks.map(|field| field.parse::<f64>().unwrap()).sum::<f64>() / 100.0
+        ticks
+            .map(|field| field.parse::<f64>().unwrap())
+            .sum::<f64>()
+            / 100.0
     }
 
     pub fn describe_usage(&self) -> String {

@@ -44,15 +44,28 @@ impl Workload {
     /// Connects, updates a note of a random age, and follows a transaction to its mint.
     async fn make_payment(&self, url: &str) -> Option<()> {
         let step_index = self.step_index.load(Ordering::Relaxed) - PAYMENT_AGE_STEP_COUNT;
-        let transaction = Transaction::clone(&self.transactions[step_index][rand::random_range(0..64)]);
+        let transaction =
+            Transaction::clone(&self.transactions[step_index][rand::random_range(0..64)]);
         let local = rand::random_range(0..step_index as u64);
-        let old_counts = LeafCounts { local, receipt: local * 64 + rand::random_range(0..64) };
+        let old_counts = LeafCounts {
+            local,
+            receipt: local * 64 + rand::random_range(0..64),
+        };
         let shard = transaction.effects.shard;
         let client = GatewayClient::new(url, &self.network_id, &Default::default()).ok()?;
-        let request = SpendContextRequest { shard, old_counts, read_batch_count: None };
+        let request = SpendContextRequest {
+            shard,
+            old_counts,
+            read_batch_count: None,
+        };
         let context = client.get_spend_context(&request).await.ok()?;
         let old_counts = context.update.checkpoint.leaf_counts();
-        let events = client.submit_and_follow(&FollowRequest { transaction, old_counts }).await;
+        let events = client
+            .submit_and_follow(&FollowRequest {
+                transaction,
+                old_counts,
+            })
+            .await;
         let events: Vec<_> = events.ok()?.try_collect().await.ok()?;
         (events.len() == 4 && events.contains(&FollowEvent::Submitted(Ok(())))).then_some(())
     }
@@ -71,7 +84,9 @@ impl Workload {
         sleep(PHASE).await;
         let seconds = start_time.elapsed().as_secs_f64();
         let rate = self.completed_count.load(Ordering::Relaxed) as f64 / seconds;
-        let cores = Vec::from_iter((read_cpu().iter().zip(start_cpu)).map(|(end, start)| (end - start) / seconds));
+        let cores = Vec::from_iter(
+            (read_cpu().iter().zip(start_cpu)).map(|(end, start)| (end - start) / seconds),
+        );
         let failed_count = self.failed_count.swap(0, Ordering::Relaxed);
         println!("{label}: rate={rate:.0}/s failed_count={failed_count} cores={cores:.2?}");
     }
@@ -80,12 +95,18 @@ impl Workload {
 /// Returns the cores on which this process may run.
 fn list_cores() -> Vec<String> {
     let status = std::fs::read_to_string("/proc/self/status").unwrap();
-    let list = status.lines().find_map(|line| line.strip_prefix("Cpus_allowed_list:"));
+    let list = status
+        .lines()
+        .find_map(|line| line.strip_prefix("Cpus_allowed_list:"));
     let expand_range = |range: &str| {
         let (first, last) = range.split_once('-').unwrap_or((range, range));
         (first.parse::<u32>().unwrap()..=last.parse().unwrap()).map(|core| core.to_string())
     };
-    list.unwrap().trim().split(',').flat_map(expand_range).collect()
+    list.unwrap()
+        .trim()
+        .split(',')
+        .flat_map(expand_range)
+        .collect()
 }
 
 /// With `SHARDNOTE_ALL_ROLES`, one process with all roles runs on the cores of the others instead.
@@ -106,7 +127,9 @@ async fn measure_roles() {
         transactions.push(Vec::from_iter((0..64).map(ShardId).map(save_block)));
         network.ledger.advance_epoch(&[]);
         let chains = network.genesis.list_chains();
-        steps.push(BTreeMap::from_iter(chains.map(|chain| (chain, network.get_height(chain)))));
+        steps.push(BTreeMap::from_iter(
+            chains.map(|chain| (chain, network.get_height(chain))),
+        ));
     }
     network.edit_network_file(|file| file.set_operators(vec![create_known_operator()]).unwrap());
     let key_file = network.write_key_file("operator.key", KNOWN_OPERATOR_SEED[0]);
@@ -142,7 +165,11 @@ async fn measure_roles() {
         &[1, 2, 4]
     };
     let mut command = std::process::Command::new("taskset");
-    command.args(["-apc", &cores[8..].join(","), &std::process::id().to_string()]);
+    command.args([
+        "-apc",
+        &cores[8..].join(","),
+        &std::process::id().to_string(),
+    ]);
     assert!(command.output().unwrap().status.success());
 
     let workload = Arc::new(Workload {
@@ -169,7 +196,10 @@ async fn measure_roles() {
         for &process_count in serving_counts.iter().cycle().take(3 * serving_counts.len()) {
             let mut payers = JoinSet::new();
             for index in 0..process_count * PAYERS_PER_PROCESS {
-                let (workload, url) = (workload.clone(), processes[index % process_count].url.clone());
+                let (workload, url) = (
+                    workload.clone(),
+                    processes[index % process_count].url.clone(),
+                );
                 payers.spawn(async move {
                     loop {
                         workload.count_result(workload.make_payment(&url).await);
@@ -185,7 +215,10 @@ async fn measure_roles() {
                 let (workload, client) = (workload.clone(), processes[index / 64].client.clone());
                 readers.spawn(async move {
                     loop {
-                        let request = FenceRequest { shard: ShardId(index as u8 % 64), nonce: rand::random() };
+                        let request = FenceRequest {
+                            shard: ShardId(index as u8 % 64),
+                            nonce: rand::random(),
+                        };
                         let fence = client.get_fence(&request, Duration::ZERO).await;
                         workload.count_result(fence.ok().map(drop));
                     }
@@ -201,9 +234,19 @@ async fn measure_roles() {
     }
     let step_index = workload.step_index.load(Ordering::Relaxed);
     let rate = (step_index * 64 * PAYMENTS_PER_BLOCK) as f64 / start_time.elapsed().as_secs_f64();
-    println!("ledger: {rate:.0} transfers/s, root height={}", steps[step_index][&ChainId::Root]);
+    println!(
+        "ledger: {rate:.0} transfers/s, root height={}",
+        steps[step_index][&ChainId::Root]
+    );
     for process in &processes {
-        let height = process.client.get_network_status().await.unwrap().proof.header.height;
+        let height = process
+            .client
+            .get_network_status()
+            .await
+            .unwrap()
+            .proof
+            .header
+            .height;
         println!("root height={height} {}", process.describe_usage());
     }
 }

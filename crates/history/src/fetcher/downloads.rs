@@ -3,11 +3,7 @@
 //! A segment that is still arriving may come from a slow node or over a slow link. A trial tells
 //! which: one more stream runs beside it, and after half an epoch only the faster one stays open.
 
-use std::sync::Arc;
 use std::time::Duration;
-
-use shardnote_api::StreamProgress;
-use tokio::time::Instant;
 
 /// The time between trials doubles within these bounds, for as long as downloads last.
 const MIN_TRIAL_INTERVAL_EPOCHS: u32 = 4;
@@ -15,60 +11,70 @@ const MAX_TRIAL_INTERVAL_EPOCHS: u32 = 32;
 /// A stream that receives less in half an epoch counts as silent.
 const MIN_SAMPLE_BYTES: u64 = 1024;
 
+/// The bytes that one stream has received since it was opened.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StreamBytes {
+    pub total_count: u64,
+    /// Since the last whole segment.
+    pub pending_count: u64,
+}
+
 /// The progress of one chain's streams.
-pub struct Downloads {
+pub(super) struct Downloads {
     epoch: Duration,
-    /// By node index, each with its total byte count at `sample_start`.
-    streams: Vec<(Arc<StreamProgress>, u64)>,
+    /// By node index, the total byte count at `sample_start`.
+    start_counts: Vec<u64>,
     /// `None` while no segment is arriving.
-    sample_start: Option<Instant>,
+    sample_start: Option<Duration>,
     /// What the winner of the last trial received in its sample.
     winner_byte_count: u64,
     trial_interval: Duration,
-    next_trial_time: Instant,
+    next_trial_time: Duration,
 }
 
 #[derive(Default)]
-pub struct Review {
+pub(super) struct Review {
     pub needs_stream: bool,
     /// The nodes whose streams have lost a trial.
     pub redundant_indexes: Vec<usize>,
 }
 
 impl Downloads {
-    pub fn new(node_count: usize, epoch: Duration) -> Self {
+    pub fn new(node_count: usize, epoch: Duration, now: Duration) -> Self {
         Self {
             epoch,
-            streams: vec![Default::default(); node_count],
+            start_counts: vec![0; node_count],
             sample_start: None,
             winner_byte_count: 0,
             trial_interval: Duration::ZERO,
-            next_trial_time: Instant::now(),
+            next_trial_time: now,
         }
     }
 
-    /// Returns the counters for a new stream of `node_index`.
-    pub fn add_stream(&mut self, node_index: usize) -> Arc<StreamProgress> {
-        self.streams[node_index] = Default::default();
-        self.streams[node_index].0.clone()
+    pub fn add_stream(&mut self, node_index: usize) {
+        self.start_counts[node_index] = 0;
     }
 
     /// Returns until when the last trial shows that a further source would only share the link.
-    pub fn next_trial_time(&self) -> Instant {
+    pub fn next_trial_time(&self) -> Duration {
         self.next_trial_time
     }
 
-    /// Decides which streams are needed, when none of `open_indexes` has delivered in time.
-    pub fn review_streams(&mut self, mut open_indexes: Vec<usize>) -> Review {
-        let now = Instant::now();
-        open_indexes.retain(|&index| self.streams[index].0.pending_byte_count() > 0);
+    /// Decides which `streams` are needed, when none has delivered in time. Each has its node index.
+    pub fn review_streams(&mut self, now: Duration, streams: &[(usize, StreamBytes)]) -> Review {
+        let downloads = Vec::from_iter(
+            streams
+                .iter()
+                .copied()
+                .filter(|(_, bytes)| bytes.pending_count > 0),
+        );
         let is_trial_due = now >= self.next_trial_time;
         let mut review = Review::default();
         match self.sample_start {
-            _ if open_indexes.is_empty() => review.needs_stream = true,
-            None => review.needs_stream = is_trial_due && open_indexes.len() == 1,
+            _ if downloads.is_empty() => review.needs_stream = true,
+            None => review.needs_stream = is_trial_due && downloads.len() == 1,
             Some(start) if now < start + self.epoch / 2 => return review,
-            Some(_) => match &self.rank_downloads(&open_indexes)[..] {
+            Some(_) => match &self.rank_downloads(&downloads)[..] {
                 [] => review.needs_stream = true,
                 [(_, byte_count)] => {
                     review.needs_stream = is_trial_due || *byte_count < self.winner_byte_count / 4;
@@ -79,29 +85,30 @@ impl Downloads {
                 }
             },
         }
-        self.sample_start = (!open_indexes.is_empty()).then_some(now);
-        for (progress, byte_count) in &mut self.streams {
-            *byte_count = progress.total_byte_count();
+        self.sample_start = (!downloads.is_empty()).then_some(now);
+        for &(index, bytes) in streams {
+            self.start_counts[index] = bytes.total_count;
         }
         review
     }
 
-    /// Returns those of `indexes` that are not silent with their bytes in the sample, the best one last.
-    fn rank_downloads(&self, indexes: &[usize]) -> Vec<(usize, u64)> {
-        let mut downloads = Vec::from_iter(indexes.iter().map(|&index| {
-            let (progress, earlier_byte_count) = &self.streams[index];
-            (index, progress.total_byte_count() - earlier_byte_count)
-        }));
-        downloads.retain(|&(_, byte_count)| byte_count >= MIN_SAMPLE_BYTES);
+    /// Returns the `downloads` that are not silent with their bytes in the sample, the best one last.
+    fn rank_downloads(&self, downloads: &[(usize, StreamBytes)]) -> Vec<(usize, u64)> {
+        let count_bytes =
+            |&(index, bytes): &(usize, StreamBytes)| bytes.total_count - self.start_counts[index];
+        let active = downloads
+            .iter()
+            .filter(|download| count_bytes(download) >= MIN_SAMPLE_BYTES);
         // Closing the most advanced download wastes its bytes, so another must be twice as fast.
-        let leader = (downloads.iter().map(|&(index, _)| index))
-            .max_by_key(|&index| self.streams[index].0.pending_byte_count());
-        downloads
-            .sort_by_key(|&(index, byte_count)| byte_count << u32::from(Some(index) == leader));
-        downloads
+        let leader = (active.clone().max_by_key(|(_, bytes)| bytes.pending_count))
+            .map(|download| download.0);
+        let mut ranking =
+            Vec::from_iter(active.map(|download| (download.0, count_bytes(download))));
+        ranking.sort_by_key(|&(index, byte_count)| byte_count << u32::from(Some(index) == leader));
+        ranking
     }
 
-    fn record_trial(&mut self, winner_byte_count: u64, now: Instant) {
+    fn record_trial(&mut self, winner_byte_count: u64, now: Duration) {
         self.winner_byte_count = winner_byte_count;
         if now >= self.next_trial_time + self.trial_interval {
             self.trial_interval = self.epoch * MIN_TRIAL_INTERVAL_EPOCHS;
