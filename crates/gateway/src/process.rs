@@ -7,6 +7,7 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 
+use futures::FutureExt;
 use shardnote_api::health::log_health_changes;
 use shardnote_api::proto::Payload;
 use shardnote_api::proto::committees_server::CommitteesServer;
@@ -43,7 +44,7 @@ use crate::service::GatewayService;
 use crate::subscriber::{Subscriber, check_root_record};
 use crate::tables::TableService;
 use crate::trees::Trees;
-use crate::upstream::UpstreamPool;
+use crate::upstream::{UpstreamPool, UpstreamRuntime};
 
 const LOCK_FILE: &str = "lock";
 
@@ -52,6 +53,8 @@ pub struct Gateway {
     listener: TcpListener,
     settings: Settings,
     source: Source,
+    /// Set if `source` is a pool.
+    upstream_runtime: Option<UpstreamRuntime>,
     /// Keeps other processes out of the directory of a sync process, which has no archive to lock.
     directory_lock: Option<File>,
 }
@@ -84,9 +87,16 @@ impl Gateway {
         let listener = TcpListener::bind(address)
             .await
             .map_err(|source| GatewayError::Listen { address, source })?;
-        let source = match config.role.has_archive() {
-            true => Source::Archive(settings.open_archive()?),
-            false => Source::Ingest(settings.create_pool(&config.ingest_urls)?),
+        let upstream_runtime = (!config.role.has_archive()).then(UpstreamRuntime::start);
+        let upstream_runtime = upstream_runtime
+            .transpose()
+            .map_err(GatewayError::Runtime)?;
+        let source = match &upstream_runtime {
+            None => Source::Archive(settings.open_archive()?),
+            Some(runtime) => {
+                let _context = runtime.handle().enter();
+                Source::Ingest(settings.create_pool(&config.ingest_urls)?)
+            }
         };
         let directory_lock = (config.role == GatewayRole::Sync)
             .then(|| lock_directory(&config.data_directory))
@@ -95,6 +105,7 @@ impl Gateway {
             listener,
             settings,
             source,
+            upstream_runtime,
             directory_lock,
         })
     }
@@ -110,6 +121,7 @@ impl Gateway {
             listener,
             settings,
             source,
+            upstream_runtime: _runtime,
             directory_lock: _lock,
         } = self;
         let mut assembly = Assembly::new(settings, source.clone())?;
@@ -294,8 +306,10 @@ impl Assembly {
             ledger: self.ledger.clone(),
             monitor: self.monitor.clone(),
         };
-        self.tasks.spawn(subscriber.follow_feeds());
-        self.spawn_task(pool.clone().poll_health());
+        self.tasks
+            .spawn_on(subscriber.follow_feeds(), &pool.runtime);
+        self.tasks
+            .spawn_on(pool.clone().poll_health().map(Ok), &pool.runtime);
         let interceptor = require_network_id(self.ledger.genesis.id());
         let key_changes =
             CommitteesServer::with_interceptor(KeyChangeRelay(pool.clone()), interceptor);

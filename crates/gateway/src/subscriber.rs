@@ -86,7 +86,10 @@ impl Subscriber {
             let payload = Payload::decode(message).map_err(|error| build_error(&error))?;
             let (_, header) = <(u8, UpdateHeader)>::deserialize(&mut &payload.data[..])
                 .map_err(|error| build_error(&error))?;
-            upstream.record_block(header.chain, header.timestamp_ms);
+            // Rule RESTART-2: a copy that is still on an abandoned branch gets no query.
+            if !self.is_abandoned(&header) {
+                upstream.record_block(header.chain, header.timestamp_ms);
+            }
             if self.is_news(&header) {
                 let (_, update): (UpdateHeader, _) = decode_request(&payload)?;
                 self.apply_update(&update).map_err(Failure::Gateway)?;
@@ -95,6 +98,12 @@ impl Subscriber {
         }
         let detail = "the server ended the stream".into();
         Err(ApiError::Unreachable { detail }.into())
+    }
+
+    fn is_abandoned(&self, &UpdateHeader { chain, view, .. }: &UpdateHeader) -> bool {
+        self.ledger.is_followed(chain)
+            && (self.ledger.get_state(chain).header.as_ref())
+                .is_some_and(|header| header.abandons_view(view))
     }
 
     fn is_news(&self, &UpdateHeader { chain, view, .. }: &UpdateHeader) -> bool {

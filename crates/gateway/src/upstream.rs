@@ -15,7 +15,7 @@ use shardnote_health::{Health, UpstreamObservation};
 use shardnote_protocol::chain::ChainId;
 use shardnote_protocol::genesis::Genesis;
 use shardnote_protocol::operator::OperatorKey;
-use tokio::runtime::Handle;
+use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -32,6 +32,8 @@ const HEDGES_PER_EPOCH: u32 = 4;
 pub struct Upstream {
     pub transport: Arc<GrpcTransport>,
     pub client: GatewayClient,
+    /// It has a connection of its own, so that no backlog of calls looks like a failure.
+    health_client: GatewayClient,
     /// `None` while it does not answer.
     health: watch::Sender<Option<Health>>,
     /// The timestamp of the newest block that an ingest process has sent of each chain.
@@ -42,7 +44,34 @@ pub struct Upstream {
 pub struct UpstreamPool {
     pub upstreams: Vec<Upstream>,
     pub epoch: Duration,
-    runtime: Handle,
+    pub runtime: Handle,
+}
+
+/// A thread for the connections to the ingest processes.
+///
+/// On the main runtime they would be a few among thousands of tasks, so an overload would delay the
+/// blocks that every answer waits for. It also lets any other thread block on a query.
+pub struct UpstreamRuntime(Option<Runtime>);
+
+impl UpstreamRuntime {
+    pub fn start() -> std::io::Result<Self> {
+        let mut builder = Builder::new_multi_thread();
+        builder.worker_threads(1).thread_name("upstream");
+        Ok(Self(Some(builder.enable_all().build()?)))
+    }
+
+    pub fn handle(&self) -> &Handle {
+        self.0.as_ref().expect("only drop takes it").handle()
+    }
+}
+
+impl Drop for UpstreamRuntime {
+    fn drop(&mut self) {
+        // An ordinary drop blocks, which the main runtime forbids.
+        if let Some(runtime) = self.0.take() {
+            runtime.shutdown_background();
+        }
+    }
 }
 
 impl Upstream {
@@ -76,7 +105,11 @@ impl Upstream {
 
     async fn poll_health(&self, epoch: Duration) {
         loop {
-            let health = timeout(epoch * HEALTH_TIMEOUT_EPOCHS, self.client.get_health()).await;
+            let health = timeout(
+                epoch * HEALTH_TIMEOUT_EPOCHS,
+                self.health_client.get_health(),
+            )
+            .await;
             self.health.send_replace(health.ok().and_then(Result::ok));
             sleep(epoch / 4).await;
         }
@@ -84,7 +117,7 @@ impl Upstream {
 }
 
 impl UpstreamPool {
-    /// Creates clients that connect on first use, and authenticate with `key`.
+    /// Creates clients on the current runtime. They connect on first use, and authenticate with `key`.
     pub fn new(
         urls: &[String],
         genesis: &Genesis,
@@ -105,6 +138,7 @@ impl UpstreamPool {
             Ok(Upstream {
                 client: GatewayClient::from_transport(transport.clone(), genesis.id()),
                 transport,
+                health_client: GatewayClient::new(url, genesis.id(), &options)?,
                 health: watch::Sender::new(None),
                 timestamps_ms: Mutex::default(),
             })
@@ -172,7 +206,7 @@ impl UpstreamPool {
         result.unwrap_or_else(|_| Err(build_unreachable_error()))
     }
 
-    /// Asks the copies of `chain`. It blocks, so it must not run on a thread of the runtime.
+    /// Asks the copies of `chain`. It blocks.
     pub fn run_query<Q: Query>(
         self: &Arc<Self>,
         chain: ChainId,

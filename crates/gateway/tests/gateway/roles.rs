@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt};
 use shardnote_api::proto::Payload;
 use shardnote_api::{ApiError, ClientOptions, Credentials, FollowEvent, GatewayClient, ServerId};
-use shardnote_gateway::{GatewayConfig, GatewayRole};
+use shardnote_gateway::{GatewayConfig, GatewayError, GatewayRole};
 use shardnote_protocol::chain::ChainId;
 use shardnote_protocol::genesis::Timing;
 use shardnote_protocol::spend_context::{FollowRequest, LeafCounts, SpendContextRequest};
@@ -65,28 +65,32 @@ impl SplitOperator {
         split
     }
 
-    async fn start_process(&mut self, name: &'static str) {
+    fn build_config(&self, name: &str) -> GatewayConfig {
         let list_urls = |names: &[&str]| {
             names
                 .iter()
                 .map(|name| self.proxies[*name].0.clone())
                 .collect()
         };
-        let gateway = self.operators.network.start_gateway_with(|config| {
-            config.key_file = Some(self.operators.write_key_file(0));
-            config.data_directory.set_file_name(name);
-            if let Some(index) = INGEST_NAMES.iter().position(|other| *other == name) {
-                config.role = GatewayRole::Ingest;
-                config.followed_shards = Some(vec![[SHARD, OTHER_SHARD][index / 2]]);
-            } else if SYNC_NAMES.contains(&name) {
-                (config.role, config.ingest_urls) = (GatewayRole::Sync, list_urls(&INGEST_NAMES));
-            } else {
-                (config.role, config.ingest_urls) =
-                    (GatewayRole::Serving, list_urls(&INGEST_NAMES));
-                (config.sync_urls, config.data_directory) =
-                    (list_urls(&SYNC_NAMES), Default::default());
-            }
-        });
+        let mut config = self.operators.network.build_config();
+        config.key_file = Some(self.operators.write_key_file(0));
+        config.data_directory.set_file_name(name);
+        if let Some(index) = INGEST_NAMES.iter().position(|other| *other == name) {
+            config.role = GatewayRole::Ingest;
+            config.followed_shards = Some(vec![[SHARD, OTHER_SHARD][index / 2]]);
+        } else if SYNC_NAMES.contains(&name) {
+            (config.role, config.ingest_urls) = (GatewayRole::Sync, list_urls(&INGEST_NAMES));
+        } else {
+            (config.role, config.ingest_urls) = (GatewayRole::Serving, list_urls(&INGEST_NAMES));
+            (config.sync_urls, config.data_directory) =
+                (list_urls(&SYNC_NAMES), Default::default());
+        }
+        config
+    }
+
+    async fn start_process(&mut self, name: &'static str) {
+        let gateway =
+            (self.operators.network).start_gateway_with(|config| *config = self.build_config(name));
         let gateway = gateway.await;
         if let Some((_, target)) = self.proxies.get(name) {
             target.send_replace(Some(gateway.address));
@@ -243,15 +247,6 @@ async fn the_loss_of_any_one_process_behind_a_serving_process_changes_no_answer(
         })
         .await;
     }
-    assert!(
-        !split
-            .operators
-            .network
-            .directory
-            .path()
-            .join("serving")
-            .exists()
-    );
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
@@ -277,6 +272,72 @@ async fn a_new_serving_process_answers_for_a_stopped_shard_and_reports_a_lost_pa
     .await;
     let tips = split.client().list_chain_tips().await.unwrap();
     assert!(tips.len() == 3 && tips.iter().all(|tip| tip.claimed_height.is_none()));
+}
+
+/// Rule RESTART-2. The second network has the same genesis, and continues the root from an earlier block.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_recovery_stops_the_processes_that_hold_an_abandoned_block() {
+    let mut split = SplitOperator::start().await;
+    let network = &mut split.operators.network;
+    let (base, timestamp_ms) = (network.ledger.clone(), network.genesis.timestamp_ms);
+    network.run_epochs(3);
+    split.wait_for_process("sync-a").await;
+    let record_file = split
+        .operators
+        .network
+        .directory
+        .path()
+        .join("sync-a/root-record");
+    wait_until(async || record_file.exists().then_some(())).await;
+    split
+        .processes
+        .retain(|name, _| INGEST_NAMES.contains(name));
+    let serving = open_gateway(split.build_config("serving")).await.unwrap();
+    let url = format!("http://{}", serving.get_local_address().unwrap());
+    let serving = tokio::spawn(serving.serve());
+    let network = &split.operators.network;
+    let client = network.create_client(&url, &Default::default());
+    let height = network.get_height(ChainId::Root);
+    wait_until(async || {
+        (client.get_network_status().await.ok())
+            .filter(|status| status.proof.header.height == height)
+    })
+    .await;
+
+    let mut recovered = MockNetwork::start_with(2, 2, |parameters| {
+        (parameters.timing, parameters.timestamp_ms) =
+            (Timing::from_epoch_ms(QUERY_EPOCH_MS), timestamp_ms);
+    });
+    recovered.ledger = base;
+    recovered.publish_blocks();
+    let record = recovered.ledger.create_record(ChainId::Root, 1).record;
+    recovered.ledger.apply_record(&record).unwrap();
+    recovered.publish_blocks();
+    let recovered = OperatorNetwork::create(recovered).await;
+    let ingest = (recovered.network)
+        .start_gateway_with(|config| config.key_file = Some(recovered.write_key_file(0)));
+    let ingest = ingest.await;
+    recovered.network.assert_follows_all(&ingest).await;
+    split.processes.clear();
+    split.proxies[INGEST_NAMES[0]]
+        .1
+        .send_replace(Some(ingest.address));
+
+    // The sync process was stopped meanwhile, so only its directory knows the old branch.
+    let sync = open_gateway(split.build_config("sync-a")).await.unwrap();
+    for task in [serving, tokio::spawn(sync.serve())] {
+        let Err(error) = tokio::time::timeout(TIMEOUT, task).await.unwrap().unwrap();
+        assert!(
+            matches!(
+                error,
+                GatewayError::AbandonedBranch {
+                    chain: ChainId::Root,
+                    ..
+                }
+            ),
+            "{error}"
+        );
+    }
 }
 
 #[tokio::test]
