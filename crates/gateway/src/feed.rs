@@ -1,9 +1,10 @@
 //! What ingest derives once from each verified block, and sends to all of its operator's processes.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use shardnote_api::proto::Payload;
 use shardnote_protocol::block::Block;
 use shardnote_protocol::certificate::{HeaderProof, Segment};
@@ -22,6 +23,12 @@ use crate::archive::ChainState;
 const MAX_UPDATE_BLOCK_COUNT: usize = 16;
 /// A smaller batch is not worth the handover to other threads.
 const MIN_PARALLEL_OUTPUT_COUNT: usize = 64;
+
+/// In Rayon's global pool, a new block would wait behind the tables' work and the tags of old blocks.
+static NEW_BLOCK_POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
+    let builder = ThreadPoolBuilder::new().thread_name(|_| "feed".into());
+    builder.build().expect("the process can start threads")
+});
 
 /// The news of one chain. It does not depend on earlier updates, so a receiver may skip any.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -108,7 +115,7 @@ impl FeedBuilder {
             Vec::from_iter(blocks.filter(|(_, block)| block.header.height > known_height));
         let convert_block = |&(index, block): &(usize, &Block)| {
             let proof = segment.get_header_proof(index)?;
-            let batch = list_outputs(block).map(|outputs| Arc::new(self.build_batch(outputs)));
+            let batch = list_outputs(block).map(|outputs| Arc::new(self.build_new_batch(outputs)));
             Some((Arc::new(self.build_block(block, proof)), batch))
         };
         let skipped_count = new_blocks.len().saturating_sub(MAX_UPDATE_BLOCK_COUNT);
@@ -133,6 +140,13 @@ impl FeedBuilder {
             decisions: block.body.decisions().to_vec(),
             proof,
         }
+    }
+
+    fn build_new_batch(self, outputs: Vec<CompactOutput>) -> Batch {
+        if !self.recovers_tags || outputs.len() < 2 * MIN_PARALLEL_OUTPUT_COUNT {
+            return self.build_batch(outputs);
+        }
+        NEW_BLOCK_POOL.install(|| self.build_batch(outputs))
     }
 
     /// `outputs` are those of a certified batch.

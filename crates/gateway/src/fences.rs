@@ -3,11 +3,11 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
-use futures::{StreamExt, stream};
+use futures::{Stream, StreamExt, stream};
 use shardnote_api::ApiError;
 use shardnote_protocol::chain::{ChainId, ShardId};
 use shardnote_protocol::committee_tracker::CommitteeTracker;
@@ -26,6 +26,9 @@ use crate::paying::PaymentReader;
 use crate::upstream::UpstreamPool;
 
 const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(50);
+/// The least time between two batches of any shards. A batch costs about 1.7 core-ms, so this keeps
+/// syncs from taking more than 0.4 cores from the followers, for which every payment waits.
+const MIN_PROCESS_INTERVAL: Duration = Duration::from_millis(4);
 /// The limit of the batches in progress, and of the unanswered calls to each node.
 const MAX_OPEN_BATCH_COUNT: usize = 16;
 const TIMEOUT_EPOCH_COUNT: u32 = 5;
@@ -51,7 +54,8 @@ impl FenceSource {
         match self {
             Self::Nodes(batchers) => batchers[&request.shard].fetch_fence(request.nonce).await,
             Self::Ingest(pool, payments) => {
-                let call = pool.call_copies(ChainId::Shard(request.shard), |copy| {
+                // An earlier hedge would make a second copy collect the votes of a busy shard too.
+                let call = pool.call_copies(ChainId::Shard(request.shard), pool.epoch, |copy| {
                     copy.client.get_fence(&request, Duration::ZERO)
                 });
                 let fence = call.await?;
@@ -62,6 +66,37 @@ impl FenceSource {
             }
         }
     }
+}
+
+/// The earliest time of the process's next batch. The shards take turns.
+#[derive(Clone, Default)]
+pub struct BatchPacer(Arc<Mutex<Option<Instant>>>);
+
+impl BatchPacer {
+    async fn wait_for_turn(&self) {
+        let turn_time = {
+            let (mut next_time, now) = (self.0.lock().expect("no update panics"), Instant::now());
+            let turn_time = next_time.map_or(now, |time| time.max(now));
+            *next_time = Some(turn_time + MIN_PROCESS_INTERVAL);
+            turn_time
+        };
+        sleep_until(turn_time).await;
+    }
+}
+
+/// Groups the nonces of one shard into batches.
+fn stream_batches<T>(receiver: mpsc::Receiver<T>, pacer: BatchPacer) -> impl Stream<Item = Vec<T>> {
+    let state = (receiver, pacer, Instant::now());
+    stream::unfold(state, |(mut receiver, pacer, due_at)| async move {
+        sleep_until(due_at).await;
+        let mut batch = vec![receiver.recv().await?];
+        pacer.wait_for_turn().await;
+        batch.extend(std::iter::from_fn(|| receiver.try_recv().ok()).take(MAX_NONCE_COUNT - 1));
+        Some((
+            batch,
+            (receiver, pacer, Instant::now() + MIN_BATCH_INTERVAL),
+        ))
+    })
 }
 
 /// The queue of one shard's nonces.
@@ -88,6 +123,7 @@ impl FenceBatcher {
         tracker: CommitteeTracker,
         ledger: Arc<Ledger>,
         payments: Arc<PaymentReader>,
+        pacer: BatchPacer,
     ) -> (Self, impl Future<Output = Infallible>) {
         let (queue, receiver) = mpsc::channel(MAX_NONCE_COUNT);
         let timeout = committee.epoch * TIMEOUT_EPOCH_COUNT;
@@ -100,7 +136,10 @@ impl FenceBatcher {
             payments,
             call_permits: (0..COMMITTEE_SIZE).map(create_permits).collect(),
         };
-        (Self { queue, timeout }, collector.serve_queue(receiver))
+        (
+            Self { queue, timeout },
+            collector.serve_queue(stream_batches(receiver, pacer)),
+        )
     }
 
     /// Returns a fence whose block this gateway can serve.
@@ -125,14 +164,7 @@ fn build_timeout_error() -> ApiError {
 }
 
 impl VoteCollector {
-    async fn serve_queue(self, receiver: mpsc::Receiver<QueuedNonce>) -> Infallible {
-        let state = (receiver, Instant::now());
-        let batches = stream::unfold(state, |(mut receiver, due_at)| async move {
-            sleep_until(due_at).await;
-            let mut batch = Vec::new();
-            let nonce_count = receiver.recv_many(&mut batch, MAX_NONCE_COUNT).await;
-            (nonce_count > 0).then(|| (batch, (receiver, Instant::now() + MIN_BATCH_INTERVAL)))
-        });
+    async fn serve_queue(self, batches: impl Stream<Item = Vec<QueuedNonce>>) -> Infallible {
         batches
             .map(|batch| self.answer_batch(batch))
             .buffer_unordered(MAX_OPEN_BATCH_COUNT)
@@ -221,5 +253,48 @@ impl VoteCollector {
             .map(|(index, (vote, _))| (index, vote));
         let votes = Vec::from_iter(votes.take(QUORUM_SIZE)).try_into().ok();
         Ok(votes.map(|votes| FencedBlock { votes, proof }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+    use tokio::time::sleep;
+
+    use super::*;
+
+    /// Each shard has a new nonce every 10 ms.
+    #[tokio::test(start_paused = true)]
+    async fn busy_shards_share_250_batches_per_second_equally() {
+        for (shard_count, expected_batch_counts, max_wait_ms) in
+            [(1, 199..=201, 50), (8, 199..=201, 50), (64, 39..=41, 256)]
+        {
+            let pacer = BatchPacer::default();
+            let run_shard = async |_| {
+                let (sender, receiver) = mpsc::channel(MAX_NONCE_COUNT);
+                let send_nonces = async move {
+                    for _ in 0..1000 {
+                        sender.try_send(Instant::now()).unwrap();
+                        sleep(Duration::from_millis(10)).await;
+                    }
+                };
+                let batches = stream_batches(receiver, pacer.clone())
+                    .map(|batch| (batch.len(), batch[0].elapsed()));
+                tokio::join!(batches.collect::<Vec<_>>(), send_nonces).0
+            };
+            for batches in join_all((0..shard_count).map(run_shard)).await {
+                assert!(
+                    expected_batch_counts.contains(&batches.len()),
+                    "batch_count={}",
+                    batches.len()
+                );
+                assert_eq!(batches.iter().map(|batch| batch.0).sum::<usize>(), 1000);
+                assert!(
+                    batches
+                        .iter()
+                        .all(|batch| batch.1.as_millis() <= max_wait_ms)
+                );
+            }
+        }
     }
 }

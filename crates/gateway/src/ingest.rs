@@ -6,10 +6,11 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use shardnote_api::proto::ingest_server::Ingest;
 use shardnote_api::proto::{Empty, Payload};
+use shardnote_api::server::Scheduler;
 use shardnote_api::service::{PayloadStream, get_client_quota};
 use shardnote_protocol::signature::PublicKey;
 use tokio::sync::broadcast;
-use tokio::task::{JoinSet, spawn_blocking};
+use tokio::task::JoinSet;
 use tonic::{Request, Response, Status};
 
 use crate::GatewayError;
@@ -20,7 +21,7 @@ use crate::history::HistoryTasks;
 use crate::ledger::Ledger;
 use crate::monitoring::Monitor;
 use crate::publisher::Publisher;
-use crate::queries::ArchiveReader;
+use crate::queries::{ArchiveReader, find_query_handler};
 use crate::trees::maintain_trees;
 
 /// About 1.5 s of the peak. A subscriber that is further behind must subscribe again.
@@ -54,6 +55,7 @@ pub fn start_following(
 pub struct IngestService {
     pub publisher: Arc<Publisher>,
     pub operator: PublicKey,
+    pub scheduler: Arc<Scheduler>,
 }
 
 impl IngestService {
@@ -91,12 +93,15 @@ impl Ingest for IngestService {
         Ok(Response::new(stream::iter(states).chain(updates).boxed()))
     }
 
-    /// The sender has already applied the limits of its client, and its scheduler bounds the reads.
+    /// The sender has already applied the limits of its client.
     async fn read(&self, request: Request<Payload>) -> Result<Response<Payload>, Status> {
         self.check_operator(&request)?;
-        let publisher = self.publisher.clone();
-        let answer =
-            spawn_blocking(move || publisher.reader.answer_request(request.get_ref())).await;
+        let (publisher, (priority, answer)) = (
+            self.publisher.clone(),
+            find_query_handler(request.get_ref())?,
+        );
+        let read = move || answer(&publisher.reader, request.get_ref());
+        let answer = self.scheduler.run_task(priority, read).await;
         Ok(Response::new(
             answer.map_err(|_| Status::internal("the query failed"))??,
         ))

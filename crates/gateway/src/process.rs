@@ -31,7 +31,7 @@ use crate::committee::Committees;
 use crate::config::{GatewayConfig, GatewayRole, add_network_options};
 use crate::error::GatewayError;
 use crate::feed::FeedBuilder;
-use crate::fences::{FenceBatcher, FenceSource};
+use crate::fences::{BatchPacer, FenceBatcher, FenceSource};
 use crate::forwarding::{Forwarder, GrpcIo, ProofScreen};
 use crate::ingest::{IngestService, start_following};
 use crate::ledger::{Ledger, Source};
@@ -262,7 +262,7 @@ impl Assembly {
     /// Fills the ledger from the nodes.
     fn start_ingest(&mut self, routes: Routes, reader: ArchiveReader) -> (Routes, FenceSource) {
         let tracker = reader.archive.committees.clone();
-        let mut batchers = BTreeMap::new();
+        let (mut batchers, pacer) = (BTreeMap::new(), BatchPacer::default());
         for chain in reader.archive.list_chains() {
             let ChainId::Shard(shard) = chain else {
                 continue;
@@ -274,6 +274,7 @@ impl Assembly {
                 tracker.clone(),
                 self.ledger.clone(),
                 self.payments.clone(),
+                pacer.clone(),
             );
             batchers.insert(shard, batcher);
             self.spawn_task(task);
@@ -288,6 +289,7 @@ impl Assembly {
             let service = IngestService {
                 publisher,
                 operator: key.public_key(),
+                scheduler: self.settings.server_options.scheduler.clone(),
             };
             let interceptor = require_network_id(self.ledger.genesis.id());
             routes = routes.add_service(IngestServer::with_interceptor(service, interceptor));

@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
 use shardnote_api::ApiError;
 use shardnote_api::proto::Payload;
+use shardnote_api::server::Priority;
 use shardnote_api::service::decode_request;
 use shardnote_history::SEGMENT_LIMIT;
 use shardnote_pir::PayerCiphertext;
@@ -203,27 +204,32 @@ impl Query for FrameQuery {
     }
 }
 
-impl ArchiveReader {
-    /// Answers the encoding of a [`Query::KIND`], a chain and a query.
-    pub fn answer_request(&self, request: &Payload) -> Result<Payload, ApiError> {
-        // The first byte is the format version.
-        match request.data.get(1).copied() {
-            Some(BlockQuery::KIND) => self.answer_query::<BlockQuery>(request),
-            Some(GroupsQuery::KIND) => self.answer_query::<GroupsQuery>(request),
-            Some(OutputsQuery::KIND) => self.answer_query::<OutputsQuery>(request),
-            Some(BatchesQuery::KIND) => self.answer_query::<BatchesQuery>(request),
-            Some(PayerCiphertextsQuery::KIND) => {
-                self.answer_query::<PayerCiphertextsQuery>(request)
-            }
-            Some(RootSegmentQuery::KIND) => self.answer_query::<RootSegmentQuery>(request),
-            Some(SegmentQuery::KIND) => self.answer_query::<SegmentQuery>(request),
-            Some(FrameQuery::KIND) => self.answer_query::<FrameQuery>(request),
-            kind => Err(ApiError::Rejected {
-                detail: format!("no query has kind={kind:?}"),
-            }),
-        }
-    }
+/// Answers an encoded request of one kind. It may block.
+type QueryHandler = fn(&ArchiveReader, &Payload) -> Result<Payload, ApiError>;
 
+/// Returns the priority and the handler of the encoding of a [`Query::KIND`], a chain and a query.
+pub fn find_query_handler(request: &Payload) -> Result<(Priority, QueryHandler), ApiError> {
+    fn get_handler<Q: Query>(priority: Priority) -> (Priority, QueryHandler) {
+        (priority, ArchiveReader::answer_query::<Q>)
+    }
+    // The first byte is the format version.
+    Ok(match request.data.get(1).copied() {
+        Some(BlockQuery::KIND) => get_handler::<BlockQuery>(Priority::Payment),
+        Some(GroupsQuery::KIND) => get_handler::<GroupsQuery>(Priority::Payment),
+        Some(OutputsQuery::KIND) => get_handler::<OutputsQuery>(Priority::Sync),
+        Some(BatchesQuery::KIND) => get_handler::<BatchesQuery>(Priority::Wait),
+        Some(PayerCiphertextsQuery::KIND) => get_handler::<PayerCiphertextsQuery>(Priority::Sync),
+        Some(RootSegmentQuery::KIND) => get_handler::<RootSegmentQuery>(Priority::Sync),
+        Some(SegmentQuery::KIND) => get_handler::<SegmentQuery>(Priority::Sync),
+        Some(FrameQuery::KIND) => get_handler::<FrameQuery>(Priority::Sync),
+        kind => {
+            let detail = format!("no query has kind={kind:?}");
+            return Err(ApiError::Rejected { detail });
+        }
+    })
+}
+
+impl ArchiveReader {
     fn answer_query<Q: Query>(&self, request: &Payload) -> Result<Payload, ApiError> {
         let (_, chain, query): (u8, ChainId, Q) = decode_request(request)?;
         require_record(self.archive.list_chains().find(|&other| other == chain))?;

@@ -43,8 +43,9 @@ impl Committees for KeyChangeRelay {
         let (quota, request) = (get_client_quota(&request)?, request.into_inner());
         let chain = (request.chain.parse::<ChainId>())
             .map_err(|error| Status::invalid_argument(error.to_string()))?;
-        let call =
-            (self.0).call_copies(chain, |copy| relay_message(copy, METHOD, &request, &quota));
+        let call = (self.0).call_copies(chain, self.0.epoch, |copy| {
+            relay_message(copy, METHOD, &request, &quota)
+        });
         Ok(Response::new(call.await?))
     }
 }

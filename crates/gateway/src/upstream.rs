@@ -195,13 +195,14 @@ impl UpstreamPool {
         copies.into_iter().map(|(upstream, _)| upstream).collect()
     }
 
-    /// Makes `call` to the first copy of `chain`, and to further ones while none has answered.
+    /// Makes `call` to the first copy of `chain`, and to a further one after each failure or `hedge_delay`.
     pub async fn call_copies<'a, T, F: Future<Output = Result<T, ApiError>>>(
         &'a self,
         chain: ChainId,
+        hedge_delay: Duration,
         call: impl Fn(&'a Upstream) -> F,
     ) -> Result<T, ApiError> {
-        let calls = call_in_turn(self.list_copies(chain), self.epoch / HEDGES_PER_EPOCH, call);
+        let calls = call_in_turn(self.list_copies(chain), hedge_delay, call);
         let result = timeout(self.epoch * QUERY_TIMEOUT_EPOCHS, calls).await;
         result.unwrap_or_else(|_| Err(build_unreachable_error()))
     }
@@ -215,7 +216,7 @@ impl UpstreamPool {
         let pool = self.clone();
         let task = self.runtime.spawn(async move {
             let request = (Q::KIND, chain, query);
-            pool.call_copies(chain, |copy| {
+            pool.call_copies(chain, pool.epoch / HEDGES_PER_EPOCH, |copy| {
                 (copy.client).call_with_payload(READ_METHOD, &request, Duration::ZERO)
             })
             .await

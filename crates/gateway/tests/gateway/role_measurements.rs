@@ -23,7 +23,6 @@ use crate::measurements::GatewayProcess;
 use crate::mock_node::{KNOWN_OPERATOR_SEED, create_known_operator};
 
 const STEP: Duration = Duration::from_millis(100);
-const STEP_COUNT: usize = 290;
 const PAYMENTS_PER_BLOCK: usize = 32;
 const PHASE: Duration = Duration::from_millis(1500);
 const WARM_UP: Duration = Duration::from_millis(300);
@@ -117,8 +116,10 @@ async fn measure_roles() {
         parameters.timing = Timing::from_epoch_ms(1000);
         parameters.timestamp_ms += 3_600_000;
     });
+    let has_all_roles = std::env::var_os("SHARDNOTE_ALL_ROLES").is_some();
+    let step_count = if has_all_roles { 130 } else { 280 };
     let (mut steps, mut transactions) = (Vec::new(), Vec::new());
-    for _ in 0..STEP_COUNT {
+    for _ in 0..step_count {
         let save_block = |shard| {
             network.save_payments(shard, PAYMENTS_PER_BLOCK);
             let block = network.ledger.chains[&ChainId::Shard(shard)].blocks.last();
@@ -143,7 +144,7 @@ async fn measure_roles() {
 
     // 4 cores for serving, 4 for ingest, and the rest for the mock nodes and the payers.
     let (cores, mut processes) = (list_cores(), Vec::new());
-    let serving_counts: &[usize] = if std::env::var_os("SHARDNOTE_ALL_ROLES").is_some() {
+    let serving_counts: &[usize] = if has_all_roles {
         let config = build_config(GatewayRole::All, "all");
         processes.push(GatewayProcess::spawn(&network, config, &cores[..8]).await);
         &[1]
