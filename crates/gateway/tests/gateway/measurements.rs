@@ -116,7 +116,7 @@ async fn record_arrivals(
     arrivals
 }
 
-fn print_delays(label: &str, mut delays: Vec<Duration>) {
+pub fn print_delays(label: &str, mut delays: Vec<Duration>) {
     delays.sort();
     let get_percentile = |percent: usize| delays[(delays.len() - 1) * percent / 100];
     println!(

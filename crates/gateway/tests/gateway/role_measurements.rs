@@ -8,18 +8,21 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use shardnote_api::{FollowEvent, GatewayClient, Limits};
+use shardnote_api::{
+    FollowEvent, GatewayClient, Limits, NETWORK_ID_HEADER, PROTOCOL_VERSION_HEADER, proto,
+};
 use shardnote_gateway::{GatewayConfig, GatewayRole};
 use shardnote_protocol::chain::{ChainId, NetworkId, ShardId};
 use shardnote_protocol::fence::FenceRequest;
 use shardnote_protocol::genesis::Timing;
 use shardnote_protocol::spend_context::{FollowRequest, LeafCounts, SpendContextRequest};
 use shardnote_protocol::transaction::Transaction;
+use shardnote_protocol::version::PROTOCOL_VERSION;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::harness::*;
-use crate::measurements::GatewayProcess;
+use crate::measurements::{GatewayProcess, print_delays};
 use crate::mock_node::{KNOWN_OPERATOR_SEED, create_known_operator};
 
 const STEP: Duration = Duration::from_millis(100);
@@ -250,4 +253,70 @@ async fn measure_roles() {
             .height;
         println!("root height={height} {}", process.describe_usage());
     }
+}
+
+/// One process with all roles on 2 cores, from which 64 addresses download old blocks without a pause.
+#[tokio::test(flavor = "multi_thread", worker_threads = 8)]
+#[ignore = "a measurement that needs 10 cores"]
+async fn measure_spend_contexts_beside_downloads() {
+    let mut network = MockNetwork::start();
+    for _ in 0..16 {
+        network.save_payments(SHARD, 512);
+        network.run_epochs(1);
+    }
+    let config = GatewayConfig {
+        behind_tls_proxy: true,
+        limits: Limits::for_bulk_clients(),
+        ..network.build_config()
+    };
+    let gateway = GatewayProcess::spawn(&network, config, &list_cores()[..2]).await;
+    let request = SpendContextRequest {
+        shard: SHARD,
+        old_counts: LeafCounts::default(),
+        read_batch_count: None,
+    };
+    wait_until(async || gateway.client.get_spend_context(&request).await.ok()).await;
+    let (segment_count, mut downloads) = (Arc::new(AtomicU64::new(0)), JoinSet::new());
+    for index in 0..64 {
+        let (url, network_id, segment_count) = (
+            gateway.url.clone(),
+            network.genesis.id().to_string(),
+            segment_count.clone(),
+        );
+        downloads.spawn(async move {
+            let mut client = proto::gateway_client::GatewayClient::connect(url)
+                .await
+                .unwrap();
+            loop {
+                let mut request = tonic::Request::new(proto::SegmentRequest {
+                    kind: proto::SegmentKind::CompactBlocks.into(),
+                    chain: SHARD_CHAIN.to_string(),
+                    start_height: rand::random_range(1..32),
+                    wait_ms: 0,
+                });
+                for (name, value) in [
+                    (NETWORK_ID_HEADER, network_id.clone()),
+                    (PROTOCOL_VERSION_HEADER, PROTOCOL_VERSION.to_string()),
+                    ("x-forwarded-for", format!("192.0.2.{index}")),
+                ] {
+                    request.metadata_mut().insert(name, value.parse().unwrap());
+                }
+                client.get_segment(request).await.unwrap();
+                segment_count.fetch_add(1, Ordering::Relaxed);
+            }
+        });
+    }
+    let (start_time, mut delays) = (Instant::now(), Vec::new());
+    while start_time.elapsed() < Duration::from_secs(5) {
+        let request_time = Instant::now();
+        gateway.client.get_spend_context(&request).await.unwrap();
+        delays.push(request_time.elapsed());
+        sleep(Duration::from_millis(10)).await;
+    }
+    assert!(downloads.try_join_next().is_none(), "a download has failed");
+    let rate = segment_count.load(Ordering::Relaxed) as f64 / start_time.elapsed().as_secs_f64();
+    print_delays(
+        &format!("spend contexts beside {rate:.0} segments/s"),
+        delays,
+    );
 }
