@@ -1,9 +1,6 @@
 //! Light wallets in memory. They run the production core, and only their proofs are simulated.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, AtomicU64, Ordering},
-};
+use std::sync::{Arc, atomic::AtomicU64};
 
 use shardnote_api::{ByteCounter, ClientOptions};
 use shardnote_light_wallet::{LightBackend, ReadMethod, initialize_store};
@@ -27,11 +24,12 @@ use shardnote_wallet_core::{
     keystore::{EncryptedSecret, Secret},
     platform::{BlockingTask, BoxFuture, Executor, Platform},
     setup::{UnlockedWallet, create_account},
-    store::{Cursor, Identity, create_database},
+    storage::{Access, Storage},
+    store::{Cursor, Identity, insert_wallet, migrate_schema},
 };
 
 use super::{
-    prover::{ProverContext, SimulatedProver},
+    prover::{PaymentTimes, ProverContext, SimulatedProver},
     recorder::Recorder,
 };
 use crate::network::BenchmarkNetwork;
@@ -47,6 +45,8 @@ pub(super) struct DeviceFactory {
     cursors: Vec<Cursor>,
     /// Stands for the encrypted keys of every wallet, which stay unlocked in their [`Device`].
     encrypted_secret: Vec<u8>,
+    /// The tables of a wallet, without rows. A copy is cheaper than all migrations.
+    empty_database: MemoryStorage,
     prover_context: Arc<ProverContext>,
 }
 
@@ -62,7 +62,6 @@ pub(super) struct Device {
 pub(super) struct Session {
     pub wallet: Wallet,
     byte_counter: ByteCounter,
-    prover: Arc<SimulatedProver>,
 }
 
 /// The database is in memory, so no task of the core blocks for long.
@@ -77,7 +76,12 @@ impl DeviceFactory {
         recorder: Arc<Recorder>,
     ) -> Result<Self> {
         let secret = EncryptedSecret::encrypt(&Secret::Seed([0; _]), "", KeyDerivation::Minimal);
+        let empty_database = MemoryStorage::new()?;
+        let transaction = empty_database.begin_transaction(Access::Write)?;
+        migrate_schema(&*transaction)?;
+        transaction.commit()?;
         Ok(Self {
+            empty_database,
             network: Network {
                 // Each session copies the network, and no wallet contacts a node.
                 nodes: Vec::new(),
@@ -132,9 +136,10 @@ impl DeviceFactory {
         };
         let secret = Secret::ProfiledSeed(rand::random(), profile);
         let account = create_account(secret.derive_keys(shard).0, &secret, self.create_tracker());
-        let storage = MemoryStorage::new()?;
-        create_database(
+        let storage = self.empty_database.try_clone()?;
+        insert_wallet(
             &storage,
+            storage.begin_transaction(Access::Write)?,
             &self.create_identity(shard),
             &self.cursors[usize::from(shard.0)],
             &account,
@@ -163,11 +168,15 @@ impl DeviceFactory {
 
     /// Opens `device` for a call that pays nothing.
     pub fn open_session(&self, device: &Device) -> Result<Session> {
-        self.open_paying_session(device, 0)
+        self.open_paying_session(device, Arc::default())
     }
 
-    /// Opens `device` for a payment that it submits at `pay_ms`, or once it has its proof.
-    pub fn open_paying_session(&self, device: &Device, pay_ms: u64) -> Result<Session> {
+    /// Opens `device` for a payment that it submits at `times.pay_ms`, or once it has its proof.
+    pub fn open_paying_session(
+        &self,
+        device: &Device,
+        times: Arc<PaymentTimes>,
+    ) -> Result<Session> {
         let byte_counter = ByteCounter::default();
         let options = WalletOptions {
             client: ClientOptions {
@@ -194,13 +203,11 @@ impl DeviceFactory {
         let backend = Arc::new(LightBackend::new(&mut unlocked, None));
         let prover = Arc::new(SimulatedProver {
             context: Arc::clone(&self.prover_context),
-            pay_ms,
-            has_proved: AtomicBool::default(),
+            times,
         });
         Ok(Session {
-            wallet: Wallet::new(unlocked, backend, prover.clone()),
+            wallet: Wallet::new(unlocked, backend, prover),
             byte_counter,
-            prover,
         })
     }
 }
@@ -209,11 +216,6 @@ impl Session {
     /// Returns the TCP payload that the session has sent and received, which includes TLS.
     pub fn byte_count(&self) -> u64 {
         self.byte_counter.byte_count()
-    }
-
-    /// Tells whether the checker has a transaction of this session.
-    pub fn has_proved(&self) -> bool {
-        self.prover.has_proved.load(Ordering::Relaxed)
     }
 }
 

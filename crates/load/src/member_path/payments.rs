@@ -3,9 +3,10 @@
 //! Each payee is a new wallet. After its wait it becomes the next payer of its shard, if this
 //! generator owns that shard.
 
-use std::{sync::Arc, time::Duration};
+use std::{future::pending, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+use futures::FutureExt;
 use rand::{RngExt, distr::weighted::WeightedIndex};
 use shardnote_checker::{PayeeView, Property};
 use shardnote_protocol::{
@@ -24,6 +25,7 @@ use super::{
     device::{Device, DeviceFactory, Session},
     measurement::Figure,
     payers::{Payer, PayerPools},
+    prover::PaymentTimes,
     recorder::{Recorder, join_tasks, propagate_panic},
     schedule::{CONFIRMATION_MS, INVOICE_LEAD_MS, WAIT_MS, list_offsets_ms},
 };
@@ -57,10 +59,7 @@ struct Payee {
 /// What a payer has achieved. A step that has failed leaves its field empty.
 #[derive(Default)]
 struct PayerProgress {
-    /// Whether the checker has the transaction.
-    has_proved: bool,
-    /// The part of connecting and proving that preceded Pay.
-    hidden_ms: u64,
+    times: Arc<PaymentTimes>,
     settled_ms: Option<u64>,
     byte_count: Option<u64>,
 }
@@ -104,7 +103,14 @@ impl MemberPayments {
         let Arrival {
             offset_ms, due_ms, ..
         } = arrival;
-        let (mut payer, mut payee) = (PayerProgress::default(), PayeeProgress::default());
+        let mut payer = PayerProgress {
+            times: Arc::new(PaymentTimes {
+                pay_ms: due_ms,
+                ..PaymentTimes::default()
+            }),
+            ..PayerProgress::default()
+        };
+        let mut payee = PayeeProgress::default();
         let (recorder, invoice_ms) = (&self.recorder, due_ms - rand::random_range(INVOICE_LEAD_MS));
         recorder.clock.sleep_until(invoice_ms).await;
         let creation = self.create_invoice(arrival.destination);
@@ -117,7 +123,8 @@ impl MemberPayments {
                 recorder.run_step("wait", due_ms, wait)
             );
         }
-        if !payer.has_proved {
+        let proved_ms = payer.times.proved_ms.get();
+        if proved_ms.is_none() {
             let Arrival {
                 source,
                 destination,
@@ -131,14 +138,19 @@ impl MemberPayments {
         }
         let since_pay = |time_ms: Option<u64>| Some(time_ms?.saturating_sub(due_ms));
         let payee_ms = since_pay(payee.paid_ms);
+        let preparation_ms =
+            proved_ms.map(|time_ms| time_ms.saturating_sub(due_ms - CONFIRMATION_MS));
+        // `payee_ms` already has the part of the preparation that outlasted the confirmation.
+        let hidden_ms = preparation_ms.unwrap_or(0).min(CONFIRMATION_MS);
         let byte_counts = payer.byte_count.zip(payee.byte_count);
         let mut measurement = recorder.lock_measurement();
         for (figure, value) in [
+            (Figure::PreparationMs, preparation_ms),
             (Figure::PayerMs, since_pay(payer.settled_ms)),
             (Figure::PayeeMs, payee_ms),
             (
                 Figure::PayeeWithProvingMs,
-                payee_ms.map(|time_ms| time_ms + payer.hidden_ms),
+                payee_ms.map(|time_ms| time_ms + hidden_ms),
             ),
             (Figure::PayerBytes, payer.byte_count),
             (
@@ -194,7 +206,9 @@ impl MemberPayments {
         recorder.record_delay(offset_ms, Figure::PayerLagMs, scan_ms);
         let payer = (self.pools.take_payer(source))
             .with_context(|| format!("every payer of shard-{source} has a payment in progress"))?;
-        let session = self.factory.open_paying_session(&payer.device, due_ms)?;
+        let session = self
+            .factory
+            .open_paying_session(&payer.device, Arc::clone(&progress.times))?;
         let (wallet, options) = (&session.wallet, PaymentOptions::default());
         let transfer = Transfer {
             id: wallet.select_payment_id(&invoice).await?,
@@ -202,15 +216,17 @@ impl MemberPayments {
             amount: TransferAmount::Exact(payer.next_amount()),
             memo: Memo::default(),
         };
-        let (request, amount) = wallet.prepare_transfer(transfer, &options).await?;
-        let proof = wallet.prove_transaction(&request, &options).await;
-        progress.has_proved = session.has_proved();
-        let proven = proof?.context("the wallet has already paid the new invoice")?;
-        recorder.record_delay(offset_ms, Figure::PreparationMs, scan_ms);
-        progress.hidden_ms = clock.time_ms().min(due_ms).saturating_sub(scan_ms);
-        clock.sleep_until(due_ms).await;
-        let id = wallet.submit_transaction(proven, &options).await?;
-        let status = wallet.wait_for_payment(&id, &options).await?;
+        let review = wallet.review_transfer(transfer, &options).await?;
+        let amount = review.amount;
+        let press_pay = clock.sleep_until(due_ms).map(|()| true);
+        let payment = wallet
+            .prove_until_confirmed(review, &options, press_pay)
+            .await;
+        let payment = payment.expect("the payer confirms");
+        let status = (wallet
+            .pay_confirmed(payment, &options, pending(), |_| true)
+            .await?)
+            .status;
         ensure!(
             status == PaymentStatus::Settled,
             "the payment has status={status}"

@@ -2,8 +2,8 @@
 
 use std::{
     sync::{
-        Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering},
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering},
     },
     time::Duration,
 };
@@ -40,10 +40,16 @@ pub(super) struct ProverContext {
 /// The prover of one session.
 pub(super) struct SimulatedProver {
     pub context: Arc<ProverContext>,
+    pub times: Arc<PaymentTimes>,
+}
+
+/// The Unix times that a payer and its prover share.
+#[derive(Default)]
+pub(super) struct PaymentTimes {
     /// The session submits nothing before this time.
     pub pay_ms: u64,
-    /// Whether the checker has a transaction of the session.
-    pub has_proved: AtomicBool,
+    /// When the first proof was ready. From then on the checker has its transaction.
+    pub proved_ms: OnceLock<u64>,
 }
 
 impl ProverContext {
@@ -84,7 +90,7 @@ impl Prover for SimulatedProver {
         Box::pin(async move {
             let ProverContext { recorder, .. } = &*self.context;
             let (delay_ms, witness) = (self.context.delay_ms, &unproven.witness);
-            let scheduled_ms = self.pay_ms.max(recorder.clock.time_ms() + delay_ms);
+            let scheduled_ms = self.times.pay_ms.max(recorder.clock.time_ms() + delay_ms);
             let delay = sleep(Duration::from_millis(delay_ms));
             let id = unproven.effects.compute_id(&self.context.network_id);
             self.context.sample_witness(id, &unproven);
@@ -107,7 +113,9 @@ impl Prover for SimulatedProver {
             recorder
                 .update_checker(move |checker| checker.record_request(submitted_ms, request))
                 .await;
-            self.has_proved.store(true, Ordering::Relaxed);
+            self.times
+                .proved_ms
+                .get_or_init(|| recorder.clock.time_ms());
             Ok(unproven.finish(proof))
         })
     }
