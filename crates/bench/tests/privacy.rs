@@ -14,6 +14,16 @@ fn recordings_hold_no_private_value_and_link_no_payment() {
             "{search}"
         );
     }
+    // Paid waits look like unpaid ones, within and across shards, unless they close early.
+    let comparisons = report["wait_comparisons"].as_array().unwrap();
+    let has_differences = comparisons
+        .iter()
+        .map(|comparison| comparison["differences"][0].is_string());
+    assert_eq!(
+        Vec::from_iter(has_differences),
+        [false, false, true],
+        "{comparisons:?}"
+    );
     // The observer of connection times must find the payer where no other member pays.
     let control = report["connection_linkage"]
         .as_array()

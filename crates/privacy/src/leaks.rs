@@ -9,7 +9,9 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use shardnote_api::{ClientOptions, GatewayClient};
-use shardnote_command::{block_on, cancel_on_signal, output::print_progress};
+use shardnote_command::{
+    block_on, cancel_on_signal, output::print_progress, raise_open_file_limit,
+};
 use shardnote_devnet::{Devnet, WALLET_PASSPHRASE};
 use shardnote_load::network::{NetworkSettings, generate_benchmark_network, open_devnet};
 use shardnote_protocol::{
@@ -33,6 +35,7 @@ use super::{
     recorder::{fetch_page, record_log},
     search::{Findings, LOOKUP_KEY, Label, Patterns, Searcher},
     tills::{SEARCHED_TILL_NAME, Till},
+    waits::{WaitResult, compare_waits},
     wallets::{build_setup, generate_memo, issue_invoice},
 };
 
@@ -44,8 +47,7 @@ const WAGE_RANGE: std::ops::Range<u64> = 60_000_000_000..80_000_000_000;
 const WAGE_COUNT: usize = 3;
 
 pub(crate) struct LeakResult {
-    /// How long the entry gateway saw `request --wait` read.
-    pub invoice_wait: Duration,
+    pub waits: WaitResult,
     pub findings: Vec<Findings>,
     /// Searches that must find the private values with these labels.
     pub controls: Vec<(Findings, &'static [&'static str])>,
@@ -53,6 +55,7 @@ pub(crate) struct LeakResult {
 
 /// Runs the payments on a new network and searches its recordings.
 pub(crate) fn search_processes(epoch_ms: Option<u64>) -> Result<LeakResult> {
+    raise_open_file_limit();
     let directory = tempfile::TempDir::with_prefix("shardnote-privacy-")?;
     let directory = directory.path();
     let settings = NetworkSettings {
@@ -78,20 +81,23 @@ pub(crate) fn search_processes(epoch_ms: Option<u64>) -> Result<LeakResult> {
     }
     let _guard = devnet.create_stop_guard(true)?;
     let recordings = Recordings::default();
-    let ((mut patterns, till_patterns), pages, commands) = block_on(cancel_on_signal(async {
-        let gateway_urls = recordings.install_proxies(&devnet).await?;
-        devnet.start().await?;
-        let mut commands = WalletCommands::new(&devnet, gateway_urls.clone());
-        let patterns = make_payments(&devnet, gateway_urls, &mut commands, &recordings).await?;
-        let mut pages = Vec::new();
-        for process in devnet.list_processes() {
-            pages.push(fetch_page(process.port, "/metrics").await?);
-            if process.is_gateway() {
-                pages.push(fetch_page(process.port, "/status.json").await?);
+    let ((mut patterns, till_patterns), pages, commands, waits) =
+        block_on(cancel_on_signal(async {
+            let gateway_urls = recordings.install_proxies(&devnet).await?;
+            devnet.start().await?;
+            let mut commands = WalletCommands::new(&devnet, gateway_urls.clone());
+            let patterns = make_payments(&devnet, gateway_urls, &mut commands, &recordings).await?;
+            let treasury = devnet.open_treasury(WalletOptions::default()).await?;
+            let waits = compare_waits(&devnet, &treasury).await?;
+            let mut pages = Vec::new();
+            for process in devnet.list_processes() {
+                pages.push(fetch_page(process.port, "/metrics").await?);
+                if process.is_gateway() {
+                    pages.push(fetch_page(process.port, "/status.json").await?);
+                }
             }
-        }
-        Ok((patterns, pages, commands))
-    }))?;
+            Ok((patterns, pages, commands, waits))
+        }))?;
     devnet.stop()?;
     for thread in log_threads {
         thread.join().expect("copying does not panic")?;
@@ -112,7 +118,7 @@ pub(crate) fn search_processes(epoch_ms: Option<u64>) -> Result<LeakResult> {
         failure.map(|()| findings)
     };
     Ok(LeakResult {
-        invoice_wait: recordings.measure_invoice_wait()?,
+        waits,
         findings: vec![
             message_searcher.search_records(
                 "wallet_to_gateway_messages",

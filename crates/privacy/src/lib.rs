@@ -1,5 +1,5 @@
-//! `shardnote-bench privacy`: a search for private values, a linkage classifier, and
-//! linkage by connection times.
+//! `shardnote-bench privacy`: a search for private values, a comparison of paid and unpaid waits,
+//! a linkage classifier, and linkage by connection times.
 //!
 //! `docs/privacy.md` has the results.
 
@@ -14,7 +14,10 @@ mod recorder;
 mod search;
 mod tills;
 mod traffic;
+mod waits;
 mod wallets;
+
+use std::time::Duration;
 
 use anyhow::Result;
 use clap::{Args, ValueEnum};
@@ -24,10 +27,12 @@ use shardnote_protocol::{amount::Amount, genesis::NetworkKind, testing::TestNetw
 use shardnote_simulation::Setup;
 use tracing::subscriber::{NoSubscriber, with_default};
 
-use self::{linkage::Score, search::Findings, traffic::Traffic};
+use self::{linkage::Score, search::Findings, traffic::Traffic, waits::WaitComparison};
 
 const SHARD_COUNT: u8 = 4;
 const ZONE_COUNT: u8 = 2;
+/// The default of `request --wait`.
+const INVOICE_WAIT: Duration = Duration::from_secs(30);
 const MIN_CONTROL_ACCURACY: f64 = 0.9;
 /// With a mean re-spend delay of at least this long, the classifier must have no advantage.
 const SLOW_RESPEND_SECONDS: f64 = 600.0;
@@ -52,7 +57,7 @@ pub struct PrivacyCommand {
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
 enum Part {
-    /// Search the messages, files, logs and metrics of real processes, and link connection times
+    /// Search the messages, files, logs and metrics of real processes, compare their waits, and link connection times
     Processes,
     /// Search the messages between simulated nodes, and classify what they carry
     Nodes,
@@ -86,6 +91,7 @@ pub struct PrivacyReport {
     searches: Vec<Findings>,
     /// Searches of recordings that do hold private values.
     control_searches: Vec<Findings>,
+    wait_comparisons: Vec<WaitComparison>,
     linkage: Vec<LinkageResult>,
     connection_linkage: Vec<connections::ConnectionLinkage>,
     violations: Vec<String>,
@@ -109,8 +115,11 @@ impl PrivacyCommand {
         let mut report = PrivacyReport::default();
         if self.is_selected(Part::Processes) {
             let result = leaks::search_processes(self.epoch_ms)?;
-            report.connection_linkage =
-                connections::link_connections(result.invoice_wait, self.seed);
+            let invoice_wait = INVOICE_WAIT.mul_f64(result.waits.visible_share);
+            report.connection_linkage = connections::link_connections(invoice_wait, self.seed);
+            report.wait_comparisons = result.waits.comparisons;
+            let comparisons = report.wait_comparisons.iter();
+            (report.violations).extend(comparisons.filter_map(WaitComparison::find_violation));
             report.searches = result.findings;
             for (findings, expected_labels) in result.controls {
                 for label in expected_labels {

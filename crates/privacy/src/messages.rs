@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use borsh::BorshDeserialize;
 use prost::Message as _;
 use shardnote_api::{ClientOptions, GatewayClient, proto::Payload};
@@ -10,8 +10,8 @@ use shardnote_command::files::{edit_toml, write_toml};
 use shardnote_devnet::Devnet;
 use shardnote_gateway::GatewayConfig;
 use shardnote_pir::{
-    Method, Scope,
-    messages::{ManifestRequest, ManifestSubject, PeerRequest, PeerTask},
+    Method,
+    messages::{PeerRequest, PeerTask},
 };
 use shardnote_protocol::{encoding::decode, network::Network, request::TagKey, tag::LookupKey};
 
@@ -42,7 +42,7 @@ pub(crate) struct Recordings {
 }
 
 /// Returns `network` with proxies to its operators.
-async fn record_operators(network: &Network, log: &MessageLog) -> Result<Network> {
+pub(crate) async fn record_operators(network: &Network, log: &MessageLog) -> Result<Network> {
     let (mut network, mut operators) = (network.clone(), network.operators.clone());
     for url in operators.iter_mut().flat_map(|operator| &mut operator.urls) {
         *url = log.start_proxy(url.clone()).await?;
@@ -52,10 +52,7 @@ async fn record_operators(network: &Network, log: &MessageLog) -> Result<Network
 }
 
 fn has_method(message: &Message, method: &str) -> bool {
-    message
-        .path
-        .as_ref()
-        .is_some_and(|path| path.ends_with(method))
+    message.is_request && message.path.ends_with(method)
 }
 
 fn decode_request<T: BorshDeserialize>(message: &Message, method: &str) -> Option<T> {
@@ -117,30 +114,6 @@ impl Recordings {
             .await;
         ensure!(reply.is_err(), "the gateway answered a malformed query");
         Ok(())
-    }
-
-    /// Returns the time from the first check to the last. Only one command of the run sends checks.
-    pub fn measure_invoice_wait(&self) -> Result<Duration> {
-        let mut checks = self.wallets.list_messages();
-        checks.retain(|message| {
-            decode_request(message, "/GetManifest").is_some_and(|request: ManifestRequest| {
-                matches!(
-                    request.subject,
-                    ManifestSubject::Notes {
-                        scope: Scope::Window,
-                        ..
-                    }
-                )
-            })
-        });
-        let (first, later) = checks
-            .split_first()
-            .context("no recorded wallet sent a check")?;
-        Ok(later
-            .last()
-            .context("the invoice wait sent only one check")?
-            .received_at
-            - first.received_at)
     }
 
     /// Fails unless the recordings hold every method of a payment and of a private query.

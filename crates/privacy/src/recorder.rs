@@ -29,12 +29,30 @@ use tower::ServiceExt;
 /// A request or a response, without HTTP/2 framing or header compression.
 #[derive(Clone)]
 pub(crate) struct Message {
-    /// The path of a request; `None` for a response.
-    pub path: Option<String>,
+    /// The path of the call.
+    pub path: String,
+    pub is_request: bool,
     /// The headers and the trailers.
     headers: String,
     pub body: Vec<u8>,
     pub received_at: Instant,
+    /// When the body was complete, or its call was cancelled.
+    pub ended_at: Option<Instant>,
+}
+
+/// Selects one message of a log, and ends it when it is dropped.
+struct OpenMessage(MessageLog, usize);
+
+impl OpenMessage {
+    fn update_message(&self, update: impl FnOnce(&mut Message)) {
+        update(&mut self.0.0.lock().expect("no holder panics")[self.1]);
+    }
+}
+
+impl Drop for OpenMessage {
+    fn drop(&mut self) {
+        self.update_message(|message| message.ended_at = Some(Instant::now()));
+    }
 }
 
 /// The messages that passed through HTTP/2 proxies.
@@ -51,12 +69,12 @@ impl MessageLog {
         let forward_request = move |request: Request| async move {
             let path = request.uri().path().to_owned();
             let headers = format!("{} {:?}", request.uri(), request.headers());
-            let request = request.map(|body| log.record_message(Some(path), headers, body));
+            let request = request.map(|body| log.record_message(&path, true, headers, body));
             let response = channel.oneshot(request).await;
             let response = response.map_err(|_| StatusCode::SERVICE_UNAVAILABLE)?;
             let headers = format!("{:?}", response.headers());
             Ok::<_, StatusCode>(
-                response.map(|body| log.record_message(None, headers, Body::new(body))),
+                response.map(|body| log.record_message(&path, false, headers, Body::new(body))),
             )
         };
         tokio::spawn(serve_proxy(
@@ -78,24 +96,28 @@ impl MessageLog {
 
     fn record_message(
         &self,
-        path: Option<String>,
+        path: &str,
+        is_request: bool,
         headers: String,
         body: Body,
     ) -> tonic::body::Body {
         let mut messages = self.0.lock().expect("no holder panics");
-        let (log, index) = (self.clone(), messages.len());
+        let open_message = OpenMessage(self.clone(), messages.len());
         messages.push(Message {
-            path,
+            path: path.into(),
+            is_request,
+            ended_at: None,
             headers,
             body: Vec::new(),
             received_at: Instant::now(),
         });
+        // An empty body is dropped at once, which takes the lock.
+        drop(messages);
         tonic::body::Body::new(body.map_frame(move |frame| {
-            let message = &mut log.0.lock().expect("no holder panics")[index];
-            match frame.data_ref() {
+            open_message.update_message(|message| match frame.data_ref() {
                 Some(data) => message.body.extend_from_slice(data),
                 None => message.headers += &format!("{:?}", frame.trailers_ref()),
-            }
+            });
             frame
         }))
     }
