@@ -276,7 +276,7 @@ async fn wait_for_checkpoint(
 
 impl LoadRun {
     /// Calibrates the proving delay, and creates the opening notes with real transactions.
-    pub async fn prepare(network: BenchmarkNetwork, options: LoadOptions) -> Result<Self> {
+    pub async fn prepare(network: BenchmarkNetwork, mut options: LoadOptions) -> Result<Self> {
         let genesis = Arc::clone(&network.network.genesis);
         let (shard_count, epoch_ms) = (genesis.shards.len(), genesis.timing.epoch_ms);
         let LoadOptions {
@@ -288,7 +288,8 @@ impl LoadRun {
             part_index < part_count && part_count <= shard_count,
             "expected part_index={part_index} below part_count={part_count}, and that at most shard_count={shard_count}"
         );
-        if let Traffic::Synthetic(traffic) = &options.traffic {
+        if let Traffic::Synthetic(traffic) = &mut options.traffic {
+            *traffic = traffic.balance_member_rate(part_index, part_count, shard_count);
             ensure!(
                 traffic.member_count >= shard_count as u64,
                 "member_count={} is less than shard_count={shard_count}",

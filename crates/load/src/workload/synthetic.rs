@@ -35,7 +35,7 @@ pub struct SyntheticTraffic {
     /// Gives shard 0 this rate instead. The others then share `transfers_per_second` equally.
     pub hot_shard_transfers_per_second: Option<f64>,
     /// The part of the total rate that light wallets make during `duration_ms`, which a workload
-    /// therefore leaves out.
+    /// therefore leaves out. A workload applies the same proportion to its own shards.
     pub member_transfers_per_second: f64,
     /// Unmeasured traffic at the total rate, before and after `duration_ms`.
     pub lead_in_ms: u64,
@@ -100,6 +100,35 @@ impl SyntheticTraffic {
         shards
             .map(|shard| self.compute_shard_rate(shard, shard_count))
             .sum()
+    }
+
+    /// Returns the traffic for the generator `part_index`, which owns the shards that equal it modulo
+    /// `part_count`. Light wallets dominate a generator's CPU, so all generators get equally many member
+    /// payments, except those whose shards have fewer transfers.
+    pub(crate) fn balance_member_rate(
+        self,
+        part_index: usize,
+        part_count: usize,
+        shard_count: usize,
+    ) -> Self {
+        let compute_part_rate = |index: usize| -> f64 {
+            let shards = (index..shard_count).step_by(part_count);
+            shards
+                .map(|shard| self.compute_shard_rate(ShardId(shard as u8), shard_count))
+                .sum()
+        };
+        let mut part_rates = Vec::from_iter((0..part_count).map(compute_part_rate));
+        part_rates.sort_by(f64::total_cmp);
+        let (mut remaining_rate, mut max_rate) = (self.member_transfers_per_second, 0.0);
+        for (part_rate, remaining_count) in part_rates.into_iter().zip((1..=part_count).rev()) {
+            max_rate = part_rate.min(remaining_rate / remaining_count as f64);
+            remaining_rate -= max_rate;
+        }
+        let member_share = (max_rate / compute_part_rate(part_index)).min(1.0);
+        Self {
+            member_transfers_per_second: member_share * self.compute_total_rate(shard_count),
+            ..self
+        }
     }
 
     /// Tells whether a light wallet makes the transfer with `index`, which is due at `offset_ms`.
@@ -322,5 +351,30 @@ impl SyntheticSource {
         };
         let payer = self.members.get_member(shard, 0);
         Job::new(payer, vec![input], Vec::new(), Purpose::Forgery)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The 3 shards have 500, 400 and 300 transfers per second, and part 0 owns the first and the last.
+    #[test]
+    fn generators_get_equal_member_rates_up_to_the_rates_of_their_shards() {
+        for (member_rate, expected) in [
+            (200.0, [100.0, 100.0]),
+            (1000.0, [600.0, 400.0]),
+            (1200.0, [800.0, 400.0]),
+        ] {
+            let traffic = SyntheticTraffic {
+                member_transfers_per_second: member_rate,
+                ..SyntheticTraffic::new(1200.0, 1000)
+            };
+            let rates = [(0, 800.0), (1, 400.0)].map(|(part_index, part_rate)| {
+                let traffic = traffic.balance_member_rate(part_index, 2, 3);
+                (traffic.member_transfers_per_second / 1200.0 * part_rate).round()
+            });
+            assert_eq!(rates, expected);
+        }
     }
 }
