@@ -1,5 +1,7 @@
 //! The parts of blocks that wallets download. Each can be checked against a certified header.
 
+mod statuses;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
@@ -42,6 +44,10 @@ pub struct NetworkStatus {
     /// The root block.
     pub proof: HeaderProof,
     /// By shard index.
+    #[borsh(
+        serialize_with = "statuses::serialize_statuses",
+        deserialize_with = "statuses::deserialize_statuses"
+    )]
     pub shards: Vec<ShardStatus>,
     digests: RootBodyDigests,
 }

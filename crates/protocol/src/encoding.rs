@@ -43,6 +43,10 @@ pub fn get_encoded_size<T: BorshSerialize + ?Sized>(value: &T) -> usize {
     1 + borsh::object_length(value).expect("an in-memory value has a length")
 }
 
+pub(crate) fn build_invalid_data_error(cause: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, cause)
+}
+
 /// Writes an optional last field, so that a value without it has the encoding from before the field
 /// was added. Only a value that no other value contains can have one.
 pub fn serialize_trailing<T: BorshSerialize>(

@@ -3,6 +3,11 @@
 //! Such a wallet stores the complete groups on the paths of its notes, as of one leaf count for
 //! each tree. Every group on those paths that completes later is also on the path of the leaf at
 //! that count. So one path updates all notes, and the request for it names none of them.
+//!
+//! A path of a ledger tree ends at a node of its checkpoint's frontier. It thus has only complete
+//! groups, and the gateway computes no hash for it.
+
+mod encoding;
 
 use std::collections::BTreeMap;
 
@@ -17,7 +22,7 @@ use crate::{
     poseidon::Domain,
     settlement::{AcceptMask, BatchHeader, Decision},
     transaction::{Effects, Transaction},
-    tree::{BATCH_TREE_DEPTH, Frontier, Group, GroupId, LEDGER_TREE_DEPTH, MerklePath},
+    tree::{ARITY, BATCH_TREE_DEPTH, Frontier, Group, GroupId, MerklePath},
     witness::TreeKind,
 };
 
@@ -51,7 +56,7 @@ pub struct FollowRequest {
     pub old_counts: LeafCounts,
 }
 
-/// A leaf of a ledger tree with its path under a checkpoint.
+/// A leaf of a ledger tree with its path to the frontier of a checkpoint.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct LeafPath {
     pub leaf_hash: FieldElement,
@@ -81,7 +86,7 @@ pub struct SpendContext {
 }
 
 /// Shows that a transaction is in a final block of its shard.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SavedTransaction {
     pub update: TreeUpdate,
     /// The block that holds the transaction.
@@ -123,6 +128,37 @@ fn require_match(is_match: bool, field: &'static str) -> Result<(), SpendContext
         .ok_or(SpendContextError::Mismatch { field })
 }
 
+/// Checks that `path` leads from `leaf_hash` to a node of `frontier`, and returns its groups.
+fn verify_path(
+    frontier: &Frontier,
+    leaf_hash: FieldElement,
+    path: &MerklePath,
+) -> Result<Vec<(GroupId, Group)>, SpendContextError> {
+    let level_count = path.siblings.len();
+    let expected_node = frontier.get_ancestor(path.position, level_count);
+    require_match(expected_node.is_some(), "path")?;
+    let (mut node, mut groups) = (leaf_hash, Vec::new());
+    for level in 0..level_count {
+        let group = path.get_group(level, node);
+        groups.push((GroupId::from_position(path.position, level), group));
+        node = FieldElement::hash_elements(Domain::TreeNode, group);
+    }
+    require_match(Some(node) == expected_node, "path").map(|()| groups)
+}
+
+impl LeafPath {
+    /// `groups` are those of [`Frontier::list_complete_groups`]. Returns `None` if `frontier` does not
+    /// cover `position`.
+    pub fn from_groups(frontier: &Frontier, position: u64, groups: Vec<Group>) -> Option<Self> {
+        let ancestor = frontier.get_ancestor(position, groups.len())?;
+        Some(Self {
+            leaf_hash: (groups.first())
+                .map_or(ancestor, |leaves| leaves[position as usize % ARITY]),
+            path: MerklePath::from_groups(position, groups),
+        })
+    }
+}
+
 impl Checkpoint {
     /// Returns the right edge of `tree`.
     pub fn get_frontier(&self, tree: TreeKind) -> &Frontier {
@@ -140,7 +176,7 @@ impl Checkpoint {
         }
     }
 
-    /// Checks that `path` leads from `leaf_hash` to the root of `tree`, and adds its complete
+    /// Checks that `path` leads from `leaf_hash` to the frontier of `tree`, and adds its
     /// groups to `groups`. The checkpoint must be verified.
     fn collect_groups(
         &self,
@@ -149,20 +185,9 @@ impl Checkpoint {
         path: &MerklePath,
         groups: &mut CompleteGroups,
     ) -> Result<(), SpendContextError> {
-        let frontier = self.get_frontier(tree);
-        let leaf_count = frontier.leaf_count();
-        let is_in_tree = path.position < leaf_count && path.siblings.len() == LEDGER_TREE_DEPTH;
-        require_match(is_in_tree, "path")?;
-        let mut node = leaf_hash;
-        for level in 0..LEDGER_TREE_DEPTH {
-            let id = GroupId::from_position(path.position, level);
-            let group = path.get_group(level, node);
-            if id.get_positions().end <= leaf_count {
-                groups.insert((tree, id), group);
-            }
-            node = FieldElement::hash_elements(Domain::TreeNode, group);
-        }
-        require_match(node == frontier.compute_root(), "path")
+        let path_groups = verify_path(self.get_frontier(tree), leaf_hash, path)?;
+        groups.extend((path_groups.into_iter()).map(|(id, group)| ((tree, id), group)));
+        Ok(())
     }
 
     /// Like [`Self::collect_groups`], for a path that is present exactly if `position` is in `tree`.
@@ -340,5 +365,48 @@ impl NetworkStatus {
             status.minted_epoch >= epoch
                 || status.get_mint_lag_ms(active_time_ms) > MAX_MINT_LAG_EPOCH_COUNT * epoch_ms
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_path_to_the_frontier_proves_only_its_own_leaf() {
+        let mut frontier = Frontier::default();
+        let mut all_groups = BTreeMap::new();
+        for leaf_count in 1..=37u64 {
+            let store_group = |id, group| _ = all_groups.insert(id, group);
+            frontier.append(leaf_count.into(), store_group).unwrap();
+            let frontier = &frontier;
+            assert_eq!(
+                LeafPath::from_groups(frontier, leaf_count, Vec::new()),
+                None
+            );
+            for position in 0..leaf_count {
+                let ids = Vec::from_iter(frontier.list_complete_groups(position));
+                let groups = ids.iter().map(|id| all_groups[id]).collect();
+                let leaf = LeafPath::from_groups(frontier, position, groups).unwrap();
+                assert_eq!(leaf.leaf_hash, (position + 1).into());
+                let verify = |leaf: &LeafPath| verify_path(frontier, leaf.leaf_hash, &leaf.path);
+                assert_eq!(
+                    verify(&leaf),
+                    Ok(ids.iter().map(|id| (*id, all_groups[id])).collect())
+                );
+                let forgeries: [fn(&mut LeafPath); 5] = [
+                    |leaf| leaf.leaf_hash = FieldElement::ZERO,
+                    |leaf| leaf.path.position += 1,
+                    |leaf| leaf.path.position += 1 << 40,
+                    |leaf| leaf.path.siblings.push([FieldElement::ZERO; ARITY - 1]),
+                    |leaf| _ = leaf.path.siblings.pop(),
+                ];
+                for forge in forgeries {
+                    let mut forged = leaf.clone();
+                    forge(&mut forged);
+                    assert!(forged == leaf || verify(&forged).is_err());
+                }
+            }
+        }
     }
 }

@@ -254,6 +254,23 @@ impl Frontier {
         ))
     }
 
+    /// Returns, from the leaf upward, the complete groups on the path of `position`. The frontier holds
+    /// the rest of that path.
+    pub fn list_complete_groups(&self, position: u64) -> impl Iterator<Item = GroupId> + use<> {
+        let leaf_count = self.leaf_count();
+        (0..LEDGER_TREE_DEPTH)
+            .map(move |level| GroupId::from_position(position, level))
+            .take_while(move |id| id.get_positions().end <= leaf_count)
+    }
+
+    /// Returns the ancestor of `position` at `level`, or the leaf, if it is a node of the frontier.
+    pub fn get_ancestor(&self, position: u64, level: usize) -> Option<FieldElement> {
+        let nodes = self.levels.get(level)?;
+        let get_group_id = |position| GroupId::from_position(position, level);
+        (nodes.get(get_child_index(position, level)).copied())
+            .filter(|_| get_group_id(position) == get_group_id(self.leaf_count()))
+    }
+
     /// Returns the frontier that the tree had at `leaf_count`, reading complete groups from
     /// `get_group`. Returns `None` if the tree is smaller or one of the groups is missing.
     pub fn rewind(

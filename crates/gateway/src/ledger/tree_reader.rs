@@ -3,7 +3,7 @@
 use shardnote_api::ApiError;
 use shardnote_protocol::chain::ChainId;
 use shardnote_protocol::spend_context::LeafPath;
-use shardnote_protocol::tree::{ARITY, Frontier, Group, GroupId, LEDGER_TREE_DEPTH};
+use shardnote_protocol::tree::{Frontier, Group, GroupId};
 
 use super::Ledger;
 use crate::queries::{GroupsQuery, require_record};
@@ -32,14 +32,7 @@ impl TreeReader<'_> {
             return Ok(None);
         }
         let groups = self.read_path_groups(frontier, position)?;
-        let leaves = groups
-            .first()
-            .map_or(&frontier.levels()[0][..], |group| group);
-        let path = frontier.compute_path(position, |id| groups.get(usize::from(id.level)).copied());
-        Ok(Some(LeafPath {
-            leaf_hash: leaves[position as usize % ARITY],
-            path: require_record(path)?,
-        }))
+        require_record(LeafPath::from_groups(frontier, position, groups)).map(Some)
     }
 
     /// Returns the groups with `ids`, which must be complete.
@@ -63,10 +56,6 @@ impl TreeReader<'_> {
 
     /// Returns by level the groups on the path of `position` that are complete under `frontier`.
     fn read_path_groups(&self, frontier: &Frontier, position: u64) -> Result<Vec<Group>, ApiError> {
-        let leaf_count = frontier.leaf_count();
-        let ids = (0..LEDGER_TREE_DEPTH).map(|level| GroupId::from_position(position, level));
-        self.read_groups(&Vec::from_iter(
-            ids.take_while(|id| id.get_positions().end <= leaf_count),
-        ))
+        self.read_groups(&Vec::from_iter(frontier.list_complete_groups(position)))
     }
 }

@@ -100,8 +100,8 @@ async fn a_followed_payment_stays_spendable_as_the_trees_grow() {
     );
     let forgeries: [fn(&mut SavedTransaction); 4] = [
         |saved| drop(saved.batch_paths.pop()),
-        |saved| saved.leaf_path.siblings[0][0] = FieldElement::ZERO,
-        |saved| saved.leaf_path.siblings.clear(),
+        |saved| saved.leaf_path.siblings.push([FieldElement::ZERO; 3]),
+        |saved| saved.update.local_path.as_mut().unwrap().leaf_hash = FieldElement::ZERO,
         |saved| saved.update.receipt_path = None,
     ];
     for forge in forgeries {

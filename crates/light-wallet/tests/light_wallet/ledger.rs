@@ -26,7 +26,6 @@ pub const OPERATOR_COUNT: usize = 5;
 #[derive(Clone, Default)]
 struct Tree {
     frontier: Frontier,
-    leaves: Vec<FieldElement>,
     groups: BTreeMap<GroupId, Group>,
 }
 
@@ -59,7 +58,6 @@ pub struct Ledger {
 
 impl Tree {
     fn append_leaf(&mut self, leaf: FieldElement) -> u64 {
-        self.leaves.push(leaf);
         self.frontier
             .append(leaf, |id, group| _ = self.groups.insert(id, group))
             .unwrap()
@@ -292,11 +290,8 @@ impl Ledger {
         position: u64,
     ) -> Option<LeafPath> {
         let tree = &self.trees[&chain];
-        let path = frontier.compute_path(position, |id| tree.groups.get(&id).copied())?;
-        Some(LeafPath {
-            leaf_hash: tree.leaves[position as usize],
-            path,
-        })
+        let ids = frontier.list_complete_groups(position);
+        LeafPath::from_groups(frontier, position, ids.map(|id| tree.groups[&id]).collect())
     }
 
     /// Returns the epoch that block `height` of `shard` has minted.
