@@ -222,6 +222,11 @@ impl BlockRecord {
 }
 
 impl Batch {
+    /// Tells whether [`Self::tree`] returns without hashing.
+    pub fn has_tree(&self) -> bool {
+        self.tree.get().is_some()
+    }
+
     /// Returns the tree over the commitments. The first call in the ingest process hashes it.
     pub fn tree(&self) -> &BatchTree {
         let list_commitments = || {

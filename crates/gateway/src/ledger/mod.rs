@@ -5,6 +5,7 @@
 
 mod seals;
 mod tree_reader;
+mod view;
 mod window;
 
 use std::collections::BTreeMap;
@@ -24,6 +25,7 @@ use tokio::time::Instant;
 
 pub use self::seals::Seal;
 pub use self::tree_reader::TreeReader;
+pub use self::view::LedgerView;
 use self::window::{BlockWindow, Entry};
 use crate::archive::ChainState;
 use crate::feed::{FeedBlock, FeedUpdate};
@@ -150,6 +152,7 @@ impl Ledger {
         TreeReader {
             ledger: self,
             chain,
+            may_block: true,
         }
     }
 

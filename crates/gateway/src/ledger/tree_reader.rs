@@ -6,12 +6,15 @@ use shardnote_protocol::spend_context::LeafPath;
 use shardnote_protocol::tree::{Frontier, Group, GroupId};
 
 use super::Ledger;
+use super::view::NOT_IN_MEMORY;
 use crate::queries::{GroupsQuery, require_record};
 
 /// Reads one tree. Its methods may block, and make at most one query.
 pub struct TreeReader<'a> {
     pub(super) ledger: &'a Ledger,
     pub(super) chain: ChainId,
+    /// See [`super::LedgerView`].
+    pub(super) may_block: bool,
 }
 
 impl TreeReader<'_> {
@@ -42,6 +45,9 @@ impl TreeReader<'_> {
             Vec::from_iter(ids.iter().map(|id| cache.get(&(chain, id.level, id.index))));
         let missing = Vec::from_iter((0..ids.len()).filter(|&index| groups[index].is_none()));
         if !missing.is_empty() {
+            if !self.may_block {
+                return Err(NOT_IN_MEMORY);
+            }
             let query = GroupsQuery(missing.iter().map(|&index| ids[index]).collect());
             for (index, group) in missing
                 .into_iter()

@@ -1,7 +1,7 @@
 //! Finds a recent transaction of a shard by its first nullifier.
 
-use std::collections::{BTreeMap, btree_map::Entry};
-use std::sync::Mutex;
+use std::collections::BTreeMap;
+use std::sync::{Mutex, MutexGuard};
 
 use shardnote_api::ApiError;
 use shardnote_protocol::chain::ChainId;
@@ -9,7 +9,7 @@ use shardnote_protocol::transaction::Effects;
 use shardnote_protocol::tree::MerklePath;
 
 use crate::feed::{FeedBlock, compute_fingerprint};
-use crate::ledger::Ledger;
+use crate::ledger::LedgerView;
 use crate::queries::require_record;
 
 /// For how many anchor windows after its anchor a transaction can be followed.
@@ -45,14 +45,14 @@ impl TransactionIndex {
         }
     }
 
-    /// Searches the blocks after `searched_height`. It may block.
+    /// Searches the blocks after `searched_height`.
     pub fn find_transaction(
         &self,
-        ledger: &Ledger,
+        view: LedgerView,
         effects: &Effects,
         searched_height: u64,
     ) -> Result<Lookup, ApiError> {
-        let chain = ChainId::Shard(effects.shard);
+        let (ledger, chain) = (view.ledger, ChainId::Shard(effects.shard));
         let tip = ledger.get_tip(chain);
         if tip.height <= searched_height {
             return Ok(Lookup::Pending {
@@ -61,14 +61,7 @@ impl TransactionIndex {
         }
         let anchor_ms = match effects.anchor_height {
             0 => ledger.genesis.timestamp_ms,
-            height => {
-                ledger
-                    .read_block(chain, height)?
-                    .proof
-                    .header
-                    .context
-                    .timestamp_ms
-            }
+            height => (view.read_block(chain, height)?.proof.header.context).timestamp_ms,
         };
         let window_ms = ledger.genesis.timing.anchor_window_ms;
         let oldest_ms = tip
@@ -81,30 +74,34 @@ impl TransactionIndex {
         else {
             return Ok(Lookup::Unknown);
         };
+        let mut entries = self.lock_entries();
+        while let Some(entry) = (entries.first_entry())
+            .filter(|entry| !indexed_times.contains(&entry.get().timestamp_ms))
+        {
+            entry.remove();
+        }
         for height in searched_height + 1..=tip.height {
-            let mut entries = self.entries.lock().expect("no lookup panics");
-            while let Some(entry) = entries
-                .first_entry()
-                .filter(|entry| !indexed_times.contains(&entry.get().timestamp_ms))
-            {
-                entry.remove();
+            if !entries.contains_key(&height) {
+                // A lookup that must not block also takes the lock.
+                drop(entries);
+                let entry = BlockEntry::new(&*view.read_block(chain, height)?);
+                entries = self.lock_entries();
+                entries.insert(height, entry);
             }
-            let entry = match entries.entry(height) {
-                Entry::Occupied(entry) => entry.into_mut(),
-                Entry::Vacant(entry) => {
-                    entry.insert(BlockEntry::new(&*ledger.read_block(chain, height)?))
-                }
-            };
+            let entry = &entries[&height];
             if entry.timestamp_ms > anchor_ms.saturating_add(window_ms) {
                 return Ok(Lookup::Unknown);
             }
-            let has_fingerprint = entry.fingerprints.contains(&fingerprint);
-            drop(entries);
-            if has_fingerprint {
-                return search_block(ledger, height, effects);
+            if entry.fingerprints.contains(&fingerprint) {
+                drop(entries);
+                return search_block(view, height, effects);
             }
         }
         Ok(Lookup::Pending { height: tip.height })
+    }
+
+    fn lock_entries(&self) -> MutexGuard<'_, BTreeMap<u64, BlockEntry>> {
+        self.entries.lock().expect("no lookup panics")
     }
 }
 
@@ -122,9 +119,9 @@ impl BlockEntry {
 }
 
 /// Searches a block with the fingerprint of `effects`. If it lacks the transaction, it has a conflicting one.
-fn search_block(ledger: &Ledger, height: u64, effects: &Effects) -> Result<Lookup, ApiError> {
-    let block = ledger.read_block(ChainId::Shard(effects.shard), height)?;
-    let id = effects.compute_id(ledger.genesis.id());
+fn search_block(view: LedgerView, height: u64, effects: &Effects) -> Result<Lookup, ApiError> {
+    let block = view.read_block(ChainId::Shard(effects.shard), height)?;
+    let id = effects.compute_id(view.ledger.genesis.id());
     let Some(index) = block.transactions.iter().position(|entry| entry.id == id) else {
         return Ok(Lookup::Unknown);
     };
@@ -132,7 +129,7 @@ fn search_block(ledger: &Ledger, height: u64, effects: &Effects) -> Result<Looku
     let first_index: usize = earlier_entries
         .map(|entry| usize::from(entry.output_count))
         .sum();
-    let batch = ledger.read_batch(require_record(block.proof.header.batch_header())?)?;
+    let batch = view.read_batch(require_record(block.proof.header.batch_header())?)?;
     let indexes = (first_index..).take(effects.outputs.len());
     let batch_paths = indexes.map(|index| batch.tree().get_path(index)).collect();
     Ok(Lookup::Found {
