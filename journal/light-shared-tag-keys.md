@@ -14,3 +14,16 @@ view-only copy or an empty wallet cannot make. `restored_devices_issue_distinct_
 after 16 unpaid ones repeats a key, also if `address` printed them (`standing_request_is_not_linkable_after_16_generated_ones`).
 
 **Cost.** While no index is free, every `request` syncs, instead of one in 16 or 32. Not measured.
+
+## Which reuse can be avoided
+
+A request's holder can compute every lookup key of its tag key. A restore has only the mnemonic, and makes a fixed number of lookups for a
+day without payments. So once more requests are unpaid than that number, two holders share a lookup key, or a restore misses a payment.
+
+| Option | Verdict |
+|---|---|
+| Give a short invoice the next interval's indexes, which devices look up anyway | Built. 64 unpaid invoices in a row have distinct keys instead of 32, without another lookup |
+| A series for each hour | Suits only a till. It would add 800 lookups to a phone's daily sync |
+| Keys that only the issuing device looks up | Rejected. Other devices and restores would show a wrong balance |
+| 48 standing indexes | Rejected. A sync would show its payments once 16 indexes are used, instead of 48 |
+| Refuse the 17th standing request | Rejected. Standing requests never expire, so a wallet whose 16 were discarded could get no wage until one of them is paid |

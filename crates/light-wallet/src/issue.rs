@@ -22,12 +22,26 @@ use crate::{
 pub(crate) fn issue_request(store: &Store, id: &PaymentId, request: &mut PaymentUri) -> Result<()> {
     let series = match (request.kind, request.resolve_ledger_expiry_ms()) {
         (RequestKind::Invoice, Some(expiry_ms)) => {
-            Series::from_expiry_day(get_tag_period(expiry_ms))
+            select_invoice_series(store, get_tag_period(expiry_ms))?
         }
         _ => Series::Standing,
     };
     let nonce = get_order_tag(&derive_order_diversifier(store.account, id, request));
     assign_key(store, request, take_next_key(store, series)?, nonce)
+}
+
+/// Returns the series of `expiry_day`, or the next one if only that has a free index. Devices look up
+/// the next series on every day of the current interval.
+fn select_invoice_series(store: &Store, expiry_day: u64) -> Result<Series> {
+    let series = Series::from_expiry_day(expiry_day);
+    let oldest_day = store.get_oldest_tag_day(store.read_cursor()?.ledger_time_ms());
+    let [_, _, next_series] = Series::list_payable(oldest_day);
+    let has_free_index = |series| -> Result<bool> {
+        Ok(find_free_index(store, series, read_gap(store, series)?)?.is_some())
+    };
+    let is_next_better =
+        next_series > series && !has_free_index(series)? && has_free_index(next_series)?;
+    Ok(if is_next_better { next_series } else { series })
 }
 
 /// Tells whether the next request of `kind` may repeat a tag key, unless a sync finds new payments.

@@ -84,3 +84,20 @@ async fn standing_request_is_not_linkable_after_16_generated_ones() {
     let (entry, _) = phone.issue_entry(Standing, None).await.unwrap();
     assert!(!entry.linkable, "the standing request is linkable");
 }
+
+#[tokio::test(start_paused = true)]
+async fn short_invoices_use_both_intervals_before_they_repeat_a_tag_key() {
+    let world = World::start().await;
+    let (phone, lifetime) = (
+        world.create_wallet().await,
+        Some(std::time::Duration::from_secs(600)),
+    );
+    let mut invoices = Vec::new();
+    for index in 0..=64 {
+        let (entry, invoice) = phone.issue_entry(Invoice, lifetime).await.unwrap();
+        assert_eq!(entry.linkable, index == 64, "index={index}");
+        invoices.push(invoice);
+    }
+    world.pay_request(&invoices[63], 7).await;
+    phone.verify_restore(7).await;
+}
