@@ -6,7 +6,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::StreamExt;
 use prost::Message;
-use shardnote_pir::Call;
+use shardnote_pir::{Call, RecordReply, RecordRequest};
 use shardnote_protocol::block::Block;
 use shardnote_protocol::certificate::{Linked, Segment};
 use shardnote_protocol::chain::{ChainId, NetworkId, ShardId};
@@ -323,6 +323,17 @@ impl GatewayClient {
             .stream_with_payload("/shardnote.v1.Gateway/SubmitAndFollow", request)
             .await?;
         Ok(self.key_changes.complete_stream(events))
+    }
+
+    /// Starts a standing query, whose replies need a `RecordReader`.
+    pub async fn follow_records(
+        &self,
+        request: &RecordRequest,
+    ) -> Result<ResponseStream<RecordReply>, ApiError> {
+        let replies = self
+            .stream_with_payload("/shardnote.v1.Records/FollowRecords", request)
+            .await?;
+        Ok(self.key_changes.complete_stream(replies))
     }
 
     /// Returns the newest root block with the status of all shards.

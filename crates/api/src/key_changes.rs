@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use prost::Message;
+use shardnote_pir::RecordReply;
 use shardnote_protocol::certificate::{Certificate, HeaderProof, Linked, Segment};
 use shardnote_protocol::chain::ChainId;
 use shardnote_protocol::committee_tracker::CommitteeTracker;
@@ -177,6 +178,15 @@ impl CertifiedResponse for SpendContext {
                 .map(|status| &status.proof)
                 .chain([&self.update.checkpoint.proof]),
         )
+    }
+}
+
+impl CertifiedResponse for RecordReply {
+    fn list_certificates(&self) -> Vec<(ChainId, &Certificate)> {
+        match self {
+            Self::Update(update) => list_certificates([&update.proof]),
+            _ => Vec::new(),
+        }
     }
 }
 

@@ -13,6 +13,7 @@ use shardnote_api::proto::Payload;
 use shardnote_api::proto::committees_server::CommitteesServer;
 use shardnote_api::proto::gateway_server::GatewayServer;
 use shardnote_api::proto::ingest_server::IngestServer;
+use shardnote_api::proto::records_server::RecordsServer;
 use shardnote_api::proto::tables_server::TablesServer;
 use shardnote_api::server::{ServerOptions, serve_router};
 use shardnote_api::service::require_network_id;
@@ -39,6 +40,7 @@ use crate::monitoring::Monitor;
 use crate::paying::PaymentReader;
 use crate::queries::ArchiveReader;
 use crate::reads::SegmentReader;
+use crate::records::RecordService;
 use crate::relays::{KeyChangeRelay, TableRelay};
 use crate::service::GatewayService;
 use crate::subscriber::{Subscriber, check_root_record};
@@ -131,6 +133,7 @@ impl Gateway {
             Source::Ingest(pool) => assembly.start_subscription(routes, pool),
         };
         let routes = assembly.start_tables(routes)?;
+        let routes = assembly.start_records(routes);
         let router = assembly
             .start_wallet_service(routes, fences)
             .into_axum_router();
@@ -361,6 +364,28 @@ impl Assembly {
         };
         self.monitor.watch_tables(tables.tables());
         Ok(routes.add_service(TablesServer::with_interceptor(tables, interceptor)))
+    }
+
+    /// Serves waiting light wallets, if the feed has lookup keys.
+    fn start_records(&mut self, routes: Routes) -> Routes {
+        let Settings {
+            config,
+            network,
+            operator_key,
+            client_options,
+            ..
+        } = &self.settings;
+        let has_records = match config.role {
+            GatewayRole::All => config.has_tables(),
+            role => role == GatewayRole::Serving,
+        };
+        let Some(key) = operator_key.as_ref().filter(|_| has_records) else {
+            return routes;
+        };
+        let service =
+            RecordService::start(network, key, client_options, &self.ledger, &mut self.tasks);
+        let interceptor = require_network_id(network.genesis.id());
+        routes.add_service(RecordsServer::with_interceptor(service, interceptor))
     }
 
     /// Serves blocks, spend contexts and submissions. A forwarder connects only once it is used.

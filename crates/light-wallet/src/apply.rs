@@ -1,5 +1,5 @@
 //! Turns hits into notes and history entries. Applying a hit again changes nothing, so syncs,
-//! checks and payments of several processes may overlap.
+//! waits and payments of several processes may overlap.
 
 use shardnote_protocol::{
     encryption::{OpenedNote, OutputScanner},

@@ -34,25 +34,20 @@ use shardnote_wallet_core::{
 use tokio::sync::Mutex;
 
 use crate::{
-    check::{CheckTarget, Checker},
     follow::{Follower, FollowerRegistry, UNIFORM_WAIT_EPOCH_COUNT},
     issue,
     operators::{OperatorPool, list_gateway_urls},
     payroll,
     plan::{self, Holdings},
-    state::{LightState, ReadPosition, has_undecided_head},
+    state::has_undecided_head,
     sync::Synchronizer,
+    wait::{WaitOrigins, Waiter},
 };
 
-/// Rule LIGHT-8: a wallet that keeps checking runs a complete sync at this interval. It bounds the
-/// delay of a payment that the checks miss, and is independent of what they find.
-const SYNC_INTERVAL_EPOCH_COUNT: u32 = 30;
-/// After a longer time without a check, outputs may have left the window of 30 epochs unread.
-const MAX_CHECK_GAP_EPOCH_COUNT: u32 = 8;
-/// A wallet that keeps checking has little to scan, so it starts that beside a sync that takes longer.
+/// A wallet that keeps polling has little to scan, so it starts that beside a sync that takes longer.
 const SCAN_DELAY_EPOCH_COUNT: u32 = 2;
 
-/// Rule FENCE-5: these fences only show whether the checks are current, so they are rare.
+/// Rule FENCE-5: these fences only show whether a stream of records is current, so they are rare.
 const FENCE_INTERVAL_EPOCH_COUNT: u32 = 3;
 
 /// Yields an item for each event of a followed transaction.
@@ -67,11 +62,12 @@ pub struct LightBackend {
     last_sync_start: Mutex<Option<Duration>>,
     /// The same for the last complete scan that has replaced a sync.
     last_scan_start: Mutex<Option<Duration>>,
-    is_checking: AtomicBool,
+    is_polling: AtomicBool,
     registry: FollowerRegistry,
     new_followers: mpsc::UnboundedSender<ProgressStream>,
     progress: Mutex<Progress>,
-    watch: Mutex<Watch>,
+    origins: WaitOrigins,
+    waiter: Mutex<Waiter>,
     fence_schedule: FenceSchedule,
 }
 
@@ -79,13 +75,6 @@ pub struct LightBackend {
 struct Progress {
     events: ProgressStream,
     last_poll_end: Option<Duration>,
-}
-
-#[derive(Default)]
-struct Watch {
-    checker: Checker,
-    next_check_at: Duration,
-    last_success_at: Option<Duration>,
 }
 
 impl LightBackend {
@@ -104,25 +93,28 @@ impl LightBackend {
         }
         let (new_followers, followers) = mpsc::unbounded::<ProgressStream>();
         let create_pool = || OperatorPool::new(context.clone(), network);
+        let synchronizer = Synchronizer {
+            pool: create_pool(),
+            on_progress: on_progress.clone(),
+        };
+        let origins = WaitOrigins::default();
         Self {
             scan_synchronizer: Synchronizer {
                 pool: create_pool().with_affinity(),
-                on_progress: on_progress.clone(),
-            },
-            synchronizer: Synchronizer {
-                pool: create_pool(),
                 on_progress,
             },
+            waiter: Mutex::new(Waiter::new(synchronizer.clone(), origins.clone())),
+            origins,
+            synchronizer,
             last_sync_start: Mutex::default(),
             last_scan_start: Mutex::default(),
-            is_checking: AtomicBool::default(),
+            is_polling: AtomicBool::default(),
             registry: FollowerRegistry::default(),
             new_followers,
             progress: Mutex::new(Progress {
                 events: Box::pin(followers.flatten_unordered(None)),
                 last_poll_end: None,
             }),
-            watch: Mutex::default(),
             fence_schedule: FenceSchedule::new(
                 context.clone(),
                 context.get_epoch_duration(FENCE_INTERVAL_EPOCH_COUNT),
@@ -147,8 +139,7 @@ impl LightBackend {
         let mut last_sync_start = self.last_sync_start.lock().await;
         if last_sync_start.is_none_or(|start| start <= min_start) {
             let start = self.monotonic_time();
-            let sync = self.synchronizer.sync_completely();
-            self.context().sync_with_fence(sync).await?;
+            self.origins.run_sync(&self.synchronizer).await?;
             *last_sync_start = Some(start);
         }
         Ok(())
@@ -260,42 +251,26 @@ impl LightBackend {
         Ok(())
     }
 
-    /// Waits for the next multiple of the check interval, and then runs a check or a sync.
-    async fn run_next_check(&self, target: CheckTarget) -> Result<SyncState> {
+    /// Stores the next payments to the request with `address`, or to any, and meanwhile follows the
+    /// wallet's own transactions.
+    async fn poll_payments(&self, address: Option<Address>) -> Result<SyncState> {
         let (context, called_at) = (self.context(), self.monotonic_time());
-        self.is_checking.store(true, Ordering::Relaxed);
-        let mut watch = self.watch.lock().await;
-        if watch.last_success_at.is_some_and(|time| time > called_at) {
+        self.is_polling.store(true, Ordering::Relaxed);
+        let mut waiter = self.waiter.lock().await;
+        if waiter.has_succeeded_since(called_at) {
             return context.read_sync_state().await;
         }
-        while self.monotonic_time() < watch.next_check_at {
-            self.run_followers(watch.next_check_at).await?;
-        }
-        let started_at = self.monotonic_time();
-        watch.next_check_at = started_at + context.get_epoch_duration(1);
-        let is_older = |time: Duration, epoch_count| {
-            started_at.saturating_sub(time) >= context.get_epoch_duration(epoch_count)
+        let run_followers = async {
+            loop {
+                self.run_followers(self.monotonic_time() + context.get_epoch_duration(1))
+                    .await?;
+            }
         };
-        let is_sync_due = self
-            .last_sync_start
-            .lock()
-            .await
-            .is_none_or(|start| is_older(start, SYNC_INTERVAL_EPOCH_COUNT));
-        let has_gap = is_older(
-            *watch.last_success_at.get_or_insert(called_at),
-            MAX_CHECK_GAP_EPOCH_COUNT,
-        );
-        let position = context
-            .read_store(|store| Ok(LightState::read(store)?.position))
-            .await?;
-        let result = if is_sync_due || has_gap || matches!(position, ReadPosition::Scan(_)) {
-            self.sync_since(started_at).await
-        } else {
-            watch.checker.run_check(self.pool(), &target).await
+        let result = match select(pin!(waiter.poll_payments(address)), pin!(run_followers)).await {
+            Either::Left((result, _)) | Either::Right((result, _)) => result,
         };
         self.follow_pending_transactions().await?;
         result?;
-        watch.last_success_at = Some(self.monotonic_time());
         context.read_sync_state().await
     }
 }
@@ -317,7 +292,7 @@ impl Backend for LightBackend {
             let (context, called_at) = (self.context(), self.monotonic_time());
             let question = context.begin_question();
             let early_scan = async {
-                if !self.is_checking.load(Ordering::Relaxed) {
+                if !self.is_polling.load(Ordering::Relaxed) {
                     return Ok(false);
                 }
                 let delay = context.get_epoch_duration(SCAN_DELAY_EPOCH_COUNT);
@@ -387,15 +362,18 @@ impl Backend for LightBackend {
     }
 
     fn poll_chain(&self) -> BoxFuture<'_, Result<SyncState>> {
-        Box::pin(
-            self.fence_schedule
-                .run_beside(self.run_next_check(CheckTarget::Wallet)),
-        )
+        Box::pin(self.fence_schedule.run_beside(self.poll_payments(None)))
     }
 
     fn poll_request(&self, address: Address) -> BoxFuture<'_, Result<SyncState>> {
-        let check = self.run_next_check(CheckTarget::Request(address));
-        Box::pin(self.fence_schedule.run_beside(check))
+        Box::pin((self.fence_schedule).run_beside(self.poll_payments(Some(address))))
+    }
+
+    fn stop_polling(&self) {
+        // Otherwise another task is polling.
+        if let Ok(mut waiter) = self.waiter.try_lock() {
+            waiter.pause();
+        }
     }
 
     fn poll_transactions(&self) -> BoxFuture<'_, Result<()>> {
@@ -471,7 +449,8 @@ impl Backend for LightBackend {
     }
 
     fn issue_request(&self, store: &Store, id: &PaymentId, request: &mut PaymentUri) -> Result<()> {
-        issue::issue_request(store, id, request)
+        issue::issue_request(store, id, request)?;
+        self.origins.record_request(store, request.address.clone())
     }
 
     fn read_default_request(&self, store: &Store) -> Result<PaymentUri> {

@@ -1,5 +1,6 @@
 //! Outputs that a search has found, in one form for all sources.
 
+use shardnote_pir::BatchInfo;
 use shardnote_protocol::{
     encryption::{CompactOutput, Output},
     settlement::{BatchHeader, Decision, Leaf},
@@ -58,6 +59,18 @@ impl BatchLocation {
             position,
             epoch: Some(epoch),
             ..Self::from_local_batch(&decision.batch)
+        }
+    }
+
+    /// Locates a batch that a table describes by `info`, at `position` of the receipt tree.
+    pub fn from_table(leaf: Leaf, position: u64, info: &BatchInfo) -> Self {
+        Self {
+            leaf,
+            position,
+            epoch: Some(info.epoch),
+            height: info.height,
+            timestamp_ms: info.timestamp_ms,
+            save_time_ms: info.save_time_ms(),
         }
     }
 

@@ -7,12 +7,11 @@
 //! | `state`, `apply`, `issue`, `plan` | The rules over the store, within one transaction |
 //! | `operators`, `checkpoint` | Failover, timers and verified checkpoints |
 //! | `tables`, `blocks`, `epochs` | The sources of hits: queries, the tail and a scan |
-//! | `sync`, `check`, `follow` | A complete sync, a wait for income, and an own payment |
+//! | `sync`, `wait`, `follow` | A complete sync, a wait for income, and an own payment |
 
 mod apply;
 mod backend;
 mod blocks;
-mod check;
 mod checkpoint;
 mod disclosure;
 mod epochs;
@@ -31,6 +30,7 @@ mod search;
 mod state;
 mod sync;
 mod tables;
+mod wait;
 
 pub use self::{
     backend::LightBackend,

@@ -26,7 +26,7 @@ const DOWNLOAD_TIMEOUT_FACTOR: u32 = 5;
 /// If most gateways time out, the device's link is slow, and the timeout grows by this factor.
 const SLOW_LINK_TIMEOUT_FACTOR: u32 = 10;
 /// The timer of a call that follows tag lookups has this many ticks in an epoch.
-const CALL_TICKS_PER_EPOCH: u32 = 100;
+pub(crate) const CALL_TICKS_PER_EPOCH: u32 = 100;
 /// The timer of a request that follows the decoding of outputs has this many ticks in an epoch.
 pub(crate) const DECODING_TICKS_PER_EPOCH: u32 = 10;
 
@@ -47,8 +47,10 @@ struct PoolState {
 }
 
 /// The 4 operators of one call.
+#[derive(Clone)]
 pub(crate) struct QueryGroup {
     pub entry: Arc<Gateway>,
+    entry_operator: Arc<Operator>,
     peers: [Arc<Operator>; PEER_COUNT],
 }
 
@@ -182,42 +184,53 @@ impl OperatorPool {
     where
         F: Future<Output = Result<T, AttemptError>>,
     {
-        let operator_count = self.lock_state().operators.len();
-        require_operators(operator_count)?;
-        let max_attempt_count = if operator_count == QUERY_OPERATOR_COUNT {
-            1
-        } else {
-            operator_count - 1
-        };
+        require_operators(self.lock_state().operators.len())?;
         let attempt = &attempt;
         self.run_on_gateway(|entry| async move {
-            let mut attempt_count = 0;
+            let mut fault_count = 0;
             loop {
-                let (entry_operator, peers) = self.select_operators(&entry)?;
-                let result = attempt(QueryGroup {
-                    entry: Arc::clone(&entry),
-                    peers: peers.clone(),
-                })
-                .await;
-                attempt_count += 1;
-                let suspected_peer = match &result {
-                    Ok(_) | Err(AttemptError::Wallet(_)) => return result,
-                    Err(AttemptError::Gateway(GatewayFault::PeerFailed { operator, .. })) => {
-                        peers.iter().find(|peer| peer.name == *operator)
-                    }
-                    Err(AttemptError::Gateway(GatewayFault::InvalidQueryReply)) => peers.first(),
-                    Err(AttemptError::Gateway(_)) => None,
-                };
-                match suspected_peer.filter(|_| attempt_count < max_attempt_count) {
-                    Some(peer) => self.demote_operator(peer),
-                    None => {
-                        self.demote_operator(&entry_operator);
-                        return result;
-                    }
+                let group = self.select_group(&entry)?;
+                let result = attempt(group.clone()).await;
+                fault_count += 1;
+                match &result {
+                    Err(AttemptError::Gateway(fault))
+                        if self.replace_suspect(&group, fault, fault_count) => {}
+                    _ => return result,
                 }
             }
         })
         .await
+    }
+
+    /// Demotes the operator of `group` that is suspected of `fault`, after `fault_count` consecutive
+    /// faults at its entry gateway. Returns false if that is the entry gateway itself.
+    pub fn replace_suspect(
+        &self,
+        group: &QueryGroup,
+        fault: &GatewayFault,
+        fault_count: usize,
+    ) -> bool {
+        let operator_count = self.lock_state().operators.len();
+        let has_other_peers =
+            operator_count > QUERY_OPERATOR_COUNT && fault_count < operator_count - 1;
+        let suspected_peer = match fault {
+            GatewayFault::PeerFailed { operator, .. } => {
+                group.peers.iter().find(|peer| peer.name == *operator)
+            }
+            GatewayFault::InvalidQueryReply => group.peers.first(),
+            _ => None,
+        };
+        let suspected_peer = suspected_peer.filter(|_| has_other_peers);
+        self.demote_operator(suspected_peer.unwrap_or(&group.entry_operator));
+        suspected_peer.is_some()
+    }
+
+    /// Returns what a query needs to know of the peers of `group`.
+    pub fn get_peer_keys(&self, group: &QueryGroup) -> shardnote_pir::Operators {
+        shardnote_pir::Operators {
+            network_id: *self.context.genesis().id(),
+            peer_keys: group.peers.each_ref().map(|peer| peer.encryption_key.0),
+        }
     }
 
     /// Sends each call of the query `exchange`, to other operators after a failure.
@@ -244,10 +257,7 @@ impl OperatorPool {
         exchange: &mut impl Exchange,
         timeout: Duration,
     ) -> Result<(), GatewayFault> {
-        let operators = shardnote_pir::Operators {
-            network_id: *self.context.genesis().id(),
-            peer_keys: group.peers.each_ref().map(|peer| peer.encryption_key.0),
-        };
+        let operators = self.get_peer_keys(group);
         let mut overload_delay = self.context.get_epoch_duration(1) / 16;
         loop {
             let call = exchange.create_call(&operators, &mut rand::rng());
@@ -287,18 +297,17 @@ impl OperatorPool {
             &self.context.clock,
             self.context.get_epoch_duration(1) / ticks_per_epoch,
         );
-        let elapsed = clock.measure_since(self.lock_state().last_reply_at);
-        let phase_ns = elapsed.as_nanos() % tick.as_nanos().max(1);
-        clock
-            .sleep(tick - Duration::from_nanos(phase_ns as u64))
-            .await;
+        let last_reply_at = self.lock_state().last_reply_at;
+        (clock.sleep_until(round_up_to_tick(
+            last_reply_at,
+            clock.monotonic_time(),
+            tick,
+        )))
+        .await;
     }
 
-    /// Returns the operator of `entry`, and the preferred peers among the others.
-    fn select_operators(
-        &self,
-        entry: &Gateway,
-    ) -> Result<(Arc<Operator>, [Arc<Operator>; PEER_COUNT]), GatewayFault> {
+    /// Returns `entry` with the preferred peers among the other operators.
+    fn select_group(&self, entry: &Arc<Gateway>) -> Result<QueryGroup, GatewayFault> {
         let mut operators = self.lock_state().operators.clone();
         let is_entry =
             |operator: &Arc<Operator>| operator.urls.iter().any(|url| entry.has_url(url));
@@ -308,10 +317,11 @@ impl OperatorPool {
                 .position(is_entry)
                 .ok_or(GatewayFault::UnknownOperator)?,
         );
-        Ok((
+        Ok(QueryGroup {
+            entry: Arc::clone(entry),
             entry_operator,
-            std::array::from_fn(|index| Arc::clone(&operators[index])),
-        ))
+            peers: std::array::from_fn(|index| Arc::clone(&operators[index])),
+        })
     }
 
     fn demote_operator(&self, operator: &Arc<Operator>) {
@@ -332,6 +342,12 @@ impl OperatorPool {
     fn lock_state(&self) -> MutexGuard<'_, PoolState> {
         self.state.lock().expect("no holder panics")
     }
+}
+
+/// Returns the first time after `now` that is a whole number of ticks after `start`.
+pub(crate) fn round_up_to_tick(start: Duration, now: Duration, tick: Duration) -> Duration {
+    let phase_ns = now.saturating_sub(start).as_nanos() % tick.as_nanos().max(1);
+    now + tick - Duration::from_nanos(phase_ns as u64)
 }
 
 /// Returns the error for data that all 4 operators of a query have vouched for, and that is wrong.

@@ -1,4 +1,4 @@
-//! Rule TAG-6: the one search for the wallet's tags, in a tag table, a window or a batch.
+//! Rule TAG-6: the one search for the wallet's tags, in a tag table or a batch.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,7 +14,7 @@ pub(crate) struct TagSearch {
     pub unused_indexes: BTreeMap<Series, u64>,
     /// For each day and key, the counter after the highest one with a hit.
     pub hit_counts: BTreeMap<(u64, KeyId), u64>,
-    /// `None` in a check, which never reads a head.
+    /// `None` in a wait, which never reads a head.
     pub head: Option<Head>,
     /// For each day, the number of applied heads, which is the counter of the next one.
     pub head_counts: BTreeMap<u64, u64>,

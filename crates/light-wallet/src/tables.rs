@@ -27,11 +27,11 @@ const MIN_ROW_CAPACITY: Capacity = Capacity::Batch(8);
 
 /// The fetched parts of batches, by leaf position and first output index.
 #[derive(Default)]
-pub(crate) struct FetchedSlices(BTreeMap<(u64, usize), BatchSlice>);
+struct FetchedSlices(BTreeMap<(u64, usize), BatchSlice>);
 
 impl FetchedSlices {
     /// Returns, in ledger order, the outputs that have one of `tags`, and adds their paths to `groups`.
-    pub fn find_hits(
+    fn find_hits(
         &self,
         account: &Account,
         tags: impl Iterator<Item = TagId>,
@@ -42,14 +42,7 @@ impl FetchedSlices {
             .collect();
         let mut hits = Vec::new();
         for slice in self.0.values() {
-            let batch = BatchLocation {
-                leaf: slice.leaf,
-                position: slice.position,
-                epoch: Some(slice.info.epoch),
-                height: slice.info.height,
-                timestamp_ms: slice.info.timestamp_ms,
-                save_time_ms: slice.info.save_time_ms(),
-            };
+            let batch = BatchLocation::from_table(slice.leaf, slice.position, &slice.info);
             let (days, earlier_count) = (
                 list_tag_days(&account.genesis.timing, batch.save_time_ms),
                 hits.len(),
@@ -106,7 +99,7 @@ fn pad_lookups(mut lookups: Vec<Lookup>, capacity: Capacity) -> Vec<Lookup> {
 pub(crate) struct TableReader<'a> {
     pool: &'a OperatorPool,
     manifest: &'a Manifest,
-    pub slices: FetchedSlices,
+    slices: FetchedSlices,
     /// The row of each slice.
     row_indexes: BTreeMap<(u64, usize), u64>,
 }
@@ -163,7 +156,7 @@ impl<'a> TableReader<'a> {
         Ok(hits)
     }
 
-    pub async fn look_up_tags(
+    async fn look_up_tags(
         &self,
         table_index: usize,
         lookups: &[TagLookup],
@@ -184,7 +177,7 @@ impl<'a> TableReader<'a> {
         Ok(results)
     }
 
-    pub async fn fetch_rows(&mut self, row_indexes: &[u64], capacity: Capacity) -> Result<()> {
+    async fn fetch_rows(&mut self, row_indexes: &[u64], capacity: Capacity) -> Result<()> {
         for (row_index, slices) in self
             .pool
             .run_query(self.manifest.fetch_note_rows(row_indexes, capacity))

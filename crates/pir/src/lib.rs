@@ -6,8 +6,9 @@
 //! shard. A *tag table* maps the lookup keys of some pages to note rows. Every table is a function
 //! of the ledger, so honest operators agree on its root, and every row carries a path to that root.
 //!
-//! A wallet reads through an [`Exchange`], starting with [`ManifestExchange`]. That part performs no
-//! I/O and builds for wasm32. The feature `operator` adds the gateway's side.
+//! A wallet syncs through an [`Exchange`], starting with [`ManifestExchange`], and waits for a payment
+//! through a [`RecordReader`]. That part performs no I/O and builds for wasm32.
+//! The feature `operator` adds the gateway's side.
 
 mod client;
 mod geometry;
@@ -18,6 +19,7 @@ mod note_row;
 pub mod operator;
 mod query_key;
 mod range_tree;
+mod records;
 mod shape;
 mod table;
 mod tag_row;
@@ -32,5 +34,9 @@ pub use geometry::Geometry;
 pub use manifest::{Cursor, Scope, TagTable};
 pub use messages::{Method, PEER_COUNT};
 pub use note_row::BatchInfo;
+pub use records::{
+    CohortRequest, MAX_SLOT_COUNT, MAX_STREAM_EPOCH_COUNT, Record, RecordProgress, RecordQuery,
+    RecordReader, RecordReply, RecordRequest, RecordUpdate, TableAnswer,
+};
 pub use table::PayerCiphertext;
 pub use tag_row::{GROUP_OCCURRENCE_COUNT, Lookup, list_tag_days};

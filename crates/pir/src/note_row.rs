@@ -8,7 +8,7 @@ use shardnote_protocol::{
     encryption::CompactOutput,
     field::FieldElement,
     poseidon::Domain,
-    settlement::{AcceptMask, BatchSource},
+    settlement::{AcceptMask, BatchSource, Decision},
     tree::BATCH_TREE_DEPTH,
 };
 
@@ -78,6 +78,19 @@ impl BorshDeserialize for BatchInfo {
 }
 
 impl BatchInfo {
+    /// Describes the batch of `output_count` outputs that `epoch` has decided.
+    pub fn from_decision(decision: &Decision, epoch: u64, output_count: u16) -> Self {
+        Self {
+            source_shard: decision.batch.source_shard,
+            accept_mask: decision.accept_mask,
+            height: decision.batch.height,
+            timestamp_ms: decision.batch.timestamp_ms,
+            ledger_time_ms: decision.batch.ledger_time_ms,
+            epoch,
+            output_count,
+        }
+    }
+
     /// Returns the ledger time of the shard block, or else its timestamp.
     pub fn save_time_ms(&self) -> u64 {
         self.ledger_time_ms.unwrap_or(self.timestamp_ms)

@@ -16,6 +16,7 @@ use zeroize::Zeroizing;
 use crate::{
     manifest::ManifestId,
     messages::{Attestation, PublicKeyBytes, SealedKey, Span},
+    records::format::{SELECTION_SIZE, TableHeader},
     shape::{Layout, Shape, read_words},
     table::xor_into,
 };
@@ -35,6 +36,13 @@ enum Purpose {
         manifest: ManifestId,
         shard: ShardId,
         height: u64,
+    },
+    RecordSelections {
+        slot_count: usize,
+    },
+    RecordMask {
+        slot_count: usize,
+        header: TableHeader,
     },
 }
 
@@ -97,9 +105,23 @@ impl QueryKey {
 
     /// Adds or removes the mask that hides the peer's answer from the entry gateway.
     pub fn apply_mask(&self, manifest_digest: Digest, span: Span, shape: Shape, answer: &mut [u8]) {
-        let mut mask = vec![0; answer.len()];
-        (self.open_stream(manifest_digest, Purpose::Mask(span, shape))).fill(&mut mask);
-        xor_into(answer, &mask);
+        let stream = self.open_stream(manifest_digest, Purpose::Mask(span, shape));
+        xor_stream_into(answer, stream);
+    }
+
+    /// Returns the peer's selections of a standing query, which serve every record table.
+    pub fn expand_record_selections(&self, slot_count: usize) -> Vec<u8> {
+        let mut selections = vec![0; slot_count * SELECTION_SIZE];
+        (self.open_stream(Digest::default(), Purpose::RecordSelections { slot_count }))
+            .fill(&mut selections);
+        selections
+    }
+
+    /// Adds or removes the mask of the peer's answer from the record table with `header`. No two
+    /// tables share a mask, so a replay of the query shows the entry gateway nothing new.
+    pub fn apply_record_mask(&self, slot_count: usize, &header: &TableHeader, answer: &mut [u8]) {
+        let purpose = Purpose::RecordMask { slot_count, header };
+        xor_stream_into(answer, self.open_stream(Digest::default(), purpose));
     }
 
     /// States that `manifest` resolves to `manifest_digest`, and that `shard` has reached `height`.
@@ -119,4 +141,10 @@ impl QueryKey {
         self.open_stream(manifest_digest, purpose).fill(&mut mac);
         Attestation { height, mac }
     }
+}
+
+fn xor_stream_into(target: &mut [u8], mut stream: blake3::OutputReader) {
+    let mut mask = vec![0; target.len()];
+    stream.fill(&mut mask);
+    xor_into(target, &mask);
 }

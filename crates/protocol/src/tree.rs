@@ -153,6 +153,11 @@ impl BatchTree {
         self.levels[BATCH_TREE_DEPTH][0]
     }
 
+    /// Returns the nodes that are not empty, by level from the commitments to the root.
+    pub fn levels(&self) -> &[Vec<FieldElement>] {
+        &self.levels
+    }
+
     /// Returns the path of the commitment at `output_index`, which must be in the batch.
     pub fn get_path(&self, output_index: usize) -> MerklePath {
         let position = output_index as u64;
@@ -200,14 +205,26 @@ impl Frontier {
     pub fn append(
         &mut self,
         leaf: FieldElement,
-        mut on_group: impl FnMut(GroupId, Group),
+        on_group: impl FnMut(GroupId, Group),
     ) -> Result<u64, TreeFull> {
+        self.append_subtree(0, leaf, on_group).ok_or(TreeFull)
+    }
+
+    /// Like [`Self::append`], for the `root` of `4^level` leaves. Returns `None` unless they fit, and
+    /// the leaf count is a multiple of their number.
+    pub fn append_subtree(
+        &mut self,
+        level: usize,
+        root: FieldElement,
+        mut on_group: impl FnMut(GroupId, Group),
+    ) -> Option<u64> {
         let position = self.leaf_count();
-        if position >= TREE_CAPACITY {
-            return Err(TreeFull);
+        let leaf_count = (level < LEDGER_TREE_DEPTH).then(|| 1 << (2 * level))?;
+        if !position.is_multiple_of(leaf_count) || position + leaf_count > TREE_CAPACITY {
+            return None;
         }
-        let mut node = leaf;
-        for (level, nodes) in self.levels.iter_mut().enumerate() {
+        let mut node = root;
+        for (level, nodes) in self.levels.iter_mut().enumerate().skip(level) {
             nodes.push(node);
             let Ok(group) = Group::try_from(nodes.as_slice()) else {
                 break;
@@ -216,7 +233,7 @@ impl Frontier {
             on_group(GroupId::from_position(position, level), group);
             node = FieldElement::hash_elements(Domain::TreeNode, group);
         }
-        Ok(position)
+        Some(position)
     }
 
     /// Returns the root.

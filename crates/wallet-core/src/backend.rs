@@ -57,6 +57,9 @@ pub trait Backend: MaybeSendSync {
         self.poll_chain()
     }
 
+    /// Ends the calls that polls leave open. The next poll continues without a gap.
+    fn stop_polling(&self) {}
+
     /// Stores the unspent notes of `days` that a sync does not find, and returns them with their values.
     fn find_untagged_notes(
         &self,

@@ -121,8 +121,8 @@ impl FenceTracker {
         });
     }
 
-    /// Records a light wallet's check up to `height`. A check can miss payments, so the fences that
-    /// it has reached keep the wallet from being stale, but answer no question.
+    /// Records a light wallet's records up to `height`. They can miss payments, so the fences that
+    /// they have reached keep the wallet from being stale, but answer no question.
     pub fn record_check(&self, height: u64, now: Duration) {
         self.update(|state| {
             if state.take_reached_fence(height).is_some() {

@@ -41,6 +41,7 @@ pub mod payment;
 mod payroll;
 pub mod plan;
 pub mod platform;
+mod request_wait;
 mod requests;
 pub mod revision;
 pub mod scan;

@@ -1,7 +1,7 @@
 //! Issues payment requests, and tells what each has received. A request has its own address, so
 //! a payment identifies it whatever memo the payer writes.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use serde::Serialize;
 use shardnote_protocol::{
@@ -87,7 +87,7 @@ fn is_paid_late(store: &Store, uri: &PaymentUri, payments: &[Payment]) -> Result
     })
 }
 
-fn build_entry(store: &Store, id: &PaymentId, uri: &PaymentUri) -> Result<RequestEntry> {
+pub(crate) fn build_entry(store: &Store, id: &PaymentId, uri: &PaymentUri) -> Result<RequestEntry> {
     let Receipts {
         payments,
         ambiguous_payments,
@@ -298,55 +298,4 @@ pub(crate) fn list_requests(store: &Store) -> Result<Vec<RequestEntry>> {
         .iter()
         .map(|(id, uri)| build_entry(store, id, uri))
         .collect()
-}
-
-/// Rule LIGHT-8: polls for all of `duration`, because a wait that ended with a payment would reveal it.
-/// A poll can miss payments, so the result is that of a final sync.
-pub(crate) async fn wait_for_request(
-    context: &Context,
-    backend: &dyn Backend,
-    id: PaymentId,
-    duration: Duration,
-    mut on_change: impl FnMut(&RequestEntry),
-) -> Result<RequestEntry> {
-    let read_entry = || {
-        let id = id.clone();
-        context.read_store(move |store| {
-            let uri = store
-                .read_request(&id)?
-                .ok_or(WalletError::UnknownRequest)?;
-            Ok((build_entry(store, &id, &uri)?, uri.address))
-        })
-    };
-    let deadline = context.clock.monotonic_time().saturating_add(duration);
-    let (mut entry, address) = read_entry().await?;
-    let mut is_final_sync = false;
-    loop {
-        let read = if is_final_sync {
-            context.clock.sleep_until(deadline).await;
-            backend.sync()
-        } else {
-            backend.poll_request(address.clone())
-        };
-        let result = context.await_with_deadline(deadline, read).await;
-        // The time that `on_change` takes must not decide whether another check follows.
-        let now = context.clock.monotonic_time();
-        let is_over = is_final_sync || (result.is_err() && now >= deadline);
-        is_final_sync = now + context.get_epoch_duration(1) >= deadline;
-        let mut earlier_entry = std::mem::replace(&mut entry, read_entry().await?.0);
-        earlier_entry.finality = entry.finality;
-        if entry != earlier_entry {
-            on_change(&entry);
-        }
-        match result {
-            Err(error) if !error.is_gateway_failure() || (is_over && entry.payment_count == 0) => {
-                return Err(error);
-            }
-            result if is_over => {
-                entry.stale |= result.is_err();
-                return Ok(entry);
-            }
-            _ => {}
-        }
-    }
 }

@@ -17,7 +17,7 @@ use shardnote_api::{
     Transport,
     proto::{CheckpointRequest, Payload, SegmentKind, SegmentRequest},
 };
-use shardnote_pir::Method;
+use shardnote_pir::{Method, RecordReply, RecordRequest};
 use shardnote_protocol::{
     chain::{ChainId, ShardId},
     compact::CompactBlock,
@@ -38,6 +38,7 @@ use crate::{
 };
 
 const ROUND_TRIP_TIME: Duration = Duration::from_millis(20);
+pub const FOLLOW_RECORDS_METHOD: &str = "/shardnote.v1.Records/FollowRecords";
 const SEGMENT_BLOCK_COUNT: usize = 16;
 
 /// How an operator misbehaves.
@@ -68,6 +69,10 @@ pub enum Fault {
     FalseRejection,
     /// It gets no fence, like a gateway of blocks that the nodes have abandoned.
     NoFences,
+    /// Its streams of records have checkpoints, and no answers.
+    WithholdAnswers,
+    /// It inverts a bit of each record, after a valid MAC.
+    CorruptRecords,
 }
 
 pub struct MemoryGateway {
@@ -134,6 +139,51 @@ impl MemoryGateway {
         }
     }
 
+    /// Runs the production cohort. A fault that starts later affects the open stream.
+    fn stream_records(&self, request: RecordRequest) -> ResponseStream<Bytes> {
+        let (world, index, started_at) =
+            (Arc::clone(&self.world), self.operator_index, Instant::now());
+        let cohort = {
+            let mut ledger = world.lock_ledger();
+            ledger.update_records();
+            (ledger.records).start_cohort(&ledger.operators, index, vec![request])
+        };
+        let replies = stream::unfold((world, cohort), move |(world, mut cohort)| async move {
+            tokio::time::sleep(ROUND_TRIP_TIME).await;
+            let replies = {
+                let mut ledger = world.lock_ledger();
+                ledger.update_records();
+                cohort.take_replies(&ledger.records, &ledger.operators, started_at.elapsed())
+            };
+            let fault = world.get_fault(index);
+            let replies = replies.into_iter().filter_map(move |(_, reply)| {
+                let reply = match (fault, reply) {
+                    (Some(Fault::Silent | Fault::SilentPeers), _) => return None,
+                    (Some(Fault::Unreachable), _) | (_, Err(_)) => {
+                        let detail = "the stream was reset".into();
+                        return Some(Err(ApiError::Unreachable { detail }));
+                    }
+                    (Some(Fault::Stale { .. } | Fault::Frozen), _) => RecordReply::Heartbeat,
+                    (Some(fault), Ok(RecordReply::Update(mut update))) => {
+                        update.answers.retain(|_| fault != Fault::WithholdAnswers);
+                        for answer in update
+                            .answers
+                            .iter_mut()
+                            .filter(|_| fault == Fault::CorruptRecords)
+                        {
+                            answer.bytes[40] ^= 1;
+                        }
+                        RecordReply::Update(update)
+                    }
+                    (_, Ok(reply)) => reply,
+                };
+                Some(Ok(encode_reply(&reply)))
+            });
+            Some((stream::iter(replies), (world, cohort)))
+        });
+        replies.flatten().boxed()
+    }
+
     async fn accept_call(
         &self,
         method: &'static str,
@@ -155,7 +205,12 @@ impl MemoryGateway {
             }),
             Some(Fault::Silent) => std::future::pending().await,
             Some(Fault::SilentPeers)
-                if [Method::GetManifest.path(), Method::Query.path()].contains(&method) =>
+                if [
+                    Method::GetManifest.path(),
+                    Method::Query.path(),
+                    FOLLOW_RECORDS_METHOD,
+                ]
+                .contains(&method) =>
             {
                 std::future::pending().await
             }
@@ -269,6 +324,9 @@ impl Transport for MemoryGateway {
                     u64::MAX,
                 );
                 return Ok(stream::iter([Ok(segment)]).boxed());
+            }
+            if method == FOLLOW_RECORDS_METHOD {
+                return Ok(self.stream_records(decode_request(request)));
             }
             let FollowRequest {
                 transaction,

@@ -275,6 +275,10 @@ impl World {
             method,
             byte_count,
         });
+        self.get_fault(operator_index)
+    }
+
+    pub fn get_fault(&self, operator_index: usize) -> Option<Fault> {
         self.faults.lock().unwrap()[operator_index]
     }
 

@@ -3,7 +3,10 @@
 use std::{cell::RefCell, collections::BTreeMap, sync::Arc};
 
 use shardnote_ledger::testing::TestLedger;
-use shardnote_pir::{Geometry, testing::MemoryOperators};
+use shardnote_pir::{
+    Geometry,
+    testing::{IndexedBatch, MemoryOperators, MemoryRecords},
+};
 use shardnote_protocol::{
     block::{Block, Body, RootBody},
     certificate::{HeaderProof, Linked, Segment},
@@ -40,6 +43,7 @@ pub struct Receipt {
 pub struct Ledger {
     pub chains: TestLedger,
     pub operators: MemoryOperators,
+    pub records: MemoryRecords,
     pub mempool: Vec<Transaction>,
     /// Submitted transactions that reach no node until a test releases them.
     pub held_transactions: Vec<Transaction>,
@@ -52,6 +56,8 @@ pub struct Ledger {
     /// By source shard and block height.
     pub receipts: BTreeMap<(ShardId, u64), Receipt>,
     trees: BTreeMap<ChainId, Tree>,
+    /// The last block of each chain that `records` has.
+    record_heights: BTreeMap<ChainId, u64>,
     /// By block digest. Signing each reply again would take most of a test's time.
     proofs: RefCell<BTreeMap<Digest, HeaderProof>>,
 }
@@ -96,6 +102,8 @@ impl Ledger {
         };
         Self {
             operators: MemoryOperators::new(&network.genesis, geometry, OPERATOR_COUNT),
+            records: MemoryRecords::new(network.genesis.timing.epoch_ms),
+            record_heights: BTreeMap::new(),
             trees: network
                 .genesis
                 .list_chains()
@@ -234,6 +242,36 @@ impl Ledger {
                 .get_mut(&chain)
                 .unwrap()
                 .append_leaf(batch.local_leaf().compute_hash());
+        }
+    }
+
+    /// Appends the new blocks to `records`. Most tests never wait, and skip this work.
+    pub fn update_records(&mut self) {
+        let shards = self
+            .chains
+            .network
+            .genesis
+            .list_shards()
+            .map(ChainId::Shard);
+        for chain in Vec::from_iter([ChainId::Root].into_iter().chain(shards)) {
+            let tip_height = self.get_height(chain);
+            for height in
+                self.record_heights.insert(chain, tip_height).unwrap_or(0) + 1..=tip_height
+            {
+                let block = &self.chains.chains[&chain].blocks[height as usize];
+                if chain != ChainId::Root {
+                    let proof = self.certify_header(&block.header);
+                    self.records.ledger.append_shard_block(proof);
+                    continue;
+                }
+                let (epoch, statuses) = (self.build_epoch(height), &get_root_body(block).shards);
+                let batches = Vec::from_iter(epoch.outputs.into_iter().map(IndexedBatch::new));
+                (self.records).append_seal(
+                    &epoch.header,
+                    statuses,
+                    epoch.decisions.iter().zip(&batches),
+                );
+            }
         }
     }
 

@@ -21,6 +21,7 @@ mod orders;
 mod privacy;
 mod properties;
 mod receiving;
+mod records;
 mod revisions;
 mod spending;
 mod staleness;

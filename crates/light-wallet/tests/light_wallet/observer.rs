@@ -36,11 +36,11 @@ pub enum Behavior {
     },
     /// It forwards every query twice.
     ReplayQueries,
-    /// It makes a check take longer than the interval between checks.
+    /// It holds back each unary reply for half an epoch.
     DelayReplies,
-    /// It holds back each certified event of a transaction for [`MAX_DELAY`].
+    /// It holds back each message of a stream but the first for [`MAX_DELAY`].
     DelayEvents,
-    /// It ends a transaction's stream early, and holds back each reply for [`MAX_DELAY`].
+    /// It ends each stream early, and holds back each reply for [`MAX_DELAY`].
     EndStream {
         event_count: usize,
     },
@@ -61,8 +61,10 @@ pub struct Observation {
 #[derive(Default)]
 pub struct Trace {
     pub calls: Vec<Observation>,
-    /// The method, the request and the reply of each unary call that a gateway has answered.
+    /// The method, the request and each reply of each call that a gateway has answered.
     pub messages: Vec<(&'static str, Bytes, Bytes)>,
+    /// For each message of a stream: the index of its call, its size, and when the wallet read it.
+    pub events: Vec<(usize, usize, Duration)>,
     pub exited_at: Duration,
 }
 
@@ -125,6 +127,18 @@ pub async fn observe_process(
 }
 
 impl OpenCall {
+    fn record_event(&self, method: &'static str, request: &Bytes, event: &Bytes) {
+        self.record_reply(event);
+        let (trace, now) = (
+            &mut self.recorder.trace.lock().unwrap(),
+            self.recorder.started_at.elapsed(),
+        );
+        trace.events.push((self.index, event.len(), now));
+        trace
+            .messages
+            .push((method, request.clone(), event.clone()));
+    }
+
     fn record_reply(&self, reply: &Bytes) {
         self.recorder.trace.lock().unwrap().calls[self.index].reply_size += reply.len();
     }
@@ -209,6 +223,10 @@ impl Transport for ObservedGateway {
         })
     }
 
+    fn received_byte_count(&self) -> u64 {
+        self.inner.received_byte_count()
+    }
+
     fn open_stream(
         &self,
         method: &'static str,
@@ -224,7 +242,7 @@ impl Transport for ObservedGateway {
                 }
                 _ => (Duration::ZERO, usize::MAX),
             };
-            let events = self.inner.open_stream(method, request).await?;
+            let events = self.inner.open_stream(method, request.clone()).await?;
             let events =
                 events
                     .take(event_count)
@@ -236,9 +254,10 @@ impl Transport for ObservedGateway {
                         }
                         event
                     });
-            Ok(events
-                .inspect(move |event| call.record_reply(event.as_ref().unwrap()))
-                .boxed())
+            let record_event = move |event: &Result<Bytes, ApiError>| {
+                (event.iter()).for_each(|event| call.record_event(method, &request, event));
+            };
+            Ok(events.inspect(record_event).boxed())
         })
     }
 }

@@ -5,7 +5,10 @@ use std::{collections::HashSet, time::Duration};
 
 use prost::Message;
 use shardnote_api::proto::Payload;
-use shardnote_pir::{Method, messages::QueryRequest};
+use shardnote_pir::{
+    Method, RecordReply, RecordRequest,
+    messages::{ManifestRequest, QueryRequest},
+};
 use shardnote_protocol::{
     chain::{ChainId, ShardId},
     encoding::decode,
@@ -14,6 +17,7 @@ use shardnote_protocol::{
 use shardnote_wallet_core::{PaymentStatus::Settled, RequestEntry};
 
 use crate::{
+    gateway::{FOLLOW_RECORDS_METHOD, Fault},
     harness::{Device, EPOCH, HOME_SHARD, REMOTE_SHARD, World},
     observer::{
         Behavior::{self, *},
@@ -21,7 +25,7 @@ use crate::{
     },
 };
 
-const CHECK_COUNT: u32 = 8;
+const POLL_COUNT: u32 = 8;
 /// A sync receives the tables of this many batches whole.
 const SMALL_BATCH_COUNT: usize = 30;
 /// A sync queries the note table of this many batches.
@@ -32,8 +36,10 @@ enum Read {
     Sync,
     BackgroundSync,
     InvoiceWait,
+    /// The payment arrives during the periodic sync, and a peer fails before it.
+    LongInvoiceWait,
     Watch,
-    /// The root is down, so each check also reads the home shard's new blocks.
+    /// The root is down, so the wallet also reads the home shard's new blocks.
     WatchDuringOutage,
     /// The control: a wait that ends with the payment.
     WatchUntilPaid,
@@ -47,15 +53,16 @@ async fn run_read(device: &Device, read: Read, invoice: &RequestEntry) {
     match read {
         Read::Sync => _ = device.sync().await.unwrap(),
         Read::BackgroundSync => _ = device.sync_closed_days().await.unwrap(),
-        Read::InvoiceWait => {
+        Read::InvoiceWait | Read::LongInvoiceWait => {
             let id = invoice.id.parse().unwrap();
+            let epoch_count = if read == Read::InvoiceWait { 24 } else { 36 };
             device
-                .wait_for_request(id, 3 * CHECK_COUNT * EPOCH, |_| {})
+                .wait_for_request(id, epoch_count * EPOCH, |_| {})
                 .await
                 .unwrap();
         }
         Read::Watch | Read::WatchDuringOutage | Read::WatchUntilPaid => {
-            for _ in 0..CHECK_COUNT {
+            for _ in 0..POLL_COUNT {
                 device.poll_chain().await.unwrap();
                 if read == Read::WatchUntilPaid && is_paid(device).await {
                     return;
@@ -65,12 +72,36 @@ async fn run_read(device: &Device, read: Read, invoice: &RequestEntry) {
     }
 }
 
+/// Returns the operators that an observed process of `device` names as its peers.
+async fn list_peer_indexes(device: &Device) -> [usize; 3] {
+    let sync = async |process: &Device| _ = process.sync().await.unwrap();
+    let trace = observe_process(&device.copy_database(), Honest, sync).await;
+    let mut messages = trace.messages.into_iter();
+    let (_, request, _) =
+        (messages.find(|message| message.0 == Method::GetManifest.path())).unwrap();
+    let request: ManifestRequest = decode(&Payload::decode(request).unwrap().data).unwrap();
+    request.peers.map(|key| {
+        let mut operators = device.world.network.operators.iter();
+        (operators.position(|operator| operator.encryption_key.0 == key.operator_key)).unwrap()
+    })
+}
+
 /// Returns the traces of a paid and an unpaid wallet that run `read` at once on one ledger.
 async fn observe_reads(read: Read, behavior: Behavior, batch_count: usize) -> [Trace; 2] {
     let world = World::start().await;
     let (paid, unpaid) = (world.create_wallet().await, world.create_wallet().await);
     let (paid_entry, invoice) = paid.issue_entry(Invoice, None).await.unwrap();
     let (unpaid_entry, _) = unpaid.issue_entry(Invoice, None).await.unwrap();
+    let common_peer_index = match read {
+        Read::LongInvoiceWait => {
+            let peers = [
+                list_peer_indexes(&paid).await,
+                list_peer_indexes(&unpaid).await,
+            ];
+            peers[0].into_iter().find(|index| peers[1].contains(index))
+        }
+        _ => None,
+    };
     let is_sync = matches!(read, Read::Sync | Read::BackgroundSync);
     world.save_traffic(batch_count);
     if is_sync {
@@ -87,9 +118,17 @@ async fn observe_reads(read: Read, behavior: Behavior, batch_count: usize) -> [T
         if read == Read::WatchDuringOutage {
             world.cut_off_chains(&[ChainId::Root]);
             world.save_income(HOME_SHARD, &invoice, 5);
-            for _ in 0..CHECK_COUNT {
+            for _ in 0..POLL_COUNT {
                 world.wait_for_epochs(1).await;
                 world.save_traffic(2);
+            }
+        } else if read == Read::LongInvoiceWait {
+            world.set_fault(common_peer_index.unwrap(), Some(Fault::Unreachable));
+            world.wait_for_epochs(27).await;
+            world.save_income(REMOTE_SHARD, &invoice, 5);
+            for _ in 0..4 {
+                world.save_traffic(2);
+                world.wait_for_epochs(1).await;
             }
         } else if !is_sync {
             world.save_income(REMOTE_SHARD, &invoice, 5);
@@ -149,6 +188,34 @@ fn verify_queries(trace: &Trace) -> usize {
             words.extend(shares.explicit_share);
         }
     }
+    let mut streams = Vec::new();
+    for (_, request, reply) in
+        (trace.messages.iter()).filter(|message| message.0 == FOLLOW_RECORDS_METHOD)
+    {
+        if let RecordReply::Update(update) =
+            decode(&Payload::decode(reply.clone()).unwrap().data).unwrap()
+        {
+            // A record in the clear has padding, and an empty row is all zeros.
+            let mut bytes = update
+                .answers
+                .iter()
+                .flat_map(|answer| answer.bytes.windows(6));
+            assert!(bytes.all(|bytes| bytes != [0; 6]));
+        }
+        if !streams.contains(&request) {
+            streams.push(request);
+            let request: RecordRequest =
+                decode(&Payload::decode(request.clone()).unwrap().data).unwrap();
+            assert!(
+                request
+                    .peers
+                    .iter()
+                    .all(|key| keys.insert(key.encapsulated_key))
+            );
+            let (share_words, _) = request.explicit_share.as_chunks();
+            words.extend(share_words.iter().map(|&word| u32::from_le_bytes(word)));
+        }
+    }
     // A word of a selection in the clear has at most one bit set.
     let sparse_count = words.iter().filter(|word| word.count_ones() <= 1).count();
     assert!(sparse_count <= 1 && words.len() > 1);
@@ -159,12 +226,16 @@ async fn compare_reads(read: Read, batch_count: usize) {
     let faults =
         (1..6).flat_map(|call_index| [DropCall { call_index }, ReplayReplies { call_index }]);
     let mut failover_count = 0;
+    let stream_faults = [DelayEvents, EndStream { event_count: 3 }];
+    let has_stream = matches!(read, Read::InvoiceWait | Read::Watch);
     for behavior in [Honest, ReplayQueries, DelayReplies]
         .into_iter()
+        .chain(stream_faults.into_iter().filter(|_| has_stream))
         .chain(faults)
     {
         let [paid, unpaid] = observe_reads(read, behavior, batch_count).await;
         assert_eq!(paid.calls, unpaid.calls, "{behavior:?}");
+        assert_eq!(paid.events, unpaid.events, "{behavior:?}");
         assert_eq!(paid.exited_at, unpaid.exited_at, "{behavior:?}");
         if matches!(read, Read::Sync | Read::BackgroundSync) && batch_count == SMALL_BATCH_COUNT {
             verify_whole_tables(&paid);
@@ -226,6 +297,23 @@ async fn invoice_wait_shows_no_payment() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn failover_and_periodic_sync_of_a_wait_show_no_payment() {
+    let [paid, unpaid] = observe_reads(Read::LongInvoiceWait, Honest, SMALL_BATCH_COUNT).await;
+    assert_eq!(paid.calls, unpaid.calls);
+    assert_eq!(paid.events, unpaid.events);
+    let count_calls = |method| {
+        paid.calls
+            .iter()
+            .filter(|call| call.method == method)
+            .count()
+    };
+    assert_eq!(
+        [count_calls("FollowRecords"), count_calls("GetManifest")],
+        [3, 3]
+    );
+}
+
+#[tokio::test(start_paused = true)]
 async fn watch_shows_no_payment() {
     compare_reads(Read::Watch, SMALL_BATCH_COUNT).await;
 }
@@ -235,12 +323,16 @@ async fn watch_shows_no_payment() {
 async fn watch_during_outage_shows_no_payment() {
     let [paid, unpaid] = observe_reads(Read::WatchDuringOutage, Honest, SMALL_BATCH_COUNT).await;
     assert_eq!(paid.calls, unpaid.calls);
-    let pairs = paid
-        .calls
-        .windows(2)
-        .filter(|pair| [pair[0].method, pair[1].method] == ["Query", "GetSegment"]);
+    assert_eq!(paid.events, unpaid.events);
+    let pairs = (paid.calls.windows(2)).filter(|pair| pair[1].method == "GetSegment");
     let delays: HashSet<_> = pairs
-        .map(|pair| pair[1].started_at - pair[0].ended_at)
+        .filter_map(|pair| {
+            let mut earlier_events = paid
+                .events
+                .iter()
+                .filter(|event| event.2 <= pair[0].started_at);
+            Some(pair[0].started_at - earlier_events.next_back()?.2)
+        })
         .collect();
     assert_eq!(delays, HashSet::from([EPOCH / 10]));
 }

@@ -212,19 +212,13 @@ async fn recovery_shows_untagged_payments_on_every_device() {
 
 /// Rule LIGHT-8.
 #[tokio::test(start_paused = true)]
-async fn checks_show_payments_without_a_sync() {
+async fn records_show_payments_without_a_sync() {
     let world = World::start().await;
     let phone = world.create_wallet().await;
     let synced_height = phone.poll_chain().await.unwrap().height;
-    let foreign_invoice = phone
-        .import_viewing_key()
-        .await
-        .issue_request(Invoice)
-        .await;
-    world.save_income(REMOTE_SHARD, &foreign_invoice, 1);
     for (shard, cut_off_chains, check_count) in [
         (REMOTE_SHARD, &[][..], 3),
-        (HOME_SHARD, &[], 20),
+        (HOME_SHARD, &[], 3),
         (HOME_SHARD, &[ChainId::Root], 6),
     ] {
         world.cut_off_chains(cut_off_chains);
@@ -240,8 +234,8 @@ async fn checks_show_payments_without_a_sync() {
             "{cut_off_chains:?}"
         );
     }
-    assert_eq!(phone.get_balance().await.unwrap().private.0, 16);
-    assert_eq!(phone.pay_member("all", HOME_SHARD, 16 - FEE).await, Settled);
+    assert_eq!(phone.get_balance().await.unwrap().private.0, 15);
+    assert_eq!(phone.pay_member("all", HOME_SHARD, 15 - FEE).await, Settled);
 }
 
 /// Rule REQ-2.

@@ -1,4 +1,4 @@
-//! Rule LIGHT-8: waits and checks find every settled payment, and a wait ends on time.
+//! Rule LIGHT-8: waits and polls find every settled payment, and a wait ends on time.
 
 use std::{pin::pin, sync::Arc};
 
@@ -47,8 +47,9 @@ async fn wait_for_invoice(
     (result, paid_after)
 }
 
-async fn count_payments_after_checks(device: &Device, check_count: usize) -> usize {
-    for _ in 0..check_count {
+async fn count_payments_after_polls(device: &Device, epoch_count: u32) -> usize {
+    let deadline = Instant::now() + epoch_count * EPOCH;
+    while Instant::now() < deadline {
         device.poll_chain().await.unwrap();
     }
     device.read_history().await.len()
@@ -88,7 +89,7 @@ async fn wait_finds_every_counter_of_a_tag_key_that_another_device_has_issued() 
 }
 
 #[tokio::test(start_paused = true)]
-async fn wait_counts_payments_that_its_checks_had_no_time_for() {
+async fn wait_counts_payments_that_its_records_have_missed() {
     let world = World::start().await;
     let phone = world.create_wallet().await;
     let (entry, invoice) = phone.issue_entry(Invoice, None).await.unwrap();
@@ -101,20 +102,20 @@ async fn wait_counts_payments_that_its_checks_had_no_time_for() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn checks_leave_entry_gateway_that_is_behind() {
+async fn polls_leave_entry_gateway_that_is_behind() {
     let world = World::start().await;
     let phone = world.create_wallet().await;
     let invoice = phone.issue_request(Invoice).await;
-    assert_eq!(count_payments_after_checks(&phone, 3).await, 0);
+    assert_eq!(count_payments_after_polls(&phone, 3).await, 0);
     let entry_index = world.take_calls().last().unwrap().operator_index;
     let height = world.home_height();
     world.set_fault(entry_index, Some(Fault::Stale { height }));
     world.save_income(REMOTE_SHARD, &invoice, 5);
-    assert_eq!(count_payments_after_checks(&phone, 8).await, 1);
+    assert_eq!(count_payments_after_polls(&phone, 8).await, 1);
 }
 
 #[tokio::test(start_paused = true)]
-async fn checks_find_payment_that_leaves_the_window_while_the_home_shard_is_stalled() {
+async fn polls_find_payment_that_leaves_the_window_while_the_home_shard_is_stalled() {
     let world = World::start().await;
     let phone = world.create_wallet().await;
     let invoice = phone.issue_request(Invoice).await;
@@ -131,18 +132,32 @@ async fn checks_find_payment_that_leaves_the_window_while_the_home_shard_is_stal
         }
         world.cut_off_chains(&[]);
     };
-    let (payment_count, ()) = tokio::join!(count_payments_after_checks(&phone, 115), stall_shard);
+    let (payment_count, ()) = tokio::join!(count_payments_after_polls(&phone, 115), stall_shard);
     assert_eq!(payment_count, 1);
 }
 
 #[tokio::test(start_paused = true)]
-async fn checks_find_a_burst_that_exceeds_their_capacity() {
+async fn polls_find_a_burst_that_exceeds_their_capacity() {
     let world = World::start().await;
     let phone = world.create_wallet().await;
     let request = phone.issue_request(Standing).await;
     phone.poll_chain().await.unwrap();
     (0..60).for_each(|_| world.save_income(REMOTE_SHARD, &request, 1));
-    assert_eq!(count_payments_after_checks(&phone, 31).await, 60);
+    assert_eq!(count_payments_after_polls(&phone, 31).await, 60);
+}
+
+#[tokio::test(start_paused = true)]
+async fn polls_find_invoice_of_another_device() {
+    let world = World::start().await;
+    let phone = world.create_wallet().await;
+    phone.poll_chain().await.unwrap();
+    let invoice = phone
+        .import_viewing_key()
+        .await
+        .issue_request(Invoice)
+        .await;
+    world.save_income(REMOTE_SHARD, &invoice, 1);
+    assert_eq!(count_payments_after_polls(&phone, 31).await, 1);
 }
 
 #[tokio::test(start_paused = true)]

@@ -71,10 +71,10 @@ pub trait Exchange {
     fn finish(self) -> Result<Self::Output, QueryError>;
 }
 
-type QueryKeys = [QueryKey; PEER_COUNT];
+pub(crate) type QueryKeys = [QueryKey; PEER_COUNT];
 
 impl Operators {
-    fn generate_keys(
+    pub(crate) fn generate_keys(
         &self,
         rng: &mut impl CryptoRng,
     ) -> Result<(QueryKeys, [SealedKey; PEER_COUNT]), QueryError> {

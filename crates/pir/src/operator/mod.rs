@@ -13,6 +13,7 @@ mod manifests;
 mod note_table;
 mod pass;
 mod protocol;
+pub mod records;
 mod rows;
 mod seals;
 mod source;
@@ -48,6 +49,8 @@ pub enum TableError {
         "window_end={window_end} is not the leaf count of a recent seal; request a new manifest"
     )]
     UnknownWindow { window_end: u64 },
+    #[error("the gateway keeps no record table with the leaf at position={position}")]
+    NoRecordTable { position: u64 },
     #[error("a table cannot be built from the archive: {0}")]
     Source(String),
 }

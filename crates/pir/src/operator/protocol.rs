@@ -67,7 +67,7 @@ impl OperatorIdentity {
         Ok(borsh::to_vec(&attestations).expect("writing to a Vec cannot fail"))
     }
 
-    fn open_key(&self, key: &SealedKey) -> Result<QueryKey> {
+    pub(super) fn open_key(&self, key: &SealedKey) -> Result<QueryKey> {
         (key.operator_key == self.public_key)
             .then(|| QueryKey::open(&self.network_id, self.key.decryption_key(), key))
             .flatten()

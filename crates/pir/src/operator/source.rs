@@ -98,15 +98,7 @@ impl PreparedBatch {
         if !outputs.iter().all(CompactOutput::has_signed_tag) {
             return None;
         }
-        let info = BatchInfo {
-            source_shard: decision.batch.source_shard,
-            accept_mask: decision.accept_mask,
-            height: decision.batch.height,
-            timestamp_ms: decision.batch.timestamp_ms,
-            ledger_time_ms: decision.batch.ledger_time_ms,
-            epoch,
-            output_count: outputs.len().try_into().ok()?,
-        };
+        let info = BatchInfo::from_decision(decision, epoch, outputs.len().try_into().ok()?);
         let tree = info.build_tree(0, &outputs, &[])?;
         (tree.root == decision.batch.contents.root).then(|| Self {
             info,

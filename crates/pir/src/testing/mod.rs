@@ -2,10 +2,12 @@
 
 mod ledger;
 mod operators;
+mod records;
 
 pub use self::{
     ledger::{SyntheticBatch, SyntheticLedger, create_output, derive_payer_ciphertext},
     operators::{Fault, MemoryOperators, MemorySource},
+    records::{IndexedBatch, MemoryCohort, MemoryRecords, SyntheticChains},
 };
 use crate::Manifest;
 

@@ -160,6 +160,11 @@ impl MemoryOperators {
         lock(&self.faults)[operator_index] = fault;
     }
 
+    /// Returns the fault of one operator.
+    pub fn get_fault(&self, operator_index: usize) -> Option<Fault> {
+        lock(&self.faults)[operator_index]
+    }
+
     /// Returns the reply of the entry gateway at `entry_index`.
     pub fn handle_call(
         &self,

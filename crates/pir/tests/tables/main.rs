@@ -5,5 +5,6 @@ mod allocator;
 mod faults;
 mod fixture;
 mod queries;
+mod records;
 mod storage;
 mod syncs;

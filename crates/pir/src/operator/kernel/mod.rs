@@ -51,7 +51,6 @@ pub(super) fn accumulate_rows(rows: &[&[u8]], sums: &mut [RowSum]) {
 
 /// Writes the bits of `selection` that `mask` has set to the start of `output`, in order.
 #[allow(unsafe_code)]
-#[cfg_attr(not(test), expect(dead_code))]
 pub(super) fn compress_selection(selection: &[u8], mask: &[u64], output: &mut [BlockSelection]) {
     #[cfg(target_arch = "x86_64")]
     if is_x86_feature_detected!("bmi2") && is_x86_feature_detected!("popcnt") {

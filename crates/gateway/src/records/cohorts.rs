@@ -1,0 +1,124 @@
+//! Groups new standing queries into cohorts, and drives each until its last wallet has left.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::{FutureExt, StreamExt, TryFutureExt, stream};
+use shardnote_api::ApiError;
+use shardnote_api::proto::Payload;
+use shardnote_pir::RecordRequest;
+use shardnote_pir::operator::records::{Cohort, MAX_COHORT_SLOT_COUNT, MemberReply};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::passes::PassQueue;
+use super::peers::CohortPeers;
+use super::{MAX_NEW_MEMBER_COUNT, RecordState, Task};
+use crate::queue_share::Reservation;
+
+/// Cohorts start at most this often in an epoch. A stream misses nothing by starting late.
+const STARTS_PER_EPOCH: u32 = 8;
+/// How often in an epoch a cohort checks its timeouts.
+const TIMEOUT_CHECKS_PER_EPOCH: u32 = 10;
+/// How often in an epoch a cohort that holds answers checks whether their shards have minted them.
+const MINT_CHECKS_PER_EPOCH: u32 = 100;
+
+type ReplySender = mpsc::Sender<Result<Payload, ApiError>>;
+
+/// A valid request.
+pub struct NewMember {
+    pub request: RecordRequest,
+    pub slot_count: usize,
+    pub replies: ReplySender,
+    pub reservation: Reservation,
+}
+
+pub(super) struct CohortRunner {
+    pub state: Arc<RecordState>,
+    pub passes: PassQueue,
+    pub peers: CohortPeers,
+}
+
+impl CohortRunner {
+    pub async fn start_cohorts(self: Arc<Self>, mut receiver: mpsc::Receiver<NewMember>) -> Task {
+        let mut cohorts = JoinSet::new();
+        loop {
+            let mut members = Vec::new();
+            if receiver.recv_many(&mut members, MAX_NEW_MEMBER_COUNT).await == 0 {
+                return std::future::pending().await;
+            }
+            let mut by_slot_count = BTreeMap::<_, Vec<_>>::new();
+            for member in members {
+                by_slot_count
+                    .entry(member.slot_count)
+                    .or_default()
+                    .push(member);
+            }
+            for (slot_count, mut members) in by_slot_count {
+                while !members.is_empty() {
+                    let first_index = members
+                        .len()
+                        .saturating_sub(MAX_COHORT_SLOT_COUNT / slot_count);
+                    cohorts.spawn(
+                        self.clone()
+                            .run_cohort(members.split_off(first_index), slot_count),
+                    );
+                }
+            }
+            while let Some(result) = cohorts.try_join_next() {
+                result?;
+            }
+            sleep(self.state.epoch / STARTS_PER_EPOCH).await;
+        }
+    }
+
+    /// The slots stay reserved until the cohort ends, because its passes include the members that left.
+    async fn run_cohort(self: Arc<Self>, members: Vec<NewMember>, slot_count: usize) {
+        let (epoch, started_at) = (self.state.epoch, Instant::now());
+        let (requests, _reservations): (Vec<_>, Vec<_>) = (members.into_iter())
+            .map(|member| ((member.request, member.replies), member.reservation))
+            .unzip();
+        let (mut cohort, own_shares, peer_requests) = Cohort::new(requests, slot_count, epoch);
+        let peer_streams = (peer_requests.iter())
+            .map(|request| self.peers.open_stream(request).try_flatten_stream().boxed());
+        let sources = [self.passes.stream_answers(own_shares)]
+            .into_iter()
+            .chain(peer_streams);
+        // `None` stands for the end of a source's stream.
+        let mut messages = stream::select_all(sources.enumerate().map(|(index, source)| {
+            let source = source.map(Result::ok).chain(stream::iter([None]));
+            source.map(move |message| (index, message))
+        }));
+        while cohort.member_count() > 0 {
+            let check_count = match cohort.is_waiting_for_mint() {
+                true => MINT_CHECKS_PER_EPOCH,
+                false => TIMEOUT_CHECKS_PER_EPOCH,
+            };
+            let mut next = match timeout(epoch / check_count, messages.next()).await {
+                Ok(None) => return,
+                result => result.ok().flatten(),
+            };
+            // After a pause of this process, a peer's message must be seen before its timeout.
+            while let Some((source_index, message)) = next {
+                match message {
+                    Some(answer) => {
+                        cohort.accept_message(source_index, answer, started_at.elapsed())
+                    }
+                    None => cohort.fail_source(source_index),
+                }
+                next = messages.next().now_or_never().flatten();
+            }
+            cohort.send_replies(&self.state.read_ledger(), started_at.elapsed(), send_reply);
+        }
+    }
+}
+
+fn send_reply(sender: &ReplySender, reply: MemberReply) -> bool {
+    let reply = reply.map_err(|failure| ApiError::Unreachable {
+        detail: failure.to_string(),
+    });
+    sender
+        .try_send(reply.map(|reply| Payload::from_value(&reply)))
+        .is_ok()
+}

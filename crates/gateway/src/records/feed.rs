@@ -1,0 +1,78 @@
+//! Keeps the record tables and the checkpoints up with the ledger. No failure here stops the gateway.
+
+use std::sync::Arc;
+
+use shardnote_pir::operator::records::{SealedBatch, TableBuilder};
+use shardnote_protocol::chain::{ChainId, ShardId};
+use tokio::task::spawn_blocking;
+
+use super::{RecordState, Task};
+use crate::ledger::Ledger;
+
+/// A new builder starts this many seals before the newest. They end a tick, so that streams can start
+/// while the root is down.
+const REPLAYED_SEAL_COUNT: u64 = 8;
+/// No wallet waits for the tables of a chain's older blocks, so a feed that is further behind skips them.
+const MAX_BACKLOG_BLOCK_COUNT: u64 = 64;
+
+pub(super) async fn follow_seals(ledger: Arc<Ledger>, state: Arc<RecordState>) -> Task {
+    loop {
+        let mut builder = TableBuilder::new(ledger.genesis.timing.epoch_ms);
+        let tip_height = ledger.get_state(ChainId::Root).height();
+        for epoch in tip_height.saturating_sub(REPLAYED_SEAL_COUNT).max(1).. {
+            let seal = tokio::select! {
+                biased;
+                () = ledger.wait_for_height(ChainId::Root, epoch + MAX_BACKLOG_BLOCK_COUNT) => break,
+                seal = ledger.wait_for_seal(epoch) => seal,
+            };
+            let state = state.clone();
+            let append_seal = move || {
+                let batches = seal.batches.iter().map(|(decision, batch)| SealedBatch {
+                    decision,
+                    outputs: &batch.outputs,
+                    lookup_keys: &batch.lookup_keys,
+                    tree: (!batch.outputs.is_empty()).then(|| batch.tree()),
+                });
+                let (header, statuses) = (&seal.status.proof.header, &seal.status.shards);
+                if let Some(seal) = builder.append_seal(header, statuses, batches) {
+                    let mut recent = state.write_ledger();
+                    recent.append_seal(seal);
+                    let end = recent.get_table_end();
+                    drop(recent);
+                    (state.table_end)
+                        .send_if_modified(|old_end| std::mem::replace(old_end, end) != end);
+                }
+                builder
+            };
+            builder = spawn_blocking(append_seal).await?;
+        }
+    }
+}
+
+pub(super) async fn follow_shard(
+    ledger: Arc<Ledger>,
+    state: Arc<RecordState>,
+    shard: ShardId,
+) -> Task {
+    let chain = ChainId::Shard(shard);
+    let mut next_height = ledger
+        .get_state(chain)
+        .height()
+        .saturating_sub(REPLAYED_SEAL_COUNT)
+        .max(1);
+    loop {
+        ledger.wait_for_height(chain, next_height).await;
+        let tip_height = ledger.get_state(chain).height();
+        let heights =
+            next_height.max(tip_height.saturating_sub(MAX_BACKLOG_BLOCK_COUNT))..=tip_height;
+        let (ledger, state) = (ledger.clone(), state.clone());
+        let append_blocks = move || {
+            // After a block that cannot be read, streams start at the next one.
+            for proof in heights.flat_map(|height| ledger.read_header_proof(chain, height)) {
+                state.write_ledger().append_shard_block(proof);
+            }
+        };
+        spawn_blocking(append_blocks).await?;
+        next_height = tip_height + 1;
+    }
+}

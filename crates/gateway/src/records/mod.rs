@@ -1,0 +1,186 @@
+//! Serves waiting wallets with certified records, as their entry gateway or as a peer.
+//! `docs/records.md` describes the design.
+
+mod cohorts;
+mod feed;
+mod passes;
+mod peers;
+
+use std::convert::Infallible;
+use std::sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard};
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use shardnote_api::proto::{Payload, records_server};
+use shardnote_api::server::ConnectionQuota;
+use shardnote_api::service::{PayloadStream, decode_request, get_client_quota};
+use shardnote_api::{ApiError, ClientOptions};
+use shardnote_pir::operator::OperatorIdentity;
+use shardnote_pir::operator::records::RecentLedger;
+use shardnote_pir::{CohortRequest, MAX_SLOT_COUNT, RecordReply, RecordRequest};
+use shardnote_protocol::network::Network;
+use shardnote_protocol::operator::OperatorKey;
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+use tonic::{Request, Response, Status};
+
+use self::cohorts::{CohortRunner, NewMember};
+use self::passes::PassQueue;
+use self::peers::CohortPeers;
+use crate::GatewayError;
+use crate::ledger::Ledger;
+use crate::queue_share::{Reservation, SharedCapacity};
+use crate::tables::convert_error;
+
+/// The slots of all standing queries of this process. Their selections take 3,840 bytes each.
+const MAX_TOTAL_SLOT_COUNT: usize = 1 << 18;
+/// The requests that wait for the next cohort.
+const MAX_NEW_MEMBER_COUNT: usize = 8192;
+/// A stream ends if its wallet leaves this many replies unread.
+const MAX_UNSENT_REPLY_COUNT: usize = 16;
+
+type Task = Result<Infallible, GatewayError>;
+
+/// The recent tables and checkpoints.
+struct RecordState {
+    ledger: RwLock<RecentLedger>,
+    /// Changes with each seal that adds a table.
+    table_end: watch::Sender<u64>,
+    epoch: Duration,
+}
+
+pub struct RecordService {
+    state: Arc<RecordState>,
+    identity: Arc<OperatorIdentity>,
+    passes: PassQueue,
+    new_members: mpsc::Sender<NewMember>,
+    /// Each slot counts as one byte.
+    capacity: SharedCapacity,
+}
+
+impl RecordState {
+    fn read_ledger(&self) -> RwLockReadGuard<'_, RecentLedger> {
+        self.ledger.read().expect("no holder panics")
+    }
+
+    fn write_ledger(&self) -> RwLockWriteGuard<'_, RecentLedger> {
+        self.ledger.write().expect("no holder panics")
+    }
+}
+
+impl RecordService {
+    /// Adds the tasks that build the tables from `ledger` and answer the queries to `tasks`.
+    pub fn start(
+        network: &Network,
+        operator_key: &OperatorKey,
+        client_options: &ClientOptions,
+        ledger: &Arc<Ledger>,
+        tasks: &mut JoinSet<Task>,
+    ) -> Self {
+        let genesis = &network.genesis;
+        let state = Arc::new(RecordState {
+            ledger: RwLock::new(RecentLedger::new(genesis.timing.epoch_ms)),
+            table_end: watch::Sender::new(0),
+            epoch: Duration::from_millis(genesis.timing.epoch_ms),
+        });
+        tasks.spawn(feed::follow_seals(ledger.clone(), state.clone()));
+        for shard in genesis.list_shards() {
+            tasks.spawn(feed::follow_shard(ledger.clone(), state.clone(), shard));
+        }
+        let passes = PassQueue::start(state.clone(), tasks);
+        let runner = CohortRunner {
+            state: state.clone(),
+            passes: passes.clone(),
+            peers: CohortPeers::new(network, operator_key, client_options, state.epoch),
+        };
+        let (new_members, receiver) = mpsc::channel(MAX_NEW_MEMBER_COUNT);
+        tasks.spawn(Arc::new(runner).start_cohorts(receiver));
+        Self {
+            state,
+            identity: Arc::new(OperatorIdentity::new(*genesis.id(), operator_key.clone())),
+            passes,
+            new_members,
+            capacity: SharedCapacity::new(MAX_TOTAL_SLOT_COUNT),
+        }
+    }
+
+    /// Refuses new queries while the passes are late, so that the running ones stay on time.
+    fn reserve_slots(
+        &self,
+        quota: &ConnectionQuota,
+        slot_count: usize,
+    ) -> Result<Reservation, ApiError> {
+        let refuse = |detail| ApiError::Overloaded { detail };
+        if self.passes.is_late() {
+            return Err(refuse("the passes over the record tables are late".into()));
+        }
+        (self.capacity.reserve_bytes(quota.id(), slot_count)).ok_or_else(|| {
+            refuse(format!(
+                "the client's share of the {MAX_TOTAL_SLOT_COUNT} slots of standing queries is full"
+            ))
+        })
+    }
+}
+
+#[tonic::async_trait]
+impl records_server::Records for RecordService {
+    type FollowRecordsStream = PayloadStream;
+    type AnswerCohortStream = PayloadStream;
+
+    async fn follow_records(
+        &self,
+        request: Request<Payload>,
+    ) -> Result<Response<PayloadStream>, Status> {
+        let quota = get_client_quota(&request)?;
+        let request: RecordRequest = decode_request(request.get_ref())?;
+        let (shard, slot_count) = (request.shard, request.count_slots().map_err(convert_error)?);
+        let ledger = self.state.read_ledger();
+        if !ledger.is_ready(shard) {
+            let detail = format!("the gateway has no recent seal or no block of shard={shard}");
+            return Err(ApiError::NotFound { detail }.into());
+        }
+        if !ledger.can_start_stream(&request) {
+            let reply = Payload::from_value(&RecordReply::Expired);
+            return Ok(Response::new(stream::iter([Ok(reply)]).boxed()));
+        }
+        let (replies, mut receiver) = mpsc::channel(MAX_UNSENT_REPLY_COUNT);
+        let member = NewMember {
+            request,
+            slot_count,
+            replies,
+            reservation: self.reserve_slots(&quota, slot_count)?,
+        };
+        (self.new_members.try_send(member)).map_err(|_| ApiError::Overloaded {
+            detail: format!("{MAX_NEW_MEMBER_COUNT} standing queries are waiting to start"),
+        })?;
+        let replies = stream::poll_fn(move |context| receiver.poll_recv(context));
+        let replies = replies.map(|reply| Ok(reply?));
+        Ok(Response::new(replies.boxed()))
+    }
+
+    async fn answer_cohort(
+        &self,
+        request: Request<Payload>,
+    ) -> Result<Response<PayloadStream>, Status> {
+        let quota = get_client_quota(&request)?;
+        let request: CohortRequest = decode_request(request.get_ref())?;
+        let slot_count = request.count_slots().map_err(convert_error)?;
+        if quota.operator().is_none() && slot_count > MAX_SLOT_COUNT {
+            let detail = format!(
+                "slot_count={slot_count} is more than {MAX_SLOT_COUNT}, the limit of a client that is not an operator"
+            );
+            return Err(ApiError::Rejected { detail }.into());
+        }
+        let (reservation, identity) = (
+            self.reserve_slots(&quota, slot_count)?,
+            self.identity.clone(),
+        );
+        let open_cohort = move || identity.open_cohort(&request).map_err(convert_error);
+        let shares = quota.run_read(open_cohort).await?;
+        let messages = self.passes.stream_answers(shares).map(move |message| {
+            let _ = &reservation;
+            Ok(Payload::from_value(&message?))
+        });
+        Ok(Response::new(messages.boxed()))
+    }
+}

@@ -1,0 +1,163 @@
+//! The record service of several operators.
+
+use futures::StreamExt;
+use shardnote_api::{ApiError, ResponseStream};
+use shardnote_pir::messages::PeerFailure;
+use shardnote_pir::{
+    CohortRequest, Operators, Record, RecordQuery, RecordReader, RecordReply, RecordRequest,
+};
+use shardnote_protocol::tag::LookupKey;
+
+use crate::harness::*;
+use crate::operator_network::{DEFAULT_PEERS, OperatorNetwork, derive_operator_key};
+
+async fn create_reader(operators: &OperatorNetwork) -> RecordReader {
+    let checkpoint = wait_until(async || {
+        let checkpoint = operators.entry_gateway().client.get_checkpoint(SHARD).await;
+        let minted_count = operators.frontier().leaf_count();
+        (checkpoint.ok()).filter(|checkpoint| checkpoint.leaf_counts().receipt == minted_count)
+    });
+    let checkpoint = checkpoint.await;
+    let height = checkpoint.proof.header.height;
+    RecordReader::new(
+        SHARD,
+        height,
+        checkpoint.local_frontier,
+        checkpoint.receipt_frontier,
+    )
+}
+
+fn create_request(
+    operators: &OperatorNetwork,
+    reader: &RecordReader,
+    key: LookupKey,
+    peer_indexes: [usize; 3],
+) -> (RecordQuery, RecordRequest) {
+    let peers = Operators {
+        network_id: *operators.network.genesis.id(),
+        peer_keys: peer_indexes.map(|index| derive_operator_key(index).encryption_key().0),
+    };
+    (reader.create_request(vec![key], &peers, &mut rand::rng())).unwrap()
+}
+
+/// Returns the first reply that names a peer.
+async fn wait_for_peer_failure(mut replies: ResponseStream<RecordReply>) -> PeerFailure {
+    loop {
+        if let RecordReply::PeerFailed(failure) = replies.next().await.unwrap().unwrap() {
+            return failure;
+        }
+    }
+}
+
+/// Returns the records up to the root's newest leaf. A stalled test process can fail a stream.
+async fn read_records(
+    operators: &OperatorNetwork,
+    mut reader: RecordReader,
+    key: LookupKey,
+) -> Vec<Record> {
+    let (client, mut records) = (&operators.entry_gateway().client, Vec::new());
+    wait_until(async || {
+        let (query, request) = create_request(operators, &reader, key, DEFAULT_PEERS);
+        let mut replies = client.follow_records(&request).await.ok()?;
+        while reader.next_position() < operators.frontier().leaf_count() {
+            if let RecordReply::Update(update) = replies.next().await?.ok()? {
+                let progress = reader.accept_update(&query, *update, |checkpoint| {
+                    checkpoint.verify(&operators.network.genesis, SHARD).is_ok()
+                });
+                records.extend(progress.unwrap().records);
+            }
+        }
+        Some(())
+    })
+    .await;
+    records
+}
+
+#[tokio::test]
+async fn streams_the_certified_record_of_a_key_and_names_a_failed_peer() {
+    let mut operators = OperatorNetwork::start().await;
+    let readers = [
+        create_reader(&operators).await,
+        create_reader(&operators).await,
+    ];
+    operators.network.run_epochs(2);
+    let blocks = operators.network.ledger.chains[&SHARD_CHAIN].blocks.iter();
+    let transaction = blocks.flat_map(|block| block.body.transactions()).last();
+    let output = transaction.unwrap().effects.outputs[1].compact.clone();
+    let [paid_reader, unpaid_reader] = readers;
+    let (paid, unpaid) = tokio::join!(
+        read_records(
+            &operators,
+            paid_reader,
+            output.recover_lookup_key().unwrap()
+        ),
+        read_records(&operators, unpaid_reader, [7; 16]),
+    );
+    let commitments = Vec::from_iter(paid.iter().map(|record| record.output.commitment));
+    assert_eq!((commitments, unpaid.len()), (vec![output.commitment], 0));
+
+    // Operator 3 stops, 4 is silent, 5 is not listed, and 0 is the entry gateway itself.
+    let (reader, client) = (
+        create_reader(&operators).await,
+        operators.entry_gateway().client.clone(),
+    );
+    let mut streams = Vec::new();
+    for operator_index in [3, 4, 5, 0] {
+        let (_, request) = create_request(&operators, &reader, [7; 16], [operator_index, 1, 2]);
+        streams.push(client.follow_records(&request).await.unwrap());
+    }
+    operators.gateways[3] = None;
+    for replies in streams {
+        assert_eq!(wait_for_peer_failure(replies).await.peer_index, 0);
+    }
+}
+
+#[tokio::test]
+async fn refuses_malformed_queries() {
+    let operators = OperatorNetwork::start().await;
+    let (reader, client) = (
+        create_reader(&operators).await,
+        &operators.entry_gateway().client,
+    );
+    let (_, valid) = create_request(&operators, &reader, [7; 16], DEFAULT_PEERS);
+    let with_share = |explicit_share| RecordRequest {
+        explicit_share,
+        ..valid.clone()
+    };
+    let ahead = RecordRequest {
+        next_position: u64::MAX,
+        ..valid.clone()
+    };
+    for (request, expected) in [
+        (with_share(vec![0; 5]), "byte_count=5"),
+        (with_share(Vec::new()), "slot_count=0"),
+        (with_share(valid.explicit_share.repeat(9)), "slot_count=9"),
+        (ahead, "next_position="),
+    ] {
+        let error = client.follow_records(&request).await.err();
+        assert!(
+            matches!(&error, Some(ApiError::Rejected { detail }) if detail.contains(expected)),
+            "{error:?}"
+        );
+    }
+    for (positions, expected) in [
+        (vec![], "query_count=0"),
+        (vec![2, 1], "ascending"),
+        (vec![1; 9], "not an operator"),
+    ] {
+        let request = CohortRequest {
+            slot_count: 1,
+            queries: Vec::from_iter(
+                positions
+                    .into_iter()
+                    .map(|position| (position, valid.peers[0])),
+            ),
+        };
+        let call = client.stream_with_payload::<()>("/shardnote.v1.Records/AnswerCohort", &request);
+        let error = call.await.err();
+        assert!(
+            matches!(&error, Some(ApiError::Rejected { detail }) if detail.contains(expected)),
+            "{error:?}"
+        );
+    }
+}

@@ -1,0 +1,221 @@
+//! Rule LIGHT-8: waits for payments with a stream of certified records, and syncs at fixed times.
+//!
+//! Records only show payments early. They never read a head and never move the position of the next
+//! sync, which finds whatever they have missed.
+
+mod listener;
+mod slots;
+mod stream;
+
+use std::{
+    convert::Infallible,
+    pin::pin,
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
+
+use futures::future::{Either, pending, select};
+use shardnote_protocol::address::Address;
+use shardnote_wallet_core::{
+    error::Result,
+    platform::BoxFuture,
+    store::{Cursor, Store},
+};
+
+use self::{
+    listener::{Listener, Step},
+    slots::WaitTarget,
+};
+use crate::{
+    operators::TIMEOUT_EPOCH_COUNT,
+    state::{LightState, ReadPosition},
+    sync::Synchronizer,
+};
+
+/// A waiting wallet runs a complete sync at this interval. It bounds the delay of a payment that the
+/// records miss, and is independent of what they find.
+const SYNC_INTERVAL_EPOCH_COUNT: u32 = 30;
+
+/// The checkpoints after which a stream of records needs no sync. Clones share them.
+#[derive(Clone, Default)]
+pub(crate) struct WaitOrigins(Arc<Mutex<Origins>>);
+
+#[derive(Default)]
+struct Origins {
+    /// The start and the checkpoint of this process's last complete sync.
+    sync: Option<(Duration, Cursor)>,
+    /// The last request that this process has issued, until a wait takes it.
+    request: Option<(Address, Cursor)>,
+}
+
+/// What consecutive polls share.
+pub(crate) struct Waiter {
+    synchronizer: Synchronizer,
+    origins: WaitOrigins,
+    listener: Option<Listener>,
+    /// The periodic sync. It runs only during polls, so that no record waits for its end.
+    sync: Option<BoxFuture<'static, Result<()>>>,
+    /// When the next periodic sync starts, unless another sync postpones it.
+    sync_due_at: Duration,
+    /// A poll that reads no stream starts no earlier.
+    next_poll_at: Duration,
+    last_poll_end: Duration,
+    last_success_at: Duration,
+}
+
+impl WaitOrigins {
+    /// Runs a complete sync with its fence.
+    pub async fn run_sync(&self, synchronizer: &Synchronizer) -> Result<()> {
+        let context = &synchronizer.pool.context;
+        let started_at = context.clock.monotonic_time();
+        context
+            .sync_with_fence(synchronizer.sync_completely())
+            .await?;
+        let cursor = context.read_cursor().await?;
+        self.lock_origins().sync = Some((started_at, cursor));
+        Ok(())
+    }
+
+    /// Records that no block up to the cursor of `store` has paid the new request with `address`.
+    pub fn record_request(&self, store: &Store, address: Address) -> Result<()> {
+        self.lock_origins().request = Some((address, store.read_cursor()?));
+        Ok(())
+    }
+
+    fn get_sync_start(&self) -> Option<Duration> {
+        self.lock_origins().sync.as_ref().map(|&(time, _)| time)
+    }
+
+    fn lock_origins(&self) -> MutexGuard<'_, Origins> {
+        self.0.lock().expect("no holder panics")
+    }
+}
+
+impl Waiter {
+    pub fn new(synchronizer: Synchronizer, origins: WaitOrigins) -> Self {
+        Self {
+            synchronizer,
+            origins,
+            listener: None,
+            sync: None,
+            sync_due_at: Duration::ZERO,
+            next_poll_at: Duration::ZERO,
+            last_poll_end: Duration::ZERO,
+            last_success_at: Duration::ZERO,
+        }
+    }
+
+    /// Tells whether a poll has succeeded after `time`.
+    pub fn has_succeeded_since(&self, time: Duration) -> bool {
+        self.last_success_at > time
+    }
+
+    /// Ends the stream and the periodic sync.
+    pub fn pause(&mut self) {
+        self.sync = None;
+        self.listener.iter_mut().for_each(Listener::close_stream);
+    }
+
+    /// Stores the next update for the request with `address`, or for any. Returns after about an epoch
+    /// without one. Where records would leave a gap, it runs a complete sync instead.
+    pub async fn poll_payments(&mut self, address: Option<Address>) -> Result<()> {
+        let context = self.synchronizer.pool.context.clone();
+        if context.clock.measure_since(self.last_poll_end)
+            > context.get_epoch_duration(TIMEOUT_EPOCH_COUNT)
+        {
+            self.pause();
+        }
+        let result = self.receive_or_sync(address).await;
+        self.last_poll_end = context.clock.monotonic_time();
+        result.inspect(|()| self.last_success_at = self.last_poll_end)
+    }
+
+    async fn receive_or_sync(&mut self, address: Option<Address>) -> Result<()> {
+        let context = self.synchronizer.pool.context.clone();
+        let position = context.read_store(|store| Ok(LightState::read(store)?.position));
+        if matches!(position.await?, ReadPosition::Tables(_)) {
+            self.select_listener(address);
+            if self.receive_update().await? {
+                return Ok(());
+            }
+        }
+        (self.listener, self.sync) = (None, None);
+        self.origins.lock_origins().sync = None;
+        context.clock.sleep_until(self.next_poll_at).await;
+        self.next_poll_at = context.clock.monotonic_time() + context.get_epoch_duration(1);
+        self.origins.run_sync(&self.synchronizer).await
+    }
+
+    /// Keeps the listener if it waits for `address`. A new one starts at the request's issuing, or else
+    /// at the last sync.
+    fn select_listener(&mut self, address: Option<Address>) {
+        let (pool, mut origins) = (&self.synchronizer.pool, self.origins.lock_origins());
+        if (self.listener.as_ref())
+            .is_some_and(|listener| listener.target.address() == address.as_ref())
+        {
+            return;
+        }
+        let new_request = (origins.request).take_if(|(other, _)| Some(&*other) == address.as_ref());
+        let (target, (started_at, cursor)) = match (new_request, origins.sync.clone()) {
+            (Some((address, cursor)), _) => {
+                let now = pool.context.clock.monotonic_time();
+                (WaitTarget::NewRequest(address), (now, cursor))
+            }
+            (None, Some(sync)) => (
+                address.map_or(WaitTarget::Wallet, WaitTarget::Request),
+                sync,
+            ),
+            (None, None) => return self.listener = None,
+        };
+        self.sync_due_at = started_at + pool.context.get_epoch_duration(SYNC_INTERVAL_EPOCH_COUNT);
+        self.listener = Some(Listener::new(pool, target, cursor));
+    }
+
+    /// Returns false if there is no listener, or if it has missed a table.
+    async fn receive_update(&mut self) -> Result<bool> {
+        let (pool, Some(listener)) = (&self.synchronizer.pool, &mut self.listener) else {
+            return Ok(false);
+        };
+        let (context, called_at) = (&pool.context, pool.context.clock.monotonic_time());
+        let interval = context.get_epoch_duration(SYNC_INTERVAL_EPOCH_COUNT);
+        let last_sync_start = self.origins.get_sync_start();
+        if let Some(start) = last_sync_start {
+            self.sync_due_at = self.sync_due_at.max(start + interval);
+        }
+        let receive = async {
+            loop {
+                match listener.receive_event(pool).await? {
+                    Step::Gap => return Ok(false),
+                    // Before its first sync, the process knows nothing about its other requests.
+                    Step::Stored { height } if last_sync_start.is_some() => {
+                        (context.fences()).record_check(height, context.clock.monotonic_time());
+                        return Ok(true);
+                    }
+                    Step::Idle
+                        if context.clock.measure_since(called_at)
+                            < context.get_epoch_duration(1) => {}
+                    _ => return Ok(true),
+                }
+            }
+        };
+        let (synchronizer, origins) = (&self.synchronizer, &self.origins);
+        let (sync, due_at, mut sync_result) = (&mut self.sync, &mut self.sync_due_at, Ok(()));
+        let run_sync = async {
+            if sync.is_none() {
+                context.clock.sleep_until(*due_at).await;
+            }
+            let (synchronizer, origins) = (synchronizer.clone(), origins.clone());
+            let start_sync = || -> BoxFuture<'static, _> {
+                Box::pin(async move { origins.run_sync(&synchronizer).await })
+            };
+            sync_result = sync.get_or_insert_with(start_sync).await;
+            // A failed sync is repeated soon, and the records continue meanwhile.
+            (*sync, *due_at) = (None, context.clock.monotonic_time() + pool.timeout());
+            pending::<Infallible>().await
+        };
+        let result = match select(pin!(receive), pin!(run_sync)).await {
+            Either::Left((result, _)) => result,
+        };
+        sync_result.and(result)
+    }
+}

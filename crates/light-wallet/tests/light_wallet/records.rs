@@ -1,0 +1,201 @@
+//! Rules RECORD-3 to RECORD-6: a wait shows a payment from its record alone, also while operators fail.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use shardnote_protocol::{
+    chain::{ChainId, ShardId},
+    request::{PaymentUri, RequestKind::Invoice},
+};
+use shardnote_wallet_core::{Outcome, PaymentStatus::Settled, RequestEntry};
+use tokio::time::Instant;
+
+use crate::{
+    gateway::Fault,
+    harness::{Device, EPOCH, FEE, HOME_SHARD, REMOTE_SHARD, World},
+};
+
+/// Issues an invoice, and watches it for `epoch_count` epochs. After 4 epochs it calls `pay` with the
+/// invoice and the index of the entry gateway. Returns the time from that call until `paid`.
+async fn watch_new_invoice(
+    phone: &Device,
+    epoch_count: u32,
+    pay: impl FnOnce(&PaymentUri, usize),
+) -> Option<Duration> {
+    let (entry, invoice) = phone.issue_entry(Invoice, None).await.unwrap();
+    let entry_index = phone.world.take_calls().last().unwrap().operator_index;
+    let mut shown_at = None;
+    let record_payment = |entry: &RequestEntry| {
+        if entry.outcome == Some(Outcome::Paid) {
+            shown_at.get_or_insert(Instant::now());
+        }
+    };
+    let watch = phone.watch_request(
+        entry.id.parse().unwrap(),
+        epoch_count * EPOCH,
+        record_payment,
+    );
+    let pay_later = async {
+        phone.world.wait_for_epochs(4).await;
+        pay(&invoice, entry_index);
+        Instant::now()
+    };
+    let (result, paid_at) = tokio::join!(watch, pay_later);
+    assert_eq!(
+        result.unwrap().payment_count,
+        usize::from(shown_at.is_some())
+    );
+    Some(shown_at? - paid_at)
+}
+
+fn pay_amid_traffic(world: &World, shard: ShardId, invoice: &PaymentUri) {
+    world.save_traffic(21);
+    world.save_income(shard, invoice, 50);
+    world.save_traffic(5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_invoice_is_paid_and_spendable_without_a_sync() {
+    for shard in [REMOTE_SHARD, HOME_SHARD] {
+        let world = World::start().await;
+        let phone = world.create_wallet().await;
+        let delay = watch_new_invoice(&phone, 30, |invoice, _| {
+            pay_amid_traffic(&world, shard, invoice)
+        });
+        assert!(delay.await.unwrap() < EPOCH * 11 / 10);
+        assert_eq!(
+            phone.pay_member("all", REMOTE_SHARD, 50 - FEE).await,
+            Settled
+        );
+        let mut methods = Vec::from_iter(world.take_calls().iter().map(|call| call.method));
+        methods.retain(|method| !["GetFence", "GetSpendContext"].contains(method));
+        assert_eq!(methods, ["FollowRecords", "SubmitAndFollow"]);
+        assert_eq!(phone.sync_and_verify().await, 0);
+        phone.verify_restore(0).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn wait_survives_the_failure_of_each_operator() {
+    let faults = [
+        Fault::Unreachable,
+        Fault::Silent,
+        Fault::CorruptAnswers,
+        Fault::OtherTables,
+    ];
+    for (fault, offset) in faults
+        .into_iter()
+        .flat_map(|fault| (0..5).map(move |offset| (fault, offset)))
+    {
+        let world = World::start().await;
+        let phone = world.create_wallet().await;
+        let delay = watch_new_invoice(&phone, 7, |invoice, entry_index| {
+            world.set_fault((entry_index + offset) % 5, Some(fault));
+            world.save_income(REMOTE_SHARD, invoice, 50);
+        });
+        let delay = delay.await;
+        assert!(
+            delay.is_some_and(|delay| delay < 2 * EPOCH),
+            "{fault:?} offset={offset} {delay:?}"
+        );
+        let calls = world.take_calls();
+        assert!(calls.iter().all(|call| call.method != "GetManifest"));
+        let gateways = BTreeSet::from_iter(calls.iter().map(|call| call.operator_index));
+        assert_eq!(gateways.len() > 1, offset == 0, "{fault:?} offset={offset}");
+    }
+}
+
+/// The wallet cannot notice a corrupt record, because one of another key looks the same.
+#[tokio::test(start_paused = true)]
+async fn lying_entry_gateway_only_delays_a_payment() {
+    for (fault, expected_epochs) in [
+        (Fault::WithholdAnswers, 3..8),
+        (Fault::Stale { height: 0 }, 3..8),
+        (Fault::CorruptRecords, 25..28),
+    ] {
+        let world = World::start().await;
+        let phone = world.create_wallet().await;
+        let delay = watch_new_invoice(&phone, 35, |invoice, entry_index| {
+            let height = world.home_height();
+            let is_stale = matches!(fault, Fault::Stale { .. });
+            world.set_fault(
+                entry_index,
+                Some(if is_stale {
+                    Fault::Stale { height }
+                } else {
+                    fault
+                }),
+            );
+            world.save_income(REMOTE_SHARD, invoice, 50);
+        });
+        let delay = delay.await.unwrap();
+        assert!(
+            expected_epochs.contains(&delay.as_secs()),
+            "{fault:?} {delay:?}"
+        );
+        assert_eq!(phone.sync_and_verify().await, 50);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn refunded_record_does_not_pay_an_invoice() {
+    let world = World::start().await;
+    let phone = world.create_wallet().await;
+    world.start_refunds(HOME_SHARD).await;
+    let reconnect_shard = async {
+        world.wait_for_epochs(7).await;
+        world.cut_off_chains(&[]);
+    };
+    let watch = watch_new_invoice(&phone, 15, |invoice, _| {
+        world.save_income(REMOTE_SHARD, invoice, 50)
+    });
+    assert_eq!(tokio::join!(watch, reconnect_shard).0, None);
+    assert_eq!(phone.sync_and_verify().await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn same_shard_payment_is_shown_while_the_root_is_down() {
+    let world = World::start().await;
+    let phone = world.create_wallet().await;
+    world.cut_off_chains(&[ChainId::Root]);
+    let delay = watch_new_invoice(&phone, 10, |invoice, _| {
+        world.save_income(HOME_SHARD, invoice, 50)
+    });
+    assert!(delay.await.unwrap() < 2 * EPOCH);
+    assert_eq!(phone.pay_member("all", HOME_SHARD, 50 - FEE).await, Settled);
+}
+
+#[tokio::test(start_paused = true)]
+async fn wait_across_midnight_looks_up_the_new_day() {
+    let world = World::start().await;
+    world.skip_to_midnight(1, -2);
+    let phone = world.create_wallet().await;
+    let day = world.day();
+    let delay = watch_new_invoice(&phone, 10, |invoice, _| {
+        assert_eq!(world.day(), day + 1);
+        world.save_income(REMOTE_SHARD, invoice, 50);
+    });
+    assert!(delay.await.unwrap() < EPOCH * 11 / 10);
+}
+
+/// Each payment of the other process moves the stored checkpoint.
+#[tokio::test(start_paused = true)]
+async fn record_is_spendable_while_another_process_pays() {
+    let world = World::start().await;
+    let phone = world.create_funded_wallet(100).await;
+    let pay_members = async {
+        let process = phone.open_again();
+        for id in ["a", "b", "c", "d"] {
+            world.save_traffic(6);
+            assert_eq!(process.pay_member(id, REMOTE_SHARD, 10).await, Settled);
+        }
+    };
+    let watch = watch_new_invoice(&phone, 12, |invoice, _| {
+        pay_amid_traffic(&world, REMOTE_SHARD, invoice)
+    });
+    assert!(tokio::join!(watch, pay_members).0.unwrap() < 2 * EPOCH);
+    let balance = 150 - 4 * (10 + FEE);
+    assert_eq!(
+        phone.pay_member("all", HOME_SHARD, balance - FEE).await,
+        Settled
+    );
+}

@@ -1,0 +1,327 @@
+//! An entry gateway's state for standing queries that start together.
+//!
+//! A *cohort* has one stream of answers from each *source*: the entry gateway itself, and each
+//! operator that one of its *members* has named as a peer. So operators exchange one message for
+//! each table, not one for each wallet. A source that fails affects only the members that named it.
+
+use std::{collections::VecDeque, time::Duration};
+
+use shardnote_protocol::chain::ShardId;
+
+use super::{
+    recent::{CheckpointId, RecentLedger},
+    shares::CohortShares,
+};
+use crate::{
+    messages::{PEER_COUNT, PeerFailure},
+    records::{
+        format::TableHeader,
+        messages::{CohortRequest, RecordReply, RecordRequest, TableAnswer},
+    },
+    table::xor_into,
+};
+
+/// The index of the entry gateway among the sources. The peers follow it.
+pub const OWN_SOURCE_INDEX: usize = 0;
+/// Rule RECORD-5: a peer fails if it is silent for this percentage of an epoch.
+const SILENCE_EPOCH_PERCENTAGE: u32 = 125;
+/// Rule RECORD-5: a source fails if it lacks a table that others have had for this percentage of an epoch.
+const LAG_EPOCH_PERCENTAGE: u32 = 150;
+/// A member gets a message after at most this percentage of an epoch. It exceeds a tick under load.
+const HEARTBEAT_EPOCH_PERCENTAGE: u32 = 60;
+/// The most answers that a source is ahead of a member, and that wait for a member's shard.
+const MAX_QUEUED_ANSWER_COUNT: usize = 128;
+
+/// The entry gateway itself cannot serve a standing query.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("RECORD-5: the gateway is behind the other operators, or reaches none of them")]
+pub struct EntryFailure;
+
+/// A message for one member.
+pub type MemberReply = Result<RecordReply, EntryFailure>;
+
+#[derive(Default)]
+struct Source {
+    /// The first position of each of its queries.
+    positions: Vec<u64>,
+    /// Consecutive answers, each with its arrival time.
+    answers: VecDeque<(TableAnswer, Duration)>,
+    /// `None` until the stream has started, which can take a new connection.
+    last_message_at: Option<Duration>,
+    has_failed: bool,
+}
+
+struct Member<T> {
+    recipient: T,
+    shard: ShardId,
+    /// For the entry gateway and each peer: the source, and the member's index among its queries.
+    shares: [(usize, usize); 1 + PEER_COUNT],
+    /// The last checkpoint that the wallet has been sent.
+    checkpoint: CheckpointId,
+    /// A leaf of the first table whose answers are not combined.
+    next_position: u64,
+    /// The combined answers whose leaves the shard has not minted.
+    unminted_answers: VecDeque<TableAnswer>,
+    /// `None` before the first reply.
+    last_reply_at: Option<Duration>,
+}
+
+/// Combines the answers for its members, each of which has a recipient of type `T`. Times count from
+/// its creation.
+pub struct Cohort<T> {
+    epoch: Duration,
+    slot_count: usize,
+    sources: Vec<Source>,
+    members: Vec<Member<T>>,
+}
+
+impl<T> Cohort<T> {
+    /// `requests` must have `slot_count` slots each. Also returns the shares of the entry gateway, and
+    /// the request for each further source.
+    pub fn new(
+        mut requests: Vec<(RecordRequest, T)>,
+        slot_count: usize,
+        epoch: Duration,
+    ) -> (Self, CohortShares, Vec<CohortRequest>) {
+        requests.sort_by_key(|(request, _)| request.next_position);
+        let (mut members, mut explicit_shares) = (Vec::new(), Vec::new());
+        let mut peer_requests = Vec::<CohortRequest>::new();
+        for (request, recipient) in requests {
+            let mut shares = [(OWN_SOURCE_INDEX, members.len()); _];
+            for (share, key) in shares[1..].iter_mut().zip(request.peers) {
+                let index = (peer_requests.iter())
+                    .position(|other| other.queries[0].1.operator_key == key.operator_key)
+                    .unwrap_or(peer_requests.len());
+                if index == peer_requests.len() {
+                    peer_requests.push(CohortRequest {
+                        slot_count: slot_count as u8,
+                        queries: Vec::new(),
+                    });
+                }
+                let queries = &mut peer_requests[index].queries;
+                *share = (1 + index, queries.len());
+                queries.push((request.next_position, key));
+            }
+            explicit_shares.push((request.next_position, request.explicit_share));
+            members.push(Member {
+                recipient,
+                shard: request.shard,
+                shares,
+                checkpoint: CheckpointId {
+                    height: request.height,
+                    counts: request.counts,
+                },
+                next_position: request.next_position,
+                unminted_answers: VecDeque::new(),
+                last_reply_at: None,
+            });
+        }
+        let own_positions = Vec::from_iter(members.iter().map(|member| member.next_position));
+        let peer_positions = (peer_requests.iter())
+            .map(|request| Vec::from_iter(request.queries.iter().map(|(position, _)| *position)));
+        let sources = [own_positions].into_iter().chain(peer_positions);
+        let cohort = Self {
+            epoch,
+            slot_count,
+            sources: Vec::from_iter(sources.map(|positions| Source {
+                positions,
+                ..Source::default()
+            })),
+            members,
+        };
+        let shares = CohortShares::from_explicit_shares(slot_count, explicit_shares);
+        (cohort, shares, peer_requests)
+    }
+
+    pub fn member_count(&self) -> usize {
+        self.members.len()
+    }
+
+    /// Tells whether a reply can become due with a block of a shard.
+    pub fn is_waiting_for_mint(&self) -> bool {
+        (self.members.iter()).any(|member| !member.unminted_answers.is_empty())
+    }
+
+    /// Records one message of a source. One without an answer is a heartbeat.
+    pub fn accept_message(
+        &mut self,
+        source_index: usize,
+        answer: Option<TableAnswer>,
+        now: Duration,
+    ) {
+        let source = &mut self.sources[source_index];
+        source.last_message_at = Some(now);
+        let Some(answer) = answer else { return };
+        let header = &answer.header;
+        let query_count = (source.positions).partition_point(|&first| first < header.end_position);
+        source.has_failed |= source.answers.len() == MAX_QUEUED_ANSWER_COUNT
+            || !header.is_valid()
+            || answer.bytes.len() != query_count * header.get_answer_size(self.slot_count);
+        if !source.has_failed {
+            source.answers.push_back((answer, now));
+        }
+    }
+
+    /// Records that the stream of a source has ended.
+    pub fn fail_source(&mut self, source_index: usize) {
+        self.sources[source_index].has_failed = true;
+    }
+
+    /// Passes each reply that is due to `send`, and removes a member after its last reply or once
+    /// `send` returns false.
+    pub fn send_replies(
+        &mut self,
+        ledger: &RecentLedger,
+        now: Duration,
+        mut send: impl FnMut(&T, MemberReply) -> bool,
+    ) {
+        self.members.retain_mut(|member| {
+            let sources = member.shares.map(|(index, _)| &self.sources[index]);
+            let failure = member.combine_answers(sources, self.slot_count, self.epoch, now);
+            // The first reply tells the wallet that all 4 operators have started.
+            let has_started = member.last_reply_at.is_some()
+                || failure.is_none()
+                    && sources
+                        .iter()
+                        .all(|source| source.last_message_at.is_some());
+            let reply = has_started
+                .then(|| member.take_reply(ledger, self.epoch, now))
+                .flatten();
+            (reply.map(Ok).into_iter().chain(failure)).all(|reply| {
+                let has_successor =
+                    matches!(reply, Ok(RecordReply::Heartbeat | RecordReply::Update(_)));
+                send(&member.recipient, reply) && has_successor
+            })
+        });
+        let positions = self.members.iter().map(|member| member.next_position);
+        let min_position = positions.min().unwrap_or(u64::MAX);
+        for source in &mut self.sources {
+            (source.answers).retain(|(answer, _)| answer.header.end_position > min_position);
+        }
+    }
+}
+
+impl Source {
+    fn find_answer(&self, position: u64) -> Option<&(TableAnswer, Duration)> {
+        (self.answers.iter()).find(|(answer, _)| answer.header.end_position > position)
+    }
+}
+
+impl<T> Member<T> {
+    /// Combines each table that all `sources` have answered. Returns the failure that ends the stream.
+    fn combine_answers(
+        &mut self,
+        sources: [&Source; 1 + PEER_COUNT],
+        slot_count: usize,
+        epoch: Duration,
+        now: Duration,
+    ) -> Option<MemberReply> {
+        loop {
+            let entries = sources.map(|source| source.find_answer(self.next_position));
+            let [
+                Some((own, _)),
+                Some((first, _)),
+                Some((second, _)),
+                Some((third, _)),
+            ] = entries
+            else {
+                let arrival_times = entries.map(|entry| entry.map(|&(_, time)| time));
+                return find_failure(sources, arrival_times, epoch, now);
+            };
+            if self.unminted_answers.len() == MAX_QUEUED_ANSWER_COUNT {
+                return Some(Ok(RecordReply::Expired));
+            }
+            let (header, peers) = (own.header, [first, second, third]);
+            if let Some(reply) = find_other_table(&header, peers.map(|answer| &answer.header)) {
+                return Some(reply);
+            }
+            let size = header.get_answer_size(slot_count);
+            let mut bytes = own.bytes[self.shares[0].1 * size..][..size].to_vec();
+            for (answer, (_, query_index)) in peers.into_iter().zip(&self.shares[1..]) {
+                xor_into(&mut bytes, &answer.bytes[query_index * size..][..size]);
+            }
+            self.next_position = header.end_position;
+            (self.unminted_answers).push_back(TableAnswer { header, bytes });
+        }
+    }
+
+    /// Rule RECORD-4: an update is due once the shard has minted a table, or after a pause.
+    fn take_reply(
+        &mut self,
+        ledger: &RecentLedger,
+        epoch: Duration,
+        now: Duration,
+    ) -> Option<RecordReply> {
+        let is_overdue = (self.last_reply_at)
+            .is_none_or(|time| now >= time + epoch * HEARTBEAT_EPOCH_PERCENTAGE / 100);
+        if !is_overdue && self.unminted_answers.is_empty() {
+            return None;
+        }
+        let old = self.checkpoint;
+        let checkpoint = ledger.find_checkpoint(self.shard).filter(|new| {
+            new.height >= old.height
+                && new.counts.local >= old.counts.local
+                && new.counts.receipt >= old.counts.receipt
+        });
+        let minted_count = checkpoint.map_or(0, |checkpoint| {
+            (self.unminted_answers)
+                .partition_point(|answer| answer.header.end_position <= checkpoint.counts.receipt)
+        });
+        if !is_overdue && minted_count == 0 {
+            return None;
+        }
+        self.last_reply_at = Some(now);
+        let Some(checkpoint) = checkpoint.filter(|new| *new != old || minted_count > 0) else {
+            return Some(RecordReply::Heartbeat);
+        };
+        let Some(mut update) = ledger.build_update(self.shard, old.counts) else {
+            return Some(RecordReply::Expired);
+        };
+        update.answers = self.unminted_answers.drain(..minted_count).collect();
+        self.checkpoint = checkpoint;
+        Some(RecordReply::Update(Box::new(update)))
+    }
+}
+
+fn blame_peer(peer_index: usize) -> MemberReply {
+    Ok(RecordReply::PeerFailed(PeerFailure {
+        peer_index: peer_index as u8,
+    }))
+}
+
+/// Returns the failure of the operator whose table differs from the others'.
+fn find_other_table(own: &TableHeader, peers: [&TableHeader; PEER_COUNT]) -> Option<MemberReply> {
+    let peer_index = peers.iter().position(|header| *header != own)?;
+    Some(match peers.contains(&own) {
+        true => blame_peer(peer_index),
+        false => Err(EntryFailure),
+    })
+}
+
+/// Rule RECORD-5: tells which of a member's `sources` has failed to deliver its next table.
+fn find_failure(
+    sources: [&Source; 1 + PEER_COUNT],
+    arrival_times: [Option<Duration>; 1 + PEER_COUNT],
+    epoch: Duration,
+    now: Duration,
+) -> Option<MemberReply> {
+    let ([own, peers @ ..], [own_time, peer_times @ ..]) = (sources, arrival_times);
+    let is_overdue = |time: &Duration| now >= *time + epoch * LAG_EPOCH_PERCENTAGE / 100;
+    // One peer alone may be lying about a new table.
+    let is_behind = peer_times.into_iter().flatten().filter(is_overdue).count() > 1;
+    if own_time.is_none() && (own.has_failed || is_behind) {
+        return Some(Err(EntryFailure));
+    }
+    let is_silent = |peer: &Source, percentage: u32| {
+        peer.has_failed
+            || now >= peer.last_message_at.unwrap_or_default() + epoch * percentage / 100
+    };
+    let peer_index = peers.iter().zip(peer_times).position(|(peer, time)| {
+        let is_late = own_time.as_ref().is_some_and(is_overdue);
+        time.is_none() && (is_silent(peer, SILENCE_EPOCH_PERCENTAGE) || is_late)
+    })?;
+    if (peers.iter()).all(|peer| is_silent(peer, HEARTBEAT_EPOCH_PERCENTAGE)) {
+        return Some(Err(EntryFailure));
+    }
+    Some(blame_peer(peer_index))
+}

@@ -1,0 +1,23 @@
+//! The operators' side of certified records, without I/O or a clock.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `ticks`, `table` | Group seals into ticks, and build the tables of each |
+//! | `nodes`, `recent` | Keep the recent tables, tree nodes and shard headers |
+//! | `shares` | Answer many standing queries in one pass over a table |
+//! | `cohort` | Combine the 4 answers of each query, and decide when its wallet gets what |
+
+mod cohort;
+mod nodes;
+mod recent;
+mod shares;
+mod table;
+mod ticks;
+
+pub use self::{
+    cohort::{Cohort, EntryFailure, MemberReply, OWN_SOURCE_INDEX},
+    recent::RecentLedger,
+    shares::{CohortShares, MAX_COHORT_SLOT_COUNT, answer_cohorts},
+    table::RecordTable,
+    ticks::{PreparedSeal, SealedBatch, TableBuilder},
+};

@@ -1,0 +1,238 @@
+//! The recent tables, and what an entry gateway needs to extend a wallet's checkpoint.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use shardnote_protocol::{
+    certificate::HeaderProof,
+    chain::ShardId,
+    header::{ShardStatus, ShardSummary},
+    spend_context::{LeafCounts, MAX_MINT_LAG_EPOCH_COUNT},
+};
+
+use super::{nodes::RecentNodes, table::RecordTable, ticks::PreparedSeal};
+use crate::{
+    operator::{Result, TableError},
+    records::messages::{RecordRequest, RecordUpdate},
+};
+
+/// 6 s at the peak, which exceeds a wallet's failover.
+const MAX_TABLE_BYTE_COUNT: usize = 288 << 20;
+const MAX_TABLE_COUNT: usize = 128;
+/// An entry gateway starts a stream only within the newest tables, this percentage of the limits. Its
+/// peers may be ahead of it.
+const ENTRY_PERCENTAGE: usize = 80;
+const MAX_RECEIPT_LEAF_COUNT: u64 = 1 << 16;
+const MAX_LOCAL_LEAF_COUNT: u64 = 1 << 12;
+/// The blocks of a shard that wait for the seal that they have minted.
+const MAX_WAITING_BLOCK_COUNT: usize = 64;
+const MAX_STATUS_SEAL_COUNT: usize = 64;
+
+/// The state of one serving process.
+pub struct RecentLedger {
+    epoch_ms: u64,
+    /// `None` before the first seal.
+    receipt_nodes: Option<RecentNodes>,
+    /// Consecutive, the first from `first_table_position`.
+    tables: VecDeque<Arc<RecordTable>>,
+    first_table_position: u64,
+    /// By epoch.
+    statuses: BTreeMap<u64, Vec<ShardStatus>>,
+    shards: BTreeMap<ShardId, RecentShard>,
+}
+
+struct RecentShard {
+    local_nodes: RecentNodes,
+    /// The newest block whose minted leaves are known, if there is one, and those after it.
+    blocks: VecDeque<(HeaderProof, ShardSummary)>,
+}
+
+/// A checkpoint that a wallet has or can be sent.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct CheckpointId {
+    pub height: u64,
+    pub counts: LeafCounts,
+}
+
+impl RecentLedger {
+    pub fn new(epoch_ms: u64) -> Self {
+        Self {
+            epoch_ms,
+            receipt_nodes: None,
+            tables: VecDeque::new(),
+            first_table_position: 0,
+            statuses: BTreeMap::new(),
+            shards: BTreeMap::new(),
+        }
+    }
+
+    /// Appends `seal`. If it is that of a new builder, the earlier tables are dropped.
+    pub fn append_seal(&mut self, seal: PreparedSeal) {
+        let nodes = match &mut self.receipt_nodes {
+            Some(nodes) if !seal.is_first && nodes.positions().end == seal.first_position => nodes,
+            nodes => {
+                (self.tables, self.first_table_position) = (VecDeque::new(), seal.first_position);
+                nodes.insert(RecentNodes::new(
+                    seal.first_position,
+                    MAX_RECEIPT_LEAF_COUNT,
+                ))
+            }
+        };
+        (seal.leaf_hashes.into_iter()).for_each(|leaf_hash| nodes.append_leaf(leaf_hash));
+        self.tables.extend(seal.tables.into_iter().map(Arc::new));
+        for _ in self.count_newest_tables(100)..self.tables.len() {
+            self.first_table_position = self.tables[0].end_position();
+            self.tables.pop_front();
+        }
+        self.statuses.insert(seal.epoch, seal.statuses);
+        if self.statuses.len() > MAX_STATUS_SEAL_COUNT {
+            self.statuses.pop_first();
+        }
+    }
+
+    /// Appends a block of a shard. After a gap in its batches, streams start only from this block.
+    pub fn append_shard_block(&mut self, proof: HeaderProof) {
+        let Some((shard, &summary)) = proof.header.shard_summary() else {
+            return;
+        };
+        let leaf_count = self.get_leaf_count();
+        let batch = proof.header.batch_header();
+        let first_position = batch.map_or(summary.batch_count, |batch| batch.index);
+        let create_shard = || RecentShard {
+            local_nodes: RecentNodes::new(first_position, MAX_LOCAL_LEAF_COUNT),
+            blocks: VecDeque::new(),
+        };
+        let recent = self.shards.entry(shard).or_insert_with(create_shard);
+        if recent.local_nodes.positions().end != first_position {
+            *recent = create_shard();
+        }
+        if let Some(batch) = batch {
+            (recent.local_nodes).append_leaf(batch.local_leaf().compute_hash());
+        }
+        let blocks = &mut recent.blocks;
+        blocks.push_back((proof, summary));
+        while (blocks.get(1)).is_some_and(|(_, next)| next.minted_seal.leaf_count <= leaf_count) {
+            blocks.pop_front();
+        }
+        if blocks.len() > MAX_WAITING_BLOCK_COUNT {
+            blocks.remove(1);
+        }
+    }
+
+    /// Returns the position after the newest table.
+    pub fn get_table_end(&self) -> u64 {
+        (self.tables.back()).map_or(self.first_table_position, |table| table.end_position())
+    }
+
+    /// Returns the table with the leaf at `position`, or `None` if it is not built yet.
+    pub fn find_table(&self, position: u64) -> Result<Option<Arc<RecordTable>>> {
+        if self.receipt_nodes.is_none() || position < self.first_table_position {
+            return Err(TableError::NoRecordTable { position });
+        }
+        Ok(self.tables.get(self.count_tables_before(position)).cloned())
+    }
+
+    /// Tells whether the ledger has a seal and a block of `shard`.
+    pub fn is_ready(&self, shard: ShardId) -> bool {
+        self.receipt_nodes.is_some() && self.shards.contains_key(&shard)
+    }
+
+    /// Tells whether the ledger has the tables and the nodes after the start of `request`.
+    pub fn can_start_stream(&self, request: &RecordRequest) -> bool {
+        let position = request.next_position;
+        let old_table_count = self.tables.len() - self.count_newest_tables(ENTRY_PERCENTAGE);
+        position >= self.first_table_position
+            && self.count_tables_before(position) >= old_table_count
+            && self.get_nodes(request.shard, request.counts).is_some()
+    }
+
+    /// Returns the newest checkpoint of `shard` for which [`Self::build_update`] has the nodes.
+    pub(super) fn find_checkpoint(&self, shard: ShardId) -> Option<CheckpointId> {
+        let (proof, summary) = self.find_block(shard)?;
+        Some(CheckpointId {
+            height: proof.header.height,
+            counts: LeafCounts {
+                local: summary.batch_count,
+                receipt: summary.minted_seal.leaf_count,
+            },
+        })
+    }
+
+    /// Returns the update from `old_counts` to [`Self::find_checkpoint`], without answers. Returns
+    /// `None` if the nodes after `old_counts` are no longer kept.
+    ///
+    /// No subtree spans two tables, because a record has only siblings from its own table.
+    pub(super) fn build_update(
+        &self,
+        shard: ShardId,
+        old_counts: LeafCounts,
+    ) -> Option<RecordUpdate> {
+        let (local_nodes, receipt_nodes) = self.get_nodes(shard, old_counts)?;
+        let (proof, summary) = self.find_block(shard)?;
+        let (mut position, end) = (old_counts.receipt, summary.minted_seal.leaf_count);
+        let tables = self.tables.range(self.count_tables_before(position)..);
+        let table_ends = (tables.map(|table| table.end_position())).take_while(|&cut| cut < end);
+        let mut receipt_subtrees = Vec::new();
+        for cut in table_ends.chain([end]) {
+            receipt_subtrees.extend(receipt_nodes.list_subtrees(position..cut));
+            position = cut;
+        }
+        let status = (self.statuses.get(&summary.minted_epoch))
+            .and_then(|statuses| statuses.get(usize::from(shard.0)));
+        let (batch_count, timestamp_ms) =
+            status.map_or((0, 0), |status| (status.batch_count, status.timestamp_ms));
+        let lag_ms = (proof.header.context.timestamp_ms).saturating_sub(timestamp_ms);
+        Some(RecordUpdate {
+            proof: proof.clone(),
+            local_subtrees: (local_nodes.list_subtrees(old_counts.local..summary.batch_count))
+                .collect(),
+            receipt_subtrees,
+            is_tail_long: summary.batch_count > batch_count
+                && lag_ms >= MAX_MINT_LAG_EPOCH_COUNT * self.epoch_ms,
+            answers: Vec::new(),
+        })
+    }
+
+    fn get_leaf_count(&self) -> u64 {
+        (self.receipt_nodes.as_ref()).map_or(0, |nodes| nodes.positions().end)
+    }
+
+    fn find_block(&self, shard: ShardId) -> Option<&(HeaderProof, ShardSummary)> {
+        let (mut blocks, leaf_count) = (
+            self.shards.get(&shard)?.blocks.iter(),
+            self.get_leaf_count(),
+        );
+        blocks.rfind(|(_, summary)| summary.minted_seal.leaf_count <= leaf_count)
+    }
+
+    /// Returns the nodes of both trees, if they reach back to `counts`.
+    fn get_nodes(
+        &self,
+        shard: ShardId,
+        counts: LeafCounts,
+    ) -> Option<(&RecentNodes, &RecentNodes)> {
+        let (local, receipt) = (
+            &self.shards.get(&shard)?.local_nodes,
+            self.receipt_nodes.as_ref()?,
+        );
+        (local.positions().start <= counts.local && receipt.positions().start <= counts.receipt)
+            .then_some((local, receipt))
+    }
+
+    fn count_tables_before(&self, position: u64) -> usize {
+        (self.tables).partition_point(|table| table.end_position() <= position)
+    }
+
+    /// Returns how many of the newest tables fit `percentage` of the limits.
+    fn count_newest_tables(&self, percentage: usize) -> usize {
+        let mut byte_count = 0;
+        let tables = (self.tables.iter().rev()).take(MAX_TABLE_COUNT * percentage / 100);
+        let fitting_tables = tables.take_while(|table| {
+            byte_count += table.byte_count();
+            byte_count <= MAX_TABLE_BYTE_COUNT / 100 * percentage
+        });
+        fitting_tables.count()
+    }
+}

@@ -1,0 +1,120 @@
+//! Rule RECORD-1: groups seals into *ticks*, each of which has one table unless it is too large.
+//!
+//! Whether a seal ends its tick depends only on the seals up to it. So all operators build the same
+//! tables, and none waits for a timer.
+
+use shardnote_protocol::{
+    digest::Digest,
+    encryption::CompactOutput,
+    field::FieldElement,
+    header::{Header, ShardStatus},
+    settlement::Decision,
+    tag::LookupKey,
+    tree::BatchTree,
+};
+
+use super::table::{MAX_RECORD_COUNT, RecordTable, TableLeaf};
+
+/// Ledger time is divided into *intervals* of this percentage of an epoch. Under load a wait receives
+/// one update in each, so it sets both the bytes and the delay of a wait.
+const INTERVAL_EPOCH_PERCENTAGE: u64 = 40;
+/// Until the seals of an interval have this many outputs, each of them ends a tick. On a quiet
+/// ledger, the next seal can be a whole epoch away.
+const QUIET_OUTPUT_COUNT: usize = 8;
+
+/// A decided batch with what a follower has derived from its outputs.
+pub struct SealedBatch<'a> {
+    pub decision: &'a Decision,
+    pub outputs: &'a [CompactOutput],
+    pub lookup_keys: &'a [Option<LookupKey>],
+    /// `None` if the batch has no outputs.
+    pub tree: Option<&'a BatchTree>,
+}
+
+/// A seal after [`TableBuilder::append_seal`].
+pub struct PreparedSeal {
+    pub(super) epoch: u64,
+    /// Whether it is the first result of its builder.
+    pub(super) is_first: bool,
+    pub(super) first_position: u64,
+    pub(super) leaf_hashes: Vec<FieldElement>,
+    pub(super) statuses: Vec<ShardStatus>,
+    /// Those of the tick that the seal ends.
+    pub(super) tables: Vec<RecordTable>,
+}
+
+/// Builds the tables of consecutive seals.
+pub struct TableBuilder {
+    interval_ms: u64,
+    /// The interval of the previous seal, and the outputs of its seals.
+    interval: Option<(u64, usize)>,
+    /// The leaves of the open tick. It is `None` until a seal is known to end a tick.
+    leaves: Option<Vec<TableLeaf>>,
+}
+
+impl TableBuilder {
+    pub fn new(epoch_ms: u64) -> Self {
+        Self {
+            interval_ms: (epoch_ms * INTERVAL_EPOCH_PERCENTAGE).div_ceil(100),
+            interval: None,
+            leaves: None,
+        }
+    }
+
+    /// Appends the root block with `header`, which must follow the previous one. Returns `None`
+    /// while the builder, if it did not start at epoch 1, looks for the end of a tick.
+    pub fn append_seal<'a>(
+        &mut self,
+        header: &Header,
+        statuses: &[ShardStatus],
+        batches: impl ExactSizeIterator<Item = SealedBatch<'a>>,
+    ) -> Option<PreparedSeal> {
+        let seal = header.seal()?;
+        let first_position = seal.leaf_count.checked_sub(batches.len() as u64)?;
+        let new_leaves = (batches.zip(first_position..))
+            .map(|(batch, position)| TableLeaf::new(&batch, header.height, position));
+        let new_leaves = Vec::from_iter(new_leaves);
+        let index = seal.active_time_ms / self.interval_ms;
+        let is_new_interval = self.interval.is_some_and(|(other, _)| other != index);
+        let earlier_count =
+            (self.interval.filter(|_| !is_new_interval)).map_or(0, |(_, count)| count);
+        let output_count: usize = new_leaves.iter().map(TableLeaf::entry_count).sum();
+        self.interval = Some((index, earlier_count + output_count));
+        let mut prepared = PreparedSeal {
+            epoch: header.height,
+            is_first: self.leaves.is_none(),
+            first_position,
+            leaf_hashes: Vec::from_iter(new_leaves.iter().map(|leaf| leaf.hash)),
+            statuses: statuses.to_vec(),
+            tables: Vec::new(),
+        };
+        if header.height == 1 {
+            self.leaves = Some(Vec::new());
+        }
+        let Some(leaves) = &mut self.leaves else {
+            self.leaves = is_new_interval.then(Vec::new);
+            (prepared.first_position, prepared.leaf_hashes) = (seal.leaf_count, Vec::new());
+            return is_new_interval.then_some(prepared);
+        };
+        leaves.extend(new_leaves);
+        if earlier_count < QUIET_OUTPUT_COUNT {
+            prepared.tables = build_tables(&std::mem::take(leaves), header.compute_digest());
+        }
+        Some(prepared)
+    }
+}
+
+fn build_tables(mut leaves: &[TableLeaf], seal_digest: Digest) -> Vec<RecordTable> {
+    let mut tables = Vec::new();
+    while !leaves.is_empty() {
+        let mut entry_count = 0;
+        let fitting_leaves = leaves.iter().take_while(|leaf| {
+            entry_count += leaf.entry_count();
+            entry_count <= MAX_RECORD_COUNT
+        });
+        let (table_leaves, rest) = leaves.split_at(fitting_leaves.count().max(1));
+        tables.push(RecordTable::new(table_leaves, seal_digest));
+        leaves = rest;
+    }
+    tables
+}

@@ -1,0 +1,71 @@
+//! The messages of the `Records` service.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use shardnote_protocol::{
+    certificate::HeaderProof, chain::ShardId, field::FieldElement, spend_context::LeafCounts,
+};
+
+use super::format::TableHeader;
+use crate::messages::{PEER_COUNT, PeerFailure, SealedKey};
+
+/// Operators end a stream after this many epochs. A wallet replaces it earlier.
+pub const MAX_STREAM_EPOCH_COUNT: u32 = 35;
+
+/// The request of `FollowRecords`: a standing query.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RecordRequest {
+    pub shard: ShardId,
+    /// The checkpoint that the first update extends.
+    pub height: u64,
+    pub counts: LeafCounts,
+    /// The first answer is that of the table with this leaf of the receipt tree.
+    pub next_position: u64,
+    /// The entry gateway's selection for each slot, one after another.
+    pub explicit_share: Vec<u8>,
+    pub peers: [SealedKey; PEER_COUNT],
+}
+
+/// A message of `FollowRecords`. Only an update has a successor.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum RecordReply {
+    /// Nothing is new.
+    Heartbeat,
+    Update(Box<RecordUpdate>),
+    PeerFailed(PeerFailure),
+    /// The entry gateway no longer has the tables or the tree nodes after the request's checkpoint.
+    Expired,
+}
+
+/// A checkpoint of the wallet's shard, and the answers from the next tables that it has minted.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RecordUpdate {
+    pub proof: HeaderProof,
+    /// The new leaves of each tree since the previous checkpoint.
+    pub(crate) local_subtrees: Vec<Subtree>,
+    pub(crate) receipt_subtrees: Vec<Subtree>,
+    /// The entry gateway's claim that the shard has batches that no table will list soon.
+    pub is_tail_long: bool,
+    pub answers: Vec<TableAnswer>,
+}
+
+/// The root of `4^level` consecutive leaves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Subtree {
+    pub level: u8,
+    pub root: FieldElement,
+}
+
+/// What one table gives one query, or each query of a cohort that has reached the table.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TableAnswer {
+    pub(crate) header: TableHeader,
+    pub bytes: Vec<u8>,
+}
+
+/// The request of `AnswerCohort`. Each message of the response is an `Option<TableAnswer>`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CohortRequest {
+    pub slot_count: u8,
+    /// The `next_position` and the key of each query, in ascending order of the positions.
+    pub queries: Vec<(u64, SealedKey)>,
+}

@@ -1,0 +1,284 @@
+//! Streams of records from operators in memory, and chains of synthetic headers to feed them.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use shardnote_protocol::{
+    certificate::{Certificate, HeaderProof},
+    chain::{ChainId, ShardId},
+    digest::Digest,
+    encryption::CompactOutput,
+    header::{BlockContext, BlockVersion, Header, Seal, ShardStatus, ShardSummary, Summary},
+    settlement::{AcceptMask, BatchContents, Decision},
+    tag::LookupKey,
+    tree::{BatchTree, Frontier},
+};
+
+use super::{Fault, MemoryOperators};
+use crate::{
+    RecordReader, RecordReply, RecordRequest,
+    operator::records::{
+        Cohort, CohortShares, MemberReply, RecentLedger, SealedBatch, TableBuilder, answer_cohorts,
+    },
+};
+
+/// The record tables of honest operators, which are equal.
+pub struct MemoryRecords {
+    builder: TableBuilder,
+    pub ledger: RecentLedger,
+    epoch: Duration,
+}
+
+/// One cohort of an entry gateway. Its members are numbered in the order of their requests.
+pub struct MemoryCohort {
+    cohort: Cohort<usize>,
+    /// Of each source: its operator's index, its shares, and a leaf of its next table.
+    sources: Vec<(usize, CohortShares, u64)>,
+    expired_members: Vec<usize>,
+}
+
+/// A batch with what a follower derives from it.
+pub struct IndexedBatch {
+    pub outputs: Vec<CompactOutput>,
+    pub lookup_keys: Vec<Option<LookupKey>>,
+    pub tree: BatchTree,
+}
+
+/// A root and shards whose headers have the right trees, and certificates without votes.
+#[derive(Clone, Default)]
+pub struct SyntheticChains {
+    receipt_frontier: Frontier,
+    epoch: u64,
+    time_ms: u64,
+    /// The height and the local tree of each shard.
+    shards: BTreeMap<ShardId, (u64, Frontier)>,
+}
+
+impl IndexedBatch {
+    /// `outputs` must not be empty.
+    pub fn new(outputs: Vec<CompactOutput>) -> Self {
+        Self {
+            lookup_keys: outputs
+                .iter()
+                .map(CompactOutput::recover_lookup_key)
+                .collect(),
+            tree: BatchTree::new(outputs.iter().map(|output| output.commitment).collect()),
+            outputs,
+        }
+    }
+}
+
+impl MemoryRecords {
+    pub fn new(epoch_ms: u64) -> Self {
+        Self {
+            builder: TableBuilder::new(epoch_ms),
+            ledger: RecentLedger::new(epoch_ms),
+            epoch: Duration::from_millis(epoch_ms),
+        }
+    }
+
+    /// Appends the next root block.
+    pub fn append_seal<'a>(
+        &mut self,
+        header: &Header,
+        statuses: &[ShardStatus],
+        batches: impl ExactSizeIterator<Item = (&'a Decision, &'a IndexedBatch)>,
+    ) {
+        let batches = batches.map(|(decision, batch)| SealedBatch {
+            decision,
+            outputs: &batch.outputs,
+            lookup_keys: &batch.lookup_keys,
+            tree: Some(&batch.tree),
+        });
+        if let Some(seal) = self.builder.append_seal(header, statuses, batches) {
+            self.ledger.append_seal(seal);
+        }
+    }
+
+    /// Starts `requests`, which have equally many slots, at the operator with `entry_index`.
+    pub fn start_cohort(
+        &self,
+        operators: &MemoryOperators,
+        entry_index: usize,
+        requests: Vec<RecordRequest>,
+    ) -> MemoryCohort {
+        let slot_count = requests[0].count_slots().expect("the request is valid");
+        let (requests, expired): (Vec<_>, Vec<_>) = (requests.into_iter().zip(0..))
+            .partition(|(request, _)| self.ledger.can_start_stream(request));
+        let (cohort, own_shares, peer_requests) = Cohort::new(requests, slot_count, self.epoch);
+        let peer_shares = peer_requests.iter().map(|request| {
+            let mut identities = operators.identities().iter().enumerate();
+            let (index, identity) = identities
+                .find(|(_, identity)| identity.public_key() == request.queries[0].1.operator_key)
+                .expect("the request names an operator");
+            (
+                index,
+                identity.open_cohort(request).expect("the request is valid"),
+            )
+        });
+        let sources = [(entry_index, own_shares)].into_iter().chain(peer_shares);
+        MemoryCohort {
+            cohort,
+            sources: Vec::from_iter(sources.map(|(index, shares)| {
+                let position = shares.first_position();
+                (index, shares, position)
+            })),
+            expired_members: Vec::from_iter(expired.into_iter().map(|(_, index)| index)),
+        }
+    }
+}
+
+impl MemoryCohort {
+    /// Answers the new tables, and returns the replies that are due at `now` after the cohort's start.
+    pub fn take_replies(
+        &mut self,
+        records: &MemoryRecords,
+        operators: &MemoryOperators,
+        now: Duration,
+    ) -> Vec<(usize, MemberReply)> {
+        for (source_index, (operator_index, shares, position)) in
+            self.sources.iter_mut().enumerate()
+        {
+            let fault = operators.get_fault(*operator_index);
+            if fault == Some(Fault::Unreachable) {
+                continue;
+            }
+            self.cohort.accept_message(source_index, None, now);
+            while let Ok(Some(table)) = records.ledger.find_table(*position) {
+                let mut answer = answer_cohorts(&table, &[shares]).remove(0);
+                match fault {
+                    Some(Fault::CorruptAnswers) => {
+                        answer.bytes.iter_mut().for_each(|byte| *byte ^= 1)
+                    }
+                    Some(Fault::OtherTables) => answer.header.root[0] ^= 1,
+                    _ => {}
+                }
+                *position = table.end_position();
+                self.cohort.accept_message(source_index, Some(answer), now);
+            }
+        }
+        let expired = self.expired_members.drain(..);
+        let mut replies = Vec::from_iter(expired.map(|index| (index, Ok(RecordReply::Expired))));
+        self.cohort
+            .send_replies(&records.ledger, now, |&index, reply| {
+                replies.push((index, reply));
+                true
+            });
+        replies
+    }
+}
+
+impl SyntheticChains {
+    /// Returns a reader that starts at the newest seal and the newest block of `shard`.
+    pub fn create_reader(&self, shard: ShardId) -> RecordReader {
+        let (height, local_frontier) = self.shards.get(&shard).cloned().unwrap_or_default();
+        RecordReader::new(shard, height, local_frontier, self.receipt_frontier.clone())
+    }
+
+    /// Returns the next block of `shard`, which mints the newest seal and saves `batch`.
+    pub fn build_shard_block(
+        &mut self,
+        shard: ShardId,
+        batch: Option<&IndexedBatch>,
+    ) -> HeaderProof {
+        let minted_seal = self.get_seal();
+        let (height, frontier) = self.shards.entry(shard).or_default();
+        *height += 1;
+        let batch = batch.map(|batch| BatchContents {
+            root: batch.tree.root(),
+            outputs_digest: Digest::default(),
+            output_count: batch.outputs.len() as u32,
+            transfer_count: 1,
+        });
+        let mut summary = ShardSummary {
+            local_root: Default::default(),
+            batch_count: frontier.leaf_count() + u64::from(batch.is_some()),
+            batch,
+            minted_epoch: self.epoch,
+            minted_seal,
+            clear_total: 0,
+            net_shielded: 0,
+        };
+        let build = |summary: ShardSummary| {
+            build_header(
+                ChainId::Shard(shard),
+                *height,
+                self.time_ms,
+                Summary::Shard(summary.into()),
+            )
+        };
+        if let Some(batch) = build(summary).batch_header() {
+            (frontier.append(batch.local_leaf().compute_hash(), |_, _| {}))
+                .expect("the tree has room");
+        }
+        summary.local_root = frontier.compute_root();
+        HeaderProof {
+            header: build(summary),
+            descendants: Vec::new(),
+            certificate: Certificate {
+                committee_version: 0,
+                view: 0,
+                parent_view: 0,
+                signatures: Vec::new(),
+                last_change: None,
+                has_format_2: false,
+                key_changes: Vec::new(),
+            },
+        }
+    }
+
+    /// Saves `batches`, seals them `delay_ms` after the previous seal, and appends all to `records`.
+    pub fn seal_batches(
+        &mut self,
+        records: &mut MemoryRecords,
+        delay_ms: u64,
+        batches: &[(ShardId, &IndexedBatch)],
+    ) {
+        let decisions = Vec::from_iter(batches.iter().map(|&(shard, batch)| {
+            let proof = self.build_shard_block(shard, Some(batch));
+            let batch = proof.header.batch_header().expect("the block has a batch");
+            records.ledger.append_shard_block(proof);
+            Decision {
+                batch,
+                accept_mask: AcceptMask::ALL,
+            }
+        }));
+        for decision in &decisions {
+            (self
+                .receipt_frontier
+                .append(decision.leaf().compute_hash(), |_, _| {}))
+            .expect("the tree has room");
+        }
+        (self.epoch, self.time_ms) = (self.epoch + 1, self.time_ms + delay_ms);
+        let summary = Summary::Root(self.get_seal());
+        let header = build_header(ChainId::Root, self.epoch, self.time_ms, summary);
+        let batches = batches.iter().map(|&(_, batch)| batch);
+        records.append_seal(&header, &[], decisions.iter().zip(batches));
+    }
+
+    fn get_seal(&self) -> Seal {
+        Seal {
+            receipt_root: self.receipt_frontier.compute_root(),
+            leaf_count: self.receipt_frontier.leaf_count(),
+            active_time_ms: self.time_ms,
+        }
+    }
+}
+
+fn build_header(chain: ChainId, height: u64, timestamp_ms: u64, summary: Summary) -> Header {
+    Header {
+        version: BlockVersion::V1,
+        chain,
+        height,
+        parent: Digest::default(),
+        context: BlockContext {
+            timestamp_ms,
+            ..BlockContext::default()
+        },
+        body_digest: Digest::default(),
+        state_digest: Digest::default(),
+        summary,
+        cited_committees: None,
+        uncorrected_clock: None,
+        extension: None,
+    }
+}

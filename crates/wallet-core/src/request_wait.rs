@@ -1,0 +1,107 @@
+//! Rule LIGHT-8: waits for the payment of one request for a time that is chosen in advance. A wait that
+//! ended with the payment would reveal it.
+
+use std::time::Duration;
+
+use shardnote_protocol::{address::Address, text::PaymentId};
+
+use crate::{
+    backend::Backend,
+    context::Context,
+    error::{Result, WalletError},
+    requests::{RequestEntry, build_entry},
+};
+
+/// How a wait gets its result.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum WaitEnding {
+    /// From what the polls have stored, which can lack a payment.
+    LastPoll,
+    Sync,
+}
+
+struct RequestWait<'a, F> {
+    context: &'a Context,
+    id: PaymentId,
+    entry: RequestEntry,
+    on_change: F,
+}
+
+async fn read_entry(context: &Context, id: PaymentId) -> Result<(RequestEntry, Address)> {
+    let read = context.read_store(move |store| {
+        let uri = (store.read_request(&id)?).ok_or(WalletError::UnknownRequest)?;
+        Ok((build_entry(store, &id, &uri)?, uri.address))
+    });
+    read.await
+}
+
+impl<F: FnMut(&RequestEntry)> RequestWait<'_, F> {
+    async fn update_entry(&mut self) -> Result<()> {
+        let (entry, _) = read_entry(self.context, self.id.clone()).await?;
+        let mut earlier_entry = std::mem::replace(&mut self.entry, entry);
+        earlier_entry.finality = self.entry.finality;
+        if self.entry != earlier_entry {
+            (self.on_change)(&self.entry);
+        }
+        Ok(())
+    }
+
+    /// Polls until the monotonic time `deadline`, and returns the result of the last poll.
+    async fn poll_until(
+        &mut self,
+        backend: &dyn Backend,
+        address: Address,
+        deadline: Duration,
+    ) -> Result<()> {
+        let (clock, mut last_result) = (&self.context.clock, Ok(()));
+        let polls = async {
+            loop {
+                match backend.poll_request(address.clone()).await {
+                    Err(error) if !error.is_gateway_failure() => return Err(error),
+                    result => last_result = result.map(drop),
+                }
+                self.update_entry().await?;
+            }
+        };
+        let timeout = deadline.saturating_sub(clock.monotonic_time());
+        let result = clock.run_with_timeout(timeout, polls).await;
+        backend.stop_polling();
+        result.unwrap_or(last_result)
+    }
+}
+
+/// Calls `on_change` whenever the request `id` changes within `duration`. A failure of the gateways at
+/// the end makes the result stale if it has a payment, and is an error otherwise.
+pub(crate) async fn wait_for_request(
+    context: &Context,
+    backend: &dyn Backend,
+    id: PaymentId,
+    duration: Duration,
+    ending: WaitEnding,
+    on_change: impl FnMut(&RequestEntry),
+) -> Result<RequestEntry> {
+    let deadline = context.clock.monotonic_time().saturating_add(duration);
+    let (entry, address) = read_entry(context, id.clone()).await?;
+    let mut wait = RequestWait {
+        context,
+        id,
+        entry,
+        on_change,
+    };
+    let read = async {
+        match wait.poll_until(backend, address, deadline).await {
+            Err(error) if !error.is_gateway_failure() => Err(error),
+            _ if ending == WaitEnding::Sync => backend.sync().await.map(drop),
+            result => result,
+        }
+    };
+    let result = context.await_with_deadline(deadline, read).await;
+    wait.update_entry().await?;
+    match result {
+        Err(error) if !error.is_gateway_failure() || wait.entry.payment_count == 0 => Err(error),
+        result => Ok(RequestEntry {
+            stale: wait.entry.stale || result.is_err(),
+            ..wait.entry
+        }),
+    }
+}
