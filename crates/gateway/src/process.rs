@@ -382,8 +382,15 @@ impl Assembly {
         let Some(key) = operator_key.as_ref().filter(|_| has_records) else {
             return routes;
         };
-        let service =
-            RecordService::start(network, key, client_options, &self.ledger, &mut self.tasks);
+        let scheduler = &self.settings.server_options.scheduler;
+        let service = RecordService::start(
+            network,
+            key,
+            client_options,
+            scheduler,
+            &self.ledger,
+            &mut self.tasks,
+        );
         let interceptor = require_network_id(network.genesis.id());
         routes.add_service(RecordsServer::with_interceptor(service, interceptor))
     }

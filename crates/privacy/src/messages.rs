@@ -9,10 +9,7 @@ use shardnote_api::{ClientOptions, GatewayClient, proto::Payload};
 use shardnote_command::files::{edit_toml, write_toml};
 use shardnote_devnet::Devnet;
 use shardnote_gateway::GatewayConfig;
-use shardnote_pir::{
-    Method,
-    messages::{PeerRequest, PeerTask},
-};
+use shardnote_pir::{CohortRequest, Method, messages::PeerRequest};
 use shardnote_protocol::{encoding::decode, network::Network, request::TagKey, tag::LookupKey};
 
 use super::recorder::{Message, MessageLog};
@@ -22,12 +19,13 @@ pub(crate) const WALLET_NETWORK_FILE_NAME: &str = "wallet-network.toml";
 /// The compression flag and the length that precede a gRPC message.
 const GRPC_PREFIX_SIZE: usize = 5;
 /// The search covers these methods only if the wallets have called them.
-const WALLET_METHODS: [&str; 5] = [
+const WALLET_METHODS: [&str; 6] = [
     "/Submit",
     "/GetSpendContext",
     "/SubmitAndFollow",
     "/GetManifest",
     "/Query",
+    "/FollowRecords",
 ];
 
 /// The calls of each kind of client, with their responses.
@@ -126,12 +124,13 @@ impl Recordings {
             );
         }
         let messages = self.operators.list_messages();
+        let has_sync_key =
+            |message| decode_request::<PeerRequest>(message, "/AnswerPeer").is_some();
+        let has_wait_key =
+            |message| decode_request::<CohortRequest>(message, "/AnswerCohort").is_some();
         ensure!(
-            messages
-                .iter()
-                .filter_map(|message| decode_request(message, "/AnswerPeer"))
-                .any(|request: PeerRequest| matches!(request.task, PeerTask::Answer(..))),
-            "no recorded operator forwarded a query to a peer"
+            messages.iter().any(has_sync_key) && messages.iter().any(has_wait_key),
+            "no recorded operator forwarded the query keys of both a sync and a wait to a peer"
         );
         Ok(())
     }

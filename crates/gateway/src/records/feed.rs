@@ -35,12 +35,7 @@ pub(super) async fn follow_seals(ledger: Arc<Ledger>, state: Arc<RecordState>) -
                 });
                 let (header, statuses) = (&seal.status.proof.header, &seal.status.shards);
                 if let Some(seal) = builder.append_seal(header, statuses, batches) {
-                    let mut recent = state.write_ledger();
-                    recent.append_seal(seal);
-                    let end = recent.get_table_end();
-                    drop(recent);
-                    (state.table_end)
-                        .send_if_modified(|old_end| std::mem::replace(old_end, end) != end);
+                    state.append_seal(seal);
                 }
                 builder
             };

@@ -3,6 +3,8 @@
 
 mod cohorts;
 mod feed;
+#[cfg(test)]
+mod measurement;
 mod passes;
 mod peers;
 
@@ -12,11 +14,11 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use shardnote_api::proto::{Payload, records_server};
-use shardnote_api::server::ConnectionQuota;
+use shardnote_api::server::{ConnectionQuota, Scheduler};
 use shardnote_api::service::{PayloadStream, decode_request, get_client_quota};
 use shardnote_api::{ApiError, ClientOptions};
 use shardnote_pir::operator::OperatorIdentity;
-use shardnote_pir::operator::records::RecentLedger;
+use shardnote_pir::operator::records::{PreparedSeal, RecentLedger};
 use shardnote_pir::{CohortRequest, MAX_SLOT_COUNT, RecordReply, RecordRequest};
 use shardnote_protocol::network::Network;
 use shardnote_protocol::operator::OperatorKey;
@@ -66,6 +68,14 @@ impl RecordState {
     fn write_ledger(&self) -> RwLockWriteGuard<'_, RecentLedger> {
         self.ledger.write().expect("no holder panics")
     }
+
+    fn append_seal(&self, seal: PreparedSeal) {
+        let mut ledger = self.write_ledger();
+        ledger.append_seal(seal);
+        let end = ledger.get_table_end();
+        drop(ledger);
+        (self.table_end).send_if_modified(|old_end| std::mem::replace(old_end, end) != end);
+    }
 }
 
 impl RecordService {
@@ -74,7 +84,27 @@ impl RecordService {
         network: &Network,
         operator_key: &OperatorKey,
         client_options: &ClientOptions,
+        scheduler: &Arc<Scheduler>,
         ledger: &Arc<Ledger>,
+        tasks: &mut JoinSet<Task>,
+    ) -> Self {
+        let service = Self::new(network, operator_key, client_options, scheduler, tasks);
+        tasks.spawn(feed::follow_seals(ledger.clone(), service.state.clone()));
+        for shard in network.genesis.list_shards() {
+            tasks.spawn(feed::follow_shard(
+                ledger.clone(),
+                service.state.clone(),
+                shard,
+            ));
+        }
+        service
+    }
+
+    fn new(
+        network: &Network,
+        operator_key: &OperatorKey,
+        client_options: &ClientOptions,
+        scheduler: &Arc<Scheduler>,
         tasks: &mut JoinSet<Task>,
     ) -> Self {
         let genesis = &network.genesis;
@@ -83,11 +113,7 @@ impl RecordService {
             table_end: watch::Sender::new(0),
             epoch: Duration::from_millis(genesis.timing.epoch_ms),
         });
-        tasks.spawn(feed::follow_seals(ledger.clone(), state.clone()));
-        for shard in genesis.list_shards() {
-            tasks.spawn(feed::follow_shard(ledger.clone(), state.clone(), shard));
-        }
-        let passes = PassQueue::start(state.clone(), tasks);
+        let passes = PassQueue::start(state.clone(), scheduler, tasks);
         let runner = CohortRunner {
             state: state.clone(),
             passes: passes.clone(),

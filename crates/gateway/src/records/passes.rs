@@ -5,11 +5,12 @@ use std::num::NonZero;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use futures::{StreamExt, stream};
+use shardnote_api::server::{Priority, Scheduler};
 use shardnote_api::{ApiError, ResponseStream};
 use shardnote_pir::operator::records::{CohortShares, RecordTable, answer_cohorts};
 use shardnote_pir::{MAX_STREAM_EPOCH_COUNT, TableAnswer};
 use tokio::sync::{Notify, oneshot};
-use tokio::task::{JoinSet, spawn_blocking};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
 use super::{RecordState, Task};
@@ -41,14 +42,18 @@ struct Job {
 }
 
 impl PassQueue {
-    pub(super) fn start(records: Arc<RecordState>, tasks: &mut JoinSet<Task>) -> Self {
+    pub(super) fn start(
+        records: Arc<RecordState>,
+        scheduler: &Arc<Scheduler>,
+        tasks: &mut JoinSet<Task>,
+    ) -> Self {
         let queue = Self(Arc::new(QueueState {
             records,
             jobs: Mutex::default(),
             has_jobs: Notify::new(),
         }));
         for _ in 0..std::thread::available_parallelism().map_or(1, NonZero::get) {
-            tasks.spawn(queue.clone().run_worker());
+            tasks.spawn(queue.clone().run_worker(scheduler.clone()));
         }
         queue
     }
@@ -111,21 +116,24 @@ impl PassQueue {
         Ok((answer, end_position))
     }
 
-    async fn run_worker(self) -> Task {
+    async fn run_worker(self, scheduler: Arc<Scheduler>) -> Task {
         loop {
             self.0.has_jobs.notified().await;
             // A new table wakes all cohorts at once, and a pass for only the first would be wasted.
             tokio::time::sleep(self.0.records.epoch / 500).await;
             let queue = self.clone();
-            spawn_blocking(move || while queue.run_pass() {}).await?;
+            // A pass that leaves jobs wakes the next worker.
+            scheduler
+                .run_task(Priority::Wait, move || queue.run_pass())
+                .await?;
         }
     }
 
-    /// Answers the oldest job and further ones of its table. Returns false if there is none.
-    fn run_pass(&self) -> bool {
+    /// Answers the oldest job and further ones of its table.
+    fn run_pass(&self) {
         let mut queue = self.lock_jobs();
         let Some(table) = queue.front().map(|job| job.table.clone()) else {
-            return false;
+            return;
         };
         let (mut jobs, mut slot_count, mut index) = (Vec::new(), 0, 0);
         while index < queue.len() && slot_count < PASS_SLOT_COUNT {
@@ -145,7 +153,6 @@ impl PassQueue {
             // The stream may have been cancelled.
             drop(job.reply.send(answer));
         }
-        true
     }
 
     fn lock_jobs(&self) -> MutexGuard<'_, VecDeque<Job>> {

@@ -252,7 +252,7 @@ impl MemberPayments {
             }
         };
         let duration = Duration::from_millis(WAIT_MS);
-        let wait = wallet.wait_for_request(payee.id.clone(), duration, &mut record_status);
+        let wait = wallet.watch_request(payee.id.clone(), duration, &mut record_status);
         let result = wait.await.map_err(Into::into).and_then(|entry| {
             let status = entry.status;
             ensure!(

@@ -7,7 +7,7 @@ mod records;
 pub use self::{
     ledger::{SyntheticBatch, SyntheticLedger, create_output, derive_payer_ciphertext},
     operators::{Fault, MemoryOperators, MemorySource},
-    records::{IndexedBatch, MemoryCohort, MemoryRecords, SyntheticChains},
+    records::{IndexedBatch, MemoryCohort, MemoryRecords, SyntheticChains, SyntheticSeal},
 };
 use crate::Manifest;
 

@@ -7,8 +7,13 @@ use shardnote_protocol::{
     chain::{ChainId, ShardId},
     digest::Digest,
     encryption::CompactOutput,
-    header::{BlockContext, BlockVersion, Header, Seal, ShardStatus, ShardSummary, Summary},
+    field::FieldElement,
+    header::{
+        BlockContext, BlockVersion, ConfigurationStamp, Header, HeaderExtension, Seal, ShardStatus,
+        ShardSummary, Summary,
+    },
     settlement::{AcceptMask, BatchContents, Decision},
+    signature::Signature,
     tag::LookupKey,
     tree::{BatchTree, Frontier},
 };
@@ -43,14 +48,23 @@ pub struct IndexedBatch {
     pub tree: BatchTree,
 }
 
-/// A root and shards whose headers have the right trees, and certificates without votes.
+/// A root and shards whose headers have the right trees, and certificates of the right size.
 #[derive(Clone, Default)]
 pub struct SyntheticChains {
     receipt_frontier: Frontier,
+    /// That of `epoch`.
+    receipt_root: FieldElement,
     epoch: u64,
     time_ms: u64,
     /// The height and the local tree of each shard.
     shards: BTreeMap<ShardId, (u64, Frontier)>,
+}
+
+/// A root block of [`SyntheticChains`], with the shard blocks that it decides.
+pub struct SyntheticSeal {
+    pub shard_blocks: Vec<HeaderProof>,
+    pub header: Header,
+    pub decisions: Vec<Decision>,
 }
 
 impl IndexedBatch {
@@ -218,7 +232,7 @@ impl SyntheticChains {
                 committee_version: 0,
                 view: 0,
                 parent_view: 0,
-                signatures: Vec::new(),
+                signatures: Vec::from_iter((0..7).map(|index| (index, Signature([index; _])))),
                 last_change: None,
                 has_format_2: false,
                 key_changes: Vec::new(),
@@ -226,21 +240,19 @@ impl SyntheticChains {
         }
     }
 
-    /// Saves `batches`, seals them `delay_ms` after the previous seal, and appends all to `records`.
-    pub fn seal_batches(
+    /// Saves `batches`, and seals them `delay_ms` after the previous seal.
+    pub fn build_seal(
         &mut self,
-        records: &mut MemoryRecords,
         delay_ms: u64,
         batches: &[(ShardId, &IndexedBatch)],
-    ) {
-        let decisions = Vec::from_iter(batches.iter().map(|&(shard, batch)| {
-            let proof = self.build_shard_block(shard, Some(batch));
-            let batch = proof.header.batch_header().expect("the block has a batch");
-            records.ledger.append_shard_block(proof);
-            Decision {
-                batch,
-                accept_mask: AcceptMask::ALL,
-            }
+    ) -> SyntheticSeal {
+        let shard_blocks = batches
+            .iter()
+            .map(|&(shard, batch)| self.build_shard_block(shard, Some(batch)));
+        let shard_blocks = Vec::from_iter(shard_blocks);
+        let decisions = Vec::from_iter(shard_blocks.iter().map(|proof| Decision {
+            batch: proof.header.batch_header().expect("the block has a batch"),
+            accept_mask: AcceptMask::ALL,
         }));
         for decision in &decisions {
             (self
@@ -248,16 +260,19 @@ impl SyntheticChains {
                 .append(decision.leaf().compute_hash(), |_, _| {}))
             .expect("the tree has room");
         }
+        self.receipt_root = self.receipt_frontier.compute_root();
         (self.epoch, self.time_ms) = (self.epoch + 1, self.time_ms + delay_ms);
         let summary = Summary::Root(self.get_seal());
-        let header = build_header(ChainId::Root, self.epoch, self.time_ms, summary);
-        let batches = batches.iter().map(|&(_, batch)| batch);
-        records.append_seal(&header, &[], decisions.iter().zip(batches));
+        SyntheticSeal {
+            shard_blocks,
+            header: build_header(ChainId::Root, self.epoch, self.time_ms, summary),
+            decisions,
+        }
     }
 
     fn get_seal(&self) -> Seal {
         Seal {
-            receipt_root: self.receipt_frontier.compute_root(),
+            receipt_root: self.receipt_root,
             leaf_count: self.receipt_frontier.leaf_count(),
             active_time_ms: self.time_ms,
         }
@@ -266,7 +281,7 @@ impl SyntheticChains {
 
 fn build_header(chain: ChainId, height: u64, timestamp_ms: u64, summary: Summary) -> Header {
     Header {
-        version: BlockVersion::V1,
+        version: BlockVersion::V4,
         chain,
         height,
         parent: Digest::default(),
@@ -279,6 +294,16 @@ fn build_header(chain: ChainId, height: u64, timestamp_ms: u64, summary: Summary
         summary,
         cited_committees: None,
         uncorrected_clock: None,
-        extension: None,
+        extension: Some(Box::new(HeaderExtension {
+            stamp: ConfigurationStamp {
+                number: 0,
+                digest: Digest::default(),
+                fee: 1,
+                protocol_version: 3,
+            },
+            ledger_offset_ms: 0,
+            recovery: Default::default(),
+            draining_shards: Vec::new(),
+        })),
     }
 }

@@ -77,8 +77,11 @@ impl World {
 
     fn seal_batches(&mut self, delay_ms: u64, batches: &[IndexedBatch]) {
         let shards = [ShardId(0), HOME_SHARD].into_iter().cycle();
-        let batches = Vec::from_iter(shards.zip(batches));
-        (self.chains).seal_batches(&mut self.records, delay_ms, &batches);
+        let seal = (self.chains).build_seal(delay_ms, &Vec::from_iter(shards.zip(batches)));
+        for proof in seal.shard_blocks {
+            self.records.ledger.append_shard_block(proof);
+        }
+        (self.records).append_seal(&seal.header, &[], seal.decisions.iter().zip(batches));
     }
 
     fn mint_seal(&mut self) {
