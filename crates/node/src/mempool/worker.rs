@@ -1,0 +1,103 @@
+//! The threads that verify queued transactions.
+//!
+//! They have a low scheduling priority. On saturated processors the backlog then forms in their queue,
+//! where nothing is acknowledged yet, while views, delivery and the refusals themselves stay fast.
+
+use super::Mempool;
+use crate::{
+    runtime::Runtime,
+    timing::{Timeouts, convert_to_ms},
+};
+use std::{
+    sync::Arc,
+    thread,
+    time::{Duration, UNIX_EPOCH},
+};
+
+/// A batch of this size is efficient, and starts without delay.
+const FULL_BATCH_SIZE: usize = 64;
+/// Linux gives a worker about a third of the time of a competing thread.
+const NICE_INCREMENT: i32 = 5;
+
+/// What decides when the next batch starts. All workers share it.
+#[derive(Default)]
+pub(super) struct BatchSchedule {
+    last_start_ms: u64,
+    /// The number of queued transactions, as of the last change.
+    queue_length: usize,
+}
+
+impl BatchSchedule {
+    /// Returns `None` while nothing is queued. An idle node adds no delay, and a busy one shares the
+    /// fixed cost of a batch.
+    fn get_start_ms(&self, timeouts: &Timeouts) -> Option<u64> {
+        match self.queue_length {
+            0 => None,
+            FULL_BATCH_SIZE.. => Some(0),
+            _ => Some(self.last_start_ms + convert_to_ms(timeouts.verification_interval)),
+        }
+    }
+}
+
+/// Linux applies `nice` to the calling thread only.
+#[allow(unsafe_code)]
+fn lower_thread_priority() {
+    // SAFETY: the call takes no pointer. If it fails, the thread keeps its priority.
+    unsafe { nix::libc::nice(NICE_INCREMENT) };
+}
+
+impl Mempool {
+    pub(super) fn spawn_worker(self: Arc<Self>, context: impl Runtime) {
+        let parent_thread = thread::current().id();
+        context.dedicated().spawn(move |context| async move {
+            // A simulation runs all tasks on one thread.
+            if thread::current().id() != parent_thread {
+                lower_thread_priority();
+            }
+            self.run_worker(context).await;
+        });
+    }
+
+    async fn run_worker(&self, context: impl Runtime) {
+        loop {
+            let changed = self.schedule_signal.notified();
+            let start_ms = self.schedule.lock().get_start_ms(&self.timing.timeouts());
+            match start_ms {
+                None => changed.await,
+                Some(start_ms) if start_ms > (self.get_time_ms)() => commonware_macros::select! {
+                    _ = changed => {},
+                    _ = context.sleep_until(UNIX_EPOCH + Duration::from_millis(start_ms)) => {},
+                },
+                Some(_) => {
+                    self.verify_next_batch();
+                    // The runtime can end this task only while it waits.
+                    commonware_runtime::reschedule().await;
+                }
+            }
+        }
+    }
+
+    /// Records a change of the queue, and wakes a worker if the next batch now starts earlier.
+    pub(super) fn update_schedule(&self) {
+        let timeouts = self.timing.timeouts();
+        let mut schedule = self.schedule.lock();
+        let old_start_ms = schedule.get_start_ms(&timeouts).unwrap_or(u64::MAX);
+        schedule.queue_length = self.queue.lock().length();
+        let start_ms = schedule.get_start_ms(&timeouts).unwrap_or(u64::MAX);
+        if start_ms < old_start_ms || start_ms == 0 {
+            self.schedule_signal.notify_one();
+        }
+    }
+
+    /// Blocks the calling thread. Refuses what the batch leaves overdue.
+    fn verify_next_batch(&self) {
+        let (now_ms, timeouts) = ((self.get_time_ms)(), self.timing.timeouts());
+        let batch = self.queue.lock().take_batch(now_ms, &timeouts);
+        self.schedule.lock().last_start_ms = now_ms;
+        self.refuse_overdue(now_ms);
+        self.update_schedule();
+        if !batch.is_empty() {
+            self.admit_batch(batch);
+        }
+    }
+}

@@ -1,0 +1,80 @@
+# Bounding every wait under overload
+
+## Problem
+
+At three times one machine's capacity, accepted transfers took up to 28 s. With a lost site and a slow host, the opposite happened: a
+parent's window of 0.9 s, which then held for 10 s, refused transfers that would have settled in time.
+
+All runs used simulated proofs that every node verified, 2 shards, one zone, builds at opt-level 2, stores in memory, and a machine with
+IFMA whose other cores were busy. The generator had its own cores. Each figure is one run of 8 to 12 s.
+
+## Where accepted work waited
+
+The guess was the pool. It held only 1.5 s of work. The long waits appear only when the gateway shares saturated cores with the nodes:
+
+| Before any change, 7,500/s | Settled/s | Late | Slowest |
+|---|---|---|---|
+| Nodes on 6 cores, the gateway on 2 of its own | 2,358; 2,288 | 1,030; 2,779 | 4.0; 4.9 s |
+| Nodes and gateway on 7 cores | 2,006 | 39,325 | 21.2 s |
+
+There the gateway got 0.4 cores. Its replies took over 2 s, the generator's requests timed out, and 324,000 retries followed.
+The generator also submits again whatever has no reply or no block after 0.75 s. A copy that is accepted then counts from the first attempt,
+so **a slow refusal turns into a late transfer**.
+
+## Steps
+
+The gateway had its own cores, and 7,500/s were offered. The rows accumulate.
+
+| Version | Settled/s | Late | Slowest | p99 until a refusal |
+|---|---|---|---|---|
+| Before | 2,358; 2,288 | 1,030; 2,779 | 4.0; 4.9 s | 1.1; 1.3 s |
+| The controller, and a bound on the wait for verification | 1,881 | 3,883 | 5.0 s | 1.8 s |
+| Workers at nice 10 | 1,873; 1,386 under a profiler | 1,259; 4,119 | 5.3; 11.4 s | 2.5; 3.3 s |
+| The gateway's throttle and shedding, a second check before verification, and lazy batches | 1,662; 1,774 at nice 3 | 1,212; 1,394 | 6.3; 6.6 s | 2.8; 2.5 s |
+| Gossiped copies first, and a reply within 0.5 s; nice 5 | 1,416 | **35** | 3.3 s | 0.52 s |
+| The same at nice 0 | 1,919 | 189 | 3.4 s | 0.52 s |
+
+- These runs had a deadline of 2.3 s. It is now 2 s, because a jump to three times a zone's capacity took 2,988 ms in simulated time.
+- The first three steps did not help by themselves. Starved workers also delayed the refusals, and a copy of a gossiped transaction
+  waited behind all gossip, and with it the reply to its whole request.
+- **The bounds cost throughput**, 16 to 40% in these runs. Blocks are smaller, and copies that time out lower the throttle's rate.
+  The low priority trades more throughput for fewer late transfers; one run of each does not settle that choice.
+- 1,620 to 2,790 transactions of a run were saved after a refusal, against 2,546 before.
+
+## The controller
+
+| Option | Finding |
+|---|---|
+| The controller of 8c402dd | It admits during a catch-up after a parent's outage, so transfers are late. Its queueing model and its reserve for lighter sources were kept |
+| One window from admission until the decision | A jump from idle is refused before the first decision shows the capacity. Not built |
+| A fixed delay for each stage, as before | It refuses at 0.9 s what has 2 s left |
+| **A deadline less the measured latencies of the later stages** | **Chosen.** It does not depend on block sizes or triggers |
+| Return to the full delay as soon as refusals pause | In the model, a load of 105% refilled the queue to 2.5 s between refusals. The delay now grows back slowly |
+
+The earlier model had a jump to 4 times the capacity, with finer batches. In the present one that takes 2.7 s on a zone and 3.3 s on the
+root, and a fall of a parent's capacity to a third of the load takes 4.7 to 4.9 s (with the deadline of 2.3 s). Four slow blocks cannot
+be told from faulty leaders, so these are limits of the design, and no test has them. With the deadline of 2 s, a zone that passes only 61% of its
+load for 2.7 s is refused in the model; the test has 72%.
+
+## Not solved
+
+With the gateway on the nodes' cores, 37,330 and 40,318 transfers were still late at 9,000 and 10,000/s, by up to 17 s. Two queues remained:
+
+- The gateway's copy of each shard was 3 to 5 s old. Half of its processor time went to recovering tags, on one thread for each shard. The
+  generator saw no blocks, and submitted 250,000 copies again. That recovery has since become parallel, and the run was not repeated.
+- The generator's connection held 3.6 MB of unread bytes. Shedding counts from the first read, so it misses the time before the
+  connection's task runs. A timestamp from the kernel would show that time. The gain of shedding was not measured by itself.
+
+## Lazy batches
+
+The branch `admission-lazy-batches` verifies gossip and backup copies after 80 ms instead of 20, and a leader verifies them before it proposes.
+At 313/s for each shard, alternating:
+
+| | Batches of a node | Cores of a shard node | Saved, p50 |
+|---|---|---|---|
+| Before the controller | | 0.270; 0.270 | 85; 86 ms |
+| With it, and one digest for each queued transaction | 405; 388 | 0.269; 0.264 | 86; 89 ms |
+| Lazy | 252; 248 | **0.244; 0.242** | **70; 72 ms** |
+
+It is left out because `evicts_conflicts_overdrafts_and_expired_transactions` fails with it: 7 nodes instead of 10 hold a waiting debit. The
+others probably verify it after the block that lowers its balance. The Byzantine leader tests have not run on it.
